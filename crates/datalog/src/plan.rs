@@ -1,0 +1,248 @@
+//! What the evaluators run: flat rules, in strata.
+//!
+//! The language has disjunctions, several heads, expressions in any argument and aggregates over whole bodies. A plan
+//! has none of these, so that each evaluator needs to know only a few kinds of literal.
+//!
+//! A plan is well typed, every rule is grounded, and whatever a rule negates or aggregates is in an earlier stratum.
+
+use std::sync::Arc;
+
+use cutwater_rows::{Type, Value};
+
+/// A relation's index in [`Plan::relations`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RelationId(pub usize);
+
+/// A variable's index in [`Rule::variables`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Variable(pub usize);
+
+/// A program or a query, ready to be evaluated.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Plan {
+    /// Every relation: those declared, the views that a query uses, and those that planning added.
+    pub relations: Vec<Relation>,
+    /// Each stratum reads only inputs, earlier strata and itself. A relation that is no input and in no stratum is empty.
+    pub strata: Vec<Stratum>,
+}
+
+impl Plan {
+    /// The relations that are fed from outside.
+    pub fn inputs(&self) -> impl Iterator<Item = (RelationId, &Relation)> {
+        self.numbered().filter(|(_, relation)| relation.input)
+    }
+
+    /// The relations whose changes are reported. A query has exactly one.
+    pub fn outputs(&self) -> impl Iterator<Item = (RelationId, &Relation)> {
+        self.numbered().filter(|(_, relation)| relation.output)
+    }
+
+    fn numbered(&self) -> impl Iterator<Item = (RelationId, &Relation)> {
+        self.relations.iter().enumerate().map(|(index, relation)| (RelationId(index), relation))
+    }
+}
+
+/// A named set of rows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Relation {
+    /// Unique among the inputs, and among the outputs.
+    pub name: String,
+    /// There may be none.
+    pub columns: Vec<Column>,
+    /// Whether its rows come from outside. An input is the head of no rule, and is no output: where the text has it
+    /// otherwise, the plan has a second relation of the same name, and a rule that copies the input into it.
+    pub input: bool,
+    /// Whether its changes are reported.
+    pub output: bool,
+}
+
+/// One column of a relation.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Column {
+    /// As declared.
+    pub name: String,
+    /// With subtypes and unions resolved.
+    pub kind: Type,
+}
+
+/// Relations that depend on one another, and all the rules that derive them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stratum {
+    /// One relation, unless the stratum is mutually recursive.
+    pub relations: Vec<RelationId>,
+    /// A fact is a rule with an empty body.
+    pub rules: Vec<Rule>,
+    /// Whether a rule reads one of `relations`.
+    pub recursive: bool,
+}
+
+/// `head :- body.`
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Rule {
+    /// Its terms are variables and constants.
+    pub head: Atom,
+    /// In an order that can be run from left to right, and a good one for evaluating from scratch. Any order will do
+    /// in which each literal comes after those that bind what it needs.
+    pub body: Vec<Literal>,
+    /// The type of each variable.
+    pub variables: Vec<Type>,
+}
+
+/// A relation with a term for each column.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Atom {
+    /// The relation.
+    pub relation: RelationId,
+    /// A variable may be repeated.
+    pub terms: Vec<Term>,
+}
+
+/// What an atom asks of one column.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Term {
+    /// That it equal the variable.
+    Variable(Variable),
+    /// That it equal the constant.
+    Constant(Constant),
+    /// Nothing: `_`, or a variable that is used nowhere else.
+    Any,
+}
+
+/// A value written in a rule.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Constant {
+    /// A symbol.
+    Symbol(Arc<str>),
+    /// A number.
+    Number(i64),
+}
+
+impl Constant {
+    /// The constant as a column of a row.
+    pub fn value(&self) -> Value<'_> {
+        match self {
+            Constant::Symbol(text) => Value::Symbol(text.as_bytes()),
+            Constant::Number(number) => Value::Number(*number),
+        }
+    }
+}
+
+/// One condition of a rule. Where a literal would bind a variable that is already bound, it tests for equality instead.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Literal {
+    /// Holds for each matching row, and binds the atom's variables.
+    Present(Atom),
+    /// Holds if no row matches. Needs the atom's variables.
+    Absent(Atom),
+    /// Holds if both sides have a value and pass the test. Needs their variables.
+    Test(Test, Expression, Expression),
+    /// Binds the variable, if the expression has a value. Needs the expression's variables.
+    Let(Variable, Expression),
+    /// Binds a variable to each number of a range.
+    Range(Range),
+    /// Binds a variable to a summary of the matching rows.
+    Aggregate(Aggregate),
+}
+
+/// `variable = range(from, to, step)`. Needs the variables of its expressions.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Range {
+    /// What it binds.
+    pub variable: Variable,
+    /// The first number.
+    pub from: Expression,
+    /// The number before which it ends.
+    pub to: Expression,
+    /// Without it, 1 or -1, whichever leads towards `to`.
+    pub step: Option<Expression>,
+}
+
+/// `result = fold : { atom }`, over the rows of one relation.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Aggregate {
+    /// What it binds.
+    pub result: Variable,
+    /// How the rows are summed up.
+    pub fold: Fold,
+    /// Its variables are the group, and are needed. Rows that differ only in a [`Term::Any`] column each count.
+    pub atom: Atom,
+}
+
+/// A summary of a group of rows. A column is given by its index in the atom.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Fold {
+    /// How many rows there are; 0 for none.
+    Count,
+    /// The exact sum of a column of numbers; 0 for none, and no value if that sum does not fit in 64 bits.
+    Sum(usize),
+    /// The least of a column of numbers or symbols; no value for none.
+    Min(usize),
+    /// The greatest of a column of numbers or symbols; no value for none.
+    Max(usize),
+}
+
+/// A test of two values of one type. Symbols compare by bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Test {
+    /// `a = b`
+    Equal,
+    /// `a != b`
+    NotEqual,
+    /// `a < b`, and `b > a`
+    Less,
+    /// `a <= b`, and `b >= a`
+    LessOrEqual,
+    /// `contains(a, b)`: a is within b.
+    Contains,
+    /// `!contains(a, b)`
+    NotContains,
+    /// `match(a, b)`: the pattern a matches all of b. A bad pattern has no value.
+    Matches,
+    /// `!match(a, b)`
+    NotMatches,
+}
+
+/// A computation that has one value, or none. Its depth is limited, so it may be walked recursively.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Expression {
+    /// A bound variable.
+    Variable(Variable),
+    /// A constant.
+    Constant(Constant),
+    /// A functor and its arguments.
+    Apply(Functor, Vec<Expression>),
+}
+
+/// An operator or a built-in function. The variants are named after what they are in the language.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[allow(missing_docs)]
+pub enum Functor {
+    Negate,
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    Remainder,
+    Power,
+    BitNot,
+    BitAnd,
+    BitOr,
+    BitXor,
+    ShiftLeft,
+    ShiftRight,
+    ShiftRightUnsigned,
+    LogicalNot,
+    LogicalAnd,
+    LogicalOr,
+    LogicalXor,
+    /// Of two numbers or two symbols.
+    Min,
+    /// Of two numbers or two symbols.
+    Max,
+    /// Of two symbols.
+    Cat,
+    Strlen,
+    Substr,
+    ToNumber,
+    ToString,
+}

@@ -1,0 +1,16 @@
+//! Rows and their changes, in the one encoding that disks, sockets and evaluators share.
+//!
+//! A row is encoded once, where it enters the cluster, and most nodes only pass its bytes on. The encoding describes
+//! itself, so a node can filter, fold or print rows without their schema. Equal rows have equal bytes.
+//!
+//! Bytes come from [`Row::encode`], or from a checksummed disk or a proven peer. Malformed bytes are therefore a broken
+//! invariant, and reading them panics.
+
+mod changes;
+mod row;
+mod tally;
+mod varint;
+
+pub use changes::{Changes, ChangesBuilder, Sign};
+pub use row::{Row, Type, Value};
+pub use tally::Tally;

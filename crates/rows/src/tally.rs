@@ -1,0 +1,137 @@
+//! The net effect of many changes: each row with the sum of its signs.
+//!
+//! A row whose sum returns to zero is forgotten, so the size follows the net effect and not the history. Rows are listed
+//! in an order that depends on the changes alone, never on a hash, so that a simulated run can be replayed.
+
+use std::hash::BuildHasher;
+
+use foldhash::fast::RandomState;
+use hashbrown::{HashTable, hash_table::Entry};
+
+use crate::{Changes, Row, Sign};
+
+/// Forgotten rows are swept out once they outnumber both the counted ones and this.
+const SWEEP_ROWS: usize = 1024;
+
+/// Rows with counts other than zero.
+#[derive(Clone, Debug, Default)]
+pub struct Tally {
+    bytes: Vec<u8>,
+    slots: Vec<Slot>,
+    /// The slots whose count is not zero.
+    index: HashTable<u32>,
+    hasher: RandomState,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Slot {
+    start: usize,
+    length: u32,
+    count: i32,
+}
+
+impl Slot {
+    fn row(self, bytes: &[u8]) -> Row<'_> {
+        Row::from_bytes(&bytes[self.start..][..self.length as usize])
+    }
+}
+
+impl Tally {
+    /// Counts one change, and returns the row's new count.
+    pub fn add(&mut self, sign: Sign, row: Row<'_>) -> i64 {
+        let count = self.add_count(row, sign.count() as i32);
+        if self.slots.len() - self.len() > self.len().max(SWEEP_ROWS) {
+            self.sweep();
+        }
+        count.into()
+    }
+
+    /// Counts every change of a list.
+    pub fn add_all(&mut self, changes: &Changes) {
+        for (sign, row) in changes.iter() {
+            self.add(sign, row);
+        }
+    }
+
+    /// Takes back every change of a list.
+    pub fn subtract_all(&mut self, changes: &Changes) {
+        for (sign, row) in changes.iter() {
+            self.add(-sign, row);
+        }
+    }
+
+    /// The sum of a row's signs.
+    pub fn count(&self, row: Row<'_>) -> i64 {
+        let found = self.index.find(self.hasher.hash_one(row), |&at| self.slots[at as usize].row(&self.bytes) == row);
+        found.map_or(0, |&at| self.slots[at as usize].count.into())
+    }
+
+    /// How many rows have a count.
+    pub fn len(&self) -> usize {
+        self.index.len()
+    }
+
+    /// Whether all changes have cancelled out.
+    pub fn is_empty(&self) -> bool {
+        self.index.is_empty()
+    }
+
+    /// Each row with its count.
+    pub fn iter(&self) -> impl Iterator<Item = (Row<'_>, i64)> {
+        self.slots.iter().filter(|slot| slot.count != 0).map(|slot| (slot.row(&self.bytes), slot.count.into()))
+    }
+
+    /// The shortest list with the same effect. A row appears as often as its count says.
+    pub fn to_changes(&self) -> Changes {
+        let repeated = |(row, count): (_, i64)| {
+            let sign = if count > 0 { Sign::Insert } else { Sign::Delete };
+            std::iter::repeat_n((sign, row), count.unsigned_abs() as usize)
+        };
+        self.iter().flat_map(repeated).collect()
+    }
+
+    fn add_count(&mut self, row: Row<'_>, count: i32) -> i32 {
+        let Tally { bytes, slots, index, hasher } = self;
+        let row_at = |&at: &u32| slots[at as usize].row(bytes);
+        match index.entry(hasher.hash_one(row), |at| row_at(at) == row, |at| hasher.hash_one(row_at(at))) {
+            Entry::Occupied(entry) => {
+                let slot = &mut slots[*entry.get() as usize];
+                slot.count += count;
+                if slot.count == 0 {
+                    entry.remove();
+                }
+                slot.count
+            }
+            Entry::Vacant(entry) => {
+                entry.insert(slots.len() as u32);
+                slots.push(Slot { start: bytes.len(), length: row.as_bytes().len() as u32, count });
+                bytes.extend_from_slice(row.as_bytes());
+                count
+            }
+        }
+    }
+
+    fn sweep(&mut self) {
+        let old = std::mem::take(self);
+        for (row, count) in old.iter() {
+            self.add_count(row, count as i32);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn churn_leaves_only_its_net_effect() {
+        let mut tally = Tally::default();
+        let row = |n: i64| Row::encode([n.into()]);
+        for n in 0..10_000 {
+            tally.add(Sign::Insert, Row::from_bytes(&row(n + 1)));
+            tally.add(Sign::Delete, Row::from_bytes(&row(n)));
+        }
+        assert_eq!(format!("{:?}", tally.to_changes()), "[-(0) +(10000)]");
+        assert!(tally.slots.len() <= 2 * SWEEP_ROWS);
+    }
+}
