@@ -1,0 +1,110 @@
+//! Errors in a text: what, where, and what to do.
+//!
+//! A diagnostic keeps its own excerpt, of bounded size, so it outlives the text and a hostile text cannot make it large.
+
+use std::{fmt, ops::Range};
+
+use annotate_snippets::{AnnotationKind, Level, Renderer, Snippet};
+
+/// An excerpt reaches at most this far before the start of what it marks, and twice as far after.
+const EXCERPT_BYTES: usize = 160;
+
+/// A text, and the name that diagnostics give it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct File {
+    /// As a rule, its path.
+    pub name: String,
+    /// Its contents.
+    pub text: String,
+}
+
+impl File {
+    /// A file with this name and text.
+    pub fn new(name: impl Into<String>, text: impl Into<String>) -> File {
+        File { name: name.into(), text: text.into() }
+    }
+}
+
+/// One error.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Diagnostic {
+    /// What is wrong.
+    pub message: String,
+    /// The name of the file.
+    pub file: String,
+    /// Counted from 1.
+    pub line: usize,
+    /// In characters, counted from 1.
+    pub column: usize,
+    /// What to say of the marked text.
+    pub label: Option<String>,
+    /// What to do.
+    pub help: Option<String>,
+    excerpt: String,
+    marked: Range<usize>,
+}
+
+impl Diagnostic {
+    /// An error at these bytes of a file, which need not hold rules.
+    pub fn new(file: &File, bytes: Range<usize>, message: impl Into<String>) -> Diagnostic {
+        let text = file.text.as_str();
+        let start = text.floor_char_boundary(bytes.start);
+        let line_start = text[..start].rfind('\n').map_or(0, |at| at + 1);
+        let line_end = text[start..].find(['\r', '\n']).map_or(text.len(), |at| start + at);
+        let from = text.ceil_char_boundary(line_start.max(start.saturating_sub(EXCERPT_BYTES)));
+        let to = text.floor_char_boundary(line_end.min(start + 2 * EXCERPT_BYTES));
+        let end = text.floor_char_boundary(bytes.end.clamp(start, to));
+        Diagnostic {
+            message: message.into(),
+            file: file.name.clone(),
+            line: 1 + memchr::memchr_iter(b'\n', &text.as_bytes()[..start]).count(),
+            column: 1 + text[line_start..start].chars().count(),
+            label: None,
+            help: None,
+            excerpt: text[from..to].to_owned(),
+            marked: start - from..end - from,
+        }
+    }
+
+    /// Adds words beside the marked text.
+    pub fn with_label(self, label: impl Into<String>) -> Diagnostic {
+        Diagnostic { label: Some(label.into()), ..self }
+    }
+
+    /// Adds what to do.
+    pub fn with_help(self, help: impl Into<String>) -> Diagnostic {
+        Diagnostic { help: Some(help.into()), ..self }
+    }
+}
+
+impl fmt::Display for Diagnostic {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        // The renderer would count the column from the start of the excerpt, so the place is given apart from it.
+        let place = annotate_snippets::Origin::path(&self.file).line(self.line).char_column(self.column);
+        let mark = AnnotationKind::Primary.span(self.marked.clone()).label(self.label.as_deref());
+        let report = Level::ERROR
+            .primary_title(&self.message)
+            .element(place)
+            .element(Snippet::source(&self.excerpt).line_start(self.line).annotation(mark))
+            .elements(self.help.iter().map(|help| Level::HELP.message(help)));
+        f.write_str(&Renderer::plain().render(&[report]))
+    }
+}
+
+/// All the errors of some files. Where it is returned as an error, there is at least one.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Diagnostics(pub Vec<Diagnostic>);
+
+impl From<Diagnostic> for Diagnostics {
+    fn from(diagnostic: Diagnostic) -> Diagnostics {
+        Diagnostics(vec![diagnostic])
+    }
+}
+
+impl fmt::Display for Diagnostics {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0.iter().map(Diagnostic::to_string).collect::<Vec<_>>().join("\n\n"))
+    }
+}
+
+impl std::error::Error for Diagnostics {}

@@ -1,0 +1,282 @@
+//! What functors, tests and ranges mean.
+//!
+//! Every evaluator calls these, so that all of them agree. `None` is "no value": the rule instance derives nothing.
+//!
+//! Nothing here panics or wraps on any well-typed arguments, and the time taken is linear in their size.
+
+use std::{collections::BTreeMap, fmt::Write as _, io::Write as _};
+
+use cutwater_rows::{Type, Value};
+use regex_automata::meta::Regex;
+use regex_syntax::hir::{Hir, Look};
+
+use crate::plan::{Functor, Test};
+
+/// A longer result of `cat` overflows. Without a limit, forty steps of doubling in one rule would fill any memory.
+pub const MAX_CAT_BYTES: usize = 1 << 20;
+/// A longer pattern is a bad one.
+const MAX_PATTERN_BYTES: usize = 1024;
+/// A pattern with groups and repetitions nested deeper is a bad one.
+const MAX_PATTERN_DEPTH: u32 = 32;
+/// A pattern that compiles to more is a bad one. It also bounds the states that matching remembers.
+const MAX_AUTOMATON_BYTES: usize = 64 << 10;
+/// At this many compiled patterns, a cache starts again.
+const MAX_CACHED_PATTERNS: usize = 64;
+
+impl Functor {
+    /// The type of the result, given that of the first argument.
+    pub fn result(self, first: Type) -> Type {
+        match self {
+            Functor::Min | Functor::Max => first,
+            Functor::Cat | Functor::Substr | Functor::ToString => Type::Symbol,
+            _ => Type::Number,
+        }
+    }
+
+    /// The value for well-typed arguments. A symbol that has to be made is made in `scratch`, which is overwritten.
+    #[inline]
+    pub fn apply<'a>(self, arguments: &[Value<'a>], scratch: &'a mut Vec<u8>) -> Option<Value<'a>> {
+        use Value::{Number, Symbol};
+        match (self, arguments) {
+            (Functor::ToString, &[Number(number)]) => {
+                scratch.clear();
+                write!(scratch, "{number}").ok()?;
+                Some(Symbol(scratch))
+            }
+            (_, &[Number(a)]) => self.apply_to_numbers(a, 0).map(Number),
+            (_, &[Number(a), Number(b)]) => self.apply_to_numbers(a, b).map(Number),
+            (Functor::Min, &[a, b]) => Some(a.min(b)),
+            (Functor::Max, &[a, b]) => Some(a.max(b)),
+            (Functor::Cat, &[Symbol(a), Symbol(b)]) => (a.len() + b.len() <= MAX_CAT_BYTES).then(|| {
+                scratch.clear();
+                scratch.extend_from_slice(a);
+                scratch.extend_from_slice(b);
+                Symbol(scratch)
+            }),
+            (Functor::Strlen, &[Symbol(text)]) => Some(Number(text.len() as i64)),
+            (Functor::Substr, &[Symbol(text), Number(start), Number(length)]) => slice(text, start, length).map(Symbol),
+            (Functor::ToNumber, &[Symbol(text)]) => leading_number(text).map(Number),
+            _ => unreachable!("{self:?} of {arguments:?} is ill typed"),
+        }
+    }
+
+    /// [`Functor::apply`] where the arguments and the result are all numbers. A unary functor ignores `b`.
+    ///
+    /// Shifts work on bits, so they never overflow, and they take the distance modulo 64.
+    #[inline]
+    pub fn apply_to_numbers(self, a: i64, b: i64) -> Option<i64> {
+        match self {
+            Functor::Negate => a.checked_neg(),
+            Functor::Add => a.checked_add(b),
+            Functor::Subtract => a.checked_sub(b),
+            Functor::Multiply => a.checked_mul(b),
+            Functor::Divide => a.checked_div(b),
+            Functor::Remainder => (b != 0).then(|| a.wrapping_rem(b)),
+            Functor::Power => power(a, b),
+            Functor::BitNot => Some(!a),
+            Functor::BitAnd => Some(a & b),
+            Functor::BitOr => Some(a | b),
+            Functor::BitXor => Some(a ^ b),
+            Functor::ShiftLeft => Some(a.wrapping_shl(b as u32)),
+            Functor::ShiftRight => Some(a.wrapping_shr(b as u32)),
+            Functor::ShiftRightUnsigned => Some((a as u64).wrapping_shr(b as u32) as i64),
+            Functor::LogicalNot => Some((a == 0).into()),
+            Functor::LogicalAnd => Some((a != 0 && b != 0).into()),
+            Functor::LogicalOr => Some((a != 0 || b != 0).into()),
+            Functor::LogicalXor => Some(((a != 0) != (b != 0)).into()),
+            Functor::Min => Some(a.min(b)),
+            Functor::Max => Some(a.max(b)),
+            Functor::Cat | Functor::Strlen | Functor::Substr | Functor::ToNumber | Functor::ToString => {
+                unreachable!("{self:?} is not arithmetic")
+            }
+        }
+    }
+}
+
+/// A negative exponent divides, and division truncates.
+fn power(base: i64, exponent: i64) -> Option<i64> {
+    match base {
+        0 => (exponent >= 0).then_some((exponent == 0).into()),
+        1 | -1 => Some(if exponent % 2 == 0 { 1 } else { base }),
+        _ if exponent < 0 => Some(0),
+        _ => base.checked_pow(exponent.try_into().ok()?),
+    }
+}
+
+/// As in Soufflé, a start outside the text gives the empty symbol, and a negative length gives all the rest.
+fn slice(text: &[u8], start: i64, length: i64) -> Option<&[u8]> {
+    let rest = usize::try_from(start).ok().and_then(|start| text.get(start..)).unwrap_or_default();
+    let (taken, after) = rest.split_at(usize::try_from(length).map_or(rest.len(), |length| length.min(rest.len())));
+    let starts_mid_character = |bytes: &[u8]| bytes.first().is_some_and(|byte| byte & 0xc0 == 0x80);
+    (!starts_mid_character(rest) && !starts_mid_character(after)).then_some(taken)
+}
+
+/// As in Soufflé, white space before the number and anything after it are ignored.
+fn leading_number(text: &[u8]) -> Option<i64> {
+    let text = text.trim_ascii_start();
+    let sign = usize::from(matches!(text.first(), Some(b'+' | b'-')));
+    let digits = text[sign..].iter().take_while(|byte| byte.is_ascii_digit()).count();
+    str::from_utf8(&text[..sign + digits]).ok()?.parse().ok()
+}
+
+impl Test {
+    /// Whether two values of one type pass. Only a bad pattern gives no answer.
+    #[inline]
+    pub fn holds(self, a: Value<'_>, b: Value<'_>, patterns: &mut Patterns) -> Option<bool> {
+        match (self, a, b) {
+            (Test::Equal, ..) => Some(a == b),
+            (Test::NotEqual, ..) => Some(a != b),
+            (Test::Less, ..) => Some(a < b),
+            (Test::LessOrEqual, ..) => Some(a <= b),
+            (Test::Contains, Value::Symbol(a), Value::Symbol(b)) => Some(is_within(a, b)),
+            (Test::NotContains, Value::Symbol(a), Value::Symbol(b)) => Some(!is_within(a, b)),
+            (Test::Matches, Value::Symbol(a), Value::Symbol(b)) => patterns.matches(a, b),
+            (Test::NotMatches, Value::Symbol(a), Value::Symbol(b)) => patterns.matches(a, b).map(|matches| !matches),
+            _ => unreachable!("{self:?} of {a:?} and {b:?} is ill typed"),
+        }
+    }
+}
+
+fn is_within(part: &[u8], whole: &[u8]) -> bool {
+    memchr::memmem::find(whole, part).is_some()
+}
+
+/// The patterns of `match` that were used lately, compiled. What it holds changes no result.
+#[derive(Debug, Default)]
+pub struct Patterns(BTreeMap<Box<[u8]>, Option<Regex>>);
+
+impl Patterns {
+    fn matches(&mut self, pattern: &[u8], text: &[u8]) -> Option<bool> {
+        if pattern.len() > MAX_PATTERN_BYTES {
+            return None;
+        }
+        if !self.0.contains_key(pattern) {
+            if self.0.len() == MAX_CACHED_PATTERNS {
+                self.0.clear();
+            }
+            self.0.insert(pattern.into(), compile(pattern));
+        }
+        Some(self.0[pattern].as_ref()?.is_match(text))
+    }
+}
+
+/// An automaton over bytes that must match from end to end.
+fn compile(pattern: &[u8]) -> Option<Regex> {
+    let mut ascii = String::new();
+    for &byte in pattern {
+        if byte.is_ascii() { ascii.write_char(byte.into()) } else { write!(ascii, "\\x{byte:02x}") }.ok()?;
+    }
+    let mut parser =
+        regex_syntax::ParserBuilder::new().unicode(false).utf8(false).nest_limit(MAX_PATTERN_DEPTH).build();
+    let whole = Hir::concat(vec![Hir::look(Look::Start), parser.parse(&ascii).ok()?, Hir::look(Look::End)]);
+    let config = Regex::config()
+        .utf8_empty(false)
+        .which_captures(regex_automata::nfa::thompson::WhichCaptures::Implicit)
+        .nfa_size_limit(Some(MAX_AUTOMATON_BYTES))
+        .hybrid_cache_capacity(MAX_AUTOMATON_BYTES);
+    Regex::builder().configure(config).build_from_hir(&whole).ok()
+}
+
+/// The numbers of `range(from, to, step)`, in order.
+#[derive(Clone, Debug)]
+pub struct Steps {
+    next: i64,
+    step: i64,
+    remaining: u64,
+}
+
+impl Steps {
+    /// From `from` up to, but not including, `to`. As in Soufflé, a step of 0 gives `from` once, unless it is `to`.
+    pub fn new(from: i64, to: i64, step: Option<i64>) -> Steps {
+        let step = step.unwrap_or(if from <= to { 1 } else { -1 });
+        let remaining = match step {
+            0 => (from != to).into(),
+            _ if (step > 0) == (from < to) => from.abs_diff(to).div_ceil(step.unsigned_abs()),
+            _ => 0,
+        };
+        Steps { next: from, step, remaining }
+    }
+
+    /// How many numbers are still to come.
+    pub fn remaining(&self) -> u64 {
+        self.remaining
+    }
+
+    /// Whether the number is among those still to come. It takes constant time.
+    pub fn contains(&self, number: i64) -> bool {
+        let (distance, step) = (i128::from(number) - i128::from(self.next), i128::from(self.step));
+        let index = distance.checked_div(step).unwrap_or(0);
+        index * step == distance && (0..self.remaining.into()).contains(&index)
+    }
+}
+
+impl Iterator for Steps {
+    type Item = i64;
+
+    #[inline]
+    fn next(&mut self) -> Option<i64> {
+        self.remaining = self.remaining.checked_sub(1)?;
+        let number = self.next;
+        self.next = number.wrapping_add(self.step);
+        Some(number)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn applied(functor: Functor, arguments: &[Value]) -> String {
+        functor.apply(arguments, &mut Vec::new()).map_or("none".into(), |value| format!("{value:?}"))
+    }
+
+    #[test]
+    fn arithmetic_that_overflows_has_no_value() {
+        assert_eq!(Functor::Divide.apply_to_numbers(i64::MIN, -1), None);
+        assert_eq!(Functor::Remainder.apply_to_numbers(i64::MIN, -1), Some(0));
+        assert_eq!(Functor::Remainder.apply_to_numbers(1, 0), None);
+        assert_eq!(Functor::Negate.apply_to_numbers(i64::MIN, 0), None);
+        let powers = [(2, 62), (2, 63), (-2, 63), (2, -1), (-1, i64::MAX), (0, 0), (0, -1)].map(|(a, b)| power(a, b));
+        assert_eq!(powers, [Some(1 << 62), None, Some(i64::MIN), Some(0), Some(-1), Some(1), None]);
+    }
+
+    #[test]
+    fn symbols_are_sliced_by_bytes_but_never_within_a_character() {
+        let sliced = |start: i64, length: i64| applied(Functor::Substr, &["éxy".into(), start.into(), length.into()]);
+        assert_eq!([sliced(0, 2), sliced(2, -1), sliced(3, i64::MAX)], [r#""é""#, r#""xy""#, r#""y""#]);
+        assert_eq!([sliced(9, 1), sliced(-1, 1)], [r#""""#; 2]);
+        assert_eq!([sliced(0, 1), sliced(1, 1)], ["none"; 2]);
+    }
+
+    #[test]
+    fn a_number_is_read_from_the_start_of_a_symbol() {
+        let read = ["-12", " +7 ports", "x1", "", "-", "99999999999999999999"];
+        let read = read.map(|text| applied(Functor::ToNumber, &[text.into()]));
+        assert_eq!(read, ["-12", "7", "none", "none", "none", "none"]);
+    }
+
+    #[test]
+    fn a_pattern_matches_the_whole_symbol_or_is_bad() {
+        let mut patterns = Patterns::default();
+        let mut matches = |pattern: &str, text: &str| Test::Matches.holds(pattern.into(), text.into(), &mut patterns);
+        assert_eq!([matches("a|ab", "ab"), matches("..", "é"), matches(r"é\d+\b", "é12")], [Some(true); 3]);
+        assert_eq!([matches("a", "ab"), matches("(.*a*)*b", &"a".repeat(999))], [Some(false); 2]);
+        assert_eq!([matches("(", ""), matches("a)|(b", "a"), matches("((a{1000}){1000}){1000}", "a")], [None; 3]);
+    }
+
+    #[test]
+    fn a_range_ends_before_its_limit_and_never_wraps() {
+        let check = |from, to, step, expected: &[i64]| {
+            let steps = Steps::new(from, to, step);
+            assert!((-9..9).chain([from, to]).all(|number| steps.contains(number) == expected.contains(&number)));
+            assert_eq!(steps.collect::<Vec<_>>(), expected);
+        };
+        check(1, 4, None, &[1, 2, 3]);
+        check(4, 1, None, &[4, 3, 2]);
+        check(1, 6, Some(2), &[1, 3, 5]);
+        check(1, 6, Some(-1), &[]);
+        check(1, 6, Some(0), &[1]);
+        check(6, 6, Some(-1), &[]);
+        check(i64::MIN, i64::MAX, Some(i64::MAX), &[i64::MIN, -1, i64::MAX - 1]);
+    }
+}
