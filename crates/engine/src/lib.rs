@@ -1,5 +1,7 @@
 //! Plans to incremental evaluators: for each change of the inputs, the exact change of every output.
 
+pub mod symbols;
+
 use cutwater_datalog::plan::RelationId;
 use cutwater_rows::Changes;
 
