@@ -1,0 +1,132 @@
+//! The nodes of a cluster: what each does, and where it listens.
+//!
+//! Every host works the layout out for itself, from the network and the flags, and all arrive at the same one.
+
+use cutwater_shell::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Producer, ProgramId};
+
+/// Every node of a cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Layout {
+    /// A [`NodeId`] is an index here.
+    pub nodes: Vec<Node>,
+    /// Among how many shards the tenants are divided.
+    pub shards: u32,
+}
+
+/// One process.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Node {
+    /// Unique in the cluster, such as `log-0` or `reach_eu1-1`.
+    pub name: String,
+    /// The name or address of its machine.
+    pub host: String,
+    /// Where it listens: for HTTP if it is a gateway, and otherwise for other nodes.
+    pub port: u16,
+    /// What it does.
+    pub duty: Duty,
+}
+
+/// What a node does.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Duty {
+    /// It holds a replica of each of some logs.
+    Log {
+        /// Sources, and perhaps the cut log and the registry.
+        logs: Vec<Producer>,
+    },
+    /// It is a copy of a program.
+    Program {
+        /// Which program.
+        program: ProgramId,
+        /// Which copy, from 0.
+        copy: usize,
+    },
+    /// It is a copy of a query evaluator.
+    Query {
+        /// Whose queries it evaluates.
+        shard: Shard,
+        /// Which copy, from 0.
+        copy: usize,
+    },
+    /// It serves HTTP.
+    Gateway,
+}
+
+/// Whose queries an evaluator has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Shard {
+    /// The tenants whose names fall into one of several parts.
+    Tenants {
+        /// Which part, from 0.
+        index: u32,
+        /// How many parts there are.
+        of: u32,
+    },
+    /// The operator's, which see every row and so cannot share a tenant's views.
+    Operator,
+}
+
+impl Shard {
+    /// The owner of the operator's queries, wherever a tenant's name is expected. No tenant's name is empty.
+    pub const OPERATOR: &str = "";
+
+    /// The shard of a tenant, or of the operator, among `shards`.
+    pub fn of(tenant: &[u8], shards: u32) -> Shard {
+        if tenant.is_empty() {
+            return Shard::Operator;
+        }
+        // A checksum is linear, so names that differ in a counter need mixing to spread evenly.
+        let mixed = crc32c::crc32c(tenant).wrapping_mul(0x9e37_79b1);
+        Shard::Tenants { index: ((u64::from(mixed) * u64::from(shards)) >> 32) as u32, of: shards }
+    }
+
+    /// Whether this is the shard of a tenant, or of the operator.
+    pub fn holds(self, tenant: &[u8]) -> bool {
+        match self {
+            Shard::Tenants { of, .. } => self == Shard::of(tenant, of),
+            Shard::Operator => tenant.is_empty(),
+        }
+    }
+}
+
+impl Layout {
+    /// One node.
+    pub fn node(&self, id: NodeId) -> &Node {
+        &self.nodes[id.0]
+    }
+
+    /// The nodes that offer a stream: a log's three replicas, or a program's copies in order.
+    pub fn copies(&self, producer: Producer) -> Vec<NodeId> {
+        self.with_duty(|duty| match duty {
+            Duty::Log { logs } => logs.contains(&producer),
+            Duty::Program { program, .. } => producer == Producer::Program(*program),
+            Duty::Query { .. } | Duty::Gateway => false,
+        })
+    }
+
+    /// The copies of a shard's query evaluator, in order.
+    pub fn evaluators(&self, wanted: Shard) -> Vec<NodeId> {
+        self.with_duty(|duty| matches!(duty, Duty::Query { shard, .. } if *shard == wanted))
+    }
+
+    /// The copies of a stream, in the order in which `reader` would rather read them.
+    ///
+    /// A copy reads the same copy of each program, so that one slow node delays only one of the ways to a tenant.
+    /// Other readers spread over the copies.
+    pub fn copies_for(&self, reader: NodeId, producer: Producer) -> Vec<NodeId> {
+        let mut copies = self.copies(producer);
+        let first = match (&self.node(reader).duty, producer) {
+            (Duty::Program { copy, .. } | Duty::Query { copy, .. }, Producer::Program(_)) => *copy,
+            _ => copies.iter().position(|&copy| copy == reader).unwrap_or(reader.0),
+        } % copies.len();
+        copies.rotate_left(first);
+        copies
+    }
+
+    fn with_duty(&self, wanted: impl Fn(&Duty) -> bool) -> Vec<NodeId> {
+        self.nodes.iter().enumerate().filter(|(_, node)| wanted(&node.duty)).map(|(id, _)| NodeId(id)).collect()
+    }
+}

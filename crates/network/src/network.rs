@@ -1,0 +1,102 @@
+//! A checked network: every name is resolved, all columns agree, and the programs form no cycle.
+
+use std::sync::Arc;
+
+use cutwater_datalog::plan::{Column, Plan, Relation, RelationId};
+use serde::{Deserialize, Serialize};
+
+/// A source's index in [`Network::sources`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SourceId(pub usize);
+
+/// A program's index in [`Network::programs`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ProgramId(pub usize);
+
+/// A view's index in [`Network::views`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ViewId(pub usize);
+
+/// Whatever offers a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Producer {
+    /// The cut log.
+    Cuts,
+    /// The built-in source that holds queries and acknowledgements.
+    Registry,
+    /// A source of the network file.
+    Source(SourceId),
+    /// A program.
+    Program(ProgramId),
+}
+
+/// One relation of a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Output {
+    /// The stream.
+    pub producer: Producer,
+    /// Its index in [`Source::relations`], or in the relations of [`Program::plan`].
+    pub relation: usize,
+}
+
+/// Sources, programs and views. Numbering depends on names and inputs only, not on the order in the file.
+#[derive(Clone, Debug)]
+pub struct Network {
+    /// In the order of their names.
+    pub sources: Vec<Source>,
+    /// Each comes after those that it reads.
+    pub programs: Vec<Program>,
+    /// In the order of their names.
+    pub views: Vec<View>,
+}
+
+/// A replicated log of transactions.
+#[derive(Clone, Debug)]
+pub struct Source {
+    /// Its name.
+    pub name: String,
+    /// Its schema.
+    pub relations: Arc<[Relation]>,
+}
+
+/// Rules over the relations of sources and other programs.
+#[derive(Clone, Debug)]
+pub struct Program {
+    /// Its name.
+    pub name: String,
+    /// Its rules. Programs with the same files share them.
+    pub plan: Arc<Plan>,
+    /// Each input of the plan, and the distinct relations of which it is the set union.
+    pub inputs: Vec<(RelationId, Vec<Output>)>,
+    /// The sources that it depends on, through any path, in order.
+    pub sources: Vec<SourceId>,
+}
+
+/// A relation that queries can read.
+#[derive(Clone, Debug)]
+pub struct View {
+    /// Its name.
+    pub name: String,
+    /// Its columns.
+    pub columns: Vec<Column>,
+    /// The distinct relations of which it is the set union.
+    pub from: Vec<Output>,
+    /// Who sees which rows.
+    pub audience: Audience,
+    /// The sources that it depends on, through any path, in order.
+    pub sources: Vec<SourceId>,
+}
+
+/// Who may read a view, besides the operator, who sees every row of every view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Audience {
+    /// Each tenant sees the rows that hold its name in this column.
+    Tenant {
+        /// The index of a column of symbols.
+        column: usize,
+    },
+    /// Every tenant sees every row.
+    Public,
+    /// Nobody.
+    Operator,
+}

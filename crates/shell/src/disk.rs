@@ -1,0 +1,47 @@
+//! A node's folder: a flat set of files that only grow at the end.
+//!
+//! A loss of power may drop or tear whatever was written to a file since its last [`File::sync`], and may undo the
+//! creations, renames and removals since the last [`Disk::sync_names`].
+
+use std::{io, sync::Arc};
+
+use bytes::Bytes;
+
+/// A folder.
+pub trait Disk: Send + Sync {
+    /// The names of its files, in order.
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// Opens a file, and creates it if there is none. A file has one writer at a time.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+
+    /// Gives a file another name, in one step, in place of any file that had it.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Removes a file, if it exists. Whoever has it open can still read it.
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Makes creations, renames and removals durable.
+    fn sync_names(&self) -> io::Result<()>;
+
+    /// How many more bytes could be written.
+    fn free_bytes(&self) -> io::Result<u64>;
+}
+
+/// An open file.
+pub trait File: Send + Sync {
+    /// Its length in bytes.
+    fn size(&self) -> u64;
+
+    /// Writes at the end. After an error, any prefix of the bytes may have been written.
+    fn append(&self, bytes: &[u8]) -> io::Result<()>;
+
+    /// Exactly `length` bytes from `offset` on.
+    fn read(&self, offset: u64, length: usize) -> io::Result<Bytes>;
+
+    /// Drops all that lies beyond `size`.
+    fn truncate(&self, size: u64) -> io::Result<()>;
+
+    /// Makes durable all that was written before the call.
+    fn sync(&self) -> io::Result<()>;
+}

@@ -1,0 +1,24 @@
+//! Slow work, such as an fsync or a compaction, moved off a role's thread.
+
+use std::sync::mpsc;
+
+use crate::Io;
+
+/// The result of work on another thread. Jobs never wait for one another, so a role limits how many it starts.
+#[derive(Debug)]
+pub struct Job<T>(mpsc::Receiver<T>);
+
+impl<T: Send + 'static> Job<T> {
+    /// Starts the work. The role is polled once it has finished.
+    pub fn start(io: &mut dyn Io, work: impl FnOnce() -> T + Send + 'static) -> Self {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        // The role may have dropped the job, and then wants no result.
+        io.spawn(Box::new(move || drop(sender.send(work()))));
+        Job(receiver)
+    }
+
+    /// The result, once, when the work has finished.
+    pub fn finished(&mut self) -> Option<T> {
+        self.0.try_recv().ok()
+    }
+}

@@ -1,0 +1,15 @@
+//! What a node needs from the world: links to other nodes, a clock, a disk, and threads for slow work.
+//!
+//! Every node is a [`Role`]: a state machine that touches the world only through [`Io`]. So the same code runs as a
+//! process with real sockets and files, and in a simulation where a seed decides all that happens.
+
+mod disk;
+mod io;
+mod job;
+pub mod record;
+mod time;
+
+pub use disk::{Disk, File};
+pub use io::{Event, Io, Link, NodeId, Role, Service, Stop, decode};
+pub use job::Job;
+pub use time::Moment;

@@ -1,0 +1,194 @@
+//! Follows one stream at one of its copies, and moves to another copy that is further on.
+//!
+//! Silence alone is never taken for death: it only makes the follower ask the other copies how far they have come. It
+//! moves if one of them had a cut that, a moment later, has still not come. So a dead, paused, cut off or slow copy costs
+//! a fraction of a second, and copies that are all busy with the same large cut cost nothing.
+
+use std::time::Duration;
+
+use cutwater_network::Producer;
+use cutwater_shell::{Io, Link, Moment, NodeId, Service};
+
+use crate::{
+    Cut, Epoch, Extent, Input, Selection,
+    frame::{CREDIT_BYTES, Request},
+};
+
+/// After this long without a frame, and again each time that it passes, the other copies are asked.
+const SILENCE: Duration = Duration::from_millis(200);
+/// They are asked this often in any case, which finds a copy that talks but lags, and a way back to the preferred one.
+const ROUTINE: Duration = Duration::from_secs(3);
+/// How much later than at another copy a cut may come.
+const GRACE: Duration = Duration::from_millis(150);
+/// The wait before trying again once every copy has hung up, which doubles up to `LONGEST_RETRY`.
+const FIRST_RETRY: Duration = Duration::from_millis(20);
+const LONGEST_RETRY: Duration = Duration::from_millis(500);
+
+/// How far a reader has come in a stream; `None` until it has a whole snapshot.
+pub(crate) type Place = Option<(Epoch, Cut)>;
+
+pub(crate) struct Follower {
+    producer: Producer,
+    selections: Vec<Selection>,
+    /// The preferred one first.
+    copies: Vec<Copy>,
+    /// The copy that is being read, or that is to be tried next.
+    current: usize,
+    subscribed: bool,
+    /// The credit that has been used and not given again.
+    used: usize,
+    /// When a frame last came, or the reader last held back its credit.
+    heard: Moment,
+    /// When rows last came of a cut that is still unfinished.
+    mid_cut: Option<Moment>,
+    asked: Moment,
+    rival: Option<Rival>,
+    retry_at: Moment,
+    hang_ups: u32,
+}
+
+struct Copy {
+    node: NodeId,
+    link: Option<Link>,
+    answer_due: bool,
+}
+
+/// A copy to move to, unless the current one reaches `upper` by the deadline.
+struct Rival {
+    copy: usize,
+    upper: (Epoch, Cut),
+    deadline: Moment,
+}
+
+impl Follower {
+    pub(crate) fn new(input: Input) -> Self {
+        Follower {
+            producer: input.producer,
+            selections: input.selections,
+            copies: input.copies.into_iter().map(|node| Copy { node, link: None, answer_due: false }).collect(),
+            current: 0,
+            subscribed: false,
+            used: 0,
+            heard: Moment::START,
+            mid_cut: None,
+            asked: Moment::START,
+            rival: None,
+            retry_at: Moment::START,
+            hang_ups: 0,
+        }
+    }
+
+    pub(crate) fn producer(&self) -> Producer {
+        self.producer
+    }
+
+    /// The copy at the other end of a link, if the link is one of this follower's.
+    pub(crate) fn copy_on(&self, link: Link) -> Option<usize> {
+        self.copies.iter().position(|copy| copy.link == Some(link))
+    }
+
+    /// A frame of the subscription has come.
+    pub(crate) fn hear(&mut self, now: Moment, weight: usize, mid_cut: bool) {
+        self.used += weight;
+        self.heard = now;
+        self.mid_cut = mid_cut.then_some(now);
+        self.hang_ups = 0;
+    }
+
+    /// A copy has said how far it has come.
+    pub(crate) fn hear_extent(&mut self, now: Moment, copy: usize, extent: Option<Extent>, place: Place) {
+        self.copies[copy].answer_due = false;
+        let Some(Extent { epoch, upper, .. }) = extent.filter(|_| copy != self.current) else { return };
+        let flowing = now - self.heard < SILENCE && self.mid_cut.is_none();
+        if copy == 0 && flowing && place.is_some() && Some((epoch, upper)) >= place {
+            self.rival = Some(Rival { copy, upper: (epoch, Cut(u64::MAX)), deadline: now });
+        } else if Some((epoch, upper)) > place && self.rival.is_none() {
+            self.rival = Some(Rival { copy, upper: (epoch, upper), deadline: now + GRACE });
+        }
+    }
+
+    /// The link to a copy has closed.
+    pub(crate) fn hung_up(&mut self, now: Moment, copy: usize) {
+        self.copies[copy].link = None;
+        self.copies[copy].answer_due = false;
+        if copy == self.current {
+            self.subscribed = false;
+            self.current = (copy + 1) % self.copies.len();
+            self.hang_ups += 1;
+            let rounds = self.hang_ups / self.copies.len() as u32;
+            let wait = if rounds == 0 { Duration::ZERO } else { FIRST_RETRY * (1 << (rounds - 1).min(8)) };
+            self.retry_at = now + wait.min(LONGEST_RETRY);
+        }
+    }
+
+    /// Subscribes after `place` if there is no subscription, or a better one to be had. Returns whether it did.
+    pub(crate) fn resubscribe(&mut self, io: &mut dyn Io, place: Place) -> bool {
+        let now = io.now();
+        if let Some(rival) = self.rival.take_if(|rival| now >= rival.deadline || place >= Some(rival.upper)) {
+            let still_sending = self.mid_cut.is_some_and(|last| now - last < SILENCE);
+            if place < Some(rival.upper) && !still_sending && rival.copy != self.current {
+                self.leave(io);
+                self.current = rival.copy;
+            }
+        }
+        if self.subscribed || now < self.retry_at {
+            return false;
+        }
+        let link = self.link(io, self.current);
+        io.send(
+            link,
+            &Request::Subscribe { producer: self.producer, selections: self.selections.clone(), after: place },
+        );
+        (self.subscribed, self.used, self.heard, self.mid_cut) = (true, 0, now, None);
+        true
+    }
+
+    /// Gives credit if more is `wanted`, asks the other copies if that is due, and says when to be polled again.
+    pub(crate) fn poll(&mut self, io: &mut dyn Io, wanted: bool) -> Moment {
+        let now = io.now();
+        if !self.subscribed {
+            return self.retry_at;
+        }
+        if !wanted {
+            // No copy is to blame while the reader itself holds the stream back.
+            (self.heard, self.rival) = (now, None);
+            return Moment::NEVER;
+        }
+        if self.used >= CREDIT_BYTES / 2 {
+            let link = self.link(io, self.current);
+            io.send(link, &Request::Credit(std::mem::take(&mut self.used)));
+        }
+        if self.copies.len() == 1 {
+            return Moment::NEVER;
+        }
+        if now >= self.next_question() {
+            self.ask_the_others(io);
+        }
+        self.next_question().min(self.rival.as_ref().map_or(Moment::NEVER, |rival| rival.deadline))
+    }
+
+    fn next_question(&self) -> Moment {
+        (self.heard.max(self.asked) + SILENCE).min(self.asked + ROUTINE)
+    }
+
+    fn ask_the_others(&mut self, io: &mut dyn Io) {
+        self.asked = io.now();
+        for copy in 0..self.copies.len() {
+            if copy != self.current && !std::mem::replace(&mut self.copies[copy].answer_due, true) {
+                let link = self.link(io, copy);
+                io.send(link, &Request::Ask(self.producer));
+            }
+        }
+    }
+
+    fn leave(&mut self, io: &mut dyn Io) {
+        let copy = &mut self.copies[self.current];
+        copy.link.take().into_iter().for_each(|link| io.close(link));
+        (copy.answer_due, self.subscribed, self.retry_at) = (false, false, Moment::START);
+    }
+
+    fn link(&mut self, io: &mut dyn Io, copy: usize) -> Link {
+        let Copy { node, link, .. } = &mut self.copies[copy];
+        *link.get_or_insert_with(|| io.connect(*node, Service::Stream))
+    }
+}

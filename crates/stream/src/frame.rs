@@ -1,0 +1,119 @@
+//! What a reader and a producer say to each other.
+//!
+//! A link carries at most one subscription. Its chunks come in the order of their cuts, and a cut is whole once progress
+//! has reached it or a later cut has begun. Silence means nothing.
+
+use cutwater_network::{Producer, Shard};
+use cutwater_rows::{Changes, Value};
+use serde::{Deserialize, Serialize};
+
+use crate::{Cut, Epoch};
+
+/// A chunk ends with the row that takes it to this size.
+pub(crate) const CHUNK_BYTES: usize = 64 << 10;
+/// How much a producer may send before the reader has asked for more.
+pub(crate) const CREDIT_BYTES: usize = 512 << 10;
+/// What a frame counts for beyond its rows: about what it takes to hold one.
+const FRAME_BYTES: usize = 96;
+
+/// From a reader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Send these parts of a stream: the cuts after the given one, or else the snapshot and all that follows.
+    Subscribe { producer: Producer, selections: Vec<Selection>, after: Option<(Epoch, Cut)> },
+    /// Send this many bytes more.
+    Credit(usize),
+    /// Say how far a stream has come.
+    Ask(Producer),
+}
+
+/// From a producer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Frame {
+    /// The snapshot at `since` follows, as the chunks of that cut.
+    Begin { epoch: Epoch, since: Cut },
+    /// Some rows of a cut.
+    Rows(Chunk),
+    /// Every cut up to `upper` has been sent whole. The floor travels down the network with it.
+    Progress { upper: Cut, floor: Cut },
+    /// What the reader needs next has been compacted, or belongs to an earlier epoch.
+    Gone,
+    /// The answer to [`Request::Ask`]; `None` if the stream has not begun.
+    Extent(Option<Extent>),
+}
+
+impl Frame {
+    /// How much credit it uses.
+    pub(crate) fn weight(&self) -> usize {
+        match self {
+            Frame::Rows(chunk) => chunk.weight(),
+            Frame::Progress { .. } => FRAME_BYTES,
+            Frame::Begin { .. } | Frame::Gone | Frame::Extent(_) => 0,
+        }
+    }
+}
+
+/// Some changes of one relation at one cut.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Chunk {
+    pub(crate) cut: Cut,
+    pub(crate) relation: usize,
+    pub(crate) changes: Changes,
+}
+
+impl Chunk {
+    pub(crate) fn weight(&self) -> usize {
+        FRAME_BYTES + self.changes.size()
+    }
+
+    /// Divides any number of changes into chunks.
+    pub(crate) fn split(cut: Cut, relation: usize, mut changes: Changes) -> impl Iterator<Item = Chunk> {
+        std::iter::from_fn(move || {
+            (!changes.is_empty()).then(|| Chunk { cut, relation, changes: changes.split_front(CHUNK_BYTES) })
+        })
+    }
+}
+
+/// What a copy of a stream can serve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// The history to which its cuts belong.
+    pub epoch: Epoch,
+    /// The cut of its snapshot. It is never above the floor.
+    pub since: Cut,
+    /// The last cut that it has whole.
+    pub upper: Cut,
+}
+
+/// Some rows of one relation that a reader wants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Selection {
+    /// The producer's number for the relation.
+    pub relation: usize,
+    /// The number under which the reader gets its rows.
+    pub label: usize,
+    /// If given, only the rows that name a tenant of this shard in this column.
+    pub tenants: Option<(usize, Shard)>,
+}
+
+impl Selection {
+    /// All rows of a relation.
+    pub fn all(relation: usize, label: usize) -> Self {
+        Selection { relation, label, tenants: None }
+    }
+
+    /// What it selects of a chunk, if anything.
+    pub(crate) fn apply(&self, chunk: &Chunk) -> Option<Chunk> {
+        if chunk.relation != self.relation {
+            return None;
+        }
+        let changes = match self.tenants {
+            None => chunk.changes.clone(),
+            Some((column, shard)) => {
+                let held = |value| matches!(value, Value::Symbol(tenant) if shard.holds(tenant));
+                chunk.changes.iter().filter(|(_, row)| row.values().nth(column).is_some_and(held)).collect()
+            }
+        };
+        (!changes.is_empty()).then_some(Chunk { cut: chunk.cut, relation: self.label, changes })
+    }
+}

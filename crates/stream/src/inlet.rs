@@ -1,0 +1,166 @@
+//! The reading end: several streams in, whole cuts out.
+//!
+//! An inlet is a follower for each input and the multiplexer behind them. All that it releases belongs to one epoch. When
+//! that cannot go on, because the epoch has ended or the floor has passed the reader by, the node stops and starts afresh.
+
+use cutwater_network::{Layout, Producer};
+use cutwater_shell::{Event, Io, Link, Moment, NodeId, Stop, decode};
+
+use crate::{
+    Cut, Delta, Epoch, Selection,
+    follower::{Follower, Place},
+    frame::Frame,
+    multiplexer::Multiplexer,
+};
+
+/// One stream to follow.
+#[derive(Clone, Debug)]
+pub struct Input {
+    /// The stream.
+    pub producer: Producer,
+    /// The nodes that offer it, the preferred one first.
+    pub copies: Vec<NodeId>,
+    /// What is wanted of it. With none, only its progress comes.
+    pub selections: Vec<Selection>,
+}
+
+impl Input {
+    /// The inputs that bring `reader` these selections: one for each producer among them.
+    pub fn gather(
+        layout: &Layout,
+        reader: NodeId,
+        wanted: impl IntoIterator<Item = (Producer, Selection)>,
+    ) -> Vec<Input> {
+        let mut wanted: Vec<_> = wanted.into_iter().collect();
+        wanted.sort_by_key(|&(producer, _)| producer);
+        let input = |same: &[(Producer, Selection)]| Input {
+            producer: same[0].0,
+            copies: layout.copies_for(reader, same[0].0),
+            selections: same.iter().map(|&(_, selection)| selection).collect(),
+        };
+        wanted.chunk_by(|a, b| a.0 == b.0).map(input).collect()
+    }
+}
+
+/// Follows some streams, and releases each cut once all of them have reached it.
+pub struct Inlet {
+    followers: Vec<Follower>,
+    multiplexer: Multiplexer,
+    resume: Place,
+    epoch: Option<Epoch>,
+    floor: Cut,
+}
+
+impl Inlet {
+    /// Follows at least one input. Its snapshot is as early as the inputs allow, which is never above the floor.
+    pub fn new(inputs: Vec<Input>) -> Self {
+        Self::resuming(inputs, None)
+    }
+
+    /// The same, but if the inputs are of the given epoch, its snapshot is no earlier than the given cut.
+    pub fn resuming(inputs: Vec<Input>, resume: Option<(Epoch, Cut)>) -> Self {
+        assert!(!inputs.is_empty(), "an inlet needs an input to learn of cuts");
+        let multiplexer = Multiplexer::new(inputs.len(), Cut(0));
+        let followers = inputs.into_iter().map(Follower::new).collect();
+        Inlet { followers, multiplexer, resume, epoch: None, floor: Cut(0) }
+    }
+
+    /// The epoch of all that it releases. It is known by the first release.
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.epoch
+    }
+
+    /// The highest floor that an input has told of.
+    pub fn floor(&self) -> Cut {
+        self.floor
+    }
+
+    /// The input that is furthest behind: the one that the next cut waits for.
+    pub fn slowest(&self) -> Producer {
+        let input = (0..self.followers.len()).min_by_key(|&input| self.multiplexer.upper(input)).expect("an input");
+        self.followers[input].producer()
+    }
+
+    /// Whether a link is one of this inlet's. A node with several inlets asks each.
+    pub fn owns(&self, link: Link) -> bool {
+        self.find(link).is_some()
+    }
+
+    /// Takes an event on a link of `Service::Stream` that this node dialed.
+    pub fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Stop> {
+        let Some((input, copy)) = self.find(link) else { return Ok(()) };
+        let Event::Received(message) = event else {
+            self.followers[input].hung_up(io.now(), copy);
+            return Ok(());
+        };
+        let frame: Frame = decode(&message)?;
+        let (weight, mid_cut) = (frame.weight(), !matches!(frame, Frame::Progress { .. }));
+        match frame {
+            Frame::Extent(extent) => {
+                let place = self.place(input);
+                self.followers[input].hear_extent(io.now(), copy, extent, place);
+                return Ok(());
+            }
+            Frame::Gone if self.place(input).is_some() => {
+                return Err(Stop::new(format!("{:?} no longer has what comes next", self.followers[input].producer())));
+            }
+            Frame::Begin { epoch, since } if self.admits(epoch)? => self.multiplexer.begin(input, since),
+            Frame::Begin { .. } | Frame::Gone => {
+                io.close(link);
+                self.followers[input].hung_up(io.now(), copy);
+                return Ok(());
+            }
+            Frame::Rows(chunk) => self.multiplexer.receive(input, chunk),
+            Frame::Progress { upper, floor } => {
+                self.multiplexer.advance(input, upper);
+                self.floor = self.floor.max(floor);
+            }
+        }
+        self.followers[input].hear(io.now(), weight, mid_cut);
+        Ok(())
+    }
+
+    /// The next delta that every input has reached. Call it until it gives `None`, or to hold the inputs back, don't.
+    ///
+    /// The first is a snapshot. Cuts that are passed over changed nothing, and a delta may be empty, to show progress.
+    /// Rows come under their selection's label, and a row that several inputs have comes once for each.
+    pub fn release(&mut self) -> Option<Delta> {
+        self.multiplexer.release()
+    }
+
+    /// Keeps the subscriptions going. Call it after releasing.
+    pub fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        let mut deadline = Moment::NEVER;
+        for input in 0..self.followers.len() {
+            let place = self.place(input);
+            if self.followers[input].resubscribe(io, place) {
+                self.multiplexer.rewind(input);
+            }
+            deadline = deadline.min(self.followers[input].poll(io, self.multiplexer.wants(input)));
+        }
+        deadline
+    }
+
+    /// Whether a snapshot of this epoch can be used. One of an earlier epoch comes from a copy that has yet to notice.
+    fn admits(&mut self, epoch: Epoch) -> Result<bool, Stop> {
+        match self.epoch {
+            Some(known) if epoch > known => Err(Stop::new("a new epoch has begun")),
+            Some(known) => Ok(epoch == known),
+            None => {
+                if let Some((_, start)) = self.resume.filter(|&(resumed, _)| resumed == epoch) {
+                    self.multiplexer = Multiplexer::new(self.followers.len(), start);
+                }
+                self.epoch = Some(epoch);
+                Ok(true)
+            }
+        }
+    }
+
+    fn place(&self, input: usize) -> Place {
+        self.epoch.zip(self.multiplexer.upper(input))
+    }
+
+    fn find(&self, link: Link) -> Option<(usize, usize)> {
+        self.followers.iter().enumerate().find_map(|(input, follower)| Some((input, follower.copy_on(link)?)))
+    }
+}

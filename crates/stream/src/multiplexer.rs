@@ -1,0 +1,133 @@
+//! The multiplexer: merges a fan-in's input streams into one serial order of cuts.
+//!
+//! Two arms of a diamond deliver the same cut at different times. Releasing one without the other would show a state that
+//! the sources were never in, so a cut waits here until every input has reached it.
+//!
+//! The inputs' snapshots may be of different cuts. The first release is a snapshot of them all at the latest of those,
+//! with the deltas up to there folded in. After it, cuts are released once each, in order. More of an input is wanted only
+//! while less than `WINDOW_BYTES` of it is held, or while the next cut waits for it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use cutwater_rows::Tally;
+
+use crate::{Cut, Delta, frame::Chunk};
+
+const WINDOW_BYTES: usize = 256 << 10;
+
+pub(crate) struct Multiplexer {
+    arms: Vec<Arm>,
+    state: State,
+}
+
+enum State {
+    /// The first release will be at `start` or later.
+    Loading { start: Cut },
+    /// All up to `upper` has been released.
+    Flowing { upper: Cut },
+}
+
+/// What has come of one input, and has not been released.
+#[derive(Default)]
+struct Arm {
+    /// The last cut that has come whole; `None` until the snapshot has.
+    upper: Option<Cut>,
+    since: Cut,
+    chunks: VecDeque<Chunk>,
+    bytes: usize,
+    /// While loading, the net effect of the chunks up to the start, by relation.
+    folded: BTreeMap<usize, Tally>,
+}
+
+impl Arm {
+    fn take_through(&mut self, cut: Cut) -> Option<Chunk> {
+        let chunk = self.chunks.pop_front_if(|chunk| chunk.cut <= cut)?;
+        self.bytes -= chunk.weight();
+        Some(chunk)
+    }
+}
+
+impl Multiplexer {
+    /// A multiplexer that releases nothing before the cut `start`.
+    pub(crate) fn new(inputs: usize, start: Cut) -> Self {
+        Multiplexer { arms: (0..inputs).map(|_| Arm::default()).collect(), state: State::Loading { start } }
+    }
+
+    /// The last cut that has come whole from an input.
+    pub(crate) fn upper(&self, input: usize) -> Option<Cut> {
+        self.arms[input].upper
+    }
+
+    /// An input starts with its snapshot at `since`.
+    pub(crate) fn begin(&mut self, input: usize, since: Cut) {
+        let State::Loading { start } = &mut self.state else { panic!("a snapshot after the first release") };
+        *start = since.max(*start);
+        self.arms[input] = Arm { since, ..Arm::default() };
+    }
+
+    /// Some rows of an input have come, and so every earlier cut is whole.
+    pub(crate) fn receive(&mut self, input: usize, chunk: Chunk) {
+        let arm = &mut self.arms[input];
+        assert!(arm.upper < Some(chunk.cut), "rows of cut {} after it was whole", chunk.cut);
+        if chunk.cut > arm.since {
+            arm.upper = Some(chunk.cut.previous());
+        }
+        arm.bytes += chunk.weight();
+        arm.chunks.push_back(chunk);
+    }
+
+    /// An input has sent all of its rows up to a cut.
+    pub(crate) fn advance(&mut self, input: usize, upper: Cut) {
+        let arm = &mut self.arms[input];
+        assert!(arm.upper <= Some(upper), "progress went back to cut {upper}");
+        arm.upper = Some(upper);
+    }
+
+    /// Forgets what has come of an input's unfinished cut, as another copy will send that cut from its start.
+    pub(crate) fn rewind(&mut self, input: usize) {
+        let arm = &mut self.arms[input];
+        while let Some(chunk) = arm.chunks.pop_back_if(|chunk| Some(chunk.cut) > arm.upper) {
+            arm.bytes -= chunk.weight();
+        }
+    }
+
+    /// Whether more of an input should be asked for.
+    pub(crate) fn wants(&self, input: usize) -> bool {
+        let arm = &self.arms[input];
+        let holds_no_whole_cut = arm.chunks.front().is_none_or(|chunk| Some(chunk.cut) > arm.upper);
+        arm.bytes < WINDOW_BYTES || holds_no_whole_cut && (arm.upper.is_none() || arm.upper == self.reached())
+    }
+
+    /// The next cut that has rows, or else the last cut that every input has reached, without rows.
+    pub(crate) fn release(&mut self) -> Option<Delta> {
+        let delta = match self.state {
+            State::Loading { start } => self.load(start)?,
+            State::Flowing { upper } => {
+                let reached = self.reached().filter(|&reached| reached > upper)?;
+                let cut = self.arms.iter().filter_map(|arm| Some(arm.chunks.front()?.cut)).fold(reached, Cut::min);
+                let chunks = self.arms.iter_mut().flat_map(|arm| std::iter::from_fn(|| arm.take_through(cut)));
+                Delta { cut, changes: chunks.map(|chunk| (chunk.relation, chunk.changes)).collect() }
+            }
+        };
+        self.state = State::Flowing { upper: delta.cut };
+        Some(delta)
+    }
+
+    fn load(&mut self, start: Cut) -> Option<Delta> {
+        for arm in &mut self.arms {
+            // Only whole cuts are folded, as an unfinished one may yet be rewound.
+            while let Some(chunk) = arm.upper.and_then(|upper| arm.take_through(upper.min(start))) {
+                arm.folded.entry(chunk.relation).or_default().add_all(&chunk.changes);
+            }
+        }
+        self.reached().filter(|&reached| reached >= start)?;
+        let folded = self.arms.iter_mut().flat_map(|arm| std::mem::take(&mut arm.folded));
+        let changes = folded.filter(|(_, rows)| !rows.is_empty()).map(|(relation, rows)| (relation, rows.to_changes()));
+        Some(Delta { cut: start, changes: changes.collect() })
+    }
+
+    /// The last cut that every input has reached.
+    fn reached(&self) -> Option<Cut> {
+        self.arms.iter().map(|arm| arm.upper).min().flatten()
+    }
+}

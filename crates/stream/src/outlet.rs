@@ -1,0 +1,187 @@
+//! The serving end: sends each reader what it has yet to get of a stream, as far as its credit goes.
+//!
+//! A reader that keeps up is served from the tail in memory, and one that does not from disk, a few blocks at a turn. All
+//! that is kept for a reader is its place, so a slow one costs the producer nothing and delays nobody.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use cutwater_network::Producer;
+use cutwater_shell::{Event, Io, Link, Moment, Stop, decode};
+
+use crate::{
+    Cut, Epoch, Selection, Stream,
+    frame::{CREDIT_BYTES, Chunk, Frame, Request},
+    stream::{Content, Page},
+};
+
+/// How many blocks one reader is served before the node attends to anything else.
+const BLOCKS_PER_TURN: usize = 16;
+/// Compaction waits for a reader below the floor while that reader is served at least this often.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// The streams of one node, and their readers.
+#[derive(Default)]
+pub struct Outlet {
+    offers: BTreeMap<Producer, Offer>,
+    subscriptions: BTreeMap<Link, Producer>,
+}
+
+struct Offer {
+    stream: Stream,
+    readers: BTreeMap<Link, Reader>,
+    /// Whether a reader may have something to be sent.
+    stirred: bool,
+}
+
+struct Reader {
+    selections: Vec<Selection>,
+    /// The last cut that the reader has whole.
+    has: Option<(Epoch, Cut)>,
+    next: Next,
+    credit: isize,
+    served: Moment,
+}
+
+/// What to send a reader next, within one run of the stream.
+#[derive(Clone, Copy)]
+enum Next {
+    Undecided,
+    Snapshot { run: u64, since: Cut, block: usize },
+    Deltas { run: u64, block: u64, chunk: usize },
+    Nothing,
+}
+
+impl Outlet {
+    /// Serves a stream from now on.
+    pub fn offer(&mut self, producer: Producer, stream: Stream) {
+        self.offers.insert(producer, Offer { stream, readers: BTreeMap::new(), stirred: false });
+    }
+
+    /// A stream that is on offer.
+    pub fn stream(&self, producer: Producer) -> &Stream {
+        &self.offers[&producer].stream
+    }
+
+    /// A stream that is on offer, to write to. Its readers are served at the next poll.
+    pub fn stream_mut(&mut self, producer: Producer) -> &mut Stream {
+        let offer = self.offers.get_mut(&producer).expect("a stream that is on offer");
+        offer.stirred = true;
+        &mut offer.stream
+    }
+
+    /// Takes an event on a link of `Service::Stream` that another node dialed.
+    pub fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Stop> {
+        let Event::Received(message) = event else {
+            if let Some(offer) = self.subscriptions.remove(&link).and_then(|producer| self.offers.get_mut(&producer)) {
+                offer.readers.remove(&link);
+            }
+            return Ok(());
+        };
+        match decode(&message)? {
+            Request::Subscribe { producer, selections, after } => {
+                let offer = self.offers.get_mut(&producer).ok_or_else(|| Stop::new("asked for another's stream"))?;
+                let credit = CREDIT_BYTES as isize;
+                let reader = Reader { selections, has: after, next: Next::Undecided, credit, served: io.now() };
+                offer.readers.insert(link, reader);
+                offer.stirred = true;
+                self.subscriptions.insert(link, producer);
+            }
+            Request::Credit(bytes) => {
+                if let Some(offer) = self.subscriptions.get(&link).and_then(|producer| self.offers.get_mut(producer)) {
+                    offer.readers.entry(link).and_modify(|reader| reader.credit += bytes as isize);
+                    offer.stirred = true;
+                }
+            }
+            Request::Ask(producer) => {
+                io.send(link, &Frame::Extent(self.offers.get(&producer).and_then(|offer| offer.stream.extent())));
+            }
+        }
+        Ok(())
+    }
+
+    /// Serves the readers, and compacts.
+    pub fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
+        let (now, mut deadline) = (io.now(), Moment::NEVER);
+        for Offer { stream, readers, stirred } in self.offers.values_mut() {
+            if let Some(content) = stream.content().filter(|_| std::mem::take(stirred)) {
+                for (&link, reader) in readers.iter_mut() {
+                    *stirred |= reader.serve(io, link, content)?;
+                }
+            }
+            let below = |reader: &Reader, cut| reader.has.is_none_or(|(_, has)| has < cut);
+            let needed = |cut| readers.values().any(|reader| below(reader, cut) && now - reader.served < PATIENCE);
+            deadline = deadline.min(stream.compact(io, needed)?).min(if *stirred { now } else { Moment::NEVER });
+        }
+        Ok(deadline)
+    }
+}
+
+impl Reader {
+    /// Takes one turn, and returns whether there is more that could be sent at once.
+    fn serve(&mut self, io: &mut dyn Io, link: Link, content: &Content) -> Result<bool, Stop> {
+        let extent = content.extent;
+        for _ in 0..BLOCKS_PER_TURN {
+            if self.credit <= 0 {
+                return Ok(false);
+            }
+            self.next = match self.next {
+                Next::Nothing => return Ok(false),
+                Next::Undecided => match self.has {
+                    None => {
+                        self.send(io, link, Frame::Begin { epoch: extent.epoch, since: extent.since });
+                        Next::Snapshot { run: content.run, since: extent.since, block: 0 }
+                    }
+                    Some(has) if has > (extent.epoch, extent.upper) => return Ok(false),
+                    Some(has) if has < (extent.epoch, extent.since) => self.give_up(io, link),
+                    Some((_, cut)) => Next::Deltas { run: content.run, block: content.block_after(cut), chunk: 0 },
+                },
+                Next::Snapshot { run, since, block } if (run, since) == (content.run, extent.since) => {
+                    let stored = &content.snapshot[block];
+                    self.send_block(io, link, content, &stored.read()?, stored.label.whole.then_some(since));
+                    if self.has.is_some() { Next::Undecided } else { Next::Snapshot { run, since, block: block + 1 } }
+                }
+                Next::Deltas { run, block, chunk } if run == content.run => match content.read(block)? {
+                    Some(Page { chunks, upper, is_tail }) => {
+                        self.send_block(io, link, content, &chunks[chunk..], Some(upper));
+                        if is_tail {
+                            self.next = Next::Deltas { run, block, chunk: chunks.len() };
+                            return Ok(false);
+                        }
+                        Next::Deltas { run, block: block + 1, chunk: 0 }
+                    }
+                    // The block held nothing above `since`, so the reader has lost nothing if it has come that far.
+                    None => Next::Undecided,
+                },
+                Next::Snapshot { .. } | Next::Deltas { .. } => self.give_up(io, link),
+            };
+        }
+        Ok(true)
+    }
+
+    /// Sends the selected rows of cuts that the reader lacks, and then the progress that they complete.
+    fn send_block(&mut self, io: &mut dyn Io, link: Link, content: &Content, chunks: &[Chunk], upper: Option<Cut>) {
+        let has = self.has.map(|(_, cut)| cut);
+        for chunk in chunks.iter().filter(|chunk| Some(chunk.cut) > has) {
+            for selection in 0..self.selections.len() {
+                if let Some(selected) = self.selections[selection].apply(chunk) {
+                    self.send(io, link, Frame::Rows(selected));
+                }
+            }
+        }
+        if let Some(upper) = upper.filter(|&upper| Some(upper) > has) {
+            self.send(io, link, Frame::Progress { upper, floor: content.floor });
+            self.has = Some((content.extent.epoch, upper));
+        }
+    }
+
+    fn give_up(&mut self, io: &mut dyn Io, link: Link) -> Next {
+        io.send(link, &Frame::Gone);
+        Next::Nothing
+    }
+
+    fn send(&mut self, io: &mut dyn Io, link: Link, frame: Frame) {
+        self.credit -= frame.weight() as isize;
+        self.served = io.now();
+        io.send(link, &frame);
+    }
+}

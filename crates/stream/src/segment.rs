@@ -1,0 +1,186 @@
+//! A stream on disk: files of blocks, each block one checksummed record of chunks.
+//!
+//! `NAME.snapshot` holds the rows at one cut, and `NAME.0000000007` the deltas from block 7 on. Nothing here is ever
+//! synced, since all of it can be derived again. Instead each block says where it belongs, so that whatever is missing,
+//! stale or damaged is noticed and never reads as "no change".
+
+use std::{io, sync::Arc};
+
+use cutwater_shell::{
+    Disk, File,
+    record::{self, Scan},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Cut, Epoch, frame::Chunk};
+
+/// A block is written once its chunks come to this size.
+pub(crate) const BLOCK_BYTES: usize = 32 << 10;
+
+/// Where a block belongs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Label {
+    pub(crate) epoch: Epoch,
+    /// Tells the blocks written since one snapshot was begun from any others: two runs split a cut differently.
+    pub(crate) run: u64,
+    /// One more than that of the block before it. A snapshot's blocks count from 0.
+    pub(crate) number: u64,
+    /// The last cut that was whole before it. For a snapshot's blocks, the snapshot's cut.
+    pub(crate) after: Cut,
+    /// The last cut that it covers.
+    pub(crate) through: Cut,
+    /// Whether that cut ends with it.
+    pub(crate) whole: bool,
+}
+
+impl Label {
+    /// The last cut that is whole with this block of deltas.
+    pub(crate) fn upper(self) -> Cut {
+        if self.whole { self.through } else { self.through.previous() }
+    }
+}
+
+/// What has been found sound of a stream's files.
+pub(crate) struct Recovered {
+    pub(crate) snapshot: Vec<Block>,
+    pub(crate) segments: Vec<Vec<Block>>,
+}
+
+/// A block that has been written.
+#[derive(Clone)]
+pub(crate) struct Block {
+    pub(crate) label: Label,
+    file: Arc<dyn File>,
+    offset: u64,
+    pub(crate) length: usize,
+}
+
+impl Block {
+    pub(crate) fn write(file: &Arc<dyn File>, label: Label, chunks: &[Chunk]) -> io::Result<Block> {
+        let mut bytes = Vec::new();
+        record::put_value(&mut bytes, &(label, chunks));
+        let offset = file.size();
+        file.append(&bytes)?;
+        Ok(Block { label, file: file.clone(), offset, length: bytes.len() })
+    }
+
+    pub(crate) fn read(&self) -> io::Result<Vec<Chunk>> {
+        let payload = record::read(&*self.file, self.offset, self.length)?;
+        match postcard::from_bytes::<(Label, _)>(&payload) {
+            Ok((label, chunks)) if label == self.label => Ok(chunks),
+            _ => Err(io::Error::new(io::ErrorKind::InvalidData, "a block of a stream is not the one that was written")),
+        }
+    }
+
+    /// The blocks of a file, as far as they are sound.
+    fn scan(file: &Arc<dyn File>) -> Vec<Block> {
+        let mut scan = Scan::new(&**file);
+        let next = || {
+            let offset = scan.offset();
+            let (label, _) = postcard::take_from_bytes(&scan.next_payload().ok()??).ok()?;
+            Some(Block { label, file: file.clone(), offset, length: (scan.offset() - offset) as usize })
+        };
+        std::iter::from_fn(next).collect()
+    }
+}
+
+/// The files of one stream.
+#[derive(Clone)]
+pub(crate) struct Files {
+    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) name: String,
+}
+
+impl Files {
+    /// Writes a snapshot under a name of its own, where it counts for nothing until [`Files::adopt_snapshot`].
+    pub(crate) fn draft_snapshot(
+        &self,
+        (epoch, run, cut): (Epoch, u64, Cut),
+        chunks: impl Iterator<Item = Chunk>,
+    ) -> io::Result<Vec<Block>> {
+        self.disk.remove(&self.draft(run))?;
+        let file = self.disk.open(&self.draft(run))?;
+        let (mut blocks, mut chunks) = (Vec::new(), chunks.peekable());
+        loop {
+            let chunk = chunks.next();
+            let whole = chunks.peek().is_none();
+            let label = Label { epoch, run, number: blocks.len() as u64, after: cut, through: cut, whole };
+            blocks.push(Block::write(&file, label, chunk.as_slice())?);
+            if whole {
+                return Ok(blocks);
+            }
+        }
+    }
+
+    pub(crate) fn adopt_snapshot(&self, run: u64) -> io::Result<()> {
+        self.disk.rename(&self.draft(run), &self.snapshot())
+    }
+
+    /// Starts the segment whose first block has this number.
+    pub(crate) fn create_segment(&self, first: u64) -> io::Result<Arc<dyn File>> {
+        self.disk.remove(&self.segment(first))?;
+        self.disk.open(&self.segment(first))
+    }
+
+    pub(crate) fn remove_segment(&self, first: u64) -> io::Result<()> {
+        self.disk.remove(&self.segment(first))
+    }
+
+    pub(crate) fn remove_all(&self) -> io::Result<()> {
+        self.list()?.iter().try_for_each(|name| self.disk.remove(name))
+    }
+
+    /// The snapshot, if it is whole, and the segments that go on from it without a gap, up to the end of a cut.
+    /// All else is removed.
+    pub(crate) fn recover(&self) -> io::Result<Option<Recovered>> {
+        let snapshot = Block::scan(&self.disk.open(&self.snapshot())?);
+        let whole = |last: &Label| last.whole && last.number + 1 == snapshot.len() as u64;
+        let Some(start) = snapshot.last().map(|block| block.label).filter(whole) else {
+            return self.remove_all().map(|()| None);
+        };
+        let mut segments: Vec<Vec<Block>> = Vec::new();
+        for name in self.list()?.into_iter().filter(|name| *name != self.snapshot()) {
+            let mut blocks = Block::scan(&self.disk.open(&name)?);
+            let mut before = segments.last().and_then(|blocks| blocks.last()).map(|block| block.label);
+            let follows = |block: &&Block| follows(start, before.replace(block.label), block.label);
+            blocks.truncate(blocks.iter().take_while(follows).count());
+            while blocks.pop_if(|block| !block.label.whole).is_some() {}
+            let named_rightly = blocks.first().is_some_and(|first| name == self.segment(first.label.number));
+            match blocks.last().filter(|last| named_rightly && last.label.through > start.after) {
+                Some(last) => last.file.truncate(last.offset + last.length as u64)?,
+                None => {
+                    self.disk.remove(&name)?;
+                    continue;
+                }
+            }
+            segments.push(blocks);
+        }
+        Ok(Some(Recovered { snapshot, segments }))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let prefix = format!("{}.", self.name);
+        Ok(self.disk.list()?.into_iter().filter(|name| name.starts_with(&prefix)).collect())
+    }
+
+    fn snapshot(&self) -> String {
+        format!("{}.snapshot", self.name)
+    }
+
+    fn draft(&self, run: u64) -> String {
+        format!("{}.draft-{run:016x}", self.name)
+    }
+
+    fn segment(&self, first: u64) -> String {
+        format!("{}.{first:010}", self.name)
+    }
+}
+
+/// Whether a block of deltas goes on from the one before it or, as the first, from the snapshot.
+fn follows(snapshot: Label, before: Option<Label>, label: Label) -> bool {
+    let joins = match before {
+        Some(before) => label.number == before.number + 1 && label.after == before.upper(),
+        None => label.after <= snapshot.after,
+    };
+    joins && (label.epoch, label.run) == (snapshot.epoch, snapshot.run)
+}

@@ -1,0 +1,282 @@
+//! One copy of a stream, at its producer: a snapshot, then blocks of deltas on disk, then a tail in memory.
+//!
+//! Blocks are numbered in order, and the tail is the block that is still being filled. A segment starts and ends between
+//! cuts. Once the floor has risen, the deltas below it are folded into a new snapshot, on another thread.
+
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, VecDeque},
+    io,
+    sync::Arc,
+    time::Duration,
+};
+
+use cutwater_rows::Tally;
+use cutwater_shell::{Disk, File, Io, Job, Moment, Stop};
+
+use crate::{
+    Cut, Delta, Epoch, Extent,
+    frame::Chunk,
+    segment::{BLOCK_BYTES, Block, Files, Label, Recovered},
+};
+
+/// A segment is closed at this size, and whenever the floor rises.
+const SEGMENT_BYTES: u64 = 64 << 20;
+/// A snapshot is written anew only to save more than this part of its size.
+const WORTH_COMPACTING: usize = 16;
+/// Every node hears of a new floor at once. Each waits up to this long, so that they don't all compact at once.
+const STAGGER: Duration = Duration::from_secs(3);
+
+/// A stream, as its producer writes it. An [`Outlet`](crate::Outlet) serves it.
+pub struct Stream {
+    files: Files,
+    content: Option<Content>,
+}
+
+/// A stream that has begun.
+pub(crate) struct Content {
+    pub(crate) extent: Extent,
+    pub(crate) floor: Cut,
+    pub(crate) run: u64,
+    pub(crate) snapshot: Vec<Block>,
+    blocks: VecDeque<Block>,
+    /// The number of each segment's first block.
+    segments: VecDeque<u64>,
+    /// The last segment, unless it has been closed.
+    open_segment: Option<Arc<dyn File>>,
+    tail: Tail,
+    compaction: Compaction,
+}
+
+struct Tail {
+    number: u64,
+    after: Cut,
+    chunks: Vec<Chunk>,
+    bytes: usize,
+}
+
+/// A block of deltas, read.
+pub(crate) struct Page<'a> {
+    pub(crate) chunks: Cow<'a, [Chunk]>,
+    /// The last cut that is whole with it.
+    pub(crate) upper: Cut,
+    /// Whether it will still grow.
+    pub(crate) is_tail: bool,
+}
+
+enum Compaction {
+    Idle,
+    Wanted,
+    Due(Moment),
+    Running(Job<io::Result<Vec<Block>>>),
+    /// The new snapshot is written, and waits for readers that are still below it.
+    Drafted(Vec<Block>),
+}
+
+impl Stream {
+    /// The stream that an earlier life left under this name, as far as it is sound. A name has no dot.
+    pub fn recover(disk: Arc<dyn Disk>, name: &str) -> Result<Stream, Stop> {
+        let files = Files { disk, name: name.to_owned() };
+        let content = files.recover()?.map(Content::new);
+        Ok(Stream { files, content })
+    }
+
+    /// What it can serve; `None` until it has begun.
+    pub fn extent(&self) -> Option<Extent> {
+        self.content.as_ref().map(|content| content.extent)
+    }
+
+    /// Discards all that it holds, and begins with a snapshot, which must not be above the floor.
+    pub fn begin(&mut self, io: &mut dyn Io, epoch: Epoch, snapshot: Delta) -> Result<(), Stop> {
+        self.files.remove_all()?;
+        let (run, cut) = (io.random(), snapshot.cut);
+        let blocks = self.files.draft_snapshot((epoch, run, cut), chunks_of(snapshot))?;
+        self.files.adopt_snapshot(run)?;
+        self.content = Some(Content::new(Recovered { snapshot: blocks, segments: Vec::new() }));
+        Ok(())
+    }
+
+    /// Adds the exact changes of a cut, which may be none. The cuts between the last one and this changed nothing.
+    pub fn append(&mut self, delta: Delta) -> Result<(), Stop> {
+        let content = self.content.as_mut().expect("a stream begins with a snapshot");
+        let cut = delta.cut;
+        assert!(cut > content.extent.upper, "cut {cut} appended after cut {}", content.extent.upper);
+        let mut chunks = chunks_of(delta).peekable();
+        while let Some(chunk) = chunks.next() {
+            content.tail.bytes += chunk.weight();
+            content.tail.chunks.push(chunk);
+            if content.tail.bytes >= BLOCK_BYTES {
+                content.write_tail(&self.files, cut, chunks.peek().is_none())?;
+            }
+        }
+        content.extent.upper = cut;
+        Ok(())
+    }
+
+    /// Takes note of the floor, passes it on to the readers, and in time compacts what lies below it.
+    pub fn raise_floor(&mut self, floor: Cut) -> Result<(), Stop> {
+        let Some(content) = self.content.as_mut().filter(|content| floor > content.floor) else { return Ok(()) };
+        content.floor = floor;
+        if content.tail.after < content.extent.upper {
+            content.write_tail(&self.files, content.extent.upper, true)?;
+        }
+        content.open_segment = None;
+        if let Compaction::Idle = content.compaction {
+            content.compaction = Compaction::Wanted;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn content(&self) -> Option<&Content> {
+        self.content.as_ref()
+    }
+
+    /// Moves compaction along. The stream goes on serving a cut for as long as `needed` says so.
+    pub(crate) fn compact(&mut self, io: &mut dyn Io, needed: impl Fn(Cut) -> bool) -> Result<Moment, Stop> {
+        let Some(content) = &mut self.content else { return Ok(Moment::NEVER) };
+        loop {
+            content.compaction = match &mut content.compaction {
+                Compaction::Idle => return Ok(Moment::NEVER),
+                Compaction::Wanted => Compaction::Due(io.now() + STAGGER * (io.random() % 1000) as u32 / 1000),
+                Compaction::Due(due) if io.now() < *due => return Ok(*due),
+                Compaction::Due(_) => content.start_compacting(io, &self.files),
+                Compaction::Running(job) => match job.finished() {
+                    Some(snapshot) => Compaction::Drafted(snapshot?),
+                    None => return Ok(Moment::NEVER),
+                },
+                Compaction::Drafted(snapshot) if needed(snapshot[0].label.after) => return Ok(Moment::NEVER),
+                Compaction::Drafted(snapshot) => {
+                    let snapshot = std::mem::take(snapshot);
+                    content.adopt(&self.files, snapshot)?;
+                    Compaction::Idle
+                }
+            };
+        }
+    }
+}
+
+fn chunks_of(Delta { cut, changes }: Delta) -> impl Iterator<Item = Chunk> {
+    changes.into_iter().flat_map(move |(relation, changes)| Chunk::split(cut, relation, changes))
+}
+
+impl Content {
+    fn new(Recovered { snapshot, segments }: Recovered) -> Self {
+        let Label { epoch, run, after: since, .. } = snapshot[0].label;
+        let firsts = segments.iter().map(|blocks| blocks[0].label.number).collect();
+        let blocks: VecDeque<_> = segments.into_iter().flatten().collect();
+        let last = blocks.back().map(|block| block.label);
+        let (number, upper) = last.map_or((0, since), |last| (last.number + 1, last.through));
+        Content {
+            extent: Extent { epoch, since, upper },
+            floor: since,
+            run,
+            snapshot,
+            blocks,
+            segments: firsts,
+            open_segment: None,
+            tail: Tail { number, after: upper, chunks: Vec::new(), bytes: 0 },
+            compaction: Compaction::Idle,
+        }
+    }
+
+    /// The number of the first block that covers a cut after `cut`.
+    pub(crate) fn block_after(&self, cut: Cut) -> u64 {
+        let first = self.blocks.partition_point(|block| block.label.through <= cut);
+        self.blocks.get(first).map_or(self.tail.number, |block| block.label.number)
+    }
+
+    /// The block of this number, unless it has been compacted away.
+    pub(crate) fn read(&self, number: u64) -> io::Result<Option<Page<'_>>> {
+        if number == self.tail.number {
+            return Ok(Some(Page {
+                chunks: Cow::Borrowed(&self.tail.chunks),
+                upper: self.extent.upper,
+                is_tail: true,
+            }));
+        }
+        let Some(index) = (self.blocks.len() as u64).checked_sub(self.tail.number - number) else { return Ok(None) };
+        let block = &self.blocks[index as usize];
+        Ok(Some(Page { chunks: Cow::Owned(block.read()?), upper: block.label.upper(), is_tail: false }))
+    }
+
+    fn write_tail(&mut self, files: &Files, through: Cut, whole: bool) -> io::Result<()> {
+        let Tail { number, after, .. } = self.tail;
+        let file = match self.open_segment.take() {
+            Some(file) => file,
+            None => {
+                self.segments.push_back(number);
+                files.create_segment(number)?
+            }
+        };
+        let label = Label { epoch: self.extent.epoch, run: self.run, number, after, through, whole };
+        self.blocks.push_back(Block::write(&file, label, &self.tail.chunks)?);
+        self.tail = Tail { number: number + 1, after: label.upper(), chunks: Vec::new(), bytes: 0 };
+        self.open_segment = (!whole || file.size() < SEGMENT_BYTES).then_some(file);
+        Ok(())
+    }
+
+    fn start_compacting(&self, io: &mut dyn Io, files: &Files) -> Compaction {
+        let (since, cut) = (self.extent.since, self.floor.min(self.tail.after));
+        let below: Vec<_> = self.blocks.iter().take_while(|block| block.label.after < cut).cloned().collect();
+        let size = |blocks: &[Block]| blocks.iter().map(|block| block.length).sum::<usize>();
+        if cut <= since || size(&below) * WORTH_COMPACTING < size(&self.snapshot) {
+            return Compaction::Idle;
+        }
+        let (files, snapshot, name) = (files.clone(), self.snapshot.clone(), (self.extent.epoch, self.run, cut));
+        Compaction::Running(Job::start(io, move || fold(&files, name, &snapshot, &below)))
+    }
+
+    fn adopt(&mut self, files: &Files, snapshot: Vec<Block>) -> io::Result<()> {
+        files.adopt_snapshot(self.run)?;
+        self.extent.since = snapshot[0].label.after;
+        self.snapshot = snapshot;
+        let needed = self.block_after(self.extent.since);
+        self.blocks.retain(|block| block.label.number >= needed);
+        while let Some(&first) = self.segments.front() {
+            let closed_at_the_tail = self.open_segment.is_none().then_some(self.tail.number);
+            if self.segments.get(1).copied().or(closed_at_the_tail).is_none_or(|end| end > needed) {
+                break;
+            }
+            files.remove_segment(first)?;
+            self.segments.pop_front();
+        }
+        Ok(())
+    }
+}
+
+/// Drafts the snapshot at a later cut. Only the deltas' net effect is held in memory, and the old snapshot streams past it.
+fn fold(files: &Files, name: (Epoch, u64, Cut), snapshot: &[Block], deltas: &[Block]) -> io::Result<Vec<Block>> {
+    let (since, cut) = (snapshot[0].label.after, name.2);
+    let mut net = BTreeMap::<usize, Tally>::new();
+    for block in deltas {
+        for chunk in block.read()?.iter().filter(|chunk| since < chunk.cut && chunk.cut <= cut) {
+            net.entry(chunk.relation).or_default().add_all(&chunk.changes);
+        }
+    }
+    let mut failure = Ok(());
+    let old = snapshot.iter().map_while(|block| block.read().map_err(|error| failure = Err(error)).ok()).flatten();
+    let kept = old.map(|Chunk { relation, changes, .. }| match net.get(&relation) {
+        Some(net) => Chunk { cut, relation, changes: changes.iter().filter(|&(_, row)| net.count(row) == 0).collect() },
+        None => Chunk { cut, relation, changes },
+    });
+    let added = net.iter().flat_map(|(&relation, net)| {
+        let rows = net.iter().filter(|&(_, count)| count > 0).map(|(row, _)| (cutwater_rows::Sign::Insert, row));
+        Chunk::split(cut, relation, rows.collect())
+    });
+    let blocks = files.draft_snapshot(name, repack(kept.chain(added)))?;
+    failure.map(|()| blocks)
+}
+
+/// Joins small neighbouring chunks of one relation, which would otherwise grow in number with every compaction.
+fn repack(chunks: impl Iterator<Item = Chunk>) -> impl Iterator<Item = Chunk> {
+    let mut chunks = chunks.filter(|chunk| !chunk.changes.is_empty()).peekable();
+    std::iter::from_fn(move || {
+        let Chunk { cut, relation, changes } = chunks.next()?;
+        let mut joined = cutwater_rows::ChangesBuilder::default();
+        joined.append(&changes);
+        while let Some(next) = chunks.next_if(|next| next.relation == relation && joined.size() < BLOCK_BYTES) {
+            joined.append(&next.changes);
+        }
+        Some(Chunk { cut, relation, changes: joined.finish() })
+    })
+}
