@@ -1,0 +1,117 @@
+//! Which copy of an evaluator to watch, judged by the heartbeats of all of them.
+//!
+//! A quiet watch says nothing about its copy: the tenant may be busy with a large change, or held back by a view, and
+//! then it is so at every copy. So a heartbeat tells how far the copy has taken each *stream*, and a copy is left only for
+//! one that is demonstrably better: one that talks while it is silent, or that had cuts which it still lacks a while later.
+
+use std::time::Duration;
+
+use cutwater_shell::Moment;
+use cutwater_stream::{Cut, Epoch};
+use serde::{Deserialize, Serialize};
+
+/// How often an evaluator sends a heartbeat.
+pub const HEARTBEAT: Duration = Duration::from_millis(100);
+/// A copy is silent once another has been heard this much later than it.
+const SILENCE: Duration = Duration::from_millis(400);
+/// How many of its own heartbeats later than at another copy a cut may come.
+const GRACE_BEATS: usize = 4;
+
+/// How far a copy has come.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The history to which its cuts belong; `None` until it has loaded the registry.
+    pub epoch: Option<Epoch>,
+    /// The last cut that it has taken of the registry and then of each view; `None` for one that it has not loaded.
+    pub streams: Vec<Option<Cut>>,
+}
+
+impl Heartbeat {
+    /// Of how many streams it lacks a cut that the other has.
+    pub fn trails(&self, other: &Heartbeat) -> usize {
+        let own = |stream: usize| self.epoch.zip(self.streams.get(stream).copied().flatten());
+        other.streams.iter().enumerate().filter(|&(stream, &cut)| own(stream) < other.epoch.zip(cut)).count()
+    }
+}
+
+/// What a gateway has heard from the copies of one evaluator, which it numbers from 0.
+#[derive(Debug)]
+pub struct Copies(Vec<Option<Pulse>>);
+
+#[derive(Debug)]
+struct Pulse {
+    heard: Moment,
+    /// The latest heartbeats, the oldest first.
+    beats: Vec<Heartbeat>,
+}
+
+impl Copies {
+    /// So many copies, none of which has been heard.
+    pub fn new(copies: usize) -> Self {
+        Copies((0..copies).map(|_| None).collect())
+    }
+
+    /// A heartbeat has come.
+    pub fn hear(&mut self, copy: usize, now: Moment, heartbeat: Heartbeat) {
+        let pulse = self.0[copy].get_or_insert(Pulse { heard: now, beats: Vec::new() });
+        pulse.heard = now;
+        pulse.beats.push(heartbeat);
+        if pulse.beats.len() > GRACE_BEATS + 1 {
+            pulse.beats.remove(0);
+        }
+    }
+
+    /// The link to a copy has closed.
+    pub fn lose(&mut self, copy: usize) {
+        self.0[copy] = None;
+    }
+
+    /// Whether a copy is dead, paused or cut off, rather than merely behind. A watch that is in the middle of an event
+    /// does better to stay at a copy that is not.
+    pub fn is_silent(&self, copy: usize) -> bool {
+        // Measured against the other copies and not the clock, so that a gateway's own pause accuses nobody.
+        self.0[copy].as_ref().is_none_or(|own| self.0.iter().flatten().any(|other| other.heard - own.heard > SILENCE))
+    }
+
+    /// The copy for a watch that is at, or would rather be at, the given one. It changes only with `hear` and `lose`.
+    pub fn best(&self, preferred: usize) -> usize {
+        (0..self.0.len()).min_by_key(|&copy| (self.is_silent(copy), self.lag(copy), copy != preferred)).expect("a copy")
+    }
+
+    /// On how many streams a copy is behind where another was a while ago.
+    fn lag(&self, copy: usize) -> usize {
+        let Some(latest) = self.0[copy].as_ref().and_then(|pulse| pulse.beats.last()) else { return usize::MAX };
+        let settled = self.0.iter().flatten().filter(|other| other.beats.len() > GRACE_BEATS);
+        settled.map(|other| latest.trails(&other.beats[0])).max().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The best copy for a watch at copy 0, after each copy has told of these two streams at each of ten beats.
+    fn best(streams: impl Fn(usize, u64) -> Option<[Option<u64>; 2]>) -> usize {
+        let mut copies = Copies::new(2);
+        for (beat, copy) in (0..10).flat_map(|beat| [(beat, 0), (beat, 1)]) {
+            let Some(cuts) = streams(copy, beat) else { continue };
+            let epoch = Some(Epoch { began: 1, nonce: 1 });
+            let heartbeat = Heartbeat { epoch, streams: cuts.iter().map(|cut| cut.map(Cut)).collect() };
+            copies.hear(copy, Moment::START + HEARTBEAT * beat as u32, heartbeat);
+        }
+        copies.best(0)
+    }
+
+    #[test]
+    fn a_copy_is_kept_while_it_is_a_little_behind_or_a_view_lags_at_both() {
+        assert_eq!(best(|copy, beat| Some([Some(beat + 2 * copy as u64); 2])), 0);
+        assert_eq!(best(|_, beat| Some([Some(beat), Some(0)])), 0);
+    }
+
+    #[test]
+    fn a_copy_is_left_when_it_falls_silent_rebuilds_or_lags_alone() {
+        assert_eq!(best(|copy, beat| (copy == 1 || beat < 4).then_some([Some(0); 2])), 1);
+        assert_eq!(best(|copy, beat| Some([(copy == 1).then_some(beat); 2])), 1);
+        assert_eq!(best(|copy, beat| Some([Some(beat), Some(beat * copy as u64)])), 1);
+    }
+}

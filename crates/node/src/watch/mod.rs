@@ -1,0 +1,152 @@
+//! What a gateway and a query evaluator say to each other, on a link of `Service::Watch`.
+//!
+//! A gateway keeps no answers and no history, so each of its clients' streams is one watch at one copy of the tenant's
+//! evaluator. All of them share one link, and each has credit of its own, so a slow reader delays only itself.
+//!
+//! ```text
+//!   gateway                                evaluator
+//!      │ ── Hello ───────────────────────────▶ │
+//!      │ ◀── Heartbeat, ten times a second ─── │
+//!      │ ── Subscribe ───────────────────────▶ │
+//!      │ ◀── Accepted, Piece, Piece, … ─────── │   or Ended, at any point between two events
+//!      │ ── Credit, …, Cancel ───────────────▶ │
+//! ```
+//!
+//! The cuts of a watch's events rise strictly, and both copies send the same diffs. So a watch moves to the other copy by
+//! subscribing there after its last whole event; [`Copies`] says when to. Watches end with their link.
+
+mod copies;
+
+use std::time::Duration;
+
+pub use copies::{Copies, HEARTBEAT, Heartbeat};
+use cutwater_rows::{Changes, Sign};
+use cutwater_stream::{Cut, Epoch, Position};
+use serde::{Deserialize, Serialize};
+
+/// A piece ends with the row that takes it to this size.
+pub const PIECE_BYTES: usize = 32 << 10;
+/// What a piece counts for beyond its rows: about what it takes to render an event without any.
+const PIECE_OVERHEAD_BYTES: usize = 512;
+
+/// A gateway's name for a watch. It is never used twice on one link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WatchId(pub u64);
+
+/// From a gateway. What concerns a watch that has ended is ignored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// The first message on a link, which starts the heartbeats.
+    Hello,
+    /// Starts a watch.
+    Subscribe(WatchId, Subscription),
+    /// Gives a watch more credit: the [`Piece::weight`] of what its client has taken.
+    Credit(WatchId, usize),
+    /// Ends a watch. Replies that are under way still arrive.
+    Cancel(WatchId),
+}
+
+/// What to watch, and from where.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subscription {
+    /// Whose queries they are.
+    pub tenant: String,
+    /// The positions of their registrations, each once.
+    pub queries: Vec<Position>,
+    /// The history to which all cuts here belong.
+    pub epoch: Epoch,
+    /// Any cut that includes the registry's position at the gateway's lookup. The evaluator judges the subscription only
+    /// once it has read the registry that far, so a query that it then lacks has been deleted.
+    pub known: Cut,
+    /// No event is for an earlier cut: the gateway's floor, or for a snapshot whatever later cut its client asked for.
+    pub not_before: Cut,
+    /// The first event.
+    pub start: Start,
+    /// After this long without an event, an advance of the cut is an event too.
+    pub progress: Duration,
+    /// The first credit. A piece is sent while any credit is left, so the last one may overdraw it.
+    pub credit: usize,
+}
+
+/// How a watch begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Start {
+    /// With a snapshot at the tenant's latest cut, once that has all of the queries.
+    Snapshot,
+    /// The same, and with that the watch is over.
+    Answer,
+    /// With the diffs after this cut. If it is older than the history, and is the acknowledged cut of all of the queries,
+    /// those that are too old come merged.
+    After(Cut),
+}
+
+/// From an evaluator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// The evaluator is alive, and has come this far.
+    Heartbeat(Heartbeat),
+    /// The watch can be served. This comes before its first event, for which it may then have to wait.
+    Accepted(WatchId),
+    /// Part of an event.
+    Piece(WatchId, Piece),
+    /// The watch is over.
+    Ended(WatchId, Ending),
+}
+
+/// An event, or some of one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// The event's cut.
+    pub cut: Cut,
+    /// The event's kind.
+    pub kind: Kind,
+    /// Through all pieces of an event, these are in the order of their queries, and a query's inserts come before its
+    /// deletes. Neighbours may have the same query and sign. None is empty, so a query without rows has none.
+    pub runs: Vec<Run>,
+    /// Whether it completes the event.
+    pub last: bool,
+}
+
+impl Piece {
+    /// How much credit it uses.
+    pub fn weight(&self) -> usize {
+        PIECE_OVERHEAD_BYTES + self.runs.iter().map(|run| run.rows.size()).sum::<usize>()
+    }
+}
+
+/// What an event says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// The whole answers, as inserts.
+    Snapshot,
+    /// What one cut changed.
+    Diff,
+    /// The net effect of all cuts from the acknowledged one to this one.
+    Merged,
+    /// Nothing has changed up to this cut.
+    Progress,
+}
+
+/// Rows of one query that all have one sign.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// An index into [`Subscription::queries`].
+    pub query: usize,
+    /// The sign of each row.
+    pub sign: Sign,
+    /// The rows.
+    pub rows: Changes,
+}
+
+/// Why a watch is over. A query is given as an index into [`Subscription::queries`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    /// The query has been deleted.
+    Deleted(usize),
+    /// The query was given up, for this reason. The evaluator logs that, but the registry may not show it yet.
+    Failed(usize, String),
+    /// The query is younger than the cursor.
+    Younger(usize),
+    /// What comes next is no longer kept, or belongs to an earlier epoch.
+    Gone,
+}
