@@ -6,6 +6,7 @@
 mod disk;
 mod io;
 mod job;
+pub mod process;
 pub mod record;
 mod time;
 

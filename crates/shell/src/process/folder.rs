@@ -1,0 +1,100 @@
+//! A [`Disk`] on a real file system.
+
+use std::{
+    fs,
+    io::{self, ErrorKind},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use bytes::Bytes;
+
+use crate::{Disk, File};
+
+/// A node's folder.
+pub struct Folder(PathBuf);
+
+struct OpenFile {
+    file: fs::File,
+    size: AtomicU64,
+}
+
+impl Folder {
+    /// Opens a folder, and makes it if there is none.
+    pub fn open(path: &Path) -> io::Result<Folder> {
+        fs::create_dir_all(path)?;
+        Ok(Folder(path.canonicalize()?))
+    }
+}
+
+impl Disk for Folder {
+    fn list(&self) -> io::Result<Vec<String>> {
+        let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
+        let mut names = fs::read_dir(&self.0)?.map(name).collect::<io::Result<Vec<_>>>()?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let file = fs::File::options().read(true).write(true).create(true).truncate(false).open(self.0.join(name))?;
+        Ok(Arc::new(OpenFile { size: file.metadata()?.len().into(), file }))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.0.join(from), self.0.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        match fs::remove_file(self.0.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        }
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        // The folder and its parents may themselves be new. One that cannot be opened was not made by this cluster.
+        fs::File::open(&self.0)?.sync_all()?;
+        let parents = self.0.ancestors().skip(1).take(NEW_PARENTS);
+        parents.filter_map(|parent| fs::File::open(parent).ok()).try_for_each(|parent| parent.sync_all())
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let usage = rustix::fs::statvfs(&self.0)?;
+        Ok(usage.f_bavail * usage.f_frsize)
+    }
+}
+
+/// How many folders above a node's own may have gained an entry on its way: the nodes', the cluster's, and its parent.
+const NEW_PARENTS: usize = 3;
+
+impl File for OpenFile {
+    fn size(&self) -> u64 {
+        self.size.load(Ordering::Acquire)
+    }
+
+    fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, self.size())?;
+        self.size.fetch_add(bytes.len() as u64, Ordering::Release);
+        Ok(())
+    }
+
+    fn read(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        let mut bytes = vec![0; length];
+        self.file.read_exact_at(&mut bytes, offset)?;
+        Ok(bytes.into())
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.file.set_len(size)?;
+        self.size.store(size, Ordering::Release);
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+}

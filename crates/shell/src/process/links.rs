@@ -1,0 +1,229 @@
+//! All of a process's connections, and the events that come of them.
+//!
+//! Whatever goes wrong on a connection closes that connection and nothing else. Strangers are limited in number and in
+//! time, and each connection gets a bounded share of a turn, so no input on the port stalls the node.
+
+use std::{
+    collections::VecDeque,
+    io::{self, ErrorKind},
+    time::{Duration, Instant},
+};
+
+use foldhash::HashMap;
+use mio::{Events, Interest, Poll, Token};
+
+use super::{
+    Config,
+    connection::Connection,
+    handshake::Credentials,
+    socket::{Dialer, Listener},
+};
+use crate::{Event, Link, NodeId, Service};
+
+/// Connections whose dialer has yet to prove itself. One more closes the oldest.
+const MAX_STRANGERS: usize = 4096;
+const STRANGER_PATIENCE: Duration = Duration::from_secs(20);
+const READ_BYTES: usize = 64 << 10;
+const READS_PER_TURN: usize = 16;
+const ACCEPTS_PER_TURN: usize = 128;
+const EVENTS_PER_TURN: usize = 1024;
+/// The wait after the listener has failed, as it does when the process is out of files.
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+const WAKER: Token = Token(usize::MAX);
+const LISTENER: Token = Token(usize::MAX - 1);
+
+pub(super) struct Links {
+    poll: Poll,
+    readiness: Events,
+    addresses: Vec<(String, u16)>,
+    credentials: Credentials,
+    dialer: Dialer,
+    listener: Option<Listener>,
+    /// How soon to accept again without being told to.
+    accept_within: Option<Duration>,
+    connections: HashMap<u64, Connection>,
+    next_serial: u64,
+    strangers: VecDeque<(u64, Instant)>,
+    /// Connections with something to read, and whether their peer has hung up.
+    readable: Vec<(u64, bool)>,
+    writable: Vec<u64>,
+    events: VecDeque<(Link, Event)>,
+    buffer: Box<[u8]>,
+}
+
+impl Links {
+    pub(super) fn new(config: Config) -> io::Result<(Links, mio::Waker)> {
+        let poll = Poll::new()?;
+        let waker = mio::Waker::new(poll.registry(), WAKER)?;
+        let (host, port) = &config.addresses[config.me.0];
+        let mut listener = config.listen.then(|| Listener::bind(host, *port)).transpose()?;
+        if let Some(listener) = &mut listener {
+            poll.registry().register(&mut listener.0, LISTENER, Interest::READABLE)?;
+        }
+        let links = Links {
+            poll,
+            readiness: Events::with_capacity(EVENTS_PER_TURN),
+            credentials: Credentials::new(config.me, &config.secret, &config.fingerprint),
+            addresses: config.addresses,
+            dialer: Dialer::default(),
+            listener,
+            accept_within: None,
+            connections: HashMap::default(),
+            next_serial: 0,
+            strangers: VecDeque::new(),
+            readable: Vec::new(),
+            writable: Vec::new(),
+            events: VecDeque::new(),
+            buffer: vec![0; READ_BYTES].into(),
+        };
+        Ok((links, waker))
+    }
+
+    pub(super) fn dial(&mut self, peer: NodeId, service: Service) -> Link {
+        let link = Link { serial: self.serial(), peer, service, dialed: true };
+        let (host, port) = &self.addresses[peer.0];
+        let socket = self.dialer.dial(host, *port);
+        match socket.and_then(|socket| Connection::new(socket, link.serial, Some(link), self.poll.registry())) {
+            Ok(connection) => {
+                self.connections.insert(link.serial, connection);
+                self.writable.push(link.serial);
+            }
+            Err(error) => {
+                tracing::debug!(host, port, %error, "could not dial");
+                self.events.push_back((link, Event::Closed));
+            }
+        }
+        link
+    }
+
+    pub(super) fn send(&mut self, link: Link, message: &[u8]) {
+        let Some(connection) = self.connections.get_mut(&link.serial) else { return };
+        let listed = connection.can_write();
+        connection.queue(message);
+        if !listed && connection.can_write() {
+            self.writable.push(link.serial);
+        }
+    }
+
+    pub(super) fn unsent(&self, link: Link) -> usize {
+        self.connections.get(&link.serial).map_or(0, Connection::unsent)
+    }
+
+    pub(super) fn close(&mut self, link: Link) {
+        self.connections.remove(&link.serial);
+        self.events.retain(|&(other, _)| other != link);
+    }
+
+    pub(super) fn next_event(&mut self) -> Option<(Link, Event)> {
+        self.events.pop_front()
+    }
+
+    pub(super) fn flush(&mut self) {
+        for index in 0..self.writable.len() {
+            let serial = self.writable[index];
+            let Some(connection) = self.connections.get_mut(&serial) else { continue };
+            if let Err(error) = connection.write(self.poll.registry()) {
+                self.fail(serial, &error);
+            }
+        }
+        self.writable.clear();
+    }
+
+    /// Waits until something happens or the timeout has passed, and reads what has come.
+    pub(super) fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+        let at_once = (!self.events.is_empty() || !self.readable.is_empty()).then_some(Duration::ZERO);
+        let sweep = self.strangers.front().map(|_| STRANGER_PATIENCE);
+        let timeout = [timeout, at_once, self.accept_within, sweep].into_iter().flatten().min();
+        match self.poll.poll(&mut self.readiness, timeout) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => return self.wait(Some(Duration::ZERO)),
+            polled => polled?,
+        }
+        for event in &self.readiness {
+            match event.token() {
+                WAKER => {}
+                LISTENER => self.accept_within = Some(Duration::ZERO),
+                Token(serial) => {
+                    let hung_up = event.is_read_closed() || event.is_error();
+                    self.readable.extend((event.is_readable() || hung_up).then_some((serial as u64, hung_up)));
+                    self.writable.extend(event.is_writable().then_some(serial as u64));
+                }
+            }
+        }
+        if self.accept_within.is_some() {
+            self.accept_within = self.accept();
+        }
+        let mut readable = std::mem::take(&mut self.readable);
+        readable.sort_unstable_by_key(|&(serial, hung_up)| (serial, !hung_up));
+        readable.dedup_by_key(|&mut (serial, _)| serial);
+        readable.retain(|&(serial, hung_up)| self.read(serial, hung_up));
+        self.readable = readable;
+        self.dismiss_strangers();
+        Ok(())
+    }
+
+    /// Returns how soon to accept again, if there may be more.
+    fn accept(&mut self) -> Option<Duration> {
+        for _ in 0..ACCEPTS_PER_TURN {
+            let (socket, serial) = (self.listener.as_ref()?.accept(), self.serial());
+            match socket.and_then(|socket| Connection::new(socket, serial, None, self.poll.registry())) {
+                Ok(connection) => {
+                    self.connections.insert(serial, connection);
+                    self.strangers.push_back((serial, Instant::now()));
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return None,
+                Err(error) => {
+                    tracing::warn!(%error, "could not accept a connection");
+                    return Some(ACCEPT_RETRY);
+                }
+            }
+        }
+        Some(Duration::ZERO)
+    }
+
+    /// Returns whether there may be more to read.
+    fn read(&mut self, serial: u64, hung_up: bool) -> bool {
+        for _ in 0..READS_PER_TURN {
+            let Some(connection) = self.connections.get_mut(&serial) else { return false };
+            let deliver = |link, message| self.events.push_back((link, Event::Received(message)));
+            let read = connection.read(&mut self.buffer, &self.credentials, deliver);
+            self.writable.extend(connection.can_write().then_some(serial));
+            match read {
+                // A short read has emptied the socket. Only its end would go unannounced.
+                Ok(length) if length == 0 || length < READ_BYTES && !hung_up => return false,
+                Ok(_) => {}
+                Err(error) => self.fail(serial, &error),
+            }
+        }
+        true
+    }
+
+    fn dismiss_strangers(&mut self) {
+        while let Some(&(serial, since)) = self.strangers.front() {
+            if self.connections.get(&serial).is_some_and(|connection| connection.link.is_none()) {
+                if self.strangers.len() <= MAX_STRANGERS && since.elapsed() < STRANGER_PATIENCE {
+                    return;
+                }
+                self.connections.remove(&serial);
+            }
+            self.strangers.pop_front();
+        }
+    }
+
+    fn fail(&mut self, serial: u64, error: &io::Error) {
+        let Some(link) = self.connections.remove(&serial).and_then(|connection| connection.link) else { return };
+        let (host, port) = &self.addresses[link.peer.0];
+        match error.kind() {
+            ErrorKind::PermissionDenied => {
+                tracing::warn!(host, port, "a peer has another secret, network or placement")
+            }
+            _ => tracing::debug!(host, port, %error, "a link closed"),
+        }
+        self.events.push_back((link, Event::Closed));
+    }
+
+    fn serial(&mut self) -> u64 {
+        self.next_serial += 1;
+        self.next_serial
+    }
+}

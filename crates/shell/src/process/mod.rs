@@ -1,0 +1,166 @@
+//! The real world: a role as a process, with sockets, files and threads.
+//!
+//! One thread waits for its sockets, hands the role whatever has come, polls it, and sends what it queued. So all that
+//! is sent on a link in one turn costs one system call, and a node that falls behind works in larger, cheaper turns.
+
+mod connection;
+mod folder;
+mod handshake;
+mod links;
+mod socket;
+mod workers;
+
+use std::{
+    io,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::{Instant, SystemTime},
+};
+
+pub use self::{folder::Folder, socket::listening_address};
+use self::{links::Links, workers::Workers};
+use crate::{Disk, Io, Link, Moment, NodeId, Role, Service, Stop};
+
+/// What a process needs to know of its cluster.
+pub struct Config {
+    /// Which node it is.
+    pub me: NodeId,
+    /// The host and port of every node.
+    pub addresses: Vec<(String, u16)>,
+    /// Whether other nodes dial it, at its own address.
+    pub listen: bool,
+    /// What nodes prove to one another that they hold.
+    pub secret: Vec<u8>,
+    /// Of the network and its layout. Nodes that disagree on those do not talk.
+    pub fingerprint: [u8; 32],
+    /// Its folder, which is made if need be.
+    pub dir: PathBuf,
+}
+
+/// Runs one role.
+pub struct Process {
+    links: Links,
+    folder: Arc<Folder>,
+    workers: Workers,
+    waker: Waker,
+    random: fastrand::Rng,
+    started: Instant,
+    now: Moment,
+}
+
+/// Has a process poll its role, from any thread.
+#[derive(Clone)]
+pub struct Waker(Arc<(mio::Waker, AtomicBool)>);
+
+impl Waker {
+    /// The role is polled after this call. Many calls in one turn cost no more than one.
+    pub fn wake(&self) {
+        let (waker, woken) = &*self.0;
+        if !woken.swap(true, Ordering::AcqRel) {
+            waker.wake().expect("an event counter that takes a write");
+        }
+    }
+
+    fn rearm(&self) {
+        self.0.1.swap(false, Ordering::AcqRel);
+    }
+}
+
+impl Process {
+    /// Opens the folder and the port.
+    pub fn new(config: Config) -> io::Result<Process> {
+        let folder = Arc::new(Folder::open(&config.dir)?);
+        let (links, waker) = Links::new(config)?;
+        let waker = Waker(Arc::new((waker, AtomicBool::new(false))));
+        let random = fastrand::Rng::with_seed(getrandom::u64().map_err(io::Error::other)?);
+        Ok(Process {
+            links,
+            folder,
+            workers: Workers::default(),
+            waker,
+            random,
+            started: Instant::now(),
+            now: Moment::START,
+        })
+    }
+
+    /// A handle for threads that have something for the role.
+    pub fn waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    /// Drives a role until it stops.
+    pub fn run(&mut self, role: &mut dyn Role) -> Stop {
+        loop {
+            if let Err(stop) = self.turn(role) {
+                return stop;
+            }
+        }
+    }
+
+    fn turn(&mut self, role: &mut dyn Role) -> Result<(), Stop> {
+        self.waker.rearm();
+        let deadline = role.poll(self)?;
+        self.flush();
+        self.links.wait((deadline < Moment::NEVER).then(|| deadline - self.now))?;
+        self.read_clock();
+        while let Some((link, event)) = self.links.next_event() {
+            role.handle(self, link, event)?;
+        }
+        Ok(())
+    }
+
+    fn read_clock(&mut self) {
+        self.now = Moment::START + self.started.elapsed();
+    }
+}
+
+impl Io for Process {
+    fn now(&self) -> Moment {
+        self.now
+    }
+
+    fn wall_clock(&self) -> SystemTime {
+        SystemTime::now()
+    }
+
+    fn random(&mut self) -> u64 {
+        self.random.u64(..)
+    }
+
+    fn disk(&self) -> Arc<dyn Disk> {
+        self.folder.clone()
+    }
+
+    fn connect(&mut self, peer: NodeId, service: Service) -> Link {
+        self.links.dial(peer, service)
+    }
+
+    fn send_bytes(&mut self, link: Link, message: &[u8]) {
+        self.links.send(link, message);
+    }
+
+    fn unsent(&self, link: Link) -> usize {
+        self.links.unsent(link)
+    }
+
+    fn close(&mut self, link: Link) {
+        self.links.close(link);
+    }
+
+    fn flush(&mut self) {
+        self.links.flush();
+        self.read_clock();
+    }
+
+    fn spawn(&mut self, work: Box<dyn FnOnce() + Send>) {
+        let waker = self.waker();
+        self.workers.run(Box::new(move || {
+            work();
+            waker.wake();
+        }));
+    }
+}

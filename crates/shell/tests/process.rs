@@ -1,0 +1,86 @@
+//! Two processes' worth of shell, on real sockets.
+
+use std::{
+    io::Write,
+    net::{TcpListener, TcpStream},
+    thread,
+};
+
+use cutwater_shell::{
+    Event, Io, Link, Moment, NodeId, Role, Service, Stop,
+    process::{Config, Process},
+};
+
+/// Sends back whatever it gets.
+struct Echo;
+
+impl Role for Echo {
+    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Stop> {
+        if let Event::Received(message) = event {
+            io.send_bytes(link, &message);
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self, _: &mut dyn Io) -> Result<Moment, Stop> {
+        Ok(Moment::NEVER)
+    }
+}
+
+/// Expects these messages, last first, and stops with how it went.
+struct Expect(Vec<Vec<u8>>);
+
+impl Role for Expect {
+    fn handle(&mut self, _: &mut dyn Io, _: Link, event: Event) -> Result<(), Stop> {
+        let Event::Received(message) = event else { return Err(Stop::new("closed")) };
+        assert!(self.0.pop().is_some_and(|expected| message == expected));
+        if self.0.is_empty() { Err(Stop::new("all came back")) } else { Ok(()) }
+    }
+
+    fn poll(&mut self, _: &mut dyn Io) -> Result<Moment, Stop> {
+        Ok(Moment::NEVER)
+    }
+}
+
+/// Node 0 is the echo, on 127.0.0.1. Node 1 only dials, from `host`.
+fn process(me: usize, port: u16, host: &str, secret: &str) -> Process {
+    let dir = tempfile::tempdir().unwrap();
+    let addresses = vec![("127.0.0.1".to_owned(), port), (host.to_owned(), 0)];
+    let (secret, dir) = (secret.into(), dir.path().to_owned());
+    Process::new(Config { me: NodeId(me), addresses, listen: me == 0, secret, fingerprint: [0; 32], dir }).unwrap()
+}
+
+fn start_echo() -> u16 {
+    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let mut echo = process(0, port, "127.0.0.1", "secret");
+    thread::spawn(move || echo.run(&mut Echo));
+    port
+}
+
+fn call(port: u16, host: &str, secret: &str) -> String {
+    let mut caller = process(1, port, host, secret);
+    let messages: Vec<_> = [0, 1, 70_000, 20 << 20, 3].map(|length| vec![length as u8; length]).into();
+    let link = caller.connect(NodeId(0), Service::Stream);
+    messages.iter().rev().for_each(|message| caller.send_bytes(link, message));
+    caller.run(&mut Expect(messages)).to_string()
+}
+
+#[test]
+fn messages_of_any_size_arrive_whole_and_in_order() {
+    let port = start_echo();
+    assert_eq!(call(port, "127.0.0.1", "secret"), "all came back");
+    assert_eq!(call(port, "another-host", "secret"), "all came back");
+}
+
+#[test]
+fn a_stranger_gets_nothing_and_harms_nothing() {
+    let port = start_echo();
+    let hanging = [&b""[..], &[0; 4096], &[1, 255, 255, 255, 7, 0, 0, 0, 0], &[1, 16, 0]].map(|garbage| {
+        let mut stream = TcpStream::connect(("127.0.0.1", port)).unwrap();
+        stream.write_all(garbage).unwrap();
+        stream
+    });
+    assert_eq!(call(port, "127.0.0.1", "guess"), "closed");
+    assert_eq!(call(port, "127.0.0.1", "secret"), "all came back");
+    drop(hanging);
+}
