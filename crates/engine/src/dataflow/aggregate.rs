@@ -1,0 +1,162 @@
+//! Aggregates: a summary of each group, kept up to date without going over the group's rows.
+//!
+//! What is aggregated is in an earlier stratum, so these stages are never in a loop. Their input has the group as its
+//! key and the number or symbol to be summed up as its value. Their output has the summary there.
+
+use std::collections::{BTreeMap, btree_map};
+
+use cutwater_rows::Value;
+
+use super::{
+    dictionary::{Dictionary, Word, number},
+    logic::SharedContext,
+    stage::{Agenda, Stage, Table, shrink, staged},
+    tuple::{Diff, Half, Rows, Time, Tuple, Update},
+};
+
+/// How a group is summed up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Summary {
+    /// Its number of rows, less the 0 of an empty group.
+    Count,
+    /// The sum of its values if that fits a number, less the 0 of an empty group.
+    Sum,
+    /// Its least value.
+    Min,
+    /// Its greatest value.
+    Max,
+}
+
+/// The summary of each group that has rows.
+pub fn summarise<'s, H: Half>(rows: Rows<'s, Time, H>, summary: Summary, context: &SharedContext) -> Rows<'s, Time, H> {
+    let context = context.clone();
+    match summary {
+        Summary::Count | Summary::Sum => staged(rows, "Totals", Totals { summary, groups: Table::default(), context }),
+        Summary::Min | Summary::Max => {
+            staged(rows, "Extremes", Extremes { summary, members: BTreeMap::new(), context })
+        }
+    }
+}
+
+fn groups<H: Half>(updates: &[(Tuple<H>, Diff)]) -> impl Iterator<Item = (&H, &[(Tuple<H>, Diff)])> {
+    updates.chunk_by(|((a, _), _), ((b, _), _)| a == b).map(|group| (&group[0].0.0, group))
+}
+
+fn summary_row<H: Half>(group: &H, summary: Word) -> Tuple<H> {
+    (group.clone(), H::gather(&[summary], &[0]))
+}
+
+struct Totals<H> {
+    summary: Summary,
+    groups: Table<H, Total>,
+    context: SharedContext,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Total {
+    rows: Diff,
+    sum: i128,
+}
+
+impl<H: Half> Stage<Time, H> for Totals<H> {
+    fn apply(
+        &mut self,
+        &time: &Time,
+        updates: &[(Tuple<H>, Diff)],
+        output: &mut Vec<Update<Time, H>>,
+        _: &mut Agenda<Time, H>,
+    ) {
+        let context = &mut *self.context.borrow_mut();
+        let zero = context.dictionary.constant(0.into());
+        for (group, updates) in groups(updates) {
+            let old = self.groups.get(group).copied().unwrap_or_default();
+            let mut new = old;
+            for ((_, value), diff) in updates {
+                let term =
+                    if self.summary == Summary::Sum { number(context.dictionary.value(value.words()[0])) } else { 1 };
+                new = Total { rows: new.rows + diff, sum: new.sum + i128::from(term) * i128::from(*diff) };
+            }
+            for (total, diff) in [(old, -1), (new, 1)].into_iter().filter(|(total, _)| old != new && total.rows != 0) {
+                match i64::try_from(total.sum) {
+                    Ok(sum) => output.push((summary_row(group, context.dictionary.word(sum.into(), diff)), time, diff)),
+                    Err(_) => context.undefined += u64::from(diff > 0),
+                }
+                if old.rows == 0 || new.rows == 0 {
+                    output.push((summary_row(group, zero), time, -diff));
+                }
+            }
+            if new.rows == 0 {
+                self.groups.remove(group);
+            } else {
+                self.groups.insert(group.clone(), new);
+            }
+        }
+    }
+
+    fn settle(&mut self, _: &[Time]) {
+        shrink(&mut self.groups);
+    }
+}
+
+struct Extremes<H> {
+    summary: Summary,
+    /// The values of all groups, in order, each with its word and its count.
+    members: BTreeMap<(H, Rank), (Word, Diff)>,
+    context: SharedContext,
+}
+
+/// A value, in a form that sorts as the language compares.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Lowest,
+    Number(i64),
+    Symbol(Box<[u8]>),
+    Highest,
+}
+
+impl Rank {
+    fn of(word: Word, dictionary: &Dictionary) -> Rank {
+        match dictionary.value(word) {
+            Value::Number(number) => Rank::Number(number),
+            Value::Symbol(text) => Rank::Symbol(text.into()),
+        }
+    }
+}
+
+impl<H: Half> Extremes<H> {
+    fn extreme(&self, group: &H) -> Option<Word> {
+        let mut members = self.members.range((group.clone(), Rank::Lowest)..(group.clone(), Rank::Highest));
+        let (_, (word, _)) = if self.summary == Summary::Min { members.next() } else { members.next_back() }?;
+        Some(*word)
+    }
+}
+
+impl<H: Half> Stage<Time, H> for Extremes<H> {
+    fn apply(
+        &mut self,
+        &time: &Time,
+        updates: &[(Tuple<H>, Diff)],
+        output: &mut Vec<Update<Time, H>>,
+        _: &mut Agenda<Time, H>,
+    ) {
+        let dictionary = &self.context.borrow().dictionary;
+        for (group, updates) in groups(updates) {
+            let old = self.extreme(group);
+            for ((_, value), diff) in updates.iter().filter(|(_, diff)| *diff != 0) {
+                let word = value.words()[0];
+                match self.members.entry((group.clone(), Rank::of(word, dictionary))) {
+                    btree_map::Entry::Vacant(member) => _ = member.insert((word, *diff)),
+                    btree_map::Entry::Occupied(member) if member.get().1 + diff == 0 => _ = member.remove(),
+                    btree_map::Entry::Occupied(mut member) => member.get_mut().1 += diff,
+                }
+            }
+            let new = self.extreme(group);
+            if old != new {
+                output.extend(old.map(|word| (summary_row(group, word), time, -1)));
+                output.extend(new.map(|word| (summary_row(group, word), time, 1)));
+            }
+        }
+    }
+
+    fn settle(&mut self, _: &[Time]) {}
+}

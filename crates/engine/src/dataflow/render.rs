@@ -1,0 +1,210 @@
+//! Builds the differential dataflow that a circuit describes, for one type of tuple.
+//!
+//! A node is indexed when a join first needs it so, and every later join shares that index, from within a loop too.
+//!
+//! No handle on a trace outlives the building, as it would hold back compaction.
+
+use std::collections::BTreeMap;
+
+use cutwater_datalog::plan::RelationId;
+use differential_dataflow::{
+    AsCollection,
+    collection::concatenate,
+    lattice::Lattice,
+    operators::{
+        arrange::{Arranged, TraceAgent, arrangement::arrange_core},
+        iterate::Variable,
+        join::join_traces,
+    },
+    trace::{
+        BatchCursor, Cursor, Navigable, TraceReader,
+        implementations::{ValBatcher, ValSpine},
+    },
+};
+use timely::{
+    container::{CapacityContainerBuilder, PushInto},
+    dataflow::{
+        Scope,
+        channels::pact::Pipeline,
+        operators::{Operator, vec::ToStream},
+    },
+    progress::Timestamp,
+};
+
+use super::{
+    aggregate::summarise,
+    circuit::{Circuit, Node, NodeId},
+    distinct::{Distinct, LoopDistinct},
+    logic::{Interpreter, Logic, SharedContext},
+    ports::{Input, Output},
+    stage::staged,
+    tuple::{Diff, Half, Layout, Round, Rows, Time, Update},
+};
+
+type Index<'s, T, H> = Arranged<'s, TraceAgent<ValSpine<H, H, T, Diff>>>;
+
+/// Builds a circuit in a scope, and returns the inputs that it reads and its outputs.
+pub fn render<H: Half>(
+    scope: Scope<Time>,
+    circuit: &Circuit,
+    context: &SharedContext,
+) -> (BTreeMap<RelationId, Input<H>>, Vec<Output<H>>) {
+    let mut outer = Built::new(circuit, context);
+    let mut inputs = BTreeMap::new();
+    let mut loops = circuit.loops.iter();
+    let mut looped = Vec::new();
+    let mut fixed_points = BTreeMap::new();
+    for (id, placed) in (0..).map(NodeId).zip(&circuit.nodes) {
+        if placed.looped {
+            looped.push(id);
+            continue;
+        }
+        let rows = match &placed.node {
+            Node::Input(relation) => inputs.entry(*relation).or_insert(Input::new(placed.layout)).rows(scope),
+            Node::Unit => [((H::gather(&[], &[]), H::gather(&[], &[])), 0, 1)].to_stream(scope).as_collection(),
+            Node::Map(rows, logic) => outer.map(*rows, logic),
+            Node::Join(left, right, logic) => {
+                join(outer.index(*left), outer.index(*right), circuit[*left].layout, Interpreter::new(logic, context))
+            }
+            Node::Union(parts) => concatenate(scope, parts.iter().map(|part| outer.rows[part].clone())),
+            Node::Distinct(rows) => staged(outer.rows[rows].clone(), "Distinct", Distinct::default()),
+            Node::Aggregate(rows, summary) => summarise(outer.rows[rows].clone(), *summary, context),
+            Node::Feedback(_) => unreachable!("feedback is in a loop"),
+            Node::FixedPoint(relation) => {
+                if fixed_points.is_empty() {
+                    let definitions = loops.next().expect("a fixed point has a loop");
+                    fixed_points = render_loop(scope, &mut outer, &std::mem::take(&mut looped), definitions);
+                }
+                fixed_points.remove(relation).expect("a loop's fixed points follow one another")
+            }
+        };
+        outer.rows.insert(id, rows);
+    }
+    let output = |&(relation, id): &(_, NodeId)| Output::new(relation, circuit[id].layout, outer.rows[&id].clone());
+    (inputs, circuit.outputs.iter().map(output).collect())
+}
+
+/// Builds the nodes of one loop, and returns its relations as they leave it.
+fn render_loop<'s, H: Half>(
+    scope: Scope<'s, Time>,
+    outer: &mut Built<'_, 's, Time, H>,
+    nodes: &[NodeId],
+    definitions: &[(RelationId, NodeId)],
+) -> BTreeMap<RelationId, Rows<'s, Time, H>> {
+    let (circuit, context) = (outer.circuit, outer.context);
+    // An operator of the outer scope is best made before the loop that reads it, as they are scheduled in that order.
+    for &id in nodes {
+        match circuit[id].node {
+            Node::Join(_, right, _) if !circuit[right].looped => _ = outer.index(right),
+            _ => {}
+        }
+    }
+    scope.iterative::<u32, _, _>(|within| {
+        let mut inner: Built<Round, H> = Built::new(circuit, context);
+        let mut variables = BTreeMap::new();
+        for &id in nodes {
+            let rows = match &circuit[id].node {
+                Node::Feedback(relation) => {
+                    let (variable, rows) = Variable::new(within, Round::new(0, 1));
+                    variables.insert(*relation, variable);
+                    rows
+                }
+                Node::Map(rows, logic) => inner.map(*rows, logic),
+                Node::Join(left, right, logic) => {
+                    let (layout, interpreter) = (circuit[*left].layout, Interpreter::new(logic, context));
+                    if circuit[*right].looped {
+                        join(inner.index(*left), inner.index(*right), layout, interpreter)
+                    } else {
+                        join(inner.index(*left), outer.index(*right).enter(within), layout, interpreter)
+                    }
+                }
+                Node::Union(parts) => {
+                    concatenate(within, parts.iter().map(|part| inner.or_entered(*part, outer, within)))
+                }
+                Node::Distinct(rows) => staged(inner.rows[rows].clone(), "LoopDistinct", LoopDistinct::default()),
+                node => unreachable!("{node:?} is never in a loop"),
+            };
+            inner.rows.insert(id, rows);
+        }
+        let close = |(relation, id): &(RelationId, NodeId)| {
+            let rows = inner.or_entered(*id, outer, within);
+            variables.remove(relation).expect("a recursive relation is fed back").set(rows.clone());
+            (*relation, rows.leave(scope))
+        };
+        definitions.iter().map(close).collect()
+    })
+}
+
+/// The nodes that have been built in one scope.
+struct Built<'a, 's, T: Timestamp + Lattice, H: Half> {
+    circuit: &'a Circuit,
+    context: &'a SharedContext,
+    rows: BTreeMap<NodeId, Rows<'s, T, H>>,
+    indexes: BTreeMap<NodeId, Index<'s, T, H>>,
+}
+
+impl<'a, 's, T: Timestamp + Lattice, H: Half> Built<'a, 's, T, H> {
+    fn new(circuit: &'a Circuit, context: &'a SharedContext) -> Self {
+        Built { circuit, context, rows: BTreeMap::new(), indexes: BTreeMap::new() }
+    }
+
+    fn index(&mut self, id: NodeId) -> Index<'s, T, H> {
+        let arrange = || arrange_core(self.rows[&id].inner.clone(), Pipeline, "Index", ValBatcher::new);
+        self.indexes.entry(id).or_insert_with(arrange).clone()
+    }
+
+    fn map(&self, id: NodeId, logic: &Logic) -> Rows<'s, T, H> {
+        let (rows, layout) = (self.rows[&id].clone(), self.circuit[id].layout);
+        if logic.changes_nothing::<H>(layout) {
+            return rows;
+        }
+        let (mut interpreter, split) = (Interpreter::new(logic, self.context), layout.split::<H>());
+        let stream = rows.inner.unary(Pipeline, "Map", |_, _| {
+            move |input, output| {
+                input.for_each(|stamp, updates| {
+                    let mut results = Vec::with_capacity(updates.len());
+                    for ((first, second), time, diff) in updates.drain(..) {
+                        interpreter.load(0, &first);
+                        interpreter.load(split, &second);
+                        interpreter.run(diff, |row, diff| results.push((row, time.clone(), diff)));
+                    }
+                    output.session(&stamp).give_container(&mut results);
+                });
+            }
+        });
+        stream.as_collection()
+    }
+}
+
+impl<'s, H: Half> Built<'_, 's, Round, H> {
+    /// The rows of a node within a loop, whether it was built there or outside.
+    fn or_entered(&self, id: NodeId, outer: &Built<Time, H>, within: Scope<'s, Round>) -> Rows<'s, Round, H> {
+        self.rows.get(&id).cloned().unwrap_or_else(|| outer.rows[&id].clone().enter(within))
+    }
+}
+
+fn join<'s, T: Timestamp + Lattice, H: Half, Right>(
+    left: Index<'s, T, H>,
+    right: Arranged<'s, Right>,
+    left_layout: Layout,
+    mut interpreter: Interpreter,
+) -> Rows<'s, T, H>
+where
+    Right: TraceReader<Time = T, Batch: Navigable> + 'static,
+    for<'a> BatchCursor<Right>: Cursor<Key<'a> = &'a H, Val<'a> = &'a H, Time = T, Diff = Diff>,
+{
+    type Results<T, H> = CapacityContainerBuilder<Vec<Update<T, H>>>;
+    let key_columns = left_layout.split::<H>();
+    let stream = join_traces(
+        left,
+        right,
+        "Join",
+        move |key: &H, left: &H, right: &H, time: T, a: &Diff, b: &Diff, results: &mut Results<T, H>| {
+            interpreter.load(0, key);
+            interpreter.load(key_columns, left);
+            interpreter.load(left_layout.columns, right);
+            interpreter.run(a * b, |row, diff| results.push_into((row, time.clone(), diff)));
+        },
+    );
+    stream.as_collection()
+}

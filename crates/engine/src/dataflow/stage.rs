@@ -1,0 +1,130 @@
+//! The frame for operators that keep their state in a table of their own, not in a trace.
+//!
+//! Nothing else reads the state of a distinct or an aggregate, so it needs no batches: one look-up for each changed row
+//! does the work of a seek in each batch and a scan of the row's group.
+//!
+//! A stage sees each time once, when it is complete, and after every time that is before it.
+
+use std::{
+    collections::BTreeMap,
+    ops::Bound::{Excluded, Unbounded},
+};
+
+use differential_dataflow::AsCollection;
+use foldhash::fast::RandomState;
+use timely::{
+    dataflow::{
+        channels::pact::Pipeline,
+        operators::{CapabilitySet, Operator},
+    },
+    progress::{Antichain, Timestamp},
+};
+
+use super::tuple::{Diff, Half, Rows, Tuple, Update};
+
+/// The updates that wait for one time are added up once there are this many, and again whenever they have doubled.
+const WAITING_UPDATES: usize = 1 << 20;
+/// A table with room for fewer rows is not worth shrinking.
+const SMALL_TABLE: usize = 1024;
+
+/// The state of a stage. It is never iterated, as its order differs from run to run.
+pub type Table<K, V> = hashbrown::HashMap<K, V, RandomState>;
+
+/// Gives back the memory of a table that has lost most of its rows.
+pub fn shrink<K: Eq + std::hash::Hash, V>(table: &mut Table<K, V>) {
+    if table.capacity() > SMALL_TABLE.max(8 * table.len()) {
+        table.shrink_to(2 * table.len());
+    }
+}
+
+/// An operator that takes its input time by time.
+pub trait Stage<T, H>: 'static {
+    /// Takes the updates of one time, which are sorted, with each row once. A diff may be zero.
+    fn apply(
+        &mut self,
+        time: &T,
+        updates: &[(Tuple<H>, Diff)],
+        output: &mut Vec<Update<T, H>>,
+        later: &mut Agenda<T, H>,
+    );
+
+    /// Hears that every time to come is at or after one of these.
+    fn settle(&mut self, frontier: &[T]);
+}
+
+/// The updates that a stage has yet to see.
+pub struct Agenda<T, H>(BTreeMap<T, Waiting<H>>);
+
+struct Waiting<H> {
+    updates: Vec<(Tuple<H>, Diff)>,
+    limit: usize,
+}
+
+impl<T: Ord, H: Half> Agenda<T, H> {
+    /// Has the stage see a row at a later time, even if no update of it comes.
+    pub fn revisit(&mut self, time: T, row: Tuple<H>) {
+        self.at(time).updates.push((row, 0));
+    }
+
+    fn at(&mut self, time: T) -> &mut Waiting<H> {
+        self.0.entry(time).or_insert_with(|| Waiting { updates: Vec::new(), limit: WAITING_UPDATES })
+    }
+}
+
+impl<H: Half> Waiting<H> {
+    fn add_up(&mut self) {
+        self.updates.sort_unstable_by(|(a, _), (b, _)| a.cmp(b));
+        self.updates.dedup_by(|(row, diff), (kept, sum)| {
+            let same = row == kept;
+            *sum += if same { *diff } else { 0 };
+            same
+        });
+        self.limit = WAITING_UPDATES.max(2 * self.updates.len());
+    }
+}
+
+/// The rows that a stage makes of these.
+pub fn staged<'s, T: Timestamp, H: Half>(
+    rows: Rows<'s, T, H>,
+    name: &str,
+    mut stage: impl Stage<T, H>,
+) -> Rows<'s, T, H> {
+    let stream = rows.inner.unary_frontier(Pipeline, name, |_, _| {
+        let mut agenda = Agenda(BTreeMap::new());
+        let mut capabilities = CapabilitySet::new();
+        move |(input, frontier), output| {
+            input.for_each(|stamp, updates| {
+                stamp.retain_stamp(0).iter().for_each(|capability| capabilities.insert(capability.clone()));
+                for run in updates.chunk_by(|(_, a, _), (_, b, _)| a == b) {
+                    let waiting: &mut Waiting<H> = agenda.at(run[0].1.clone());
+                    waiting.updates.extend(run.iter().map(|(row, _, diff)| (row.clone(), *diff)));
+                    if waiting.updates.len() > waiting.limit {
+                        waiting.add_up();
+                    }
+                }
+                updates.clear();
+            });
+            // The order of the map extends that of the times, and a revisit is later in both.
+            let mut incomplete = Antichain::new();
+            let mut results = Vec::new();
+            let mut next = agenda.0.keys().next().cloned();
+            while let Some(time) = next {
+                if frontier.less_equal(&time) {
+                    incomplete.insert(time.clone());
+                } else if let Some(mut waiting) = agenda.0.remove(&time) {
+                    waiting.add_up();
+                    stage.apply(&time, &waiting.updates, &mut results, &mut agenda);
+                }
+                next = agenda.0.range((Excluded(time), Unbounded)).next().map(|(time, _)| time.clone());
+            }
+            if !results.is_empty() {
+                output.session(&capabilities).give_container(&mut results);
+            }
+            if !capabilities.iter().map(|capability| capability.time()).eq(incomplete.iter()) {
+                capabilities.downgrade(incomplete);
+            }
+            stage.settle(&frontier.frontier());
+        }
+    });
+    stream.as_collection()
+}
