@@ -18,7 +18,7 @@ pub struct RelationId(pub usize);
 pub struct Variable(pub usize);
 
 /// A program or a query, ready to be evaluated.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Plan {
     /// Every relation: those declared, the views that a query uses, and those that planning added.
     pub relations: Vec<Relation>,
@@ -43,7 +43,7 @@ impl Plan {
 }
 
 /// A named set of rows.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Relation {
     /// Unique among the inputs, and among the outputs.
     pub name: String,
@@ -66,7 +66,7 @@ pub struct Column {
 }
 
 /// Relations that depend on one another, and all the rules that derive them.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Stratum {
     /// One relation, unless the stratum is mutually recursive.
     pub relations: Vec<RelationId>,

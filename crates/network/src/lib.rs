@@ -1,7 +1,21 @@
 //! The network file, checked, and where its nodes go.
+//!
+//! A [`Definition`] is text. [`Network::check`] turns it into a [`Network`], or into all that is wrong with it, and
+//! [`Layout::plan`] gives the network its processes. Both are pure functions, so every host arrives at the same cluster.
 
+mod check;
+mod definition;
+mod identity;
 mod layout;
+mod manifest;
 mod network;
+mod order;
+mod placement;
+mod report;
+mod wiring;
 
+pub use definition::{Definition, LoadError};
+pub use identity::fingerprint;
 pub use layout::{Duty, Layout, Node, Shard};
 pub use network::{Audience, Network, Output, Producer, Program, ProgramId, Source, SourceId, View, ViewId};
+pub use placement::{Host, Placement, PlacementError};

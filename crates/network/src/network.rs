@@ -40,7 +40,7 @@ pub struct Output {
 }
 
 /// Sources, programs and views. Numbering depends on names and inputs only, not on the order in the file.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub struct Network {
     /// In the order of their names.
     pub sources: Vec<Source>,
@@ -51,7 +51,7 @@ pub struct Network {
 }
 
 /// A replicated log of transactions.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub struct Source {
     /// Its name.
     pub name: String,
@@ -60,7 +60,7 @@ pub struct Source {
 }
 
 /// Rules over the relations of sources and other programs.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub struct Program {
     /// Its name.
     pub name: String,
@@ -73,7 +73,7 @@ pub struct Program {
 }
 
 /// A relation that queries can read.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub struct View {
     /// Its name.
     pub name: String,
@@ -88,7 +88,7 @@ pub struct View {
 }
 
 /// Who may read a view, besides the operator, who sees every row of every view.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Audience {
     /// Each tenant sees the rows that hold its name in this column.
     Tenant {

@@ -1,0 +1,93 @@
+//! The text of a network: its network file, and every file that it names.
+//!
+//! A cluster keeps the definition that it was started from, so a node that restarts runs the same rules as its peers,
+//! whatever has become of the files since.
+
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use cutwater_datalog::{Diagnostics, File};
+use serde::{Deserialize, Serialize};
+
+use crate::{Network, manifest::Manifest, report::Report};
+
+/// Everything that [`Network::check`] reads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Definition {
+    /// Where the network file was. Only diagnostics use it.
+    folder: String,
+    name: String,
+    text: String,
+    /// By the path that the network file gives: the text, or why it could not be read.
+    files: BTreeMap<String, Result<String, String>>,
+}
+
+/// Why a network could not be loaded.
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    /// The network file itself is missing, or is not text.
+    #[error("cannot read {}: {reason}", path.display())]
+    Unreadable {
+        /// As it was given.
+        path: PathBuf,
+        /// What the system said.
+        reason: io::Error,
+    },
+    /// The network has errors.
+    #[error(transparent)]
+    Invalid(#[from] Diagnostics),
+}
+
+impl Definition {
+    /// A definition from the text of a network file, and the path and text of each file that it names.
+    pub fn new<'a>(network: &str, files: impl IntoIterator<Item = (&'a str, &'a str)>) -> Definition {
+        Definition {
+            folder: String::new(),
+            name: "network.toml".to_owned(),
+            text: network.to_owned(),
+            files: files.into_iter().map(|(path, text)| (path.to_owned(), Ok(text.to_owned()))).collect(),
+        }
+    }
+
+    /// Reads a network file and the files that it names. What is wrong with those is left for [`Network::check`].
+    pub fn read(path: &Path) -> Result<Definition, LoadError> {
+        let text = fs::read_to_string(path).map_err(|reason| LoadError::Unreadable { path: path.into(), reason })?;
+        let folder = path.parent().unwrap_or(path);
+        let file = File::new("", text);
+        let mut files = BTreeMap::new();
+        for named in Manifest::parse(&file.text, &mut Report::new(&file)).paths() {
+            let read = || fs::read_to_string(folder.join(named)).map_err(|error| error.to_string());
+            files.entry(named.to_owned()).or_insert_with(read);
+        }
+        Ok(Definition {
+            folder: folder.display().to_string(),
+            name: path.file_name().unwrap_or_default().display().to_string(),
+            text: file.text,
+            files,
+        })
+    }
+
+    pub(crate) fn network_file(&self) -> File {
+        File::new(self.shown(&self.name), &self.text)
+    }
+
+    /// A file that the network file names, or why there is none.
+    pub(crate) fn file(&self, path: &str) -> Result<File, &str> {
+        let text = self.files.get(path).ok_or("there is no such file")?.as_ref().map_err(String::as_str)?;
+        Ok(File::new(self.shown(path), text))
+    }
+
+    fn shown(&self, path: &str) -> String {
+        Path::new(&self.folder).join(path).display().to_string()
+    }
+}
+
+impl Network {
+    /// Reads and checks a network file.
+    pub fn load(path: &Path) -> Result<Network, LoadError> {
+        Ok(Network::check(&Definition::read(path)?)?)
+    }
+}

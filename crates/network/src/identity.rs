@@ -1,0 +1,108 @@
+//! Whether two networks are the same one, and where they are not.
+//!
+//! What is compared is the checked network and not its text, so comments, spacing, the names of files and the order of
+//! the network file may all change.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::{Hash, Hasher},
+};
+
+use sha2::{Digest, Sha256};
+
+use crate::{Layout, Network, Output, Producer, Program};
+
+impl Network {
+    /// A sentence for each source, program and view that is not as it was in an `earlier` network.
+    pub fn differences(&self, earlier: &Network) -> Vec<String> {
+        let sources = compare(
+            "source",
+            [earlier, self],
+            |n| &n.sources,
+            |source| &source.name,
+            |old, new| (old.relations != new.relations).then_some("has another schema"),
+        );
+        let programs = compare(
+            "program",
+            [earlier, self],
+            |n| &n.programs,
+            |program| &program.name,
+            |old, new| {
+                if old.plan != new.plan {
+                    return Some("has other rules");
+                }
+                (earlier.inputs_by_name(old) != self.inputs_by_name(new)).then_some("has other inputs")
+            },
+        );
+        let views = compare(
+            "view",
+            [earlier, self],
+            |n| &n.views,
+            |view| &view.name,
+            |old, new| {
+                if old.audience != new.audience {
+                    return Some("has another `tenant_column` or `public`");
+                }
+                let same = old.columns == new.columns && earlier.names(&old.from) == self.names(&new.from);
+                (!same).then_some("has other columns or relations")
+            },
+        );
+        [sources, programs, views].concat()
+    }
+
+    fn inputs_by_name(&self, program: &Program) -> Vec<BTreeSet<(&str, &str)>> {
+        program.inputs.iter().map(|(_, outputs)| self.names(outputs)).collect()
+    }
+
+    /// Numbers shift when something is added, so relations are compared by their producer's name and their own.
+    fn names(&self, outputs: &[Output]) -> BTreeSet<(&str, &str)> {
+        let name = |output: &Output| match output.producer {
+            Producer::Source(id) => (&*self.sources[id.0].name, &*self.sources[id.0].relations[output.relation].name),
+            Producer::Program(id) => {
+                (&*self.programs[id.0].name, &*self.programs[id.0].plan.relations[output.relation].name)
+            }
+            Producer::Cuts | Producer::Registry => unreachable!("no pattern matches a built-in log"),
+        };
+        outputs.iter().map(name).collect()
+    }
+}
+
+fn compare<T>(
+    kind: &str,
+    networks: [&Network; 2],
+    parts: fn(&Network) -> &[T],
+    name: fn(&T) -> &str,
+    change: impl Fn(&T, &T) -> Option<&'static str>,
+) -> Vec<String> {
+    let [old, new] = networks.map(|network| BTreeMap::from_iter(parts(network).iter().map(|part| (name(part), part))));
+    let difference = |name: &&str| {
+        let what = match (old.get(name), new.get(name)) {
+            (Some(old), Some(new)) => change(old, new)?,
+            (Some(_), None) => "is gone",
+            (None, _) => "is new",
+        };
+        Some(format!("{kind} `{name}` {what}"))
+    };
+    old.keys().chain(new.keys()).collect::<BTreeSet<_>>().into_iter().filter_map(difference).collect()
+}
+
+/// A digest on which two nodes agree only if they run the same plans and number everything alike.
+///
+/// It is for nodes that talk to one another, and not for keeping: another build may give another.
+pub fn fingerprint(network: &Network, layout: &Layout) -> [u8; 32] {
+    struct Digester(Sha256);
+
+    impl Hasher for Digester {
+        fn write(&mut self, bytes: &[u8]) {
+            self.0.update(bytes);
+        }
+
+        fn finish(&self) -> u64 {
+            unreachable!("the whole digest is taken instead")
+        }
+    }
+
+    let mut digester = Digester(Sha256::new());
+    (network, layout).hash(&mut digester);
+    digester.0.finalize().into()
+}

@@ -1,0 +1,188 @@
+//! The network file as it is written: tables, keys and strings, each with its place.
+//!
+//! The TOML is walked by hand, as a derived reader would stop at the first wrong key. Whatever is malformed is reported
+//! and left out, and names are not resolved yet.
+
+use toml::{
+    Spanned,
+    de::{DeTable, DeValue},
+};
+
+use crate::report::{Report, suggest};
+
+/// A name becomes part of a folder's name, and those are limited.
+const LONGEST_NAME: usize = 128;
+
+/// A key or a string of the network file.
+pub type Text = Spanned<String>;
+
+/// The entries of a network file, each kind in the order of their names.
+#[derive(Default)]
+pub struct Manifest {
+    pub sources: Vec<SourceEntry>,
+    pub programs: Vec<ProgramEntry>,
+    pub views: Vec<ViewEntry>,
+}
+
+/// `[sources.NAME]`
+pub struct SourceEntry {
+    pub name: Text,
+    pub schema: Vec<Text>,
+}
+
+/// `[programs.NAME]`
+pub struct ProgramEntry {
+    pub name: Text,
+    pub rules: Vec<Text>,
+    /// The name of each input, and its patterns.
+    pub inputs: Vec<(Text, Vec<Text>)>,
+}
+
+/// `[views.NAME]`
+pub struct ViewEntry {
+    pub name: Text,
+    pub from: Vec<Text>,
+    pub tenant_column: Option<Text>,
+    pub public: bool,
+}
+
+impl Manifest {
+    /// Reads as much as is well formed. After a syntax error that is nothing, since what follows it can't be trusted.
+    pub fn parse(text: &str, report: &mut Report) -> Manifest {
+        let (root, errors) = DeTable::parse_recoverable(text);
+        for error in &errors {
+            report.error(error.span().unwrap_or_default(), error.message(), "a network file is written in TOML");
+        }
+        if !errors.is_empty() {
+            return Manifest::default();
+        }
+        let [sources, programs, views] = keys(root.into_inner(), ["sources", "programs", "views"], report);
+        Manifest {
+            sources: entries(sources, report, SourceEntry::parse),
+            programs: entries(programs, report, ProgramEntry::parse),
+            views: entries(views, report, ViewEntry::parse),
+        }
+    }
+
+    /// The path of every file that it names.
+    pub fn paths(&self) -> impl Iterator<Item = &str> {
+        let schemas = self.sources.iter().flat_map(|source| &source.schema);
+        schemas.chain(self.programs.iter().flat_map(|program| &program.rules)).map(|path| path.get_ref().as_str())
+    }
+}
+
+type Value<'a> = Spanned<DeValue<'a>>;
+
+impl SourceEntry {
+    fn parse(name: Text, fields: DeTable, report: &mut Report) -> SourceEntry {
+        let [schema] = keys(fields, ["schema"], report);
+        SourceEntry { schema: required(schema, &name, "schema", "\"FILE.dl\"", report), name }
+    }
+}
+
+impl ProgramEntry {
+    fn parse(name: Text, fields: DeTable, report: &mut Report) -> ProgramEntry {
+        let [rules, inputs] = keys(fields, ["rules", "inputs"], report);
+        let inputs = inputs.and_then(|inputs| table(inputs, report)).unwrap_or_default().into_iter();
+        ProgramEntry {
+            inputs: inputs.map(|(input, from)| (owned(input), strings(from, report))).collect(),
+            rules: required(rules, &name, "rules", "\"FILE.dl\"", report),
+            name,
+        }
+    }
+}
+
+impl ViewEntry {
+    fn parse(name: Text, fields: DeTable, report: &mut Report) -> ViewEntry {
+        let [from, tenant_column, public] = keys(fields, ["from", "tenant_column", "public"], report);
+        ViewEntry {
+            from: required(from, &name, "from", "[\"PROGRAM.RELATION\"]", report),
+            tenant_column: tenant_column.and_then(|column| string(column, report)),
+            public: public.and_then(|public| boolean(public, report)).unwrap_or(false),
+            name,
+        }
+    }
+}
+
+/// The tables within a section such as `[sources]`.
+fn entries<T>(section: Option<Value>, report: &mut Report, parse: fn(Text, DeTable, &mut Report) -> T) -> Vec<T> {
+    let mut named: Vec<_> = section.and_then(|section| table(section, report)).into_iter().flatten().collect();
+    named.sort_by(|(a, _), (b, _)| a.cmp(b));
+    let entry = |(name, fields)| {
+        let name = owned(name);
+        check_name(&name, report);
+        table(fields, report).map(|fields| parse(name, fields, report))
+    };
+    named.into_iter().filter_map(entry).collect()
+}
+
+fn check_name(name: &Text, report: &mut Report) {
+    let text = name.get_ref();
+    let well_formed = text.starts_with(|first: char| first.is_ascii_lowercase())
+        && text.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
+    if !well_formed || text.len() > LONGEST_NAME {
+        let help = format!("a name matches [a-z][a-z0-9_]* and has at most {LONGEST_NAME} characters");
+        report.error(name.span(), format!("`{text}` is not a valid name"), help);
+    }
+}
+
+/// The value of each known key. Any other key is an error.
+fn keys<'a, const N: usize>(table: DeTable<'a>, known: [&str; N], report: &mut Report) -> [Option<Value<'a>>; N] {
+    let mut values = [const { None }; N];
+    for (key, value) in table {
+        match known.iter().position(|known| known == key.get_ref()) {
+            Some(index) => values[index] = Some(value),
+            None => report.error(key.span(), format!("unknown key `{key}`"), suggest(key.get_ref(), known)),
+        }
+    }
+    values
+}
+
+/// One or more strings, without which the entry means nothing.
+fn required(value: Option<Value>, entry: &Text, key: &str, example: &str, report: &mut Report) -> Vec<Text> {
+    match value.filter(|value| value.get_ref().as_array().is_none_or(|items| !items.is_empty())) {
+        Some(value) => strings(value, report),
+        None => {
+            report.error(entry.span(), format!("`{entry}` has no `{key}`"), format!("add `{key} = {example}`"));
+            Vec::new()
+        }
+    }
+}
+
+/// An array of strings, or one string alone.
+fn strings(value: Value, report: &mut Report) -> Vec<Text> {
+    let at = value.span();
+    match value.into_inner() {
+        DeValue::Array(items) => items.into_iter().filter_map(|item| string(item, report)).collect(),
+        alone => string(Spanned::new(at, alone), report).into_iter().collect(),
+    }
+}
+
+fn string(value: Value, report: &mut Report) -> Option<Text> {
+    let text = value.get_ref().as_str().map(|text| Spanned::new(value.span(), text.to_owned()));
+    text.or_else(|| mistyped(&value, "a string", "write it in double quotes", report))
+}
+
+fn boolean(value: Value, report: &mut Report) -> Option<bool> {
+    value.get_ref().as_bool().or_else(|| mistyped(&value, "a boolean", "write `true` or `false`", report))
+}
+
+fn table<'a>(value: Value<'a>, report: &mut Report) -> Option<DeTable<'a>> {
+    let at = value.span();
+    match value.into_inner() {
+        DeValue::Table(table) => Some(table),
+        other => {
+            let help = "name each part, as in `[sources.NAME]` or `inputs.NAME = […]`";
+            mistyped(&Spanned::new(at, other), "a table", help, report)
+        }
+    }
+}
+
+fn mistyped<T>(value: &Value, wanted: &str, help: &str, report: &mut Report) -> Option<T> {
+    report.error(value.span(), format!("expected {wanted}, not this {}", value.get_ref().type_str()), help);
+    None
+}
+
+fn owned(key: Spanned<impl Into<String>>) -> Text {
+    Spanned::new(key.span(), key.into_inner().into())
+}
