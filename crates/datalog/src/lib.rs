@@ -1,23 +1,62 @@
 //! The language: rule text in, a checked and stratified [`Plan`] out.
+//!
+//! Text passes through three stages. `syntax` reads it into a tree. `check` turns the tree into clauses whose names,
+//! scopes and types are settled, and finds every error that the author can make. `lower` flattens and orders those
+//! clauses for the evaluators. docs/language.md says what the text means.
+//!
+//! Tenants send text, so no stage recurses, loops or allocates beyond a named limit. The same text always gives the same
+//! plan, as two copies of an evaluator must agree.
 
+mod check;
 mod diagnostic;
+mod limits;
+mod lower;
 pub mod plan;
+mod problem;
+mod strata;
+mod syntax;
+pub mod transfer;
 pub mod value;
 
 pub use diagnostic::{Diagnostic, Diagnostics, File};
+pub use limits::MAX_QUERY_BYTES;
 pub use plan::Plan;
+
+use check::Role;
+use problem::Report;
+use transfer::Transfer;
 
 /// Compiles a program, whose files are read as one.
 pub fn compile(files: &[File]) -> Result<Plan, Diagnostics> {
-    Err(Diagnostic::new(&files[0], 0..0, "rule text cannot be read yet").into())
+    compile_as(Role::Program, files).map(|(plan, _)| plan)
 }
 
-/// The relations that a source's files declare, in order.
-pub fn schema(files: &[File]) -> Result<Vec<plan::Relation>, Diagnostics> {
-    compile(files).map(|plan| plan.relations)
+/// Compiles a program that runs alone, as under Soufflé, and says which files it reads and writes.
+pub fn compile_standalone(files: &[File]) -> Result<(Plan, Vec<Transfer>), Diagnostics> {
+    compile_as(Role::Standalone, files)
 }
 
 /// Compiles a query. Its inputs are the views that it uses, and it has one output.
-pub fn compile_query<'v>(text: &str, _views: &dyn Fn(&str) -> Option<&'v [plan::Column]>) -> Result<Plan, Diagnostics> {
-    compile(&[File::new("query", text)])
+pub fn compile_query<'v>(text: &str, views: &dyn Fn(&str) -> Option<&'v [plan::Column]>) -> Result<Plan, Diagnostics> {
+    let views = |name: &str| views(name).map(<[_]>::to_vec);
+    compile_as(Role::Query(&views), &[File::new("query", text)]).map(|(plan, _)| plan)
+}
+
+/// The relations that a source's files declare, in order. Anything else in the files must be free of errors.
+pub fn schema(files: &[File]) -> Result<Vec<plan::Relation>, Diagnostics> {
+    checked(Role::Program, files).map(|program| program.relations)
+}
+
+fn checked(role: Role<'_>, files: &[File]) -> Result<check::Program, Diagnostics> {
+    let mut report = Report::default();
+    let text = syntax::parse(files, role.limits(), &mut report);
+    let program = check::check(&text, role, &mut report);
+    if report.is_empty() { Ok(program) } else { Err(report.diagnostics(files)) }
+}
+
+fn compile_as(role: Role<'_>, files: &[File]) -> Result<(Plan, Vec<Transfer>), Diagnostics> {
+    let mut program = checked(role, files)?;
+    let transfers = std::mem::take(&mut program.transfers);
+    let plan = lower::lower(program, role).map_err(|report| report.diagnostics(files))?;
+    Ok((plan, transfers))
 }

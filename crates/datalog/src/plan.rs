@@ -20,7 +20,7 @@ pub struct Variable(pub usize);
 /// A program or a query, ready to be evaluated.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Plan {
-    /// Every relation: those declared, the views that a query uses, and those that planning added.
+    /// The inputs, the outputs and all that they need: declared relations, views, and those that planning added.
     pub relations: Vec<Relation>,
     /// Each stratum reads only inputs, earlier strata and itself. A relation that is no input and in no stratum is empty.
     pub strata: Vec<Stratum>,

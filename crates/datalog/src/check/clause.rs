@@ -1,0 +1,135 @@
+//! A clause: one head and one conjunction, with names resolved.
+//!
+//! A range or an aggregate is a literal that binds a variable of its own, which stands where it was written. So an
+//! expression has at most one value. Each `_` is a variable of its own too, except as an argument of a negated atom.
+
+use std::collections::BTreeSet;
+
+use cutwater_rows::Type;
+
+use crate::{
+    plan::{Constant, Functor, RelationId, Test, Variable},
+    problem::Span,
+    syntax::Summary,
+};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Clause {
+    pub head: Atom,
+    /// An aggregate comes after those whose results it needs. Otherwise, in the order of the text.
+    pub body: Vec<Literal>,
+    /// The type of each variable, those within aggregates included.
+    pub variables: Vec<Type>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Atom {
+    pub relation: RelationId,
+    /// None is the `_` of a negated atom.
+    pub arguments: Vec<Option<Expression>>,
+    pub span: Span,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Literal {
+    Present(Atom),
+    Absent(Atom),
+    Test(Test, [Expression; 2]),
+    /// With the two or three arguments of `range`.
+    Range(Variable, Vec<Expression>),
+    Aggregate(Box<Aggregate>),
+}
+
+/// A summary of the target over all the ways in which the body's own variables can satisfy it.
+#[derive(Clone, Debug)]
+pub(crate) struct Aggregate {
+    pub result: Variable,
+    pub summary: Summary,
+    pub target: Expression,
+    pub body: Vec<Literal>,
+    /// The variables that it takes from outside. Every other one that it mentions is mentioned nowhere else.
+    pub group: BTreeSet<Variable>,
+    /// Pairs of one of its own variables, and the variable outside that takes its values where the target is extreme.
+    pub witnesses: Vec<(Variable, Variable)>,
+    pub span: Span,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Expression {
+    pub form: Form,
+    /// The type that an `as` around it names.
+    pub cast: Option<Type>,
+    pub span: Span,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Form {
+    Variable(Variable),
+    Constant(Constant),
+    Apply(Functor, Vec<Expression>),
+}
+
+impl Clause {
+    /// Visits each atom of the body, with the words for what makes it need all of its relation, if anything does.
+    pub fn visit_reads(&self, visit: &mut impl FnMut(&Atom, Option<&'static str>)) {
+        visit_reads(&self.body, None, visit);
+    }
+}
+
+fn visit_reads(body: &[Literal], through: Option<&'static str>, visit: &mut impl FnMut(&Atom, Option<&'static str>)) {
+    for literal in body {
+        match literal {
+            Literal::Present(atom) => visit(atom, through),
+            Literal::Absent(atom) => visit(atom, through.or(Some("a negation"))),
+            Literal::Aggregate(aggregate) => visit_reads(&aggregate.body, Some("an aggregate"), visit),
+            Literal::Test(..) | Literal::Range(..) => {}
+        }
+    }
+}
+
+impl Literal {
+    /// Visits the variables that are written in the literal's own scope, which leaves out an aggregate's inside.
+    pub fn visit_variables(&self, visit: &mut impl FnMut(Variable)) {
+        match self {
+            Literal::Present(atom) | Literal::Absent(atom) => atom.visit_variables(visit),
+            Literal::Test(_, sides) => sides.iter().for_each(|side| side.visit_variables(visit)),
+            Literal::Range(result, arguments) => {
+                visit(*result);
+                arguments.iter().for_each(|argument| argument.visit_variables(visit));
+            }
+            Literal::Aggregate(aggregate) => visit(aggregate.result),
+        }
+    }
+}
+
+impl Atom {
+    pub fn visit_variables(&self, visit: &mut impl FnMut(Variable)) {
+        self.arguments.iter().flatten().for_each(|argument| argument.visit_variables(visit));
+    }
+}
+
+impl Expression {
+    pub fn new(form: Form, span: Span) -> Expression {
+        Expression { form, cast: None, span }
+    }
+
+    /// The variable, if that is all there is to it.
+    pub fn variable(&self) -> Option<Variable> {
+        if let Form::Variable(variable) = self.form { Some(variable) } else { None }
+    }
+
+    pub fn visit_variables(&self, visit: &mut impl FnMut(Variable)) {
+        match &self.form {
+            Form::Variable(variable) => visit(*variable),
+            Form::Constant(_) => {}
+            Form::Apply(_, arguments) => arguments.iter().for_each(|argument| argument.visit_variables(visit)),
+        }
+    }
+
+    /// Whether every variable in it passes.
+    pub fn all_variables(&self, mut passes: impl FnMut(Variable) -> bool) -> bool {
+        let mut all = true;
+        self.visit_variables(&mut |variable| all &= passes(variable));
+        all
+    }
+}

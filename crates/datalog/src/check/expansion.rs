@@ -1,0 +1,241 @@
+//! A rule to drafts of its clauses: disjunctions multiplied out, negations pushed inwards, and names looked up.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Aggregate, Atom, Expression, Form, Literal, declarations::Declarations};
+use crate::{
+    limits::{Budget, Limits},
+    plan::{Constant, RelationId, Test, Variable},
+    problem::{Problem, Report, Span, counted},
+    syntax::{self, Condition, Formula, Name},
+};
+
+/// Conditions, each with whether it is negated.
+type Conjunction<'s, 't> = Vec<(&'s Condition<'t>, bool)>;
+
+/// The formula, or its negation, in disjunctive normal form. There is at least one alternative.
+pub(super) fn alternatives<'s, 't>(
+    formula: &'s Formula<'t>,
+    negated: bool,
+    limits: &Limits,
+    budget: &mut Budget,
+    rule: Span,
+) -> Result<Vec<Conjunction<'s, 't>>, Problem> {
+    let (parts, needs_all) = match formula {
+        Formula::Condition(condition) => return Ok(vec![vec![(condition, negated)]]),
+        Formula::Not(inner) => return alternatives(inner, !negated, limits, budget, rule),
+        Formula::All(parts) => (parts, !negated),
+        Formula::Any(parts) => (parts, negated),
+    };
+    if let [only] = &parts[..] {
+        return alternatives(only, negated, limits, budget, rule);
+    }
+    let mut result = if needs_all { vec![Vec::new()] } else { Vec::new() };
+    for part in parts {
+        let next = alternatives(part, negated, limits, budget, rule)?;
+        let count = if needs_all { result.len() * next.len() } else { result.len() + next.len() };
+        if count > limits.alternatives {
+            return Err(Problem::new(rule, format!("this rule has more than {} alternatives", limits.alternatives))
+                .help("each `;` multiplies them; derive a disjunction in a relation of its own"));
+        }
+        if !needs_all {
+            result.extend(next);
+            continue;
+        }
+        let longest = |all: &[Conjunction]| all.iter().map(Vec::len).max().unwrap_or(0);
+        let length = longest(&result) + longest(&next);
+        if length > limits.literals {
+            return Err(too_long(limits, rule));
+        }
+        budget.spend(0, count * length / 8, rule)?;
+        result = result.iter().flat_map(|left| next.iter().map(|right| [&left[..], right].concat())).collect();
+    }
+    Ok(result)
+}
+
+fn too_long(limits: &Limits, rule: Span) -> Problem {
+    Problem::new(rule, format!("this rule has more than {} literals", limits.literals))
+        .help("derive a part of it in a relation of its own")
+}
+
+/// A clause whose scopes and types are yet to be settled. Until then, one name is one variable throughout.
+pub(super) struct Draft<'t> {
+    pub head: Atom,
+    pub body: Vec<Literal>,
+    /// Each variable where it is first written. The result of a range or an aggregate has the empty name.
+    pub names: Vec<Name<'t>>,
+}
+
+/// If it gives no draft, an error has been reported.
+pub(super) fn draft<'t>(
+    head: &syntax::Atom<'t>,
+    conditions: &Conjunction<'_, 't>,
+    declarations: &mut Declarations<'t, '_>,
+    budget: &mut Budget,
+    report: &mut Report,
+) -> Result<Option<Draft<'t>>, Problem> {
+    let relation = declarations.own_relation(head.relation, report);
+    let mut drafter = Drafter {
+        declarations,
+        budget,
+        report,
+        variables: BTreeMap::new(),
+        names: Vec::new(),
+        body: Vec::with_capacity(conditions.len()),
+        literals: 0,
+        terms: 0,
+        failed: false,
+    };
+    let head = drafter.atom(head, relation, false)?;
+    drafter.conjunction(conditions)?;
+    let Drafter { names, body, literals, terms, failed, .. } = drafter;
+    if literals > declarations.role.limits().literals {
+        return Err(too_long(declarations.role.limits(), head.span));
+    }
+    budget.spend(literals, terms + literals, head.span)?;
+    Ok((!failed).then_some(Draft { head, body, names }))
+}
+
+struct Drafter<'a, 't, 'v> {
+    declarations: &'a mut Declarations<'t, 'v>,
+    budget: &'a mut Budget,
+    report: &'a mut Report,
+    variables: BTreeMap<&'t str, Variable>,
+    names: Vec<Name<'t>>,
+    /// Of the innermost aggregate, or else of the clause.
+    body: Vec<Literal>,
+    literals: usize,
+    terms: usize,
+    failed: bool,
+}
+
+impl<'t> Drafter<'_, 't, '_> {
+    fn push(&mut self, literal: Literal) {
+        self.literals += 1;
+        self.body.push(literal);
+    }
+
+    fn fail(&mut self, problem: Problem) {
+        self.failed = true;
+        self.report.add(problem);
+    }
+
+    fn conjunction(&mut self, conditions: &Conjunction<'_, 't>) -> Result<(), Problem> {
+        for &(condition, negated) in conditions {
+            let literal = match condition {
+                Condition::Atom(atom) => {
+                    let relation = self.declarations.relation(atom.relation, self.report);
+                    let atom = self.atom(atom, relation, negated)?;
+                    if negated { Literal::Absent(atom) } else { Literal::Present(atom) }
+                }
+                Condition::Test(test, sides) => {
+                    let sides = [self.expression(&sides[0])?, self.expression(&sides[1])?];
+                    if negated { opposite(*test, sides) } else { Literal::Test(*test, sides) }
+                }
+                Condition::Truth(truth, _) if *truth != negated => continue,
+                Condition::Truth(_, span) => {
+                    let zero = || Expression::new(Form::Constant(Constant::Number(0)), *span);
+                    Literal::Test(Test::NotEqual, [zero(), zero()])
+                }
+            };
+            self.push(literal);
+        }
+        Ok(())
+    }
+
+    fn atom(&mut self, atom: &syntax::Atom<'t>, relation: Option<RelationId>, negated: bool) -> Result<Atom, Problem> {
+        match relation.map(|id| &self.declarations.relations[id.0]) {
+            None => self.failed = true,
+            Some(relation) if relation.columns.len() != atom.arguments.len() => {
+                let (name, columns) = (&relation.name, &relation.columns);
+                let message =
+                    format!("`{name}` has {}, not {}", counted(columns.len(), "column"), atom.arguments.len());
+                let columns: Vec<_> =
+                    columns.iter().map(|column| format!("{}: {}", column.name, column.kind)).collect();
+                self.terms += columns.len();
+                self.fail(Problem::new(atom.span, message).help(format!("it is `{name}({})`", columns.join(", "))));
+            }
+            Some(_) => {}
+        }
+        self.terms += atom.arguments.len();
+        let mut arguments = Vec::with_capacity(atom.arguments.len());
+        for argument in &atom.arguments {
+            let is_any = negated && matches!(argument.form, syntax::Form::Wildcard);
+            arguments.push(if is_any { None } else { Some(self.expression(argument)?) });
+        }
+        Ok(Atom { relation: relation.unwrap_or(RelationId(0)), arguments, span: atom.span })
+    }
+
+    fn fresh(&mut self, text: &'t str, span: Span) -> Variable {
+        self.names.push(Name { text, span });
+        Variable(self.names.len() - 1)
+    }
+
+    fn expressions(&mut self, written: &[syntax::Expression<'t>]) -> Result<Vec<Expression>, Problem> {
+        self.terms += written.len();
+        written.iter().map(|expression| self.expression(expression)).collect()
+    }
+
+    fn expression(&mut self, written: &syntax::Expression<'t>) -> Result<Expression, Problem> {
+        let span = written.span;
+        let form = match &written.form {
+            syntax::Form::Variable(name) => {
+                let variable = self.variables.get(name).copied().unwrap_or_else(|| self.fresh(name, span));
+                self.variables.insert(name, variable);
+                Form::Variable(variable)
+            }
+            syntax::Form::Wildcard => Form::Variable(self.fresh("_", span)),
+            syntax::Form::Constant(constant) => Form::Constant(constant.clone()),
+            syntax::Form::Apply(functor, arguments) => Form::Apply(*functor, self.expressions(arguments)?),
+            syntax::Form::Cast(inner, kind) => return self.cast(inner, *kind, span),
+            syntax::Form::Range(arguments) => {
+                let (arguments, result) = (self.expressions(arguments)?, self.fresh("", span));
+                self.push(Literal::Range(result, arguments));
+                Form::Variable(result)
+            }
+            syntax::Form::Aggregate(aggregate) => Form::Variable(self.aggregate(aggregate, span)?),
+        };
+        Ok(Expression::new(form, span))
+    }
+
+    fn cast(&mut self, inner: &syntax::Expression<'t>, kind: Name<'t>, span: Span) -> Result<Expression, Problem> {
+        self.terms += 1;
+        let (inner, cast) = (self.expression(inner)?, self.declarations.kind(kind, self.report));
+        self.failed |= cast.is_none();
+        if cast.zip(inner.cast).is_some_and(|(outer, inner)| outer != inner) {
+            self.fail(super::types::bad_cast(span));
+        }
+        Ok(Expression { cast, span, ..inner })
+    }
+
+    fn aggregate(&mut self, written: &syntax::Aggregate<'t>, span: Span) -> Result<Variable, Problem> {
+        let alternatives = alternatives(&written.body, false, self.declarations.role.limits(), self.budget, span)?;
+        if alternatives.len() > 1 {
+            let help = "derive the disjunction in a relation of its own, which says what is counted once";
+            self.fail(Problem::unsupported(span, "disjunctions within an aggregate", help));
+        }
+        let outside = std::mem::take(&mut self.body);
+        let target = self.expression(&written.target)?;
+        self.conjunction(&alternatives[0])?;
+        let body = std::mem::replace(&mut self.body, outside);
+        let (result, summary) = (self.fresh("", span), written.summary);
+        let aggregate =
+            Aggregate { result, summary, target, body, group: BTreeSet::new(), witnesses: Vec::new(), span };
+        self.push(Literal::Aggregate(Box::new(aggregate)));
+        Ok(result)
+    }
+}
+
+/// The test that passes where this one fails. Where a side has no value, neither passes.
+fn opposite(test: Test, [a, b]: [Expression; 2]) -> Literal {
+    match test {
+        Test::Equal => Literal::Test(Test::NotEqual, [a, b]),
+        Test::NotEqual => Literal::Test(Test::Equal, [a, b]),
+        Test::Less => Literal::Test(Test::LessOrEqual, [b, a]),
+        Test::LessOrEqual => Literal::Test(Test::Less, [b, a]),
+        Test::Contains => Literal::Test(Test::NotContains, [a, b]),
+        Test::NotContains => Literal::Test(Test::Contains, [a, b]),
+        Test::Matches => Literal::Test(Test::NotMatches, [a, b]),
+        Test::NotMatches => Literal::Test(Test::Matches, [a, b]),
+    }
+}

@@ -1,0 +1,126 @@
+//! A tree to clauses that have a meaning: every name is known, every variable has a scope, a type and a value, and
+//! nothing is negated or aggregated before it is complete.
+//!
+//! A rule becomes one clause for each head and each alternative of its body, as that is what it means: a variable may
+//! be grounded differently, or have another type, in each. A clause with an error is dropped and the rest are checked.
+
+mod clause;
+mod declarations;
+mod expansion;
+mod scopes;
+mod types;
+
+pub(crate) use clause::{Aggregate, Atom, Clause, Expression, Form, Literal};
+use declarations::Declarations;
+
+use crate::{
+    limits::{self, Budget, Limits},
+    plan::{Column, Relation, RelationId},
+    problem::{Problem, Report, Span},
+    strata::Strata,
+    syntax::{self, Text},
+    transfer::Transfer,
+};
+
+/// What a text is for.
+#[derive(Clone, Copy)]
+pub(crate) enum Role<'v> {
+    Program,
+    /// A program whose `.printsize` relations are outputs too.
+    Standalone,
+    /// With the columns of each view.
+    Query(&'v dyn Fn(&str) -> Option<Vec<Column>>),
+}
+
+impl Role<'_> {
+    pub fn limits(self) -> &'static Limits {
+        if self.is_query() { &limits::QUERY } else { &limits::PROGRAM }
+    }
+
+    pub fn is_query(self) -> bool {
+        matches!(self, Role::Query(_))
+    }
+}
+
+/// A checked text. Unlike in a plan, an input may be an output, and may have clauses.
+#[derive(Debug)]
+pub(crate) struct Program {
+    pub relations: Vec<Relation>,
+    pub clauses: Vec<Clause>,
+    pub strata: Strata,
+    pub transfers: Vec<Transfer>,
+}
+
+/// The program is of use only if the report stays empty.
+pub(crate) fn check<'t>(text: &Text<'t>, role: Role<'_>, report: &mut Report) -> Program {
+    let mut budget = Budget::new(role.limits());
+    let mut declarations = Declarations::new(text, role, &mut budget, report);
+    let mut clauses = std::mem::take(&mut declarations.implied);
+    for rule in &text.rules {
+        if report.is_full() || budget.is_spent() {
+            break;
+        }
+        if let Err(problem) = check_rule(rule, &mut declarations, &mut budget, &mut clauses, report) {
+            report.add(problem);
+        }
+    }
+    let Declarations { relations, transfers, .. } = declarations;
+    let strata = stratify(&relations, &clauses, report);
+    if role.is_query() && report.is_empty() && !relations.iter().any(|relation| relation.output) {
+        let help = "declare a relation for the answer, and name it in an `.output` line";
+        report.add(Problem::new(Span::default(), "the query has no output").help(help));
+    }
+    Program { relations, clauses, strata, transfers }
+}
+
+/// An error that is returned ends the checking of the rule; one that is reported does not.
+fn check_rule<'t>(
+    rule: &syntax::Rule<'t>,
+    declarations: &mut Declarations<'t, '_>,
+    budget: &mut Budget,
+    clauses: &mut Vec<Clause>,
+    report: &mut Report,
+) -> Result<(), Problem> {
+    let limits = declarations.role.limits();
+    let alternatives = expansion::alternatives(&rule.body, false, limits, budget, rule.heads[0].span)?;
+    for head in &rule.heads {
+        for conditions in &alternatives {
+            let Some(mut draft) = expansion::draft(head, conditions, declarations, budget, report)? else { continue };
+            scopes::resolve(&mut draft);
+            clauses.extend(types::infer(draft, &declarations.relations, report));
+        }
+    }
+    Ok(())
+}
+
+fn stratify(relations: &[Relation], clauses: &[Clause], report: &mut Report) -> Strata {
+    let mut reads = Vec::new();
+    for clause in clauses {
+        clause.visit_reads(&mut |atom, _| reads.push((clause.head.relation, atom.relation)));
+    }
+    let strata = Strata::new(relations.len(), &reads);
+    for clause in clauses {
+        clause.visit_reads(&mut |atom, through| {
+            if let Some(through) = through
+                && strata.together(clause.head.relation, atom.relation)
+                && !report.is_full()
+            {
+                report.add(unstratified(relations, clause.head.relation, atom, through));
+            }
+        });
+    }
+    strata
+}
+
+fn unstratified(relations: &[Relation], head: RelationId, atom: &Atom, through: &str) -> Problem {
+    let (head, read) = (&relations[head.0].name, &relations[atom.relation.0].name);
+    let problem = Problem::new(atom.span, format!("`{read}` depends on itself through {through}"));
+    if head == read {
+        return problem
+            .label(format!("this needs all of `{read}` before any of it can be derived"))
+            .help("derive the rows that it needs in a relation of their own");
+    }
+    problem
+        .label(format!("`{head}` needs all of `{read}`, which is derived from `{head}`"))
+        .help(format!("derive `{read}` from relations that do not use `{head}`"))
+}

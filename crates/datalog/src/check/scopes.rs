@@ -1,0 +1,132 @@
+//! Which variables of an aggregate are its own, which come from outside, and which it gives to the outside.
+//!
+//! The text does not say, so Soufflé's rules decide. A name that is also written in an enclosing scope is:
+//! - a *witness*, if the aggregate is a `min` or `max` that grounds it, and the enclosing scope does not;
+//! - the aggregate's own all the same, if it is in the target and the aggregate grounds it, as in `x = min x : r(x)`;
+//! - otherwise part of the *group*.
+//!
+//! Every other name is the aggregate's own, and is given a new variable, so that two aggregates can use one name freely.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Aggregate, Expression, Form, Literal, expansion::Draft};
+use crate::{
+    plan::{Test, Variable},
+    problem::Span,
+    syntax::Name,
+};
+
+type Variables = BTreeSet<Variable>;
+
+/// Fills in the group and the witnesses of every aggregate.
+pub(super) fn resolve(draft: &mut Draft<'_>) {
+    if draft.body.iter().any(|literal| matches!(literal, Literal::Aggregate(_))) {
+        let mut written = Variables::new();
+        draft.head.visit_variables(&mut |variable| _ = written.insert(variable));
+        resolve_scope(&mut draft.body, written, Variables::new(), &mut draft.names);
+    }
+}
+
+/// `visible` are the variables of this scope that the body may not mention; `given` are those grounded from outside.
+fn resolve_scope(body: &mut [Literal], mut visible: Variables, given: Variables, names: &mut Vec<Name<'_>>) {
+    body.iter().for_each(|literal| literal.visit_variables(&mut |variable| _ = visible.insert(variable)));
+    let grounded = grounded(body, given);
+    for literal in body {
+        if let Literal::Aggregate(aggregate) = literal {
+            resolve_aggregate(aggregate, &visible, &grounded, names);
+        }
+    }
+}
+
+fn resolve_aggregate(aggregate: &mut Aggregate, visible: &Variables, outside: &Variables, names: &mut Vec<Name<'_>>) {
+    let mut targets = Variables::new();
+    aggregate.target.visit_variables(&mut |variable| _ = targets.insert(variable));
+    let shared = &mentioned(aggregate) & visible;
+    let inside = grounded_within(aggregate, &(&shared & outside) - &targets);
+    let selects = aggregate.summary.selects();
+    let is_witness = |variable| selects && inside.contains(variable) && !outside.contains(variable);
+    let is_own = |variable| is_witness(variable) || inside.contains(variable) && targets.contains(variable);
+    let group: Variables = shared.iter().filter(|variable| !is_own(variable)).copied().collect();
+
+    let mut renamed = BTreeMap::new();
+    visit_within(aggregate, &mut |variable, span| {
+        if !group.contains(variable) && !names[variable.0].text.is_empty() {
+            *variable = *renamed.entry(*variable).or_insert_with(|| {
+                names.push(Name { span, ..names[variable.0] });
+                Variable(names.len() - 1)
+            });
+        }
+    });
+    let witnesses = shared.iter().filter(|variable| is_witness(variable));
+    aggregate.witnesses = witnesses.map(|outer| (renamed[outer], *outer)).collect();
+
+    let mut written = group.clone();
+    written.extend(aggregate.witnesses.iter().map(|(own, _)| own));
+    aggregate.target.visit_variables(&mut |variable| _ = written.insert(variable));
+    resolve_scope(&mut aggregate.body, written, group.clone(), names);
+    // An aggregate further in may have taken a name for its own.
+    aggregate.group = &group & &mentioned(aggregate);
+}
+
+/// What a body grounds, if each of its aggregates has a result and none has witnesses.
+fn grounded(body: &[Literal], mut grounded: Variables) -> Variables {
+    loop {
+        let before = grounded.len();
+        for literal in body {
+            let known = |expression: &Expression| expression.all_variables(|variable| grounded.contains(&variable));
+            match literal {
+                Literal::Present(atom) => {
+                    grounded.extend(atom.arguments.iter().flatten().flat_map(Expression::variable))
+                }
+                Literal::Test(Test::Equal, [a, b]) if known(a) => grounded.extend(b.variable()),
+                Literal::Test(Test::Equal, [a, b]) if known(b) => grounded.extend(a.variable()),
+                Literal::Range(result, arguments) if arguments.iter().all(known) => _ = grounded.insert(*result),
+                Literal::Aggregate(aggregate) => _ = grounded.insert(aggregate.result),
+                _ => {}
+            }
+        }
+        if grounded.len() == before {
+            return grounded;
+        }
+    }
+}
+
+/// What an aggregate's body grounds, with whatever the aggregates further in may offer as witnesses.
+fn grounded_within(aggregate: &Aggregate, given: Variables) -> Variables {
+    let mut known = grounded(&aggregate.body, given);
+    for literal in &aggregate.body {
+        match literal {
+            Literal::Aggregate(inner) if inner.summary.selects() => known = grounded_within(inner, known),
+            _ => {}
+        }
+    }
+    grounded(&aggregate.body, known)
+}
+
+fn mentioned(aggregate: &mut Aggregate) -> Variables {
+    let mut mentioned = Variables::new();
+    visit_within(aggregate, &mut |variable, _| _ = mentioned.insert(*variable));
+    mentioned
+}
+
+/// Visits each variable in the expressions of an aggregate, however deep.
+fn visit_within(aggregate: &mut Aggregate, visit: &mut impl FnMut(&mut Variable, Span)) {
+    visit_expression(&mut aggregate.target, visit);
+    for literal in &mut aggregate.body {
+        let mut each = |expression| visit_expression(expression, visit);
+        match literal {
+            Literal::Present(atom) | Literal::Absent(atom) => atom.arguments.iter_mut().flatten().for_each(&mut each),
+            Literal::Test(_, sides) => sides.iter_mut().for_each(&mut each),
+            Literal::Range(_, arguments) => arguments.iter_mut().for_each(&mut each),
+            Literal::Aggregate(inner) => visit_within(inner, visit),
+        }
+    }
+}
+
+fn visit_expression(expression: &mut Expression, visit: &mut impl FnMut(&mut Variable, Span)) {
+    match &mut expression.form {
+        Form::Variable(variable) => visit(variable, expression.span),
+        Form::Constant(_) => {}
+        Form::Apply(_, arguments) => arguments.iter_mut().for_each(|argument| visit_expression(argument, visit)),
+    }
+}

@@ -1,0 +1,76 @@
+//! How large a text may be. Beyond any limit it is refused, with a diagnostic that names the limit.
+//!
+//! A query's limits keep a hostile tenant's text to some milliseconds of compiling. A program is the operator's, and its
+//! limits only keep the compiler within a 2 MiB stack and a few seconds.
+
+use crate::problem::{Problem, Span};
+
+/// The longest text of a query.
+pub const MAX_QUERY_BYTES: usize = 64 << 10;
+/// The longest name of a relation, column, type or variable.
+pub(crate) const MAX_NAME_BYTES: usize = 256;
+/// Errors beyond these are not reported.
+pub(crate) const MAX_ERRORS: usize = 100;
+
+/// The limits that differ between programs and queries.
+#[derive(Debug)]
+pub(crate) struct Limits {
+    /// Of one file.
+    pub bytes: usize,
+    /// Of parentheses, negations, operators and aggregates within one another.
+    pub depth: usize,
+    /// Of one declared relation.
+    pub columns: usize,
+    /// Of one clause, with those in its aggregates.
+    pub literals: usize,
+    /// The clauses that one rule's disjunctions multiply out to.
+    pub alternatives: usize,
+    /// Of a plan.
+    pub rules: usize,
+    /// Of checking, and again of lowering. A step is about one look at one term.
+    pub steps: usize,
+}
+
+pub(crate) const QUERY: Limits = Limits {
+    bytes: MAX_QUERY_BYTES,
+    depth: 64,
+    columns: 64,
+    literals: 128,
+    alternatives: 256,
+    rules: 4096,
+    steps: 1 << 20,
+};
+
+pub(crate) const PROGRAM: Limits = Limits {
+    bytes: 256 << 20,
+    depth: 256,
+    columns: 1024,
+    literals: 1024,
+    alternatives: 16_384,
+    rules: 16 << 20,
+    steps: 1 << 30,
+};
+
+/// What is left of [`Limits::steps`].
+pub(crate) struct Budget(usize);
+
+impl Budget {
+    pub fn new(limits: &Limits) -> Budget {
+        Budget(limits.steps)
+    }
+
+    /// Pays for a pass over a body, which may look at every term once for each literal, and a few times besides.
+    pub fn spend(&mut self, literals: usize, terms: usize, span: Span) -> Result<(), Problem> {
+        self.0 = self.0.saturating_sub((literals + 8).saturating_mul(terms + 1));
+        if self.is_spent() {
+            return Err(Problem::new(span, "the rules are too large to compile")
+                .label("the budget ran out here")
+                .help("use fewer or shorter rules; each `;` and each further head repeats the rest of its rule"));
+        }
+        Ok(())
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.0 == 0
+    }
+}

@@ -1,0 +1,163 @@
+//! An aggregate over a body to an aggregate over one relation.
+//!
+//! If the body is a plain atom, that is the relation. Otherwise the body becomes the rule of a new relation, its *rows*,
+//! with a column for each variable of the group and of its own. Witnesses are found by joining with the rows again.
+//!
+//! A body may not ground its group, as in `count : { score(s), s > mine }`. Its rule then also reads a *demand*: a
+//! relation that holds every group that the enclosing rule can ask about, derived from that rule's other literals.
+//! A demand may hold too much, but never too little.
+
+use petgraph::unionfind::UnionFind;
+
+use super::{Lowering, expression, order::order, variables};
+use crate::{
+    check,
+    plan::{Aggregate, Atom, Expression, Fold, Literal, Term, Test, Variable},
+    problem::Problem,
+    syntax::Summary,
+};
+
+impl Lowering<'_> {
+    /// The literals that stand for the aggregate. `context` holds wherever its result matters.
+    pub(super) fn aggregate(
+        &mut self,
+        aggregate: &check::Aggregate,
+        context: &[Literal],
+    ) -> Result<Vec<Literal>, Problem> {
+        self.budget.spend(0, context.iter().map(variables::size).sum(), self.span)?;
+        let mut body = self.body(&aggregate.body, context)?;
+        let target = match expression(&aggregate.target) {
+            _ if aggregate.summary == Summary::Count => None,
+            Expression::Variable(variable) if !aggregate.group.contains(&variable) => Some(variable),
+            computed => Some(self.name(computed, self.types[aggregate.result.0], &mut body)),
+        };
+        let rows = match &body[..] {
+            [Literal::Present(atom)] if !repeats_own_variable(atom, aggregate) => atom.clone(),
+            _ => self.rows(aggregate, body, target, context)?,
+        };
+
+        let column = rows.terms.iter().position(|term| Some(term) == target.map(Term::Variable).as_ref());
+        let fold = match (aggregate.summary, column) {
+            (Summary::Sum, Some(column)) => Fold::Sum(column),
+            (Summary::Min, Some(column)) => Fold::Min(column),
+            (Summary::Max, Some(column)) => Fold::Max(column),
+            _ => Fold::Count,
+        };
+        let in_group =
+            |variable| if aggregate.group.contains(&variable) { Term::Variable(variable) } else { Term::Any };
+        let mut atom = rows.clone();
+        variables::substitute_atom(&mut atom, &mut |variable| in_group(variable));
+        let mut literals = vec![Literal::Aggregate(Aggregate { result: aggregate.result, fold, atom })];
+        if !aggregate.witnesses.is_empty() {
+            literals.extend(witnesses(aggregate, rows, target, in_group));
+        }
+        Ok(literals)
+    }
+
+    /// Adds the relation of the aggregate's rows.
+    fn rows(
+        &mut self,
+        aggregate: &check::Aggregate,
+        mut body: Vec<Literal>,
+        target: Option<Variable>,
+        context: &[Literal],
+    ) -> Result<Atom, Problem> {
+        // Each way to satisfy the body counts towards a sum, while an extreme is the same however often it is reached.
+        let mut own = Vec::from_iter(target);
+        if aggregate.summary.selects() {
+            own.extend(aggregate.witnesses.iter().map(|(own, _)| own));
+        } else {
+            body.iter().for_each(|literal| variables::visit(literal, &mut |variable| own.push(variable)));
+        }
+        own.sort_unstable();
+        own.dedup();
+        own.retain(|variable| !aggregate.group.contains(variable));
+        if let Some(demand) = self.demand(aggregate, &body, context)? {
+            body.insert(0, Literal::Present(demand));
+        }
+        let rows = self.add_relation("rows", &Vec::from_iter(aggregate.group.iter().copied().chain(own)));
+        self.emit(rows.clone(), body)?;
+        Ok(rows)
+    }
+
+    /// Adds a demand if the body needs one, or if without one it would pair up groups that no one asks about.
+    fn demand(
+        &mut self,
+        aggregate: &check::Aggregate,
+        body: &[Literal],
+        context: &[Literal],
+    ) -> Result<Option<Atom>, Problem> {
+        let (group, count) = (&aggregate.group, self.types.len());
+        let grounds_group = |body: Vec<Literal>| {
+            let ordered = order(body, count);
+            ordered.complete && group.iter().all(|variable| ordered.bound[variable.0])
+        };
+        let holds_group = |literal: &Literal| matches!(literal, Literal::Present(atom) if group.iter().all(|it| atom.terms.contains(&Term::Variable(*it))));
+        if group.is_empty() || body.iter().any(holds_group) {
+            return Ok(None);
+        }
+        self.spend(body)?;
+        self.spend(context)?;
+        let is_recursive =
+            |it: &Literal| variables::atom(it).is_some_and(|it| self.strata.together(self.head, it.relation));
+        let (recursive, complete): (Vec<_>, Vec<_>) = context.iter().cloned().partition(is_recursive);
+        let known = order(complete, count);
+        let demanded: Vec<_> = group.iter().copied().filter(|variable| known.bound[variable.0]).collect();
+        if !recursive.is_empty() && grounds_group(body.to_vec()) {
+            return Ok(None);
+        }
+        let demand = self.add_relation("demand", &demanded);
+        if !grounds_group([&[Literal::Present(demand.clone())], body].concat()) {
+            return Err(Problem::new(
+                aggregate.span,
+                "this aggregate is grounded only through the recursion of its rule",
+            )
+            .label("it uses a variable of the rule, and none of its atoms holds that variable")
+            .help("add an atom that holds all the values of the variable, and does not depend on the rule's head"));
+        }
+        self.emit(demand.clone(), connected(known.body, &demanded, count))?;
+        Ok(Some(demand))
+    }
+}
+
+/// `r(x, x)` filters rows, which an aggregate's atom cannot do with columns outside the group.
+fn repeats_own_variable(atom: &Atom, aggregate: &check::Aggregate) -> bool {
+    let mut own: Vec<_> = variables::of_atom(atom).filter(|variable| !aggregate.group.contains(variable)).collect();
+    own.sort_unstable();
+    own.windows(2).any(|pair| pair[0] == pair[1])
+}
+
+/// The join that finds the rows whose target is the result.
+fn witnesses(
+    aggregate: &check::Aggregate,
+    mut rows: Atom,
+    target: Option<Variable>,
+    otherwise: impl Fn(Variable) -> Term,
+) -> Vec<Literal> {
+    let outer = |own| aggregate.witnesses.iter().find(|witness| witness.0 == own).map(|witness| witness.1);
+    variables::substitute_atom(&mut rows, &mut |variable| match outer(variable) {
+        _ if Some(variable) == target => Term::Variable(aggregate.result),
+        Some(outer) => Term::Variable(outer),
+        None => otherwise(variable),
+    });
+    let equation = target
+        .and_then(outer)
+        .map(|outer| Literal::Test(Test::Equal, Expression::Variable(outer), Expression::Variable(aggregate.result)));
+    equation.into_iter().chain([Literal::Present(rows)]).collect()
+}
+
+/// The literals that a chain of shared variables links to the wanted ones. The others would only multiply rows.
+fn connected(mut body: Vec<Literal>, wanted: &[Variable], count: usize) -> Vec<Literal> {
+    let first_variable = |literal: &Literal| {
+        let mut first = None;
+        variables::visit(literal, &mut |variable| first = first.or(Some(variable.0)));
+        first
+    };
+    let mut linked = UnionFind::<usize>::new(count + 1);
+    wanted.iter().for_each(|variable| _ = linked.union(variable.0, count));
+    for (literal, first) in body.iter().filter_map(|literal| Some((literal, first_variable(literal)?))) {
+        variables::visit(literal, &mut |variable| _ = linked.union(variable.0, first));
+    }
+    body.retain(|literal| first_variable(literal).is_some_and(|first| linked.equiv(first, count)));
+    body
+}

@@ -1,0 +1,90 @@
+//! Flat rules to a plan: inputs kept apart from derived rows, what no output needs dropped, and the rest in strata.
+
+use super::variables;
+use crate::{
+    check::Role,
+    plan::{Atom, Literal, Plan, Relation, RelationId, Rule, Stratum, Term, Variable},
+    strata::Strata,
+};
+
+pub(super) fn assemble(mut relations: Vec<Relation>, mut rules: Vec<Rule>, role: Role<'_>) -> Plan {
+    separate_inputs(&mut relations, &mut rules);
+    // A program's inputs are wired by the network file, so they stay even if they are not read.
+    drop_unneeded(&mut relations, &mut rules, |relation| relation.output || relation.input && !role.is_query());
+
+    let order = Strata::new(relations.len(), &reads(&rules));
+    let empty = |members: &Vec<_>| Stratum { relations: members.clone(), rules: Vec::new(), recursive: false };
+    let mut strata: Vec<_> = order.members.iter().map(empty).collect();
+    for rule in rules {
+        let stratum = &mut strata[order.of(rule.head.relation)];
+        let mut atoms = rule.body.iter().flat_map(variables::atom);
+        stratum.recursive |= atoms.any(|atom| order.together(rule.head.relation, atom.relation));
+        stratum.rules.push(rule);
+    }
+    strata.retain(|stratum| !stratum.rules.is_empty());
+    strata.iter_mut().for_each(|stratum| stratum.rules.shrink_to_fit());
+    strata.shrink_to_fit();
+    relations.shrink_to_fit();
+    Plan { relations, strata }
+}
+
+/// Pairs of a head and a relation in its body, sorted.
+fn reads(rules: &[Rule]) -> Vec<(RelationId, RelationId)> {
+    let mut reads = Vec::new();
+    for rule in rules {
+        reads.extend(rule.body.iter().flat_map(variables::atom).map(|atom| (rule.head.relation, atom.relation)));
+    }
+    reads.sort_unstable();
+    reads.dedup();
+    reads
+}
+
+/// Gives an input that is also derived, or an output, a twin that is only an input.
+fn separate_inputs(relations: &mut Vec<Relation>, rules: &mut Vec<Rule>) {
+    let mut derived = vec![false; relations.len()];
+    rules.iter().for_each(|rule| derived[rule.head.relation.0] = true);
+    for (index, derived) in derived.into_iter().enumerate() {
+        if relations[index].input && (derived || relations[index].output) {
+            let twin = Relation { output: false, ..relations[index].clone() };
+            let variables: Vec<_> = twin.columns.iter().map(|column| column.kind).collect();
+            let terms: Vec<_> = (0..variables.len()).map(|column| Term::Variable(Variable(column))).collect();
+            let body = vec![Literal::Present(Atom { relation: RelationId(relations.len()), terms: terms.clone() })];
+            rules.push(Rule { head: Atom { relation: RelationId(index), terms }, body, variables });
+            relations[index].input = false;
+            relations.push(twin);
+        }
+    }
+}
+
+/// Keeps the wanted relations and all that they read, in their order.
+fn drop_unneeded(relations: &mut Vec<Relation>, rules: &mut Vec<Rule>, wanted: impl Fn(&Relation) -> bool) {
+    let reads = reads(rules);
+    let mut needed: Vec<_> = relations.iter().map(wanted).collect();
+    let mut unvisited: Vec<_> = (0..relations.len()).filter(|&index| needed[index]).collect();
+    while let Some(index) = unvisited.pop() {
+        let first = reads.partition_point(|(head, _)| head.0 < index);
+        for (_, read) in reads[first..].iter().take_while(|(head, _)| head.0 == index) {
+            if !std::mem::replace(&mut needed[read.0], true) {
+                unvisited.push(read.0);
+            }
+        }
+    }
+
+    let mut ids = Vec::with_capacity(needed.len());
+    let mut kept = 0;
+    relations.retain(|_| {
+        let keep = needed[ids.len()];
+        ids.push(RelationId(kept));
+        kept += usize::from(keep);
+        keep
+    });
+    rules.retain(|rule| needed[rule.head.relation.0]);
+    for rule in rules {
+        let atoms = rule.body.iter_mut().filter_map(|literal| match literal {
+            Literal::Present(atom) | Literal::Absent(atom) => Some(atom),
+            Literal::Aggregate(aggregate) => Some(&mut aggregate.atom),
+            Literal::Test(..) | Literal::Let(..) | Literal::Range(_) => None,
+        });
+        atoms.chain([&mut rule.head]).for_each(|atom| atom.relation = ids[atom.relation.0]);
+    }
+}

@@ -1,0 +1,167 @@
+//! Checked clauses to a plan.
+//!
+//! Each clause is flattened: an expression in an atom becomes a variable and an equation, and an aggregate comes to
+//! read one relation, which is added if need be. Each flat rule is then simplified and ordered. Last, what no output
+//! needs is dropped, and the rest is put in strata.
+
+mod aggregates;
+mod assembly;
+mod order;
+mod simplify;
+mod variables;
+
+use cutwater_rows::{Type, Value};
+
+use crate::{
+    check::{self, Clause, Program, Role},
+    limits::{Budget, Limits},
+    plan::{
+        Atom, Column, Constant, Expression, Literal, Plan, Range, Relation, RelationId, Rule, Term, Test, Variable,
+    },
+    problem::{Problem, Report, Span},
+    strata::Strata,
+};
+
+pub(crate) fn lower(program: Program, role: Role<'_>) -> Result<Plan, Report> {
+    let Program { relations, clauses, strata, .. } = program;
+    let mut lowering = Lowering {
+        limits: role.limits(),
+        budget: Budget::new(role.limits()),
+        strata: &strata,
+        relations,
+        rules: Vec::with_capacity(clauses.len()),
+        head: RelationId(0),
+        span: Span::default(),
+        types: Vec::new(),
+    };
+    let mut report = Report::default();
+    for clause in &clauses {
+        if let Err(problem) = lowering.clause(clause) {
+            report.add(problem);
+            if lowering.budget.is_spent() || lowering.rules.len() >= lowering.limits.rules {
+                break;
+            }
+        }
+    }
+    if report.is_empty() { Ok(assembly::assemble(lowering.relations, lowering.rules, role)) } else { Err(report) }
+}
+
+struct Lowering<'p> {
+    limits: &'static Limits,
+    budget: Budget,
+    strata: &'p Strata,
+    relations: Vec<Relation>,
+    rules: Vec<Rule>,
+    /// The head of the clause at hand.
+    head: RelationId,
+    /// Where that head is written.
+    span: Span,
+    /// Of its variables, and of those added to it. All the rules that come from one clause draw on these.
+    types: Vec<Type>,
+}
+
+impl Lowering<'_> {
+    fn clause(&mut self, clause: &Clause) -> Result<(), Problem> {
+        (self.head, self.span) = (clause.head.relation, clause.head.span);
+        self.types.clone_from(&clause.variables);
+        let mut body = self.body(&clause.body, &[])?;
+        let head = self.atom(&clause.head, &mut body);
+        self.emit(head, body)
+    }
+
+    /// The flat literals, in no useful order. `context` holds wherever this body matters.
+    fn body(&mut self, literals: &[check::Literal], context: &[Literal]) -> Result<Vec<Literal>, Problem> {
+        let mut body = Vec::with_capacity(literals.len());
+        for literal in literals {
+            let flat = match literal {
+                check::Literal::Present(atom) => Literal::Present(self.atom(atom, &mut body)),
+                check::Literal::Absent(atom) => Literal::Absent(self.atom(atom, &mut body)),
+                check::Literal::Test(test, [a, b]) => Literal::Test(*test, expression(a), expression(b)),
+                check::Literal::Range(variable, arguments) => {
+                    let (from, to) = (expression(&arguments[0]), expression(&arguments[1]));
+                    Literal::Range(Range { variable: *variable, from, to, step: arguments.get(2).map(expression) })
+                }
+                check::Literal::Aggregate(_) => continue,
+            };
+            body.push(flat);
+        }
+        for literal in literals {
+            if let check::Literal::Aggregate(aggregate) = literal {
+                let flat = self.aggregate(aggregate, &[context, &body].concat())?;
+                body.extend(flat);
+            }
+        }
+        Ok(body)
+    }
+
+    fn atom(&mut self, atom: &check::Atom, body: &mut Vec<Literal>) -> Atom {
+        let terms = atom.arguments.iter().enumerate().map(|(column, argument)| {
+            let kind = self.relations[atom.relation.0].columns[column].kind;
+            match argument.as_ref().map(expression) {
+                None => Term::Any,
+                Some(Expression::Variable(variable)) => Term::Variable(variable),
+                Some(Expression::Constant(constant)) => Term::Constant(constant),
+                Some(computed) => Term::Variable(self.name(computed, kind, body)),
+            }
+        });
+        Atom { terms: terms.collect(), relation: atom.relation }
+    }
+
+    /// A new variable, which the body equates with the expression.
+    fn name(&mut self, expression: Expression, kind: Type, body: &mut Vec<Literal>) -> Variable {
+        let variable = Variable(self.types.len());
+        self.types.push(kind);
+        body.push(Literal::Test(Test::Equal, Expression::Variable(variable), expression));
+        variable
+    }
+
+    /// An atom of a new relation that has a column for each variable. No text can name the relation.
+    fn add_relation(&mut self, purpose: &str, variables: &[Variable]) -> Atom {
+        let relation = RelationId(self.relations.len());
+        let name = format!("{}#{purpose}{}", self.relations[self.head.0].name, relation.0);
+        let columns = variables.iter().map(|variable| Column { name: String::new(), kind: self.types[variable.0] });
+        self.relations.push(Relation { name, columns: columns.collect(), input: false, output: false });
+        Atom { relation, terms: variables.iter().copied().map(Term::Variable).collect() }
+    }
+
+    /// Pays for a pass over these literals.
+    fn spend(&mut self, body: &[Literal]) -> Result<(), Problem> {
+        let size = body.iter().map(variables::size).sum::<usize>();
+        self.budget.spend(body.len(), size + self.types.len() / 8, self.span)
+    }
+
+    /// Adds a rule whose body is grounded.
+    fn emit(&mut self, mut head: Atom, mut body: Vec<Literal>) -> Result<(), Problem> {
+        self.spend(&body)?;
+        if self.rules.len() >= self.limits.rules {
+            let message = format!("the text comes to more than {} rules and facts", self.limits.rules);
+            return Err(Problem::new(self.span, message).help("put rows in a source"));
+        }
+        simplify::unify(&mut head, &mut body, self.types.len());
+        simplify::drop_unused(&head, &mut body, self.types.len());
+        let ordered = order::order(body, self.types.len());
+        assert!(ordered.complete, "a checked rule is grounded");
+        self.rules.push(simplify::renumber(head, ordered.body, &self.types));
+        Ok(())
+    }
+}
+
+/// Arithmetic on constants is done here, if it has a value.
+fn expression(checked: &check::Expression) -> Expression {
+    match &checked.form {
+        check::Form::Variable(variable) => Expression::Variable(*variable),
+        check::Form::Constant(constant) => Expression::Constant(constant.clone()),
+        check::Form::Apply(functor, arguments) => {
+            let arguments: Vec<_> = arguments.iter().map(expression).collect();
+            let numbers = arguments.iter().map(|argument| match argument {
+                Expression::Constant(Constant::Number(number)) => Some(Value::Number(*number)),
+                _ => None,
+            });
+            let (numbers, mut scratch) = (numbers.collect::<Option<Vec<_>>>(), Vec::new());
+            match numbers.and_then(|numbers| functor.apply(&numbers, &mut scratch)) {
+                Some(Value::Number(number)) => Expression::Constant(Constant::Number(number)),
+                _ => Expression::Apply(*functor, arguments),
+            }
+        }
+    }
+}

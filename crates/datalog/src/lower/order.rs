@@ -1,0 +1,134 @@
+//! The order of a body.
+//!
+//! A plan outlives any statistics, as its relations change all the time. So the order follows from the shape of the
+//! rule alone: at each step comes the literal of the best [`Rank`], and among equals the one that was written first.
+
+use std::cmp::Reverse;
+
+use super::variables;
+use crate::plan::{Atom, Expression, Literal, Term, Test, Variable};
+
+/// What a literal would do if it came next, from best to worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    /// It drops rows, and reads no relation.
+    Filter,
+    /// It drops rows.
+    Lookup,
+    /// It adds a value that another literal waits for.
+    Compute,
+    /// The same, and it reads a relation.
+    Summarise,
+    /// It joins on a variable, with this many columns known.
+    Join(Reverse<usize>),
+    /// It multiplies rows by a range.
+    Generate,
+    /// It shares no variable with what came before. If an equation could supply one later, it had better wait.
+    Scan { awaits_key: bool, constants: Reverse<usize> },
+    /// It adds a value that no other literal waits for.
+    Finish,
+    /// It is an equation that should check an aggregate's result, and not supply it.
+    Preempt,
+}
+
+pub(super) struct Ordered {
+    /// The literals that can be run, with each equation that binds a variable turned into a [`Literal::Let`].
+    pub body: Vec<Literal>,
+    /// For each variable, whether they bind it.
+    pub bound: Vec<bool>,
+    /// Whether they are all the literals.
+    pub complete: bool,
+}
+
+pub(super) fn order(mut waiting: Vec<Literal>, count: usize) -> Ordered {
+    let mut state = State {
+        bound: vec![false; count],
+        mentions: variables::mentions(&waiting, count),
+        sources: vec![Source::Atoms; count],
+    };
+    for literal in &waiting {
+        match literal {
+            Literal::Test(Test::Equal, Expression::Variable(variable), Expression::Apply(..))
+            | Literal::Test(Test::Equal, Expression::Apply(..), Expression::Variable(variable)) => {
+                state.sources[variable.0] = state.sources[variable.0].max(Source::Equation);
+            }
+            Literal::Aggregate(aggregate) => state.sources[aggregate.result.0] = Source::Aggregate,
+            _ => {}
+        }
+    }
+    let mut body = Vec::with_capacity(waiting.len());
+    while let Some((_, index)) =
+        waiting.iter().enumerate().filter_map(|(index, it)| Some((state.rank(it)?, index))).min()
+    {
+        body.push(state.run(waiting.remove(index)));
+    }
+    Ordered { body, bound: state.bound, complete: waiting.is_empty() }
+}
+
+/// What can bind a variable.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    Atoms,
+    Equation,
+    Aggregate,
+}
+
+struct State {
+    bound: Vec<bool>,
+    /// In the whole body.
+    mentions: Vec<u32>,
+    sources: Vec<Source>,
+}
+
+impl State {
+    /// None if the literal cannot come next.
+    fn rank(&self, literal: &Literal) -> Option<Rank> {
+        if let Literal::Present(atom) = literal {
+            return Some(self.rank_atom(atom));
+        }
+        let awaited = |variable: Variable, rank| if self.mentions[variable.0] > 1 { rank } else { Rank::Finish };
+        if let Some((variable, _)) = self.solution(literal) {
+            let preempts = self.sources[variable.0] == Source::Aggregate;
+            return Some(if preempts { Rank::Preempt } else { awaited(variable, Rank::Compute) });
+        }
+        let mut ready = true;
+        variables::visit_operands(literal, &mut |variable| ready &= self.bound[variable.0]);
+        ready.then(|| match (literal, variables::result(literal).filter(|result| !self.bound[result.0])) {
+            (Literal::Aggregate(_), Some(result)) => awaited(result, Rank::Summarise),
+            (Literal::Aggregate(_) | Literal::Absent(_), None) => Rank::Lookup,
+            (Literal::Range(_), Some(_)) => Rank::Generate,
+            (_, Some(result)) => awaited(result, Rank::Compute),
+            (_, None) => Rank::Filter,
+        })
+    }
+
+    fn rank_atom(&self, atom: &Atom) -> Rank {
+        let constants = atom.terms.iter().filter(|term| matches!(term, Term::Constant(_))).count();
+        let known = variables::of_atom(atom).filter(|variable| self.bound[variable.0]).count();
+        if known == variables::of_atom(atom).count() {
+            Rank::Lookup
+        } else if known > 0 {
+            Rank::Join(Reverse(known + constants))
+        } else {
+            let awaits_key = variables::of_atom(atom).any(|variable| self.sources[variable.0] != Source::Atoms);
+            Rank::Scan { awaits_key, constants: Reverse(constants) }
+        }
+    }
+
+    /// The variable that an equation would bind now, and its value.
+    fn solution<'l>(&self, literal: &'l Literal) -> Option<(Variable, &'l Expression)> {
+        let Literal::Test(Test::Equal, a, b) = literal else { return None };
+        [(a, b), (b, a)].into_iter().find_map(|(unknown, value)| {
+            let Expression::Variable(variable) = *unknown else { return None };
+            let mut solvable = !self.bound[variable.0];
+            variables::visit_expression(value, &mut |operand| solvable &= self.bound[operand.0]);
+            solvable.then_some((variable, value))
+        })
+    }
+
+    fn run(&mut self, literal: Literal) -> Literal {
+        let literal = self.solution(&literal).map(|(it, value)| Literal::Let(it, value.clone())).unwrap_or(literal);
+        variables::visit(&literal, &mut |variable| self.bound[variable.0] = true);
+        literal
+    }
+}

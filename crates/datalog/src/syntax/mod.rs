@@ -1,0 +1,152 @@
+//! Text to a tree that says what was written, and where.
+//!
+//! The parser descends recursively. After an error it skips to the next statement, so one pass finds them all. What
+//! Soufflé has and this language lacks is recognised here, to be refused by name.
+//!
+//! No tree is deeper than twice [`Limits::depth`], so later stages may walk it recursively.
+
+mod cursor;
+mod expressions;
+mod rules;
+mod statements;
+mod tokens;
+
+use std::collections::BTreeSet;
+
+use cutwater_rows::Type;
+
+use crate::{
+    File,
+    limits::Limits,
+    plan::{Constant, Functor, Test},
+    problem::{Problem, Report, Span},
+    transfer::Transfer,
+};
+
+/// Reads the files as one.
+pub(crate) fn parse<'t>(files: &'t [File], limits: &'static Limits, report: &mut Report) -> Text<'t> {
+    let mut text = Text::default();
+    for (index, file) in (0..).zip(files) {
+        if file.text.len() > limits.bytes {
+            let message = format!("the text is longer than {} bytes", limits.bytes);
+            report.add(Problem::new(Span { file: index, start: 0, end: 0 }, message).help("put rows in a source"));
+        } else {
+            cursor::Parser::new(index, &file.text, limits).statements(&mut text, report);
+        }
+    }
+    text
+}
+
+/// The statements of all the files, by kind.
+#[derive(Debug, Default)]
+pub(crate) struct Text<'t> {
+    pub types: Vec<TypeDeclaration<'t>>,
+    pub relations: Vec<Declaration<'t>>,
+    pub transfers: Vec<(Name<'t>, Transfer)>,
+    pub rules: Vec<Rule<'t>>,
+    /// Names in declarations that could not be read. That they are unknown is not worth a second error.
+    pub damaged: BTreeSet<&'t str>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Name<'t> {
+    pub text: &'t str,
+    pub span: Span,
+}
+
+/// `.type name <: part`, or `.type name = part | part`.
+#[derive(Debug)]
+pub(crate) struct TypeDeclaration<'t> {
+    pub name: Name<'t>,
+    pub parts: Vec<Name<'t>>,
+}
+
+/// `.decl name, name(column: type, …)`
+#[derive(Debug)]
+pub(crate) struct Declaration<'t> {
+    pub names: Vec<Name<'t>>,
+    pub columns: Vec<(Name<'t>, Name<'t>)>,
+    /// Whether it is marked `eqrel`.
+    pub equivalence: bool,
+}
+
+/// A fact is a rule whose body is the empty conjunction.
+#[derive(Debug)]
+pub(crate) struct Rule<'t> {
+    pub heads: Vec<Atom<'t>>,
+    pub body: Formula<'t>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Atom<'t> {
+    pub relation: Name<'t>,
+    pub arguments: Vec<Expression<'t>>,
+    pub span: Span,
+}
+
+/// A body, or a part of one.
+#[derive(Debug)]
+pub(crate) enum Formula<'t> {
+    Condition(Condition<'t>),
+    Not(Box<Formula<'t>>),
+    All(Vec<Formula<'t>>),
+    Any(Vec<Formula<'t>>),
+}
+
+#[derive(Debug)]
+pub(crate) enum Condition<'t> {
+    Atom(Atom<'t>),
+    Test(Test, Box<[Expression<'t>; 2]>),
+    Truth(bool, Span),
+}
+
+#[derive(Debug)]
+pub(crate) struct Expression<'t> {
+    pub form: Form<'t>,
+    pub span: Span,
+    /// Of the tree below it.
+    depth: usize,
+}
+
+#[derive(Debug)]
+pub(crate) enum Form<'t> {
+    Variable(&'t str),
+    Wildcard,
+    Constant(Constant),
+    Apply(Functor, Vec<Expression<'t>>),
+    Cast(Box<Expression<'t>>, Name<'t>),
+    Range(Vec<Expression<'t>>),
+    Aggregate(Box<Aggregate<'t>>),
+}
+
+/// `summary target : { body }`. The target of a `count` is 1.
+#[derive(Debug)]
+pub(crate) struct Aggregate<'t> {
+    pub summary: Summary,
+    pub target: Expression<'t>,
+    pub body: Formula<'t>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Summary {
+    Count,
+    Sum,
+    Min,
+    Max,
+}
+
+impl Summary {
+    /// Whether the result is one of the targets, which then has witnesses.
+    pub fn selects(self) -> bool {
+        matches!(self, Summary::Min | Summary::Max)
+    }
+}
+
+/// The built-in type of this name.
+pub(crate) fn primitive(name: &str) -> Option<Type> {
+    match name {
+        "symbol" => Some(Type::Symbol),
+        "number" => Some(Type::Number),
+        _ => None,
+    }
+}

@@ -1,0 +1,85 @@
+//! Text to tokens. It never fails: what makes no sense is a token too, which the parser explains.
+
+use logos::{FilterResult, Lexer, Logos};
+
+use crate::problem::Span;
+
+/// Words such as `count` and `band` are names here, so that a column or a relation may be called by them.
+#[derive(Logos, Clone, Copy, Debug, PartialEq, Eq)]
+#[logos(skip r"[ \t\r\n\x0b\x0c\u{feff}]+")]
+pub(super) enum Kind {
+    #[regex(r"[_?a-zA-Z][_?a-zA-Z0-9]*")]
+    Name,
+    /// Also the floats, unsigned numbers and misspellings that start like a number.
+    #[regex(r"[0-9][_a-zA-Z0-9]*(\.[0-9]+)*")]
+    Number,
+    #[token("\"", symbol)]
+    Symbol,
+    #[regex(r":-|<:|<=|>=|!=|[-+*/%^=<>!,;:.|(){}\[\]$@]")]
+    Punctuation,
+    #[token("#", preprocessor_line)]
+    Preprocessor,
+    /// Skipped, unless it is never closed.
+    #[token("//", line_comment)]
+    #[token("/*", block_comment)]
+    Comment,
+    Stray,
+    End,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Token<'t> {
+    pub kind: Kind,
+    pub text: &'t str,
+    pub span: Span,
+}
+
+/// The last token is [`Kind::End`], and lies just after the one before it.
+pub(super) fn tokens(file: u32, text: &str) -> Vec<Token<'_>> {
+    let mut tokens = Vec::with_capacity(text.len() / 2 + 1);
+    tokens.extend(Kind::lexer(text).spanned().map(|(kind, bytes)| Token {
+        kind: kind.unwrap_or(Kind::Stray),
+        span: Span { file, start: bytes.start as u32, end: bytes.end as u32 },
+        text: &text[bytes],
+    }));
+    let end = tokens.last().map_or(0, |token| token.span.end);
+    tokens.push(Token { kind: Kind::End, text: "", span: Span { file, start: end, end } });
+    tokens
+}
+
+/// Takes the text up to the closing quote. A line that has none is stray.
+fn symbol(lexer: &mut Lexer<'_, Kind>) -> bool {
+    let mut escaped = false;
+    let end = lexer.remainder().bytes().position(|byte| {
+        let ends = byte == b'\n' || byte == b'"' && !escaped;
+        escaped = byte == b'\\' && !escaped;
+        ends
+    });
+    lexer.bump(end.unwrap_or(lexer.remainder().len()));
+    let closed = lexer.remainder().starts_with('"');
+    lexer.bump(closed.into());
+    closed
+}
+
+fn rest_of_line(lexer: &mut Lexer<'_, Kind>) {
+    lexer.bump(lexer.remainder().find('\n').unwrap_or(lexer.remainder().len()));
+}
+
+fn preprocessor_line(lexer: &mut Lexer<'_, Kind>) {
+    rest_of_line(lexer);
+    while lexer.slice().ends_with('\\') && !lexer.remainder().is_empty() {
+        lexer.bump(1);
+        rest_of_line(lexer);
+    }
+}
+
+fn line_comment(lexer: &mut Lexer<'_, Kind>) -> logos::Skip {
+    rest_of_line(lexer);
+    logos::Skip
+}
+
+fn block_comment(lexer: &mut Lexer<'_, Kind>) -> FilterResult<(), ()> {
+    let end = lexer.remainder().find("*/");
+    lexer.bump(end.map_or(lexer.remainder().len(), |end| end + 2));
+    if end.is_some() { FilterResult::Skip } else { FilterResult::Emit(()) }
+}
