@@ -8,6 +8,8 @@ mod io;
 mod job;
 pub mod process;
 pub mod record;
+#[cfg(any(test, feature = "simulated"))]
+pub mod simulated;
 mod time;
 
 pub use disk::{Disk, File};

@@ -1,0 +1,315 @@
+//! A folder in memory that knows what has been synced, and so what a loss of power may do to it.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    ops::Range,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use bytes::Bytes;
+use fastrand::Rng;
+
+use crate::{Disk, File};
+
+const CAPACITY: u64 = 1 << 40;
+
+/// One node's disk. Its own methods are for tests, and those that change files suit a node that is down.
+pub struct SimulatedDisk(Arc<Mutex<State>>);
+
+/// The files of a disk by name, as they were at some time.
+pub type Image = BTreeMap<String, Vec<u8>>;
+
+type Inode = Arc<Mutex<Content>>;
+type Names = BTreeMap<String, Inode>;
+/// A name that went, and one that came.
+type Renaming = (Option<String>, Option<(String, Inode)>);
+
+struct State {
+    rng: Rng,
+    names: Names,
+    synced_names: Names,
+    /// Each change of names since then.
+    renamings: Vec<Renaming>,
+    capacity: u64,
+    /// How many operations have changed something.
+    operations: u64,
+    /// While a job runs, the operations since it began, which its syncs may have missed.
+    overtaken: Range<u64>,
+    /// The operation at which the power fails.
+    power_until: u64,
+    next_sync_fails: bool,
+}
+
+#[derive(Default)]
+struct Content {
+    bytes: Vec<u8>,
+    /// How many of the bytes are safe.
+    synced: usize,
+    /// What safely followed them, until a truncation that has not been synced.
+    truncated: Vec<u8>,
+    /// The operation and the offset of each write since the last sync.
+    writes: Vec<(u64, usize)>,
+}
+
+struct SimulatedFile {
+    disk: Arc<Mutex<State>>,
+    content: Inode,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a world has one thread")
+}
+
+impl SimulatedDisk {
+    /// An empty disk, which a test may also use without a world.
+    pub fn new(seed: u64) -> Self {
+        SimulatedDisk(Arc::new(Mutex::new(State {
+            rng: Rng::with_seed(seed),
+            names: Names::new(),
+            synced_names: Names::new(),
+            renamings: Vec::new(),
+            capacity: CAPACITY,
+            operations: 0,
+            overtaken: 0..0,
+            power_until: u64::MAX,
+            next_sync_fails: false,
+        })))
+    }
+
+    /// A copy of its files, as a backup would take it.
+    pub fn image(&self) -> Image {
+        lock(&self.0).names.iter().map(|(name, content)| (name.clone(), lock(content).bytes.clone())).collect()
+    }
+
+    /// Replaces all of its files, durably.
+    pub fn restore(&self, image: Image) {
+        let content =
+            |bytes: Vec<u8>| Arc::new(Mutex::new(Content { synced: bytes.len(), bytes, ..Content::default() }));
+        let mut state = lock(&self.0);
+        state.names = image.into_iter().map(|(name, bytes)| (name, content(bytes))).collect();
+        state.sync_names();
+    }
+
+    /// Removes all of its files.
+    pub fn wipe(&self) {
+        self.restore(Image::new());
+    }
+
+    /// Damages one file that is not empty: flips a bit, zeroes a stretch, cuts it short or removes it.
+    pub fn corrupt(&self) {
+        let State { rng, names, synced_names, .. } = &mut *lock(&self.0);
+        let written: Vec<_> = names.iter().filter(|(_, content)| !lock(content).bytes.is_empty()).collect();
+        let Some((name, content)) = rng.choice(written).map(|(name, content)| (name.clone(), content.clone())) else {
+            return;
+        };
+        let Content { bytes, synced, .. } = &mut *lock(&content);
+        let at = rng.usize(..bytes.len());
+        let end = rng.usize(at + 1..=bytes.len());
+        match rng.u8(..4) {
+            0 => bytes[at] ^= 1 << rng.u8(..8),
+            1 => bytes[at..end].fill(0),
+            2 => bytes.truncate(at),
+            _ => drop((names.remove(&name), synced_names.remove(&name))),
+        }
+        *synced = bytes.len().min(*synced);
+        tracing::debug!("{name} is damaged, at about byte {at}");
+    }
+
+    /// The size of all of its files.
+    pub fn used_bytes(&self) -> u64 {
+        lock(&self.0).used_bytes()
+    }
+
+    /// Lets only so many more bytes be written, or with `None` any number.
+    pub fn limit_free_bytes(&self, free: Option<u64>) {
+        let mut state = lock(&self.0);
+        state.capacity = free.map_or(CAPACITY, |free| state.used_bytes() + free);
+    }
+
+    /// Makes the next [`File::sync`] fail, and lose what it should have saved.
+    pub fn fail_next_sync(&self) {
+        lock(&self.0).next_sync_fails = true;
+    }
+
+    /// Cuts the power in the midst of a step, once so many more operations have changed the disk. Its node starts again.
+    pub fn lose_power_after(&self, operations: u64) {
+        let mut state = lock(&self.0);
+        state.power_until = state.operations + operations + 1;
+    }
+
+    /// Takes back every fault that has yet to strike, and the limit on its size.
+    pub fn repair(&self) {
+        let mut state = lock(&self.0);
+        (state.capacity, state.power_until, state.next_sync_fails) = (CAPACITY, u64::MAX, false);
+    }
+
+    /// Undoes some of the changes of names, and drops or tears some of the writes, that have not been synced.
+    pub fn lose_power(&self) {
+        let mut state = lock(&self.0);
+        let State { rng, names, synced_names, renamings, .. } = &mut *state;
+        let (in_order, kept) = (rng.bool(), rng.usize(..=renamings.len()));
+        for (index, (went, came)) in renamings.drain(..).enumerate() {
+            if if in_order { index < kept } else { rng.bool() } {
+                // A file has one name, even if an earlier renaming of it is among those undone.
+                let moved = |content: &_| came.as_ref().is_some_and(|(_, came)| Arc::ptr_eq(came, content));
+                synced_names.retain(|name, content| Some(name) != went.as_ref() && !moved(content));
+                synced_names.extend(came);
+            }
+        }
+        names.clone_from(synced_names);
+        names.values().for_each(|content| lock(content).tear(rng));
+        state.power_until = u64::MAX;
+    }
+
+    pub(super) fn lost_power(&self) -> bool {
+        let state = lock(&self.0);
+        state.operations >= state.power_until
+    }
+
+    pub(super) fn operations(&self) -> u64 {
+        lock(&self.0).operations
+    }
+
+    /// Runs a job as if it had been under way ever since the disk had seen `began` operations.
+    pub(super) fn run_job(&self, began: u64, work: impl FnOnce()) {
+        let now = self.operations();
+        lock(&self.0).overtaken = began + 1..now + 1;
+        work();
+        lock(&self.0).overtaken = 0..0;
+    }
+}
+
+impl State {
+    /// Counts an operation that changes something.
+    fn operate(&mut self) -> io::Result<()> {
+        self.operations += 1;
+        if self.operations < self.power_until { Ok(()) } else { Err(io::Error::other("the power is gone")) }
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.names.values().map(|content| lock(content).bytes.len() as u64).sum()
+    }
+
+    fn free_bytes(&self) -> u64 {
+        if self.capacity == CAPACITY { CAPACITY } else { self.capacity.saturating_sub(self.used_bytes()) }
+    }
+
+    fn sync_names(&mut self) {
+        self.synced_names = self.names.clone();
+        self.renamings.clear();
+    }
+}
+
+impl Content {
+    /// Leaves what is safe, and some of the rest: none, all, a prefix, or a prefix with a hole or noise in it.
+    fn tear(&mut self, rng: &mut Rng) {
+        let Content { mut bytes, synced, truncated, .. } = std::mem::take(self);
+        match rng.u8(..5) {
+            0 | 1 => drop(bytes.splice(synced.., truncated)),
+            2 => {}
+            kind => {
+                bytes.truncate(rng.usize(synced..=bytes.len()));
+                let start = rng.usize(synced..=bytes.len());
+                let end = if kind == 3 { start } else { rng.usize(start..=bytes.len()) };
+                if rng.bool() { bytes[start..end].fill(0) } else { rng.fill(&mut bytes[start..end]) }
+            }
+        }
+        (self.synced, self.bytes) = (bytes.len(), bytes);
+    }
+}
+
+impl Disk for SimulatedDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(lock(&self.0).names.keys().cloned().collect())
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let mut state = lock(&self.0);
+        if !state.names.contains_key(name) {
+            state.operate()?;
+            let content = Inode::default();
+            state.names.insert(name.to_owned(), content.clone());
+            state.renamings.push((None, Some((name.to_owned(), content))));
+        }
+        Ok(Arc::new(SimulatedFile { disk: self.0.clone(), content: state.names[name].clone() }))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = lock(&self.0);
+        state.operate()?;
+        let content = state.names.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        state.names.insert(to.to_owned(), content.clone());
+        state.renamings.push((Some(from.to_owned()), Some((to.to_owned(), content))));
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut state = lock(&self.0);
+        state.operate()?;
+        if state.names.remove(name).is_some() {
+            state.renamings.push((Some(name.to_owned()), None));
+        }
+        Ok(())
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        let mut state = lock(&self.0);
+        state.operate().map(|()| state.sync_names())
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(lock(&self.0).free_bytes())
+    }
+}
+
+impl File for SimulatedFile {
+    fn size(&self) -> u64 {
+        lock(&self.content).bytes.len() as u64
+    }
+
+    fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        let mut disk = lock(&self.disk);
+        disk.operate()?;
+        let fits = disk.free_bytes().min(bytes.len() as u64) as usize;
+        let Content { bytes: written, writes, .. } = &mut *lock(&self.content);
+        writes.push((disk.operations, written.len()));
+        written.extend_from_slice(&bytes[..fits]);
+        if fits == bytes.len() { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+    }
+
+    fn read(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        let content = lock(&self.content);
+        let bytes = content.bytes.get(offset as usize..offset as usize + length);
+        bytes.map(Bytes::copy_from_slice).ok_or(io::ErrorKind::UnexpectedEof.into())
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        lock(&self.disk).operate()?;
+        let (Content { bytes, synced, truncated, writes }, size) = (&mut *lock(&self.content), size as usize);
+        if size < *synced {
+            truncated.splice(..0, bytes[size..*synced].iter().copied());
+            *synced = size;
+        }
+        bytes.truncate(size);
+        writes.retain(|&(_, offset)| offset < size);
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut disk = lock(&self.disk);
+        disk.operate()?;
+        let mut content = lock(&self.content);
+        if std::mem::take(&mut disk.next_sync_fails) {
+            content.tear(&mut disk.rng);
+            return Err(io::Error::other("the disk failed to sync"));
+        }
+        let missed =
+            content.writes.iter().rev().take_while(|(operation, _)| disk.overtaken.contains(operation)).count();
+        let saved = content.writes.len() - missed;
+        content.writes.drain(..saved);
+        content.synced = content.writes.first().map_or(usize::MAX, |&(_, offset)| offset).min(content.bytes.len());
+        content.truncated.clear();
+        Ok(())
+    }
+}

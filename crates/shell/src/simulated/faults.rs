@@ -1,0 +1,90 @@
+//! What can be done to a world's nodes and links. What can be done to a disk is on [`SimulatedDisk`](super::SimulatedDisk).
+
+use std::time::Duration;
+
+use super::{World, links::TIMEOUT};
+use crate::NodeId;
+
+impl World {
+    /// Ends a node's process, until [`World::start`]. What it wrote stays, synced or not, and its peers soon know.
+    pub fn kill(&mut self, node: NodeId) {
+        for end in self.links.open_at(node) {
+            self.links.close(&mut self.agenda, end);
+        }
+        self.resume(node);
+        let node = &mut self.nodes[node.0];
+        node.role = None;
+        node.machine.life += 1;
+        node.machine.inbox.clear();
+        node.machine.outbox.clear();
+        node.machine.next_step = None;
+    }
+
+    /// Kills a node and starts it at once.
+    pub fn restart(&mut self, node: NodeId) {
+        self.kill(node);
+        self.start(node);
+    }
+
+    /// Ends a node until [`World::start`], and drops or tears what it has not synced. Its peers take seconds to notice.
+    pub fn cut_power(&mut self, node: NodeId) {
+        tracing::debug!("{} loses power", self.nodes[node.0].name);
+        for end in self.links.open_at(node) {
+            self.links.sever(&mut self.agenda, end, TIMEOUT);
+            self.links.abandon(end);
+        }
+        self.kill(node);
+        self.disk(node).lose_power();
+    }
+
+    /// Freezes a node that is up, until [`World::resume`]. Its links stay open and its clocks go on.
+    pub fn pause(&mut self, node: NodeId) {
+        if self.is_running(node) {
+            self.nodes[node.0].machine.paused = Some(Vec::new());
+        }
+    }
+
+    /// Lets a paused node go on.
+    pub fn resume(&mut self, node: NodeId) {
+        let Some(held) = self.nodes[node.0].machine.paused.take() else { return };
+        for happening in held {
+            self.agenda.plan_within(self.agenda.pace.step.clone(), happening);
+        }
+        self.wake(node);
+    }
+
+    /// Holds back all that one node sends to another, until [`World::heal`]. After some seconds their links close.
+    pub fn block(&mut self, from: NodeId, to: NodeId) {
+        self.links.block(&mut self.agenda, from, to);
+    }
+
+    /// Blocks both ways between these nodes and all the others.
+    pub fn isolate(&mut self, side: &[NodeId]) {
+        for other in (0..self.nodes.len()).map(NodeId).filter(|node| !side.contains(node)) {
+            for &node in side {
+                self.block(node, other);
+                self.block(other, node);
+            }
+        }
+    }
+
+    /// Ends every partition.
+    pub fn heal(&mut self) {
+        self.links.unblock_all(&mut self.agenda);
+    }
+
+    /// Breaks each of a node's links with the given chance. The two ends notice at different times, some only much later.
+    pub fn break_links(&mut self, node: NodeId, chance: f32) {
+        for end in self.links.open_at(node) {
+            if self.agenda.rng.f32() < chance {
+                let latest = if self.agenda.rng.bool() { self.agenda.pace.message.end } else { TIMEOUT.end };
+                self.links.sever(&mut self.agenda, end, Duration::ZERO..latest);
+            }
+        }
+    }
+
+    /// Makes a node's wall clock wrong by so many milliseconds, ahead or behind.
+    pub fn set_clock_error(&mut self, node: NodeId, milliseconds: i64) {
+        self.nodes[node.0].machine.clock_error = milliseconds;
+    }
+}

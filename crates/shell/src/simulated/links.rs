@@ -1,0 +1,204 @@
+//! Simulated links: each direction is a queue whose messages arrive in order, each queue at its own pace.
+//!
+//! The two ends learn of a link's death apart, and what was under way may still arrive after its sender has given up.
+//! A partition holds messages back, and breaks the link if it lasts.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+    time::Duration,
+};
+
+use super::agenda::{Agenda, Happening};
+use crate::{Event, Link, NodeId, Service};
+
+/// How long it takes to give up on a machine that does not answer.
+pub(super) const TIMEOUT: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(10);
+/// How long it takes to send again what a partition held back.
+const RETRANSMISSION: Range<Duration> = Duration::ZERO..Duration::from_millis(600);
+
+/// The dialing end is even, and the other end is the next number. It is also the serial of the end's [`Link`].
+pub(super) type EndId = usize;
+
+#[derive(Default)]
+pub(super) struct Links {
+    /// A link is forgotten once both of its ends are closed.
+    ends: BTreeMap<EndId, End>,
+    next: EndId,
+    /// The pairs of which the second does not hear the first.
+    blocked: BTreeSet<(NodeId, NodeId)>,
+}
+
+struct End {
+    node: NodeId,
+    link: Link,
+    state: State,
+    /// What is on its way to this end, and when it is due.
+    coming: VecDeque<(Duration, Event)>,
+    coming_bytes: usize,
+    arrival_planned: bool,
+    /// Whether nothing more can be sent to this end.
+    severed: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    /// Nothing has reached it yet, so it belongs to no life of its node.
+    Unseen,
+    Open,
+    Closed,
+}
+
+impl Links {
+    pub(super) fn connect(&mut self, agenda: &mut Agenda, from: NodeId, to: NodeId, service: Service) -> Link {
+        let id = self.next;
+        self.next += 2;
+        for (id, node, peer, state) in [(id, from, to, State::Open), (id + 1, to, from, State::Unseen)] {
+            let link = Link { serial: id as u64, peer, service, dialed: state == State::Open };
+            let coming = VecDeque::new();
+            let end = End { node, link, state, coming, coming_bytes: 0, arrival_planned: false, severed: false };
+            self.ends.insert(id, end);
+        }
+        // Even a link on which nothing is sent finds out whether its peer is there.
+        let due = agenda.after(|pace| &pace.message);
+        self.plan_arrival(agenda, id + 1, due);
+        if self.partitioned(id) {
+            agenda.plan_within(TIMEOUT, Happening::Timeout(id));
+        }
+        self.ends[&id].link
+    }
+
+    pub(super) fn is_open(&self, link: Link) -> bool {
+        self.ends.get(&(link.serial as EndId)).is_some_and(|end| end.state == State::Open)
+    }
+
+    /// Puts an event on its way from one end to the other.
+    pub(super) fn send(&mut self, agenda: &mut Agenda, from: EndId, due: Duration, event: Event) {
+        let Some(end) = self.ends.get_mut(&(from ^ 1)).filter(|end| !end.severed) else { return };
+        end.coming_bytes += size(&event);
+        end.coming.push_back((due, event));
+        self.plan_arrival(agenda, from ^ 1, due);
+    }
+
+    /// How many bytes are on their way from an end.
+    pub(super) fn under_way(&self, from: EndId) -> usize {
+        self.ends.get(&(from ^ 1)).map_or(0, |end| end.coming_bytes)
+    }
+
+    /// Closes an end. The other hears of it after what was under way, or some of that.
+    pub(super) fn close(&mut self, agenda: &mut Agenda, id: EndId) {
+        if self.ends.get(&id).is_some_and(|end| end.state != State::Closed) {
+            if agenda.rng.bool() {
+                self.lose_suffix(agenda, id ^ 1);
+            }
+            let due = agenda.after(|pace| &pace.message);
+            self.send(agenda, id, due, Event::Closed);
+            self.abandon(id);
+        }
+    }
+
+    /// Closes an end without a word to the other.
+    pub(super) fn abandon(&mut self, id: EndId) {
+        let Some(end) = self.ends.get_mut(&id) else { return };
+        (end.state, end.severed, end.coming_bytes) = (State::Closed, true, 0);
+        end.coming.clear();
+        if self.ends[&(id ^ 1)].state == State::Closed {
+            self.ends.remove(&id);
+            self.ends.remove(&(id ^ 1));
+        }
+    }
+
+    /// Breaks a link. Each end gets some of what was under way, and notices after a while of its own.
+    pub(super) fn sever(&mut self, agenda: &mut Agenda, id: EndId, noticed: Range<Duration>) {
+        for id in [id, id ^ 1] {
+            self.lose_suffix(agenda, id);
+            self.ends.entry(id).and_modify(|end| end.severed = true);
+            agenda.plan_within(noticed.clone(), Happening::Reset(id));
+        }
+    }
+
+    /// The node at an end.
+    pub(super) fn node(&self, id: EndId) -> Option<NodeId> {
+        self.ends.get(&id).map(|end| end.node)
+    }
+
+    /// The ends that a node has open.
+    pub(super) fn open_at(&self, node: NodeId) -> Vec<EndId> {
+        self.ends.iter().filter(|(_, end)| end.node == node && end.state == State::Open).map(|(&id, _)| id).collect()
+    }
+
+    /// Moves what is due at an end to the inbox of its node, or refuses the link if the node is down and so has none.
+    pub(super) fn arrive(&mut self, agenda: &mut Agenda, id: EndId, inbox: Option<&mut VecDeque<(Link, Event)>>) {
+        let Some(end) = self.ends.get_mut(&id) else { return };
+        end.arrival_planned = false;
+        if self.blocked.contains(&(end.link.peer, end.node)) {
+            return;
+        }
+        let Some(inbox) = inbox else { return self.close(agenda, id) };
+        while let Some((_, event)) = end.coming.pop_front_if(|(due, _)| *due <= agenda.now) {
+            if matches!((&event, end.state), (Event::Closed, State::Unseen)) {
+                return self.abandon(id);
+            }
+            end.coming_bytes -= size(&event);
+            end.state = State::Open;
+            inbox.push_back((end.link, event));
+        }
+        if let Some(&(due, _)) = end.coming.front() {
+            self.plan_arrival(agenda, id, due);
+        }
+    }
+
+    /// An end gives up on its link. Returns the link if a role is to be told.
+    pub(super) fn reset(&mut self, id: EndId) -> Option<Link> {
+        let end = self.ends.get_mut(&id)?;
+        if end.state != State::Open {
+            self.abandon(id);
+            return None;
+        }
+        end.coming.clear();
+        end.coming_bytes = 0;
+        Some(end.link)
+    }
+
+    pub(super) fn block(&mut self, agenda: &mut Agenda, from: NodeId, to: NodeId) {
+        if from != to && self.blocked.insert((from, to)) {
+            for (&id, _) in self.ends.iter().filter(|(_, end)| (end.link.peer, end.node) == (from, to)) {
+                agenda.plan_within(TIMEOUT, Happening::Timeout(id));
+            }
+        }
+    }
+
+    pub(super) fn unblock_all(&mut self, agenda: &mut Agenda) {
+        let blocked = std::mem::take(&mut self.blocked);
+        for (&id, end) in self.ends.iter_mut().filter(|(_, end)| blocked.contains(&(end.link.peer, end.node))) {
+            if !std::mem::replace(&mut end.arrival_planned, true) {
+                agenda.plan_within(RETRANSMISSION, Happening::Arrival(id));
+            }
+        }
+    }
+
+    /// Whether either direction of a link is blocked.
+    pub(super) fn partitioned(&self, id: EndId) -> bool {
+        let blocked = |end: &End| self.blocked.contains(&(end.link.peer, end.node));
+        [id, id ^ 1].iter().any(|id| self.ends.get(id).is_some_and(blocked))
+    }
+
+    fn lose_suffix(&mut self, agenda: &mut Agenda, to: EndId) {
+        let Some(end) = self.ends.get_mut(&to) else { return };
+        end.coming.truncate(agenda.rng.usize(..=end.coming.len()));
+        end.coming_bytes = end.coming.iter().map(|(_, event)| size(event)).sum();
+    }
+
+    fn plan_arrival(&mut self, agenda: &mut Agenda, id: EndId, due: Duration) {
+        if self.ends.get_mut(&id).is_some_and(|end| !std::mem::replace(&mut end.arrival_planned, true)) {
+            agenda.plan(due, Happening::Arrival(id));
+        }
+    }
+}
+
+pub(super) fn size(event: &Event) -> usize {
+    match event {
+        Event::Received(message) => message.len(),
+        Event::Closed => 0,
+    }
+}
