@@ -8,7 +8,7 @@
 //!      │ ── Hello ───────────────────────────▶ │
 //!      │ ◀── Heartbeat, ten times a second ─── │
 //!      │ ── Subscribe ───────────────────────▶ │
-//!      │ ◀── Accepted, Piece, Piece, … ─────── │   or Ended, at any point between two events
+//!      │ ◀── Accepted, Piece, Piece, … ─────── │   or, at any point, Ended
 //!      │ ── Credit, …, Cancel ───────────────▶ │
 //! ```
 //!
@@ -89,7 +89,7 @@ pub enum Reply {
     Accepted(WatchId),
     /// Part of an event.
     Piece(WatchId, Piece),
-    /// The watch is over.
+    /// The watch is over. If this interrupts an event, that event never happened.
     Ended(WatchId, Ending),
 }
 
@@ -149,4 +149,6 @@ pub enum Ending {
     Younger(usize),
     /// What comes next is no longer kept, or belongs to an earlier epoch.
     Gone,
+    /// Its client took so long over an event that the rest was dropped. It may subscribe again after its last whole one.
+    Stalled,
 }
