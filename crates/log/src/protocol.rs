@@ -1,0 +1,286 @@
+//! What can be asked of the logs, and what they answer. A [`Client`](crate::Client) carries both.
+//!
+//! Any request may be answered with [`Reply::Overloaded`] or [`Reply::Unknown`]. Each names its other replies.
+
+use std::time::Duration;
+
+use cutwater_network::{Producer, SourceId, ViewId};
+use cutwater_rows::Changes;
+use cutwater_stream::{Cut, Epoch, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::Report;
+
+/// How long a write waits for the positions that it follows.
+pub const FOLLOWS_PATIENCE: Duration = Duration::from_secs(30);
+/// How many queries one tenant may have.
+pub const QUERIES_PER_TENANT: usize = 10_000;
+/// A page of transactions or of queries ends with the one that takes it to this size.
+pub const PAGE_BYTES: usize = 256 << 10;
+
+/// A request to the leader of one log. A tenant is a name, or `Shard::OPERATOR`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Appends to a source: [`Reply::Written`], [`Reply::Conflict`] or [`Reply::TimedOut`].
+    Write {
+        /// The source.
+        source: SourceId,
+        /// Its rows must fit the source's schema: the log does not check them.
+        transaction: Transaction,
+    },
+    /// Reads a source back: [`Reply::Transactions`] or [`Reply::Gone`].
+    Read {
+        /// The source.
+        source: SourceId,
+        /// The first transaction wanted is the one after this position.
+        after: Position,
+        /// How many are wanted at most.
+        limit: usize,
+    },
+    /// Changes the registry.
+    Change(Command),
+    /// Finds queries by name, with every change that was answered before: [`Reply::Found`].
+    Lookup {
+        /// Whose.
+        tenant: String,
+        /// Which.
+        names: Vec<String>,
+    },
+    /// Lists a tenant's queries, with every change that was answered before: [`Reply::Listed`].
+    List {
+        /// Whose.
+        tenant: String,
+        /// The last name of the page before.
+        after: Option<String>,
+    },
+    /// Asks what the cut log knows of the cluster: [`Reply::Status`].
+    Status,
+}
+
+impl Request {
+    /// The log whose leader answers.
+    pub(crate) fn log(&self) -> Producer {
+        match self {
+            Request::Write { source, .. } | Request::Read { source, .. } => Producer::Source(*source),
+            Request::Change(_) | Request::Lookup { .. } | Request::List { .. } => Producer::Registry,
+            Request::Status => Producer::Cuts,
+        }
+    }
+
+    /// Whether it may be sent again when nobody knows what became of it.
+    pub(crate) fn is_repeatable(&self) -> bool {
+        match self {
+            Request::Write { transaction, .. } => transaction.stamp.is_some(),
+            // The second would answer that there is no such query, which claims that nothing has changed.
+            Request::Change(Command::Delete { .. }) => false,
+            _ => true,
+        }
+    }
+}
+
+/// A write to a source, as it was sent.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transaction {
+    /// Makes a retry safe.
+    pub stamp: Option<Stamp>,
+    /// Keeps it out of every cut that lacks these positions.
+    pub follows: Vec<(SourceId, Position)>,
+    /// Each relation's index in the source, with rows to delete. These apply first, whatever their sign.
+    pub deletes: Vec<(usize, Changes)>,
+    /// The same, with rows to insert.
+    pub inserts: Vec<(usize, Changes)>,
+}
+
+/// Who sent a transaction, and which of theirs it is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The producer's name.
+    pub producer: String,
+    /// Rises with each of its transactions.
+    pub seq: u64,
+}
+
+/// A query is known by the position of its registration in the registry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct QueryId(pub u64);
+
+impl QueryId {
+    /// The query exists from the first cut at which the registry has this position.
+    pub fn position(self) -> Position {
+        Position(self.0)
+    }
+}
+
+/// A transaction on the registry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Makes a query: [`Reply::Created`], [`Reply::Same`], [`Reply::Conflict`] or [`Reply::TooMany`].
+    Register {
+        /// Whose.
+        tenant: String,
+        /// Its name.
+        name: String,
+        /// Its rules, which have been checked.
+        text: String,
+        /// The views that it reads.
+        views: Vec<ViewId>,
+    },
+    /// Deletes a query: [`Reply::Done`] or [`Reply::NoSuchQuery`].
+    Delete {
+        /// Whose.
+        tenant: String,
+        /// Its name.
+        name: String,
+    },
+    /// Moves the acknowledged cut of all these queries or of none: [`Reply::Done`], [`Reply::NoSuchQuery`], or
+    /// [`Reply::Gone`] if the cut is below the seal or older than one of them. An older cut changes nothing.
+    Acknowledge {
+        /// Whose.
+        tenant: String,
+        /// Which.
+        names: Vec<String>,
+        /// The cursor's epoch.
+        epoch: Epoch,
+        /// The cursor's cut.
+        cut: Cut,
+        /// The registry's position at that cut; 0 if the cut is below the floor.
+        registry: Position,
+    },
+    /// Records that a query was given up, unless that is known or the query is gone: [`Reply::Done`].
+    Fail {
+        /// Whose.
+        tenant: String,
+        /// Which.
+        id: QueryId,
+        /// Why.
+        reason: String,
+    },
+    /// Saves part of a query's answer at its acknowledged cut, unless that has moved or is not below the seal:
+    /// [`Reply::Done`]. Pieces may come in any order, overlap, and be sent by every copy of the evaluator.
+    Save {
+        /// Whose.
+        tenant: String,
+        /// Which.
+        id: QueryId,
+        /// The acknowledged cut.
+        cut: Cut,
+        /// Some rows of the answer; about [`PAGE_BYTES`] at most.
+        rows: Changes,
+        /// How many rows the whole answer has. An empty answer needs one piece too.
+        total: u64,
+    },
+    /// From the cut log: refuses acknowledgements below a cut from now on. [`Reply::Sealed`].
+    Seal {
+        /// The cut's epoch.
+        epoch: Epoch,
+        /// The floor to be.
+        cut: Cut,
+    },
+}
+
+/// The answer to a [`Request`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// The transaction is durable, at this position.
+    Written(Position),
+    /// Nothing changed: the `seq` is old or was used for other changes, or the name is that of another text.
+    Conflict,
+    /// Nothing was written: no cut came to hold the positions to follow within [`FOLLOWS_PATIENCE`].
+    TimedOut,
+    /// The transactions at the positions that follow, in order: a page of them, and none only at the log's end.
+    Transactions(Vec<Transaction>),
+    /// Nothing changed: what was named is too old.
+    Gone,
+    /// The query is new.
+    Created(QueryId),
+    /// The query was there already, with the same text.
+    Same(QueryId),
+    /// Nothing changed: the tenant has [`QUERIES_PER_TENANT`].
+    TooMany,
+    /// Nothing changed: the tenant has no query of this name.
+    NoSuchQuery(String),
+    /// The command is durable.
+    Done,
+    /// The seal is durable.
+    Sealed {
+        /// Whether the answer of every query that is acknowledged below it has been saved.
+        settled: bool,
+    },
+    /// For each name, in order, its query if there is one.
+    Found(Vec<Option<Query>>),
+    /// A page of queries, in the order of their names.
+    Listed {
+        /// Each one's name and text.
+        queries: Vec<(String, String)>,
+        /// Whether another page follows.
+        more: bool,
+    },
+    /// The state of the cluster.
+    Status(Box<Status>),
+    /// This attempt was refused. Try again later.
+    Overloaded(Overload),
+    /// No answer came. The request may or may not take effect.
+    Unknown,
+}
+
+/// Why requests are refused for now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Overload {
+    /// Too much is on its way to the disks already.
+    InFlight,
+    /// A log server's disk is nearly full.
+    Disk,
+    /// A program or a query evaluator keeps falling further behind.
+    Lag,
+}
+
+impl std::fmt::Display for Overload {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Overload::InFlight => "too many writes are in flight",
+            Overload::Disk => "a log server's disk is nearly full",
+            Overload::Lag => "writes come faster than they can be evaluated",
+        })
+    }
+}
+
+/// What the registry knows of a query, besides its text.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Query {
+    /// Its id.
+    pub id: QueryId,
+    /// The views that it reads.
+    pub views: Vec<ViewId>,
+    /// Its acknowledged cursor, which may be of an earlier epoch.
+    pub acked: Option<(Epoch, Cut)>,
+    /// Why it was given up, if it was.
+    pub failure: Option<String>,
+}
+
+/// The cluster, as the leader of the cut log sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The latest cut.
+    pub cut: Cut,
+    /// When it was taken, in milliseconds since 1970.
+    pub time: u64,
+    /// The floor.
+    pub floor: Cut,
+    /// Whether writes are refused with [`Overload::Lag`].
+    pub lagging: bool,
+    /// By `NodeId`; `None` for a node that has not been heard.
+    pub nodes: Vec<Option<NodeStatus>>,
+}
+
+/// The last that was heard of a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// What it said.
+    pub report: Report,
+    /// How long ago. A healthy node reports every second.
+    pub age: Duration,
+    /// For how long, when it spoke, there had been a cut that it had not reached.
+    pub lag: Duration,
+}

@@ -1,0 +1,121 @@
+//! The rows of the registry's stream, from which a query evaluator learns what to evaluate and what to save.
+//!
+//! Every relation but `seal` has the tenant in its first column, so that an evaluator reads only its own shard. Deleting a
+//! query deletes all its rows. Moving its acknowledged cut, or giving it up, deletes its saved answer.
+
+use cutwater_network::Shard;
+use cutwater_rows::{Row, Value};
+use cutwater_stream::{Cut, Epoch, Selection};
+
+use crate::protocol::QueryId;
+
+/// How many relations the stream has.
+pub const RELATIONS: usize = 6;
+
+const QUERY: usize = 0;
+const ACKED: usize = 1;
+const FAILED: usize = 2;
+const SAVED: usize = 3;
+const WHOLE: usize = 4;
+const SEAL: usize = 5;
+
+/// What the evaluator of a shard reads. Relation `r` comes under the label `first_label + r`.
+pub fn selections(shard: Shard, first_label: usize) -> impl Iterator<Item = Selection> {
+    (0..RELATIONS).map(move |relation| Selection {
+        relation,
+        label: first_label + relation,
+        tenants: (relation != SEAL).then_some((0, shard)),
+    })
+}
+
+/// One row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fact<'a> {
+    /// Something about a query.
+    Query {
+        /// Whose it is.
+        tenant: &'a str,
+        /// Which.
+        id: QueryId,
+        /// What is said of it.
+        about: About<'a>,
+    },
+    /// Nothing more is acknowledged below this cut, and the floor waits until what is has been saved.
+    Seal(Cut),
+}
+
+/// What a row says of a query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum About<'a> {
+    /// It exists.
+    Registered {
+        /// Its name.
+        name: &'a str,
+        /// Its rules.
+        text: &'a str,
+    },
+    /// Its acknowledged cursor. One of an earlier epoch is to be ignored, and is deleted with the next seal.
+    Acked(Epoch, Cut),
+    /// It was given up, for this reason.
+    Failed(&'a str),
+    /// One row of its answer at its acknowledged cut.
+    Saved(Cut, Row<'a>),
+    /// Every row of its answer at its acknowledged cut has been saved.
+    Whole(Cut),
+}
+
+impl<'a> Fact<'a> {
+    /// What a row of one of the stream's relations says.
+    pub fn decode(relation: usize, row: Row<'a>) -> Self {
+        let mut columns = Columns(row.values());
+        if relation == SEAL {
+            return Fact::Seal(Cut(columns.number()));
+        }
+        let (tenant, id) = (columns.text(), QueryId(columns.number()));
+        let about = match relation {
+            QUERY => About::Registered { name: columns.text(), text: columns.text() },
+            ACKED => About::Acked(Epoch { began: columns.number(), nonce: columns.number() }, Cut(columns.number())),
+            FAILED => About::Failed(columns.text()),
+            SAVED => About::Saved(Cut(columns.number()), Row::from_bytes(columns.bytes())),
+            WHOLE => About::Whole(Cut(columns.number())),
+            _ => panic!("the registry has no relation {relation}"),
+        };
+        Fact::Query { tenant, id, about }
+    }
+
+    /// The relation and the row that say this.
+    pub fn encode(self) -> (usize, Vec<u8>) {
+        let number = |number: u64| Value::Number(number as i64);
+        let (tenant, id, about) = match self {
+            Fact::Seal(cut) => return (SEAL, Row::encode([number(cut.0)])),
+            Fact::Query { tenant, id, about } => (tenant, id, about),
+        };
+        let (relation, rest): (_, &[Value]) = match about {
+            About::Registered { name, text } => (QUERY, &[name.into(), text.into()]),
+            About::Acked(epoch, cut) => (ACKED, &[number(epoch.began), number(epoch.nonce), number(cut.0)]),
+            About::Failed(reason) => (FAILED, &[reason.into()]),
+            About::Saved(cut, row) => (SAVED, &[number(cut.0), Value::Symbol(row.as_bytes())]),
+            About::Whole(cut) => (WHOLE, &[number(cut.0)]),
+        };
+        (relation, Row::encode([tenant.into(), number(id.0)].iter().chain(rest).copied()))
+    }
+}
+
+/// The columns of a row that the registry wrote, read one by one.
+struct Columns<I>(I);
+
+impl<'a, I: Iterator<Item = Value<'a>>> Columns<I> {
+    fn number(&mut self) -> u64 {
+        let Some(Value::Number(number)) = self.0.next() else { panic!("a row of the registry lacks a number") };
+        number as u64
+    }
+
+    fn bytes(&mut self) -> &'a [u8] {
+        let Some(Value::Symbol(bytes)) = self.0.next() else { panic!("a row of the registry lacks a symbol") };
+        bytes
+    }
+
+    fn text(&mut self) -> &'a str {
+        std::str::from_utf8(self.bytes()).expect("text that was a string")
+    }
+}
