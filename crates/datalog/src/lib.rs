@@ -9,10 +9,13 @@
 
 mod check;
 mod diagnostic;
+mod explain;
 mod limits;
 mod lower;
 pub mod plan;
 mod problem;
+pub mod random;
+pub mod reference;
 mod strata;
 mod syntax;
 pub mod transfer;

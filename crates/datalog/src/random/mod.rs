@@ -1,0 +1,136 @@
+//! Random programs and random changes to their inputs, for testing the evaluators against [`crate::reference`].
+//!
+//! A seed gives the same case everywhere. Values are few, so that rows join, cycles form and extremes tie. Every
+//! program terminates, as whatever a recursive rule computes is folded back into those few values.
+
+mod rules;
+
+use cutwater_rows::{Sign, Type};
+use fastrand::Rng;
+
+use crate::{
+    File,
+    plan::{Column, Constant, Relation},
+    reference::Database,
+};
+
+const SYMBOLS: [&str; 6] = ["a", "b", "ab", "", "é", "1"];
+const MAX_INPUT_ROWS: usize = 14;
+
+/// A change to the input of this name.
+pub type Change = (String, Sign, Vec<Constant>);
+
+/// A random program, and the present rows of its inputs.
+#[derive(Debug)]
+pub struct Case {
+    /// The relations that it reads.
+    pub inputs: Vec<Relation>,
+    /// The relations that it derives.
+    pub derived: Vec<Relation>,
+    /// The rows of each input, after all the batches so far.
+    pub rows: Database,
+    rules: String,
+    rng: Rng,
+}
+
+impl Case {
+    /// A program that compiles, with empty inputs.
+    pub fn new(seed: u64) -> Case {
+        let mut rng = Rng::with_seed(seed);
+        let compiles = |case: &Case| crate::compile(&[case.program()]).is_ok();
+        std::iter::repeat_with(|| Case::unchecked(rng.u64(..))).find(compiles).expect("an endless search")
+    }
+
+    /// As [`Case::new`], but now and then the program has an aggregate that must be refused.
+    pub fn unchecked(seed: u64) -> Case {
+        let mut rng = Rng::with_seed(seed);
+        let inputs = Vec::from_iter((0..rng.usize(2..5)).map(|index| relation(&mut rng, format!("in{index}"), true)));
+        let (mut known, mut rules) = (inputs.clone(), String::new());
+        for _ in 0..rng.usize(1..5) {
+            let (lower, recursive) = (known.len(), rng.bool());
+            for _ in 0..if recursive { rng.usize(1..3) } else { 1 } {
+                let name = format!("r{}", known.len() - inputs.len());
+                known.push(Relation { input: false, output: true, ..relation(&mut rng, name, !recursive) });
+            }
+            rules += &rules::stratum(&mut rng, &known, lower, recursive);
+        }
+        let rows = inputs.iter().map(|input| (input.name.clone(), Default::default())).collect();
+        Case { derived: known.split_off(inputs.len()), inputs, rows, rules, rng }
+    }
+
+    /// The program, in which every derived relation is an output.
+    pub fn program(&self) -> File {
+        let declare = |relation: &Relation| {
+            format!(
+                "{} .{} {}\n",
+                declaration(relation),
+                if relation.input { "input" } else { "output" },
+                relation.name
+            )
+        };
+        File::new("random.dl", self.inputs.iter().chain(&self.derived).map(declare).collect::<String>() + &self.rules)
+    }
+
+    /// The same rules as a query, whose views are the inputs and whose answer is one of the derived relations.
+    pub fn query(&self, answer: &str) -> String {
+        let declarations: Vec<_> = self.derived.iter().map(declaration).collect();
+        format!("{}\n.output {answer}\n{}", declarations.join("\n"), self.rules)
+    }
+
+    /// Changes the inputs, and says how. A row may come and go within a batch, but never comes twice or goes twice.
+    pub fn batch(&mut self) -> Vec<Change> {
+        let Case { inputs, rows, rng, .. } = self;
+        let (size, deleting) = match rng.usize(..8) {
+            0 | 1 => (30, 10),
+            2 => (20, 90),
+            3..6 => (1, 50),
+            _ => (rng.usize(..6), 40),
+        };
+        let change = |_| {
+            let input = &inputs[rng.usize(..inputs.len())];
+            let rows = rows.get_mut(&input.name).expect("an entry for each input");
+            let deletes = rng.usize(..100) < deleting || rows.len() >= MAX_INPUT_ROWS;
+            let present = rng.choice(rows.iter()).filter(|_| deletes).cloned();
+            let row =
+                present.unwrap_or_else(|| input.columns.iter().map(|column| constant(rng, column.kind)).collect());
+            let sign = if rows.remove(&row) { Sign::Delete } else { Sign::Insert };
+            rows.extend((sign == Sign::Insert).then(|| row.clone()));
+            (input.name.clone(), sign, row)
+        };
+        (0..size).map(change).collect()
+    }
+}
+
+/// An input with mostly one to three columns, but sometimes none, and sometimes more than a narrow tuple holds.
+fn relation(rng: &mut Rng, name: String, may_be_wide: bool) -> Relation {
+    let width = match rng.usize(..20) {
+        0 => 0,
+        1 if may_be_wide => rng.usize(4..20),
+        1..6 => 1,
+        6..16 => 2,
+        _ => 3,
+    };
+    let columns = (0..width).map(|index| Column { name: format!("c{index}"), kind: kind(rng) }).collect();
+    Relation { name, columns, input: true, output: false }
+}
+
+fn declaration(relation: &Relation) -> String {
+    let columns: Vec<_> = relation.columns.iter().map(|column| format!("{}: {}", column.name, column.kind)).collect();
+    format!(".decl {}({})", relation.name, columns.join(", "))
+}
+
+fn kind(rng: &mut Rng) -> Type {
+    if rng.usize(..4) == 0 { Type::Symbol } else { Type::Number }
+}
+
+fn constant(rng: &mut Rng, kind: Type) -> Constant {
+    match kind {
+        Type::Symbol => Constant::Symbol(pick(rng, &SYMBOLS).into()),
+        Type::Number if rng.usize(..25) == 0 => Constant::Number(pick(rng, &[-1, 1 << 32, i64::MAX, i64::MIN])),
+        Type::Number => Constant::Number(rng.i64(0..5)),
+    }
+}
+
+fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+    choices[rng.usize(..choices.len())]
+}

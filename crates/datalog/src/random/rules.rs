@@ -1,0 +1,220 @@
+//! The text of random rules. Each literal uses only variables that those before it ground; then they are shuffled.
+
+use cutwater_rows::Type;
+use fastrand::Rng;
+
+use super::{constant, kind, pick};
+use crate::plan::Relation;
+
+const MAX_AGGREGATE_DEPTH: usize = 2;
+
+/// Rules for the relations from `lower` on, which may use all those before.
+pub(super) fn stratum(rng: &mut Rng, relations: &[Relation], lower: usize, recursive: bool) -> String {
+    let (lower, heads) = relations.split_at(lower);
+    let mut text = String::new();
+    for head in heads {
+        for index in 0..rng.usize(1..3) + usize::from(recursive) {
+            let own = if recursive && index > 0 { heads } else { &[] };
+            text += &Writer { rng, lower, own, grounded: Vec::new(), named: 0, depth: 0 }.rule(head);
+        }
+    }
+    text
+}
+
+struct Writer<'a> {
+    rng: &'a mut Rng,
+    lower: &'a [Relation],
+    /// The relations that the rule recurses through, if it does.
+    own: &'a [Relation],
+    grounded: Vec<(String, Type)>,
+    named: usize,
+    /// How many aggregates are open.
+    depth: usize,
+}
+
+impl Writer<'_> {
+    fn chance(&mut self, percent: usize) -> bool {
+        self.rng.usize(..100) < percent
+    }
+
+    fn rule(&mut self, head: &Relation) -> String {
+        let mut body = Vec::new();
+        if !self.own.is_empty() {
+            let count = if self.chance(30) { 2 } else { 1 };
+            body.extend((0..count).map(|_| self.atom(self.own)));
+        }
+        let atoms = if self.own.is_empty() && self.chance(92) { self.rng.usize(1..3) } else { self.rng.usize(..2) };
+        let body = self.body(body, atoms);
+        let argument = |kind| if self.chance(85) { self.term(kind) } else { self.bounded(kind) };
+        let arguments: Vec<_> = head.columns.iter().map(|column| column.kind).map(argument).collect();
+        format!("{}({}) :- {body}.\n", head.name, arguments.join(", "))
+    }
+
+    fn body(&mut self, mut literals: Vec<String>, atoms: usize) -> String {
+        literals.extend((0..atoms).map(|_| self.atom(self.lower)));
+        for _ in 0..pick(self.rng, &[0, 0, 1, 1, 1, 2, 3]) >> self.depth.min(1) {
+            let literal = match self.rng.usize(..12) {
+                0..4 if self.depth < MAX_AGGREGATE_DEPTH => self.aggregate(),
+                4 | 5 => self.equation(),
+                6 => self.range(),
+                7 if self.depth == 0 => self.disjunction(),
+                _ => self.filter(),
+            };
+            literals.push(literal);
+        }
+        if self.depth > 0 && self.chance(35) {
+            literals.push(if self.depth < MAX_AGGREGATE_DEPTH && self.chance(25) {
+                self.aggregate()
+            } else {
+                self.filter()
+            });
+        }
+        if self.chance(30) {
+            self.rng.shuffle(&mut literals);
+        }
+        if literals.is_empty() { "true".to_owned() } else { literals.join(", ") }
+    }
+
+    fn fresh(&mut self, kind: Type) -> String {
+        self.named += 1;
+        self.grounded.push((format!("x{}", self.named), kind));
+        format!("x{}", self.named)
+    }
+
+    fn variable(&mut self, kind: Type) -> Option<String> {
+        let fitting: Vec<_> = self.grounded.iter().filter(|(_, other)| *other == kind).collect();
+        self.rng.choice(fitting).map(|(name, _)| name.clone())
+    }
+
+    fn constant(&mut self, kind: Type) -> String {
+        format!("{:?}", constant(self.rng, kind).value())
+    }
+
+    fn term(&mut self, kind: Type) -> String {
+        self.variable(kind).filter(|_| self.chance(90)).unwrap_or_else(|| self.constant(kind))
+    }
+
+    /// A positive atom. As a rule it joins with what came before on one column.
+    fn atom(&mut self, relations: &[Relation]) -> String {
+        let relation = &relations[self.rng.usize(..relations.len())];
+        let (width, key) = (relation.columns.len(), self.rng.usize(..relation.columns.len().max(1)));
+        let mut arguments = vec![String::new(); width];
+        for index in (key..width).chain(0..key) {
+            let kind = relation.columns[index].kind;
+            let joins = self.chance(if index == key { 85 } else { 30 / width });
+            arguments[index] = match (self.variable(kind).filter(|_| joins), self.rng.usize(..15 * width)) {
+                (Some(variable), _) => variable,
+                (None, 0) => self.constant(kind),
+                (None, 1) => self.expression(kind, 1),
+                (None, _) if self.chance(15) => "_".to_owned(),
+                (None, _) => self.fresh(kind),
+            };
+        }
+        format!("{}({})", relation.name, arguments.join(", "))
+    }
+
+    fn filter(&mut self) -> String {
+        let (kind, not) = (kind(self.rng), pick(self.rng, &["", "!"]));
+        match self.rng.usize(..10) {
+            0..5 => {
+                let relation = &self.lower[self.rng.usize(..self.lower.len())];
+                let argument = |kind| if self.chance(30) { "_".to_owned() } else { self.expression(kind, 1) };
+                let arguments: Vec<_> = relation.columns.iter().map(|column| column.kind).map(argument).collect();
+                format!("!{}({})", relation.name, arguments.join(", "))
+            }
+            5 if self.chance(70) => format!("{not}contains({}, {})", self.term(Type::Symbol), self.term(Type::Symbol)),
+            5 => format!(
+                r#"{not}match("{}", {})"#,
+                pick(self.rng, &["a.*", "[ab]?", "..", "("]),
+                self.term(Type::Symbol)
+            ),
+            _ => {
+                let test = pick(self.rng, &["=", "!=", "!=", "<", "<=", ">", ">="]);
+                format!("{not}({} {test} {})", self.term(kind), self.expression(kind, 1))
+            }
+        }
+    }
+
+    fn disjunction(&mut self) -> String {
+        let grounded = self.grounded.len();
+        let first = self.filter();
+        let text = match self.rng.usize(..3) {
+            0 => format!("!({first}, {})", self.filter()),
+            1 => format!("({first} ; {})", self.filter()),
+            _ => format!("({first} ; {}, {})", self.atom(self.lower), self.filter()),
+        };
+        self.grounded.truncate(grounded);
+        text
+    }
+
+    fn equation(&mut self) -> String {
+        let kind = kind(self.rng);
+        let value = if self.chance(25) { self.term(kind) } else { self.bounded(kind) };
+        format!("{} = {value}", self.fresh(kind))
+    }
+
+    /// A variable that takes a result: mostly a new one.
+    fn result(&mut self, kind: Type) -> String {
+        if self.chance(12) { self.term(kind) } else { self.fresh(kind) }
+    }
+
+    fn range(&mut self) -> String {
+        let bounds: Vec<_> =
+            (0..pick(self.rng, &[2, 2, 3])).map(|_| format!("{} % 4", self.term(Type::Number))).collect();
+        format!("{} = range({})", self.result(Type::Number), bounds.join(", "))
+    }
+
+    fn aggregate(&mut self) -> String {
+        let (outside, atoms) = (self.grounded.len(), pick(self.rng, &[1, 1, 1, 2]));
+        self.depth += 1;
+        let body = self.body(Vec::new(), atoms);
+        self.depth -= 1;
+        let summary = pick(self.rng, &["count", "sum", "min", "max"]);
+        let selects = summary.starts_with('m');
+        let kind = if selects { kind(self.rng) } else { Type::Number };
+        let own = self.grounded[outside..].iter().rfind(|(_, other)| *other == kind).map(|(name, _)| name.clone());
+        let target = match own {
+            _ if summary == "count" => String::new(),
+            Some(own) if self.chance(75) => own,
+            _ => self.expression(kind, 1),
+        };
+        let own = self.grounded.split_off(outside);
+        let mut text = format!("{} = {summary} {target} : {{ {body} }}", self.result(kind));
+        for (witness, kind) in own {
+            if selects && self.chance(30) {
+                text += &format!(", {} = {witness}", self.fresh(kind));
+            }
+        }
+        text
+    }
+
+    /// An expression that cannot keep a recursion going.
+    fn bounded(&mut self, kind: Type) -> String {
+        match (self.expression(kind, 2), kind) {
+            (free, _) if self.own.is_empty() => free,
+            (free, Type::Number) => format!("{free} % 6"),
+            (free, Type::Symbol) => format!("substr({free}, 0, 2)"),
+        }
+    }
+
+    fn expression(&mut self, kind: Type, depth: usize) -> String {
+        if depth == 0 || self.chance(if depth == 1 { 55 } else { 5 }) {
+            return self.term(kind);
+        }
+        let choice = self.rng.usize(..12);
+        let operator =
+            pick(self.rng, &["+", "+", "-", "-", "*", "/", "%", "^", "band", "bor", "bxor", "bshl", "bshr", "lor"]);
+        let (prefix, extreme) = (pick(self.rng, &["-", "bnot", "lnot"]), pick(self.rng, &["min", "max"]));
+        let mut part = |kind| self.expression(kind, depth - 1);
+        match (kind, choice) {
+            (_, 0) => format!("{extreme}({}, {})", part(kind), part(kind)),
+            (Type::Number, 1) => format!("strlen({})", part(Type::Symbol)),
+            (Type::Number, 2) => format!("to_number({})", part(Type::Symbol)),
+            (Type::Number, 3) => format!("({prefix} {})", part(kind)),
+            (Type::Number, _) => format!("({} {operator} {})", part(kind), part(kind)),
+            (Type::Symbol, 1..4) => format!("to_string({})", part(Type::Number)),
+            (Type::Symbol, 4..7) => format!("substr({}, {}, {})", part(kind), part(Type::Number), part(Type::Number)),
+            (Type::Symbol, _) => format!("cat({}, {})", part(kind), part(kind)),
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! The reference evaluator: what a program means, written to be too simple to be wrong.
+//!
+//! It applies every clause of a stratum until nothing is new, and tries every row for every atom. It works on checked
+//! clauses, so it shares no flattening, ordering or indexing with the evaluators that are tested against it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cutwater_rows::Value;
+
+use crate::{
+    Diagnostics, File,
+    check::{Aggregate, Atom, Expression, Form, Literal, Program, Role},
+    plan::{Constant, Test, Variable},
+    syntax::Summary,
+    value::{Patterns, Steps},
+};
+
+/// The rows of one relation.
+pub type Rows = BTreeSet<Vec<Constant>>;
+/// Relations by name.
+pub type Database = BTreeMap<String, Rows>;
+
+type Bindings = BTreeMap<Variable, Constant>;
+
+/// A checked program.
+#[derive(Debug)]
+pub struct Reference(Program);
+
+impl Reference {
+    /// Checks a program, whose files are read as one.
+    pub fn new(files: &[File]) -> Result<Reference, Diagnostics> {
+        crate::checked(Role::Program, files).map(Reference)
+    }
+
+    /// Every output, from scratch. An input that is not given is empty.
+    pub fn evaluate(&self, inputs: &Database) -> Database {
+        let Program { relations, clauses, strata, .. } = &self.0;
+        let given = relations.iter().map(|relation| inputs.get(&relation.name).filter(|_| relation.input));
+        let mut world = World { rows: given.map(|rows| rows.cloned().unwrap_or_default()).collect() };
+        for stratum in &strata.members {
+            let mut grew = true;
+            while std::mem::take(&mut grew) {
+                for clause in clauses.iter().filter(|clause| stratum.contains(&clause.head.relation)) {
+                    for bindings in world.solve(&clause.body, &Bindings::new()) {
+                        let row = values(clause.head.arguments.iter().flatten(), &bindings);
+                        grew |= row.is_some_and(|row| world.rows[clause.head.relation.0].insert(row));
+                    }
+                }
+            }
+        }
+        let outputs = relations.iter().zip(world.rows).filter(|(relation, _)| relation.output);
+        outputs.map(|(relation, rows)| (relation.name.clone(), rows)).collect()
+    }
+}
+
+/// A row in the form that the reference evaluator takes and gives.
+pub fn owned(row: cutwater_rows::Row<'_>) -> Vec<Constant> {
+    row.values().map(constant).collect()
+}
+
+fn constant(value: Value<'_>) -> Constant {
+    match value {
+        Value::Symbol(text) => Constant::Symbol(String::from_utf8_lossy(text).into()),
+        Value::Number(number) => Constant::Number(number),
+    }
+}
+
+struct World {
+    rows: Vec<Rows>,
+}
+
+/// A way to satisfy some literals, provided that each of these expressions turns out to have the value beside it.
+#[derive(Clone)]
+struct Attempt<'c> {
+    bindings: Bindings,
+    promised: Vec<(&'c Expression, Constant)>,
+}
+
+impl<'c> Attempt<'c> {
+    fn bind(mut self, variable: Variable, value: Constant) -> Option<Self> {
+        (*self.bindings.entry(variable).or_insert_with(|| value.clone()) == value).then_some(self)
+    }
+
+    fn equate(mut self, expression: &'c Expression, value: Constant) -> Option<Self> {
+        match &expression.form {
+            Form::Variable(variable) => self.bind(*variable, value),
+            Form::Constant(constant) => (*constant == value).then_some(self),
+            Form::Apply(..) => {
+                self.promised.push((expression, value));
+                Some(self)
+            }
+        }
+    }
+}
+
+impl World {
+    /// Every way to extend the bindings so that the body holds.
+    fn solve(&self, body: &[Literal], given: &Bindings) -> BTreeSet<Bindings> {
+        let mut attempts = vec![Attempt { bindings: given.clone(), promised: Vec::new() }];
+        let mut waiting: Vec<_> = body.iter().collect();
+        while !waiting.is_empty() && !attempts.is_empty() {
+            let ready = waiting.iter().position(|literal| is_ready(literal, &attempts[0].bindings));
+            let literal = waiting.remove(ready.expect("a checked body is grounded"));
+            attempts = attempts.into_iter().flat_map(|attempt| self.extend(literal, attempt)).collect();
+        }
+        attempts.retain(|it| {
+            it.promised.iter().all(|(promise, wanted)| value(promise, &it.bindings).as_ref() == Some(wanted))
+        });
+        attempts.into_iter().map(|attempt| attempt.bindings).collect()
+    }
+
+    fn extend<'c>(&self, literal: &'c Literal, attempt: Attempt<'c>) -> Vec<Attempt<'c>> {
+        let bindings = &attempt.bindings;
+        match literal {
+            Literal::Present(atom) => {
+                let matching = |row: &Vec<Constant>| {
+                    let mut pairs = atom.arguments.iter().flatten().zip(row);
+                    pairs
+                        .try_fold(attempt.clone(), |attempt, (argument, value)| attempt.equate(argument, value.clone()))
+                };
+                self.rows[atom.relation.0].iter().filter_map(matching).collect()
+            }
+            Literal::Absent(atom) => Vec::from_iter((self.is_absent(atom, bindings) == Some(true)).then_some(attempt)),
+            Literal::Test(Test::Equal, [a, b]) => {
+                let (known, other) = if is_known(a, bindings) { (a, b) } else { (b, a) };
+                Vec::from_iter(value(known, bindings).and_then(|value| attempt.equate(other, value)))
+            }
+            Literal::Test(test, sides) => {
+                let holds = values(sides, bindings)
+                    .and_then(|it| test.holds(it[0].value(), it[1].value(), &mut Patterns::default()));
+                Vec::from_iter((holds == Some(true)).then_some(attempt))
+            }
+            Literal::Range(result, arguments) => {
+                let bounds = values(arguments, bindings).map(|bounds| bounds.iter().map(number).collect::<Vec<_>>());
+                let steps =
+                    bounds.into_iter().flat_map(|bounds| Steps::new(bounds[0], bounds[1], bounds.get(2).copied()));
+                steps.filter_map(|number| attempt.clone().bind(*result, Constant::Number(number))).collect()
+            }
+            Literal::Aggregate(aggregate) => self.aggregate(aggregate, &attempt),
+        }
+    }
+
+    fn is_absent(&self, atom: &Atom, bindings: &Bindings) -> Option<bool> {
+        let wanted = values(atom.arguments.iter().flatten(), bindings)?;
+        let named = |(value, argument): (_, &Option<Expression>)| argument.as_ref().map(|_| value);
+        Some(
+            !self.rows[atom.relation.0].iter().any(|row| row.iter().zip(&atom.arguments).filter_map(named).eq(&wanted)),
+        )
+    }
+
+    fn aggregate<'c>(&self, aggregate: &Aggregate, attempt: &Attempt<'c>) -> Vec<Attempt<'c>> {
+        let ways = self.solve(&aggregate.body, &attempt.bindings);
+        let ways: Vec<_> = ways.iter().filter_map(|way| Some((value(&aggregate.target, way)?, way))).collect();
+        let targets = ways.iter().map(|(target, _)| target);
+        let result = match aggregate.summary {
+            Summary::Count | Summary::Sum => {
+                targets.map(|target| i128::from(number(target))).sum::<i128>().try_into().ok().map(Constant::Number)
+            }
+            Summary::Min => targets.min().cloned(),
+            Summary::Max => targets.max().cloned(),
+        };
+        let Some(attempt) = result.clone().and_then(|it| attempt.clone().bind(aggregate.result, it)) else {
+            return Vec::new();
+        };
+        if aggregate.witnesses.is_empty() {
+            return vec![attempt];
+        }
+        let witnessed = |way: &Bindings| {
+            aggregate.witnesses.iter().try_fold(attempt.clone(), |it, (own, outer)| it.bind(*outer, way[own].clone()))
+        };
+        ways.iter()
+            .filter(|(target, _)| Some(target) == result.as_ref())
+            .filter_map(|(_, way)| witnessed(way))
+            .collect()
+    }
+}
+
+fn is_ready(literal: &Literal, bindings: &Bindings) -> bool {
+    let known = |expression| is_known(expression, bindings);
+    match literal {
+        Literal::Present(_) => true,
+        Literal::Absent(atom) => atom.arguments.iter().flatten().all(known),
+        Literal::Test(Test::Equal, sides) => sides.iter().any(known),
+        Literal::Test(_, sides) => sides.iter().all(known),
+        Literal::Range(_, arguments) => arguments.iter().all(known),
+        Literal::Aggregate(aggregate) => aggregate.group.iter().all(|variable| bindings.contains_key(variable)),
+    }
+}
+
+fn is_known(expression: &Expression, bindings: &Bindings) -> bool {
+    expression.all_variables(|variable| bindings.contains_key(&variable))
+}
+
+fn value(expression: &Expression, bindings: &Bindings) -> Option<Constant> {
+    match &expression.form {
+        Form::Variable(variable) => Some(bindings[variable].clone()),
+        Form::Constant(constant) => Some(constant.clone()),
+        Form::Apply(functor, arguments) => {
+            let arguments = values(arguments, bindings)?;
+            functor.apply(&arguments.iter().map(Constant::value).collect::<Vec<_>>(), &mut Vec::new()).map(constant)
+        }
+    }
+}
+
+fn values<'c>(expressions: impl IntoIterator<Item = &'c Expression>, bindings: &Bindings) -> Option<Vec<Constant>> {
+    expressions.into_iter().map(|expression| value(expression, bindings)).collect()
+}
+
+fn number(constant: &Constant) -> i64 {
+    let Constant::Number(number) = constant else { unreachable!("a checked clause is well typed") };
+    *number
+}
