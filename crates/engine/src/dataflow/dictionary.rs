@@ -80,6 +80,12 @@ impl Dictionary {
         }
     }
 
+    /// How many entries there is room for.
+    #[cfg(test)]
+    pub fn bound(&self) -> usize {
+        self.entries.bound()
+    }
+
     #[inline]
     fn entry(&mut self, bytes: &[u8], uses: Diff) -> Word {
         let entry = self.entries.intern(bytes);
@@ -122,6 +128,6 @@ mod tests {
             (0..10_000).for_each(|n| _ = dictionary.word(Value::Number(i64::MAX - n), uses));
             dictionary.sweep();
         }
-        assert_eq!((dictionary.entries.bound(), dictionary.value(kept)), (1, "kept".into()));
+        assert_eq!((dictionary.bound(), dictionary.value(kept)), (1, "kept".into()));
     }
 }

@@ -19,6 +19,8 @@ mod order;
 mod ports;
 mod render;
 mod stage;
+#[cfg(test)]
+mod tests;
 mod tuple;
 mod wiring;
 

@@ -1,0 +1,194 @@
+//! What is particular to this evaluator. That it agrees with the others on random programs is tested for the crate.
+
+use std::collections::BTreeSet;
+
+use cutwater_datalog::{File, compile};
+use cutwater_rows::{ChangesBuilder, Sign, Value};
+
+use super::{circuit::Node, dictionary::Dictionary, *};
+
+/// A program that is fed and read as text, such as `+edge(1,2) -name(web)`.
+struct Program {
+    plan: Plan,
+    dataflow: Dataflow,
+}
+
+impl Program {
+    fn new(rules: &str) -> Program {
+        let plan = compile(&[File::new("rules.dl", rules)]).unwrap_or_else(|errors| panic!("{errors}"));
+        let overlapping = plan.inputs().filter(|(_, input)| input.name == "union").map(|(id, _)| id);
+        Program { dataflow: Dataflow::new(&plan, &overlapping.collect::<Vec<_>>()), plan }
+    }
+
+    fn steps(&mut self, transactions: &[impl AsRef<str>]) -> Vec<String> {
+        let parse = |text: &str| text.split_whitespace().map(|change| self.parse(change)).collect();
+        let results = self.dataflow.step(transactions.iter().map(|text| parse(text.as_ref())).collect());
+        results.iter().map(|result| self.print(result)).collect()
+    }
+
+    fn step(&mut self, transaction: &str) -> String {
+        self.steps(&[transaction]).remove(0)
+    }
+
+    fn parse(&self, change: &str) -> (RelationId, cutwater_rows::Changes) {
+        let (name, columns) = change[1..change.len() - 1].split_once('(').unwrap();
+        let sign = if change.starts_with('+') { Sign::Insert } else { Sign::Delete };
+        let mut changes = ChangesBuilder::default();
+        changes.push_values(sign, columns.split(',').map(|text| text.parse().map_or(text.into(), Value::Number)));
+        (self.plan.inputs().find(|(_, input)| input.name == name).unwrap().0, changes.finish())
+    }
+
+    fn print(&self, result: &Transaction) -> String {
+        let mut lines = Vec::new();
+        for (relation, changes) in result {
+            for (sign, row) in changes.iter() {
+                let columns: Vec<_> = row.values().map(|value| value.to_string()).collect();
+                let sign = if sign == Sign::Insert { '+' } else { '-' };
+                lines.push(format!("{sign}{}({})", self.plan.relations[relation.0].name, columns.join(",")));
+            }
+        }
+        lines.sort();
+        lines.join(" ")
+    }
+
+    /// How many nodes are indexed.
+    fn indexes(&self) -> usize {
+        let circuit = wiring::wire(&self.plan, &[], &mut Dictionary::default());
+        let sides = circuit.nodes.iter().filter_map(|placed| match placed.node {
+            Node::Join(left, right, _) => Some([left, right]),
+            _ => None,
+        });
+        sides.flatten().collect::<BTreeSet<_>>().len()
+    }
+}
+
+const EDGES: &str = ".decl edge(a: number, b: number) .input edge .decl path(a: number, b: number) .output path ";
+
+#[test]
+fn a_cycle_does_not_keep_itself_alive() {
+    let mut program = Program::new(&format!("{EDGES} path(0, 0). path(0, c) :- path(0, b), edge(b, c)."));
+    assert_eq!(program.step(""), "+path(0,0)");
+    assert_eq!(program.step("+edge(0,1) +edge(1,2) +edge(2,1)"), "+path(0,1) +path(0,2)");
+    assert_eq!(program.step("-edge(0,1) +edge(0,2)"), "");
+    assert_eq!(program.step("-edge(0,2)"), "-path(0,1) -path(0,2)");
+}
+
+#[test]
+fn transactions_in_flight_together_give_what_they_would_in_turn() {
+    let recursions = ["path(a, b), edge(b, c)", "path(a, b), path(b, c)"];
+    for (seed, recursion) in (0..40).zip(recursions.into_iter().cycle()) {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut program = Program::new(&format!("{EDGES} path(a, b) :- edge(a, b). path(a, c) :- {recursion}."));
+        let mut edges = BTreeSet::new();
+        for _ in 0..5 {
+            let (mut given, mut expected) = (Vec::new(), Vec::new());
+            for _ in 0..random.usize(..2 * MAX_TRANSACTIONS_IN_FLIGHT) {
+                let before = edges.clone();
+                edges.retain(|_| random.u8(..8) != 0);
+                edges.extend((0..random.u8(..4)).map(|_| (random.u8(..9), random.u8(..9))));
+                given.push(difference("edge", &before, &edges));
+                expected.push(difference("path", &closure(&before), &closure(&edges)));
+            }
+            assert_eq!(program.steps(&given), expected, "seed {seed}");
+        }
+    }
+}
+
+type Pairs = BTreeSet<(u8, u8)>;
+
+fn closure(edges: &Pairs) -> Pairs {
+    let mut paths = edges.clone();
+    loop {
+        let extend = |&(a, b): &(u8, u8)| edges.range((b, 0)..(b + 1, 0)).map(move |&(_, c)| (a, c));
+        let longer: Pairs = paths.iter().flat_map(extend).collect();
+        if longer.is_subset(&paths) {
+            return paths;
+        }
+        paths.extend(longer);
+    }
+}
+
+fn difference(name: &str, old: &Pairs, new: &Pairs) -> String {
+    let changes = new.difference(old).map(|pair| ('+', pair)).chain(old.difference(new).map(|pair| ('-', pair)));
+    changes.map(|(sign, (a, b))| format!("{sign}{name}({a},{b})")).collect::<Vec<_>>().join(" ")
+}
+
+#[test]
+fn aggregates_follow_a_group_from_empty_to_empty() {
+    let mut program = Program::new(
+        ".decl group(g: symbol) .decl item(g: symbol, name: symbol, size: number) .input group, item
+         .decl total(g: symbol, n: number, s: number) .decl ends(g: symbol, a: symbol, z: number) .output total, ends
+         total(g, n, s) :- group(g), n = count : { item(g, _, _) }, s = sum x : { item(g, _, x) }.
+         ends(g, a, z) :- group(g), a = min x : { item(g, x, _) }, z = max x : { item(g, _, x) }.",
+    );
+    assert_eq!(program.step("+group(g)"), "+total(g,0,0)");
+    assert_eq!(program.step("+item(g,z,5) +item(g,a,-5)"), "+ends(g,a,5) +total(g,2,0) -total(g,0,0)");
+    assert_eq!(program.step("-item(g,a,-5)"), "+ends(g,z,5) +total(g,1,5) -ends(g,a,5) -total(g,2,0)");
+    let max = i64::MAX;
+    assert_eq!(program.step(&format!("+item(g,z,{max})")), format!("+ends(g,z,{max}) -ends(g,z,5) -total(g,1,5)"));
+    assert_eq!(program.dataflow.undefined(), 1);
+    assert_eq!(program.step(&format!("-item(g,z,{max}) -item(g,z,5)")), format!("+total(g,0,0) -ends(g,z,{max})"));
+}
+
+#[test]
+fn an_overlapping_input_is_a_set() {
+    let mut program = Program::new(
+        ".decl union(a: number) .input union .decl copy(a: number) .decl size(n: number) .decl lacks()
+         .output copy, size, lacks
+         copy(a) :- union(a). size(n) :- n = count : { union(_) }. lacks() :- !union(1).",
+    );
+    assert_eq!(program.step("+union(1) +union(1)"), "+copy(1) +size(1)");
+    assert_eq!(program.step("-union(1)"), "");
+    assert_eq!(program.step("-union(1)"), "+lacks() +size(0) -copy(1) -size(1)");
+}
+
+#[test]
+fn nothing_is_computed_for_a_row_that_a_negation_drops() {
+    let mut program = Program::new(
+        ".decl limit(n: number) .decl huge(n: number) .input limit, huge .decl below(n: number) .output below
+         below(x) :- limit(n), !huge(n), x = range(0, n).",
+    );
+    assert_eq!(program.step("+limit(2) +limit(999999999999) +huge(999999999999)"), "+below(0) +below(1)");
+}
+
+#[test]
+fn rows_of_every_width_are_joined() {
+    for columns in [1, 2, 3, 4, 5, 8, 9, 20] {
+        let list = |item: &dyn Fn(usize) -> String| (0..columns).map(item).collect::<Vec<_>>().join(",");
+        let (types, xs) = (list(&|n| format!("c{n}: number")), list(&|n| format!("x{n}")));
+        let mut program = Program::new(&format!(
+            ".decl a({types}) .decl b({types}) .input a, b .decl twice({types}, {}) .output twice
+             twice({xs}, {xs}) :- a({xs}), !b({xs}).",
+            types.replace('c', "d")
+        ));
+        let (kept, dropped) = (list(&|n| n.to_string()), list(&|n| (n + usize::from(n + 1 == columns)).to_string()));
+        assert_eq!(program.step(&format!("+a({kept}) +a({dropped}) +b({dropped})")), format!("+twice({kept},{kept})"));
+    }
+}
+
+#[test]
+fn churn_frees_the_symbols_that_came_in_and_those_that_were_made() {
+    let mut program = Program::new(
+        r#".decl name(s: symbol) .input name .decl grown(s: symbol) .decl longest(s: symbol) .output longest
+           grown(s) :- name(s).
+           grown(cat(s, suffix)) :- grown(s), name(suffix), strlen(s) < 12, strlen(suffix) = 1.
+           longest(s) :- grown(s), strlen(s) = 12."#,
+    );
+    assert_eq!(program.step("+name(x) +name(vm-0000000)"), "+longest(vm-0000000xx) +longest(xxxxxxxxxxxx)");
+    for n in 1..3000 {
+        let (old, new) = (format!("vm-{:07}", n - 1), format!("vm-{n:07}"));
+        assert_eq!(program.step(&format!("-name({old}) +name({new})")), format!("+longest({new}xx) -longest({old}xx)"));
+    }
+    assert!(program.dataflow.context.borrow().dictionary.bound() < 1000);
+    assert_eq!(program.step("-name(x)"), "-longest(vm-0002999xx) -longest(xxxxxxxxxxxx)");
+}
+
+#[test]
+fn rules_share_an_index_within_a_loop_and_outside_it() {
+    let program = Program::new(&format!(
+        "{EDGES} .decl start(a: number) .input start
+         path(a, b) :- start(a), edge(a, b).
+         path(a, c) :- path(a, b), edge(b, c)."
+    ));
+    assert_eq!(program.indexes(), 3);
+}
