@@ -143,20 +143,29 @@ fn is_within(part: &[u8], whole: &[u8]) -> bool {
 
 /// The patterns of `match` that were used lately, compiled. What it holds changes no result.
 #[derive(Debug, Default)]
-pub struct Patterns(BTreeMap<Box<[u8]>, Option<Regex>>);
+pub struct Patterns {
+    cache: BTreeMap<Box<[u8]>, Option<Regex>>,
+    compiled: usize,
+}
 
 impl Patterns {
+    /// How often a pattern has had to be compiled, which is far more work than matching one.
+    pub fn compiled(&self) -> usize {
+        self.compiled
+    }
+
     fn matches(&mut self, pattern: &[u8], text: &[u8]) -> Option<bool> {
         if pattern.len() > MAX_PATTERN_BYTES {
             return None;
         }
-        if !self.0.contains_key(pattern) {
-            if self.0.len() == MAX_CACHED_PATTERNS {
-                self.0.clear();
+        if !self.cache.contains_key(pattern) {
+            if self.cache.len() == MAX_CACHED_PATTERNS {
+                self.cache.clear();
             }
-            self.0.insert(pattern.into(), compile(pattern));
+            self.cache.insert(pattern.into(), compile(pattern));
+            self.compiled += 1;
         }
-        Some(self.0[pattern].as_ref()?.is_match(text))
+        Some(self.cache[pattern].as_ref()?.is_match(text))
     }
 }
 

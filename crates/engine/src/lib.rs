@@ -1,12 +1,16 @@
 //! Plans to incremental evaluators: for each change of the inputs, the exact change of every output.
 
 mod dataflow;
+mod delta;
 pub mod symbols;
 
 use cutwater_datalog::plan::RelationId;
 use cutwater_rows::Changes;
 
-pub use crate::dataflow::Dataflow;
+pub use crate::{
+    dataflow::Dataflow,
+    delta::{Budget, DeltaRules, Outcome, OverBudget, Tenant, Usage},
+};
 
 /// Changes to some relations, which take effect together. A relation may be listed any number of times.
 pub type Transaction = Vec<(RelationId, Changes)>;

@@ -1,0 +1,128 @@
+//! What a tenant may use, and the meter that stops a query at that limit.
+//!
+//! Everything is counted and nothing is timed, so the same history fails the same queries on any machine.
+
+use std::ops::{Add, Sub};
+
+/// The limits of one tenant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Budget {
+    /// The rows of all the relations of all its queries.
+    pub rows: u64,
+    /// The memory of its queries, of what they need of the views beyond their rows, and of its symbols. The encoded
+    /// size of all its answers has the same limit.
+    pub bytes: u64,
+    /// The work of one query in one commit. A unit is about one lookup, or one row visited.
+    pub work: u64,
+}
+
+impl Default for Budget {
+    /// Ten million derived rows, with room for the relations that planning adds.
+    fn default() -> Budget {
+        Budget { rows: 12_000_000, bytes: 1 << 30, work: 500_000_000 }
+    }
+}
+
+/// What a tenant uses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// What counts against [`Budget::rows`].
+    pub rows: u64,
+    /// What counts against [`Budget::bytes`].
+    pub bytes: u64,
+    /// All the work that it has ever done.
+    pub work: u64,
+    /// How many rule instances have derived nothing because an expression had no value.
+    pub undefined: u64,
+    /// The rows of its views, which count against nothing.
+    pub view_rows: u64,
+}
+
+/// Why a query was ended. Each variant holds the limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OverBudget {
+    /// See [`Budget::rows`].
+    #[error("the query took its tenant beyond the budget of {0} derived rows")]
+    Rows(u64),
+    /// See [`Budget::bytes`].
+    #[error("the query took its tenant beyond the budget of {0} bytes")]
+    Bytes(u64),
+    /// See [`Budget::work`].
+    #[error("the query needed more than its budget of {0} steps of work for one cut")]
+    Work(u64),
+    /// The tenant's queries search one view by too many sets of columns.
+    #[error("the query took its tenant beyond the budget of {0} indexes on one view")]
+    Indexes(u64),
+}
+
+/// Which limit was met. What was being done is left half done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Limit {
+    Rows,
+    Bytes,
+    Work,
+    Indexes,
+}
+
+/// The result of anything that is metered.
+pub(super) type Metered<T = ()> = Result<T, Limit>;
+
+/// An amount of rows and of memory, or a difference of two.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Size {
+    pub rows: i64,
+    pub bytes: i64,
+}
+
+impl Size {
+    pub fn of_bytes(bytes: usize) -> Size {
+        Size { rows: 0, bytes: bytes as i64 }
+    }
+}
+
+impl Add for Size {
+    type Output = Size;
+
+    fn add(self, other: Size) -> Size {
+        Size { rows: self.rows + other.rows, bytes: self.bytes + other.bytes }
+    }
+}
+
+impl Sub for Size {
+    type Output = Size;
+
+    fn sub(self, other: Size) -> Size {
+        Size { rows: self.rows - other.rows, bytes: self.bytes - other.bytes }
+    }
+}
+
+/// What is left for the task in hand.
+pub(super) struct Meter {
+    pub work: i64,
+    pub room: Size,
+}
+
+impl Meter {
+    /// More than can be used, and yet far from overflowing.
+    pub const PLENTY: i64 = i64::MAX / 2;
+
+    pub fn unlimited() -> Meter {
+        Meter { work: Meter::PLENTY, room: Size { rows: Meter::PLENTY, bytes: Meter::PLENTY } }
+    }
+
+    #[inline]
+    pub fn spend(&mut self, work: usize) -> Metered {
+        self.work -= work as i64;
+        if self.work < 0 { Err(Limit::Work) } else { Ok(()) }
+    }
+
+    #[inline]
+    pub fn grow(&mut self, growth: Size) -> Metered {
+        self.room = self.room - growth;
+        match self.room {
+            Size { rows: ..0, .. } => Err(Limit::Rows),
+            Size { bytes: ..0, .. } => Err(Limit::Bytes),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! The derived relations of one program or query, brought up to date a stratum at a time.
+//!
+//! A stratum first loses the derivations that the changes below it take away, and then gains those that they bring.
+//! In a recursive one, each of the two is followed by rounds, until no more rows fall or come.
+
+use super::{
+    budget::{Meter, Metered},
+    code::{Code, Keeping, Rule, Source, Stratum},
+    join::{Context, Join, Pass, Scratch},
+    ranks,
+    reads::Reader,
+    slots::RowId,
+    store::{Store, Uncounted, size_of_table},
+    table::NEW,
+};
+
+/// The work of a round of recursion, beyond that of its joins.
+const ROUND_WORK: usize = 4;
+
+pub(super) struct Derived {
+    pub code: Code,
+    pub store: Store,
+    /// How many rounds have raised rows: the highest rank.
+    rounds: i64,
+}
+
+/// What a run has to hand, beside the rules and their tables.
+pub(super) struct Run<'a, 'r> {
+    pub context: &'a mut Context,
+    pub scratch: &'a mut Scratch,
+    pub meter: &'a mut Meter,
+    pub reader: Option<&'a mut Reader<'r>>,
+}
+
+impl Derived {
+    pub fn new(code: Code, store: Store) -> Derived {
+        Derived { code, store, rounds: 0 }
+    }
+
+    /// Derives what follows from the inputs: from all their rows, when nothing has been derived, or from their changes.
+    pub fn run(&mut self, uncounted: Uncounted, run: Run) -> Metered {
+        let Derived { code, store, rounds } = self;
+        let Run { context, scratch, meter, reader } = run;
+        scratch.registers.clone_from(&code.registers);
+        meter.spend(code.triggers.len())?;
+        let (pass, head, keeping) = (Pass::FROM_SCRATCH, 0, Keeping::Counts);
+        let mut join = Join { code, store, context, scratch, meter, reader, pass, head, keeping };
+        for stratum in &code.strata {
+            for summary in stratum.summaries.range() {
+                join.store.refresh(summary, uncounted, &join.context.symbols, join.meter)?;
+            }
+            join.keeping = stratum.keeping;
+            Rules { join: &mut join, stratum, rounds }.run(uncounted)?;
+        }
+        Ok(())
+    }
+}
+
+/// The rules of one stratum, at work.
+struct Rules<'s, 'a, 'r> {
+    join: &'s mut Join<'a, 'r>,
+    stratum: &'s Stratum,
+    rounds: &'s mut i64,
+}
+
+impl<'a> Rules<'_, 'a, '_> {
+    fn run(mut self, uncounted: Uncounted) -> Metered {
+        if uncounted == Uncounted::Changes && !self.is_stirred() {
+            return Ok(());
+        }
+        let (due, tables) = (&mut self.join.scratch.due, self.join.store.tables.len());
+        if self.stratum.keeping == Keeping::Ranks && due.len() < tables {
+            due.resize(tables, Vec::new());
+        }
+        if uncounted == Uncounted::All {
+            self.each_rule(Pass::FROM_SCRATCH, |join, rule| join.run(rule.start, 0))?;
+        } else {
+            self.each_rule(Pass::LOSE, from_below)?;
+            self.recurse(Pass::FALL)?;
+            self.recall_fallen();
+            self.each_rule(Pass::GAIN, from_below)?;
+        }
+        self.recurse(Pass::RISE)
+    }
+
+    /// Whether anything that the rules read may have changed.
+    fn is_stirred(&self) -> bool {
+        let Join { code, store, reader, .. } = &*self.join;
+        let mut triggers = code.rules[self.stratum.rules.range()].iter().flat_map(|rule| rule.triggers.range());
+        triggers.any(|trigger| match (code.triggers[trigger].source, reader) {
+            (Source::View(_), Some(reader)) => reader.hits.of(trigger).next().is_some(),
+            (Source::Own(table) | Source::View(table), _) => !store.tables[table as usize].touched().is_empty(),
+        })
+    }
+
+    fn each_rule(&mut self, pass: Pass, mut run: impl FnMut(&mut Join, &Rule) -> Metered) -> Metered {
+        self.join.pass = pass;
+        for rule in &self.join.code.rules[self.stratum.rules.range()] {
+            self.join.head = rule.head;
+            self.join.meter.spend(1)?;
+            run(self.join, rule)?;
+            self.join.flush()?;
+        }
+        Ok(())
+    }
+
+    /// The tables whose rows have ranks.
+    fn recursive_tables(&self) -> impl Iterator<Item = usize> + Clone + use<'a> {
+        let tables = if self.stratum.keeping == Keeping::Ranks { self.stratum.tables } else { Default::default() };
+        self.join.code.numbers(tables).iter().map(|&table| table as usize)
+    }
+
+    /// Lets the rows that are due fall or come, round by round.
+    fn recurse(&mut self, pass: Pass) -> Metered {
+        let (tables, rising) = (self.recursive_tables(), pass.change > 0);
+        let mut frontier: Vec<Vec<RowId>> = Vec::new();
+        while tables.clone().any(|table| !self.join.scratch.due[table].is_empty()) {
+            frontier.resize(self.join.scratch.due.len(), Vec::new());
+            *self.rounds += i64::from(rising);
+            for id in tables.clone() {
+                let (table, rows) = (&mut self.join.store.tables[id], &mut frontier[id]);
+                rows.clear();
+                std::mem::swap(rows, &mut self.join.scratch.due[id]);
+                let before = size_of_table(table);
+                if rising {
+                    ranks::raise(table, rows, *self.rounds)
+                } else {
+                    ranks::topple(table, rows)
+                }
+                self.join.meter.grow(size_of_table(table) - before)?;
+                self.join.meter.spend(ROUND_WORK + rows.len())?;
+            }
+            self.each_rule(pass, |join, rule| from_frontier(join, rule, &frontier))?;
+            for id in tables.clone() {
+                let table = &mut self.join.store.tables[id];
+                let before = size_of_table(table);
+                ranks::settle(table, &frontier[id], rising);
+                self.join.meter.grow(size_of_table(table) - before)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the fallen rows that still have a derivation due to come again.
+    fn recall_fallen(&mut self) {
+        for id in self.recursive_tables() {
+            let table = &self.join.store.tables[id];
+            let derivable = table.touched().iter().filter(|&&row| table.flags(row) & NEW == 0 && table.count(row) > 0);
+            self.join.scratch.due[id].extend(derivable);
+        }
+    }
+}
+
+/// Joins from the changes of views and lower strata.
+fn from_below(join: &mut Join, rule: &Rule) -> Metered {
+    for number in rule.triggers.range() {
+        let trigger = &join.code.triggers[number];
+        match (trigger.source, &join.reader) {
+            _ if trigger.recursive => {}
+            (Source::View(_), Some(reader)) => reader.hits.of(number).try_for_each(|row| join.seed(trigger, row))?,
+            (Source::Own(table) | Source::View(table), _) => {
+                for at in 0..join.store.tables[table as usize].touched().len() {
+                    join.seed(trigger, join.store.tables[table as usize].touched()[at])?;
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Joins from the rows that fall or come in this round.
+fn from_frontier(join: &mut Join, rule: &Rule, frontier: &[Vec<RowId>]) -> Metered {
+    for trigger in &join.code.triggers[rule.triggers.range()] {
+        if let (Source::Own(table), true) = (trigger.source, trigger.recursive) {
+            frontier[table as usize].iter().try_for_each(|&row| join.seed(trigger, row))?;
+        }
+    }
+    Ok(())
+}

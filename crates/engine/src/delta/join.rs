@@ -1,0 +1,367 @@
+//! Runs one join: a depth-first search over a line of code, which counts each derivation that it finds in the head.
+//!
+//! The search keeps its own stack, so a long rule needs no deep one. The stack holds row ids and no references, so
+//! derivations can be counted while the search goes on, a batch at a time, and never pile up. A row that this adds
+//! to a table under search is not yet present, so the search passes over it.
+
+use cutwater_datalog::{
+    plan::{Functor, Test},
+    value::{Patterns, Steps},
+};
+use cutwater_rows::{ChangesBuilder, Type, Value};
+
+use super::{
+    budget::{Meter, Metered, Size},
+    code::{Bounds, Code, Keeping, Op, Operand, Pattern, Register, Role, Search, Seed, Source, Trigger},
+    codec, fold, ranks,
+    reads::Reader,
+    slots::RowId,
+    store::{COUNT_WORK, Store, TableId, size_of_table},
+    table::{Batch, FRONTIER, IndexId, NEW, OLD, Table, gather, join_words, split_words, width},
+};
+use crate::symbols::Symbols;
+
+/// How many bytes of text are copied, compared or hashed for a unit of work.
+pub(super) const BYTES_PER_WORK: usize = 32;
+/// The work of compiling a pattern of `match`, at worst.
+const PATTERN_WORK: usize = 20_000;
+/// That of making a symbol.
+const INTERN_WORK: usize = 4;
+
+/// The rows that were present before the step, and still are.
+const BOTH: u32 = OLD | NEW;
+
+/// Whether joins look for gained or for lost derivations, and so which rows they see.
+#[derive(Clone, Copy)]
+pub(super) struct Pass {
+    /// 1 or -1.
+    pub change: i64,
+    /// The flags that a row of a lower stratum needs, in an atom before the changed one, and in one after it.
+    earlier: u32,
+    later: u32,
+}
+
+impl Pass {
+    pub const FROM_SCRATCH: Pass = Pass { change: 1, earlier: NEW, later: NEW };
+    /// From the changes of lower strata.
+    pub const LOSE: Pass = Pass { change: -1, earlier: BOTH, later: OLD };
+    pub const GAIN: Pass = Pass { change: 1, earlier: BOTH, later: NEW };
+    /// From the frontier of a recursion, once the passes from below have counted their derivations.
+    pub const FALL: Pass = Pass { change: -1, earlier: BOTH, later: BOTH };
+    pub const RISE: Pass = Pass::FROM_SCRATCH;
+
+    /// The flags that decide whether an atom sees a row. It needs all of them but `FRONTIER`, which it must not have.
+    #[inline]
+    fn sight(self, role: Role) -> u32 {
+        match (role.recursive, role.earlier) {
+            (false, true) => self.earlier,
+            (false, false) => self.later,
+            (true, true) => NEW | FRONTIER,
+            (true, false) => NEW,
+        }
+    }
+}
+
+#[inline]
+fn sees(sight: u32, flags: u32) -> bool {
+    flags & sight == sight & !FRONTIER
+}
+
+/// What all the rules of a program, or of a tenant, share.
+#[derive(Default)]
+pub(super) struct Context {
+    pub symbols: Symbols,
+    pub patterns: Patterns,
+    pub undefined: u64,
+}
+
+/// Buffers that last from one join to the next, so that they are allocated once.
+#[derive(Default)]
+pub(super) struct Scratch {
+    pub registers: Vec<u32>,
+    /// By table, the recursive rows that are due to come or fall in the next round.
+    pub due: Vec<Vec<RowId>>,
+    /// By table, the changes of the outputs that are not kept.
+    pub outputs: Vec<ChangesBuilder>,
+    choices: Vec<Choice>,
+    derived: Batch,
+    text: Vec<u8>,
+}
+
+/// A step that may hold in more ways than have been tried.
+struct Choice {
+    /// The step after it.
+    next: usize,
+    /// The highest rank among the rows before it.
+    rank: i64,
+    rest: Rest,
+}
+
+enum Rest {
+    Rows { search: Search, index: Option<IndexId>, pattern: Pattern, row: Option<RowId> },
+    Numbers { steps: Steps, result: Register },
+}
+
+/// Everything that the joins of one rule work on.
+pub(super) struct Join<'a, 'r> {
+    pub code: &'a Code,
+    pub store: &'a mut Store,
+    pub context: &'a mut Context,
+    pub scratch: &'a mut Scratch,
+    pub meter: &'a mut Meter,
+    /// A query's views, and the record of its reads.
+    pub reader: Option<&'a mut Reader<'r>>,
+    pub pass: Pass,
+    pub head: TableId,
+    pub keeping: Keeping,
+}
+
+#[inline]
+fn table<'a>(source: Source, store: &'a Store, reader: &'a Option<&mut Reader>) -> &'a Table {
+    match (source, reader) {
+        (Source::View(table), Some(reader)) => &reader.views.tables()[table as usize],
+        (Source::Own(table) | Source::View(table), _) => &store.tables[table as usize],
+    }
+}
+
+#[inline]
+fn fits(pattern: Pattern, words: &[u32], code: &Code, registers: &mut [u32]) -> bool {
+    for &[offset, register] in code.numbers(pattern.binds).as_chunks().0 {
+        registers[register as usize] = words[offset as usize];
+    }
+    let mut checks = code.numbers(pattern.checks).as_chunks().0.iter();
+    checks.all(|&[offset, register]| registers[register as usize] == words[offset as usize])
+}
+
+impl Join<'_, '_> {
+    /// Finds the derivations that a row gains or loses through one atom, if it has changed in the way of this pass.
+    #[inline]
+    pub fn seed(&mut self, trigger: &Trigger, id: RowId) -> Metered {
+        self.meter.spend(1)?;
+        let table = table(trigger.source, self.store, &self.reader);
+        let changed = match trigger.seed {
+            Seed::Present => trigger.recursive || table.change(id) == self.pass.change,
+            Seed::Absent => table.change(id) == -self.pass.change,
+            Seed::Fold { zero_over_nothing, result } => {
+                let [old, new] = [OLD, NEW].map(|time| fold::value(table, Some(id), time, zero_over_nothing));
+                let value = if self.pass.change > 0 { new } else { old };
+                self.context.undefined += u64::from(zero_over_nothing && self.pass.change > 0 && new.is_none());
+                value.map(|value| store(&mut self.scratch.registers, result, value)).is_some() && old != new
+            }
+        };
+        if !changed || !fits(trigger.pattern, table.words(id), self.code, &mut self.scratch.registers) {
+            return Ok(());
+        }
+        let rank = if trigger.recursive { ranks::rank(table, id) } else { 0 };
+        self.run(trigger.start, rank)
+    }
+
+    /// Runs the join that starts at this step.
+    #[inline]
+    pub fn run(&mut self, start: u32, mut rank: i64) -> Metered {
+        let mut at = start as usize;
+        loop {
+            self.meter.spend(1)?;
+            at += 1;
+            if !self.holds(&self.code.ops[at - 1], at, &mut rank)? {
+                let Some(resumed) = self.backtrack() else { return Ok(()) };
+                (at, rank) = resumed;
+            }
+        }
+    }
+
+    /// Counts the derivations that were found. Due at the end of a rule.
+    pub fn flush(&mut self) -> Metered {
+        let Scratch { derived, due, outputs, .. } = self.scratch;
+        if derived.is_empty() {
+            return Ok(());
+        }
+        let (head, change) = (self.head as usize, self.pass.change);
+        let table = &mut self.store.tables[head];
+        let before = size_of_table(table);
+        match self.keeping {
+            Keeping::Counts => table.drain(derived, |table, id, _| table.add(id, change)),
+            Keeping::Ranks => table.drain(derived, |table, id, rank| {
+                if ranks::count(table, id, rank, change) {
+                    due[head].push(id);
+                }
+            }),
+            Keeping::Nothing => {
+                for (words, _) in derived.rows(table.width()) {
+                    codec::encode(&mut outputs[head], change, table.kinds(), words, &self.context.symbols);
+                }
+                derived.clear();
+            }
+        }
+        self.meter.grow(size_of_table(table) - before)
+    }
+
+    /// Does a step. One that can hold in several ways leaves a choice, and says that it does not hold.
+    #[inline(always)]
+    fn holds(&mut self, op: &Op, next: usize, highest_rank: &mut i64) -> Metered<bool> {
+        let rank = *highest_rank;
+        Ok(match *op {
+            Op::Each { search, index, pattern } => {
+                let (table, key) = self.key(search);
+                let row = index.map_or((table.bound() > 0).then_some(0), |index| table.first(index, key));
+                if row.is_some() {
+                    self.scratch.choices.push(Choice { next, rank, rest: Rest::Rows { search, index, pattern, row } });
+                }
+                false
+            }
+            Op::Present(search) => {
+                let (table, key) = self.key(search);
+                let found = table.find(key).filter(|&id| sees(self.pass.sight(search.role), table.flags(id)));
+                if let (Some(id), true) = (found, search.role.recursive) {
+                    *highest_rank = rank.max(ranks::rank(table, id));
+                }
+                found.is_some()
+            }
+            Op::Absent(search) => {
+                let (table, key) = self.key(search);
+                table.find(key).is_none_or(|id| table.flags(id) & self.pass.sight(search.role) == 0)
+            }
+            Op::Fold { search, zero_over_nothing, result } => self.fold(search, zero_over_nothing, result),
+            Op::Read { path, key, trigger } => {
+                let key = gather(&self.scratch.registers, self.code.numbers(key));
+                let reader = self.reader.as_mut().expect("only a query reads views");
+                reader.record(path, key, trigger, self.pass.change, &self.context.symbols, self.meter)?;
+                true
+            }
+            Op::Same { a, b, equal } => {
+                let word = |register: Register, word: usize| self.scratch.registers[register as usize + word];
+                (0..width(a.kind)).all(|at| word(a.register, at) == word(b, at)) == equal
+            }
+            Op::Test { test, a, b } => self.test(test, a, b)?,
+            Op::Arithmetic { functor, a, b, result } => {
+                self.assign(result, functor.apply_to_numbers(self.number(a), self.number(b)))
+            }
+            Op::Apply { functor, arguments, result } => self.apply(functor, arguments, result)?,
+            Op::Count { bounds, result } => {
+                self.scratch.choices.push(Choice {
+                    next,
+                    rank,
+                    rest: Rest::Numbers { steps: self.steps(bounds), result },
+                });
+                false
+            }
+            Op::Within { bounds, number } => self.steps(bounds).contains(self.number(number)),
+            Op::Derive(head) => {
+                self.meter.spend(COUNT_WORK)?;
+                if self.scratch.derived.push(gather(&self.scratch.registers, self.code.numbers(head)), rank) {
+                    self.flush()?;
+                }
+                false
+            }
+        })
+    }
+
+    /// Takes the next way in which the latest choice holds. Returns the step to go on with, and the rank so far.
+    #[inline(always)]
+    fn backtrack(&mut self) -> Option<(usize, i64)> {
+        let Scratch { choices, registers, .. } = self.scratch;
+        loop {
+            let Choice { next, rank, rest } = choices.last_mut()?;
+            match rest {
+                Rest::Numbers { steps, result } => {
+                    if let Some(number) = steps.next() {
+                        store(registers, *result, number);
+                        return Some((*next, *rank));
+                    }
+                }
+                Rest::Rows { search, index, pattern, row } => {
+                    let (table, sight) = (table(search.source, self.store, &self.reader), self.pass.sight(search.role));
+                    while let Some(id) = *row {
+                        self.meter.work -= 1;
+                        *row = index.map_or((id + 1 < table.bound()).then_some(id + 1), |index| table.next(index, id));
+                        if sees(sight, table.flags(id)) && fits(*pattern, table.words(id), self.code, registers) {
+                            let own_rank = if search.role.recursive { ranks::rank(table, id) } else { 0 };
+                            return Some((*next, own_rank.max(*rank)));
+                        }
+                    }
+                }
+            }
+            choices.pop();
+        }
+    }
+
+    #[inline]
+    fn key(&self, search: Search) -> (&Table, impl Iterator<Item = u32> + Clone) {
+        (table(search.source, self.store, &self.reader), gather(&self.scratch.registers, self.code.numbers(search.key)))
+    }
+
+    fn fold(&mut self, search: Search, zero_over_nothing: bool, result: Register) -> bool {
+        let (groups, key) = self.key(search);
+        let group = groups.find(key);
+        let value = |time| fold::value(groups, group, time, zero_over_nothing);
+        match self.pass.sight(search.role) {
+            BOTH if value(OLD) != value(NEW) => false,
+            time => {
+                let value = value(if time == OLD { OLD } else { NEW });
+                (zero_over_nothing || value.is_some()) && self.assign(result, value)
+            }
+        }
+    }
+
+    fn test(&mut self, test: Test, a: Operand, b: Register) -> Metered<bool> {
+        let Context { symbols, patterns, undefined } = self.context;
+        let [a, b] = [a.register, b].map(|at| codec::value(a.kind, &self.scratch.registers[at as usize..], symbols));
+        let bytes = match test {
+            Test::Matches | Test::NotMatches => (1 + length(a)) * (BYTES_PER_WORK + length(b)),
+            _ => length(a) + length(b),
+        };
+        self.meter.spend(bytes / BYTES_PER_WORK)?;
+        let compiled = patterns.compiled();
+        let holds = test.holds(a, b, patterns);
+        self.meter.spend(PATTERN_WORK * (patterns.compiled() - compiled))?;
+        *undefined += u64::from(holds.is_none() && self.pass.change > 0);
+        Ok(holds == Some(true))
+    }
+
+    fn apply(&mut self, functor: Functor, arguments: [Option<Operand>; 3], result: Register) -> Metered<bool> {
+        let (Scratch { registers, text, .. }, symbols) = (&mut *self.scratch, &mut self.context.symbols);
+        let value = |operand: Operand| codec::value(operand.kind, &registers[operand.register as usize..], symbols);
+        let values = arguments.map(|operand| operand.map_or(Value::Number(0), value));
+        self.meter.spend(INTERN_WORK + values.iter().map(|&value| length(value)).sum::<usize>() / BYTES_PER_WORK)?;
+        let value = match functor.apply(&values[..arguments.iter().flatten().count()], text) {
+            None => None,
+            Some(Value::Number(number)) => Some(number),
+            Some(Value::Symbol(made)) => {
+                // The text may be a part of a symbol, which interning could move.
+                let (made, before) = (made.to_vec(), symbols.bytes());
+                let word = symbols.intern(&made);
+                self.meter.grow(Size::of_bytes(symbols.bytes() - before))?;
+                Some(word.into())
+            }
+        };
+        Ok(self.assign(result, value))
+    }
+
+    /// Stores a number or a symbol's word, or counts an instance that has no value.
+    #[inline]
+    fn assign(&mut self, result: Register, value: Option<i64>) -> bool {
+        match value {
+            Some(value) => store(&mut self.scratch.registers, result, value),
+            None => self.context.undefined += u64::from(self.pass.change > 0),
+        }
+        value.is_some()
+    }
+
+    fn steps(&self, bounds: Bounds) -> Steps {
+        Steps::new(self.number(bounds.from), self.number(bounds.to), bounds.step.map(|step| self.number(step)))
+    }
+
+    #[inline]
+    fn number(&self, register: Register) -> i64 {
+        join_words(&self.scratch.registers[register as usize..])
+    }
+}
+
+#[inline]
+fn store(registers: &mut [u32], register: Register, value: i64) {
+    registers[register as usize..][..width(Type::Number)].copy_from_slice(&split_words(value));
+}
+
+fn length(value: Value) -> usize {
+    if let Value::Symbol(text) = value { text.len() } else { 0 }
+}

@@ -1,0 +1,36 @@
+//! The delta-rule evaluator: for each atom of each rule, a join that starts from that atom's changed rows.
+//!
+//! It keeps no history and has no notion of time, so a step costs what its rows cost, however often steps come. It
+//! runs a program as [`DeltaRules`], and a tenant's queries, over views that they share, as a [`Tenant`].
+//!
+//! Each derived row counts its derivations, and a step enumerates each derivation that it gains or loses exactly once.
+//! All losses come before all gains, so no join ever pairs a row that is going with one that is coming.
+//!
+//! From the bottom up:
+//! - `slots`, `table` and `codec` hold rows as words, and `store` adds the projections and aggregates of tables.
+//! - `order` and `planner` turn a plan into the `code` that `join` runs.
+//! - `derived` runs the strata in turn, and `ranks` keeps a cycle from supporting itself.
+//! - `program` feeds that from a program's inputs. `tenant` feeds it from `views`, through `reads`, within a `budget`.
+
+mod budget;
+mod code;
+mod codec;
+mod derived;
+mod fold;
+mod join;
+mod order;
+mod planner;
+mod program;
+mod query;
+mod ranks;
+mod reads;
+mod slots;
+mod store;
+mod sweep;
+mod table;
+mod tenant;
+mod views;
+
+pub use budget::{Budget, OverBudget, Usage};
+pub use program::DeltaRules;
+pub use tenant::{Outcome, Tenant};

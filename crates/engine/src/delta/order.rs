@@ -1,0 +1,153 @@
+//! The order in which a join takes the literals of a rule.
+//!
+//! A plan has no statistics, so the choice is greedy and by shape: first what can only narrow the result, then the
+//! atom that is most closely tied to what is known. An atom that is tied to nothing comes last, so there is no cross
+//! product where a join exists. Among equals, the plan's order stands.
+
+use std::cmp::Reverse;
+
+use cutwater_datalog::plan::{Atom, Expression, Literal, RelationId, Term, Test, Variable};
+
+use super::budget::{Meter, Metered};
+
+/// How many rows to expect of an atom that shares no variable with those before it: the fewest last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Origin {
+    Input,
+    Derived,
+    Recursive,
+}
+
+/// Why to take a literal next: the best reason last.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Merit {
+    /// A range, while no variable is known: an atom may yet bind its number.
+    FirstRange,
+    Untied {
+        origin: Origin,
+        constants: usize,
+    },
+    Range,
+    Tied {
+        known: usize,
+        unknown: Reverse<usize>,
+    },
+    Aggregate,
+    Computation,
+    Lookup,
+    Test,
+}
+
+/// The atom of a literal that has one.
+pub(super) fn atom(literal: &Literal) -> Option<&Atom> {
+    match literal {
+        Literal::Present(atom) | Literal::Absent(atom) => Some(atom),
+        Literal::Aggregate(aggregate) => Some(&aggregate.atom),
+        Literal::Test(..) | Literal::Let(..) | Literal::Range(_) => None,
+    }
+}
+
+/// The variables among an atom's terms.
+pub(super) fn variables(atom: &Atom) -> impl Iterator<Item = Variable> {
+    atom.terms.iter().filter_map(|term| if let Term::Variable(variable) = term { Some(*variable) } else { None })
+}
+
+/// Which variables of a rule are known, at some point of a join.
+pub(super) struct Known(Vec<bool>);
+
+impl Known {
+    pub fn nothing(variables: usize) -> Known {
+        Known(vec![false; variables])
+    }
+
+    /// Notes the variables that a literal binds.
+    pub fn learn(&mut self, literal: &Literal) {
+        let mut learn = |variable: Variable| self.0[variable.0] = true;
+        atom(literal).into_iter().flat_map(variables).for_each(&mut learn);
+        let sides = match literal {
+            Literal::Aggregate(aggregate) => return learn(aggregate.result),
+            Literal::Range(range) => return learn(range.variable),
+            Literal::Present(_) | Literal::Absent(_) => return,
+            Literal::Test(_, a, b) => [a, b],
+            Literal::Let(variable, value) => {
+                learn(*variable);
+                [value, value]
+            }
+        };
+        for side in sides {
+            if let Expression::Variable(variable) = side {
+                learn(*variable);
+            }
+        }
+    }
+
+    /// Puts literals, given by their places in `body`, in a good order to run from here.
+    pub fn order(
+        mut self,
+        body: &[Literal],
+        mut left: Vec<usize>,
+        origin: impl Fn(RelationId) -> Origin,
+        meter: &mut Meter,
+    ) -> Metered<Vec<usize>> {
+        let mut order = Vec::with_capacity(left.len());
+        while !left.is_empty() {
+            let mut work = left.len();
+            let merits = left.iter().enumerate().filter_map(|(at, &literal)| {
+                self.merit(&body[literal], &origin, &mut work).map(|merit| (merit, Reverse(at)))
+            });
+            let (_, Reverse(best)) = merits.max().expect("a plan's rules are grounded");
+            meter.spend(work)?;
+            self.learn(&body[left[best]]);
+            order.push(left.remove(best));
+        }
+        Ok(order)
+    }
+
+    /// `None` if the literal needs a variable that is not known.
+    fn merit(&self, literal: &Literal, origin: impl Fn(RelationId) -> Origin, work: &mut usize) -> Option<Merit> {
+        let terms = atom(literal).map_or(&[][..], |atom| &atom.terms);
+        *work += terms.len();
+        let constants = terms.iter().filter(|term| matches!(term, Term::Constant(_))).count();
+        let count = |known| atom(literal).into_iter().flat_map(variables).filter(|v| self.0[v.0] == known).count();
+        let (known, unknown) = (count(true), count(false));
+        match literal {
+            Literal::Present(_) | Literal::Absent(_) if unknown == 0 => Some(Merit::Lookup),
+            Literal::Present(atom) if known == 0 => Some(Merit::Untied { origin: origin(atom.relation), constants }),
+            Literal::Present(_) => Some(Merit::Tied { known: known + constants, unknown: Reverse(unknown) }),
+            Literal::Absent(_) => None,
+            Literal::Aggregate(_) => (unknown == 0).then_some(Merit::Aggregate),
+            Literal::Let(variable, value) => self.equation(&Expression::Variable(*variable), value, work),
+            Literal::Test(Test::Equal, a, b) => self.equation(a, b, work),
+            Literal::Test(_, a, b) => (self.has(a, work) && self.has(b, work)).then_some(Merit::Test),
+            Literal::Range(range) => {
+                [&range.from, &range.to].into_iter().chain(&range.step).all(|bound| self.has(bound, work)).then(|| {
+                    match (self.0[range.variable.0], self.0.contains(&true)) {
+                        (true, _) => Merit::Test,
+                        (false, true) => Merit::Range,
+                        (false, false) => Merit::FirstRange,
+                    }
+                })
+            }
+        }
+    }
+
+    /// An equation binds a variable that is alone on either side.
+    fn equation(&self, a: &Expression, b: &Expression, work: &mut usize) -> Option<Merit> {
+        match ((a, self.has(a, work)), (b, self.has(b, work))) {
+            ((_, true), (_, true)) => Some(Merit::Test),
+            ((Expression::Variable(_), _), (_, true)) | ((_, true), (Expression::Variable(_), _)) => {
+                Some(Merit::Computation)
+            }
+            _ => None,
+        }
+    }
+
+    fn has(&self, expression: &Expression, work: &mut usize) -> bool {
+        *work += 1;
+        match expression {
+            Expression::Variable(variable) => self.0[variable.0],
+            Expression::Constant(_) => true,
+            Expression::Apply(_, arguments) => arguments.iter().all(|argument| self.has(argument, work)),
+        }
+    }
+}

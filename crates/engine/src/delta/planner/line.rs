@@ -1,0 +1,267 @@
+//! Writes the code of one join, once the order of its literals is settled.
+
+use cutwater_datalog::plan::{self, Constant, Expression, Literal, Term, Test, Variable};
+use cutwater_rows::Type;
+
+use super::{Inputs, Planner, Reading};
+use crate::delta::{
+    budget::Metered,
+    code::{Bounds, Op, Operand, Pattern, Register, Role, Search, Seed, Source, Span, Trigger},
+    fold,
+    table::{IndexId, Table, split_words, width},
+};
+
+pub(super) struct Line<'l, 'a, 'i> {
+    planner: &'l mut Planner<'a, 'i>,
+    rule: &'l plan::Rule,
+    /// For each literal of the rule that has an atom.
+    readings: &'l [Option<Reading<'l>>],
+    /// The literal whose changes the join starts from. Without one it starts from scratch.
+    seed: Option<usize>,
+    /// Where each variable is, once it is known.
+    registers: Vec<Option<Register>>,
+    /// How many of the planner's temporaries are taken.
+    temporaries: usize,
+}
+
+/// The words of a row, sorted by what is known of them: each an offset and a register.
+#[derive(Default)]
+struct Words {
+    known: Vec<[u32; 2]>,
+    unknown: Vec<[u32; 2]>,
+    /// Those of a variable that an earlier column binds.
+    repeated: Vec<[u32; 2]>,
+}
+
+impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
+    pub fn new(
+        planner: &'l mut Planner<'a, 'i>,
+        rule: &'l plan::Rule,
+        readings: &'l [Option<Reading<'l>>],
+        seed: Option<usize>,
+    ) -> Self {
+        Line { planner, rule, readings, seed, registers: vec![None; rule.variables.len()], temporaries: 0 }
+    }
+
+    /// Writes the join of these literals, and the seed's trigger. Returns the join's first step.
+    pub fn finish(mut self, order: &[usize]) -> Metered<u32> {
+        let (start, bytes) = (self.planner.code.ops.len() as u32, self.planner.code.bytes());
+        if let Some(seed) = self.seed {
+            self.trigger(seed, start);
+        }
+        for &at in order {
+            match &self.rule.body[at] {
+                Literal::Let(variable, value) => self.equation(&Expression::Variable(*variable), value),
+                Literal::Test(Test::Equal, a, b) => self.equation(a, b),
+                Literal::Test(test, a, b) => self.test(*test, a, b),
+                Literal::Range(range) => self.range(range),
+                Literal::Present(_) | Literal::Absent(_) | Literal::Aggregate(_) => self.search(at)?,
+            }
+        }
+        let head =
+            self.words(Source::Own(self.rule.head.relation.0 as u32), &self.rule.head.terms.iter().collect::<Vec<_>>());
+        let head = self.registers_of(&head.known);
+        self.push(Op::Derive(head));
+        self.planner.charge(bytes)?;
+        Ok(start)
+    }
+
+    fn trigger(&mut self, at: usize, start: u32) {
+        let &Reading { source, recursive, ref terms, .. } = self.reading(at);
+        let words = self.words(source, terms);
+        let pattern = self.pattern(&words.unknown, &[words.known, words.repeated].concat());
+        let seed = match &self.rule.body[at] {
+            Literal::Aggregate(aggregate) => {
+                let result = self.temporary();
+                self.bind(aggregate.result, result);
+                Seed::Fold { zero_over_nothing: fold::zero_over_nothing(aggregate.fold), result }
+            }
+            Literal::Absent(_) => Seed::Absent,
+            _ => Seed::Present,
+        };
+        self.planner.code.triggers.push(Trigger { source, recursive, seed, pattern, start });
+    }
+
+    fn search(&mut self, at: usize) -> Metered {
+        let &Reading { source, recursive, ref terms, trigger } = self.reading(at);
+        let earlier = self.seed.is_some_and(|seed| trigger < self.reading(seed).trigger);
+        let is_first = self.registers.iter().all(Option::is_none);
+        let mut words = self.words(source, terms);
+        let is_whole = words.known.len() == self.table(source).width();
+        // A search that runs once is not worth an index, unless other queries share it.
+        if is_first && self.seed.is_none() && !is_whole && matches!(source, Source::Own(_)) {
+            words.repeated.append(&mut words.known);
+        }
+
+        let offsets: Vec<u32> = words.known.iter().map(|&[offset, _]| offset).collect();
+        let search = Search { source, role: Role { earlier, recursive }, key: self.registers_of(&words.known) };
+        let index = self.index(search, &offsets, (!earlier).then_some(trigger))?;
+        match &self.rule.body[at] {
+            Literal::Aggregate(aggregate) => {
+                let result = self.temporary();
+                self.push(Op::Fold { search, zero_over_nothing: fold::zero_over_nothing(aggregate.fold), result });
+                self.bind(aggregate.result, result);
+            }
+            Literal::Absent(_) => self.push(Op::Absent(search)),
+            _ if is_whole => self.push(Op::Present(search)),
+            _ => {
+                let pattern = self.pattern(&words.unknown, &words.repeated);
+                self.push(Op::Each { search, index, pattern });
+            }
+        }
+        Ok(())
+    }
+
+    /// The index that a search needs, if any. A search of a view is recorded for `reader`, if there is one.
+    fn index(&mut self, search: Search, offsets: &[u32], reader: Option<u32>) -> Metered<Option<IndexId>> {
+        let Planner { inputs, store, meter, .. } = self.planner;
+        match (search.source, inputs) {
+            (Source::View(table), Inputs::Viewed { views, leases, .. }) => {
+                let (path, index) = views.lease_path(table, offsets, reader.is_some(), leases, meter)?;
+                if let Some(trigger) = reader {
+                    self.push(Op::Read { path, key: search.key, trigger });
+                }
+                Ok(index)
+            }
+            (Source::Own(table) | Source::View(table), _) => {
+                let table = &mut store.tables[table as usize];
+                Ok(table.needs_index(offsets).then(|| table.index(offsets)))
+            }
+        }
+    }
+
+    fn equation(&mut self, a: &Expression, b: &Expression) {
+        match (a, b) {
+            (Expression::Variable(unknown), value) | (value, Expression::Variable(unknown))
+                if self.registers[unknown.0].is_none() =>
+            {
+                self.registers[unknown.0] = Some(self.compute(value).register);
+            }
+            _ => self.test(Test::Equal, a, b),
+        }
+    }
+
+    fn test(&mut self, test: Test, a: &Expression, b: &Expression) {
+        let (a, b) = (self.compute(a), self.compute(b).register);
+        self.push(match test {
+            Test::Equal | Test::NotEqual => Op::Same { a, b, equal: test == Test::Equal },
+            _ => Op::Test { test, a, b },
+        });
+    }
+
+    fn range(&mut self, range: &plan::Range) {
+        let (from, to) = (self.compute(&range.from).register, self.compute(&range.to).register);
+        let bounds = Bounds { from, to, step: range.step.as_ref().map(|step| self.compute(step).register) };
+        if let Some(number) = self.registers[range.variable.0] {
+            return self.push(Op::Within { bounds, number });
+        }
+        let result = self.temporary();
+        self.push(Op::Count { bounds, result });
+        self.bind(range.variable, result);
+    }
+
+    fn compute(&mut self, expression: &Expression) -> Operand {
+        let (functor, arguments) = match expression {
+            Expression::Constant(constant) => return self.constant(constant),
+            Expression::Variable(variable) => return self.variable(*variable).expect("a known variable"),
+            Expression::Apply(functor, arguments) => (*functor, arguments),
+        };
+        let operands: Vec<_> = arguments.iter().map(|argument| self.compute(argument)).collect();
+        let (result, kind) = (self.temporary(), functor.result(operands[0].kind));
+        self.push(if kind == Type::Number && operands[0].kind == Type::Number {
+            Op::Arithmetic { functor, a: operands[0].register, b: operands[operands.len() - 1].register, result }
+        } else {
+            Op::Apply { functor, arguments: std::array::from_fn(|at| operands.get(at).copied()), result }
+        });
+        Operand { register: result, kind }
+    }
+
+    /// Gives a variable the value in a register, or tests that it has it.
+    fn bind(&mut self, variable: Variable, register: Register) {
+        match self.variable(variable) {
+            Some(a) => self.push(Op::Same { a, b: register, equal: true }),
+            None => self.registers[variable.0] = Some(register),
+        }
+    }
+
+    /// Sorts the words of a table's rows by what these terms say of them. Their variables are known from now on.
+    fn words(&mut self, source: Source, terms: &[&Term]) -> Words {
+        let (mut words, mut offset) = (Words::default(), 0);
+        for (column, term) in terms.iter().enumerate() {
+            let width = width(self.table(source).kinds()[column]) as u32;
+            offset += width;
+            let (list, register) = match term {
+                Term::Any => continue,
+                Term::Constant(constant) => (&mut words.known, self.constant(constant).register),
+                Term::Variable(variable) => match self.registers[variable.0] {
+                    Some(register) if words.unknown.iter().any(|word| word[1] == register) => {
+                        (&mut words.repeated, register)
+                    }
+                    Some(register) => (&mut words.known, register),
+                    None => {
+                        let register = self.temporary();
+                        (&mut words.unknown, *self.registers[variable.0].insert(register))
+                    }
+                },
+            };
+            list.extend((0..width).map(|word| [offset - width + word, register + word]));
+        }
+        words
+    }
+
+    fn pattern(&mut self, binds: &[[u32; 2]], checks: &[[u32; 2]]) -> Pattern {
+        let [binds, checks] = [binds, checks].map(|pairs| self.planner.code.add_numbers(pairs.concat()));
+        Pattern { binds, checks }
+    }
+
+    fn registers_of(&mut self, words: &[[u32; 2]]) -> Span {
+        self.planner.code.add_numbers(words.iter().map(|&[_, register]| register))
+    }
+
+    fn variable(&self, variable: Variable) -> Option<Operand> {
+        Some(Operand { register: self.registers[variable.0]?, kind: self.rule.variables[variable.0] })
+    }
+
+    fn constant(&mut self, constant: &Constant) -> Operand {
+        let Planner { constants, code, symbols, .. } = self.planner;
+        let register = *constants.entry(constant.clone()).or_insert_with(|| {
+            let register = code.registers.len() as Register;
+            match constant {
+                Constant::Number(number) => code.registers.extend(split_words(*number)),
+                Constant::Symbol(text) => {
+                    let word = symbols.intern(text.as_bytes());
+                    code.symbols.push(word);
+                    code.registers.push(word);
+                }
+            }
+            register
+        });
+        Operand { register, kind: if matches!(constant, Constant::Number(_)) { Type::Number } else { Type::Symbol } }
+    }
+
+    /// A register that this join has not used yet, with room for a number.
+    fn temporary(&mut self) -> Register {
+        let Planner { temporaries, code, .. } = self.planner;
+        if self.temporaries == temporaries.len() {
+            temporaries.push(code.registers.len() as Register);
+            code.registers.extend([0, 0]);
+        }
+        self.temporaries += 1;
+        temporaries[self.temporaries - 1]
+    }
+
+    fn reading(&self, at: usize) -> &'l Reading<'l> {
+        self.readings[at].as_ref().expect("a literal with an atom")
+    }
+
+    fn table(&self, source: Source) -> &Table {
+        match (source, &self.planner.inputs) {
+            (Source::View(table), Inputs::Viewed { views, .. }) => &views.tables()[table as usize],
+            (Source::Own(table) | Source::View(table), _) => &self.planner.store.tables[table as usize],
+        }
+    }
+
+    fn push(&mut self, op: Op) {
+        self.planner.code.ops.push(op);
+    }
+}

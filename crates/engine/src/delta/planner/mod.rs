@@ -1,0 +1,233 @@
+//! From a plan to code: which table each atom reads, and a join from each atom of each rule.
+//!
+//! Each rule has one order for running from scratch. A program's join from a changed atom then takes the other
+//! literals in whatever order is best. A query's first takes those that come before the atom, and then the rest in
+//! their order. So it meets each gained or lost *prefix* of a derivation exactly once, which is what `reads` counts.
+
+mod line;
+
+use std::collections::BTreeMap;
+
+use cutwater_datalog::{
+    Plan,
+    plan::{self, Atom, Constant, Literal, RelationId, Term},
+};
+
+use self::line::Line;
+use super::{
+    budget::{Meter, Metered, Size},
+    code::{Code, Keeping, Register, Rule, Source, Span, Stratum},
+    derived::Derived,
+    order::{self, Known, Origin},
+    ranks,
+    store::{Shape, Store, TableId},
+    table::Table,
+    views::{Leases, Views},
+};
+use crate::symbols::Symbols;
+
+/// A table that counts some columns of a program's input.
+pub(super) struct Feed {
+    pub input: RelationId,
+    pub columns: Box<[usize]>,
+    pub table: TableId,
+}
+
+/// Where a plan's inputs come from.
+pub(super) enum Inputs<'a> {
+    /// From outside, into these tables, which the planner adds. No input is held with more columns than are read.
+    Fed(&'a mut Vec<Feed>),
+    /// From a tenant's views, one for each input. What the planner needs of them is added to the leases.
+    Viewed { views: &'a mut Views, of_inputs: &'a [usize], leases: &'a mut Leases },
+}
+
+/// Compiles a plan. The table of a relation that is no input has the relation's number.
+pub(super) fn compile(plan: &Plan, inputs: Inputs, symbols: &mut Symbols, meter: &mut Meter) -> Metered<Derived> {
+    let (code, store, constants, temporaries) = Default::default();
+    let mut planner = Planner { plan, inputs, symbols, meter, code, store, constants, temporaries };
+    let mut notes = vec![0; plan.relations.len()];
+    let mut is_read = vec![false; plan.relations.len()];
+    for stratum in &plan.strata {
+        if stratum.recursive {
+            stratum.relations.iter().for_each(|relation| notes[relation.0] = ranks::NOTES);
+        }
+        let atoms = stratum.rules.iter().flat_map(|rule| &rule.body).filter_map(order::atom);
+        atoms.for_each(|atom| is_read[atom.relation.0] = true);
+    }
+    for (relation, notes) in plan.relations.iter().zip(notes) {
+        planner.store.add_table(Table::new(relation.columns.iter().map(|column| column.kind).collect(), notes));
+    }
+    for stratum in &plan.strata {
+        planner.stratum(stratum, &is_read)?;
+    }
+    planner.code.shrink_to_fit();
+    planner.store.tables.shrink_to_fit();
+    Ok(Derived::new(planner.code, planner.store))
+}
+
+struct Planner<'a, 'i> {
+    plan: &'a Plan,
+    inputs: Inputs<'i>,
+    symbols: &'a mut Symbols,
+    meter: &'a mut Meter,
+    code: Code,
+    store: Store,
+    constants: BTreeMap<Constant, Register>,
+    /// The registers that hold no constant. Each join uses them anew.
+    temporaries: Vec<Register>,
+}
+
+/// The table that an atom reads.
+struct Reading<'a> {
+    source: Source,
+    recursive: bool,
+    /// The atom's term for each column of that table.
+    terms: Vec<&'a Term>,
+    /// The trigger for its changes.
+    trigger: u32,
+}
+
+impl Planner<'_, '_> {
+    fn stratum(&mut self, stratum: &plan::Stratum, is_read: &[bool]) -> Metered {
+        let (first_summary, first_rule) = (self.store.summaries.len(), self.code.rules.len());
+        for rule in &stratum.rules {
+            self.rule(rule, &stratum.relations)?;
+        }
+        let keeping = match &stratum.rules[..] {
+            _ if stratum.recursive => Keeping::Ranks,
+            [rule] if !is_read[rule.head.relation.0] && self.derives_each_row_once(rule) => Keeping::Nothing,
+            _ => Keeping::Counts,
+        };
+        let summaries = Span::new(first_summary..self.store.summaries.len());
+        let tables = self.code.add_numbers(stratum.relations.iter().map(|relation| relation.0 as TableId));
+        let rules = Span::new(first_rule..self.code.rules.len());
+        self.code.strata.push(Stratum { keeping, summaries, tables, rules });
+        Ok(())
+    }
+
+    /// Whether a program's rule has the whole of each derivation in its head. A query's answer is always kept.
+    fn derives_each_row_once(&self, rule: &plan::Rule) -> bool {
+        let in_head = |variable| rule.head.terms.contains(&Term::Variable(variable));
+        let is_shown = |literal: &Literal| match literal {
+            Literal::Present(atom) => {
+                order::variables(atom).all(in_head) && (self.projects(rule, atom) || !atom.terms.contains(&Term::Any))
+            }
+            Literal::Aggregate(aggregate) => in_head(aggregate.result),
+            Literal::Range(range) => in_head(range.variable),
+            Literal::Absent(_) | Literal::Test(..) | Literal::Let(..) => true,
+        };
+        matches!(self.inputs, Inputs::Fed(_)) && rule.body.iter().all(is_shown)
+    }
+
+    /// Whether a positive atom is worth a projection. If it joins with nothing, the rule's head does as well.
+    fn projects(&self, rule: &plan::Rule, atom: &Atom) -> bool {
+        self.is_fed(atom.relation) || rule.body.iter().filter_map(order::atom).count() > 1
+    }
+
+    fn is_fed(&self, relation: RelationId) -> bool {
+        self.plan.relations[relation.0].input && matches!(self.inputs, Inputs::Fed(_))
+    }
+
+    fn rule(&mut self, rule: &plan::Rule, stratum: &[RelationId]) -> Metered {
+        let plan = self.plan;
+        let origin = |relation: RelationId| match plan.relations[relation.0].input {
+            true => Origin::Input,
+            false if stratum.contains(&relation) => Origin::Recursive,
+            false => Origin::Derived,
+        };
+        let nothing = || Known::nothing(rule.variables.len());
+        let forward = nothing().order(&rule.body, (0..rule.body.len()).collect(), origin, self.meter)?;
+
+        let first_trigger = self.code.triggers.len();
+        let mut readings: Vec<_> = rule.body.iter().map(|_| None).collect();
+        let atoms = forward.iter().filter_map(|&at| Some((at, order::atom(&rule.body[at])?)));
+        for (trigger, (at, atom)) in (first_trigger as u32..).zip(atoms) {
+            let recursive = origin(atom.relation) == Origin::Recursive;
+            let (source, columns) = self.source(rule, &rule.body[at], atom, recursive)?;
+            let terms = columns.iter().map(|&column| &atom.terms[column]).collect();
+            readings[at] = Some(Reading { source, recursive, terms, trigger });
+        }
+
+        let start = Line::new(self, rule, &readings, None).finish(&forward)?;
+        for (place, &seed) in forward.iter().enumerate().filter(|&(_, &at)| readings[at].is_some()) {
+            let (earlier, later) = (&forward[..place], &forward[place + 1..]);
+            let (mut free, fixed) = match self.inputs {
+                Inputs::Fed(_) => ([earlier, later].concat(), &[][..]),
+                Inputs::Viewed { .. } => (earlier.to_vec(), later),
+            };
+            free.sort_unstable();
+            let mut known = nothing();
+            known.learn(&rule.body[seed]);
+            let mut order = known.order(&rule.body, free, origin, self.meter)?;
+            order.extend(fixed);
+            Line::new(self, rule, &readings, Some(seed)).finish(&order)?;
+        }
+        let triggers = Span::new(first_trigger..self.code.triggers.len());
+        self.code.rules.push(Rule { head: rule.head.relation.0 as TableId, start, triggers });
+        Ok(())
+    }
+
+    /// The table that a literal reads, and which of the atom's columns that has.
+    fn source(
+        &mut self,
+        rule: &plan::Rule,
+        literal: &Literal,
+        atom: &Atom,
+        recursive: bool,
+    ) -> Metered<(Source, Box<[usize]>)> {
+        let all: Box<[usize]> = (0..atom.terms.len()).collect();
+        let named: Box<[usize]> = all.iter().copied().filter(|&column| atom.terms[column] != Term::Any).collect();
+        let (columns, fold) = match literal {
+            Literal::Aggregate(aggregate) => (named, Some(aggregate.fold)),
+            Literal::Present(_) if recursive || !self.projects(rule, atom) => (all.clone(), None),
+            _ => (named, None),
+        };
+        if self.is_fed(atom.relation) && fold.is_none() {
+            return Ok((self.table(atom.relation, &columns), columns));
+        }
+        let whole = self.table(atom.relation, &all);
+        if columns == all && fold.is_none() {
+            return Ok((whole, columns));
+        }
+        self.meter.spend(self.store.summaries.len())?;
+        let shape = |source| Shape { source, columns: columns.clone(), fold };
+        let source = match (whole, &mut self.inputs) {
+            (Source::View(table), Inputs::Viewed { views, leases, .. }) => {
+                Source::View(views.lease_summary(shape(table), leases, self.symbols, self.meter)?)
+            }
+            (Source::Own(table) | Source::View(table), _) => {
+                let summary = self.store.summary(shape(table));
+                Source::Own(self.store.summaries[summary].table)
+            }
+        };
+        Ok((source, columns))
+    }
+
+    /// The table with these columns of a relation. Only an input that is fed can have fewer than all.
+    fn table(&mut self, relation: RelationId, columns: &[usize]) -> Source {
+        let declared = &self.plan.relations[relation.0];
+        let kinds = || columns.iter().map(|&column| declared.columns[column].kind).collect();
+        match &mut self.inputs {
+            _ if !declared.input => Source::Own(relation.0 as TableId),
+            Inputs::Viewed { views, of_inputs, .. } => {
+                let input = self.plan.inputs().take_while(|&(id, _)| id != relation).count();
+                Source::View(views.table(of_inputs[input], kinds))
+            }
+            Inputs::Fed(feeds) => {
+                let known = feeds.iter().find(|feed| feed.input == relation && *feed.columns == *columns);
+                Source::Own(known.map(|feed| feed.table).unwrap_or_else(|| {
+                    let table = self.store.add_table(Table::new(kinds(), 0));
+                    feeds.push(Feed { input: relation, columns: columns.into(), table });
+                    table
+                }))
+            }
+        }
+    }
+
+    /// Accounts for the code that was written since it had this size.
+    fn charge(&mut self, bytes_before: usize) -> Metered {
+        let bytes = self.code.bytes() - bytes_before;
+        self.meter.spend(bytes / size_of::<u32>())?;
+        self.meter.grow(Size::of_bytes(bytes))
+    }
+}

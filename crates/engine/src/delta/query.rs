@@ -1,0 +1,98 @@
+//! One query of a tenant: its rules, its tables, and its answer.
+
+use cutwater_datalog::Plan;
+use cutwater_rows::{Changes, ChangesBuilder};
+
+use super::{
+    budget::{Meter, Metered, Size},
+    codec,
+    derived::Derived,
+    join::BYTES_PER_WORK,
+    planner::{self, Inputs},
+    store::{TableId, Uncounted},
+    table::{OLD, Table},
+    views::{Leases, Views},
+};
+use crate::symbols::Symbols;
+
+/// A query that waits for the next commit.
+pub(super) struct Registration {
+    pub plan: Plan,
+    /// The view of each input.
+    pub views: Box<[usize]>,
+}
+
+pub(super) struct Query {
+    pub id: u64,
+    pub derived: Derived,
+    pub leases: Leases,
+    pub uncounted: Uncounted,
+    /// What it had when it was last measured.
+    pub size: Size,
+    /// The size of the encoded answer.
+    pub answer_bytes: i64,
+    answer: TableId,
+}
+
+impl Query {
+    /// Compiles a query, which has yet to run.
+    pub fn new(
+        id: u64,
+        registration: &Registration,
+        views: &mut Views,
+        symbols: &mut Symbols,
+        meter: &mut Meter,
+    ) -> Metered<Query> {
+        let (Registration { plan, views: of_inputs }, mut leases) = (registration, Leases::default());
+        let (answer, _) = plan.outputs().next().expect("a query has an output");
+        let (uncounted, size, answer) = (Uncounted::All, Size::default(), answer.0 as TableId);
+        match planner::compile(plan, Inputs::Viewed { views, of_inputs, leases: &mut leases }, symbols, meter) {
+            Ok(derived) => Ok(Query { id, derived, leases, uncounted, size, answer_bytes: 0, answer }),
+            Err(limit) => {
+                views.release(leases);
+                Err(limit)
+            }
+        }
+    }
+
+    /// The rows that the answer had at the last commit.
+    pub fn answer(&self, symbols: &Symbols) -> Changes {
+        let (table, mut out) = (self.answer_table(), ChangesBuilder::default());
+        for row in table.ids().filter(|&row| table.flags(row) & OLD != 0) {
+            codec::encode(&mut out, 1, table.kinds(), table.words(row), symbols);
+        }
+        out.finish()
+    }
+
+    /// The changes of the answer in this step, and by how many bytes they grow it. That is taken from the meter's room.
+    pub fn changes(&self, symbols: &Symbols, meter: &mut Meter) -> Metered<(Changes, i64)> {
+        let (table, mut out, mut growth) = (self.answer_table(), ChangesBuilder::default(), 0);
+        for sign in [-1, 1] {
+            for (row, _) in table.changes().filter(|&(_, change)| change == sign) {
+                let before = out.size();
+                codec::encode(&mut out, sign, table.kinds(), table.words(row), symbols);
+                let bytes = out.size() - before;
+                growth += sign * bytes as i64;
+                meter.spend(1 + bytes / BYTES_PER_WORK)?;
+                meter.grow(Size { rows: 0, bytes: sign * bytes as i64 })?;
+            }
+        }
+        Ok((out.finish(), growth))
+    }
+
+    /// Gives up a run that was stopped half way. The next one starts from scratch, and ends in the same changes.
+    pub fn restart(&mut self) {
+        self.derived.store.restart(self.answer);
+        self.uncounted = Uncounted::All;
+    }
+
+    /// Brings `size` up to date, and returns by how much it grew.
+    pub fn measure(&mut self) -> Size {
+        let size = self.derived.store.size() + Size::of_bytes(size_of::<Query>() + self.derived.code.bytes());
+        size - std::mem::replace(&mut self.size, size)
+    }
+
+    fn answer_table(&self) -> &Table {
+        &self.derived.store.tables[self.answer as usize]
+    }
+}

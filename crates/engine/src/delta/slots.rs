@@ -1,0 +1,173 @@
+//! A hash table of row ids, for keys that are kept in the rows.
+//!
+//! A general table would have to read every row to grow, and hides the address at which a search will start. Here a
+//! slot holds the hash beside the id, so growing is one pass in order, and [`Slots::warm`] lets the cache misses of a
+//! batch of searches overlap.
+//!
+//! Probing is linear and leaves no tombstones, so the size depends on the number of keys alone, never on the seed.
+
+use std::{hash::BuildHasher, sync::LazyLock};
+
+/// A row's place in its table.
+pub(super) type RowId = u32;
+
+/// The size of a table with its first key: one cache line.
+const MIN_SLOTS: usize = 8;
+
+/// Secret, so that no tenant can choose numbers that collide.
+static SEED: LazyLock<u64> = LazyLock::new(|| foldhash::quality::RandomState::default().hash_one(0));
+
+/// The hash of a key.
+#[inline]
+pub(super) fn hash(key: impl Iterator<Item = u32>) -> u32 {
+    hash_from(*SEED, key.map(u64::from))
+}
+
+/// A hash that depends on its arguments alone.
+#[inline]
+pub(super) fn hash_from(seed: u64, key: impl Iterator<Item = u64>) -> u32 {
+    const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+    let mixed = key.fold(seed, |state, word| {
+        let product = u128::from(state ^ word) * u128::from(ODD);
+        product as u64 ^ (product >> 64) as u64
+    });
+    (mixed.wrapping_mul(ODD) >> 32) as u32
+}
+
+/// Row ids by the hash of a key. At most three quarters of the slots are taken.
+#[derive(Default)]
+pub(super) struct Slots {
+    /// The hash in the high half, and the id plus one in the low half; 0 if vacant. There are 0 or 2^n.
+    slots: Box<[u64]>,
+    taken: usize,
+}
+
+impl Slots {
+    /// The row with this hash that `matches`.
+    #[inline]
+    pub fn find(&self, hash: u32, matches: impl Fn(RowId) -> bool) -> Option<RowId> {
+        let mut at = self.home(hash);
+        loop {
+            let slot = *self.slots.get(at).filter(|&&slot| slot != 0)?;
+            if hash_in(slot) == hash && matches(row_in(slot)) {
+                return Some(row_in(slot));
+            }
+            at = self.after(at);
+        }
+    }
+
+    /// Adds a row whose key is not here.
+    #[inline]
+    pub fn insert(&mut self, hash: u32, row: RowId) {
+        if 4 * self.taken >= 3 * self.slots.len() {
+            self.grow();
+        }
+        self.taken += 1;
+        self.place(slot(hash, row));
+    }
+
+    /// Lets another row stand for a key.
+    pub fn replace(&mut self, hash: u32, old: RowId, new: RowId) {
+        self.slots[self.position(hash, old)] = slot(hash, new);
+    }
+
+    /// Removes a row that is here, and moves back those that had to pass it.
+    pub fn remove(&mut self, hash: u32, row: RowId) {
+        let mut hole = self.position(hash, row);
+        let mut at = self.after(hole);
+        while self.slots[at] != 0 {
+            let distance = |from: usize| at.wrapping_sub(from) & (self.slots.len() - 1);
+            if distance(self.home(hash_in(self.slots[at]))) >= distance(hole) {
+                self.slots[hole] = self.slots[at];
+                hole = at;
+            }
+            at = self.after(at);
+        }
+        self.slots[hole] = 0;
+        self.taken -= 1;
+    }
+
+    /// Brings the slots at which searches for these hashes start into the cache, all at once.
+    #[inline]
+    pub fn warm(&self, hashes: &[u32]) {
+        let first_slots = hashes.iter().filter_map(|&hash| self.slots.get(self.home(hash)));
+        std::hint::black_box(first_slots.fold(0, |all, slot| all ^ slot));
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.slots)
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        let larger = vec![0; MIN_SLOTS.max(2 * self.slots.len())].into();
+        for slot in std::mem::replace(&mut self.slots, larger).into_iter().filter(|&slot| slot != 0) {
+            self.place(slot);
+        }
+    }
+
+    #[inline]
+    fn place(&mut self, slot: u64) {
+        let mut at = self.home(hash_in(slot));
+        while self.slots[at] != 0 {
+            at = self.after(at);
+        }
+        self.slots[at] = slot;
+    }
+
+    fn position(&self, hash: u32, row: RowId) -> usize {
+        let mut at = self.home(hash);
+        while self.slots[at] != slot(hash, row) {
+            assert_ne!(self.slots[at], 0, "a row is missing from a hash table");
+            at = self.after(at);
+        }
+        at
+    }
+
+    /// By the high bits, so that keys keep their order when the table grows.
+    #[inline]
+    fn home(&self, hash: u32) -> usize {
+        ((u64::from(hash) * self.slots.len() as u64) >> 32) as usize
+    }
+
+    #[inline]
+    fn after(&self, at: usize) -> usize {
+        (at + 1) & (self.slots.len() - 1)
+    }
+}
+
+fn slot(hash: u32, row: RowId) -> u64 {
+    u64::from(hash) << 32 | u64::from(row + 1)
+}
+
+fn hash_in(slot: u64) -> u32 {
+    (slot >> 32) as u32
+}
+
+fn row_in(slot: u64) -> RowId {
+    slot as u32 - 1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_are_found_among_collisions_that_wrap_around_the_end() {
+        let hash = |row: RowId| [u32::MAX, 0, u32::MAX - (1 << 27), 1 << 27][row as usize % 4];
+        let (mut slots, mut present) = (Slots::default(), [false; 40]);
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..2000 {
+            let row = random.u32(..40);
+            present[row as usize] ^= true;
+            if present[row as usize] {
+                slots.insert(hash(row), row)
+            } else {
+                slots.remove(hash(row), row)
+            }
+            for (row, present) in (0..).zip(present) {
+                assert_eq!(slots.find(hash(row), |found| found == row).is_some(), present);
+            }
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Tables, and the summaries that follow them: their projections and their aggregates.
+//!
+//! An atom that ignores a column reads the projection on the others. That makes "is there any?" and "is there none?"
+//! one lookup, and keeps a change that leaves the projection as it was from going any further.
+//!
+//! A summary's source is no summary, and equal summaries are held once.
+
+use cutwater_datalog::plan::Fold;
+use cutwater_rows::Type;
+
+use super::{
+    budget::{Meter, Metered, Size},
+    fold::{self, Folder},
+    table::{Batch, NEW, Table, gather, join_words},
+};
+use crate::symbols::Symbols;
+
+/// A table's place in its store.
+pub(super) type TableId = u32;
+
+/// The work of counting a row in a table, which is a search and often an insertion.
+pub(super) const COUNT_WORK: usize = 3;
+
+/// What a summary is of.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct Shape {
+    pub source: TableId,
+    /// The columns that are kept, in ascending order: for an aggregate, those of the group.
+    pub columns: Box<[usize]>,
+    pub fold: Option<Fold>,
+}
+
+pub(super) struct Summary {
+    pub shape: Shape,
+    pub table: TableId,
+    offsets: Box<[u32]>,
+    folder: Option<Box<Folder>>,
+}
+
+/// Which rows of its source a summary has yet to count.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Uncounted {
+    All,
+    Changes,
+}
+
+#[derive(Default)]
+pub(super) struct Store {
+    pub tables: Vec<Table>,
+    pub summaries: Vec<Summary>,
+    /// The tables of summaries that were removed.
+    unused: Vec<TableId>,
+}
+
+impl Store {
+    pub fn add_table(&mut self, table: Table) -> TableId {
+        if let Some(id) = self.unused.pop() {
+            self.tables[id as usize] = table;
+            return id;
+        }
+        self.tables.push(table);
+        self.tables.len() as TableId - 1
+    }
+
+    /// The place in `summaries` of the one with this shape. If it is new it is the last, and is empty.
+    pub fn summary(&mut self, shape: Shape) -> usize {
+        self.summaries.iter().position(|summary| summary.shape == shape).unwrap_or_else(|| {
+            let source = &self.tables[shape.source as usize];
+            let kind = |column: usize| source.kinds()[column];
+            let offsets = shape.columns.iter().flat_map(|&column| source.offsets(column)).collect();
+            let folder = shape.fold.map(|f| Box::new(Folder::new(f, fold::column(f).map_or(Type::Number, kind))));
+            let notes = if folder.is_some() { fold::NOTES } else { 0 };
+            let table = self.add_table(Table::new(shape.columns.iter().copied().map(kind).collect(), notes));
+            self.summaries.push(Summary { shape, table, offsets, folder });
+            self.summaries.len() - 1
+        })
+    }
+
+    /// Removes the summary that has this table, if any has.
+    pub fn remove_summary(&mut self, table: TableId) {
+        if let Some(at) = self.summaries.iter().position(|summary| summary.table == table) {
+            self.summaries.remove(at);
+            self.tables[table as usize].clear();
+            self.unused.push(table);
+        }
+    }
+
+    /// Brings a summary up to date with its source.
+    pub fn refresh(&mut self, at: usize, uncounted: Uncounted, symbols: &Symbols, meter: &mut Meter) -> Metered {
+        let summary = &mut self.summaries[at];
+        let ids = [summary.shape.source as usize, summary.table as usize];
+        let [source, table] = self.tables.get_disjoint_mut(ids).expect("a summary is not its own source");
+        match uncounted {
+            Uncounted::Changes if source.touched().is_empty() => Ok(()),
+            Uncounted::Changes => summary.count(source.changes(), source, table, symbols, meter),
+            Uncounted::All => {
+                let rows = source.ids().filter(|&id| source.flags(id) & NEW != 0).map(|id| (id, 1));
+                summary.count(rows, source, table, symbols, meter)
+            }
+        }
+    }
+
+    /// Frees the rows of a summary, which no longer follows its source. Returns its table.
+    pub fn abandon(&mut self, at: usize) -> TableId {
+        let Summary { table, folder, .. } = &mut self.summaries[at];
+        folder.iter_mut().for_each(|folder| folder.clear());
+        self.tables[*table as usize].clear();
+        *table
+    }
+
+    /// Forgets every row, but for what `remembered` held when the step began.
+    pub fn restart(&mut self, remembered: TableId) {
+        for (id, table) in (0..).zip(&mut self.tables) {
+            if id == remembered { table.retract_all() } else { _ = table.clear() }
+        }
+        (0..self.summaries.len()).for_each(|summary| _ = self.abandon(summary));
+    }
+
+    pub fn commit(&mut self) {
+        self.tables.iter_mut().for_each(Table::commit);
+    }
+
+    /// The rows of the tables that are no summaries, and the memory of all.
+    pub fn size(&self) -> Size {
+        let tables = self.tables.iter().map(size_of_table).fold(Size::default(), |all, size| all + size);
+        self.summaries.iter().fold(tables, |all, summary| {
+            let table = &self.tables[summary.table as usize];
+            all - size_of_table(table) + summary.size(table)
+        })
+    }
+
+    /// The memory of the summaries alone.
+    pub fn summary_bytes(&self) -> i64 {
+        self.summaries.iter().map(|summary| summary.size(&self.tables[summary.table as usize]).bytes).sum()
+    }
+}
+
+pub(super) fn size_of_table(table: &Table) -> Size {
+    Size { rows: table.present() as i64, bytes: table.bytes() as i64 }
+}
+
+impl Summary {
+    fn size(&self, table: &Table) -> Size {
+        Size::of_bytes(table.bytes() + self.folder.as_ref().map_or(0, |folder| folder.bytes()))
+    }
+
+    fn count(
+        &mut self,
+        mut changes: impl Iterator<Item = (u32, i64)>,
+        source: &Table,
+        table: &mut Table,
+        symbols: &Symbols,
+        meter: &mut Meter,
+    ) -> Metered {
+        let folded = self.shape.fold.and_then(fold::column).map(|column| source.offsets(column));
+        let (mut batch, mut values, mut full) = (Batch::default(), Vec::new(), true);
+        while full {
+            let before = self.size(table);
+            full = changes.any(|(id, change)| {
+                values.push(match folded.as_ref().map(|at| &source.words(id)[at.start as usize..at.end as usize]) {
+                    None => 0,
+                    Some(&[word]) => word.into(),
+                    Some(words) => join_words(words),
+                });
+                batch.push(gather(source.words(id), &self.offsets), change)
+            });
+            meter.spend(COUNT_WORK * values.len())?;
+            let mut values = values.drain(..);
+            match &mut self.folder {
+                None => table.add_all(&mut batch),
+                Some(folder) => table.drain(&mut batch, |table, id, change| {
+                    folder.add(table, id, values.next().expect("a value for each row"), change, symbols);
+                }),
+            }
+            meter.grow(self.size(table) - before)?;
+        }
+        self.folder.iter_mut().for_each(|folder| folder.finish(table));
+        Ok(())
+    }
+}

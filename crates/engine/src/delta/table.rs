@@ -1,0 +1,501 @@
+//! A counted set of rows that shows, during a step, both what it held before and what it holds now.
+//!
+//! A row is one record in one flat array: its flags and count, its words, some notes for the table's owner, and two
+//! links for each index. So a row costs no allocation, and as a rule one cache line. An index chains the rows that
+//! share a key in a doubly linked list, which makes leaving it as cheap as joining it.
+//!
+//! Until [`Table::commit`], ids are stable and no row is removed: one that goes only loses its [`NEW`] flag. The order
+//! of ids, of changes and of chains depends on the history of the table, and never on a hash.
+
+use cutwater_rows::Type;
+
+use super::slots::{RowId, Slots, hash};
+
+/// The row was present when the step began.
+pub(super) const OLD: u32 = 1;
+/// The row is present now.
+pub(super) const NEW: u32 = 2;
+/// The row is coming or going in the current round of a recursion.
+pub(super) const FRONTIER: u32 = 4;
+/// The row is among [`Table::touched`].
+const TOUCHED: u32 = 8;
+/// The record holds no row. Its second word is the next such record.
+const VACANT: u32 = 16;
+
+/// The flags are the low bits of a record's first two words, and the signed count is the rest.
+const FLAG_BITS: u32 = 8;
+const STATE_WORDS: usize = 2;
+const NO_ROW: RowId = RowId::MAX;
+
+/// How many rows are looked up together, so that their cache misses overlap.
+const BATCH_ROWS: usize = 128;
+/// A table is rebuilt once its records number twice its rows and this many more.
+const SLACK_ROWS: usize = 64;
+
+/// How many words a value takes.
+pub(super) fn width(kind: Type) -> usize {
+    match kind {
+        Type::Symbol => 1,
+        Type::Number => 2,
+    }
+}
+
+/// The number in two words.
+#[inline]
+pub(super) fn join_words(words: &[u32]) -> i64 {
+    (u64::from(words[1]) << 32 | u64::from(words[0])) as i64
+}
+
+/// The two words of a number.
+#[inline]
+pub(super) fn split_words(number: i64) -> [u32; 2] {
+    [number as u32, (number >> 32) as u32]
+}
+
+/// The words at these offsets.
+#[inline]
+pub(super) fn gather<'a>(words: &'a [u32], offsets: &'a [u32]) -> impl Iterator<Item = u32> + Clone + 'a {
+    offsets.iter().map(|&offset| words[offset as usize])
+}
+
+/// Rows on their way into a table, each with a number that tells what to do with it.
+#[derive(Default)]
+pub(super) struct Batch {
+    words: Vec<u32>,
+    numbers: Vec<i64>,
+}
+
+impl Batch {
+    /// Adds a row. Returns whether the batch is full, and must be drained.
+    #[inline]
+    pub fn push(&mut self, words: impl Iterator<Item = u32>, number: i64) -> bool {
+        self.words.extend(words);
+        self.numbers.push(number);
+        self.numbers.len() == BATCH_ROWS
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.numbers.is_empty()
+    }
+
+    /// Each row, given their width, with its number.
+    pub fn rows(&self, width: usize) -> impl Iterator<Item = (&[u32], i64)> {
+        self.numbers.iter().enumerate().map(move |(at, &number)| (&self.words[at * width..][..width], number))
+    }
+
+    pub fn clear(&mut self) {
+        self.words.clear();
+        self.numbers.clear();
+    }
+}
+
+/// An index's place in its table.
+pub(super) type IndexId = u32;
+
+struct Index {
+    /// The offsets of the key's words in a row. Empty if the index was dropped, and its links are free for another.
+    key: Box<[u32]>,
+    /// The first row of each chain.
+    heads: Slots,
+}
+
+/// See the module.
+pub(super) struct Table {
+    records: Vec<u32>,
+    rows: Slots,
+    indexes: Vec<Index>,
+    touched: Vec<RowId>,
+    kinds: Box<[Type]>,
+    /// The words of a row, of its notes, and of its whole record.
+    width: u32,
+    notes: u32,
+    stride: u32,
+    /// The number of records.
+    bound: RowId,
+    first_vacant: RowId,
+    present: u32,
+}
+
+impl Table {
+    /// A table with these columns, and this many words of notes for each row.
+    pub fn new(kinds: Box<[Type]>, notes: u32) -> Table {
+        let width = kinds.iter().map(|&kind| width(kind) as u32).sum();
+        let stride = STATE_WORDS as u32 + width + notes;
+        let (records, rows, indexes, touched) = Default::default();
+        Table {
+            records,
+            rows,
+            indexes,
+            touched,
+            kinds,
+            width,
+            notes,
+            stride,
+            bound: 0,
+            first_vacant: NO_ROW,
+            present: 0,
+        }
+    }
+
+    pub fn kinds(&self) -> &[Type] {
+        &self.kinds
+    }
+
+    /// The number of words in a row.
+    pub fn width(&self) -> usize {
+        self.width as usize
+    }
+
+    /// Where the words of a column are in a row.
+    pub fn offsets(&self, column: usize) -> std::ops::Range<u32> {
+        let start: usize = self.kinds[..column].iter().map(|&kind| width(kind)).sum();
+        start as u32..(start + width(self.kinds[column])) as u32
+    }
+
+    /// Where the symbols are in a row.
+    pub fn symbol_offsets(&self) -> Vec<u32> {
+        let symbols = (0..self.kinds.len()).filter(|&column| self.kinds[column] == Type::Symbol);
+        symbols.map(|column| self.offsets(column).start).collect()
+    }
+
+    /// How many rows are [`NEW`].
+    pub fn present(&self) -> usize {
+        self.present as usize
+    }
+
+    /// The memory in use.
+    pub fn bytes(&self) -> usize {
+        let slots = self.rows.bytes() + self.indexes.iter().map(|index| index.heads.bytes()).sum::<usize>();
+        size_of::<Table>() + size_of::<u32>() * (self.records.len() + self.touched.len()) + slots
+    }
+
+    /// A number above every row's id. An id below it that stands for no row is neither [`OLD`] nor [`NEW`].
+    pub fn bound(&self) -> RowId {
+        self.bound
+    }
+
+    /// Every row that is held, present or not.
+    pub fn ids(&self) -> impl Iterator<Item = RowId> {
+        (0..self.bound).filter(|&id| self.flags(id) & VACANT == 0)
+    }
+
+    /// Every row that may have changed in this step, once.
+    pub fn touched(&self) -> &[RowId] {
+        &self.touched
+    }
+
+    /// The rows that have changed in this step, each with its [`Table::change`].
+    pub fn changes(&self) -> impl Iterator<Item = (RowId, i64)> {
+        self.touched.iter().map(|&id| (id, self.change(id))).filter(|&(_, change)| change != 0)
+    }
+
+    /// 1 for a row that has come in this step, -1 for one that has gone, and otherwise 0.
+    #[inline]
+    pub fn change(&self, id: RowId) -> i64 {
+        i64::from(self.flags(id) & NEW != 0) - i64::from(self.flags(id) & OLD != 0)
+    }
+
+    #[inline]
+    pub fn flags(&self, id: RowId) -> u32 {
+        self.records[self.start(id)]
+    }
+
+    #[inline]
+    pub fn count(&self, id: RowId) -> i64 {
+        join_words(&self.records[self.start(id)..][..STATE_WORDS]) >> FLAG_BITS
+    }
+
+    #[inline]
+    pub fn words(&self, id: RowId) -> &[u32] {
+        &self.records[self.start(id) + STATE_WORDS..][..self.width()]
+    }
+
+    /// A new row's are zero.
+    #[inline]
+    pub fn notes(&self, id: RowId) -> &[u32] {
+        &self.records[self.start(id) + STATE_WORDS + self.width()..][..self.notes as usize]
+    }
+
+    #[inline]
+    pub fn notes_mut(&mut self, id: RowId) -> &mut [u32] {
+        let start = self.start(id) + STATE_WORDS + self.width();
+        &mut self.records[start..][..self.notes as usize]
+    }
+
+    /// The row that has these words, present or not.
+    #[inline]
+    pub fn find(&self, words: impl Iterator<Item = u32> + Clone) -> Option<RowId> {
+        self.rows.find(hash(words.clone()), |id| same(self.words(id).iter().copied(), words.clone()))
+    }
+
+    /// The first of the rows, present or not, that have this key.
+    #[inline]
+    pub fn first(&self, index: IndexId, key: impl Iterator<Item = u32> + Clone) -> Option<RowId> {
+        let Index { key: offsets, heads } = &self.indexes[index as usize];
+        heads.find(hash(key.clone()), |id| same(gather(self.words(id), offsets), key.clone()))
+    }
+
+    /// The next of the rows that have this row's key.
+    #[inline]
+    pub fn next(&self, index: IndexId, id: RowId) -> Option<RowId> {
+        Some(self.records[self.links(index, id) + 1]).filter(|&next| next != NO_ROW)
+    }
+
+    /// Empties a batch into the table: finds each row, or makes it with a count of 0, and hands it to `apply`.
+    #[inline]
+    pub fn drain(&mut self, batch: &mut Batch, mut apply: impl FnMut(&mut Table, RowId, i64)) {
+        let mut hashes = [0; BATCH_ROWS];
+        let hashes = &mut hashes[..batch.numbers.len()];
+        for (hashed, (words, _)) in hashes.iter_mut().zip(batch.rows(self.width())) {
+            *hashed = hash(words.iter().copied());
+        }
+        self.rows.warm(hashes);
+        for (&hash, (words, number)) in hashes.iter().zip(batch.rows(self.width())) {
+            let found = self.rows.find(hash, |id| same(self.words(id).iter().copied(), words.iter().copied()));
+            let id = found.unwrap_or_else(|| self.insert(hash, words));
+            apply(self, id, number);
+        }
+        batch.clear();
+    }
+
+    /// Adds each number of a batch to its row's count.
+    pub fn add_all(&mut self, batch: &mut Batch) {
+        self.drain(batch, Table::add);
+    }
+
+    /// Adds to a row's count. The row is present while that is above zero.
+    #[inline]
+    pub fn add(&mut self, id: RowId, count: i64) {
+        let present = self.recount(id, count) > 0;
+        self.set_present(id, present);
+    }
+
+    /// Adds to a row's count, and nothing else. Returns the new count.
+    #[inline]
+    pub fn recount(&mut self, id: RowId, count: i64) -> i64 {
+        let start = self.start(id);
+        let words = &mut self.records[start..][..STATE_WORDS];
+        let state = join_words(words) + (count << FLAG_BITS);
+        words.copy_from_slice(&split_words(state));
+        state >> FLAG_BITS
+    }
+
+    #[inline]
+    pub fn set_present(&mut self, id: RowId, present: bool) {
+        if (self.flags(id) & NEW != 0) != present {
+            self.toggle(id, NEW);
+            self.present = if present { self.present + 1 } else { self.present - 1 };
+            self.touch(id);
+        }
+    }
+
+    /// Flips some of a row's flags.
+    #[inline]
+    pub fn toggle(&mut self, id: RowId, flags: u32) {
+        let start = self.start(id);
+        self.records[start] ^= flags;
+    }
+
+    /// Lists a row among the touched.
+    #[inline]
+    pub fn touch(&mut self, id: RowId) {
+        if self.flags(id) & TOUCHED == 0 {
+            self.toggle(id, TOUCHED);
+            self.touched.push(id);
+        }
+    }
+
+    #[inline]
+    pub fn is_touched(&self, id: RowId) -> bool {
+        self.flags(id) & TOUCHED != 0
+    }
+
+    /// Takes back every count and note. Only what was [`OLD`] is remembered.
+    pub fn retract_all(&mut self) {
+        for id in 0..self.bound {
+            if self.flags(id) & VACANT == 0 {
+                self.add(id, -self.count(id));
+                self.toggle(id, self.flags(id) & FRONTIER);
+                self.notes_mut(id).fill(0);
+            }
+        }
+    }
+
+    /// Forgets every row, and frees their memory. Returns their records.
+    pub fn clear(&mut self) -> Vec<u32> {
+        self.indexes.iter_mut().for_each(|index| index.heads = Slots::default());
+        (self.rows, self.touched) = Default::default();
+        (self.bound, self.first_vacant, self.present) = (0, NO_ROW, 0);
+        std::mem::take(&mut self.records)
+    }
+
+    /// Ends the step: what is new becomes old, and what has gone is removed. Ids may change.
+    pub fn commit(&mut self) {
+        if self.touched.is_empty() {
+            return;
+        }
+        if self.bound as usize > 2 * self.present() + SLACK_ROWS {
+            return self.rebuild(self.stride);
+        }
+        let mut touched = std::mem::take(&mut self.touched);
+        for &id in &touched {
+            match self.flags(id) {
+                flags if flags & NEW != 0 => self.toggle(id, TOUCHED | !flags & OLD),
+                _ => self.remove(id),
+            }
+        }
+        if touched.capacity() <= BATCH_ROWS {
+            touched.clear();
+            self.touched = touched;
+        }
+    }
+
+    /// Whether a search by the words at these offsets needs an index: whether they are neither none nor all.
+    pub fn needs_index(&self, key: &[u32]) -> bool {
+        !key.is_empty() && key.len() < self.width()
+    }
+
+    /// The index on these offsets, which is made if it is new. Only between steps.
+    pub fn index(&mut self, key: &[u32]) -> IndexId {
+        let position = |key: &[u32]| self.indexes.iter().position(|index| *index.key == *key);
+        if let Some(index) = position(key) {
+            return index as IndexId;
+        }
+        let index = position(&[]).unwrap_or(self.indexes.len());
+        if index == self.indexes.len() {
+            self.indexes.reserve_exact(1);
+            self.indexes.push(Index { key: key.into(), heads: Slots::default() });
+            self.rebuild(self.stride + 2);
+        } else {
+            self.indexes[index].key = key.into();
+            self.rebuild(self.stride);
+        }
+        index as IndexId
+    }
+
+    pub fn drop_index(&mut self, index: IndexId) {
+        self.indexes[index as usize] = Index { key: Box::default(), heads: Slots::default() };
+    }
+
+    /// Commits by moving the rows that are present into new records. After a mass deletion that is less work than
+    /// removing the others, and it gives their memory back.
+    fn rebuild(&mut self, stride: u32) {
+        let (old_stride, present) = (std::mem::replace(&mut self.stride, stride), self.present);
+        let records = self.clear();
+        self.records.reserve(present as usize * stride as usize);
+        for record in records.chunks_exact(old_stride as usize).filter(|record| record[0] & NEW != 0) {
+            let (words, notes) = record[STATE_WORDS..].split_at(self.width());
+            let id = self.make_record(hash(words.iter().copied()), words);
+            self.recount(id, join_words(record) >> FLAG_BITS);
+            self.toggle(id, OLD | NEW);
+            let notes = &notes[..self.notes as usize];
+            self.notes_mut(id).copy_from_slice(notes);
+        }
+        self.present = present;
+    }
+
+    #[inline]
+    fn insert(&mut self, hash: u32, words: &[u32]) -> RowId {
+        let id = self.make_record(hash, words);
+        self.touch(id);
+        id
+    }
+
+    #[inline]
+    fn make_record(&mut self, hash: u32, words: &[u32]) -> RowId {
+        let id = if self.first_vacant == NO_ROW {
+            self.records.resize(self.records.len() + self.stride as usize, 0);
+            self.bound = self.bound.checked_add(1).expect("fewer than 2^32 rows");
+            self.bound - 1
+        } else {
+            let (id, start) = (self.first_vacant, self.start(self.first_vacant));
+            self.first_vacant = self.records[start + 1];
+            self.records[start..][..self.stride as usize].fill(0);
+            id
+        };
+        let start = self.start(id) + STATE_WORDS;
+        self.records[start..][..words.len()].copy_from_slice(words);
+        self.rows.insert(hash, id);
+        for index in 0..self.indexes.len() as IndexId {
+            self.link(index, id, words);
+        }
+        id
+    }
+
+    /// A row joins its chain in second place, so the hash table changes only for a new key.
+    #[inline]
+    fn link(&mut self, index: IndexId, id: RowId, words: &[u32]) {
+        let Index { key: offsets, heads } = &self.indexes[index as usize];
+        if offsets.is_empty() {
+            return;
+        }
+        let hash = hash(gather(words, offsets));
+        match heads.find(hash, |head| same(gather(self.words(head), offsets), gather(words, offsets))) {
+            Some(head) => {
+                self.connect(index, id, self.next(index, head).unwrap_or(NO_ROW));
+                self.connect(index, head, id);
+            }
+            None => {
+                self.indexes[index as usize].heads.insert(hash, id);
+                self.connect(index, NO_ROW, id);
+                self.connect(index, id, NO_ROW);
+            }
+        }
+    }
+
+    fn remove(&mut self, id: RowId) {
+        assert_eq!(self.count(id), 0, "a row was deleted more often than inserted");
+        self.rows.remove(hash(self.words(id).iter().copied()), id);
+        for index in 0..self.indexes.len() as IndexId {
+            self.unlink(index, id);
+        }
+        let start = self.start(id);
+        self.records[start..][..STATE_WORDS].copy_from_slice(&[VACANT, self.first_vacant]);
+        self.first_vacant = id;
+    }
+
+    fn unlink(&mut self, index: IndexId, id: RowId) {
+        let offsets = &self.indexes[index as usize].key;
+        if offsets.is_empty() {
+            return;
+        }
+        let links = self.links(index, id);
+        let (previous, next) = (self.records[links], self.records[links + 1]);
+        if previous == NO_ROW {
+            let hash = hash(gather(self.words(id), offsets));
+            let heads = &mut self.indexes[index as usize].heads;
+            if next == NO_ROW { heads.remove(hash, id) } else { heads.replace(hash, id, next) }
+        }
+        self.connect(index, previous, next);
+    }
+
+    /// Makes two rows neighbours in a chain. Either may be its end.
+    #[inline]
+    fn connect(&mut self, index: IndexId, previous: RowId, next: RowId) {
+        if previous != NO_ROW {
+            let links = self.links(index, previous);
+            self.records[links + 1] = next;
+        }
+        if next != NO_ROW {
+            let links = self.links(index, next);
+            self.records[links] = previous;
+        }
+    }
+
+    #[inline]
+    fn start(&self, id: RowId) -> usize {
+        id as usize * self.stride as usize
+    }
+
+    /// Where a row's previous and next rows in a chain are recorded.
+    #[inline]
+    fn links(&self, index: IndexId, id: RowId) -> usize {
+        self.start(id) + STATE_WORDS + (self.width + self.notes + 2 * index) as usize
+    }
+}
+
+/// Keys are a few words long, for which a loop beats a call of `memcmp`.
+#[inline]
+fn same(a: impl Iterator<Item = u32>, b: impl Iterator<Item = u32>) -> bool {
+    a.zip(b).all(|(a, b)| a == b)
+}

@@ -1,0 +1,81 @@
+//! A query beyond the budget fails alone, and one within it never does.
+
+use super::*;
+
+const SMALL: Budget = Budget { rows: 10_000, bytes: 4 << 20, work: 1_000_000 };
+
+/// Adds a runaway between two calm queries, and tells how it ended.
+fn end_of(rules: &str) -> String {
+    let mut tenant = tenant_with(SMALL, "vm: symbol", REACH);
+    add(&mut tenant, 1, "n: number", rules);
+    add(&mut tenant, 2, "vm: symbol", REACH);
+    let [before, runaway, after] = write(&mut tenant, LINK, ["+root,a"]).try_into().unwrap();
+    assert_eq!([before, after], ["0: +a", "2: +a"]);
+    assert!(tenant.usage().bytes < 20_000, "{:?}", tenant.usage());
+    assert_eq!(write(&mut tenant, LINK, ["+a,b"]), ["0: +b", "2: +b"]);
+    runaway
+}
+
+#[test]
+fn a_runaway_fails_alone_and_is_freed() {
+    assert_eq!(end_of("answer(0). answer(x + 1) :- answer(x)."), "1: Rows(10000)");
+    assert_eq!(end_of("answer(x) :- x = range(0, 2000000000), x * x < 0."), "1: Work(1000000)");
+    let symbols = r#".decl s(x: symbol) s("a"). s(cat(x, "b")) :- s(x). answer(1) :- s("")."#;
+    assert_eq!(end_of(symbols), "1: Bytes(4194304)");
+}
+
+#[test]
+fn an_answer_counts_as_it_will_be_sent() {
+    let mut tenant = tenant_with(SMALL, "a: symbol, n: number", "answer(a, n) :- link(a, _), n = range(0, 1000).");
+    assert_eq!(write(&mut tenant, LINK, [format!("+{},b", "a".repeat(5000))]), ["0: Bytes(4194304)"]);
+}
+
+#[test]
+fn it_is_the_growing_query_that_fails() {
+    let mut tenant = tenant_with(SMALL, "n: number", "answer(n) :- n = range(0, 9000).");
+    add(&mut tenant, 1, "a: symbol, b: symbol", "answer(a, b) :- link(a, _), link(b, _).");
+    assert_eq!(write(&mut tenant, LINK, ["+a,b"]), ["1: +a,a"]);
+    assert_eq!(write(&mut tenant, LINK, (0..40).map(|n| format!("+x{n},y"))), ["1: Rows(10000)"]);
+    assert_eq!(tenant.usage().rows, 9000);
+}
+
+#[test]
+fn a_summary_that_outgrows_the_budget_fails_its_readers() {
+    let mut tenant = tenant_with(SMALL, "vm: symbol", REACH);
+    add(&mut tenant, 1, "n: number", "answer(n) :- n = min x : { step(_, x) }.");
+    commit(&mut tenant);
+    assert_eq!(write(&mut tenant, STEP, (0..100_000).map(|n| format!("+0,{n}"))), ["1: Bytes(4194304)"]);
+    assert_eq!(write(&mut tenant, LINK, ["+root,a"]), ["0: +a"]);
+}
+
+#[test]
+fn a_view_has_only_so_many_indexes() {
+    let mut tenant = Tenant::new(SMALL);
+    for columns in 1..=31 {
+        let terms = Vec::from_iter((0..5).map(|column| if columns >> column & 1 == 1 { "1" } else { "_" }));
+        add(&mut tenant, columns, "n: number", &format!("answer(n) :- wide(n, {}).", terms.join(", ")));
+    }
+    assert_eq!(commit(&mut tenant), ["31: Indexes(30)"]);
+}
+
+#[test]
+fn a_crowd_of_runaways_takes_little_more_work_than_two() {
+    let mut tenant = Tenant::new(SMALL);
+    for query in 0..100 {
+        add(&mut tenant, query, "n: number", "answer(x) :- x = range(0, 2000000000), x * x < 0.");
+    }
+    assert_eq!(commit(&mut tenant).len(), 100);
+    assert!(tenant.usage().work < 3 * SMALL.work);
+}
+
+#[test]
+fn a_long_life_at_the_limit_of_rows_fails_nothing() {
+    let mut tenant = tenant_with(SMALL, "a: number, b: number", "answer(a, b) :- step(a, b).");
+    let rows = |sign, round| (0..SMALL.rows).map(move |n| format!("{sign}{round},{n}"));
+    write(&mut tenant, STEP, rows('+', 0));
+    for round in 0..20 {
+        write(&mut tenant, STEP, rows('+', round + 1).chain(rows('-', round)));
+        assert_eq!(tenant.usage().rows, SMALL.rows);
+    }
+    assert!(tenant.usage().work > SMALL.work);
+}

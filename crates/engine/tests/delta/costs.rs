@@ -1,0 +1,70 @@
+//! Work follows the change, and memory follows the rows. Both as the meter counts them, so these are exact.
+
+use super::*;
+
+/// The work of a write.
+fn work_of(tenant: &mut Tenant, view: usize, rows: &[&str]) -> u64 {
+    let before = tenant.usage().work;
+    write(tenant, view, rows);
+    tenant.usage().work - before
+}
+
+#[test]
+fn queries_whose_keys_are_not_touched_cost_nothing() {
+    let work_among = |queries| {
+        let mut tenant = Tenant::new(Budget::default());
+        for n in 0..queries {
+            add(&mut tenant, n, "vm: symbol", &REACH.replace("root", &format!("root{n}")));
+        }
+        write(&mut tenant, LINK, (0..queries).map(|n| format!("+root{n},a{n}")));
+        work_of(&mut tenant, LINK, &["+a0,b", "+x,y"])
+    };
+    assert_eq!(work_among(1), work_among(1000));
+}
+
+#[test]
+fn a_small_change_costs_the_same_however_large_the_views() {
+    for rules in [
+        "answer(n) :- n = count : { step(_, _) }.",
+        "answer(n) :- n = sum x : { step(_, x) }.",
+        "answer(n) :- n = min x : { step(_, x) }.",
+        "answer(n) :- n = max x : { step(x, _) }.",
+        "answer(a) :- step(a, b), step(c, _), step(b, c).",
+        "answer(a) :- step(a, _), !step(_, a).",
+        "answer(9). answer(b) :- answer(a), step(a, b).",
+    ] {
+        let work_among = |rows| {
+            let mut tenant = tenant_with(Budget::default(), "n: number", rules);
+            write(&mut tenant, STEP, (0..rows).map(|n| format!("+{n},{}", n + 1)));
+            work_of(&mut tenant, STEP, &["-0,1", "+20,-1"])
+        };
+        assert_eq!(work_among(100), work_among(10_000), "{rules}");
+    }
+}
+
+#[test]
+fn memory_is_level_under_churn_of_symbols_that_never_return() {
+    let rules = r#"answer(cat(a, "!"), m) :- link(a, b), !link(b, a), m = max c : { link(a, c) }."#;
+    let mut tenant = tenant_with(Budget::default(), "a: symbol, m: symbol", rules);
+    let row = |sign, n| format!("{sign}vm-{n},subnet-{n}");
+    write(&mut tenant, LINK, (0..100).map(|n| row('+', n)));
+    let mut peak_over = |rounds: std::ops::Range<u32>| {
+        let bytes = rounds.map(|n| {
+            assert_eq!(write(&mut tenant, LINK, [row('-', n), row('+', n + 100)]).len(), 1);
+            tenant.usage().bytes
+        });
+        bytes.max().unwrap()
+    };
+    let early = peak_over(0..1000);
+    assert!(peak_over(1000..20_000) <= early + early / 20);
+}
+
+#[test]
+fn memory_is_given_back_after_a_storm() {
+    let mut tenant = tenant_with(Budget::default(), "vm: symbol", REACH);
+    let calm = tenant.usage().bytes;
+    for sign in ['+', '-'] {
+        write(&mut tenant, LINK, (0..20_000).map(|n| format!("{sign}root,vm-{n}")));
+    }
+    assert!(tenant.usage().bytes <= calm + 1024, "{:?}", tenant.usage());
+}

@@ -1,0 +1,81 @@
+//! The delta-rule evaluator, as a program's and as a tenant's.
+
+mod budgets;
+mod costs;
+mod queries;
+
+use cutwater_datalog::{Plan, compile_query, plan::Column};
+use cutwater_engine::{Budget, Outcome, Tenant};
+use cutwater_rows::{Changes, ChangesBuilder, Sign, Type, Value};
+
+/// The views of every tenant here, by number.
+const VIEWS: [(&str, &[Type]); 4] = [
+    ("link", &[Type::Symbol, Type::Symbol]),
+    ("score", &[Type::Symbol, Type::Number]),
+    ("step", &[Type::Number, Type::Number]),
+    ("wide", &[Type::Number; 6]),
+];
+const LINK: usize = 0;
+const SCORE: usize = 1;
+const STEP: usize = 2;
+
+/// Adds the query whose answer has these columns.
+fn add(tenant: &mut Tenant, query: u64, columns: &str, rules: &str) {
+    let plan = plan(&format!(".decl answer({columns})\n.output answer\n{rules}"));
+    let view = |name: &str| VIEWS.iter().position(|view| view.0 == name).unwrap();
+    tenant.add(query, &plan, &plan.inputs().map(|(_, input)| view(&input.name)).collect::<Vec<_>>());
+}
+
+fn plan(query: &str) -> Plan {
+    let column = |(at, &kind)| Column { name: format!("c{at}"), kind };
+    let columns = VIEWS.map(|(_, kinds)| kinds.iter().enumerate().map(column).collect::<Vec<_>>());
+    let views = |name: &str| Some(&columns[VIEWS.iter().position(|view| view.0 == name)?][..]);
+    compile_query(query, &views).unwrap_or_else(|errors| panic!("{errors}"))
+}
+
+/// A tenant with one query, number 0, that has been committed over empty views.
+fn tenant_with(budget: Budget, columns: &str, rules: &str) -> Tenant {
+    let mut tenant = Tenant::new(budget);
+    add(&mut tenant, 0, columns, rules);
+    commit(&mut tenant);
+    tenant
+}
+
+/// Rows written as `+a,1` or `-a,b`.
+fn changes<S: AsRef<str>>(rows: impl IntoIterator<Item = S>) -> Changes {
+    let mut out = ChangesBuilder::default();
+    for row in rows {
+        let (sign, values) = row.as_ref().split_at(1);
+        let values = values.split(',').map(|text| text.parse().map_or(text.into(), Value::Number));
+        out.push_values(if sign == "+" { Sign::Insert } else { Sign::Delete }, values);
+    }
+    out.finish()
+}
+
+/// The inverse of [`changes`], in order, and with spaces between.
+fn written(changes: &Changes) -> String {
+    let mut rows = Vec::from_iter(changes.iter().map(|(sign, row)| {
+        let values: Vec<_> = row.values().map(|value| value.to_string()).collect();
+        format!("{}{}", if sign == Sign::Insert { '+' } else { '-' }, values.join(","))
+    }));
+    rows.sort();
+    rows.join(" ")
+}
+
+/// Commits, and tells each outcome as `query: rows` or `query: reason`.
+fn commit(tenant: &mut Tenant) -> Vec<String> {
+    let told = |(query, outcome)| match outcome {
+        Outcome::Changed(changes) => format!("{query}: {}", written(&changes)),
+        Outcome::Failed(reason) => format!("{query}: {reason:?}"),
+    };
+    tenant.commit(u64::MAX).unwrap().into_iter().map(told).collect()
+}
+
+/// Changes one view, and commits.
+fn write<S: AsRef<str>>(tenant: &mut Tenant, view: usize, rows: impl IntoIterator<Item = S>) -> Vec<String> {
+    tenant.change(view, &changes(rows));
+    commit(tenant)
+}
+
+const NOTHING: [&str; 0] = [];
+const REACH: &str = r#"answer(b) :- link("root", b). answer(c) :- answer(b), link(b, c)."#;
