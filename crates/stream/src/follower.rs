@@ -98,8 +98,13 @@ impl Follower {
     /// A copy has said how far it has come.
     pub(crate) fn hear_extent(&mut self, now: Moment, copy: usize, extent: Option<Extent>, place: Place) {
         self.copies[copy].answer_due = false;
-        let Some(Extent { epoch, upper, .. }) = extent.filter(|_| copy != self.current) else { return };
-        let flowing = now - self.heard < SILENCE && self.mid_cut.is_none();
+        let Some(Extent { epoch, since, upper }) = extent.filter(|_| copy != self.current) else { return };
+        let talking = now - self.heard < SILENCE;
+        if talking && place.is_some_and(|place| place < (epoch, since)) {
+            // That copy has compacted what comes next, which the current one keeps for as long as it is being read.
+            return;
+        }
+        let flowing = talking && self.mid_cut.is_none();
         if copy == 0 && flowing && place.is_some() && Some((epoch, upper)) >= place {
             self.rival = Some(Rival { copy, upper: (epoch, Cut(u64::MAX)), deadline: now });
         } else if Some((epoch, upper)) > place && self.rival.is_none() {
