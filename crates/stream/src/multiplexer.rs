@@ -131,3 +131,6 @@ impl Multiplexer {
         self.arms.iter().map(|arm| arm.upper).min().flatten()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,197 @@
+//! A network of streams in a simulated world. Sources copy the truth, and each relay offers the union of its inputs.
+//!
+//! A relay checks every cut that it is released against the truth, so any test that runs one checks that much.
+
+use std::time::Duration;
+
+use cutwater_network::{Producer, ProgramId};
+use cutwater_shell::{Event, Io, Link, Moment, NodeId, Role, Stop, simulated::World};
+use cutwater_stream::{Cut, Delta, Epoch, Extent, Inlet, Input, Outlet, Selection, Stream};
+
+use crate::truth::{self, RELATIONS, Rows, Shared, Truth};
+
+/// How often a source looks at the truth.
+const TICK: Duration = Duration::from_millis(50);
+
+pub struct Graph {
+    pub world: World,
+    pub truth: Shared,
+    /// The sources, and then the relays.
+    pub streams: Vec<Vertex>,
+}
+
+#[derive(Clone)]
+pub struct Vertex {
+    pub copies: Vec<NodeId>,
+    producer: Producer,
+    /// Those of which it is the union.
+    sources: Vec<usize>,
+}
+
+pub struct Node {
+    truth: Shared,
+    me: Vertex,
+    outlet: Outlet,
+    relay: Option<Relay>,
+    pub bytes_received: usize,
+}
+
+struct Relay {
+    inlet: Inlet,
+    inputs: Vec<(Vertex, Rows)>,
+    released: Option<Cut>,
+}
+
+impl Graph {
+    /// So many sources, then a relay for each list of earlier streams, all with two copies.
+    pub fn new(seed: u64, sources: usize, relays: &[&[usize]]) -> Graph {
+        let mut graph = Graph { world: World::new(seed), truth: Truth::new(sources), streams: Vec::new() };
+        (0..sources).for_each(|_| graph.add(&[]));
+        relays.iter().for_each(|inputs| graph.add(inputs));
+        graph
+    }
+
+    /// Adds a relay of these streams, or with none a source.
+    pub fn add(&mut self, inputs: &[usize]) {
+        let index = self.streams.len();
+        let inputs: Vec<_> = inputs.iter().map(|&input| self.streams[input].clone()).collect();
+        let sources =
+            if inputs.is_empty() { vec![index] } else { inputs.iter().flat_map(|i| i.sources.clone()).collect() };
+        let copies = vec![NodeId(2 * index), NodeId(2 * index + 1)];
+        let me = Vertex { copies, producer: Producer::Program(ProgramId(index)), sources };
+        for copy in 0..me.copies.len() {
+            let (truth, me, inputs) = (self.truth.clone(), me.clone(), inputs.clone());
+            self.world.add(&format!("{index}-{copy}"), move |io| Node::new(io, &truth, &me, &inputs, copy));
+        }
+        self.streams.push(me);
+    }
+
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.streams.iter().flat_map(|stream| stream.copies.clone()).collect()
+    }
+
+    /// Takes a cut, and returns it.
+    pub fn cut(&mut self, toggled: impl IntoIterator<Item = i64>) -> Cut {
+        self.truth.borrow_mut().cut(self.world.rng(), toggled);
+        self.truth.borrow().latest().1
+    }
+
+    /// Runs until these nodes have the latest cut.
+    #[track_caller]
+    pub fn catch_up(&mut self, nodes: &[NodeId]) {
+        let latest = Some(self.truth.borrow().latest());
+        self.world.run_until(|world| nodes.iter().all(|&node| reached(world, node) == latest));
+    }
+
+    /// Runs until every node has the latest cut.
+    #[track_caller]
+    pub fn settle(&mut self) {
+        self.catch_up(&self.nodes());
+    }
+
+    /// Raises the floor to the cut that every stream has reached in its best copy.
+    pub fn raise_floor(&mut self) {
+        let best = |stream: &Vertex| stream.copies.iter().filter_map(|&copy| reached(&self.world, copy)).max();
+        let mut truth = self.truth.borrow_mut();
+        if let Some((_, cut)) = self.streams.iter().map(best).min().flatten().filter(|at| at.0 == truth.latest().0) {
+            truth.floor = truth.floor.max(cut);
+        }
+    }
+}
+
+pub fn extent(world: &World, node: NodeId) -> Option<Extent> {
+    world.try_role::<Node>(node)?.extent()
+}
+
+pub fn reached(world: &World, node: NodeId) -> Option<(Epoch, Cut)> {
+    extent(world, node).map(|extent| (extent.epoch, extent.upper))
+}
+
+impl Node {
+    fn new(io: &mut dyn Io, truth: &Shared, me: &Vertex, inputs: &[Vertex], copy: usize) -> Result<Node, Stop> {
+        let stream = Stream::recover(io.disk(), "stream")?;
+        let input = |(index, input): (usize, &Vertex)| Input {
+            producer: input.producer,
+            copies: vec![input.copies[copy], input.copies[1 - copy]],
+            selections: (0..RELATIONS).map(|relation| Selection::all(relation, index * RELATIONS + relation)).collect(),
+        };
+        let resume = stream.extent().map(|extent| (extent.epoch, extent.upper));
+        let relay = (!inputs.is_empty()).then(|| Relay {
+            inlet: Inlet::resuming(inputs.iter().enumerate().map(input).collect(), resume),
+            inputs: inputs.iter().map(|input| (input.clone(), Rows::new())).collect(),
+            released: None,
+        });
+        let mut outlet = Outlet::default();
+        outlet.offer(me.producer, stream);
+        Ok(Node { truth: truth.clone(), me: me.clone(), outlet, relay, bytes_received: 0 })
+    }
+
+    fn extent(&self) -> Option<Extent> {
+        self.outlet.stream(self.me.producer).extent()
+    }
+
+    /// Writes a cut to the stream, which begins anew if the cut is a `snapshot` from which it cannot go on.
+    fn write(&mut self, io: &mut dyn Io, epoch: Epoch, cut: Cut, snapshot: bool) -> Result<(), Stop> {
+        let rows = |cut| self.truth.borrow().rows(&self.me.sources, epoch, cut);
+        let stream = self.outlet.stream_mut(self.me.producer);
+        match stream.extent() {
+            Some(extent) if (extent.epoch, extent.upper) == (epoch, cut) => Ok(()),
+            Some(extent) if !snapshot => stream.append(truth::difference(cut, &rows(extent.upper), &rows(cut))),
+            _ => stream.begin(io, epoch, truth::difference(cut, &Rows::new(), &rows(cut))),
+        }
+    }
+
+    fn copy_the_truth(&mut self, io: &mut dyn Io) -> Result<Cut, Stop> {
+        let ((epoch, latest), floor) = (self.truth.borrow().latest(), self.truth.borrow().floor);
+        let upper = self.extent().filter(|extent| extent.epoch == epoch).map(|extent| extent.upper);
+        let start = upper.map_or(floor, |upper| upper.max(floor));
+        (start.0..=latest.0).try_for_each(|cut| self.write(io, epoch, Cut(cut), cut == start.0))?;
+        Ok(floor)
+    }
+}
+
+impl Relay {
+    /// Every input is at exactly the released cut, and did not change at a cut that was passed over.
+    fn check(&mut self, truth: &Truth, delta: &Delta) {
+        let epoch = self.inlet.epoch().unwrap();
+        assert!(self.released < Some(delta.cut), "cut {} comes after {:?}", delta.cut, self.released);
+        let passed_over = self.released.replace(delta.cut).map_or(0..0, |last| last.0 + 1..delta.cut.0);
+        let agree = |inputs: &[(Vertex, Rows)], cut| {
+            let right = inputs.iter().all(|(input, rows)| *rows == truth.rows(&input.sources, epoch, cut));
+            assert!(right, "an input is wrong at cut {cut}");
+        };
+        passed_over.for_each(|cut| agree(&self.inputs, Cut(cut)));
+        for (label, changes) in &delta.changes {
+            truth::apply(&mut self.inputs[label / RELATIONS].1, label % RELATIONS, changes);
+        }
+        agree(&self.inputs, delta.cut);
+    }
+}
+
+impl Role for Node {
+    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Stop> {
+        if let Event::Received(message) = &event {
+            self.bytes_received += message.len();
+        }
+        match &mut self.relay {
+            Some(relay) if link.dialed => relay.inlet.handle(io, link, event),
+            _ => self.outlet.handle(io, link, event),
+        }
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
+        while let Some((delta, relay)) = self.relay.as_mut().and_then(|relay| Some((relay.inlet.release()?, relay))) {
+            let (epoch, first) = (relay.inlet.epoch().unwrap(), relay.released.is_none());
+            relay.check(&self.truth.borrow(), &delta);
+            self.write(io, epoch, delta.cut, first)?;
+        }
+        let (floor, deadline) = match &mut self.relay {
+            Some(relay) => (relay.released.map(|_| relay.inlet.floor()), relay.inlet.poll(io)),
+            None => (Some(self.copy_the_truth(io)?), io.now() + TICK),
+        };
+        if let Some(floor) = floor {
+            self.outlet.stream_mut(self.me.producer).raise_floor(floor)?;
+        }
+        Ok(deadline.min(self.outlet.poll(io)?))
+    }
+}
