@@ -8,7 +8,7 @@
 //!
 //! From the bottom up:
 //! - `slots`, `table` and `codec` hold rows as words, and `store` adds the projections and aggregates of tables.
-//! - `order` and `planner` turn a plan into the `code` that `join` runs.
+//! - `split`, `order` and `planner` turn a plan into the `code` that `join` runs.
 //! - `derived` runs the strata in turn, and `ranks` keeps a cycle from supporting itself.
 //! - `program` feeds that from a program's inputs. `tenant` feeds it from `views`, through `reads`, within a `budget`.
 
@@ -25,6 +25,7 @@ mod query;
 mod ranks;
 mod reads;
 mod slots;
+mod split;
 mod store;
 mod sweep;
 mod table;

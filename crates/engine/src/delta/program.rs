@@ -8,6 +8,7 @@ use super::{
     derived::{Derived, Run},
     join::{Context, Scratch},
     planner::{self, Feed, Inputs},
+    split::split,
     store::Uncounted,
     sweep::Sweeper,
 };
@@ -28,6 +29,7 @@ impl DeltaRules {
     /// An evaluator whose inputs are empty.
     pub fn new(plan: &Plan) -> DeltaRules {
         let (mut context, mut feeds) = (Context::default(), Vec::new());
+        let plan = &split(plan);
         let derived = planner::compile(plan, Inputs::Fed(&mut feeds), &mut context.symbols, &mut Meter::unlimited());
         let mut scratch = Scratch::default();
         scratch.outputs.resize_with(plan.relations.len(), Default::default);

@@ -18,6 +18,7 @@ use super::{
     join::{Context, Scratch},
     query::{Query, Registration},
     reads::{Reader, Reads, Routes, Seat},
+    split::split,
     store::{COUNT_WORK, Uncounted},
     sweep::Sweeper,
     table::Batch,
@@ -100,7 +101,7 @@ impl Tenant {
     /// i-th input. Its first outcome is its whole answer; if that is empty, it has no outcome.
     pub fn add(&mut self, query: u64, plan: &Plan, views: &[usize]) {
         self.remove(query);
-        self.added.insert(query, Registration { plan: plan.clone(), views: views.into() });
+        self.added.insert(query, Registration { plan: split(plan), views: views.into() });
     }
 
     /// Removes a query, if there is one, with the next commit.

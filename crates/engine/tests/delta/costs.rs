@@ -31,6 +31,8 @@ fn a_small_change_costs_the_same_however_large_the_views() {
         "answer(n) :- n = max x : { step(x, _) }.",
         "answer(a) :- step(a, b), step(c, _), step(b, c).",
         "answer(a) :- step(a, _), !step(_, a).",
+        "answer(a) :- step(a, _), !step(2 * a, _).",
+        "answer(9). answer(b) :- answer(a), step(a - 1 + 1, b).",
         "answer(9). answer(b) :- answer(a), step(a, b).",
     ] {
         let work_among = |rows| {

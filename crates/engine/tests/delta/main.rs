@@ -2,6 +2,7 @@
 
 mod budgets;
 mod costs;
+mod exactness;
 mod queries;
 
 use cutwater_datalog::{Plan, compile_query, plan::Column};

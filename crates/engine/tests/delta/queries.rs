@@ -57,12 +57,12 @@ fn a_removed_query_is_silent_and_leaves_the_others_their_indexes() {
 
 #[test]
 fn a_computed_key_is_still_watched_after_its_symbol_is_freed() {
-    let rules = r#"answer(a) :- link(a, "root"), !score(cat(a, "-waived"), _)."#;
+    let rules = r#"answer(a) :- link(a, "root"), !link(cat(a, "-waived"), a)."#;
     let mut tenant = tenant_with(Budget::default(), "vm: symbol", rules);
     assert_eq!(write(&mut tenant, LINK, ["+a,root"]), ["0: +a"]);
     write(&mut tenant, LINK, (0..1000).map(|n| format!("+x{n},y")));
     write(&mut tenant, LINK, (0..1000).map(|n| format!("+z{n},y")));
-    assert_eq!(write(&mut tenant, SCORE, ["+a-waived,1"]), ["0: -a"]);
+    assert_eq!(write(&mut tenant, LINK, ["+a-waived,a"]), ["0: -a"]);
 }
 
 #[test]
