@@ -112,11 +112,8 @@ fn wire<'a>(
         match plan.inputs().find(|(_, input)| input.name == *name.get_ref()) {
             Some((id, input)) => wired.inputs.push((id, union(&found, &input.name, &input.columns, report))),
             None => {
-                let help = if plan.relations.iter().any(|relation| relation.name == *name.get_ref()) {
-                    format!("add `.input {name}` to its rules")
-                } else {
-                    suggest(name.get_ref(), plan.inputs().map(|(_, input)| input.name.as_str()))
-                };
+                let choices = suggest(name.get_ref(), plan.inputs().map(|(_, input)| input.name.as_str()));
+                let help = format!("only its `.input` relations can be fed; {choices}");
                 report.error(name.span(), format!("`{}` has no input `{name}`", program.name), help);
             }
         }

@@ -98,10 +98,11 @@ impl<'a> Offer<'a> {
     }
 
     fn hint(&self, missing: &str) -> String {
-        if self.relations.unwrap_or_default().iter().any(|relation| relation.name == missing) {
-            return format!("a program offers only its outputs: add `.output {missing}` to its rules");
+        let choices = suggest(missing, self.relations().map(|(_, relation)| relation.name.as_str()));
+        match self.producer {
+            Producer::Program(_) => format!("a program offers only its `.output` relations; {choices}"),
+            _ => choices,
         }
-        suggest(missing, self.relations().map(|(_, relation)| relation.name.as_str()))
     }
 }
 
