@@ -1,0 +1,247 @@
+//! The streams that an evaluator reads: the registry, and each view through an inlet of its own.
+//!
+//! Views are not multiplexed with one another here, because a view that lags must delay only the tenants that read it.
+//! Each is taken as fast as it comes, and divided among the tenants, for whom it then waits in the backlog.
+//!
+//! The evaluator starts at one cut: the registry's first or the floor, whichever is later. Every view can be had there.
+
+use std::{collections::HashMap, sync::Arc};
+
+use cutwater_log::registry;
+use cutwater_network::{Audience, Layout, Network, Producer, Shard, ViewId};
+use cutwater_rows::{Changes, ChangesBuilder, Value};
+use cutwater_shell::{Event, Io, Job, Link, Moment, NodeId, Stop};
+use cutwater_stream::{Cut, Delta, Epoch, Inlet, Input, Selection};
+
+use super::{spool::ENTRY_BYTES, tenants::Tenants};
+
+/// How much of one stream is taken before the tenants have their turn: this many deltas, or this many bytes of them.
+const ROUND_DELTAS: usize = 32;
+const ROUND_BYTES: usize = 256 << 10;
+
+pub(super) struct Feeds {
+    network: Arc<Network>,
+    layout: Arc<Layout>,
+    me: NodeId,
+    shard: Shard,
+    registry: Feed,
+    views: Vec<ViewFeed>,
+    start: Option<(Epoch, Cut)>,
+}
+
+struct Feed {
+    inlet: Inlet,
+    /// Whether the inlet may have something to release.
+    stirred: bool,
+    /// When the inlet is to be polled.
+    due: Moment,
+}
+
+struct ViewFeed {
+    view: ViewId,
+    feed: Feed,
+    /// The cut at which its snapshot is needed, until that has come.
+    awaited: Option<Cut>,
+    /// A large delta that is being divided.
+    dividing: Option<Job<(Cut, Vec<Share>)>>,
+}
+
+/// What one delta of a view holds for one tenant, or for all.
+pub(super) struct Share {
+    /// `None` for a public view.
+    pub(super) tenant: Option<Box<[u8]>>,
+    pub(super) changes: Vec<Changes>,
+    /// Inserts less deletes.
+    pub(super) growth: i64,
+}
+
+/// To whom the rows of a view belong, at this evaluator.
+#[derive(Clone, Copy)]
+enum Owner {
+    NamedIn(usize),
+    Everyone,
+    Operator,
+}
+
+impl Feeds {
+    pub(super) fn new(network: Arc<Network>, layout: Arc<Layout>, me: NodeId, shard: Shard) -> Self {
+        let wanted = registry::selections(shard, 0).map(|selection| (Producer::Registry, selection));
+        let registry = Feed::new(Inlet::new(Input::gather(&layout, me, wanted)));
+        Feeds { network, layout, me, shard, registry, views: Vec::new(), start: None }
+    }
+
+    /// The epoch, and the cut at which the evaluator started, once the registry has been loaded.
+    pub(super) fn start(&self) -> Option<(Epoch, Cut)> {
+        self.start
+    }
+
+    /// The floor.
+    pub(super) fn floor(&self) -> Cut {
+        self.registry.inlet.floor()
+    }
+
+    /// The producer for which a view, or else the registry, waits; `None` if it is the evaluator that is behind.
+    pub(super) fn waiting_for(&self, view: Option<ViewId>) -> Option<Producer> {
+        let feed = self.views.iter().find(|open| Some(open.view) == view).map_or(&self.registry, |open| &open.feed);
+        (!feed.stirred).then(|| feed.inlet.slowest())
+    }
+
+    /// Whether [`Feeds::take`] may find more.
+    pub(super) fn has_more(&self) -> bool {
+        self.registry.stirred || self.views.iter().any(|open| open.feed.stirred && open.dividing.is_none())
+    }
+
+    /// Follows a view from a cut on, unless it is followed already.
+    pub(super) fn open(&mut self, view: ViewId, cut: Cut, tenants: &mut Tenants) {
+        let Some((epoch, _)) = self.start.filter(|_| self.views.iter().all(|open| open.view != view)) else { return };
+        let owner = self.owner(view);
+        let shard = if let Owner::NamedIn(column) = owner { Some((column, self.shard)) } else { None };
+        let from = self.network.views[view.0].from.iter();
+        let wanted = from.map(|from| (from.producer, Selection { relation: from.relation, label: 0, tenants: shard }));
+        let inlet = Inlet::resuming(Input::gather(&self.layout, self.me, wanted), Some((epoch, cut)));
+        self.views.push(ViewFeed { view, feed: Feed::new(inlet), awaited: Some(cut), dividing: None });
+        tenants.expect_view(view, matches!(owner, Owner::Everyone));
+    }
+
+    /// Takes an event on a link of `Service::Stream`.
+    pub(super) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Stop> {
+        let Some(feed) = self.feeds().find(|feed| feed.inlet.owns(link)) else { return Ok(()) };
+        (feed.stirred, feed.due) = (true, Moment::START);
+        feed.inlet.handle(io, link, event)
+    }
+
+    /// Hands the tenants one round's worth of each stream.
+    pub(super) fn take(&mut self, io: &mut dyn Io, tenants: &mut Tenants) -> Result<(), Stop> {
+        for delta in self.registry.release_round() {
+            let start = self.start.unwrap_or_else(|| self.begin(delta.cut, tenants));
+            tenants.take_registry(start, delta);
+        }
+        let Some((epoch, _)) = self.start else { return Ok(()) };
+        for index in 0..self.views.len() {
+            let owner = self.owner(self.views[index].view);
+            self.views[index].take(io, epoch, owner, tenants)?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the subscriptions going.
+    pub(super) fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        let mut deadline = Moment::NEVER;
+        for feed in self.feeds() {
+            if feed.due <= io.now() {
+                feed.due = feed.inlet.poll(io);
+            }
+            deadline = deadline.min(feed.due);
+        }
+        deadline
+    }
+
+    fn begin(&mut self, first: Cut, tenants: &mut Tenants) -> (Epoch, Cut) {
+        // No query exists at cut 0, so starting after it loses nothing and leaves a cut before every registration.
+        let start =
+            (self.registry.inlet.epoch().expect("known by the first release"), first.max(self.floor()).max(Cut(1)));
+        tracing::info!(cut = %start.1, "starts");
+        self.start = Some(start);
+        // The operator's evaluator would hold every row of the cluster, so it opens only the views that its queries read.
+        for view in (0..self.network.views.len()).map(ViewId) {
+            if !matches!(self.owner(view), Owner::Operator) {
+                self.open(view, start.1, tenants);
+            }
+        }
+        start
+    }
+
+    fn owner(&self, view: ViewId) -> Owner {
+        match (self.shard, self.network.views[view.0].audience) {
+            (Shard::Operator, _) | (_, Audience::Operator) => Owner::Operator,
+            (_, Audience::Tenant { column }) => Owner::NamedIn(column),
+            (_, Audience::Public) => Owner::Everyone,
+        }
+    }
+
+    fn feeds(&mut self) -> impl Iterator<Item = &mut Feed> {
+        std::iter::once(&mut self.registry).chain(self.views.iter_mut().map(|open| &mut open.feed))
+    }
+}
+
+impl Feed {
+    fn new(inlet: Inlet) -> Self {
+        Feed { inlet, stirred: false, due: Moment::START }
+    }
+
+    /// The deltas of one round. Only the last can be larger than `ROUND_BYTES`.
+    fn release_round(&mut self) -> Vec<Delta> {
+        let (mut deltas, mut bytes) = (Vec::new(), 0);
+        while self.stirred && deltas.len() < ROUND_DELTAS && bytes <= ROUND_BYTES {
+            let delta = self.inlet.release();
+            (self.stirred, self.due) = (delta.is_some(), Moment::START);
+            bytes += delta.as_ref().map_or(0, size);
+            deltas.extend(delta);
+        }
+        deltas
+    }
+}
+
+impl ViewFeed {
+    fn take(&mut self, io: &mut dyn Io, epoch: Epoch, owner: Owner, tenants: &mut Tenants) -> Result<(), Stop> {
+        if let Some(job) = &mut self.dividing {
+            let Some((cut, shares)) = job.finished() else { return Ok(()) };
+            self.dividing = None;
+            tenants.take_view(self.view, cut, shares);
+        }
+        for delta in self.feed.release_round() {
+            let cut = delta.cut;
+            if self.awaited.take().is_some_and(|awaited| (Some(epoch), awaited) != (self.feed.inlet.epoch(), cut)) {
+                return Err(Stop::new(
+                    "a view is of another epoch than the registry, or the floor has passed its start",
+                ));
+            }
+            if size(&delta) > ROUND_BYTES {
+                self.dividing = Some(Job::start(io, move || (cut, divide(delta, owner))));
+            } else {
+                tenants.take_view(self.view, cut, divide(delta, owner));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn size(delta: &Delta) -> usize {
+    delta.changes.iter().map(|(_, changes)| changes.size()).sum()
+}
+
+/// Gives each row to its owner. The shares are in the order of their first rows, and hold nothing of the delta's buffers.
+fn divide(delta: Delta, owner: Owner) -> Vec<Share> {
+    let (mut shares, mut places) = (Vec::<(Share, ChangesBuilder)>::new(), HashMap::new());
+    let mut last = None;
+    for (sign, row) in delta.changes.iter().flat_map(|(_, changes)| changes.iter()) {
+        let tenant = match owner {
+            Owner::NamedIn(column) => match row.values().nth(column) {
+                Some(Value::Symbol(tenant)) => Some(tenant),
+                _ => panic!("a row of a view names no tenant"),
+            },
+            Owner::Everyone => None,
+            Owner::Operator => Some(Shard::OPERATOR.as_bytes()),
+        };
+        let place = match last {
+            Some((same, place)) if same == tenant => place,
+            _ => *places.entry(tenant).or_insert_with(|| {
+                let share = Share { tenant: tenant.map(Box::from), changes: Vec::new(), growth: 0 };
+                shares.push((share, ChangesBuilder::default()));
+                shares.len() - 1
+            }),
+        };
+        last = Some((tenant, place));
+        let (share, rest) = &mut shares[place];
+        if rest.size() >= ENTRY_BYTES {
+            share.changes.push(rest.finish());
+        }
+        rest.push(sign, row);
+        share.growth += sign.count();
+    }
+    let finish = |(mut share, mut rest): (Share, ChangesBuilder)| {
+        share.changes.push(rest.finish());
+        share
+    };
+    shares.into_iter().map(finish).collect()
+}

@@ -1,0 +1,160 @@
+//! The query evaluator: keeps the answers of one shard of tenants up to date, and serves them to gateways.
+//!
+//! ```text
+//!   registry ─┐                     ┌─ turn, here or aside ─┐
+//!   view ─────┼─▶ feeds ─▶ backlog ─┴─────── tenants ───────┴─▶ history ─▶ watches ══▶ gateways
+//!   view ─────┘            (spool)              │               (spool)
+//!                                               └─▶ registrar ══▶ failures and saved answers, to the registry
+//! ```
+//!
+//! Each tenant moves through the cuts at its own pace, so a lagging view, a storm or a runaway query delays only those whom
+//! it concerns. The diffs are a function of the logs alone, so the copies of an evaluator are interchangeable.
+//!
+//! The disk is only room for what does not fit in memory. At each start it is emptied, and all is rebuilt from the floor.
+
+mod backlog;
+mod feeds;
+mod news;
+mod registrar;
+mod spool;
+mod tenant;
+mod tenants;
+mod turn;
+mod watcher;
+mod watches;
+
+use std::sync::Arc;
+
+pub use cutwater_engine::Budget;
+use cutwater_log::{Progress, Report, Reporter};
+use cutwater_network::{Duty, Layout, Network, ViewId};
+use cutwater_shell::{Event, Io, Link, Moment, NodeId, Role, Service, Stop};
+
+use self::{
+    feeds::Feeds,
+    news::{Asker, News, Recalled},
+    registrar::Registrar,
+    tenants::Tenants,
+    watches::Watches,
+};
+use crate::watch::{HEARTBEAT, Heartbeat};
+
+/// One copy of a query evaluator.
+pub struct QueryEvaluator {
+    feeds: Feeds,
+    tenants: Tenants,
+    watches: Watches,
+    registrar: Registrar,
+    reporter: Reporter,
+    views: usize,
+    next_beat: Moment,
+    next_report: Moment,
+}
+
+impl QueryEvaluator {
+    /// The evaluator that the layout says `me` is. Each of its tenants has the budget.
+    pub fn new(
+        io: &mut dyn Io,
+        network: Arc<Network>,
+        layout: Arc<Layout>,
+        me: NodeId,
+        budget: Budget,
+    ) -> Result<Self, Stop> {
+        let Duty::Query { shard, .. } = layout.node(me).duty else {
+            return Err(Stop::new("this is no query evaluator"));
+        };
+        spool::clear(&*io.disk())?;
+        Ok(QueryEvaluator {
+            views: network.views.len(),
+            tenants: Tenants::new(io, network.clone(), budget),
+            watches: Watches::default(),
+            registrar: Registrar::new(io, layout.clone()),
+            reporter: Reporter::new(&layout),
+            feeds: Feeds::new(network, layout, me, shard),
+            next_beat: Moment::START,
+            next_report: Moment::START,
+        })
+    }
+
+    /// Passes on what has happened. This comes before any watch is served, so that an ending is never behind progress.
+    fn spread_news(&mut self, io: &mut dyn Io) {
+        let QueryEvaluator { feeds, tenants, watches, registrar, .. } = self;
+        for news in std::mem::take(&mut tenants.news) {
+            match news {
+                News::Changed(query) => watches.changed(query),
+                News::Ended(query) => {
+                    watches.ended(io, query, tenants);
+                    registrar.forget(query);
+                }
+                News::GaveUp { tenant, query, reason } => registrar.fail(&tenant, query, reason),
+                News::Sealed(unsaved) => registrar.seal(unsaved),
+                News::Reads(view, cut) => feeds.open(view, cut, tenants),
+                News::Reached(key) => watches.granted(io.now(), key, None),
+                News::Recalled(recalled @ Recalled { asker: Asker::Watch(key), .. }) => {
+                    watches.granted(io.now(), key, Some(recalled));
+                }
+                News::Recalled(Recalled { asker: Asker::Save(query, wished), cut, parts }) => {
+                    registrar.save(query, wished, cut, &parts);
+                }
+            }
+        }
+    }
+
+    fn heartbeat(&self) -> Heartbeat {
+        // Having taken the snapshots is of no use to a gateway while tenants are still working through them.
+        let Some((epoch, _)) = self.feeds.start().filter(|&(_, start)| !self.tenants.is_busy_before(start)) else {
+            return Heartbeat::default();
+        };
+        let backlog = &self.tenants.backlog;
+        let views = (0..self.views).map(|view| backlog.upper(ViewId(view)));
+        Heartbeat { epoch: Some(epoch), streams: std::iter::once(Some(backlog.registry)).chain(views).collect() }
+    }
+
+    /// The evaluator's lag is that of its streams. One busy tenant holds the floor, but must not have writes refused.
+    fn report(&mut self, io: &mut dyn Io) -> Result<Report, Stop> {
+        let survey = self.tenants.survey(io)?;
+        let (taken, stream) = self.tenants.backlog.slowest();
+        let progress = |((epoch, _), cut)| Progress { epoch, cut, needs: survey.slowest.unwrap_or(cut).min(cut) };
+        let progress = self.feeds.start().zip(taken).map(progress);
+        let counters = survey.counters.into_iter().chain([("watches", self.watches.len() as u64)]);
+        let counters = counters.map(|(name, value)| (name.to_owned(), value)).collect();
+        Ok(Report { progress, waiting_for: self.feeds.waiting_for(stream), counters })
+    }
+}
+
+impl Role for QueryEvaluator {
+    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Stop> {
+        match link.service {
+            Service::Stream if link.dialed => self.feeds.handle(io, link, event)?,
+            Service::Log if link.dialed => self.registrar.handle(io, link, event)?,
+            Service::Report if link.dialed => self.reporter.handle(link, &event),
+            Service::Watch => self.watches.handle(link, event, &mut self.tenants)?,
+            _ => io.close(link),
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
+        if self.tenants.is_between_rounds() {
+            self.feeds.take(io, &mut self.tenants)?;
+            self.tenants.raise_floor(self.feeds.floor());
+        }
+        self.tenants.poll(io)?;
+        self.spread_news(io);
+        let mut deadline = self.feeds.poll(io).min(self.registrar.poll(io, &mut self.tenants));
+        if let Some(start) = self.feeds.start() {
+            deadline = deadline.min(self.watches.poll(io, start, &mut self.tenants)?);
+        }
+        if io.now() >= self.next_beat {
+            self.next_beat = io.now() + HEARTBEAT;
+            self.watches.beat(io, self.heartbeat());
+        }
+        if io.now() >= self.next_report {
+            let report = self.report(io)?;
+            self.next_report = self.reporter.poll(io, || report);
+        }
+        let is_spilling = self.tenants.backlog.spool.spill()? | self.tenants.history.spill()?;
+        let has_more = is_spilling || self.tenants.has_more() || self.feeds.has_more();
+        Ok(if has_more { Moment::START } else { deadline.min(self.next_beat).min(self.next_report) })
+    }
+}

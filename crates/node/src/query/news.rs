@@ -1,0 +1,67 @@
+//! What can be asked of the tenants, and what they tell: all that joins them to the watches and to the registrar.
+
+use std::sync::Arc;
+
+use cutwater_network::ViewId;
+use cutwater_rows::{Changes, Sign};
+use cutwater_stream::{Cut, Position};
+
+use super::tenant::TenantId;
+use crate::watch::WatchId;
+
+/// A watch, with the serial of its link.
+pub(super) type WatchKey = (u64, WatchId);
+
+/// Who waits for a tenant to reach a cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Asker {
+    Watch(WatchKey),
+    /// The saving of a query's answer at a cut.
+    Save(Position, Cut),
+}
+
+/// What it then wants. A wish for a query that has ended is dropped.
+pub(super) enum Wish {
+    /// Only to be told.
+    Notice,
+    /// These answers at the tenant's cut.
+    Latest(Arc<[Position]>),
+    /// These answers at the cut waited for, or at the start of their history if that is later; less some earlier answers
+    /// of the same queries, if any are given.
+    Past(Arc<[Position]>, Vec<Changes>),
+}
+
+/// Something that has happened.
+pub(super) enum News {
+    /// A query's history has grown.
+    Changed(Position),
+    /// A query has been deleted or given up.
+    Ended(Position),
+    /// This evaluator has given a query up, and the registry has yet to hear of it.
+    GaveUp { tenant: Arc<str>, query: Position, reason: String },
+    /// The answers of these queries at these cuts are to be saved, in place of any named before.
+    Sealed(Vec<(TenantId, Position, Cut)>),
+    /// A query that starts at this cut reads this view.
+    Reads(ViewId, Cut),
+    /// The cut of a [`Wish::Notice`] has been reached.
+    Reached(WatchKey),
+    /// Any other wish has come true.
+    Recalled(Recalled),
+}
+
+/// The rows that were wished for.
+pub(super) struct Recalled {
+    pub(super) asker: Asker,
+    pub(super) cut: Cut,
+    /// By query, the inserts before the deletes. None is empty.
+    pub(super) parts: Vec<Part>,
+}
+
+/// All rows of one query that have one sign.
+pub(super) struct Part {
+    /// An index into the wish's queries.
+    pub(super) query: usize,
+    pub(super) sign: Sign,
+    /// Shared by all who wished for the same answer.
+    pub(super) rows: Arc<Changes>,
+}

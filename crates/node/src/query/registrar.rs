@@ -1,0 +1,142 @@
+//! What an evaluator writes to the registry: the queries that it gave up, and answers that the floor is about to pass.
+//!
+//! Every copy writes the same, and writing it twice does no harm. So nothing is remembered across a restart, and each
+//! command is simply sent until it is done or is no longer needed.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use cutwater_log::{
+    Client,
+    protocol::{Command, PAGE_BYTES, QueryId, Reply, Request},
+};
+use cutwater_network::Layout;
+use cutwater_rows::Changes;
+use cutwater_shell::{Event, Io, Link, Moment, Stop};
+use cutwater_stream::{Cut, Position};
+
+use super::{
+    news::{Asker, Part, Wish},
+    tenant::{Query, TenantId},
+    tenants::Tenants,
+};
+
+/// How many answers are being saved at once, each a page at a time.
+const SAVES: usize = 16;
+/// How long a command may go unanswered.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// The wait before a command is sent again.
+const RETRY: Duration = Duration::from_millis(200);
+
+pub(super) struct Registrar {
+    client: Client<Errand>,
+    /// What is to be sent, and when.
+    errands: VecDeque<(Moment, Errand)>,
+    /// The answers that wait to be saved.
+    unsaved: Vec<(TenantId, Position, Cut)>,
+    /// Those that have been wished for.
+    wished: BTreeMap<(Position, Cut), TenantId>,
+    /// How many are being sent.
+    sending: usize,
+}
+
+enum Errand {
+    Fail(Command),
+    Save(Save),
+}
+
+struct Save {
+    tenant: TenantId,
+    query: Position,
+    cut: Cut,
+    total: u64,
+    page: Changes,
+    rest: Changes,
+}
+
+impl Registrar {
+    pub(super) fn new(io: &mut dyn Io, layout: Arc<Layout>) -> Self {
+        let client = Client::new(io, layout);
+        Registrar { client, errands: VecDeque::new(), unsaved: Vec::new(), wished: BTreeMap::new(), sending: 0 }
+    }
+
+    /// Takes an event on a link of `Service::Log`.
+    pub(super) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Stop> {
+        self.client.handle(io, link, event)
+    }
+
+    /// Logs that a query was given up.
+    pub(super) fn fail(&mut self, tenant: &str, query: Position, reason: String) {
+        tracing::info!(tenant, query = query.0, reason, "gives up a query");
+        let command = Command::Fail { tenant: tenant.to_owned(), id: QueryId(query.0), reason };
+        self.errands.push_front((Moment::START, Errand::Fail(command)));
+    }
+
+    /// Saves the answers of these queries at these cuts.
+    pub(super) fn seal(&mut self, unsaved: Vec<(TenantId, Position, Cut)>) {
+        self.unsaved = unsaved;
+    }
+
+    /// A query has ended, so its answer will not come.
+    pub(super) fn forget(&mut self, query: Position) {
+        self.wished.retain(|&(wished, _), _| wished != query);
+    }
+
+    /// The answer that was wished for at `cut` has come, as of `recalled`.
+    pub(super) fn save(&mut self, query: Position, cut: Cut, recalled: Cut, parts: &[Part]) {
+        // If the history no longer reaches the cut, the floor has passed it, which it does only once the answer is saved.
+        let Some(tenant) = self.wished.remove(&(query, cut)).filter(|_| recalled == cut) else { return };
+        let mut rest = parts.first().map(|part| Changes::clone(&part.rows)).unwrap_or_default();
+        let (total, page) = (rest.iter().count() as u64, rest.split_front(PAGE_BYTES));
+        self.sending += 1;
+        self.errands.push_front((Moment::START, Errand::Save(Save { tenant, query, cut, total, page, rest })));
+    }
+
+    pub(super) fn poll(&mut self, io: &mut dyn Io, tenants: &mut Tenants) -> Moment {
+        while let Some((_, errand)) = self.errands.pop_front_if(|(due, _)| *due <= io.now()) {
+            match errand.command(tenants) {
+                Some(command) => self.client.submit(io, errand, Request::Change(command), PATIENCE),
+                None => self.sending -= 1,
+            }
+        }
+        let deadline = self.client.poll(io);
+        while let Some((errand, reply)) = self.client.take_reply() {
+            match (errand, reply) {
+                (Errand::Fail(_), Reply::Done) => {}
+                (Errand::Save(save), Reply::Done) if save.rest.is_empty() => self.sending -= 1,
+                (Errand::Save(mut save), Reply::Done) => {
+                    save.page = save.rest.split_front(PAGE_BYTES);
+                    self.errands.push_front((Moment::START, Errand::Save(save)));
+                }
+                (errand, _) => self.errands.push_back((io.now() + RETRY, errand)),
+            }
+        }
+        while let Some((tenant, query, cut)) = self.unsaved.pop_if(|_| self.wished.len() + self.sending < SAVES) {
+            if is_unsaved(tenants, tenant, query, cut) {
+                self.wished.insert((query, cut), tenant);
+                tenants.wish(tenant, cut, Asker::Save(query, cut), Wish::Past([query].into(), Vec::new()));
+            }
+        }
+        deadline.min(self.errands.front().map_or(Moment::NEVER, |&(due, _)| due))
+    }
+}
+
+impl Errand {
+    /// What to send; `None` for a save that is no longer needed.
+    fn command(&self, tenants: &Tenants) -> Option<Command> {
+        match *self {
+            Errand::Fail(ref command) => Some(command.clone()),
+            Errand::Save(Save { tenant, query, cut, total, ref page, .. }) => {
+                let name = &tenants.get(tenant).filter(|_| is_unsaved(tenants, tenant, query, cut))?.name;
+                Some(Command::Save { tenant: name.to_string(), id: QueryId(query.0), cut, rows: page.clone(), total })
+            }
+        }
+    }
+}
+
+fn is_unsaved(tenants: &Tenants, tenant: TenantId, query: Position, cut: Cut) -> bool {
+    tenants.query(tenant, query).and_then(Query::unsaved) == Some(cut)
+}

@@ -1,0 +1,304 @@
+//! The spool: many queues of rows, each in the order of its cuts, that together take only so much memory.
+//!
+//! What a held-back tenant has yet to apply, and every answer's history, can be far larger than memory, but most of it is
+//! read at once or never. So a queue's newest entries stay in memory until the spool is full, and then go as blocks into
+//! segment files that all queues share. A segment is removed with the last block in it.
+//!
+//! Once [`Spool::spill`] has caught up, at most `RESIDENT_BYTES` are in memory, besides a few words for each block.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    ops::Bound::{Excluded, Unbounded},
+    sync::{Arc, Weak},
+};
+
+use bytes::{Buf, BufMut, Bytes};
+use cutwater_rows::Changes;
+use cutwater_shell::{Disk, File, record};
+use cutwater_stream::Cut;
+
+/// An entry should end with the row that takes it to this size.
+pub(super) const ENTRY_BYTES: usize = 24 << 10;
+const RESIDENT_BYTES: usize = 8 << 20;
+/// What an entry in memory counts for beyond its rows.
+const OVERHEAD_BYTES: usize = 80;
+/// A block ends with the entry that takes it to this size. It is small, as a block is read whole for any entry of it.
+const BLOCK_BYTES: usize = 8 << 10;
+/// How much is written before the node attends to anything else.
+const SPILL_BYTES: usize = 1 << 20;
+const SEGMENT_BYTES: u64 = 16 << 20;
+const SUFFIX: &str = ".spool";
+
+/// Removes the segments of an earlier life.
+pub(super) fn clear(disk: &dyn Disk) -> io::Result<()> {
+    disk.list()?.iter().filter(|name| name.ends_with(SUFFIX)).try_for_each(|name| disk.remove(name))
+}
+
+/// An entry's place in its queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Mark {
+    pub(super) cut: Cut,
+    part: u32,
+}
+
+impl Mark {
+    /// The place of a cut's first entry.
+    pub(super) fn start(cut: Cut) -> Mark {
+        Mark { cut, part: 0 }
+    }
+
+    /// The place of the same cut's next entry.
+    pub(super) fn next(self) -> Mark {
+        Mark { part: self.part + 1, ..self }
+    }
+}
+
+type Entry = (Mark, Changes);
+
+pub(super) struct Spool<K> {
+    disk: Arc<dyn Disk>,
+    /// What the names of its files start with.
+    name: &'static str,
+    /// None is empty.
+    queues: BTreeMap<K, Queue>,
+    resident: usize,
+    /// The queue that was spilled last. They take turns, so that each has had time to gather a worthwhile block.
+    spilled: Option<K>,
+    open: Weak<Segment>,
+    segments: u64,
+}
+
+#[derive(Default)]
+struct Queue {
+    blocks: VecDeque<Block>,
+    tail: VecDeque<Entry>,
+    resident: usize,
+}
+
+#[derive(Clone)]
+struct Block {
+    segment: Arc<Segment>,
+    offset: u32,
+    length: u32,
+    first: Cut,
+    last: Mark,
+}
+
+struct Segment {
+    disk: Arc<dyn Disk>,
+    name: String,
+    file: Arc<dyn File>,
+}
+
+impl Drop for Segment {
+    fn drop(&mut self) {
+        if let Err(error) = self.disk.remove(&self.name) {
+            tracing::warn!(file = self.name, %error, "a spent segment stays until the next start");
+        }
+    }
+}
+
+impl<K: Copy + Ord> Spool<K> {
+    pub(super) fn new(disk: Arc<dyn Disk>, name: &'static str) -> Self {
+        Spool { disk, name, queues: BTreeMap::new(), resident: 0, spilled: None, open: Weak::new(), segments: 0 }
+    }
+
+    /// Adds an entry, of the queue's last cut or a later one.
+    pub(super) fn push(&mut self, key: K, cut: Cut, rows: Changes) {
+        let queue = self.queues.entry(key).or_default();
+        let last = queue.tail.back().map(|entry| entry.0).or(queue.blocks.back().map(|block| block.last));
+        assert!(last.is_none_or(|last| last.cut <= cut), "rows of cut {cut} after those of a later one");
+        let mark = last.filter(|last| last.cut == cut).map_or(Mark::start(cut), Mark::next);
+        queue.resident += weight(&rows);
+        self.resident += weight(&rows);
+        queue.tail.push_back((mark, rows));
+    }
+
+    /// The first entry at or after a place.
+    pub(super) fn next(&self, key: K, from: Mark) -> io::Result<Option<Entry>> {
+        let Some(queue) = self.queues.get(&key) else { return Ok(None) };
+        match queue.blocks_from(from).next() {
+            Some(block) => Ok(block.read()?.find(|entry| entry.0 >= from)),
+            None => Ok(queue.tail_from(from).next().cloned()),
+        }
+    }
+
+    /// The first cut from `from` on that has an entry.
+    pub(super) fn next_cut(&self, key: K, from: Cut) -> io::Result<Option<Cut>> {
+        let from = Mark::start(from);
+        match self.queues.get(&key).and_then(|queue| queue.blocks_from(from).next()) {
+            Some(block) if block.first >= from.cut => Ok(Some(block.first)),
+            _ => Ok(self.next(key, from)?.map(|entry| entry.0.cut)),
+        }
+    }
+
+    /// The cut with which the entries from `from` on come to about this size, if they do.
+    pub(super) fn horizon(&self, key: K, from: Cut, bytes: usize) -> Option<Cut> {
+        let (queue, from, mut sum) = (self.queues.get(&key)?, Mark::start(from), 0);
+        let blocks = queue.blocks_from(from).map(|block| (block.last, block.length as usize));
+        let mut sizes = blocks.chain(queue.tail_from(from).map(|(mark, rows)| (*mark, weight(rows))));
+        let full = sizes.find(|&(_, size)| {
+            sum += size;
+            sum >= bytes
+        });
+        full.map(|(mark, _)| mark.cut)
+    }
+
+    /// The entries of some cuts, which can be read on any thread, whatever then becomes of the queue.
+    pub(super) fn extract(&self, key: K, from: Cut, through: Cut) -> Extract {
+        let mut extract = Extract { from, through, ..Extract::default() };
+        if let Some(queue) = self.queues.get(&key) {
+            let from = Mark::start(from);
+            extract.blocks.extend(queue.blocks_from(from).take_while(|block| block.first <= through).cloned());
+            extract.tail.extend(queue.tail_from(from).take_while(|entry| entry.0.cut <= through).cloned());
+        }
+        extract
+    }
+
+    /// Drops the entries up to a cut, except those that share a block with later ones. Returns the last cut that lost any.
+    pub(super) fn drop_through(&mut self, key: K, cut: Cut) -> Option<Cut> {
+        let (queue, mut lost) = (self.queues.get_mut(&key)?, None);
+        while let Some(block) = queue.blocks.pop_front_if(|block| block.last.cut <= cut) {
+            lost = Some(block.last.cut);
+        }
+        while let Some((mark, rows)) = queue.tail.pop_front_if(|entry| entry.0.cut <= cut) {
+            queue.resident -= weight(&rows);
+            self.resident -= weight(&rows);
+            lost = Some(mark.cut);
+        }
+        if queue.blocks.is_empty() && queue.tail.is_empty() {
+            self.queues.remove(&key);
+        }
+        lost
+    }
+
+    /// Drops a whole queue.
+    pub(super) fn remove(&mut self, key: K) {
+        self.resident -= self.queues.remove(&key).map_or(0, |queue| queue.resident);
+    }
+
+    /// If too much is in memory, moves some of it to disk. Returns whether there is more to move.
+    pub(super) fn spill(&mut self) -> io::Result<bool> {
+        if self.resident <= RESIDENT_BYTES {
+            return Ok(false);
+        }
+        let (segment, mut out) = (self.open_segment()?, Vec::new());
+        let worthwhile = self.resident / self.queues.len();
+        let after = self.spilled.take().map_or(Unbounded, Excluded);
+        for (&key, queue) in self.queues.range_mut((after, Unbounded)).filter(|(_, queue)| queue.resident >= worthwhile)
+        {
+            while !queue.tail.is_empty() && out.len() < SPILL_BYTES {
+                self.resident -= queue.write_block(&segment, &mut out);
+            }
+            queue.tail.shrink_to(2 * queue.tail.len());
+            if out.len() >= SPILL_BYTES {
+                self.spilled = Some(key);
+                break;
+            }
+        }
+        segment.file.append(&out)?;
+        Ok(self.resident > RESIDENT_BYTES)
+    }
+
+    fn open_segment(&mut self) -> io::Result<Arc<Segment>> {
+        if let Some(segment) = self.open.upgrade().filter(|segment| segment.file.size() < SEGMENT_BYTES) {
+            return Ok(segment);
+        }
+        self.segments += 1;
+        let name = format!("{}-{}{SUFFIX}", self.name, self.segments);
+        let segment = Arc::new(Segment { file: self.disk.open(&name)?, disk: self.disk.clone(), name });
+        self.open = Arc::downgrade(&segment);
+        Ok(segment)
+    }
+}
+
+fn weight(rows: &Changes) -> usize {
+    OVERHEAD_BYTES + rows.size()
+}
+
+impl Queue {
+    fn blocks_from(&self, from: Mark) -> impl Iterator<Item = &Block> {
+        self.blocks.range(self.blocks.partition_point(|block| block.last < from)..)
+    }
+
+    fn tail_from(&self, from: Mark) -> impl Iterator<Item = &Entry> {
+        self.tail.range(self.tail.partition_point(|entry| entry.0 < from)..)
+    }
+
+    /// Moves the oldest entries of the tail into `out`, which is to be appended to the segment. Returns the memory freed.
+    fn write_block(&mut self, segment: &Arc<Segment>, out: &mut Vec<u8>) -> usize {
+        let (first, mut payload, mut freed) = (self.tail[0].0, Vec::new(), 0);
+        let mut last = first;
+        while let Some((mark, rows)) = self.tail.pop_front_if(|_| payload.len() < BLOCK_BYTES) {
+            payload.put_u64_le(mark.cut.0);
+            payload.put_u32_le(mark.part);
+            payload.put_u32_le(rows.size() as u32);
+            payload.put_slice(rows.as_bytes());
+            (last, freed) = (mark, freed + weight(&rows));
+        }
+        let start = out.len();
+        record::put(out, &payload);
+        let (offset, length) = (segment.file.size() as u32 + start as u32, (out.len() - start) as u32);
+        self.blocks.push_back(Block { segment: segment.clone(), offset, length, first: first.cut, last });
+        self.resident -= freed;
+        freed
+    }
+}
+
+impl Block {
+    fn read(&self) -> io::Result<impl Iterator<Item = Entry> + use<>> {
+        let mut rest: Bytes = record::read(&*self.segment.file, self.offset.into(), self.length as usize)?;
+        Ok(std::iter::from_fn(move || {
+            rest.has_remaining().then(|| {
+                let mark = Mark { cut: Cut(rest.get_u64_le()), part: rest.get_u32_le() };
+                let size = rest.get_u32_le() as usize;
+                (mark, Changes::from_bytes(rest.split_to(size)))
+            })
+        }))
+    }
+}
+
+/// Some entries of one queue, read a block at a time.
+#[derive(Default)]
+pub(super) struct Extract {
+    from: Cut,
+    through: Cut,
+    /// What has been read, and comes before the blocks.
+    ahead: VecDeque<Entry>,
+    blocks: VecDeque<Block>,
+    tail: VecDeque<Entry>,
+}
+
+impl Extract {
+    /// About how many bytes are left.
+    pub(super) fn size(&self) -> usize {
+        let resident = self.ahead.iter().chain(&self.tail).map(|(_, rows)| weight(rows));
+        resident.chain(self.blocks.iter().map(|block| block.length as usize)).sum()
+    }
+
+    /// The cut of the next entry.
+    pub(super) fn peek(&mut self) -> io::Result<Option<Cut>> {
+        while self.ahead.is_empty() {
+            let Some(block) = self.blocks.pop_front() else {
+                std::mem::swap(&mut self.ahead, &mut self.tail);
+                break;
+            };
+            self.ahead.extend(block.read()?.filter(|entry| (self.from..=self.through).contains(&entry.0.cut)));
+        }
+        Ok(self.ahead.front().map(|entry| entry.0.cut))
+    }
+
+    /// Hands over the entries up to a cut.
+    pub(super) fn drain_through(&mut self, cut: Cut, mut take: impl FnMut(&Changes)) -> io::Result<()> {
+        while self.peek()?.is_some_and(|next| next <= cut) {
+            self.ahead.pop_front().iter().for_each(|(_, rows)| take(rows));
+        }
+        Ok(())
+    }
+
+    /// Hands over all entries.
+    pub(super) fn drain(mut self, take: impl FnMut(&Changes)) -> io::Result<()> {
+        self.drain_through(self.through, take)
+    }
+}

@@ -1,0 +1,313 @@
+//! One tenant: its queries, how far it has come, and what its next turn should do.
+//!
+//! A tenant's cut is the least of the registry's and those of the views that its queries read, and nothing is applied for
+//! it beyond that. So a query registered at cut n holds its tenant at n - 1 until each of its views has reached n, and
+//! starts with all of them at exactly n. The cut is worked out when it is asked for, so a quiet tenant costs nothing.
+//!
+//! A deletion or a failure does not wait for its cut. Nobody may read the query any more, so its diffs are owed to nobody,
+//! and a replay skips it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::{Arc, Weak},
+};
+
+use cutwater_engine::{Budget, Tenant as Engine, Usage};
+use cutwater_log::registry::About;
+use cutwater_network::ViewId;
+use cutwater_rows::{Changes, ChangesBuilder, Sign};
+use cutwater_stream::{Cut, Position};
+
+use super::{
+    backlog::{Backlog, Key},
+    news::{Asker, News, Wish},
+    spool::Spool,
+    turn::{Compiled, Done, Recollection, Text, Turn, Work},
+};
+
+/// A turn takes the cuts of each view until they come to this size.
+const TURN_BYTES: usize = 1 << 20;
+/// A turn takes wishes until the answers that it has to make come to this size.
+const RECALL_BYTES: usize = 64 << 20;
+
+/// The diffs of each query.
+pub(super) type History = Spool<Position>;
+
+/// Never used twice in one life of an evaluator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct TenantId(pub(super) u64);
+
+pub(super) struct Tenant {
+    id: TenantId,
+    pub(super) name: Arc<str>,
+    /// `None` during a turn.
+    engine: Option<Box<Engine>>,
+    /// As of the last turn.
+    pub(super) usage: Usage,
+    /// The answers are those at this cut, and the history is complete up to it.
+    pub(super) cut: Cut,
+    /// How many rows of views name it, the backlog included.
+    pub(super) rows: i64,
+    pub(super) queries: BTreeMap<Position, Query>,
+    pub(super) wishes: BTreeMap<(Cut, Asker), Wish>,
+    inputs: BTreeMap<ViewId, Input>,
+    uncompiled: BTreeMap<(Cut, Position), Text>,
+    unstarted: BTreeMap<(Cut, Position), Arc<Compiled>>,
+    /// The queries that the engine has yet to drop.
+    removed: Vec<Position>,
+}
+
+/// What is known of a query besides its answer.
+#[derive(Default)]
+pub(super) struct Query {
+    /// The cut of its registration, or the one at which the evaluator started if that is later.
+    pub(super) registered: Cut,
+    /// The history has every diff after this cut.
+    pub(super) since: Cut,
+    pub(super) failure: Option<String>,
+    pub(super) acked: Option<Cut>,
+    /// What has come so far of the answer at the acknowledged cut.
+    saving: ChangesBuilder,
+    /// The whole answer at the acknowledged cut.
+    pub(super) saved: Option<Changes>,
+    answer_bytes: usize,
+    /// The present answer, for as long as somebody is reading it.
+    answer: Weak<Changes>,
+}
+
+/// A view, as one tenant has it.
+struct Input {
+    queue: Key,
+    /// The first cut that has not been applied.
+    next: Cut,
+    /// The last cut that the running turn has.
+    taken: Option<Cut>,
+    /// What a public view held before `next`, until that has been applied.
+    base: Changes,
+    /// The queries that read it, by the cut at which they start.
+    readers: BTreeSet<(Cut, Position)>,
+}
+
+/// What a tenant can do next.
+pub(super) enum Step {
+    /// Take this turn.
+    Turn(Box<Turn>),
+    /// Wait until a view, or else the registry, has reached a cut.
+    Wait(Option<ViewId>, Cut),
+    /// Nothing, until it is given something.
+    Rest,
+    /// Be forgotten: it has no rows and no queries.
+    Leave,
+}
+
+impl Query {
+    /// The acknowledged cut, unless the answer there has been saved.
+    pub(super) fn unsaved(&self) -> Option<Cut> {
+        self.acked.filter(|_| self.saved.is_none() && self.failure.is_none())
+    }
+
+    /// Takes note of what the registry says of its acknowledgement.
+    pub(super) fn learn(&mut self, sign: Sign, about: About<'_>) {
+        match (sign, about) {
+            (Sign::Delete, About::Acked(..)) => (self.acked, self.saving, self.saved) = Default::default(),
+            (Sign::Insert, About::Acked(_, cut)) => self.acked = Some(cut),
+            (Sign::Insert, About::Saved(cut, row)) if self.acked == Some(cut) => self.saving.push(sign, row),
+            (Sign::Insert, About::Whole(cut)) if self.acked == Some(cut) => self.saved = Some(self.saving.finish()),
+            _ => {}
+        }
+    }
+}
+
+impl Tenant {
+    pub(super) fn new(id: TenantId, name: Arc<str>, budget: Budget) -> Self {
+        Tenant {
+            id,
+            name,
+            engine: Some(Box::new(Engine::new(budget))),
+            usage: Usage::default(),
+            cut: Cut(0),
+            rows: 0,
+            queries: BTreeMap::new(),
+            wishes: BTreeMap::new(),
+            inputs: BTreeMap::new(),
+            uncompiled: BTreeMap::new(),
+            unstarted: BTreeMap::new(),
+            removed: Vec::new(),
+        }
+    }
+
+    /// A query, unless it has been deleted or given up.
+    pub(super) fn live(&self, query: Position) -> Option<&Query> {
+        self.queries.get(&query).filter(|query| query.failure.is_none())
+    }
+
+    /// Whether it keeps up with a view.
+    pub(super) fn follows(&self, view: ViewId) -> bool {
+        self.inputs.contains_key(&view)
+    }
+
+    /// Keeps up with a view from now on.
+    pub(super) fn follow(&mut self, view: ViewId, backlog: &Backlog) {
+        self.inputs.entry(view).or_insert_with(|| {
+            let base = backlog.base(view);
+            let (queue, base) = ((base.is_none().then_some(self.id), view), base.unwrap_or_default());
+            Input { queue, next: base.next, taken: None, base: base.rows, readers: BTreeSet::new() }
+        });
+    }
+
+    /// Adds a query that starts at a cut which the tenant has not reached.
+    pub(super) fn register(&mut self, query: Position, cut: Cut, text: Text) {
+        assert!(self.cut < cut, "a query registered at cut {cut} for a tenant at cut {}", self.cut);
+        self.queries.insert(query, Query { registered: cut, since: cut, ..Query::default() });
+        self.uncompiled.insert((cut, query), text);
+    }
+
+    /// Stops evaluating a query: one that is given up for a reason, or else deleted. Returns whether it was live.
+    pub(super) fn end(&mut self, id: Position, failure: Option<&str>, history: &mut History) -> bool {
+        let Some(Query { registered, failure: earlier, .. }) = self.queries.remove(&id) else { return false };
+        let failed = failure.map(|reason| Query { failure: Some(reason.to_owned()), ..Query::default() });
+        self.queries.extend(failed.map(|failed| (id, failed)));
+        self.uncompiled.remove(&(registered, id));
+        self.unstarted.remove(&(registered, id));
+        self.inputs.values_mut().for_each(|input| _ = input.readers.remove(&(registered, id)));
+        self.removed.push(id);
+        history.remove(id);
+        earlier.is_none()
+    }
+
+    /// Moves the cut over all that changed nothing for this tenant. Returns the first cut at which something did.
+    pub(super) fn catch_up(&mut self, backlog: &Backlog) -> io::Result<Option<Cut>> {
+        let mut pending = self.unstarted.keys().next().map(|&(cut, _)| cut);
+        for input in self.inputs.values() {
+            pending = pending.into_iter().chain(backlog.spool.next_cut(input.queue, input.next)?).min();
+        }
+        let (limit, _) = self.limit(backlog);
+        self.cut = self.cut.max(pending.map_or(limit, |pending| pending.previous().min(limit)));
+        Ok(pending)
+    }
+
+    /// Decides what to do next, and tells those who only waited for a cut.
+    pub(super) fn step(&mut self, backlog: &Backlog, history: &History, news: &mut Vec<News>) -> io::Result<Step> {
+        if self.engine.is_none() {
+            return Ok(Step::Rest);
+        }
+        let pending = self.catch_up(backlog)?;
+        let (limit, slowest) = self.limit(backlog);
+        let (mut work, mut done) = (Work { cut: self.cut, ..Work::default() }, Done::default());
+        self.take_wishes(history, &mut work, &mut done, news);
+        let has_chores = !(work.recollections.is_empty() && self.uncompiled.is_empty() && self.removed.is_empty());
+        if has_chores || pending.is_some_and(|pending| pending <= limit) {
+            self.take_cuts(backlog, limit, &mut work);
+            return Ok(Step::Turn(Box::new(Turn::new(self.engine.take().expect("checked above"), work, done))));
+        }
+        Ok(match pending.into_iter().chain(self.wishes.keys().next().map(|&(cut, _)| cut)).min() {
+            Some(cut) => Step::Wait(slowest, cut),
+            None if self.rows == 0 && self.queries.is_empty() => Step::Leave,
+            None => Step::Rest,
+        })
+    }
+
+    /// Takes the engine back, and publishes all that a turn has done at once.
+    pub(super) fn finish(&mut self, turn: Turn, backlog: &mut Backlog, history: &mut History, news: &mut Vec<News>) {
+        let Turn { engine, done, .. } = turn;
+        (self.usage, self.engine) = (engine.usage(), Some(engine));
+        for (query, reason) in done.failures {
+            if self.live(query).is_some() && self.end(query, Some(&reason), history) {
+                news.extend([News::Ended(query), News::GaveUp { tenant: self.name.clone(), query, reason }]);
+            }
+        }
+        news.extend(done.recalled.into_iter().map(News::Recalled));
+        for (id, answer) in &done.answers {
+            self.queries.entry(*id).and_modify(|query| query.answer = Arc::downgrade(answer));
+        }
+        for diff in done.diffs {
+            let Some(query) = self.queries.get_mut(&diff.query).filter(|query| query.failure.is_none()) else {
+                continue;
+            };
+            (query.answer, query.answer_bytes) = (Weak::new(), query.answer_bytes.strict_add_signed(diff.growth));
+            diff.entries.into_iter().for_each(|entry| history.push(diff.query, diff.cut, entry));
+            news.push(News::Changed(diff.query));
+        }
+        for input in self.inputs.values_mut() {
+            let Some(applied) = input.taken.take().map(|taken| taken.min(done.reached)) else { continue };
+            input.next = input.next.max(applied.next());
+            if let (Some(_), _) = input.queue {
+                backlog.spool.drop_through(input.queue, applied);
+            }
+        }
+        while let Some(started) = self.unstarted.first_entry().filter(|start| start.key().0 <= done.reached) {
+            started.remove();
+        }
+        self.cut = self.cut.max(done.reached);
+        done.compiled.into_iter().for_each(|(query, compiled)| self.prepare(query, compiled, backlog, news));
+    }
+
+    /// The last cut that may be applied, and the view that sets it, unless the registry does.
+    fn limit(&self, backlog: &Backlog) -> (Cut, Option<ViewId>) {
+        let views = self.inputs.iter().filter_map(|(&view, input)| {
+            let &(first, _) = input.readers.first()?;
+            Some((backlog.upper(view).unwrap_or_default().max(first.previous()), Some(view)))
+        });
+        let uncompiled = self.uncompiled.keys().next().map(|(cut, _)| (cut.previous(), None));
+        views.chain(uncompiled).fold((backlog.registry, None), Ord::min)
+    }
+
+    fn prepare(&mut self, id: Position, compiled: Compiled, backlog: &Backlog, news: &mut Vec<News>) {
+        let Some(cut) = self.live(id).map(|query| query.registered) else { return };
+        for &view in &compiled.views {
+            self.follow(view, backlog);
+            self.inputs.entry(view).and_modify(|input| _ = input.readers.insert((cut, id)));
+            news.push(News::Reads(view, cut));
+        }
+        self.uncompiled.remove(&(cut, id));
+        self.unstarted.insert((cut, id), Arc::new(compiled));
+    }
+
+    fn take_cuts(&mut self, backlog: &Backlog, limit: Cut, work: &mut Work) {
+        let horizons =
+            self.inputs.values().filter_map(|input| backlog.spool.horizon(input.queue, input.next, TURN_BYTES));
+        work.through = horizons.fold(limit, Cut::min);
+        work.texts = self.uncompiled.iter().map(|(&(_, query), text)| (query, text.clone())).collect();
+        work.removed = std::mem::take(&mut self.removed);
+        let starts = self.unstarted.iter().take_while(|((cut, _), _)| *cut <= work.through);
+        work.starts = starts.map(|(&(cut, query), compiled)| (cut, query, compiled.clone())).collect();
+        for (&view, input) in &mut self.inputs {
+            work.bases.extend((!input.base.is_empty()).then(|| (view, std::mem::take(&mut input.base))));
+            input.taken = backlog.upper(view).map(|upper| upper.min(work.through));
+            let changes = input.taken.map(|taken| backlog.spool.extract(input.queue, input.next, taken));
+            work.changes.extend(changes.filter(|changes| changes.size() > 0).map(|changes| (view, changes)));
+        }
+    }
+
+    fn take_wishes(&mut self, history: &History, work: &mut Work, done: &mut Done, news: &mut Vec<News>) {
+        let mut counted = BTreeSet::new();
+        while let Some(due) = self.wishes.first_entry().filter(|due| due.key().0 <= self.cut) {
+            if work.recalled_bytes >= RECALL_BYTES {
+                return;
+            }
+            let ((wished, asker), wish) = due.remove_entry();
+            let (ids, earliest, less) = match &wish {
+                Wish::Notice => {
+                    news.extend(if let Asker::Watch(key) = asker { Some(News::Reached(key)) } else { None });
+                    continue;
+                }
+                Wish::Latest(ids) => (ids, self.cut, &[][..]),
+                Wish::Past(ids, less) => (ids, wished, &less[..]),
+            };
+            let Some(queries) = ids.iter().map(|&id| self.live(id)).collect::<Option<Vec<_>>>() else { continue };
+            let cut = queries.iter().map(|query| query.since).fold(earliest, Cut::max);
+            let recall = |(index, (&id, query)): (usize, (&Position, &Query))| {
+                let since = history.extract(id, cut.next(), self.cut);
+                let earlier = less.get(index).cloned().unwrap_or_default();
+                let is_present = since.size() + earlier.size() == 0;
+                done.answers.extend(query.answer.upgrade().map(|answer| (id, answer)));
+                let is_made = is_present && (done.answers.contains_key(&id) || !counted.insert(id));
+                work.recalled_bytes += if is_made { 0 } else { query.answer_bytes + since.size() + earlier.size() };
+                (id, since, earlier)
+            };
+            let queries = ids.iter().zip(queries).enumerate().map(recall).collect();
+            work.recollections.push(Recollection { asker, cut, queries });
+        }
+    }
+}

@@ -1,0 +1,330 @@
+//! All tenants of an evaluator, and whose turn it is.
+//!
+//! A tenant is looked at only when it is stirred: by rows, by the registry, by a wish, or because the stream that it waits
+//! for has come far enough. So a cut costs nothing for the tenants that it does not concern.
+//!
+//! The stirred tenants get one turn each in a round, and more of the streams is taken only between rounds. An evaluator that
+//! is overloaded thus falls behind its streams, where that shows, while a single busy tenant falls behind alone.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    io,
+    sync::Arc,
+};
+
+use cutwater_engine::Budget;
+use cutwater_log::registry::{About, Fact};
+use cutwater_network::{Network, Shard, ViewId};
+use cutwater_rows::Sign;
+use cutwater_shell::{Io, Job};
+use cutwater_stream::{Cut, Delta, Epoch, Position};
+
+use super::{
+    backlog::Backlog,
+    feeds::Share,
+    news::{Asker, News, Wish},
+    spool::Spool,
+    tenant::{History, Query, Step, Tenant, TenantId},
+    turn::{Text, Turn},
+};
+
+/// How many tenants are looked at before the node attends to anything else.
+const STEPS_PER_POLL: usize = 128;
+/// How many turns may run aside at once. Further ones wait in line.
+const TURNS_ASIDE: usize = 8;
+
+pub(super) struct Tenants {
+    network: Arc<Network>,
+    budget: Budget,
+    pub(super) backlog: Backlog,
+    pub(super) history: History,
+    /// What has happened since it was last taken.
+    pub(super) news: Vec<News>,
+    ids: HashMap<Box<[u8]>, TenantId>,
+    seats: BTreeMap<TenantId, Seat>,
+    next_id: u64,
+    /// The tenants that keep up with each public view.
+    audiences: BTreeMap<ViewId, BTreeSet<TenantId>>,
+    stirred: VecDeque<TenantId>,
+    /// How many of them belong to the present round.
+    round: usize,
+    /// The tenants that wait for a view, or else for the registry, to reach a cut.
+    waiting: BTreeSet<(Option<ViewId>, Cut, TenantId)>,
+    aside: Vec<(TenantId, Job<io::Result<Turn>>)>,
+    in_line: VecDeque<(TenantId, Turn)>,
+    floor: Cut,
+    /// The expressions without a value of tenants that have left.
+    undefined: u64,
+}
+
+struct Seat {
+    tenant: Tenant,
+    is_stirred: bool,
+    waits_for: Option<(Option<ViewId>, Cut)>,
+}
+
+/// What [`Tenants::survey`] finds.
+pub(super) struct Survey {
+    /// The cut of the slowest tenant, if there is any.
+    pub(super) slowest: Option<Cut>,
+    pub(super) counters: Vec<(&'static str, u64)>,
+}
+
+impl Tenants {
+    pub(super) fn new(io: &mut dyn Io, network: Arc<Network>, budget: Budget) -> Self {
+        Tenants {
+            network,
+            budget,
+            backlog: Backlog::new(io.disk()),
+            history: Spool::new(io.disk(), "history"),
+            news: Vec::new(),
+            ids: HashMap::new(),
+            seats: BTreeMap::new(),
+            next_id: 0,
+            audiences: BTreeMap::new(),
+            stirred: VecDeque::new(),
+            round: 0,
+            waiting: BTreeSet::new(),
+            aside: Vec::new(),
+            in_line: VecDeque::new(),
+            floor: Cut(0),
+            undefined: 0,
+        }
+    }
+
+    /// The tenant of this name, if it has any rows or queries.
+    pub(super) fn find(&self, name: &str) -> Option<TenantId> {
+        self.ids.get(name.as_bytes()).copied()
+    }
+
+    /// A tenant, unless it has left.
+    pub(super) fn get(&self, id: TenantId) -> Option<&Tenant> {
+        self.seats.get(&id).map(|seat| &seat.tenant)
+    }
+
+    /// A query, unless it has been deleted.
+    pub(super) fn query(&self, tenant: TenantId, query: Position) -> Option<&Query> {
+        self.get(tenant)?.queries.get(&query)
+    }
+
+    /// The cut of a tenant that has a query.
+    pub(super) fn cut(&mut self, id: TenantId) -> io::Result<Cut> {
+        let tenant = &mut self.seats.get_mut(&id).expect("a tenant with a query").tenant;
+        tenant.catch_up(&self.backlog).map(|_| tenant.cut)
+    }
+
+    /// Asks for something once a tenant has reached a cut.
+    pub(super) fn wish(&mut self, id: TenantId, cut: Cut, asker: Asker, wish: Wish) {
+        if let Some(tenant) = self.stir(id) {
+            tenant.wishes.insert((cut, asker), wish);
+        }
+    }
+
+    /// Takes a wish back, if it has not come true.
+    pub(super) fn unwish(&mut self, id: TenantId, cut: Cut, asker: Asker) {
+        if let Some(tenant) = self.stir(id) {
+            tenant.wishes.remove(&(cut, asker));
+        }
+    }
+
+    /// Whether the last round is over.
+    pub(super) fn is_between_rounds(&self) -> bool {
+        self.round == 0
+    }
+
+    /// Whether [`Tenants::poll`] has more to do at once.
+    pub(super) fn has_more(&self) -> bool {
+        !self.stirred.is_empty()
+    }
+
+    /// Whether a tenant that has not reached a cut is in the middle of a turn.
+    pub(super) fn is_busy_before(&self, cut: Cut) -> bool {
+        let mut busy = self.aside.iter().map(|(id, _)| id).chain(self.in_line.iter().map(|(id, _)| id));
+        busy.any(|id| self.seats[id].tenant.cut < cut)
+    }
+
+    /// A view is followed from now on.
+    pub(super) fn expect_view(&mut self, view: ViewId, public: bool) {
+        self.backlog.expect(view, public);
+        self.audiences.extend(public.then(|| (view, BTreeSet::new())));
+    }
+
+    /// Takes a view's next delta.
+    pub(super) fn take_view(&mut self, view: ViewId, cut: Cut, shares: Vec<Share>) {
+        for Share { tenant, changes, growth } in shares {
+            let owner = tenant.map(|name| self.admit(&name));
+            changes.into_iter().for_each(|changes| self.backlog.spool.push((owner, view), cut, changes));
+            if let Some(seat) = owner.and_then(|id| self.seats.get_mut(&id)) {
+                seat.tenant.rows += growth;
+                seat.tenant.follow(view, &self.backlog);
+            } else {
+                self.audiences[&view].clone().into_iter().for_each(|id| _ = self.stir(id));
+            }
+        }
+        self.backlog.views.insert(view, Some(cut));
+        self.wake(Some(view), cut);
+    }
+
+    /// Takes the registry's next delta, given the epoch and the cut at which the evaluator started.
+    pub(super) fn take_registry(&mut self, (epoch, start): (Epoch, Cut), Delta { cut, mut changes }: Delta) {
+        // In the order of the relations, a query comes before all else that is said of it, and the seal last.
+        changes.sort_by_key(|&(relation, _)| relation);
+        for wanted in [Sign::Delete, Sign::Insert] {
+            for (relation, changes) in &changes {
+                for (sign, row) in changes.iter().filter(|&(sign, _)| sign == wanted) {
+                    match (sign, Fact::decode(*relation, row)) {
+                        (Sign::Insert, Fact::Seal(seal)) => self.seal(seal),
+                        (Sign::Delete, Fact::Seal(_) | Fact::Query { about: About::Saved(..), .. }) => {}
+                        (_, Fact::Query { about: About::Acked(other, _), .. }) if other != epoch => {}
+                        (_, Fact::Query { tenant, id, about }) => {
+                            self.learn(tenant, id.position(), cut.max(start), sign, about);
+                        }
+                    }
+                }
+            }
+        }
+        self.backlog.registry = cut;
+        self.wake(None, cut);
+    }
+
+    /// Drops the history up to the floor.
+    pub(super) fn raise_floor(&mut self, floor: Cut) {
+        if floor > std::mem::replace(&mut self.floor, floor) {
+            for (&id, query) in self.seats.values_mut().flat_map(|seat| &mut seat.tenant.queries) {
+                query.since = self.history.drop_through(id, floor).unwrap_or(query.since);
+            }
+        }
+    }
+
+    /// Goes on with the round, or begins the next.
+    pub(super) fn poll(&mut self, io: &mut dyn Io) -> io::Result<()> {
+        for (id, mut job) in std::mem::take(&mut self.aside) {
+            match job.finished() {
+                Some(turn) => self.finish(id, turn?),
+                None => self.aside.push((id, job)),
+            }
+        }
+        if self.round == 0 {
+            self.round = self.stirred.len();
+        }
+        for _ in 0..self.round.min(STEPS_PER_POLL) {
+            let id = self.stirred.pop_front().expect("the round's tenants come first");
+            self.round -= 1;
+            self.step(id)?;
+        }
+        while let Some((id, turn)) = self.in_line.pop_front_if(|_| self.aside.len() < TURNS_ASIDE) {
+            self.aside.push((id, Job::start(io, move || turn.run_aside())));
+        }
+        Ok(())
+    }
+
+    /// Looks at every tenant, and lets go of what all have passed of the public views. Once a second is enough.
+    pub(super) fn survey(&mut self, io: &mut dyn Io) -> io::Result<Survey> {
+        let mut passed = self.backlog.registry;
+        for Seat { tenant, .. } in self.seats.values_mut() {
+            let pending = tenant.catch_up(&self.backlog)?;
+            passed = passed.min(tenant.cut).min(pending.map_or(passed, Cut::previous));
+        }
+        self.backlog.fold(io, passed)?;
+        let sum = |count: fn(&Tenant) -> u64| self.seats.values().map(|seat| count(&seat.tenant)).sum::<u64>();
+        let counters = vec![
+            ("tenants", self.seats.len() as u64),
+            ("busy_tenants", (self.aside.len() + self.in_line.len()) as u64),
+            ("queries", sum(|tenant| tenant.queries.len() as u64)),
+            ("view_rows", sum(|tenant| tenant.usage.view_rows)),
+            ("derived_rows", sum(|tenant| tenant.usage.rows)),
+            ("undefined_expressions_total", self.undefined + sum(|tenant| tenant.usage.undefined)),
+        ];
+        Ok(Survey { slowest: self.seats.values().map(|seat| seat.tenant.cut).min(), counters })
+    }
+
+    fn step(&mut self, id: TenantId) -> io::Result<()> {
+        let seat = self.seats.get_mut(&id).expect("a tenant leaves only in its own step");
+        seat.is_stirred = false;
+        if let Some((stream, cut)) = seat.waits_for.take() {
+            self.waiting.remove(&(stream, cut, id));
+        }
+        match seat.tenant.step(&self.backlog, &self.history, &mut self.news)? {
+            Step::Turn(mut turn) => match turn.try_here()? {
+                true => self.finish(id, *turn),
+                false => self.in_line.push_back((id, *turn)),
+            },
+            Step::Wait(stream, cut) => {
+                seat.waits_for = Some((stream, cut));
+                self.waiting.insert((stream, cut, id));
+            }
+            Step::Rest => {}
+            Step::Leave => {
+                self.undefined += seat.tenant.usage.undefined;
+                self.ids.remove(seat.tenant.name.as_bytes());
+                self.seats.remove(&id);
+                self.audiences.values_mut().for_each(|audience| _ = audience.remove(&id));
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, id: TenantId, turn: Turn) {
+        let tenant = &mut self.seats.get_mut(&id).expect("a tenant does not leave during its turn").tenant;
+        let has_compiled = !turn.done.compiled.is_empty();
+        tenant.finish(turn, &mut self.backlog, &mut self.history, &mut self.news);
+        for (_, audience) in self.audiences.iter_mut().filter(|&(&view, _)| has_compiled && tenant.follows(view)) {
+            audience.insert(id);
+        }
+        self.stir(id);
+    }
+
+    fn learn(&mut self, name: &str, id: Position, cut: Cut, sign: Sign, about: About<'_>) {
+        let tenant = self.admit(name.as_bytes());
+        let tenant = &mut self.seats.get_mut(&tenant).expect("just admitted").tenant;
+        let ended = match (sign, about, tenant.queries.get_mut(&id)) {
+            (Sign::Insert, About::Registered { text, .. }, _) => {
+                let text =
+                    Text { rules: text.into(), network: self.network.clone(), is_operator: name == Shard::OPERATOR };
+                return tenant.register(id, cut, text);
+            }
+            (Sign::Delete, About::Registered { .. }, _) => tenant.end(id, None, &mut self.history),
+            (Sign::Insert, About::Failed(reason), _) => tenant.end(id, Some(reason), &mut self.history),
+            (_, _, Some(query)) => return query.learn(sign, about),
+            (_, _, None) => return,
+        };
+        self.news.extend(ended.then_some(News::Ended(id)));
+    }
+
+    fn seal(&mut self, seal: Cut) {
+        let queries =
+            self.seats.iter().flat_map(|(&id, seat)| seat.tenant.queries.iter().map(move |query| (id, query)));
+        let unsaved = queries.filter_map(|(tenant, (&id, query))| Some((tenant, id, query.unsaved()?)));
+        self.news.push(News::Sealed(unsaved.filter(|&(_, _, acked)| acked < seal).collect()));
+    }
+
+    /// Finds or makes a tenant, and stirs it.
+    fn admit(&mut self, name: &[u8]) -> TenantId {
+        let id = self.ids.get(name).copied().unwrap_or_else(|| {
+            let id = TenantId(self.next_id);
+            let tenant = Tenant::new(id, str::from_utf8(name).expect("a symbol is text").into(), self.budget);
+            self.next_id += 1;
+            self.ids.insert(name.into(), id);
+            self.seats.insert(id, Seat { tenant, is_stirred: false, waits_for: None });
+            id
+        });
+        self.stir(id);
+        id
+    }
+
+    fn stir(&mut self, id: TenantId) -> Option<&mut Tenant> {
+        let seat = self.seats.get_mut(&id)?;
+        if !std::mem::replace(&mut seat.is_stirred, true) {
+            self.stirred.push_back(id);
+        }
+        Some(&mut seat.tenant)
+    }
+
+    /// Stirs the tenants that waited for a stream to come this far.
+    fn wake(&mut self, stream: Option<ViewId>, cut: Cut) {
+        let due = (stream, Cut(0), TenantId(0))..=(stream, cut, TenantId(u64::MAX));
+        for (_, _, id) in self.waiting.extract_if(due, |_| true).collect::<Vec<_>>() {
+            self.stir(id);
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! A turn: a tenant's engine together with some work for it, which can be done on any thread.
+//!
+//! Most turns take microseconds, and are run where they are. One that is known to be heavy, or that runs out of fuel, moves
+//! aside to a thread of its own, so that no tenant waits for another. It touches nothing that it does not own.
+//!
+//! A turn compiles, then recalls answers at the tenant's cut, then applies cuts: each as one commit, so that the diffs are
+//! the same however the cuts fall into turns.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    io,
+    sync::Arc,
+};
+
+use cutwater_datalog::Plan;
+use cutwater_engine::{Outcome, Tenant as Engine};
+use cutwater_network::{Audience, Network, ViewId};
+use cutwater_rows::{Changes, ChangesBuilder, Sign, Tally};
+use cutwater_stream::{Cut, Position};
+
+use super::{
+    news::{Asker, Part, Recalled},
+    spool::{ENTRY_BYTES, Extract},
+};
+
+/// A turn is light if it reads no more than this many bytes, for a tenant of no more than `LIGHT_ROWS`. A query that runs
+/// out of fuel starts again from scratch, which only a small tenant can afford.
+const LIGHT_BYTES: usize = 8 << 10;
+const LIGHT_ROWS: u64 = 50_000;
+/// The work that a light turn may do: a millisecond or two.
+const LIGHT_FUEL: u64 = 50_000;
+/// A turn aside applies no further cut once it has done this much work, or made this many bytes of diffs.
+const ASIDE_WORK: u64 = 2_000_000;
+const DIFF_BYTES: usize = 1 << 20;
+
+pub(super) struct Turn {
+    pub(super) engine: Box<Engine>,
+    pub(super) work: Work,
+    pub(super) done: Done,
+    /// The cut whose commit has been staged.
+    staged: Option<Cut>,
+    /// The queries that start with that commit.
+    starting: BTreeSet<Position>,
+}
+
+/// What a turn is to do.
+#[derive(Default)]
+pub(super) struct Work {
+    /// The tenant's cut.
+    pub(super) cut: Cut,
+    /// The last cut to apply.
+    pub(super) through: Cut,
+    pub(super) texts: Vec<(Position, Text)>,
+    pub(super) recollections: Vec<Recollection>,
+    pub(super) removed: Vec<Position>,
+    pub(super) bases: Vec<(ViewId, Changes)>,
+    pub(super) changes: Vec<(ViewId, Extract)>,
+    /// In the order of their cuts.
+    pub(super) starts: VecDeque<(Cut, Position, Arc<Compiled>)>,
+    /// About how many bytes the recollections will read.
+    pub(super) recalled_bytes: usize,
+}
+
+/// What a turn has done.
+#[derive(Default)]
+pub(super) struct Done {
+    /// The last cut applied.
+    pub(super) reached: Cut,
+    pub(super) compiled: Vec<(Position, Compiled)>,
+    /// Whole answers at the tenant's cut before the turn. Those that are known already may be put here beforehand.
+    pub(super) answers: BTreeMap<Position, Arc<Changes>>,
+    pub(super) recalled: Vec<Recalled>,
+    /// In the order of their cuts.
+    pub(super) diffs: Vec<Diff>,
+    pub(super) failures: Vec<(Position, String)>,
+    diff_bytes: usize,
+}
+
+/// A query's rules, and what they may read.
+#[derive(Clone)]
+pub(super) struct Text {
+    pub(super) rules: Arc<str>,
+    pub(super) network: Arc<Network>,
+    pub(super) is_operator: bool,
+}
+
+/// A query that is ready to start.
+pub(super) struct Compiled {
+    plan: Plan,
+    /// The view of each of the plan's inputs.
+    pub(super) views: Vec<ViewId>,
+}
+
+/// Some answers at one cut, to be worked out from the present ones.
+pub(super) struct Recollection {
+    pub(super) asker: Asker,
+    pub(super) cut: Cut,
+    /// Each query, its diffs since that cut, and an earlier answer to take away from the result.
+    pub(super) queries: Vec<(Position, Extract, Changes)>,
+}
+
+/// What one cut did to one answer.
+pub(super) struct Diff {
+    pub(super) query: Position,
+    pub(super) cut: Cut,
+    /// The inserts and then the deletes, as entries of one sign each. A query's first answer has none.
+    pub(super) entries: Vec<Changes>,
+    /// By how many bytes the answer grew.
+    pub(super) growth: isize,
+}
+
+impl Turn {
+    pub(super) fn new(engine: Box<Engine>, work: Work, done: Done) -> Self {
+        Turn { engine, work, done, staged: None, starting: BTreeSet::new() }
+    }
+
+    /// Runs the turn if that takes only a moment. Returns whether it is over.
+    pub(super) fn try_here(&mut self) -> io::Result<bool> {
+        let Work { texts, bases, changes, recalled_bytes, .. } = &self.work;
+        let read = bases.iter().map(|(_, rows)| rows.size()).chain(changes.iter().map(|(_, rows)| rows.size()));
+        let (bytes, usage) = (recalled_bytes + read.sum::<usize>(), self.engine.usage());
+        let is_light = texts.is_empty() && bytes <= LIGHT_BYTES && usage.rows + usage.view_rows <= LIGHT_ROWS;
+        Ok(is_light && self.run(LIGHT_FUEL, LIGHT_FUEL / 2)?)
+    }
+
+    /// Runs the turn, or the rest of it, however long that takes.
+    pub(super) fn run_aside(mut self) -> io::Result<Self> {
+        self.run(u64::MAX, ASIDE_WORK).map(|_| self)
+    }
+
+    /// Returns false if a commit needed more than `fuel`. Applies no further cut after `enough` work.
+    fn run(&mut self, fuel: u64, enough: u64) -> io::Result<bool> {
+        for (query, text) in std::mem::take(&mut self.work.texts) {
+            match text.compile() {
+                Ok(compiled) => self.done.compiled.push((query, compiled)),
+                Err(reason) => self.done.failures.push((query, reason)),
+            }
+        }
+        for recollection in std::mem::take(&mut self.work.recollections) {
+            self.recall(recollection)?;
+        }
+        let before = self.engine.usage().work;
+        while let Some(cut) = self.stage()? {
+            let Some(outcomes) = self.engine.commit(fuel) else { return Ok(false) };
+            self.record(cut, outcomes);
+            if self.engine.usage().work - before >= enough || self.done.diff_bytes >= DIFF_BYTES {
+                return Ok(true);
+            }
+        }
+        self.done.reached = self.work.through;
+        Ok(true)
+    }
+
+    fn recall(&mut self, Recollection { asker, cut, queries }: Recollection) -> io::Result<()> {
+        let mut parts = Vec::new();
+        for (index, (query, since, earlier)) in queries.into_iter().enumerate() {
+            let present = self.done.answers.entry(query).or_insert_with(|| Arc::new(self.engine.answer(query.0)));
+            if since.size() == 0 && earlier.is_empty() {
+                parts.push(Part { query: index, sign: Sign::Insert, rows: present.clone() });
+                continue;
+            }
+            let mut net = Tally::default();
+            net.add_all(present);
+            net.subtract_all(&earlier);
+            since.drain(|diff| net.subtract_all(diff))?;
+            for sign in [Sign::Insert, Sign::Delete] {
+                let rows = net.iter().filter(|&(_, count)| count == sign.count()).map(|(row, _)| (sign, row));
+                parts.push(Part { query: index, sign, rows: Arc::new(rows.collect()) });
+            }
+        }
+        parts.retain(|part| !part.rows.is_empty());
+        self.done.recalled.push(Recalled { asker, cut, parts });
+        Ok(())
+    }
+
+    /// Gives the engine all that happens at the next cut that has anything, unless it has that already.
+    fn stage(&mut self) -> io::Result<Option<Cut>> {
+        if self.staged.is_some() {
+            return Ok(self.staged);
+        }
+        let Turn { engine, work, .. } = self;
+        let mut next = (!work.removed.is_empty() || !work.bases.is_empty()).then_some(Cut(0));
+        for (_, changes) in &mut work.changes {
+            next = next.into_iter().chain(changes.peek()?).min();
+        }
+        // What lies behind the tenant's cut is of views that none of its queries reads yet, so one commit does for it all.
+        let next = next.into_iter().chain(work.starts.front().map(|start| start.0)).min();
+        let Some(cut) = next.map(|next| next.max(work.cut.min(work.through))) else { return Ok(None) };
+
+        work.removed.drain(..).for_each(|query| engine.remove(query.0));
+        work.bases.drain(..).for_each(|(view, rows)| engine.change(view.0, &rows));
+        for (view, changes) in &mut work.changes {
+            changes.drain_through(cut, |changes| engine.change(view.0, changes))?;
+        }
+        while let Some((_, query, compiled)) = work.starts.pop_front_if(|start| start.0 <= cut) {
+            let views: Vec<_> = compiled.views.iter().map(|view| view.0).collect();
+            engine.add(query.0, &compiled.plan, &views);
+            self.starting.insert(query);
+        }
+        self.staged = Some(cut);
+        Ok(self.staged)
+    }
+
+    fn record(&mut self, cut: Cut, outcomes: Vec<(u64, Outcome)>) {
+        for (query, outcome) in outcomes.into_iter().map(|(query, outcome)| (Position(query), outcome)) {
+            let diff = match outcome {
+                Outcome::Failed(reason) => {
+                    self.done.failures.push((query, reason.to_string()));
+                    continue;
+                }
+                Outcome::Changed(answer) if self.starting.contains(&query) => {
+                    Diff { query, cut, entries: Vec::new(), growth: answer.size() as isize }
+                }
+                Outcome::Changed(changes) => {
+                    self.done.diff_bytes += changes.size();
+                    Diff::new(query, cut, &changes)
+                }
+            };
+            self.done.diffs.push(diff);
+        }
+        self.starting.clear();
+        (self.done.reached, self.staged) = (cut, None);
+    }
+}
+
+impl Diff {
+    fn new(query: Position, cut: Cut, changes: &Changes) -> Self {
+        let (mut diff, mut entry) = (Diff { query, cut, entries: Vec::new(), growth: 0 }, ChangesBuilder::default());
+        for wanted in [Sign::Insert, Sign::Delete] {
+            let mut rows = changes.iter().filter(|&(sign, _)| sign == wanted).peekable();
+            while let Some((sign, row)) = rows.next() {
+                entry.push(sign, row);
+                if entry.size() >= ENTRY_BYTES || rows.peek().is_none() {
+                    diff.growth += sign.count() as isize * entry.size() as isize;
+                    diff.entries.push(entry.finish());
+                }
+            }
+        }
+        diff
+    }
+}
+
+impl Text {
+    /// The gateway has checked the rules, but what a tenant may read is decided here as well.
+    fn compile(&self) -> Result<Compiled, String> {
+        let views = &self.network.views;
+        let find = |name: &str| {
+            let found = views.binary_search_by(|view| view.name.as_str().cmp(name)).ok();
+            found.filter(|&view| self.is_operator || views[view].audience != Audience::Operator)
+        };
+        let plan = cutwater_datalog::compile_query(&self.rules, &|name| Some(&views[find(name)?].columns))
+            .map_err(|errors| format!("the query does not compile: {errors}"))?;
+        let views = plan.inputs().map(|(_, input)| ViewId(find(&input.name).expect("an input is a view"))).collect();
+        Ok(Compiled { plan, views })
+    }
+}
