@@ -10,8 +10,8 @@ use cutwater_rows::Value;
 use super::{
     dictionary::{Dictionary, Word, number},
     logic::SharedContext,
-    stage::{Agenda, Stage, Table, shrink, staged},
-    tuple::{Diff, Half, Rows, Time, Tuple, Update},
+    stage::{Outcome, Stage, Table, shrink, staged},
+    tuple::{Diff, Half, Rows, Time, Tuple},
 };
 
 /// How a group is summed up.
@@ -59,13 +59,7 @@ struct Total {
 }
 
 impl<H: Half> Stage<Time, H> for Totals<H> {
-    fn apply(
-        &mut self,
-        &time: &Time,
-        updates: &[(Tuple<H>, Diff)],
-        output: &mut Vec<Update<Time, H>>,
-        _: &mut Agenda<Time, H>,
-    ) {
+    fn apply(&mut self, now: Time, updates: &[(Tuple<H>, Diff)], output: &mut Outcome<Time, H>) {
         let context = &mut *self.context.borrow_mut();
         let zero = context.dictionary.constant(0.into());
         for (group, updates) in groups(updates) {
@@ -78,11 +72,13 @@ impl<H: Half> Stage<Time, H> for Totals<H> {
             }
             for (total, diff) in [(old, -1), (new, 1)].into_iter().filter(|(total, _)| old != new && total.rows != 0) {
                 match i64::try_from(total.sum) {
-                    Ok(sum) => output.push((summary_row(group, context.dictionary.word(sum.into(), diff)), time, diff)),
+                    Ok(sum) => {
+                        output.updates.push(summary_row(group, context.dictionary.word(sum.into(), diff)), now, diff)
+                    }
                     Err(_) => context.undefined += u64::from(diff > 0),
                 }
                 if old.rows == 0 || new.rows == 0 {
-                    output.push((summary_row(group, zero), time, -diff));
+                    output.updates.push(summary_row(group, zero), now, -diff);
                 }
             }
             if new.rows == 0 {
@@ -132,13 +128,7 @@ impl<H: Half> Extremes<H> {
 }
 
 impl<H: Half> Stage<Time, H> for Extremes<H> {
-    fn apply(
-        &mut self,
-        &time: &Time,
-        updates: &[(Tuple<H>, Diff)],
-        output: &mut Vec<Update<Time, H>>,
-        _: &mut Agenda<Time, H>,
-    ) {
+    fn apply(&mut self, now: Time, updates: &[(Tuple<H>, Diff)], output: &mut Outcome<Time, H>) {
         let dictionary = &self.context.borrow().dictionary;
         for (group, updates) in groups(updates) {
             let old = self.extreme(group);
@@ -152,8 +142,9 @@ impl<H: Half> Stage<Time, H> for Extremes<H> {
             }
             let new = self.extreme(group);
             if old != new {
-                output.extend(old.map(|word| (summary_row(group, word), time, -1)));
-                output.extend(new.map(|word| (summary_row(group, word), time, 1)));
+                for (word, diff) in old.map(|word| (word, -1)).into_iter().chain(new.map(|word| (word, 1))) {
+                    output.updates.push(summary_row(group, word), now, diff);
+                }
             }
         }
     }

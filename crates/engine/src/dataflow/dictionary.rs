@@ -43,12 +43,24 @@ impl Dictionary {
     /// The word for a value, which now has `uses` more uses.
     #[inline]
     pub fn word(&mut self, value: Value<'_>, uses: Diff) -> Word {
-        match value {
-            Value::Symbol(text) => self.entry(text, uses) | SYMBOL_TAG,
+        let word = match value {
+            Value::Symbol(text) => self.entry(text) | SYMBOL_TAG,
             Value::Number(number) => match i32::try_from(number).ok().and_then(|small| small.checked_mul(2)) {
                 Some(doubled) => doubled as Word,
-                None => self.entry(&number.to_le_bytes(), uses) | LARGE_NUMBER_TAG,
+                None => self.entry(&number.to_le_bytes()) | LARGE_NUMBER_TAG,
             },
+        };
+        self.add_uses(word, uses);
+        word
+    }
+
+    /// Counts more uses of a word, or fewer.
+    #[inline]
+    pub fn add_uses(&mut self, word: Word, uses: Diff) {
+        if matches!(word & TAG_MASK, SYMBOL_TAG | LARGE_NUMBER_TAG) {
+            let count = &mut self.uses[(word >> TAG_BITS) as usize];
+            self.in_use = self.in_use + usize::from(*count + uses != 0) - usize::from(*count != 0);
+            *count += uses;
         }
     }
 
@@ -87,15 +99,12 @@ impl Dictionary {
     }
 
     #[inline]
-    fn entry(&mut self, bytes: &[u8], uses: Diff) -> Word {
+    fn entry(&mut self, bytes: &[u8]) -> Word {
         let entry = self.entries.intern(bytes);
         if entry as usize == self.uses.len() {
             assert!(entry < MAX_ENTRIES, "a program holds at most {MAX_ENTRIES} symbols");
             self.uses.push(0);
         }
-        let count = &mut self.uses[entry as usize];
-        self.in_use = self.in_use + usize::from(*count + uses != 0) - usize::from(*count != 0);
-        *count += uses;
         entry << TAG_BITS
     }
 }

@@ -9,8 +9,8 @@ use hashbrown::hash_map::Entry;
 use smallvec::SmallVec;
 
 use super::{
-    stage::{Agenda, Stage, Table, shrink},
-    tuple::{Diff, Half, Round, Time, Tuple, Update},
+    stage::{Outcome, Stage, Table, shrink, visit},
+    tuple::{Diff, Half, Round, Time, Tuple},
 };
 
 /// Distinct outside a loop: the count of each row.
@@ -23,27 +23,20 @@ impl<H> Default for Distinct<H> {
 }
 
 impl<H: Half> Stage<Time, H> for Distinct<H> {
-    fn apply(
-        &mut self,
-        &time: &Time,
-        updates: &[(Tuple<H>, Diff)],
-        output: &mut Vec<Update<Time, H>>,
-        _: &mut Agenda<Time, H>,
-    ) {
-        for (row, diff) in updates.iter().filter(|(_, diff)| *diff != 0) {
-            match self.0.entry(row.clone()) {
-                Entry::Vacant(count) => {
-                    assert!(*diff > 0, "a row was deleted more often than it was inserted");
-                    count.insert(*diff);
-                    output.push((row.clone(), time, 1));
-                }
-                Entry::Occupied(count) if count.get() + diff == 0 => {
-                    count.remove();
-                    output.push((row.clone(), time, -1));
-                }
-                Entry::Occupied(mut count) => *count.get_mut() += diff,
+    fn apply(&mut self, now: Time, updates: &[(Tuple<H>, Diff)], output: &mut Outcome<Time, H>) {
+        visit(&mut self.0, updates, |counts, row, diff| match counts.entry(row.clone()) {
+            _ if diff == 0 => {}
+            Entry::Vacant(count) => {
+                assert!(diff > 0, "a row was deleted more often than it was inserted");
+                count.insert(diff);
+                output.updates.push(row.clone(), now, 1);
             }
-        }
+            Entry::Occupied(count) if count.get() + diff == 0 => {
+                count.remove();
+                output.updates.push(row.clone(), now, -1);
+            }
+            Entry::Occupied(mut count) => *count.get_mut() += diff,
+        });
     }
 
     fn settle(&mut self, _: &[Time]) {
@@ -54,7 +47,8 @@ impl<H: Half> Stage<Time, H> for Distinct<H> {
 /// Distinct within a loop.
 pub struct LoopDistinct<H> {
     histories: Table<Tuple<H>, History>,
-    /// The rows that have two updates in one round, each with the time after which those can be added up.
+    /// The rows that have two updates in one round, each with the transaction after which those can be added up.
+    /// Those of the oldest transaction are not listed, as they are added up at the last visit.
     unsettled: Vec<(Time, Tuple<H>)>,
     /// No transaction before this one is still running.
     oldest: Time,
@@ -67,31 +61,32 @@ impl<H> Default for LoopDistinct<H> {
 }
 
 impl<H: Half> Stage<Round, H> for LoopDistinct<H> {
-    fn apply(
-        &mut self,
-        &now: &Round,
-        updates: &[(Tuple<H>, Diff)],
-        output: &mut Vec<Update<Round, H>>,
-        later: &mut Agenda<Round, H>,
-    ) {
-        for (row, diff) in updates {
-            let history = if *diff == 0 {
-                let Some(history) = self.histories.get_mut(row) else { continue };
-                history
+    fn apply(&mut self, now: Round, updates: &[(Tuple<H>, Diff)], output: &mut Outcome<Round, H>) {
+        visit(&mut self.histories, updates, |histories, row, diff| {
+            let mut entry = match histories.entry(row.clone()) {
+                Entry::Occupied(entry) => entry,
+                Entry::Vacant(entry) => entry.insert_entry(History::default()),
+            };
+            let history = entry.get_mut();
+            let change = history.change_at(now, diff);
+            if change != 0 {
+                output.updates.push(row.clone(), now, change);
+            }
+            let (next_round, next_transaction) = history.meetings_after(now);
+            next_round.into_iter().chain(next_transaction).for_each(|time| output.revisit(time, row.clone()));
+
+            if now.outer == self.oldest && next_round.is_none() {
+                history.add_last(now, diff);
             } else {
-                let history = self.histories.entry(row.clone()).or_default();
-                if history.0.iter().any(|(then, _)| then.inner == now.inner) {
+                if now.outer != self.oldest && history.0.iter().any(|(then, _)| then.inner == now.inner) {
                     self.unsettled.push((now.outer, row.clone()));
                 }
-                history.0.push((now, *diff));
-                history
-            };
-            let change = history.change_at(now);
-            if change != 0 {
-                output.push((row.clone(), now, change));
+                history.0.extend((diff != 0).then_some((now, diff)));
             }
-            history.meetings_after(now).for_each(|time| later.revisit(time, row.clone()));
-        }
+            if history.0.is_empty() {
+                entry.remove();
+            }
+        });
     }
 
     fn settle(&mut self, frontier: &[Round]) {
@@ -117,10 +112,10 @@ impl<H: Half> Stage<Round, H> for LoopDistinct<H> {
 struct History(SmallVec<[(Round, Diff); 1]>);
 
 impl History {
-    /// The update of the output at a time: what this round does to the row's presence, less what it did before this
-    /// transaction.
-    fn change_at(&self, now: Round) -> Diff {
-        let (mut count, mut without_round, mut without_transaction, mut without_both) = (0, 0, 0, 0);
+    /// The update of the output at a time, given that of the input: what this round does to the row's presence, less
+    /// what it did before this transaction.
+    fn change_at(&self, now: Round, diff: Diff) -> Diff {
+        let (mut count, mut without_round, mut without_transaction, mut without_both) = (diff, 0, 0, 0);
         for &(then, diff) in self.0.iter().filter(|(then, _)| then.outer <= now.outer && then.inner <= now.inner) {
             let (earlier_transaction, earlier_round) = (then.outer < now.outer, then.inner < now.inner);
             count += diff;
@@ -134,12 +129,22 @@ impl History {
 
     /// The output can also change where the transaction of one update meets the round of another. These are the next
     /// such times in each direction; the visits there find the rest.
-    fn meetings_after(&self, now: Round) -> impl Iterator<Item = Round> {
+    fn meetings_after(&self, now: Round) -> (Option<Round>, Option<Round>) {
         let times = self.0.iter().map(|(then, _)| then);
         let rounds = times.clone().filter(|then| then.outer <= now.outer && then.inner > now.inner);
         let transactions = times.filter(|then| then.outer > now.outer && then.inner <= now.inner);
         let next_round = rounds.map(|then| Round::new(now.outer, then.inner)).min();
-        next_round.into_iter().chain(transactions.map(|then| Round::new(then.outer, now.inner)).min())
+        (next_round, transactions.map(|then| Round::new(then.outer, now.inner)).min())
+    }
+
+    /// Adds an update of the oldest transaction, in a round beyond which no earlier one reached the row. What those did
+    /// matters no more to this transaction, so it is added up with them at once.
+    fn add_last(&mut self, now: Round, diff: Diff) {
+        match self.0.iter_mut().find(|(then, _)| then.inner == now.inner) {
+            Some((_, sum)) => *sum += diff,
+            None => self.0.push((now, diff)),
+        }
+        self.add_up_before(now.outer + 1);
     }
 
     /// Forgets which of the finished transactions made each update.

@@ -12,7 +12,7 @@ use timely::{
 
 use super::{
     dictionary::Dictionary,
-    tuple::{Diff, Half, Layout, Rows, Time, Tuple, Update},
+    tuple::{Diff, Half, Layout, Messages, Rows, Time, Tuple, Update},
 };
 
 /// Where the rows of one input relation go in.
@@ -20,13 +20,13 @@ pub struct Input<H: Half> {
     handle: InputHandle<Time, CapacityContainerBuilder<Vec<Update<Time, H>>>>,
     /// The number of each column.
     columns: Vec<usize>,
-    updates: Vec<Update<Time, H>>,
+    updates: Messages<Time, H>,
 }
 
 impl<H: Half> Input<H> {
     /// An input that leads nowhere yet.
     pub fn new(layout: Layout) -> Self {
-        Input { handle: InputHandle::new(), columns: (0..layout.columns).collect(), updates: Vec::new() }
+        Input { handle: InputHandle::new(), columns: (0..layout.columns).collect(), updates: Messages::default() }
     }
 
     /// Its rows within a dataflow.
@@ -37,18 +37,26 @@ impl<H: Half> Input<H> {
     /// Takes changes that happen at a time.
     pub fn push(&mut self, time: Time, changes: &Changes, dictionary: &mut Dictionary) {
         let (first, second) = self.columns.split_at(Layout::flat(self.columns.len()).split::<H>());
-        let mut words = Vec::with_capacity(self.columns.len());
+        // A column often repeats that of the row before, and then needs no look-up.
+        let mut values = vec![None; self.columns.len()];
+        let mut words = vec![0; self.columns.len()];
         for (sign, row) in changes.iter() {
-            words.clear();
-            words.extend(row.values().map(|value| dictionary.word(value, sign.count())));
-            assert_eq!(words.len(), self.columns.len(), "{row:?} has the columns of its relation");
-            self.updates.push(((H::gather(&words, first), H::gather(&words, second)), time, sign.count()));
+            let mut columns = row.values();
+            for (previous, word) in values.iter_mut().zip(&mut words) {
+                let value = columns.next().expect("a row has the columns of its relation");
+                if previous.replace(value) == Some(value) {
+                    dictionary.add_uses(*word, sign.count());
+                } else {
+                    *word = dictionary.word(value, sign.count());
+                }
+            }
+            self.updates.push((H::gather(&words, first), H::gather(&words, second)), time, sign.count());
         }
     }
 
     /// Hands the changes to the dataflow, and says that there are no more before `upper`.
     pub fn send(&mut self, upper: Time) {
-        self.handle.send_batch(&mut std::mem::take(&mut self.updates));
+        self.updates.take().into_iter().for_each(|mut message| self.handle.send_batch(&mut message));
         self.handle.advance_to(upper);
     }
 }

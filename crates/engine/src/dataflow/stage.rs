@@ -20,10 +20,12 @@ use timely::{
     progress::{Antichain, Timestamp},
 };
 
-use super::tuple::{Diff, Half, Rows, Tuple, Update};
+use super::tuple::{Diff, Half, Messages, Rows, Tuple};
 
 /// The updates that wait for one time are added up once there are this many, and again whenever they have doubled.
-const WAITING_UPDATES: usize = 1 << 20;
+pub const WAITING_UPDATES: usize = 1 << 22;
+/// How many rows are looked up ahead of their visits.
+const LOOK_AHEAD: usize = 32;
 /// A table with room for fewer rows is not worth shrinking.
 const SMALL_TABLE: usize = 1024;
 
@@ -37,37 +39,48 @@ pub fn shrink<K: Eq + std::hash::Hash, V>(table: &mut Table<K, V>) {
     }
 }
 
+/// Visits each update with the table, after looking up the next few rows in a loop that does nothing else. Their cache
+/// misses then overlap, where those of the visits would come one after another.
+pub fn visit<K: Eq + std::hash::Hash, V>(
+    table: &mut Table<K, V>,
+    updates: &[(K, Diff)],
+    mut visitor: impl FnMut(&mut Table<K, V>, &K, Diff),
+) {
+    for updates in updates.chunks(LOOK_AHEAD) {
+        std::hint::black_box(updates.iter().filter(|(row, _)| table.contains_key(row)).count());
+        updates.iter().for_each(|(row, diff)| visitor(table, row, *diff));
+    }
+}
+
 /// An operator that takes its input time by time.
 pub trait Stage<T, H>: 'static {
     /// Takes the updates of one time, which are sorted, with each row once. A diff may be zero.
-    fn apply(
-        &mut self,
-        time: &T,
-        updates: &[(Tuple<H>, Diff)],
-        output: &mut Vec<Update<T, H>>,
-        later: &mut Agenda<T, H>,
-    );
+    fn apply(&mut self, now: T, updates: &[(Tuple<H>, Diff)], output: &mut Outcome<T, H>);
 
     /// Hears that every time to come is at or after one of these.
     fn settle(&mut self, frontier: &[T]);
 }
 
-/// The updates that a stage has yet to see.
-pub struct Agenda<T, H>(BTreeMap<T, Waiting<H>>);
+/// What a stage has produced, and what it has yet to see.
+pub struct Outcome<T, H> {
+    /// The updates of its output.
+    pub updates: Messages<T, H>,
+    waiting: BTreeMap<T, Waiting<H>>,
+}
 
 struct Waiting<H> {
     updates: Vec<(Tuple<H>, Diff)>,
     limit: usize,
 }
 
-impl<T: Ord, H: Half> Agenda<T, H> {
+impl<T: Ord, H: Half> Outcome<T, H> {
     /// Has the stage see a row at a later time, even if no update of it comes.
     pub fn revisit(&mut self, time: T, row: Tuple<H>) {
         self.at(time).updates.push((row, 0));
     }
 
     fn at(&mut self, time: T) -> &mut Waiting<H> {
-        self.0.entry(time).or_insert_with(|| Waiting { updates: Vec::new(), limit: WAITING_UPDATES })
+        self.waiting.entry(time).or_insert_with(|| Waiting { updates: Vec::new(), limit: WAITING_UPDATES })
     }
 }
 
@@ -90,13 +103,13 @@ pub fn staged<'s, T: Timestamp, H: Half>(
     mut stage: impl Stage<T, H>,
 ) -> Rows<'s, T, H> {
     let stream = rows.inner.unary_frontier(Pipeline, name, |_, _| {
-        let mut agenda = Agenda(BTreeMap::new());
+        let mut outcome = Outcome { updates: Messages::default(), waiting: BTreeMap::new() };
         let mut capabilities = CapabilitySet::new();
         move |(input, frontier), output| {
             input.for_each(|stamp, updates| {
                 stamp.retain_stamp(0).iter().for_each(|capability| capabilities.insert(capability.clone()));
                 for run in updates.chunk_by(|(_, a, _), (_, b, _)| a == b) {
-                    let waiting: &mut Waiting<H> = agenda.at(run[0].1.clone());
+                    let waiting: &mut Waiting<H> = outcome.at(run[0].1.clone());
                     waiting.updates.extend(run.iter().map(|(row, _, diff)| (row.clone(), *diff)));
                     if waiting.updates.len() > waiting.limit {
                         waiting.add_up();
@@ -106,19 +119,18 @@ pub fn staged<'s, T: Timestamp, H: Half>(
             });
             // The order of the map extends that of the times, and a revisit is later in both.
             let mut incomplete = Antichain::new();
-            let mut results = Vec::new();
-            let mut next = agenda.0.keys().next().cloned();
+            let mut next = outcome.waiting.keys().next().cloned();
             while let Some(time) = next {
                 if frontier.less_equal(&time) {
                     incomplete.insert(time.clone());
-                } else if let Some(mut waiting) = agenda.0.remove(&time) {
+                } else if let Some(mut waiting) = outcome.waiting.remove(&time) {
                     waiting.add_up();
-                    stage.apply(&time, &waiting.updates, &mut results, &mut agenda);
+                    stage.apply(time.clone(), &waiting.updates, &mut outcome);
                 }
-                next = agenda.0.range((Excluded(time), Unbounded)).next().map(|(time, _)| time.clone());
+                next = outcome.waiting.range((Excluded(time), Unbounded)).next().map(|(time, _)| time.clone());
             }
-            if !results.is_empty() {
-                output.session(&capabilities).give_container(&mut results);
+            for mut message in outcome.updates.take() {
+                output.session(&capabilities).give_container(&mut message);
             }
             if !capabilities.iter().map(|capability| capability.time()).eq(incomplete.iter()) {
                 capabilities.downgrade(incomplete);

@@ -28,6 +28,9 @@ pub type Update<T, H> = (Tuple<H>, T, Diff);
 /// Rows that change over time.
 pub type Rows<'scope, T, H> = VecCollection<'scope, T, Tuple<H>, Diff>;
 
+/// How many updates travel together. Small buffers are used again at once, where a large one takes fresh pages.
+const MESSAGE_UPDATES: usize = 1024;
+
 /// The most words that a half may have beyond its columns.
 pub const MAX_PADDING: usize = 8;
 
@@ -130,5 +133,31 @@ impl Layout {
     /// How many columns are in the first half.
     pub fn split<H: Half>(self) -> usize {
         self.key.unwrap_or(self.columns.min(H::WIDTH))
+    }
+}
+
+/// Updates that are about to be sent.
+pub struct Messages<T, H>(Vec<Vec<Update<T, H>>>);
+
+impl<T, H> Default for Messages<T, H> {
+    fn default() -> Self {
+        Messages(Vec::new())
+    }
+}
+
+impl<T, H> Messages<T, H> {
+    /// Adds an update.
+    #[inline]
+    pub fn push(&mut self, row: Tuple<H>, time: T, diff: Diff) {
+        if self.0.last().is_none_or(|message| message.len() == MESSAGE_UPDATES) {
+            self.0.push(Vec::with_capacity(if self.0.is_empty() { 0 } else { MESSAGE_UPDATES }));
+        }
+        let last = self.0.len() - 1;
+        self.0[last].push((row, time, diff));
+    }
+
+    /// The messages so far, none of them empty.
+    pub fn take(&mut self) -> Vec<Vec<Update<T, H>>> {
+        std::mem::take(&mut self.0)
     }
 }
