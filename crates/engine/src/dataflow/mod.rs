@@ -10,6 +10,7 @@
 //! Between steps nothing is in flight: every operator has finished every transaction so far.
 
 mod aggregate;
+mod batcher;
 mod circuit;
 mod dictionary;
 mod distinct;

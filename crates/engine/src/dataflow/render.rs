@@ -16,10 +16,7 @@ use differential_dataflow::{
         iterate::Variable,
         join::join_traces,
     },
-    trace::{
-        BatchCursor, Cursor, Navigable, TraceReader,
-        implementations::{ValBatcher, ValSpine},
-    },
+    trace::{BatchCursor, Cursor, Navigable, TraceReader, implementations::ValSpine},
 };
 use timely::{
     container::{CapacityContainerBuilder, PushInto},
@@ -33,6 +30,7 @@ use timely::{
 
 use super::{
     aggregate::summarise,
+    batcher::SortingBatcher,
     circuit::{Circuit, Node, NodeId},
     distinct::{Distinct, LoopDistinct},
     logic::{Interpreter, Logic, SharedContext},
@@ -149,7 +147,8 @@ impl<'a, 's, T: Timestamp + Lattice, H: Half> Built<'a, 's, T, H> {
     }
 
     fn index(&mut self, id: NodeId) -> Index<'s, T, H> {
-        let arrange = || arrange_core(self.rows[&id].inner.clone(), Pipeline, "Index", ValBatcher::new);
+        let arrange =
+            || arrange_core(self.rows[&id].inner.clone(), Pipeline, "Index", |_, _| SortingBatcher::default());
         self.indexes.entry(id).or_insert_with(arrange).clone()
     }
 
