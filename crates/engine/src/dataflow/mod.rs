@@ -10,7 +10,6 @@
 //! Between steps nothing is in flight: every operator has finished every transaction so far.
 
 mod aggregate;
-mod batcher;
 mod circuit;
 mod dictionary;
 mod distinct;

@@ -16,7 +16,10 @@ use differential_dataflow::{
         iterate::Variable,
         join::join_traces,
     },
-    trace::{BatchCursor, Cursor, Navigable, TraceReader, implementations::ValSpine},
+    trace::{
+        BatchCursor, Cursor, Navigable, TraceReader,
+        implementations::{ValBatcher, ValSpine},
+    },
 };
 use timely::{
     container::{CapacityContainerBuilder, PushInto},
@@ -30,7 +33,6 @@ use timely::{
 
 use super::{
     aggregate::summarise,
-    batcher::SortingBatcher,
     circuit::{Circuit, Node, NodeId},
     distinct::{Distinct, LoopDistinct},
     logic::{Interpreter, Logic, SharedContext},
@@ -147,8 +149,7 @@ impl<'a, 's, T: Timestamp + Lattice, H: Half> Built<'a, 's, T, H> {
     }
 
     fn index(&mut self, id: NodeId) -> Index<'s, T, H> {
-        let arrange =
-            || arrange_core(self.rows[&id].inner.clone(), Pipeline, "Index", |_, _| SortingBatcher::default());
+        let arrange = || arrange_core(self.rows[&id].inner.clone(), Pipeline, "Index", ValBatcher::new);
         self.indexes.entry(id).or_insert_with(arrange).clone()
     }
 

@@ -23,7 +23,7 @@ use timely::{
 use super::tuple::{Diff, Half, Messages, Rows, Tuple};
 
 /// The updates that wait for one time are added up once there are this many, and again whenever they have doubled.
-pub const WAITING_UPDATES: usize = 1 << 22;
+const WAITING_UPDATES: usize = 1 << 22;
 /// How many rows are looked up ahead of their visits.
 const LOOK_AHEAD: usize = 32;
 /// A table with room for fewer rows is not worth shrinking.
