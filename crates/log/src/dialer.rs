@@ -7,7 +7,8 @@ use cutwater_shell::{Io, Link, Moment, NodeId, Service};
 /// The least time between two attempts to connect.
 const REDIAL: Duration = Duration::from_millis(100);
 
-pub(crate) struct Dialer {
+/// Keeps a link to one node.
+pub struct Dialer {
     peer: NodeId,
     service: Service,
     link: Option<Link>,
@@ -15,17 +16,18 @@ pub(crate) struct Dialer {
 }
 
 impl Dialer {
-    pub(crate) fn new(peer: NodeId, service: Service) -> Self {
+    /// A dialer whose first attempt is due at once.
+    pub fn new(peer: NodeId, service: Service) -> Self {
         Dialer { peer, service, link: None, next_attempt: Moment::START }
     }
 
     /// The link, unless it is known to have closed.
-    pub(crate) fn link(&self) -> Option<Link> {
+    pub fn link(&self) -> Option<Link> {
         self.link
     }
 
     /// Opens a link if there is none and one is due, and returns it.
-    pub(crate) fn dial(&mut self, io: &mut dyn Io) -> Option<Link> {
+    pub fn dial(&mut self, io: &mut dyn Io) -> Option<Link> {
         if io.now() < self.deadline() {
             return None;
         }
@@ -35,12 +37,12 @@ impl Dialer {
     }
 
     /// The link has closed.
-    pub(crate) fn hung_up(&mut self) {
+    pub fn hung_up(&mut self) {
         self.link = None;
     }
 
     /// When to call [`Dialer::dial`].
-    pub(crate) fn deadline(&self) -> Moment {
+    pub fn deadline(&self) -> Moment {
         if self.link.is_some() { Moment::NEVER } else { self.next_attempt }
     }
 }

@@ -14,4 +14,5 @@ mod wire;
 
 pub use chain::{Chain, Point};
 pub use client::Client;
+pub use dialer::Dialer;
 pub use report::{Progress, Report, Reporter};
