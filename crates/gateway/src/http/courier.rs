@@ -1,0 +1,218 @@
+//! The hand-over between the HTTP threads and the role's thread.
+//!
+//! Waking another thread costs more than all else that a small request needs. So each HTTP thread has one courier, a
+//! task that runs after whichever handlers are ready and takes all their requests across at once; the role sends back
+//! one batch of replies for each turn. Handlers and their courier share a thread, and wake one another for nothing.
+//!
+//! The channels need no limits of their own: a connection has one call at a time, and a watch's replies use credit.
+
+use std::{
+    sync::{
+        atomic::{AtomicU64, Ordering},
+        mpsc::{Receiver, Sender},
+    },
+    task::{Context, Poll},
+};
+
+use cutwater_shell::{Event, Io, Link, Moment, Role, Stop, process::Waker};
+use foldhash::HashMap;
+use tokio::sync::{
+    mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    oneshot,
+};
+
+use crate::{Gateway, Reply, Request, Ticket};
+
+/// The role lives as long as the process, and so does every courier.
+const ALIVE: &str = "the gateway's threads end together";
+
+/// What a handler wants of the role.
+enum Order {
+    Submit(Request, Recipient),
+    Credit(usize),
+    Cancel,
+}
+
+/// Where the replies to a request go.
+enum Recipient {
+    Once(oneshot::Sender<Reply>),
+    Stream(UnboundedSender<Reply>),
+}
+
+/// An [`Order`] on the role's side.
+enum Command {
+    Submit(Request),
+    Credit(usize),
+    Cancel,
+}
+
+/// The gateway as a process runs it, with the HTTP threads as its clients.
+pub(super) struct Served {
+    gateway: Gateway,
+    commands: (Sender<Commands>, Receiver<Commands>),
+    /// For each courier, where to send its replies, and those of this turn.
+    couriers: Vec<(UnboundedSender<Replies>, Replies)>,
+}
+
+type Commands = Vec<(Ticket, Command)>;
+type Replies = Vec<(Ticket, Reply)>;
+
+/// A ticket's bits above these number its courier.
+const SERIAL_BITS: u32 = 56;
+
+impl Served {
+    pub(super) fn new(gateway: Gateway) -> Self {
+        Served { gateway, commands: std::sync::mpsc::channel(), couriers: Vec::new() }
+    }
+
+    /// A courier for one more thread, and the task to run there.
+    pub(super) fn hire(&mut self, waker: Waker) -> (Courier, impl Future<Output = ()> + use<>) {
+        let ((order, orders), (reply, replies)) = (unbounded_channel(), unbounded_channel());
+        let next_ticket = AtomicU64::new((self.couriers.len() as u64) << SERIAL_BITS);
+        self.couriers.push((reply, Vec::new()));
+        (Courier { orders: order, next_ticket }, carry(orders, replies, self.commands.0.clone(), waker))
+    }
+}
+
+impl Role for Served {
+    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Stop> {
+        self.gateway.handle(io, link, event)
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
+        for (ticket, command) in self.commands.1.try_iter().flatten() {
+            match command {
+                Command::Submit(request) => self.gateway.submit(io, ticket, request),
+                Command::Credit(weight) => self.gateway.credit(io, ticket, weight),
+                Command::Cancel => self.gateway.cancel(io, ticket),
+            }
+        }
+        let deadline = self.gateway.poll(io)?;
+        for (ticket, reply) in self.gateway.replies() {
+            self.couriers[(ticket.0 >> SERIAL_BITS) as usize].1.push((ticket, reply));
+        }
+        for (courier, replies) in self.couriers.iter_mut().filter(|(_, replies)| !replies.is_empty()) {
+            courier.send(std::mem::take(replies)).expect(ALIVE);
+        }
+        Ok(deadline)
+    }
+}
+
+async fn carry(
+    mut orders: UnboundedReceiver<(Ticket, Order)>,
+    mut replies: UnboundedReceiver<Replies>,
+    commands: Sender<Commands>,
+    waker: Waker,
+) {
+    let (mut recipients, mut taken) = (HashMap::default(), Vec::new());
+    loop {
+        tokio::select! {
+            1.. = orders.recv_many(&mut taken, usize::MAX) => {
+                let batch = taken.drain(..).map(|(ticket, order)| (ticket, note(&mut recipients, ticket, order)));
+                if commands.send(batch.collect()).is_err() {
+                    return;
+                }
+                waker.wake();
+            }
+            Some(batch) = replies.recv() => {
+                batch.into_iter().for_each(|(ticket, reply)| deliver(&mut recipients, ticket, reply));
+            }
+            else => return,
+        }
+    }
+}
+
+fn note(recipients: &mut HashMap<Ticket, Recipient>, ticket: Ticket, order: Order) -> Command {
+    match order {
+        Order::Submit(request, recipient) => {
+            recipients.insert(ticket, recipient);
+            Command::Submit(request)
+        }
+        Order::Credit(weight) => Command::Credit(weight),
+        Order::Cancel => {
+            recipients.remove(&ticket);
+            Command::Cancel
+        }
+    }
+}
+
+/// A recipient that has gone wants no reply, and its cancellation is on the way.
+fn deliver(recipients: &mut HashMap<Ticket, Recipient>, ticket: Ticket, reply: Reply) {
+    if let Some(Recipient::Stream(stream)) = recipients.get(&ticket) {
+        drop(stream.send(reply));
+    } else if let Some(Recipient::Once(caller)) = recipients.remove(&ticket) {
+        drop(caller.send(reply));
+    }
+}
+
+/// How the handlers of one thread reach the role.
+pub(super) struct Courier {
+    orders: UnboundedSender<(Ticket, Order)>,
+    next_ticket: AtomicU64,
+}
+
+impl Courier {
+    /// Makes a request that has one reply. Dropping the future cancels it.
+    pub(super) async fn call(&self, request: Request) -> Reply {
+        let (sender, receiver) = oneshot::channel();
+        let mut claim = self.submit(request, Recipient::Once(sender));
+        // The sender goes only when the role has stopped, and then the process is about to end.
+        let Ok(reply) = receiver.await else { return std::future::pending().await };
+        claim.settled = true;
+        reply
+    }
+
+    /// Makes a request that has many replies.
+    pub(super) fn open(&self, request: Request) -> Feed {
+        let (sender, replies) = unbounded_channel();
+        Feed { claim: self.submit(request, Recipient::Stream(sender)), replies }
+    }
+
+    fn submit(&self, request: Request, recipient: Recipient) -> Claim {
+        let ticket = Ticket(self.next_ticket.fetch_add(1, Ordering::Relaxed));
+        let claim = Claim { ticket, orders: self.orders.clone(), settled: false };
+        claim.order(Order::Submit(request, recipient));
+        claim
+    }
+}
+
+/// A request under way, which is cancelled when its client goes.
+struct Claim {
+    ticket: Ticket,
+    orders: UnboundedSender<(Ticket, Order)>,
+    settled: bool,
+}
+
+impl Claim {
+    fn order(&self, order: Order) {
+        drop(self.orders.send((self.ticket, order)));
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        if !self.settled {
+            self.order(Order::Cancel);
+        }
+    }
+}
+
+/// The replies to a watch. Dropping it cancels the watch.
+pub(super) struct Feed {
+    claim: Claim,
+    replies: UnboundedReceiver<Reply>,
+}
+
+impl Feed {
+    pub(super) fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Reply> {
+        self.replies.poll_recv(context).map(|reply| reply.unwrap_or(Reply::Interrupted))
+    }
+
+    pub(super) async fn next(&mut self) -> Reply {
+        std::future::poll_fn(|context| self.poll_next(context)).await
+    }
+
+    pub(super) fn credit(&self, weight: usize) {
+        self.claim.order(Order::Credit(weight));
+    }
+}

@@ -1,0 +1,106 @@
+//! What handlers take from a request's head: who is asking, and parameters that fail with a problem document.
+
+use std::{sync::Arc, time::SystemTime};
+
+use axum::{
+    extract::{FromRequestParts, Path, Query},
+    http::{header, request::Parts},
+};
+use cutwater_network::{Network, Shard, SourceId};
+use serde::de::DeserializeOwned;
+
+use super::{Desk, problem::Problem};
+use crate::{Code, Refusal, Subject, token::Grant};
+
+const SCHEME: &[u8] = b"Bearer ";
+/// The longest name of a query.
+const NAME_BYTES: usize = 128;
+
+impl FromRequestParts<Arc<Desk>> for Grant {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, desk: &Arc<Desk>) -> Result<Self, Problem> {
+        let value = parts.headers.get(header::AUTHORIZATION).map_or(&[][..], |value| value.as_bytes());
+        let (_, token) = (value.split_at_checked(SCHEME.len()))
+            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME))
+            .ok_or_else(|| Code::BadToken.because("send a token, as `Authorization: Bearer TOKEN`"))?;
+        let mut verifier = desk.verifier.lock().expect("no panic is survived");
+        Ok(verifier.verify(token.trim_ascii_start(), SystemTime::now()).map_err(Refusal::from)?)
+    }
+}
+
+/// Someone who may have queries: a tenant, or the operator.
+pub(super) struct Owner {
+    pub(super) tenant: String,
+    pub(super) expires: SystemTime,
+}
+
+impl FromRequestParts<Arc<Desk>> for Owner {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, desk: &Arc<Desk>) -> Result<Self, Problem> {
+        let Grant { subject, expires } = Grant::from_request_parts(parts, desk).await?;
+        match subject {
+            Subject::Tenant(name) => Ok(Owner { tenant: name.to_string(), expires }),
+            Subject::Operator => Ok(Owner { tenant: Shard::OPERATOR.into(), expires }),
+            Subject::Source(_) => Err(Code::Forbidden.because("this needs a tenant's token, or the operator's").into()),
+        }
+    }
+}
+
+/// Proof that the operator is asking.
+pub(super) struct Operator;
+
+impl FromRequestParts<Arc<Desk>> for Operator {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, desk: &Arc<Desk>) -> Result<Self, Problem> {
+        match Grant::from_request_parts(parts, desk).await?.subject {
+            Subject::Operator => Ok(Operator),
+            _ => Err(Code::Forbidden.because("this needs the operator's token").into()),
+        }
+    }
+}
+
+/// The one variable part of a path.
+pub(super) struct Segment(pub(super) String);
+
+impl<S: Send + Sync> FromRequestParts<S> for Segment {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
+        Ok(Segment(Path::from_request_parts(parts, state).await?.0))
+    }
+}
+
+/// The parameters after the `?`.
+pub(super) struct Parameters<T>(pub(super) T);
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Parameters<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        Ok(Parameters(Query::try_from_uri(&parts.uri)?.0))
+    }
+}
+
+pub(super) fn query_name(name: &str) -> Result<String, Refusal> {
+    let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"_.-".contains(&byte);
+    if !(1..=NAME_BYTES).contains(&name.len()) || !name.bytes().all(allowed) {
+        let rule = format!("a query's name is 1 to {NAME_BYTES} letters, digits, `_`, `.` or `-`, unlike {name:?}");
+        return Err(Code::BadRequest.because(rule));
+    }
+    Ok(name.into())
+}
+
+/// One name or more, in order and each once.
+pub(super) fn query_names<'a>(names: impl Iterator<Item = &'a str>) -> Result<Vec<String>, Refusal> {
+    let mut names = names.map(query_name).collect::<Result<Vec<_>, _>>()?;
+    names.sort_unstable();
+    names.dedup();
+    if names.is_empty() { Err(Code::BadRequest.because("name at least one query")) } else { Ok(names) }
+}
+
+pub(super) fn source_named(network: &Network, name: &str) -> Option<SourceId> {
+    network.sources.binary_search_by(|source| source.name.as_str().cmp(name)).ok().map(SourceId)
+}

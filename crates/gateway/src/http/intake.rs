@@ -1,0 +1,94 @@
+//! Request bodies, and the slow work on them, within bounds.
+//!
+//! Small bodies are nearly all, and are read and parsed where they arrive. Large ones share a budget of memory, and are
+//! left in their sockets until there is room. Slow work runs on a few threads of its own, where each client has at
+//! most one piece of work in the queue, so that one with thousands to do delays another by only one.
+
+use std::{hash::BuildHasher, sync::Arc, time::Duration};
+
+use axum::body::{Body, HttpBody};
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use tokio::{
+    sync::{Mutex, Semaphore, SemaphorePermit},
+    time::timeout,
+};
+
+use crate::{Code, Refusal};
+
+/// A body up to this size needs no share of the budget.
+const SMALL_BYTES: usize = 256 << 10;
+/// What all larger bodies may come to, from their first byte until they are answered.
+const BUDGET_BYTES: usize = 256 << 20;
+/// How long a body may take to arrive, its wait for the budget included.
+const BODY_TIMEOUT: Duration = Duration::from_secs(120);
+/// How many threads do slow work.
+const WORKERS: usize = 4;
+/// Clients are hashed to this many places in the queue for those threads.
+const PLACES: usize = 256;
+
+pub(super) struct Intake {
+    budget: Semaphore,
+    workers: Arc<Semaphore>,
+    places: Vec<Arc<Mutex<()>>>,
+    hasher: foldhash::fast::RandomState,
+}
+
+/// A body's share of the budget, which it has until this is dropped.
+pub(super) type Share<'a> = Option<SemaphorePermit<'a>>;
+
+impl Intake {
+    pub(super) fn new() -> Self {
+        Intake {
+            budget: Semaphore::new(BUDGET_BYTES),
+            workers: Arc::new(Semaphore::new(WORKERS)),
+            places: (0..PLACES).map(|_| Arc::default()).collect(),
+            hasher: Default::default(),
+        }
+    }
+
+    /// Reads a tenant's body. It has no share of the budget, which a tenant could keep from the others by sending slowly.
+    pub(super) async fn read_small(&self, body: Body) -> Result<Bytes, Refusal> {
+        Ok(self.read(body, SMALL_BYTES).await?.0)
+    }
+
+    /// Reads a body of at most `limit` bytes.
+    pub(super) async fn read(&self, body: Body, limit: usize) -> Result<(Bytes, Share<'_>), Refusal> {
+        let too_slow = |_| Code::BodyTooSlow.because(format!("the body did not arrive within {BODY_TIMEOUT:?}"));
+        timeout(BODY_TIMEOUT, self.gather(body, limit)).await.map_err(too_slow)?
+    }
+
+    async fn gather(&self, mut body: Body, limit: usize) -> Result<(Bytes, Share<'_>), Refusal> {
+        let too_large = || Code::BodyTooLarge.because(format!("this request's body may be {limit} bytes"));
+        let declared = body.size_hint().exact().map(|bytes| usize::try_from(bytes).unwrap_or(usize::MAX));
+        let most = declared.unwrap_or(limit);
+        if most > limit {
+            return Err(too_large());
+        }
+        let (mut gathered, mut share) = (Vec::new(), None);
+        while let Some(frame) = body.frame().await {
+            let frame = frame.map_err(|error| Code::BadBody.because(format!("the body broke off: {error}")))?;
+            let Ok(bytes) = frame.into_data() else { continue };
+            let length = gathered.len() + bytes.len();
+            if length > limit {
+                return Err(too_large());
+            } else if length > SMALL_BYTES && share.is_none() {
+                share = self.budget.acquire_many(most as u32).await.ok();
+                gathered.reserve_exact(most - gathered.len());
+            } else if gathered.is_empty() && declared == Some(length) {
+                return Ok((bytes, share));
+            }
+            gathered.extend_from_slice(&bytes);
+        }
+        Ok((gathered.into(), share))
+    }
+
+    /// Does slow work for a client, off the HTTP threads.
+    pub(super) async fn work<T: Send + 'static>(&self, client: &str, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let place = self.places[self.hasher.hash_one(client) as usize % PLACES].clone().lock_owned().await;
+        let worker = self.workers.clone().acquire_owned().await;
+        // The work goes on if its client hangs up, so it takes both along.
+        let held = move || (work(), place, worker).0;
+        tokio::task::spawn_blocking(held).await.expect("no panic is survived")
+    }
+}

@@ -1,0 +1,115 @@
+//! Connections: accepting them, TLS, and dealing them out to the HTTP threads.
+//!
+//! A connection stays on one thread for life. Whatever a client sends or withholds costs one connection, for a
+//! bounded time and a bounded buffer.
+
+use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpSocket, TcpStream},
+    runtime::Handle,
+    time::{sleep, timeout},
+};
+use tokio_rustls::{
+    TlsAcceptor,
+    rustls::{
+        ServerConfig,
+        crypto::aws_lc_rs,
+        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    },
+};
+
+/// How many connections may wait to be accepted: all the clients of a gateway that died come at once.
+const BACKLOG: u32 = 65_535;
+/// How long a connection may be idle, or take over the head of a request.
+const HEAD_TIMEOUT: Duration = Duration::from_secs(75);
+/// How long a TLS handshake may take.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The most that a connection buffers each way, and so the longest head of a request.
+const BUFFER_BYTES: usize = 128 << 10;
+/// The pause after a failure to accept, which is as a rule for want of file descriptors.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// The files with which a gateway serves HTTPS, and no plain HTTP.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tls {
+    /// The certificate and then its chain, in PEM.
+    pub certificate: PathBuf,
+    /// The private key, in PEM.
+    pub key: PathBuf,
+}
+
+impl Tls {
+    /// Finds out whether the files can be used, so that a supervisor can refuse before any node starts.
+    pub fn check(&self) -> io::Result<()> {
+        self.acceptor().map(drop)
+    }
+
+    pub(super) fn acceptor(&self) -> io::Result<TlsAcceptor> {
+        let (certificate, key) = (self.certificate.display(), self.key.display());
+        let chain = CertificateDer::pem_file_iter(&self.certificate)
+            .and_then(Iterator::collect)
+            .map_err(|error| io::Error::other(format!("cannot read a PEM certificate from {certificate}: {error}")))?;
+        let private = PrivateKeyDer::from_pem_file(&self.key)
+            .map_err(|error| io::Error::other(format!("cannot read a PEM private key from {key}: {error}")))?;
+        let mut config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, private))
+            .map_err(|error| io::Error::other(format!("cannot serve {certificate} with the key {key}: {error}")))?;
+        config.alpn_protocols = vec![b"http/1.1".to_vec()];
+        Ok(TlsAcceptor::from(Arc::new(config)))
+    }
+}
+
+/// Listens, on the runtime that the caller has entered.
+pub(super) fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+/// Deals connections to the threads in turn, for ever.
+pub(super) async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, threads: Vec<(Handle, Router)>) {
+    for (thread, router) in threads.iter().cycle() {
+        match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
+            Ok(socket) => drop(thread.spawn(open(socket, tls.clone(), router.clone()))),
+            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection; is the limit on open files high enough?");
+                sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}
+
+async fn open(socket: std::net::TcpStream, tls: Option<TlsAcceptor>, router: Router) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let socket = TcpStream::from_std(socket)?;
+    // Boxed, so that a plain connection's task is not as large as one with TLS.
+    match tls {
+        Some(tls) => Box::pin(converse_securely(socket, tls, router)).await,
+        None => converse(socket, router).await,
+    }
+}
+
+async fn converse_securely(socket: TcpStream, tls: TlsAcceptor, router: Router) -> io::Result<()> {
+    converse(timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??, router).await
+}
+
+async fn converse(socket: impl AsyncRead + AsyncWrite + Unpin, router: Router) -> io::Result<()> {
+    http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEAD_TIMEOUT)
+        .max_buf_size(BUFFER_BYTES)
+        .serve_connection(TokioIo::new(socket), TowerToHyperService::new(router))
+        .await
+        .map_err(io::Error::other)
+}

@@ -1,0 +1,157 @@
+//! The HTTP server around a [`Gateway`]: tokens, JSON and server-sent events.
+//!
+//! The role keeps the thread that calls [`serve`]. Connections are dealt to a few more, each with a runtime of its own,
+//! which share next to nothing. Whatever could take long there is bounded, or handed to [`intake`].
+//!
+//! Every error is a problem document, and a request's token is judged before anything else in it.
+
+mod courier;
+mod document;
+mod extract;
+mod intake;
+mod listener;
+mod metrics;
+mod pages;
+mod problem;
+mod queries;
+mod render;
+mod sources;
+mod status;
+mod transaction;
+mod watch;
+
+use std::{
+    net::SocketAddr,
+    sync::{Arc, Mutex},
+    thread,
+};
+
+use axum::{Router, http::Method, middleware};
+use cutwater_network::{Layout, Network};
+use cutwater_shell::{
+    NodeId, Stop,
+    process::{Process, listening_address},
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use self::{
+    courier::{Courier, Served},
+    intake::Intake,
+    metrics::Metrics,
+    problem::Problem,
+};
+pub use self::{document::openapi, listener::Tls};
+use crate::{Code, Gateway, Refusal, Reply, Request, token::Verifier};
+
+/// There is an HTTP thread for each so many cores.
+const CORES_A_THREAD: usize = 4;
+/// There are no more HTTP threads than this. The more there are, the smaller are their batches.
+const MOST_THREADS: usize = 4;
+
+/// How a gateway meets its clients.
+#[derive(Clone)]
+pub struct Options {
+    /// The cluster's secret, which signs tokens and cursors.
+    pub secret: Vec<u8>,
+    /// With this, it serves HTTPS.
+    pub tls: Option<Tls>,
+}
+
+/// What the handlers of one thread work with.
+struct Desk {
+    network: Arc<Network>,
+    layout: Arc<Layout>,
+    intake: Arc<Intake>,
+    metrics: Arc<Metrics>,
+    /// Only this thread takes the lock.
+    verifier: Mutex<Verifier>,
+    courier: Courier,
+}
+
+/// Runs a gateway on its port, until it cannot go on.
+pub fn serve(mut process: Process, network: Arc<Network>, layout: Arc<Layout>, me: NodeId, options: Options) -> Stop {
+    match start(&mut process, network, layout, me, &options) {
+        Ok(mut served) => process.run(&mut served),
+        Err(stop) => stop,
+    }
+}
+
+fn start(
+    process: &mut Process,
+    network: Arc<Network>,
+    layout: Arc<Layout>,
+    me: NodeId,
+    options: &Options,
+) -> Result<Served, Stop> {
+    let tls = options.tls.as_ref().map(Tls::acceptor).transpose().map_err(Stop::new)?;
+    let verifier = Verifier::new(&options.secret).map_err(Stop::new)?;
+    let mut served = Served::new(Gateway::new(process, network.clone(), layout.clone(), me, &options.secret)?);
+    let (intake, metrics) = (Arc::new(Intake::new()), Arc::new(Metrics::new()));
+    let mut threads = Vec::new();
+    for index in 0..thread::available_parallelism()?.get().div_ceil(CORES_A_THREAD).min(MOST_THREADS) {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let (courier, carrying) = served.hire(process.waker());
+        let (network, layout, intake, metrics) = (network.clone(), layout.clone(), intake.clone(), metrics.clone());
+        let desk = Desk { network, layout, intake, metrics, verifier: Mutex::new(verifier.clone()), courier };
+        threads.push((runtime.handle().clone(), router(desk)));
+        // As a task, the courier takes its turn behind the handlers that are ready.
+        let run = move || drop(runtime.block_on(runtime.spawn(carrying)));
+        thread::Builder::new().name(format!("http-{index}")).spawn(run)?;
+    }
+    let address = SocketAddr::new(listening_address(&layout.node(me).host), layout.node(me).port);
+    let first = threads[0].0.clone();
+    let _entered = first.enter();
+    let socket = listener::bind(address).map_err(|error| Stop::new(format!("cannot listen on {address}: {error}")))?;
+    tracing::info!(%address, tls = tls.is_some(), threads = threads.len(), "serving HTTP");
+    first.spawn(listener::accept(socket, tls, threads));
+    Ok(served)
+}
+
+/// The API: its handlers, and their description.
+fn api() -> OpenApiRouter<Arc<Desk>> {
+    OpenApiRouter::with_openapi(document::preamble())
+        .routes(routes!(sources::write_transaction, sources::read_log))
+        .routes(routes!(queries::register_query, queries::delete_query))
+        .routes(routes!(queries::list_queries))
+        .routes(routes!(queries::list_views))
+        .routes(routes!(queries::acknowledge))
+        .routes(routes!(watch::read_answer))
+        .routes(routes!(watch::watch_queries))
+        .routes(routes!(status::ready))
+        .routes(routes!(status::read_status))
+        .routes(routes!(metrics::read_metrics))
+        .routes(routes!(document::read_openapi))
+}
+
+/// All that is served. What is no part of the API, such as static pages, is merged in after the metrics' layer.
+fn router(desk: Desk) -> Router {
+    let unknown_path = async || Problem::from(Code::UnknownPath.because("nothing is here; /openapi.json says what is"));
+    let wrong_method = async |method: Method| Problem::from(Code::WrongMethod.because(format!("no {method} here")));
+    let desk = Arc::new(desk);
+    Router::from(api())
+        .route_layer(middleware::from_fn_with_state(desk.clone(), metrics::measure))
+        .fallback(unknown_path)
+        .method_not_allowed_fallback(wrong_method)
+        .with_state(desk)
+}
+
+impl Desk {
+    /// Makes a request whose reply is [`Reply::Done`].
+    async fn carry_out(&self, request: Request) -> Result<(), Refusal> {
+        match self.courier.call(request).await {
+            Reply::Done => Ok(()),
+            other => Err(other.into_refusal()),
+        }
+    }
+}
+
+impl Reply {
+    /// What is meant by any reply but the one that its request names.
+    fn into_refusal(self) -> Refusal {
+        match self {
+            Reply::Refused(refusal) => refusal,
+            Reply::Interrupted => Code::Unavailable.because("the gateway is stopping; try another"),
+            other => panic!("{other:?} is the reply to another kind of request"),
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Refusals as problem documents (RFC 9457), each with the status that its code calls for.
+
+use axum::{
+    Json,
+    extract::rejection::{PathRejection, QueryRejection},
+    http::{HeaderValue, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use cutwater_datalog::{Diagnostic, Diagnostics};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::{Code, Refusal, TokenError};
+
+pub(super) const MEDIA_TYPE: &str = "application/problem+json";
+/// A detail may quote what a client sent, and is cut off at this length.
+const DETAIL_BYTES: usize = 1000;
+
+/// An error, as in RFC 9457.
+#[derive(Debug, Serialize, ToSchema)]
+pub(super) struct Problem {
+    /// The name of the status.
+    title: &'static str,
+    /// The status of the response.
+    status: u16,
+    code: Code,
+    /// What is wrong, and what to do. Its wording may change.
+    detail: String,
+    #[serde(flatten)]
+    rules: Option<Box<RuleErrors>>,
+}
+
+/// What a problem with the code `bad_query` adds.
+#[derive(Debug, Serialize, ToSchema)]
+struct RuleErrors {
+    /// The line of the first error, from 1.
+    line: usize,
+    /// The column of the first error, in characters from 1.
+    column: usize,
+    /// Every error.
+    errors: Vec<RuleError>,
+}
+
+/// One error in a query's text.
+#[derive(Debug, Serialize, ToSchema)]
+struct RuleError {
+    /// What is wrong.
+    message: String,
+    /// From 1.
+    line: usize,
+    /// In characters, from 1.
+    column: usize,
+    /// What to do.
+    help: Option<String>,
+    /// All of this with an excerpt of the text, for a terminal.
+    rendered: String,
+}
+
+fn status(code: Code) -> StatusCode {
+    match code {
+        Code::BadRequest | Code::BadBody | Code::BadQuery | Code::BadCursor => StatusCode::BAD_REQUEST,
+        Code::BadToken | Code::TokenExpired => StatusCode::UNAUTHORIZED,
+        Code::Forbidden => StatusCode::FORBIDDEN,
+        Code::UnknownPath | Code::UnknownSource | Code::UnknownQuery | Code::QueryDeleted => StatusCode::NOT_FOUND,
+        Code::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
+        Code::BodyTooSlow => StatusCode::REQUEST_TIMEOUT,
+        Code::SeqConflict | Code::QueryConflict | Code::QueryFailed | Code::NotAcked => StatusCode::CONFLICT,
+        Code::CursorGone | Code::LogGone => StatusCode::GONE,
+        Code::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+        Code::TooManyQueries | Code::TooManyStreams => StatusCode::TOO_MANY_REQUESTS,
+        Code::NotReached | Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(Refusal { code, mut detail }: Refusal) -> Self {
+        detail.truncate(detail.floor_char_boundary(DETAIL_BYTES));
+        let status = status(code);
+        let title = status.canonical_reason().unwrap_or_default();
+        Problem { title, status: status.as_u16(), code, detail, rules: None }
+    }
+}
+
+impl From<Diagnostics> for Problem {
+    fn from(Diagnostics(diagnostics): Diagnostics) -> Self {
+        let Diagnostic { line, column, ref message, .. } = diagnostics[0];
+        let refusal = Code::BadQuery.because(format!("line {line}, column {column}: {message}"));
+        let errors = diagnostics.into_iter().map(RuleError::from).collect();
+        Problem { rules: Some(Box::new(RuleErrors { line, column, errors })), ..refusal.into() }
+    }
+}
+
+impl From<Diagnostic> for RuleError {
+    fn from(diagnostic: Diagnostic) -> Self {
+        let rendered = diagnostic.to_string();
+        let Diagnostic { message, line, column, help, .. } = diagnostic;
+        RuleError { message, line, column, help, rendered }
+    }
+}
+
+impl From<TokenError> for Refusal {
+    fn from(error: TokenError) -> Self {
+        if error == TokenError::Expired { Code::TokenExpired } else { Code::BadToken }.because(error.to_string())
+    }
+}
+
+impl From<PathRejection> for Problem {
+    fn from(rejection: PathRejection) -> Self {
+        Code::BadRequest.because(rejection.body_text()).into()
+    }
+}
+
+impl From<QueryRejection> for Problem {
+    fn from(rejection: QueryRejection) -> Self {
+        Code::BadRequest.because(rejection.body_text()).into()
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let status = status(self.code);
+        let mut response = (status, [(header::CONTENT_TYPE, MEDIA_TYPE)], Json(self)).into_response();
+        if status == StatusCode::UNAUTHORIZED {
+            response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
+    }
+}

@@ -1,0 +1,194 @@
+//! A tenant's queries: making, listing, deleting and acknowledging them, and the views that they may use.
+
+use std::sync::Arc;
+
+use axum::{Json, body::Body, extract::State, http::StatusCode, response::Response};
+use cutwater_datalog::{Diagnostic, Diagnostics, File, plan};
+use cutwater_network::Audience;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{
+    Desk,
+    extract::{Owner, Segment, query_name, query_names},
+    pages::Pages,
+    problem::Problem,
+    render::put_json,
+};
+use crate::{Code, Refusal, Reply, Request, role::may_read};
+
+/// Register a query
+///
+/// It uses views by name, declares only its own relations, and has one `.output`. A name that has another text is a
+/// conflict. Errors in the text come with their lines and columns.
+#[utoipa::path(
+    put, path = "/v1/queries/{name}", tag = "queries",
+    params(("name" = String, Path, description = "A name of the tenant's own", pattern = "^[A-Za-z0-9_.-]{1,128}$")),
+    request_body(content = String, content_type = "text/plain", description = "The rules"),
+    responses(
+        (status = CREATED, description = "The query is new"),
+        (status = OK, description = "The query was there already, with the same text"),
+    ),
+)]
+pub(super) async fn register_query(
+    State(desk): State<Arc<Desk>>,
+    Owner { tenant, .. }: Owner,
+    Segment(name): Segment,
+    body: Body,
+) -> Result<StatusCode, Problem> {
+    let (name, body) = (query_name(&name)?, desk.intake.read_small(body).await?);
+    let (network, owner) = (desk.network.clone(), tenant.clone());
+    let request = desk.intake.work(&tenant, move || Request::register(&network, owner, name, text(&body)?)).await?;
+    match desk.courier.call(request).await {
+        Reply::Registered { created } => Ok(if created { StatusCode::CREATED } else { StatusCode::OK }),
+        other => Err(other.into_refusal().into()),
+    }
+}
+
+fn text(body: &[u8]) -> Result<String, Diagnostics> {
+    std::str::from_utf8(body).map(String::from).map_err(|error| {
+        let (file, at) = (File::new("query", String::from_utf8_lossy(body)), error.valid_up_to());
+        Diagnostic::new(&file, at..at + char::REPLACEMENT_CHARACTER.len_utf8(), "this is not UTF-8").into()
+    })
+}
+
+/// Delete a query
+///
+/// Its watches end with an `error` event.
+#[utoipa::path(
+    delete, path = "/v1/queries/{name}", tag = "queries",
+    params(("name" = String, Path, description = "The query's name")),
+    responses((status = NO_CONTENT, description = "The query is gone")),
+)]
+pub(super) async fn delete_query(
+    State(desk): State<Arc<Desk>>,
+    Owner { tenant, .. }: Owner,
+    Segment(name): Segment,
+) -> Result<StatusCode, Problem> {
+    desk.carry_out(Request::Delete { tenant, name: query_name(&name)? }).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// A registered query.
+#[derive(Serialize, ToSchema)]
+struct Query<'a> {
+    name: &'a str,
+    /// Its rules, as they were sent.
+    text: &'a str,
+}
+
+/// List the tenant's queries
+#[utoipa::path(
+    get, path = "/v1/queries", tag = "queries",
+    responses((status = OK, description = "The queries, in the order of their names", body = Vec<Query>)),
+)]
+pub(super) async fn list_queries(State(desk): State<Arc<Desk>>, owner: Owner) -> Result<Response, Problem> {
+    Ok(Listing { desk, tenant: owner.tenant, after: None }.respond("application/json").await?)
+}
+
+struct Listing {
+    desk: Arc<Desk>,
+    tenant: String,
+    /// The last name that was sent.
+    after: Option<String>,
+}
+
+impl Pages for Listing {
+    async fn turn(mut self) -> Result<(Vec<u8>, Option<Listing>), Refusal> {
+        let request = Request::List { tenant: self.tenant.clone(), after: self.after.clone() };
+        let (queries, more) = match self.desk.courier.call(request).await {
+            Reply::Listed { queries, more } => (queries, more),
+            other => return Err(other.into_refusal()),
+        };
+        let mut out = Vec::from_iter(self.after.is_none().then_some(b'['));
+        for (name, text) in queries {
+            out.extend(self.after.is_some().then_some(b','));
+            put_json(&mut out, &Query { name: &name, text: &text });
+            self.after = Some(name);
+        }
+        out.extend((!more).then_some(b']'));
+        Ok((out, more.then_some(self)))
+    }
+}
+
+/// How far a subscriber has come.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Acknowledgement {
+    /// The names of the queries.
+    queries: Vec<String>,
+    /// The id of the last event that was applied.
+    cursor: String,
+}
+
+/// Acknowledge a cursor
+///
+/// It stays good for as long as the queries exist, and `after=acked` resumes there. An older cursor changes nothing.
+#[utoipa::path(
+    post, path = "/v1/acks", tag = "queries",
+    request_body = Acknowledgement,
+    responses((status = NO_CONTENT, description = "The acknowledgement is durable")),
+)]
+pub(super) async fn acknowledge(
+    State(desk): State<Arc<Desk>>,
+    Owner { tenant, .. }: Owner,
+    body: Body,
+) -> Result<StatusCode, Problem> {
+    let Acknowledgement { queries, cursor } = serde_json::from_slice(&desk.intake.read_small(body).await?)
+        .map_err(|error| Code::BadBody.because(error.to_string()))?;
+    let queries = query_names(queries.iter().map(String::as_str))?;
+    desk.carry_out(Request::Acknowledge { tenant, queries, cursor: cursor.parse()? }).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// A relation that queries can use.
+#[derive(Serialize, ToSchema)]
+pub(super) struct View {
+    pub(super) name: String,
+    columns: Vec<Column>,
+    /// Whether every tenant sees every row.
+    public: bool,
+    /// If given, a tenant sees only the rows that hold its name in this column.
+    tenant_column: Option<String>,
+    /// The sources on which it depends.
+    sources: Vec<String>,
+}
+
+impl View {
+    pub(super) fn new(network: &cutwater_network::Network, view: &cutwater_network::View) -> Self {
+        View {
+            name: view.name.clone(),
+            columns: Column::all(&view.columns),
+            public: view.audience == Audience::Public,
+            tenant_column: match view.audience {
+                Audience::Tenant { column } => Some(view.columns[column].name.clone()),
+                Audience::Public | Audience::Operator => None,
+            },
+            sources: view.sources.iter().map(|source| network.sources[source.0].name.clone()).collect(),
+        }
+    }
+}
+
+/// A column of a relation.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Column {
+    name: String,
+    /// `symbol` or `number`.
+    r#type: String,
+}
+
+impl Column {
+    pub(super) fn all(columns: &[plan::Column]) -> Vec<Column> {
+        columns.iter().map(|column| Column { name: column.name.clone(), r#type: column.kind.to_string() }).collect()
+    }
+}
+
+/// List the views that the tenant's queries may use
+#[utoipa::path(
+    get, path = "/v1/views", tag = "queries",
+    responses((status = OK, description = "The views, in the order of their names", body = Vec<View>)),
+)]
+pub(super) async fn list_views(State(desk): State<Arc<Desk>>, owner: Owner) -> Json<Vec<View>> {
+    let readable = desk.network.views.iter().filter(|view| may_read(&owner.tenant, view.audience));
+    Json(readable.map(|view| View::new(&desk.network, view)).collect())
+}

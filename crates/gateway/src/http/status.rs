@@ -1,0 +1,281 @@
+//! The state of the cluster, for load balancers, operators and the console.
+//!
+//! The cut log's leader knows only what each node last said of itself. Here that is put together with the network, to
+//! say which views are late and who is holding them back.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use axum::{Json, extract::State};
+use cutwater_log::protocol::{self, NodeStatus};
+use cutwater_network::{Duty, Layout, Network, Output, Producer, ProgramId, Shard};
+use cutwater_shell::NodeId;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::{
+    Desk,
+    extract::Operator,
+    problem::Problem,
+    queries::{Column, View},
+};
+use crate::{Refusal, Reply, Request, role::format_time};
+
+/// A node reports every second, and is silent once it has not for this long.
+const SILENCE: Duration = Duration::from_secs(3);
+/// Whatever lags by more is late: it is the time within which notifications are promised.
+const LATE: Duration = Duration::from_secs(2);
+
+/// Ask whether this gateway can take writes and queries
+#[utoipa::path(
+    get, path = "/readyz", tag = "operations", security(()),
+    responses((status = OK, description = "It can", content_type = "text/plain", body = String)),
+)]
+pub(super) async fn ready(State(desk): State<Arc<Desk>>) -> Result<&'static str, Problem> {
+    desk.carry_out(Request::Ready).await?;
+    Ok("ready\n")
+}
+
+/// Read the state of the cluster
+///
+/// Nodes report once a second, so their cuts may be that much older than the cluster's.
+#[utoipa::path(
+    get, path = "/v1/status", tag = "operations",
+    responses((status = OK, description = "Every node, and the network that they run", body = Status)),
+)]
+pub(super) async fn read_status(State(desk): State<Arc<Desk>>, _: Operator) -> Result<Json<Status>, Problem> {
+    Ok(Json(Status::new(&desk.network, &desk.layout, &ask(&desk).await?)))
+}
+
+pub(super) async fn ask(desk: &Desk) -> Result<protocol::Status, Refusal> {
+    match desk.courier.call(Request::Status).await {
+        Reply::Status(status) => Ok(*status),
+        other => Err(other.into_refusal()),
+    }
+}
+
+/// The cluster.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Status {
+    /// The latest cut.
+    cut: u64,
+    /// When it was taken.
+    #[schema(format = DateTime)]
+    time: String,
+    /// The cut below which history may be gone.
+    floor: u64,
+    /// Whether writes are refused because they come faster than they can be evaluated.
+    overloaded: bool,
+    pub(super) nodes: Vec<Node>,
+    sources: Vec<Source>,
+    /// Each comes after those that it reads.
+    programs: Vec<Program>,
+    pub(super) views: Vec<ViewStatus>,
+}
+
+/// One process.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Node {
+    pub(super) name: String,
+    /// `log`, `program`, `query` or `gateway`.
+    pub(super) role: &'static str,
+    host: String,
+    port: u16,
+    /// The program of which it is a copy.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    program: Option<String>,
+    /// Whose queries it evaluates: `operator`, or the number of a shard of the tenants.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    shard: Option<String>,
+    pub(super) health: Health,
+    /// The last cut that it has dealt with.
+    pub(super) cut: Option<u64>,
+    /// For how long there has been a cut that it has not reached.
+    pub(super) lag_ms: Option<u64>,
+    /// The source or program that it waits for, if its health is `waiting`.
+    waiting_for: Option<String>,
+}
+
+/// How a node is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Health {
+    /// It keeps up.
+    Healthy,
+    /// It is loading its snapshots.
+    Loading,
+    /// It is late, and the lag is its own.
+    Lagging,
+    /// It is late because an input is.
+    Waiting,
+    /// It has not reported for a while, or ever.
+    Silent,
+}
+
+/// A replicated log of transactions.
+#[derive(Serialize, ToSchema)]
+struct Source {
+    name: String,
+    relations: Vec<Relation>,
+    /// The log servers that hold it.
+    nodes: Vec<String>,
+}
+
+/// A relation of a source.
+#[derive(Serialize, ToSchema)]
+struct Relation {
+    name: String,
+    columns: Vec<Column>,
+}
+
+/// Rules over sources and other programs.
+#[derive(Serialize, ToSchema)]
+struct Program {
+    name: String,
+    #[serde(flatten)]
+    inputs: Inputs,
+    /// Its copies.
+    nodes: Vec<String>,
+    #[serde(flatten)]
+    pace: Pace,
+}
+
+/// A view, and how it keeps up.
+#[derive(Serialize, ToSchema)]
+pub(super) struct ViewStatus {
+    #[serde(flatten)]
+    pub(super) view: View,
+    #[serde(flatten)]
+    inputs: Inputs,
+    #[serde(flatten)]
+    pub(super) pace: Pace,
+}
+
+/// What a program or a view reads directly.
+#[derive(Serialize, ToSchema)]
+struct Inputs {
+    input_sources: Vec<String>,
+    input_programs: Vec<String>,
+}
+
+/// How a program keeps up in its best copy, or a view in its worst input.
+#[derive(Clone, Serialize, ToSchema)]
+pub(super) struct Pace {
+    /// Unknown while no copy has loaded.
+    pub(super) lag_ms: Option<u64>,
+    /// If it is late: the nodes, at it or upstream, that are late though none of their inputs is.
+    held_back_by: BTreeSet<String>,
+}
+
+impl Status {
+    pub(super) fn new(network: &Network, layout: &Layout, status: &protocol::Status) -> Self {
+        let node = |(node, heard): (_, &Option<_>)| Node::new(network, node, heard.as_ref());
+        let nodes: Vec<_> = layout.nodes.iter().zip(&status.nodes).map(node).collect();
+        let mut programs = Vec::with_capacity(network.programs.len());
+        for index in 0..network.programs.len() {
+            let copies = layout.copies(Producer::Program(ProgramId(index)));
+            programs.push(Program::new(network, &programs, &nodes, &copies));
+        }
+        let source = |(index, source): (usize, &cutwater_network::Source)| Source {
+            name: source.name.clone(),
+            relations: (source.relations.iter())
+                .map(|relation| Relation { name: relation.name.clone(), columns: Column::all(&relation.columns) })
+                .collect(),
+            nodes: names(&nodes, &layout.copies(Producer::Source(cutwater_network::SourceId(index)))),
+        };
+        let view = |view: &cutwater_network::View| {
+            let (inputs, pace) = upstream(network, &programs, view.from.iter());
+            ViewStatus { view: View::new(network, view), inputs, pace }
+        };
+        Status {
+            cut: status.cut.0,
+            time: format_time(status.time),
+            floor: status.floor.0,
+            overloaded: status.lagging,
+            sources: network.sources.iter().enumerate().map(source).collect(),
+            views: network.views.iter().map(view).collect(),
+            programs,
+            nodes,
+        }
+    }
+}
+
+impl Node {
+    fn new(network: &Network, node: &cutwater_network::Node, heard: Option<&NodeStatus>) -> Self {
+        let (role, program, shard) = match node.duty {
+            Duty::Log { .. } => ("log", None, None),
+            Duty::Program { program, .. } => ("program", Some(network.programs[program.0].name.clone()), None),
+            Duty::Query { shard: Shard::Tenants { index, .. }, .. } => ("query", None, Some(index.to_string())),
+            Duty::Query { shard: Shard::Operator, .. } => ("query", None, Some("operator".into())),
+            Duty::Gateway => ("gateway", None, None),
+        };
+        let health = match heard.filter(|heard| heard.age <= SILENCE) {
+            None => Health::Silent,
+            Some(heard) if heard.report.progress.is_none() => Health::Loading,
+            Some(heard) if heard.lag <= LATE => Health::Healthy,
+            Some(heard) if heard.report.waiting_for.is_some() => Health::Waiting,
+            Some(_) => Health::Lagging,
+        };
+        let loaded = heard.filter(|heard| heard.report.progress.is_some());
+        let lag = loaded.map(|heard| if health == Health::Silent { heard.lag + heard.age } else { heard.lag });
+        let awaited = heard.and_then(|heard| heard.report.waiting_for).filter(|_| health == Health::Waiting);
+        Node {
+            name: node.name.clone(),
+            role,
+            host: node.host.clone(),
+            port: node.port,
+            program,
+            shard,
+            health,
+            cut: heard.and_then(|heard| Some(heard.report.progress?.cut.0)),
+            lag_ms: lag.map(|lag| lag.as_millis() as u64),
+            waiting_for: awaited.map(|producer| name_of(network, producer).into()),
+        }
+    }
+}
+
+impl Program {
+    /// The program that comes after these.
+    fn new(network: &Network, earlier: &[Program], nodes: &[Node], copies: &[NodeId]) -> Self {
+        let program = &network.programs[earlier.len()];
+        let (inputs, above) = upstream(network, earlier, program.inputs.iter().flat_map(|(_, outputs)| outputs));
+        let lag_ms = copies.iter().filter_map(|copy| nodes[copy.0].lag_ms).min();
+        let held_back_by = if copies.iter().any(|copy| nodes[copy.0].health == Health::Healthy) {
+            BTreeSet::new()
+        } else if above.held_back_by.is_empty() {
+            BTreeSet::from_iter(names(nodes, copies))
+        } else {
+            above.held_back_by
+        };
+        Program { name: program.name.clone(), inputs, nodes: names(nodes, copies), pace: Pace { lag_ms, held_back_by } }
+    }
+}
+
+/// The producers of some relations, and the pace of the worst. A source that is down keeps its position and is never late.
+fn upstream<'a>(network: &Network, programs: &[Program], outputs: impl Iterator<Item = &'a Output>) -> (Inputs, Pace) {
+    let mut inputs = Inputs { input_sources: Vec::new(), input_programs: Vec::new() };
+    let mut worst = Pace { lag_ms: Some(0), held_back_by: BTreeSet::new() };
+    for producer in outputs.map(|output| output.producer).collect::<BTreeSet<_>>() {
+        let Producer::Program(program) = producer else {
+            inputs.input_sources.push(name_of(network, producer).into());
+            continue;
+        };
+        let Program { name, pace, .. } = &programs[program.0];
+        inputs.input_programs.push(name.clone());
+        worst.lag_ms = worst.lag_ms.zip(pace.lag_ms).map(|(worst, own)| worst.max(own));
+        worst.held_back_by.extend(pace.held_back_by.iter().cloned());
+    }
+    (inputs, worst)
+}
+
+fn name_of(network: &Network, producer: Producer) -> &str {
+    match producer {
+        Producer::Cuts => "the cut log",
+        Producer::Registry => "the registry",
+        Producer::Source(source) => &network.sources[source.0].name,
+        Producer::Program(program) => &network.programs[program.0].name,
+    }
+}
+
+fn names(nodes: &[Node], chosen: &[NodeId]) -> Vec<String> {
+    chosen.iter().map(|node| nodes[node.0].name.clone()).collect()
+}

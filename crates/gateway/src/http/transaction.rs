@@ -1,0 +1,283 @@
+//! Transactions in JSON, both ways.
+//!
+//! A body is read against its source's schema, straight into the rows' encoding: there is no tree in between, and no
+//! nesting that the schema does not ask for. This is the only place where rows are checked, so it lets nothing pass.
+
+use std::fmt;
+
+use cutwater_datalog::plan::{Column, Relation};
+use cutwater_log::protocol::{Stamp, Transaction};
+use cutwater_network::{Network, SourceId};
+use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Type, Value};
+use cutwater_stream::Position;
+use serde::{
+    Deserialize, Deserializer,
+    de::{DeserializeSeed, Error, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor},
+};
+
+use super::{
+    extract::source_named,
+    render::{put_each, put_json, put_key, put_row},
+};
+use crate::{Code, Refusal};
+
+/// The longest name of a producer. The log remembers every one.
+const PRODUCER_BYTES: usize = 256;
+
+pub(super) fn parse(network: &Network, source: SourceId, body: &[u8]) -> Result<Transaction, Refusal> {
+    let refuse = |error: &dyn fmt::Display| Code::BadBody.because(error.to_string());
+    let mut json = serde_json::Deserializer::from_str(std::str::from_utf8(body).map_err(|error| refuse(&error))?);
+    let transaction = Seed(Whole { network, relations: &network.sources[source.0].relations }).deserialize(&mut json);
+    transaction.and_then(|transaction| json.end().map(|()| transaction)).map_err(|error| refuse(&error))
+}
+
+/// Writes a transaction and its position as one line.
+pub(super) fn put(out: &mut Vec<u8>, network: &Network, source: SourceId, position: u64, transaction: &Transaction) {
+    let member = |out: &mut Vec<u8>, name| {
+        out.push(b',');
+        put_key(out, name);
+    };
+    out.extend_from_slice(b"{\"position\":");
+    put_json(out, &position);
+    if let Some(Stamp { producer, seq }) = &transaction.stamp {
+        member(out, "producer");
+        put_json(out, producer);
+        member(out, "seq");
+        put_json(out, seq);
+    }
+    if !transaction.follows.is_empty() {
+        member(out, "follows");
+        put_object(out, &transaction.follows, |out, (other, position)| {
+            put_key(out, &network.sources[other.0].name);
+            put_json(out, position);
+        });
+    }
+    for (name, changes) in [("delete", &transaction.deletes), ("insert", &transaction.inserts)] {
+        if !changes.is_empty() {
+            member(out, name);
+            put_object(out, changes, |out, (relation, rows)| {
+                put_key(out, &network.sources[source.0].relations[*relation].name);
+                out.push(b'[');
+                put_each(out, rows.iter(), |out, (_, row)| put_row(out, row));
+                out.push(b']');
+            });
+        }
+    }
+    out.extend_from_slice(b"}\n");
+}
+
+fn put_object<T>(out: &mut Vec<u8>, members: &[T], put: impl FnMut(&mut Vec<u8>, &T)) {
+    out.push(b'{');
+    put_each(out, members, put);
+    out.push(b'}');
+}
+
+/// Reads the next value with a visitor that knows something, such as the schema.
+struct Seed<V>(V);
+
+impl<'de, V: Visitor<'de>> DeserializeSeed<'de> for Seed<V> {
+    type Value = V::Value;
+
+    fn deserialize<D: Deserializer<'de>>(self, json: D) -> Result<V::Value, D::Error> {
+        json.deserialize_any(self.0)
+    }
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(field_identifier, rename_all = "lowercase")]
+enum Member {
+    Producer,
+    Seq,
+    Follows,
+    Delete,
+    Insert,
+}
+
+struct Whole<'a> {
+    network: &'a Network,
+    relations: &'a [Relation],
+}
+
+impl<'de> Visitor<'de> for Whole<'_> {
+    type Value = Transaction;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a transaction: an object with `insert` or `delete`")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Transaction, A::Error> {
+        let Whole { network, relations } = self;
+        let (mut transaction, mut producer, mut seq, mut seen) = (Transaction::default(), None::<String>, None, 0u8);
+        while let Some(member) = members.next_key::<Member>()? {
+            if seen & (1 << member as u8) != 0 {
+                return Err(Error::custom("this member comes twice"));
+            }
+            seen |= 1 << member as u8;
+            let rows = |sign| Seed(Relations { relations, sign });
+            match member {
+                Member::Producer => producer = members.next_value()?,
+                Member::Seq => seq = members.next_value()?,
+                Member::Follows => transaction.follows = members.next_value_seed(Seed(Follows(network)))?,
+                Member::Delete => transaction.deletes = members.next_value_seed(rows(Sign::Delete))?,
+                Member::Insert => transaction.inserts = members.next_value_seed(rows(Sign::Insert))?,
+            }
+        }
+        transaction.stamp = match (producer, seq) {
+            (Some(producer), _) if producer.len() > PRODUCER_BYTES => {
+                return Err(Error::custom(format_args!("a producer's name may be {PRODUCER_BYTES} bytes")));
+            }
+            (Some(producer), Some(seq)) => Some(Stamp { producer, seq }),
+            (None, None) => None,
+            _ => return Err(Error::custom("`producer` and `seq` make a retry safe only together")),
+        };
+        Ok(transaction)
+    }
+}
+
+/// A key that must be the name of something.
+struct Name<F>(&'static str, F);
+
+impl<T, F: FnOnce(&str) -> Option<T>> Visitor<'_> for Name<F> {
+    type Value = T;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a name")
+    }
+
+    fn visit_str<E: Error>(self, name: &str) -> Result<T, E> {
+        self.1(name).ok_or_else(|| E::custom(format_args!("{} `{name}`", self.0)))
+    }
+}
+
+/// Adds a member of an object. They are kept in order, so that a retry is the same however its client orders keys.
+fn add_member<K: Ord, V, E: Error>(members: &mut Vec<(K, V)>, key: K, value: V) -> Result<(), E> {
+    let place = members.binary_search_by(|(other, _)| other.cmp(&key)).err();
+    members.insert(place.ok_or_else(|| E::custom("this name comes twice"))?, (key, value));
+    Ok(())
+}
+
+struct Follows<'a>(&'a Network);
+
+impl<'de> Visitor<'de> for Follows<'_> {
+    type Value = Vec<(SourceId, Position)>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an object with a position for each source")
+    }
+
+    fn visit_unit<E: Error>(self) -> Result<Self::Value, E> {
+        Ok(Vec::new())
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Self::Value, A::Error> {
+        let (mut follows, find) = (Vec::new(), |name: &str| source_named(self.0, name));
+        while let Some(source) = members.next_key_seed(Seed(Name("there is no source", find)))? {
+            add_member(&mut follows, source, members.next_value()?)?;
+        }
+        Ok(follows)
+    }
+}
+
+struct Relations<'a> {
+    relations: &'a [Relation],
+    sign: Sign,
+}
+
+impl<'de> Visitor<'de> for Relations<'_> {
+    type Value = Vec<(usize, Changes)>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an object with rows for each relation")
+    }
+
+    fn visit_unit<E: Error>(self) -> Result<Self::Value, E> {
+        Ok(Vec::new())
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Self::Value, A::Error> {
+        let Relations { relations, sign } = self;
+        let (mut changes, find) = (Vec::new(), |name: &str| relations.iter().position(|known| known.name == name));
+        while let Some(index) = members.next_key_seed(Seed(Name("this source has no relation", find)))? {
+            add_member(&mut changes, index, members.next_value_seed(Seed(Rows(&relations[index], sign)))?)?;
+        }
+        Ok(changes)
+    }
+}
+
+struct Rows<'a>(&'a Relation, Sign);
+
+impl<'de> Visitor<'de> for Rows<'_> {
+    type Value = Changes;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "an array of rows of `{}`", self.0.name)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut rows: A) -> Result<Changes, A::Error> {
+        let (mut changes, mut row) = (ChangesBuilder::default(), Vec::new());
+        while rows.next_element_seed(Seed(Columns(self.0, &mut row)))?.is_some() {
+            changes.push(self.1, Row::from_bytes(&row));
+            row.clear();
+        }
+        Ok(changes.finish())
+    }
+}
+
+/// Encodes one row.
+struct Columns<'a>(&'a Relation, &'a mut Vec<u8>);
+
+impl<'de> Visitor<'de> for Columns<'_> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let columns: Vec<_> = self.0.columns.iter().map(|Column { name, kind }| format!("{name}: {kind}")).collect();
+        write!(f, "a row of {}({})", self.0.name, columns.join(", "))
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut values: A) -> Result<(), A::Error> {
+        for (index, column) in self.0.columns.iter().enumerate() {
+            if values.next_element_seed(Seed(Cell(self.0, column, self.1)))?.is_none() {
+                return Err(Error::invalid_length(index, &self));
+            }
+        }
+        match values.next_element()? {
+            Some(IgnoredAny) => Err(Error::invalid_value(Unexpected::Other("too many columns"), &self)),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Encodes one value.
+struct Cell<'a>(&'a Relation, &'a Column, &'a mut Vec<u8>);
+
+impl Cell<'_> {
+    fn put<E: Error>(self, kind: Type, value: Value<'_>, found: Unexpected<'_>) -> Result<(), E> {
+        if self.1.kind != kind {
+            return Err(E::invalid_type(found, &self));
+        }
+        value.encode(self.2);
+        Ok(())
+    }
+}
+
+impl Visitor<'_> for Cell<'_> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let wanted = if self.1.kind == Type::Symbol { "a string" } else { "a signed integer of 64 bits" };
+        write!(f, "{wanted} for {}.{}", self.0.name, self.1.name)
+    }
+
+    fn visit_str<E: Error>(self, text: &str) -> Result<(), E> {
+        self.put(Type::Symbol, text.into(), Unexpected::Other("string"))
+    }
+
+    fn visit_i64<E: Error>(self, number: i64) -> Result<(), E> {
+        self.put(Type::Number, number.into(), Unexpected::Signed(number))
+    }
+
+    fn visit_u64<E: Error>(self, number: u64) -> Result<(), E> {
+        let signed = i64::try_from(number).map_err(|_| E::invalid_value(Unexpected::Unsigned(number), &self))?;
+        self.visit_i64(signed)
+    }
+}

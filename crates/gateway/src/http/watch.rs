@@ -1,0 +1,258 @@
+//! Answers and streams of events.
+//!
+//! A response's body is asked for more only when the socket has taken what came before, and only then is a piece
+//! rendered and its credit given back. So a reader that stops, stops its own watch at the evaluator and nothing else.
+
+use std::{
+    convert::Infallible,
+    io,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::{Duration, SystemTime},
+};
+
+use axum::{
+    body::Body,
+    extract::State,
+    http::{HeaderMap, header},
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use cutwater_network::{Network, SourceId};
+use cutwater_node::watch::{Kind, Piece};
+use cutwater_stream::Position;
+use hyper::body::Frame;
+use serde::Deserialize;
+use tokio::time::{Instant, Sleep, sleep_until};
+use utoipa::IntoParams;
+
+use super::{
+    Desk,
+    courier::Feed,
+    document,
+    extract::{Owner, Parameters, Segment, query_name, query_names, source_named},
+    problem::Problem,
+    render::{Answer, COMMENT, Events, Positions},
+};
+use crate::{Begin, Code, LEAST_CREDIT, Refusal, Reply, Request, TokenError, Watch};
+
+const DEFAULT_PROGRESS_MS: u64 = 1000;
+const LEAST_PROGRESS_MS: u64 = 10;
+/// How long a stream may be silent: well within the 5 s that clients are promised.
+const SILENCE: Duration = Duration::from_secs(4);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct AnswerParameters {
+    /// Positions that the answer must include, such as `eu1:907,us2:1203`. It waits up to 30 s for them.
+    at_least: Option<String>,
+}
+
+/// Read a query's answer
+#[utoipa::path(
+    get, path = "/v1/queries/{name}/answer", tag = "queries",
+    params(("name" = String, Path, description = "The query's name"), AnswerParameters),
+    responses((status = OK, description = "The answer at one cut", body = document::Answer)),
+)]
+pub(super) async fn read_answer(
+    State(desk): State<Arc<Desk>>,
+    Owner { tenant, .. }: Owner,
+    Segment(name): Segment,
+    Parameters(parameters): Parameters<AnswerParameters>,
+) -> Result<Response, Problem> {
+    let begin = Begin::Answer { at_least: at_least(&desk.network, parameters.at_least.as_deref())? };
+    let watch = Watch { tenant, queries: vec![query_name(&name)?], begin, progress: Duration::MAX };
+    let (pieces, positions) = Pieces::open(&desk, watch).await?;
+    let body = AnswerBody { pieces, answer: Answer::new(positions), over: false };
+    Ok(([(header::CONTENT_TYPE, "application/json")], Body::new(body)).into_response())
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct WatchParameters {
+    /// The names of the queries, with commas between them.
+    queries: String,
+    /// The id of the last event that was applied, or `acked`. Without it the stream begins with a snapshot.
+    after: Option<String>,
+    /// Positions that the snapshot must include, such as `eu1:907,us2:1203`. It waits up to 30 s for them.
+    at_least: Option<String>,
+    /// After this many milliseconds without an event, an advance of the cut is sent as `progress`.
+    #[param(minimum = 10, default = 1000)]
+    progress_ms: Option<u64>,
+}
+
+/// Watch queries
+///
+/// Each event is one cut, for all the queries together: first a `snapshot`, then a `diff` for each cut at which an answer
+/// changed, and `progress` in between. An `error` has a `code` and a `detail`, and ends the stream. If the stream ends
+/// without one, resume it at any gateway.
+#[utoipa::path(
+    get, path = "/v1/watch", tag = "queries",
+    params(
+        WatchParameters,
+        ("Last-Event-ID" = Option<String>, Header, description = "The same as `after`, which it overrides"),
+    ),
+    responses((
+        status = OK, description = "Server-sent events, each with this as its data",
+        content_type = "text/event-stream", body = document::Event,
+    )),
+)]
+pub(super) async fn watch_queries(
+    State(desk): State<Arc<Desk>>,
+    Owner { tenant, expires }: Owner,
+    Parameters(parameters): Parameters<WatchParameters>,
+    headers: HeaderMap,
+) -> Result<Response, Problem> {
+    let queries = query_names(parameters.queries.split(','))?;
+    let progress_ms = parameters.progress_ms.unwrap_or(DEFAULT_PROGRESS_MS);
+    if progress_ms < LEAST_PROGRESS_MS {
+        return Err(Code::BadRequest.because(format!("`progress_ms` must be {LEAST_PROGRESS_MS} or more")).into());
+    }
+    let at_least = at_least(&desk.network, parameters.at_least.as_deref())?;
+    // A browser that reconnects repeats the address, and adds the header: so the header is the later of the two.
+    let last_event = headers.get("last-event-id").filter(|id| !id.is_empty());
+    let begin =
+        match last_event.map(|id| String::from_utf8_lossy(id.as_bytes())).as_deref().or(parameters.after.as_deref()) {
+            None => Begin::Snapshot { at_least },
+            Some("acked") => Begin::Acked,
+            Some(cursor) => Begin::After(cursor.parse()?),
+        };
+    drop(headers);
+    let watch = Watch { tenant, queries: queries.clone(), begin, progress: Duration::from_millis(progress_ms) };
+    let (pieces, positions) = Pieces::open(&desk, watch).await?;
+    let body = EventBody::new(desk, pieces, Events::new(positions, queries), expires);
+    let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store")];
+    Ok((headers, Body::new(body)).into_response())
+}
+
+fn at_least(network: &Network, list: Option<&str>) -> Result<Vec<(SourceId, Position)>, Refusal> {
+    let parse = |item: &str| {
+        let (name, position) = item.split_once(':')?;
+        Some((source_named(network, name)?, Position(position.parse().ok()?)))
+    };
+    let refuse =
+        |item| Code::BadRequest.because(format!("`at_least` lists SOURCE:POSITION of known sources, not {item:?}"));
+    list.unwrap_or_default().split_terminator(',').map(|item| parse(item).ok_or_else(|| refuse(item))).collect()
+}
+
+/// The pieces of a watch that has opened.
+struct Pieces {
+    feed: Feed,
+    /// The weight of those that were taken since credit was last given.
+    taken: usize,
+}
+
+impl Pieces {
+    async fn open(desk: &Desk, watch: Watch) -> Result<(Pieces, Positions), Refusal> {
+        let mut feed = desk.courier.open(Request::Watch(watch));
+        match feed.next().await {
+            Reply::Opened(sources) => {
+                Ok((Pieces { feed, taken: 0 }, Positions { network: desk.network.clone(), sources }))
+            }
+            other => Err(other.into_refusal()),
+        }
+    }
+
+    fn took(&mut self, piece: &Piece) {
+        self.taken += piece.weight();
+        if self.taken >= LEAST_CREDIT / 2 {
+            self.feed.credit(std::mem::take(&mut self.taken));
+        }
+    }
+}
+
+fn frame<E>(bytes: impl Into<Bytes>) -> Option<Result<Frame<Bytes>, E>> {
+    Some(Ok(Frame::data(bytes.into())))
+}
+
+struct AnswerBody {
+    pieces: Pieces,
+    answer: Answer,
+    over: bool,
+}
+
+impl hyper::body::Body for AnswerBody {
+    type Data = Bytes;
+    type Error = io::Error;
+
+    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        if self.over {
+            return Poll::Ready(None);
+        }
+        // An error breaks the connection off, so that part of an answer cannot pass for all of it.
+        let Reply::Piece(caption, piece) = ready!(self.pieces.feed.poll_next(context)) else {
+            return Poll::Ready(Some(Err(io::ErrorKind::Interrupted.into())));
+        };
+        self.pieces.took(&piece);
+        self.over = piece.last;
+        Poll::Ready(frame(self.answer.render(&caption, &piece)))
+    }
+}
+
+struct EventBody {
+    desk: Arc<Desk>,
+    pieces: Pieces,
+    events: Events,
+    expires: Instant,
+    /// For the next comment, or the token's expiry.
+    alarm: Pin<Box<Sleep>>,
+    /// Diffs of earlier cuts are a backlog, whose delay says nothing about the cluster.
+    opened: SystemTime,
+    over: bool,
+}
+
+impl EventBody {
+    fn new(desk: Arc<Desk>, pieces: Pieces, events: Events, expires: SystemTime) -> Self {
+        let (now, opened) = (Instant::now(), SystemTime::now());
+        let expires = now + expires.duration_since(opened).unwrap_or_default();
+        let alarm = Box::pin(sleep_until(expires.min(now + SILENCE)));
+        desk.metrics.streams.inc();
+        EventBody { desk, pieces, events, expires, alarm, opened, over: false }
+    }
+
+    fn end(&mut self, refusal: &Refusal) -> Option<Bytes> {
+        self.over = true;
+        self.events.render_error(refusal).map(Bytes::from)
+    }
+
+    fn poll_text(&mut self, context: &mut Context<'_>) -> Poll<Option<Bytes>> {
+        let reply = self.pieces.feed.poll_next(context);
+        if reply.is_pending() {
+            ready!(self.alarm.as_mut().poll(context));
+        }
+        let now = Instant::now();
+        self.alarm.as_mut().reset(self.expires.min(now + SILENCE));
+        Poll::Ready(match reply {
+            _ if now >= self.expires => self.end(&TokenError::Expired.into()),
+            Poll::Pending => Some(Bytes::from_static(COMMENT)),
+            Poll::Ready(Reply::Piece(caption, piece)) => {
+                self.pieces.took(&piece);
+                if piece.last && piece.kind == Kind::Diff && caption.taken() > self.opened {
+                    self.desk.metrics.note_diff(caption.taken().elapsed().unwrap_or_default());
+                }
+                Some(self.events.render(&caption, &piece).into())
+            }
+            Poll::Ready(Reply::Refused(refusal)) => self.end(&refusal),
+            Poll::Ready(_) => None,
+        })
+    }
+}
+
+impl hyper::body::Body for EventBody {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        if self.over { Poll::Ready(None) } else { self.poll_text(context).map(|text| text.and_then(frame)) }
+    }
+}
+
+impl Drop for EventBody {
+    fn drop(&mut self) {
+        self.desk.metrics.streams.dec();
+    }
+}

@@ -1,0 +1,24 @@
+//! The gateway: what clients talk to. It is the only crate that knows HTTP and tokens.
+//!
+//! A gateway keeps nothing that matters: no registry, no answers and no history. So any gateway takes any request, and
+//! losing one costs its clients a reconnection. It has two layers.
+//!
+//! ```text
+//!   clients ══ HTTP ══▶ serve: tokens, JSON, events ── Request ──▶ Gateway ──▶ the logs' leaders
+//!                       (a few threads)             ◀── Reply ───  (a role) ◀── the cut log, the query evaluators
+//! ```
+//!
+//! [`Gateway`] makes every decision, and is a state machine like any other node, so the simulation runs it too.
+//! [`serve`] only translates.
+
+mod cursor;
+mod http;
+mod refusal;
+mod role;
+mod token;
+
+pub use cursor::Cursor;
+pub use http::{Options, Tls, openapi, serve};
+pub use refusal::{Code, Refusal};
+pub use role::{Begin, Caption, Gateway, LEAST_CREDIT, Reply, Request, STREAMS_PER_TENANT, Ticket, Watch};
+pub use token::{Subject, TokenError, mint};

@@ -1,0 +1,83 @@
+//! What a gateway knows of cuts: the chain, the cursors that name them, and whether they are still coming.
+
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use cutwater_log::{Chain, Point};
+use cutwater_shell::Moment;
+use cutwater_stream::{Cut, Epoch};
+
+use crate::{Cursor, Refusal, cursor::CursorKey};
+
+/// A healthy cluster takes a cut every second, so a gateway that has heard none for this long is cut off or useless.
+const SILENCE: Duration = Duration::from_secs(3);
+/// How many captions are kept. Nearly all events are of the last few cuts.
+const CAPTIONS: usize = 256;
+
+/// All that an event says of its cut. It is made once for the thousands of events that share it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Caption {
+    /// The cut.
+    pub cut: Cut,
+    /// Its [`Cursor`], as text.
+    pub cursor: String,
+    /// When it was taken, as in RFC 3339.
+    pub time: String,
+    /// Its positions.
+    pub point: Arc<Point>,
+}
+
+impl Caption {
+    pub(crate) fn taken(&self) -> SystemTime {
+        UNIX_EPOCH + Duration::from_millis(self.point.time)
+    }
+}
+
+/// Milliseconds since 1970, as in RFC 3339.
+pub(crate) fn format_time(milliseconds: u64) -> String {
+    format!("{:.3}", jiff::Timestamp::from_millisecond(milliseconds as i64).unwrap_or(jiff::Timestamp::MAX))
+}
+
+pub(super) struct Cuts {
+    pub(super) chain: Chain,
+    key: CursorKey,
+    /// A cut's caption is at its number modulo the length, if anywhere.
+    captions: Vec<Option<Arc<Caption>>>,
+}
+
+impl Cuts {
+    pub(super) fn new(chain: Chain, secret: &[u8]) -> Self {
+        Cuts { chain, key: CursorKey::new(secret), captions: vec![None; CAPTIONS] }
+    }
+
+    /// Until when the gateway counts as hearing cuts, if no other comes.
+    pub(super) fn heard_until(&self) -> Moment {
+        self.chain.advanced().map_or(Moment::START, |advanced| advanced + SILENCE)
+    }
+
+    /// Once a cut has been heard.
+    pub(super) fn epoch(&self) -> Epoch {
+        self.chain.epoch().expect("nothing that needs the epoch is taken on before the first cut")
+    }
+
+    pub(super) fn has_reached(&self, cut: Cut) -> bool {
+        Some(cut) <= self.chain.latest()
+    }
+
+    /// The cut that a cursor names. It was really taken, though the chain may have yet to hear of it.
+    pub(super) fn named_by(&self, cursor: Cursor) -> Result<Cut, Refusal> {
+        self.key.check(self.epoch(), cursor)
+    }
+
+    /// `None` if the cut is yet to be heard of, or below the floor and forgotten.
+    pub(super) fn caption(&mut self, cut: Cut) -> Option<Arc<Caption>> {
+        let place = cut.0 as usize % CAPTIONS;
+        if self.captions[place].as_ref().is_none_or(|caption| caption.cut != cut) {
+            let (point, cursor) = (self.chain.at(cut)?.clone(), self.key.name(self.epoch(), cut).to_string());
+            self.captions[place] = Some(Arc::new(Caption { cut, cursor, time: format_time(point.time), point }));
+        }
+        self.captions[place].clone()
+    }
+}

@@ -1,0 +1,169 @@
+//! A gateway's links to the query evaluators, and which watch is subscribed where.
+//!
+//! Watches are dealt to the copies of their evaluator in turn, and stay until `Copies` names a better one. Only then
+//! are a copy's watches looked at, so a heartbeat costs the same however many there are.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cutwater_log::Dialer;
+use cutwater_network::{Duty, Layout, Shard};
+use cutwater_node::watch::{Copies, Reply, Request, Subscription, WatchId};
+use cutwater_shell::{Event, Io, Link, Moment, NodeId, Service, Stop, decode};
+
+use super::Ticket;
+
+/// Where a watch is subscribed.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Seat {
+    link: Link,
+    id: WatchId,
+}
+
+impl Seat {
+    pub(super) fn credit(self, io: &mut dyn Io, weight: usize) {
+        io.send(self.link, &Request::Credit(self.id, weight));
+    }
+}
+
+/// What an event on a link means for the watches.
+pub(super) enum News {
+    /// An evaluator has said this of a watch.
+    Said(Ticket, Reply),
+    /// These watches have a better copy to go to, or have none at all any more.
+    Moves(Vec<(Ticket, Urge)>),
+}
+
+/// How badly a watch needs to move.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Urge {
+    /// Its copy is behind, so it moves unless it is within an event.
+    Behind,
+    /// Its copy is silent or gone.
+    Lost,
+}
+
+pub(super) struct Evaluators {
+    shards: u32,
+    evaluators: BTreeMap<Shard, Evaluator>,
+    /// The shard of each copy, and which copy it is.
+    nodes: BTreeMap<NodeId, (Shard, usize)>,
+    next_id: u64,
+}
+
+struct Evaluator {
+    copies: Vec<Contact>,
+    health: Copies,
+    /// The watches that found no copy to subscribe at.
+    unseated: BTreeSet<Ticket>,
+    /// How many watches have been dealt.
+    dealt: usize,
+    /// Whether a copy has ever said that it has loaded the registry.
+    loaded: bool,
+}
+
+/// The link to one copy, and the watches on it.
+struct Contact {
+    dialer: Dialer,
+    watches: BTreeMap<WatchId, Ticket>,
+}
+
+impl Evaluators {
+    pub(super) fn new(layout: &Layout, me: NodeId) -> Self {
+        let place = |(node, duty): (usize, &Duty)| match *duty {
+            Duty::Query { shard, copy } => Some((NodeId(node), (shard, copy))),
+            _ => None,
+        };
+        let nodes: BTreeMap<_, _> = layout.nodes.iter().map(|node| &node.duty).enumerate().filter_map(place).collect();
+        let evaluator = |shard| {
+            let contact = |node| Contact { dialer: Dialer::new(node, Service::Watch), watches: BTreeMap::new() };
+            let copies: Vec<_> = layout.evaluators(shard).into_iter().map(contact).collect();
+            let health = Copies::new(copies.len());
+            Evaluator { copies, health, unseated: BTreeSet::new(), dealt: me.0, loaded: false }
+        };
+        let evaluators = nodes.values().map(|&(shard, _)| (shard, evaluator(shard))).collect();
+        Evaluators { shards: layout.shards, evaluators, nodes, next_id: 0 }
+    }
+
+    /// Whether every shard has had a copy that could take watches.
+    pub(super) fn have_loaded(&self) -> bool {
+        self.evaluators.values().all(|evaluator| evaluator.loaded)
+    }
+
+    /// Subscribes a watch at a good copy. If there is none, the watch is among the [`News::Moves`] once there is.
+    pub(super) fn subscribe(&mut self, io: &mut dyn Io, ticket: Ticket, subscription: Subscription) -> Option<Seat> {
+        let id = WatchId(self.next_id);
+        self.next_id += 1;
+        let evaluator = self.of(&subscription.tenant);
+        evaluator.dealt += 1;
+        let best = evaluator.health.best(evaluator.dealt % evaluator.copies.len());
+        let copy = &mut evaluator.copies[best];
+        let Some(link) = copy.dialer.link().filter(|_| !evaluator.health.is_silent(best)) else {
+            evaluator.unseated.insert(ticket);
+            return None;
+        };
+        copy.watches.insert(id, ticket);
+        io.send(link, &Request::Subscribe(id, subscription));
+        Some(Seat { link, id })
+    }
+
+    /// Ends a watch's subscription, or its wait for one. Nothing more is heard of it.
+    pub(super) fn unsubscribe(&mut self, io: &mut dyn Io, ticket: Ticket, tenant: &str, seat: Option<Seat>) {
+        let Some(Seat { link, id }) = seat else {
+            self.of(tenant).unseated.remove(&ticket);
+            return;
+        };
+        let (_, copy) = self.nodes[&link.peer];
+        self.of(tenant).copies[copy].watches.remove(&id);
+        io.send(link, &Request::Cancel(id));
+    }
+
+    pub(super) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<Option<News>, Stop> {
+        let Some(&(shard, index)) = self.nodes.get(&link.peer) else { return Ok(None) };
+        let evaluator = self.evaluators.get_mut(&shard).expect("every shard has an evaluator");
+        let copy = &mut evaluator.copies[index];
+        let Event::Received(message) = event else {
+            copy.dialer.hung_up();
+            evaluator.health.lose(index);
+            let watches = std::mem::take(&mut copy.watches);
+            return Ok(Some(News::Moves(watches.into_values().map(|ticket| (ticket, Urge::Lost)).collect())));
+        };
+        Ok(match decode(&message)? {
+            Reply::Heartbeat(heartbeat) => {
+                evaluator.loaded |= heartbeat.epoch.is_some();
+                evaluator.health.hear(index, io.now(), heartbeat);
+                Some(News::Moves(evaluator.misplaced()))
+            }
+            reply @ (Reply::Accepted(id) | Reply::Piece(id, _) | Reply::Ended(id, _)) => {
+                copy.watches.get(&id).map(|&ticket| News::Said(ticket, reply))
+            }
+        })
+    }
+
+    /// Keeps the links open.
+    pub(super) fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        let mut next = Moment::NEVER;
+        for Contact { dialer, .. } in self.evaluators.values_mut().flat_map(|evaluator| &mut evaluator.copies) {
+            if let Some(link) = dialer.dial(io) {
+                io.send(link, &Request::Hello);
+            }
+            next = next.min(dialer.deadline());
+        }
+        next
+    }
+
+    fn of(&mut self, tenant: &str) -> &mut Evaluator {
+        self.evaluators.get_mut(&Shard::of(tenant.as_bytes(), self.shards)).expect("every shard has an evaluator")
+    }
+}
+
+impl Evaluator {
+    fn misplaced(&mut self) -> Vec<(Ticket, Urge)> {
+        let unseated = std::mem::take(&mut self.unseated);
+        let mut moves: Vec<_> = unseated.into_iter().map(|ticket| (ticket, Urge::Lost)).collect();
+        for (index, copy) in self.copies.iter().enumerate().filter(|&(index, _)| self.health.best(index) != index) {
+            let urge = if self.health.is_silent(index) { Urge::Lost } else { Urge::Behind };
+            moves.extend(copy.watches.values().map(|&ticket| (ticket, urge)));
+        }
+        moves
+    }
+}

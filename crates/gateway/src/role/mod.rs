@@ -1,0 +1,235 @@
+//! The gateway as a role: all its decisions, without HTTP, threads or clocks.
+//!
+//! Most requests are one call to one log's leader, whose state machine decides the outcome; so every gateway gives the
+//! same answer, and none has anything to catch up with. Watches are the rest.
+//!
+//! A request that is not cancelled always gets a reply. A gateway that hears no cuts has no watches.
+
+mod agenda;
+mod calls;
+mod cuts;
+mod evaluators;
+mod request;
+mod watch;
+mod watches;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use cutwater_log::{
+    Chain, Client, Progress, Report, Reporter,
+    protocol::{self, Command},
+};
+use cutwater_network::{Layout, Network, Producer, SourceId};
+use cutwater_shell::{Event, Io, Link, Moment, NodeId, Role, Service, Stop};
+use cutwater_stream::{Cut, Position};
+
+use self::{
+    calls::{Call, PATIENCE, Purpose},
+    cuts::Cuts,
+    watches::Watches,
+};
+pub use self::{
+    cuts::Caption,
+    request::{Begin, Reply, Request, Ticket, Watch},
+    watches::{LEAST_CREDIT, STREAMS_PER_TENANT},
+};
+pub(crate) use self::{cuts::format_time, request::may_read};
+use crate::{Code, Refusal};
+
+/// Turns its clients' requests into calls to logs and subscriptions at evaluators.
+///
+/// After [`submit`](Gateway::submit), [`credit`](Gateway::credit) or [`cancel`](Gateway::cancel), poll it; after
+/// polling it, take its [`replies`](Gateway::replies).
+pub struct Gateway {
+    cluster: Cluster,
+    watches: Watches,
+    /// The tenant and the queries of each acknowledgement whose cut the chain has yet to hear of.
+    early_acks: BTreeMap<(Cut, Ticket), (String, Vec<String>)>,
+    reporter: Reporter,
+    /// Whether every log and evaluator has been found. An election later on is no reason to send clients away.
+    found_all: bool,
+    /// Whether cuts were coming, at the last poll.
+    hearing: bool,
+}
+
+/// The gateway's hold on the cluster, with which all requests are served.
+struct Cluster {
+    network: Arc<Network>,
+    cuts: Cuts,
+    logs: Client<Call>,
+    replies: Vec<(Ticket, Reply)>,
+}
+
+impl Gateway {
+    /// A gateway that has yet to hear its first cut. The secret is the cluster's, and signs cursors.
+    pub fn new(
+        io: &mut dyn Io,
+        network: Arc<Network>,
+        layout: Arc<Layout>,
+        me: NodeId,
+        secret: &[u8],
+    ) -> Result<Gateway, Stop> {
+        let cuts = Cuts::new(Chain::new(&network, &layout, me), secret);
+        Ok(Gateway {
+            watches: Watches::new(&layout, me),
+            early_acks: BTreeMap::new(),
+            reporter: Reporter::new(&layout),
+            found_all: false,
+            hearing: false,
+            cluster: Cluster { network, cuts, logs: Client::new(io, layout), replies: Vec::new() },
+        })
+    }
+
+    /// Whether it can take writes and queries.
+    pub fn is_ready(&self) -> bool {
+        self.hearing && self.found_all
+    }
+
+    /// Takes on a request.
+    pub fn submit(&mut self, io: &mut dyn Io, ticket: Ticket, request: Request) {
+        if let Err(refusal) = self.start(io, ticket, request) {
+            self.cluster.replies.push((ticket, Reply::Refused(refusal)));
+        }
+    }
+
+    /// Lets a watch go on: its client has used pieces of this weight. It may keep back half of [`LEAST_CREDIT`].
+    pub fn credit(&mut self, io: &mut dyn Io, ticket: Ticket, weight: usize) {
+        self.watches.credit(io, ticket, weight);
+    }
+
+    /// Ends a watch. Any other request takes its course, and its reply may be ignored.
+    pub fn cancel(&mut self, io: &mut dyn Io, ticket: Ticket) {
+        self.watches.remove(io, ticket);
+    }
+
+    /// The replies so far, in order.
+    pub fn replies(&mut self) -> impl Iterator<Item = (Ticket, Reply)> + '_ {
+        self.cluster.replies.drain(..)
+    }
+
+    fn start(&mut self, io: &mut dyn Io, ticket: Ticket, request: Request) -> Result<(), Refusal> {
+        let (ready, cluster) = (self.is_ready(), &mut self.cluster);
+        match request {
+            // Sources do not need the cut log. But with neither in reach, another gateway is the better bet.
+            Request::Write { source, transaction } if self.hearing || cluster.can_reach(source) => {
+                let (call, patience) = (Call { ticket, purpose: Purpose::Source }, calls::patience(&transaction));
+                cluster.logs.submit(io, call, protocol::Request::Write { source, transaction }, patience);
+            }
+            Request::Write { .. } => return Err(no_cuts()),
+            Request::Read { source, after, limit } => {
+                cluster.call(io, ticket, Purpose::Source, protocol::Request::Read { source, after, limit });
+            }
+            _ if !self.hearing => return Err(no_cuts()),
+            Request::Ready if ready => cluster.replies.push((ticket, Reply::Done)),
+            Request::Ready => return Err(Code::Unavailable.because("some logs or query evaluators are still starting")),
+            Request::Register { tenant, name, text, views } => {
+                cluster.change(io, ticket, Command::Register { tenant, name, text, views });
+            }
+            Request::Delete { tenant, name } => cluster.change(io, ticket, Command::Delete { tenant, name }),
+            Request::List { tenant, after } => {
+                cluster.call(io, ticket, Purpose::Registry, protocol::Request::List { tenant, after });
+            }
+            Request::Acknowledge { tenant, queries, cursor } => {
+                self.early_acks.insert((cluster.cuts.named_by(cursor)?, ticket), (tenant, queries));
+            }
+            Request::Watch(watch) => self.watches.open(io, cluster, ticket, watch)?,
+            Request::Status => cluster.call(io, ticket, Purpose::Registry, protocol::Request::Status),
+        }
+        Ok(())
+    }
+
+    /// Sends the acknowledgements whose cuts are known. The registry needs its own position there, to tell a query
+    /// that is younger than the cursor.
+    fn send_acks(&mut self, io: &mut dyn Io) {
+        let cluster = &mut self.cluster;
+        while let Some(ack) = self.early_acks.first_entry().filter(|ack| cluster.cuts.has_reached(ack.key().0)) {
+            let (((cut, ticket), (tenant, names)), epoch) = (ack.remove_entry(), cluster.cuts.epoch());
+            let registry = cluster.cuts.chain.at(cut).map_or(Position(0), |point| point.registry());
+            cluster.change(io, ticket, Command::Acknowledge { tenant, names, epoch, cut, registry });
+        }
+    }
+
+    /// Sends clients away when cuts stop coming, and says by when the next must come.
+    fn listen(&mut self, io: &mut dyn Io) -> Moment {
+        let until = self.cluster.cuts.heard_until();
+        let heard = std::mem::replace(&mut self.hearing, io.now() < until);
+        if heard && !self.hearing {
+            tracing::warn!("no cut has come for a while; closing all streams");
+            self.watches.end_all(io, &mut self.cluster, &no_cuts());
+            for (_, ticket) in std::mem::take(&mut self.early_acks).into_keys() {
+                self.cluster.replies.push((ticket, Reply::Refused(no_cuts())));
+            }
+        } else if self.hearing && !heard {
+            tracing::info!("hearing cuts");
+        }
+        if self.hearing { until } else { Moment::NEVER }
+    }
+
+    fn find_all(&mut self) {
+        let sources = (0..self.cluster.network.sources.len()).map(|source| Producer::Source(SourceId(source)));
+        let leaderless = sources.chain([Producer::Registry]).filter(|&log| !self.cluster.logs.has_leader(log)).count();
+        self.found_all = leaderless == 0 && self.watches.can_be_served();
+    }
+}
+
+impl Role for Gateway {
+    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Stop> {
+        match link.service {
+            Service::Stream => self.cluster.cuts.chain.handle(io, link, event)?,
+            Service::Log => self.cluster.logs.handle(io, link, event)?,
+            Service::Watch => self.watches.handle(io, &mut self.cluster, link, event)?,
+            Service::Report => self.reporter.handle(link, &event),
+            Service::Replication => io.close(link),
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
+        let next = self.cluster.cuts.chain.poll(io).min(self.listen(io));
+        let next = next.min(self.reporter.poll(io, || self.cluster.report()));
+        if !self.found_all {
+            self.find_all();
+        }
+        self.send_acks(io);
+        // Watches make lookups, and lookups move watches on.
+        loop {
+            let next = next.min(self.watches.poll(io, &mut self.cluster)).min(self.cluster.logs.poll(io));
+            let mut looked_up = false;
+            while let Some((Call { ticket, purpose }, reply)) = self.cluster.logs.take_reply() {
+                if purpose == Purpose::Lookup {
+                    self.watches.looked_up(io, &mut self.cluster, ticket, reply);
+                    looked_up = true;
+                } else {
+                    self.cluster.replies.push((ticket, calls::interpret(purpose, reply)));
+                }
+            }
+            if !looked_up {
+                return Ok(next);
+            }
+        }
+    }
+}
+
+impl Cluster {
+    fn call(&mut self, io: &mut dyn Io, ticket: Ticket, purpose: Purpose, request: protocol::Request) {
+        self.logs.submit(io, Call { ticket, purpose }, request, PATIENCE);
+    }
+
+    fn change(&mut self, io: &mut dyn Io, ticket: Ticket, command: Command) {
+        self.call(io, ticket, Purpose::Registry, protocol::Request::Change(command));
+    }
+
+    fn can_reach(&mut self, source: SourceId) -> bool {
+        self.logs.has_leader(Producer::Source(source))
+    }
+
+    fn report(&self) -> Report {
+        let chain = &self.cuts.chain;
+        let progress = chain.epoch().zip(chain.latest()).map(|(epoch, cut)| Progress { epoch, cut, needs: cut });
+        Report { progress, waiting_for: Some(Producer::Cuts), ..Report::default() }
+    }
+}
+
+fn no_cuts() -> Refusal {
+    Code::Unavailable.because("this gateway hears no cuts; try another, or again later")
+}

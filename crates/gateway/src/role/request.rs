@@ -1,0 +1,163 @@
+//! What a client can ask of a gateway, and what it gets back. Whether the client may ask it is settled before.
+
+use std::{sync::Arc, time::Duration};
+
+use cutwater_datalog::{Diagnostics, compile_query};
+use cutwater_log::protocol::{Status, Transaction};
+use cutwater_network::{Audience, Network, Shard, SourceId, ViewId};
+use cutwater_node::watch::Piece;
+use cutwater_stream::Position;
+
+use super::Caption;
+use crate::{Cursor, Refusal};
+
+/// A client's name for a request, which its replies carry. It is never used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// Each request names its reply, in place of which may come [`Reply::Refused`].
+///
+/// A tenant is a name, or `Shard::OPERATOR`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    /// Asks whether the gateway can take writes and queries: [`Reply::Done`].
+    Ready,
+    /// Appends to a source: [`Reply::Written`].
+    Write {
+        /// The source.
+        source: SourceId,
+        /// Its rows must fit the source's schema.
+        transaction: Transaction,
+    },
+    /// Reads a source back: [`Reply::Transactions`].
+    Read {
+        /// The source.
+        source: SourceId,
+        /// The first transaction wanted is the one after this position.
+        after: Position,
+        /// How many are wanted at most.
+        limit: usize,
+    },
+    /// Makes a query: [`Reply::Registered`]. See [`Request::register`].
+    Register {
+        /// Whose.
+        tenant: String,
+        /// Its name.
+        name: String,
+        /// Its rules, which have been checked.
+        text: String,
+        /// The views that it reads.
+        views: Vec<ViewId>,
+    },
+    /// Deletes a query: [`Reply::Done`].
+    Delete {
+        /// Whose.
+        tenant: String,
+        /// Its name.
+        name: String,
+    },
+    /// Lists a tenant's queries: [`Reply::Listed`].
+    List {
+        /// Whose.
+        tenant: String,
+        /// The last name of the page before.
+        after: Option<String>,
+    },
+    /// Acknowledges a cursor for some queries: [`Reply::Done`].
+    Acknowledge {
+        /// Whose.
+        tenant: String,
+        /// Their names, each once.
+        queries: Vec<String>,
+        /// The cursor.
+        cursor: Cursor,
+    },
+    /// Watches queries, or reads their answers: [`Reply::Opened`], then any number of [`Reply::Piece`]. It ends with a
+    /// refusal or [`Reply::Interrupted`], or with the last piece of an answer.
+    Watch(Watch),
+    /// Asks for the state of the cluster: [`Reply::Status`].
+    Status,
+}
+
+impl Request {
+    /// Checks a query's text against the views that the tenant may read. That is too slow for a role's thread.
+    pub fn register(network: &Network, tenant: String, name: String, text: String) -> Result<Request, Diagnostics> {
+        let find = |name: &str| {
+            let index = network.views.binary_search_by(|view| view.name.as_str().cmp(name)).ok()?;
+            may_read(&tenant, network.views[index].audience).then_some(ViewId(index))
+        };
+        let plan = compile_query(&text, &|name| Some(&network.views[find(name)?.0].columns))?;
+        let views = plan.inputs().map(|(_, input)| find(&input.name).expect("a query's inputs are views")).collect();
+        Ok(Request::Register { tenant, name, text, views })
+    }
+}
+
+/// Whether a tenant's queries may use a view.
+pub(crate) fn may_read(tenant: &str, audience: Audience) -> bool {
+    audience != Audience::Operator || tenant == Shard::OPERATOR
+}
+
+/// What to watch, and from where.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Watch {
+    /// Whose queries they are.
+    pub tenant: String,
+    /// Their names: at least one, and each once.
+    pub queries: Vec<String>,
+    /// The first event.
+    pub begin: Begin,
+    /// After this long without an event, an advance of the cut is an event too.
+    pub progress: Duration,
+}
+
+/// How a watch begins.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Begin {
+    /// With a snapshot.
+    Snapshot {
+        /// The positions that it must include.
+        at_least: Vec<(SourceId, Position)>,
+    },
+    /// With a snapshot, and with that the watch is over.
+    Answer {
+        /// The positions that it must include.
+        at_least: Vec<(SourceId, Position)>,
+    },
+    /// With the diffs after a cursor.
+    After(Cursor),
+    /// With the diffs after the cursor that all the queries have acknowledged.
+    Acked,
+}
+
+/// What comes of a [`Request`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    /// It is so, and durably if it was a change.
+    Done,
+    /// The transaction is durable, at this position.
+    Written(Position),
+    /// The transactions at the positions that follow, in order: a page of them, and none only at the log's end.
+    Transactions(Vec<Transaction>),
+    /// The query exists, with this text.
+    Registered {
+        /// Whether it is new.
+        created: bool,
+    },
+    /// A page of queries, in the order of their names.
+    Listed {
+        /// Each one's name and text.
+        queries: Vec<(String, String)>,
+        /// Whether another page follows.
+        more: bool,
+    },
+    /// The state of the cluster.
+    Status(Box<Status>),
+    /// The watch can be served. Its queries depend on these sources, which are in order.
+    Opened(Vec<SourceId>),
+    /// An event or some of one, whose runs index [`Watch::queries`]. Give its weight back as credit once it is used.
+    Piece(Arc<Caption>, Piece),
+    /// The watch is over through no fault of its own: resume it after its last whole event, at any gateway.
+    Interrupted,
+    /// The request is refused, or the watch is over for good.
+    Refused(Refusal),
+}

@@ -1,0 +1,331 @@
+//! One watch, from its lookup to its last event.
+//!
+//! ```text
+//!   Finding ──▶ Found ──▶ Subscribed ──▶ Failing
+//!                 ▲───────────┘ to another copy, after the last whole event
+//! ```
+//!
+//! No piece goes to the client before its cut is in the chain, and none goes twice. A watch that has passed on part of
+//! an event cannot change copy, as the copies need not agree on the order of its rows: it is interrupted instead.
+
+use std::{collections::VecDeque, time::Duration};
+
+use cutwater_log::protocol::{self, Query};
+use cutwater_network::{Producer, SourceId};
+use cutwater_node::watch::{self, Ending, Kind, Piece, Start, Subscription};
+use cutwater_shell::{Io, Moment};
+use cutwater_stream::{Cut, Position};
+
+use super::{
+    Begin, Cluster, Reply, Ticket, Watch,
+    calls::{self, Purpose, unknown_query},
+    evaluators::{Evaluators, Seat, Urge},
+};
+use crate::{Code, Refusal};
+
+/// How long a watch may take to open, and so how long it waits for `at_least`.
+const OPENING: Duration = Duration::from_secs(30);
+/// How long a watch waits while no copy of its evaluator answers. Another gateway may have better luck.
+const UNSEATED: Duration = Duration::from_secs(5);
+/// How long the registry has to show a failure.
+const FAILING: Duration = Duration::from_secs(30);
+/// The pause between two lookups for a failure.
+const LOOK_AGAIN: Duration = Duration::from_millis(50);
+/// The evaluator tells of progress at least this often, even if the client wants less. Otherwise the cut after which a
+/// quiet watch would go on at another copy could fall below the floor.
+const LONGEST_PROGRESS: Duration = Duration::from_secs(1);
+
+/// What a watch works with.
+pub(super) struct Around<'a> {
+    pub(super) io: &'a mut dyn Io,
+    pub(super) cluster: &'a mut Cluster,
+    pub(super) evaluators: &'a mut Evaluators,
+}
+
+/// A position of a source or of the registry, or a cut of the cut log.
+pub(super) type Mark = (Producer, u64);
+
+/// What a watch needs before it can go on, besides a reply.
+pub(super) struct Wait {
+    /// For the chain to reach this.
+    pub(super) chain: Option<Mark>,
+    pub(super) deadline: Moment,
+}
+
+/// Why a watch is over. It is `None` when an answer is complete.
+pub(super) type Over = Option<Refusal>;
+
+enum Stage {
+    /// Its lookup is with the registry.
+    Finding,
+    /// It waits for the chain to reach its queries and its `at_least`.
+    Found,
+    /// Without a seat, it has waited since then for a copy to answer.
+    Subscribed { seat: Option<Seat>, since: Moment },
+    /// The evaluator has given up on a query, and the registry has yet to show it.
+    Failing { since: Moment, look_at: Moment },
+}
+
+pub(super) struct Watching {
+    ticket: Ticket,
+    pub(super) wanted: Watch,
+    stage: Stage,
+    /// From the lookup: the queries' ids, and the sources on which they depend.
+    ids: Vec<Position>,
+    sources: Vec<SourceId>,
+    /// Where a new subscription would start.
+    start: Start,
+    /// What the evaluator has said, and the chain has not reached or the next poll will pass on.
+    heard: VecDeque<watch::Reply>,
+    /// The weight that may be on its way to the client, and the weight that is with the client now.
+    window: usize,
+    with_client: usize,
+    /// Whether the client has had [`Reply::Opened`].
+    pub(super) opened: bool,
+    /// Whether the client has part of an event.
+    under_way: bool,
+    /// When the client last had an event, or else when it asked.
+    last_event: Moment,
+}
+
+impl Watching {
+    pub(super) fn new(around: &mut Around, ticket: Ticket, wanted: Watch, window: usize) -> Result<Self, Refusal> {
+        let start = match wanted.begin {
+            Begin::Snapshot { .. } | Begin::Acked => Start::Snapshot,
+            Begin::Answer { .. } => Start::Answer,
+            Begin::After(cursor) => Start::After(around.cluster.cuts.named_by(cursor)?),
+        };
+        let watching = Watching {
+            ticket,
+            wanted,
+            stage: Stage::Finding,
+            ids: Vec::new(),
+            sources: Vec::new(),
+            start,
+            heard: VecDeque::new(),
+            window,
+            with_client: 0,
+            opened: false,
+            under_way: false,
+            last_event: around.io.now(),
+        };
+        watching.look_up(around);
+        Ok(watching)
+    }
+
+    pub(super) fn looked_up(&mut self, around: &mut Around, reply: protocol::Reply) -> Result<(), Refusal> {
+        let queries = match reply {
+            protocol::Reply::Found(found) => Ok(self.check(found)?),
+            refused => Err(calls::refusal(Purpose::Lookup, refused)),
+        };
+        let Stage::Failing { look_at, .. } = &mut self.stage else { return self.adopt(around.cluster, &queries?) };
+        *look_at = around.io.now() + LOOK_AGAIN;
+        Ok(())
+    }
+
+    pub(super) fn hear(&mut self, reply: watch::Reply) {
+        self.heard.push_back(reply);
+    }
+
+    pub(super) fn credit(&mut self, io: &mut dyn Io, weight: usize) {
+        self.with_client -= weight;
+        if let Stage::Subscribed { seat: Some(seat), .. } = self.stage {
+            seat.credit(io, weight);
+        }
+    }
+
+    /// Moves to a better copy, if it can.
+    pub(super) fn relocate(&mut self, around: &mut Around, urge: Urge) -> Result<(), Refusal> {
+        if !self.under_way {
+            self.unsubscribe(around.io, around.evaluators);
+        } else if urge == Urge::Lost {
+            return Err(Code::Unavailable.because("the query evaluator broke off within an event"));
+        }
+        Ok(())
+    }
+
+    pub(super) fn unsubscribe(&mut self, io: &mut dyn Io, evaluators: &mut Evaluators) {
+        if let Stage::Subscribed { seat, .. } = self.stage {
+            evaluators.unsubscribe(io, self.ticket, &self.wanted.tenant, seat);
+            self.stage = Stage::Found;
+            self.heard.clear();
+        }
+    }
+
+    /// Does all that it can.
+    pub(super) fn advance(&mut self, around: &mut Around) -> Result<Wait, Over> {
+        let mut chain = self.pass_on(around)?;
+        if let Stage::Found = self.stage {
+            chain = self.subscribe(around).err();
+        }
+        let now = around.io.now();
+        let opening = if self.opened { Moment::NEVER } else { self.last_event + OPENING };
+        let deadline = opening.min(match self.stage {
+            Stage::Subscribed { seat: None, since } => since + UNSEATED,
+            Stage::Failing { since, .. } => since + FAILING,
+            _ => Moment::NEVER,
+        });
+        if now >= deadline {
+            return Err(Some(if now >= opening && !self.at_least().is_empty() {
+                Code::NotReached.because(format!("the positions in `at_least` were not reached within {OPENING:?}"))
+            } else {
+                Code::Unavailable.because("the query evaluator did not answer in time; send the request again")
+            }));
+        }
+        let Stage::Failing { since, mut look_at } = self.stage else { return Ok(Wait { chain, deadline }) };
+        if now >= look_at {
+            look_at = Moment::NEVER;
+            self.stage = Stage::Failing { since, look_at };
+            self.look_up(around);
+        }
+        Ok(Wait { chain, deadline: deadline.min(look_at) })
+    }
+
+    fn look_up(&self, around: &mut Around) {
+        let Watch { tenant, queries: names, .. } = self.wanted.clone();
+        around.cluster.call(around.io, self.ticket, Purpose::Lookup, protocol::Request::Lookup { tenant, names });
+    }
+
+    /// The queries, if all are there, sound, and the same as at an earlier lookup.
+    fn check(&self, found: Vec<Option<Query>>) -> Result<Vec<Query>, Refusal> {
+        let check = |(index, query): (usize, Option<Query>)| {
+            let same = |query: &Query| self.ids.get(index).is_none_or(|&id| id == query.id.position());
+            let query = query.filter(same).ok_or_else(|| self.deleted(index))?;
+            let Some(reason) = &query.failure else { return Ok(query) };
+            let name = &self.wanted.queries[index];
+            Err(Code::QueryFailed.because(format!("the query `{name}` was given up: {reason}")))
+        };
+        found.into_iter().enumerate().map(check).collect()
+    }
+
+    fn adopt(&mut self, cluster: &Cluster, queries: &[Query]) -> Result<(), Refusal> {
+        if self.wanted.begin == Begin::Acked {
+            let same = queries[0].acked.filter(|&acked| queries.iter().all(|query| query.acked == Some(acked)));
+            let Some((epoch, cut)) = same else {
+                return Err(Code::NotAcked.because("the queries do not all have one and the same acknowledged cursor"));
+            };
+            if epoch != cluster.cuts.epoch() {
+                return Err(gone("the acknowledged cursor is of another epoch"));
+            }
+            self.start = Start::After(cut);
+        }
+        self.ids = queries.iter().map(|query| query.id.position()).collect();
+        let views = queries.iter().flat_map(|query| &query.views);
+        self.sources = views.flat_map(|view| &cluster.network.views[view.0].sources).copied().collect();
+        self.sources.sort_unstable();
+        self.sources.dedup();
+        self.stage = Stage::Found;
+        Ok(())
+    }
+
+    fn at_least(&self) -> &[(SourceId, Position)] {
+        match (&self.wanted.begin, self.start) {
+            (Begin::Snapshot { at_least }, Start::Snapshot) | (Begin::Answer { at_least }, _) => at_least,
+            _ => &[],
+        }
+    }
+
+    /// Subscribes, unless the chain has yet to reach something.
+    fn subscribe(&mut self, around: &mut Around) -> Result<(), Mark> {
+        let cuts = &around.cluster.cuts;
+        let newest = *self.ids.iter().max().expect("a watch has a query");
+        let known = cuts.chain.first_where(|point| point.registry() >= newest).ok_or((Producer::Registry, newest.0))?;
+        let mut not_before = cuts.chain.floor();
+        for &(source, position) in self.at_least() {
+            let reached = cuts.chain.first_where(|point| point.position(source) >= position);
+            not_before = not_before.max(reached.ok_or((Producer::Source(source), position.0))?);
+        }
+        let subscription = Subscription {
+            tenant: self.wanted.tenant.clone(),
+            queries: self.ids.clone(),
+            epoch: cuts.epoch(),
+            known,
+            not_before,
+            start: self.start,
+            progress: self.wanted.progress.min(LONGEST_PROGRESS),
+            credit: self.window.saturating_sub(self.with_client),
+        };
+        let seat = around.evaluators.subscribe(around.io, self.ticket, subscription);
+        self.stage = Stage::Subscribed { seat, since: around.io.now() };
+        Ok(())
+    }
+
+    /// Acts on what the evaluator has said, as far as the chain allows. Gives the cut that it lacks, if any.
+    fn pass_on(&mut self, around: &mut Around) -> Result<Option<Mark>, Over> {
+        while let Some(reply) = self.heard.pop_front() {
+            match reply {
+                watch::Reply::Piece(id, piece) if !around.cluster.cuts.has_reached(piece.cut) => {
+                    let Cut(cut) = piece.cut;
+                    self.heard.push_front(watch::Reply::Piece(id, piece));
+                    return Ok(Some((Producer::Cuts, cut)));
+                }
+                watch::Reply::Piece(_, piece) => self.emit(around, piece)?,
+                // What may yet be refused for taking too long opens only with its first piece.
+                watch::Reply::Accepted(_) if self.start == Start::Answer || !self.at_least().is_empty() => {}
+                watch::Reply::Accepted(_) => self.open(around.cluster),
+                watch::Reply::Ended(_, ending) => self.conclude(around, ending)?,
+                watch::Reply::Heartbeat(_) => unreachable!("a heartbeat concerns no watch"),
+            }
+        }
+        Ok(None)
+    }
+
+    fn open(&mut self, cluster: &mut Cluster) {
+        if !std::mem::replace(&mut self.opened, true) {
+            cluster.replies.push((self.ticket, Reply::Opened(std::mem::take(&mut self.sources))));
+        }
+    }
+
+    fn emit(&mut self, around: &mut Around, piece: Piece) -> Result<(), Over> {
+        // The floor has overtaken a slow reader. The evaluator knows what, if anything, can still be served.
+        let Some(caption) = around.cluster.cuts.caption(piece.cut) else {
+            return Ok(self.relocate(around, Urge::Lost)?);
+        };
+        self.open(around.cluster);
+        let answered = piece.last && self.start == Start::Answer;
+        self.under_way = !piece.last;
+        if piece.last {
+            self.start = Start::After(piece.cut);
+        }
+        self.with_client += piece.weight();
+        let (now, progress) = (around.io.now(), self.wanted.progress);
+        if piece.kind == Kind::Progress && progress > LONGEST_PROGRESS && now - self.last_event < progress {
+            self.credit(around.io, piece.weight());
+            return Ok(());
+        }
+        self.last_event = now;
+        around.cluster.replies.push((self.ticket, Reply::Piece(caption, piece)));
+        if answered { Err(None) } else { Ok(()) }
+    }
+
+    fn conclude(&mut self, around: &mut Around, ending: Ending) -> Result<(), Refusal> {
+        match ending {
+            Ending::Deleted(query) => Err(self.deleted(query)),
+            Ending::Younger(query) => {
+                Err(gone(&format!("the cursor is older than the query `{}`", self.wanted.queries[query])))
+            }
+            Ending::Gone if matches!(self.start, Start::After(_)) => Err(gone("what comes next is no longer kept")),
+            Ending::Gone => Err(Code::Unavailable.because("a new epoch has begun; send the request again")),
+            Ending::Stalled => self.relocate(around, Urge::Lost),
+            // A client that is told of a failure must find it when it reads the query, at any gateway.
+            Ending::Failed(..) => {
+                self.unsubscribe(around.io, around.evaluators);
+                self.stage = Stage::Failing { since: around.io.now(), look_at: around.io.now() };
+                Ok(())
+            }
+        }
+    }
+
+    fn deleted(&self, query: usize) -> Refusal {
+        let name = &self.wanted.queries[query];
+        if self.opened {
+            Code::QueryDeleted.because(format!("the query `{name}` was deleted"))
+        } else {
+            unknown_query(name)
+        }
+    }
+}
+
+fn gone(why: &str) -> Refusal {
+    Code::CursorGone.because(format!("{why}; start from a snapshot"))
+}

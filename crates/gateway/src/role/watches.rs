@@ -1,0 +1,186 @@
+//! All the watches of a gateway: which of them can go on, and how many a tenant may have.
+//!
+//! A watch is looked at only when something has come for it, the chain has reached what it waits for, or its time is
+//! up. So a cut costs nothing for the watches that it does not concern.
+
+use std::collections::BTreeMap;
+
+use cutwater_log::protocol;
+use cutwater_network::{Layout, Producer, SourceId};
+use cutwater_shell::{Event, Io, Link, Moment, NodeId, Stop};
+use cutwater_stream::Cut;
+
+use super::{
+    Begin, Cluster, Reply, Ticket, Watch,
+    agenda::Agenda,
+    evaluators::{Evaluators, News},
+    watch::{Around, Mark, Over, Wait, Watching},
+};
+use crate::{Code, Refusal};
+
+/// How many streams a tenant may have at one gateway, and how many answers it may be reading besides.
+pub const STREAMS_PER_TENANT: usize = 10_000;
+/// Every watch may have at least this weight of pieces on the way to its client.
+pub const LEAST_CREDIT: usize = 16 << 10;
+/// No watch may have more.
+const MOST_CREDIT: usize = 1 << 20;
+/// A tenant's nth watch gets an nth of this. So a few are fast, and thousands that nobody reads hold little.
+const TENANT_CREDIT: usize = 4 << 20;
+
+pub(super) struct Watches {
+    evaluators: Evaluators,
+    watches: BTreeMap<Ticket, Box<Watching>>,
+    /// How many there are of each [`quota`].
+    counts: BTreeMap<(String, bool), usize>,
+    /// Those for which something has come since the last poll.
+    due: Vec<Ticket>,
+    for_chain: Agenda<Mark>,
+    deadlines: Agenda<Moment>,
+    /// The chain's latest cut, at the last poll.
+    latest: Option<Cut>,
+}
+
+/// The tenant, and whether it only reads an answer.
+fn quota(watch: &Watch) -> (String, bool) {
+    (watch.tenant.clone(), matches!(watch.begin, Begin::Answer { .. }))
+}
+
+impl Watches {
+    pub(super) fn new(layout: &Layout, me: NodeId) -> Self {
+        Watches {
+            evaluators: Evaluators::new(layout, me),
+            watches: BTreeMap::new(),
+            counts: BTreeMap::new(),
+            due: Vec::new(),
+            for_chain: Agenda::new(),
+            deadlines: Agenda::new(),
+            latest: None,
+        }
+    }
+
+    pub(super) fn can_be_served(&self) -> bool {
+        self.evaluators.have_loaded()
+    }
+
+    pub(super) fn open(
+        &mut self,
+        io: &mut dyn Io,
+        cluster: &mut Cluster,
+        ticket: Ticket,
+        watch: Watch,
+    ) -> Result<(), Refusal> {
+        let quota = quota(&watch);
+        let nth = self.counts.get(&quota).unwrap_or(&0) + 1;
+        if nth > STREAMS_PER_TENANT {
+            let limit = format!("a tenant may have {STREAMS_PER_TENANT} streams at one gateway; close some");
+            return Err(Code::TooManyStreams.because(limit));
+        }
+        let window = (TENANT_CREDIT / nth).clamp(LEAST_CREDIT, MOST_CREDIT);
+        let around = &mut Around { io, cluster, evaluators: &mut self.evaluators };
+        self.watches.insert(ticket, Box::new(Watching::new(around, ticket, watch, window)?));
+        self.counts.insert(quota, nth);
+        Ok(())
+    }
+
+    pub(super) fn credit(&mut self, io: &mut dyn Io, ticket: Ticket, weight: usize) {
+        if let Some(watching) = self.watches.get_mut(&ticket) {
+            watching.credit(io, weight);
+        }
+    }
+
+    pub(super) fn remove(&mut self, io: &mut dyn Io, ticket: Ticket) -> Option<Box<Watching>> {
+        let mut watching = self.watches.remove(&ticket)?;
+        watching.unsubscribe(io, &mut self.evaluators);
+        self.for_chain.set(ticket, None);
+        self.deadlines.set(ticket, None);
+        let quota = quota(&watching.wanted);
+        if let Some(count @ 2..) = self.counts.remove(&quota) {
+            self.counts.insert(quota, count - 1);
+        }
+        Some(watching)
+    }
+
+    pub(super) fn end_all(&mut self, io: &mut dyn Io, cluster: &mut Cluster, refusal: &Refusal) {
+        while let Some(&ticket) = self.watches.keys().next() {
+            self.end(io, cluster, ticket, Some(refusal.clone()));
+        }
+    }
+
+    pub(super) fn looked_up(&mut self, io: &mut dyn Io, cluster: &mut Cluster, ticket: Ticket, reply: protocol::Reply) {
+        self.act(io, cluster, ticket, |watching, around| watching.looked_up(around, reply));
+    }
+
+    pub(super) fn handle(
+        &mut self,
+        io: &mut dyn Io,
+        cluster: &mut Cluster,
+        link: Link,
+        event: Event,
+    ) -> Result<(), Stop> {
+        match self.evaluators.handle(io, link, event)? {
+            Some(News::Said(ticket, reply)) => {
+                self.watches.get_mut(&ticket).expect("a watch that ends gives up its seat").hear(reply);
+                self.due.push(ticket);
+            }
+            Some(News::Moves(moves)) => {
+                for (ticket, urge) in moves {
+                    self.act(io, cluster, ticket, |watching, around| watching.relocate(around, urge));
+                }
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    pub(super) fn poll(&mut self, io: &mut dyn Io, cluster: &mut Cluster) -> Moment {
+        self.follow_chain(cluster);
+        self.due.extend(std::iter::from_fn(|| self.deadlines.take(Moment::START, io.now())));
+        for ticket in std::mem::take(&mut self.due) {
+            let Some(watching) = self.watches.get_mut(&ticket) else { continue };
+            match watching.advance(&mut Around { io, cluster, evaluators: &mut self.evaluators }) {
+                Ok(Wait { chain, deadline }) => {
+                    self.for_chain.set(ticket, chain);
+                    self.deadlines.set(ticket, Some(deadline).filter(|&deadline| deadline < Moment::NEVER));
+                }
+                Err(over) => self.end(io, cluster, ticket, over),
+            }
+        }
+        self.evaluators.poll(io).min(self.deadlines.first().unwrap_or(Moment::NEVER))
+    }
+
+    /// Makes due the watches whose cut or position the chain has reached.
+    fn follow_chain(&mut self, cluster: &Cluster) {
+        let chain = &cluster.cuts.chain;
+        let Some(latest) = chain.latest().filter(|&latest| self.latest.replace(latest) != Some(latest)) else { return };
+        let point = chain.at(latest).expect("the chain has its latest cut");
+        let sources = (0..cluster.network.sources.len()).map(SourceId);
+        let positions = sources.map(|source| (Producer::Source(source), point.position(source).0));
+        for (log, reached) in positions.chain([(Producer::Registry, point.registry().0), (Producer::Cuts, latest.0)]) {
+            self.due.extend(std::iter::from_fn(|| self.for_chain.take((log, 0), (log, reached))));
+        }
+    }
+
+    /// Lets a watch, if it is still there, take note of something. It goes on at the next poll.
+    fn act(
+        &mut self,
+        io: &mut dyn Io,
+        cluster: &mut Cluster,
+        ticket: Ticket,
+        action: impl FnOnce(&mut Watching, &mut Around) -> Result<(), Refusal>,
+    ) {
+        let Some(watching) = self.watches.get_mut(&ticket) else { return };
+        match action(watching, &mut Around { io, cluster, evaluators: &mut self.evaluators }) {
+            Ok(()) => self.due.push(ticket),
+            Err(refusal) => self.end(io, cluster, ticket, Some(refusal)),
+        }
+    }
+
+    fn end(&mut self, io: &mut dyn Io, cluster: &mut Cluster, ticket: Ticket, over: Over) {
+        let opened = self.remove(io, ticket).is_some_and(|watching| watching.opened);
+        let reply = over.map(|refusal| match refusal.code {
+            Code::Unavailable if opened => Reply::Interrupted,
+            _ => Reply::Refused(refusal),
+        });
+        cluster.replies.extend(reply.map(|reply| (ticket, reply)));
+    }
+}
