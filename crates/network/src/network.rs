@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use cutwater_datalog::plan::{Column, Plan, Relation, RelationId};
+use cutwater_datalog::{
+    Diagnostics,
+    plan::{Column, Plan, Relation, RelationId},
+};
 use serde::{Deserialize, Serialize};
 
 /// A source's index in [`Network::sources`].
@@ -48,6 +51,19 @@ pub struct Network {
     pub programs: Vec<Program>,
     /// In the order of their names.
     pub views: Vec<View>,
+}
+
+impl Network {
+    /// Compiles a query against the views that its owner may read. Also gives the view behind each of its inputs.
+    pub fn compile_query(&self, text: &str, is_operator: bool) -> Result<(Plan, Vec<ViewId>), Diagnostics> {
+        let find = |name: &str| {
+            let found = self.views.binary_search_by(|view| view.name.as_str().cmp(name)).ok();
+            found.filter(|&view| self.views[view].audience.admits(is_operator))
+        };
+        let plan = cutwater_datalog::compile_query(text, &|name| Some(&self.views[find(name)?].columns))?;
+        let views = plan.inputs().map(|(_, input)| ViewId(find(&input.name).expect("an input is a view"))).collect();
+        Ok((plan, views))
+    }
 }
 
 /// A replicated log of transactions.
@@ -99,4 +115,11 @@ pub enum Audience {
     Public,
     /// Nobody.
     Operator,
+}
+
+impl Audience {
+    /// Whether a tenant, or the operator, may use the view in a query.
+    pub fn admits(self, is_operator: bool) -> bool {
+        is_operator || self != Audience::Operator
+    }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{Json, body::Body, extract::State, http::StatusCode, response::Response};
 use cutwater_datalog::{Diagnostic, Diagnostics, File, plan};
-use cutwater_network::Audience;
+use cutwater_network::{Audience, Network, Shard};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -15,7 +15,7 @@ use super::{
     problem::Problem,
     render::put_json,
 };
-use crate::{Code, Refusal, Reply, Request, role::may_read};
+use crate::{Code, Refusal, Reply, Request};
 
 /// Register a query
 ///
@@ -155,7 +155,7 @@ pub(super) struct View {
 }
 
 impl View {
-    pub(super) fn new(network: &cutwater_network::Network, view: &cutwater_network::View) -> Self {
+    pub(super) fn new(network: &Network, view: &cutwater_network::View) -> Self {
         View {
             name: view.name.clone(),
             columns: Column::all(&view.columns),
@@ -189,6 +189,6 @@ impl Column {
     responses((status = OK, description = "The views, in the order of their names", body = Vec<View>)),
 )]
 pub(super) async fn list_views(State(desk): State<Arc<Desk>>, owner: Owner) -> Json<Vec<View>> {
-    let readable = desk.network.views.iter().filter(|view| may_read(&owner.tenant, view.audience));
+    let readable = desk.network.views.iter().filter(|view| view.audience.admits(owner.tenant == Shard::OPERATOR));
     Json(readable.map(|view| View::new(&desk.network, view)).collect())
 }

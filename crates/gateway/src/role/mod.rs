@@ -23,6 +23,7 @@ use cutwater_network::{Layout, Network, Producer, SourceId};
 use cutwater_shell::{Event, Io, Link, Moment, NodeId, Role, Service, Stop};
 use cutwater_stream::{Cut, Position};
 
+pub(crate) use self::cuts::format_time;
 use self::{
     calls::{Call, PATIENCE, Purpose},
     cuts::Cuts,
@@ -33,7 +34,6 @@ pub use self::{
     request::{Begin, Reply, Request, Ticket, Watch},
     watches::{LEAST_CREDIT, STREAMS_PER_TENANT},
 };
-pub(crate) use self::{cuts::format_time, request::may_read};
 use crate::{Code, Refusal};
 
 /// Turns its clients' requests into calls to logs and subscriptions at evaluators.

@@ -2,9 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cutwater_datalog::{Diagnostics, compile_query};
+use cutwater_datalog::Diagnostics;
 use cutwater_log::protocol::{Status, Transaction};
-use cutwater_network::{Audience, Network, Shard, SourceId, ViewId};
+use cutwater_network::{Network, Shard, SourceId, ViewId};
 use cutwater_node::watch::Piece;
 use cutwater_stream::Position;
 
@@ -82,19 +82,9 @@ pub enum Request {
 impl Request {
     /// Checks a query's text against the views that the tenant may read. That is too slow for a role's thread.
     pub fn register(network: &Network, tenant: String, name: String, text: String) -> Result<Request, Diagnostics> {
-        let find = |name: &str| {
-            let index = network.views.binary_search_by(|view| view.name.as_str().cmp(name)).ok()?;
-            may_read(&tenant, network.views[index].audience).then_some(ViewId(index))
-        };
-        let plan = compile_query(&text, &|name| Some(&network.views[find(name)?.0].columns))?;
-        let views = plan.inputs().map(|(_, input)| find(&input.name).expect("a query's inputs are views")).collect();
+        let (_, views) = network.compile_query(&text, tenant == Shard::OPERATOR)?;
         Ok(Request::Register { tenant, name, text, views })
     }
-}
-
-/// Whether a tenant's queries may use a view.
-pub(crate) fn may_read(tenant: &str, audience: Audience) -> bool {
-    audience != Audience::Operator || tenant == Shard::OPERATOR
 }
 
 /// What to watch, and from where.

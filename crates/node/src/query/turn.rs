@@ -14,7 +14,7 @@ use std::{
 
 use cutwater_datalog::Plan;
 use cutwater_engine::{Outcome, Tenant as Engine};
-use cutwater_network::{Audience, Network, ViewId};
+use cutwater_network::{Network, ViewId};
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Tally};
 use cutwater_stream::{Cut, Position};
 
@@ -243,14 +243,8 @@ impl Diff {
 impl Text {
     /// The gateway has checked the rules, but what a tenant may read is decided here as well.
     fn compile(&self) -> Result<Compiled, String> {
-        let views = &self.network.views;
-        let find = |name: &str| {
-            let found = views.binary_search_by(|view| view.name.as_str().cmp(name)).ok();
-            found.filter(|&view| self.is_operator || views[view].audience != Audience::Operator)
-        };
-        let plan = cutwater_datalog::compile_query(&self.rules, &|name| Some(&views[find(name)?].columns))
+        let (plan, views) = (self.network.compile_query(&self.rules, self.is_operator))
             .map_err(|errors| format!("the query does not compile: {errors}"))?;
-        let views = plan.inputs().map(|(_, input)| ViewId(find(&input.name).expect("an input is a view"))).collect();
         Ok(Compiled { plan, views })
     }
 }
