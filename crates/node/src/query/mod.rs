@@ -116,7 +116,8 @@ impl QueryEvaluator {
         let (taken, stream) = self.tenants.backlog.slowest();
         let progress = |((epoch, _), cut)| Progress { epoch, cut, needs: survey.slowest.unwrap_or(cut).min(cut) };
         let progress = self.feeds.start().zip(taken).map(progress);
-        let counters = survey.counters.into_iter().chain([("watches", self.watches.len() as u64)]);
+        let own = [("watches", self.watches.len() as u64), ("given_up_queries_total", self.registrar.given_up)];
+        let counters = survey.counters.into_iter().chain(own);
         let counters = counters.map(|(name, value)| (name.to_owned(), value)).collect();
         Ok(Report { progress, waiting_for: self.feeds.waiting_for(stream), counters })
     }

@@ -41,6 +41,8 @@ pub(super) struct Registrar {
     wished: BTreeMap<(Position, Cut), TenantId>,
     /// How many are being sent.
     sending: usize,
+    /// How many queries this evaluator has given up.
+    pub(super) given_up: u64,
 }
 
 enum Errand {
@@ -60,7 +62,14 @@ struct Save {
 impl Registrar {
     pub(super) fn new(io: &mut dyn Io, layout: Arc<Layout>) -> Self {
         let client = Client::new(io, layout);
-        Registrar { client, errands: VecDeque::new(), unsaved: Vec::new(), wished: BTreeMap::new(), sending: 0 }
+        Registrar {
+            client,
+            errands: VecDeque::new(),
+            unsaved: Vec::new(),
+            wished: BTreeMap::new(),
+            sending: 0,
+            given_up: 0,
+        }
     }
 
     /// Takes an event on a link of `Service::Log`.
@@ -71,6 +80,7 @@ impl Registrar {
     /// Logs that a query was given up.
     pub(super) fn fail(&mut self, tenant: &str, query: Position, reason: String) {
         tracing::info!(tenant, query = query.0, reason, "gives up a query");
+        self.given_up += 1;
         let command = Command::Fail { tenant: tenant.to_owned(), id: QueryId(query.0), reason };
         self.errands.push_front((Moment::START, Errand::Fail(command)));
     }

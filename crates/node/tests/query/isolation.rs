@@ -1,0 +1,153 @@
+//! What is large, slow or endless stays its tenant's own trouble, and leaves nothing behind.
+
+use std::time::Duration;
+
+use cutwater_log::registry::About;
+use cutwater_node::watch::{Start, Subscription};
+use cutwater_rows::Sign;
+use cutwater_shell::simulated::Pace;
+use cutwater_stream::Cut;
+
+use crate::stage::*;
+
+/// Harmless until its tenant has a link.
+const RUNAWAY: &str = "n(i), i < 0, x = \"\".\n.decl n(i: number)\nn(0) :- links(_, _).\nn(i + 1) :- n(i)";
+const SLOW_JOBS: Pace = Pace { job: Duration::from_secs(20)..Duration::from_secs(21), ..Pace::CALM };
+
+/// A megabyte of rows.
+fn bulk(sign: char, tenant: &str, name: usize) -> String {
+    (0..1000).map(|row| format!("{sign}{tenant}:{name}_{row:01000} ")).collect()
+}
+
+#[test]
+fn a_runaway_moves_aside_and_fails_ahead_of_any_progress() {
+    let mut stage = Stage::new(1);
+    let (ann, bob) = (stage.register("ann", RUNAWAY), stage.register("bob", "links(_, x)"));
+    let wanted = stage.cut().subscription("ann", &[ann], Start::Snapshot);
+    let runaway = stage.subscribe(COPIES[0], Subscription { progress: Duration::from_millis(10), ..wanted });
+    let other = stage.watch("bob", &[bob], Start::After(Cut(2)));
+    stage.expect(runaway, &["accepted", "snapshot 2"]);
+
+    stage.world.set_pace(SLOW_JOBS);
+    stage.write(LINKS, "+ann:x +bob:x").cut().write(LINKS, "+bob:y").cut();
+    stage.expect(other, &["accepted", "diff 3 +0:x", "diff 4 +0:y"]);
+    stage.expect(runaway, &[]);
+    // The tenant holds the floor, but its evaluator is not behind.
+    let progress = stage.report(COPIES[0]).progress.unwrap();
+    assert_eq!((progress.cut, progress.needs), (Cut(4), Cut(2)));
+    assert!(stage.heartbeat(COPIES[0]).streams.iter().flatten().eq(&[Cut(4); 4]));
+
+    stage.world.run_for(SLOW_JOBS.job.end);
+    let failed = "Failed(0, \"the query took its tenant beyond the budget of 1000000 derived rows\")";
+    stage.expect(runaway, &[failed]);
+    let again = stage.watch("ann", &[ann], Start::Snapshot);
+    stage.expect(again, &[failed]);
+}
+
+#[test]
+fn a_replay_skips_a_query_whose_failure_was_logged() {
+    let mut stage = Stage::new(2);
+    let [runaway, sound] = [RUNAWAY, "links(_, x)"].map(|body| stage.register("ann", body));
+    stage.world.kill(COPIES[0]);
+    stage.write(LINKS, "+ann:x").cut().cut().tell(Sign::Insert, "ann", runaway, About::Failed("logged")).cut();
+    stage.world.start(COPIES[0]);
+    let [runaway, sound] = [runaway, sound].map(|query| stage.watch("ann", &[query], Start::After(Cut(2))));
+    stage.expect(runaway, &["Failed(0, \"logged\")"]);
+    stage.expect(sound, &["accepted"]);
+    assert_eq!(stage.counter(COPIES[0], "given_up_queries_total"), 0);
+    assert_eq!(stage.counter(COPIES[1], "queries"), 2);
+}
+
+#[test]
+fn a_copy_does_not_claim_its_streams_while_it_works_through_their_snapshots() {
+    let mut stage = Stage::new(3);
+    let query = stage.register("ann", "links(_, x)");
+    stage.cut().raise_floor(Cut(2)).settle().world.set_pace(SLOW_JOBS);
+    stage.restart(COPIES[0]);
+    for copy in COPIES {
+        stage.subscribe(copy, stage.subscription("ann", &[query], Start::Answer));
+    }
+    let trails = |stage: &Stage| stage.heartbeat(COPIES[0]).trails(stage.heartbeat(COPIES[1])) > 0;
+    assert!(trails(stage.settle()));
+    stage.world.run_for(SLOW_JOBS.job.end);
+    assert!(!trails(&stage));
+}
+
+#[test]
+fn a_backlog_waits_on_disk_and_leaves_nothing_there() {
+    let mut stage = Stage::new(4);
+    let query = stage.register("ann", "links(_, x), tags(_, x)");
+    let watch = stage.cut().hold(TAGS).watch("ann", &[query], Start::After(Cut(2)));
+    for round in 0..12 {
+        stage.write(LINKS, &bulk('+', "ann", round)).cut().write(LINKS, &bulk('-', "ann", round)).cut();
+    }
+    stage.write(LINKS, "+ann:x").write(TAGS, "+ann:x").cut().expect(watch, &["accepted"]);
+    assert!(stage.world.disk(COPIES[0]).used_bytes() > 15 << 20);
+
+    stage.release(TAGS).expect(watch, &["diff 27 +0:x"]);
+    assert_eq!(stage.world.disk(COPIES[0]).used_bytes(), 0);
+}
+
+#[test]
+fn a_damaged_backlog_is_rebuilt_and_never_applied() {
+    let mut stage = Stage::new(5);
+    let query = stage.register("ann", "links(_, x), tags(_, x)");
+    stage.cut().hold(TAGS);
+    for round in 0..12 {
+        stage.write(LINKS, &bulk('+', "ann", round)).cut();
+    }
+    stage.settle().world.disk(COPIES[0]).corrupt();
+    stage.write(LINKS, "+ann:x").write(TAGS, "+ann:x").cut().release(TAGS).settle();
+    assert_eq!(stage.world.deaths(COPIES[0]), 1);
+
+    let watch = stage.watch("ann", &[query], Start::After(Cut(2)));
+    stage.expect(watch, &["accepted", "diff 15 +0:x"]);
+    assert_eq!(stage.world.disk(COPIES[0]).used_bytes(), 0);
+}
+
+#[test]
+fn a_slow_reader_delays_only_itself_until_the_floor_passes_it() {
+    let mut stage = Stage::new(6);
+    let query = stage.register("ann", "links(_, x)");
+    stage.cut();
+    let [quick, slow, stuck] = [(); 3].map(|()| stage.watch("ann", &[query], Start::After(Cut(2))));
+    stage.set_reading(slow, false);
+    stage.set_reading(stuck, false);
+    for round in 0..12 {
+        stage.write(LINKS, &bulk('+', "ann", round)).cut();
+    }
+    let lines = stage.settle().lines(quick);
+    assert_eq!(lines.iter().map(|line| line.split(' ').count()).collect::<Vec<_>>()[1..], [1002; 12]);
+    assert!(stage.world.disk(COPIES[0]).used_bytes() > 0);
+
+    stage.set_reading(slow, true);
+    assert!(stage.settle().lines(slow) == lines);
+
+    let floor = stage.cut;
+    stage.raise_floor(floor).settle().set_reading(stuck, true);
+    stage.expect(stuck, &["accepted", "Stalled"]);
+    assert_eq!(stage.world.disk(COPIES[0]).used_bytes(), 0);
+}
+
+#[test]
+fn tenants_queries_and_watches_that_come_and_go_leave_nothing_behind() {
+    let mut stage = Stage::new(7);
+    stage.write(NOTES, "+all:n");
+    for round in 0..20 {
+        let tenant = format!("t{round}");
+        let query = stage.register(&tenant, "(links(_, x) ; notes(_, x))");
+        stage.write(LINKS, &format!("+{tenant}:x +idle{round}:x")).cut();
+        let [cancelled, _] = [(); 2].map(|()| stage.watch(&tenant, &[query], Start::Snapshot));
+        stage.settle().cancel(cancelled);
+        assert_eq!(stage.settle().counter(COPIES[0], "watches"), 1);
+        if round % 2 == 0 {
+            stage.world.restart(GATEWAY);
+            assert_eq!(stage.settle().counter(COPIES[0], "watches"), 0);
+        }
+        stage.delete(&tenant, query).write(LINKS, &format!("-{tenant}:x -idle{round}:x")).cut();
+    }
+    stage.settle();
+    for counter in ["tenants", "queries", "watches", "view_rows"] {
+        assert_eq!(stage.counter(COPIES[0], counter), 0, "{counter}");
+    }
+}

@@ -1,0 +1,7 @@
+//! The query evaluator's rules, each as a story, and then all of them at once against a model.
+
+mod cursors;
+mod cuts;
+mod isolation;
+mod random;
+mod stage;
