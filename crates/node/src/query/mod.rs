@@ -12,6 +12,7 @@
 //!
 //! The disk is only room for what does not fit in memory. At each start it is emptied, and all is rebuilt from the floor.
 
+mod aside;
 mod backlog;
 mod feeds;
 mod news;
@@ -67,7 +68,7 @@ impl QueryEvaluator {
         Ok(QueryEvaluator {
             views: network.views.len(),
             tenants: Tenants::new(io, network.clone(), budget),
-            watches: Watches::default(),
+            watches: Watches::new(budget),
             registrar: Registrar::new(io, layout.clone()),
             reporter: Reporter::new(&layout),
             feeds: Feeds::new(network, layout, me, shard),

@@ -16,10 +16,11 @@ use cutwater_engine::Budget;
 use cutwater_log::registry::{About, Fact};
 use cutwater_network::{Network, Shard, ViewId};
 use cutwater_rows::Sign;
-use cutwater_shell::{Io, Job};
+use cutwater_shell::Io;
 use cutwater_stream::{Cut, Delta, Epoch, Position};
 
 use super::{
+    aside::Aside,
     backlog::Backlog,
     feeds::Share,
     news::{Asker, News, Wish},
@@ -30,8 +31,6 @@ use super::{
 
 /// How many tenants are looked at before the node attends to anything else.
 const STEPS_PER_POLL: usize = 128;
-/// How many turns may run aside at once. Further ones wait in line.
-const TURNS_ASIDE: usize = 8;
 
 pub(super) struct Tenants {
     network: Arc<Network>,
@@ -50,8 +49,7 @@ pub(super) struct Tenants {
     round: usize,
     /// The tenants that wait for a view, or else for the registry, to reach a cut.
     waiting: BTreeSet<(Option<ViewId>, Cut, TenantId)>,
-    aside: Vec<(TenantId, Job<io::Result<Turn>>)>,
-    in_line: VecDeque<(TenantId, Turn)>,
+    aside: Aside,
     floor: Cut,
     /// The expressions without a value of tenants that have left.
     undefined: u64,
@@ -85,8 +83,7 @@ impl Tenants {
             stirred: VecDeque::new(),
             round: 0,
             waiting: BTreeSet::new(),
-            aside: Vec::new(),
-            in_line: VecDeque::new(),
+            aside: Aside::default(),
             floor: Cut(0),
             undefined: 0,
         }
@@ -139,8 +136,7 @@ impl Tenants {
 
     /// Whether a tenant that has not reached a cut is in the middle of a turn.
     pub(super) fn is_busy_before(&self, cut: Cut) -> bool {
-        let mut busy = self.aside.iter().map(|(id, _)| id).chain(self.in_line.iter().map(|(id, _)| id));
-        busy.any(|id| self.seats[id].tenant.cut < cut)
+        self.aside.tenants().any(|id| self.seats[&id].tenant.cut < cut)
     }
 
     /// A view is followed from now on.
@@ -198,11 +194,8 @@ impl Tenants {
 
     /// Goes on with the round, or begins the next.
     pub(super) fn poll(&mut self, io: &mut dyn Io) -> io::Result<()> {
-        for (id, mut job) in std::mem::take(&mut self.aside) {
-            match job.finished() {
-                Some(turn) => self.finish(id, turn?),
-                None => self.aside.push((id, job)),
-            }
+        while let Some((id, turn)) = self.aside.take_finished() {
+            self.finish(id, turn?);
         }
         if self.round == 0 {
             self.round = self.stirred.len();
@@ -212,9 +205,7 @@ impl Tenants {
             self.round -= 1;
             self.step(id)?;
         }
-        while let Some((id, turn)) = self.in_line.pop_front_if(|_| self.aside.len() < TURNS_ASIDE) {
-            self.aside.push((id, Job::start(io, move || turn.run_aside())));
-        }
+        self.aside.start(io);
         Ok(())
     }
 
@@ -229,7 +220,7 @@ impl Tenants {
         let sum = |count: fn(&Tenant) -> u64| self.seats.values().map(|seat| count(&seat.tenant)).sum::<u64>();
         let counters = vec![
             ("tenants", self.seats.len() as u64),
-            ("busy_tenants", (self.aside.len() + self.in_line.len()) as u64),
+            ("busy_tenants", self.aside.tenants().count() as u64),
             ("queries", sum(|tenant| tenant.queries.len() as u64)),
             ("view_rows", sum(|tenant| tenant.usage.view_rows)),
             ("derived_rows", sum(|tenant| tenant.usage.rows)),
@@ -247,7 +238,7 @@ impl Tenants {
         match seat.tenant.step(&self.backlog, &self.history, &mut self.news)? {
             Step::Turn(mut turn) => match turn.try_here()? {
                 true => self.finish(id, *turn),
-                false => self.in_line.push_back((id, *turn)),
+                false => self.aside.push(id, *turn),
             },
             Step::Wait(stream, cut) => {
                 seat.waits_for = Some((stream, cut));

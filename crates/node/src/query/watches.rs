@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use cutwater_engine::Budget;
 use cutwater_shell::{Event, Io, Link, Moment, Stop, decode};
 use cutwater_stream::{Cut, Epoch, Position};
 
@@ -27,11 +28,11 @@ const UNSENT_BYTES: usize = 512 << 10;
 const DRAIN: Duration = Duration::from_millis(2);
 /// How many watches of a link, and how many subscriptions, are looked at before the node attends to anything else.
 const STEPS_PER_POLL: usize = 256;
-/// The snapshots and merged diffs that wait for one tenant's readers. Beyond this, those that have waited longest end.
-const HELD_BYTES: usize = 512 << 20;
 
 #[derive(Default)]
 pub(super) struct Watches {
+    /// The limit on the snapshots and merged diffs that wait for one tenant's readers. Beyond it, the oldest watches end.
+    held_bytes: usize,
     gateways: BTreeMap<u64, Gateway>,
     /// The subscriptions that have not been judged, with the cut of the registry that each waits for.
     applications: BTreeMap<WatchKey, (Cut, Subscription)>,
@@ -61,6 +62,11 @@ struct Watch {
 }
 
 impl Watches {
+    /// What waits for a tenant's readers may come to half of what its queries may take.
+    pub(super) fn new(budget: Budget) -> Self {
+        Watches { held_bytes: (budget.bytes / 2) as usize, ..Watches::default() }
+    }
+
     /// How many there are.
     pub(super) fn len(&self) -> usize {
         self.watches.len()
@@ -219,7 +225,7 @@ impl Watches {
         Ok(())
     }
 
-    /// The watches of a tenant that must end for the rest to hold no more than `HELD_BYTES`. The newest never must.
+    /// The watches of a tenant that must end for the rest to hold no more than the limit. The newest never must.
     fn overheld(&self, tenant: TenantId) -> Vec<WatchKey> {
         let (mut counted, mut bytes) = (HashSet::new(), 0);
         let newest_first = self.holders.get(&tenant).into_iter().flatten().rev().map(|&(_, key)| key);
@@ -227,7 +233,7 @@ impl Watches {
             let (before, held) = (bytes, self.watches[key].watcher.held().iter());
             let own: Vec<_> = held.filter(|rows| !counted.contains(&Arc::as_ptr(rows))).collect();
             let with = before + own.iter().map(|rows| rows.size()).sum::<usize>();
-            let is_over = before > 0 && with > before.max(HELD_BYTES);
+            let is_over = before > 0 && with > before.max(self.held_bytes);
             if !is_over {
                 bytes = with;
                 counted.extend(own.into_iter().map(Arc::as_ptr));

@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use cutwater_log::registry::About;
-use cutwater_node::watch::{Start, Subscription};
+use cutwater_node::{
+    Budget,
+    watch::{Start, Subscription},
+};
 use cutwater_rows::Sign;
-use cutwater_shell::simulated::Pace;
+use cutwater_shell::{Disk, simulated::Pace};
 use cutwater_stream::Cut;
 
 use crate::stage::*;
@@ -96,7 +99,11 @@ fn a_damaged_backlog_is_rebuilt_and_never_applied() {
     for round in 0..12 {
         stage.write(LINKS, &bulk('+', "ann", round)).cut();
     }
-    stage.settle().world.disk(COPIES[0]).corrupt();
+    let disk = stage.settle().world.disk(COPIES[0]);
+    let file = disk.open(&disk.list().unwrap()[0]).unwrap();
+    let mut bytes = file.read(0, file.size() as usize).unwrap().to_vec();
+    bytes[file.size() as usize / 2] ^= 1;
+    file.truncate(0).and_then(|()| file.append(&bytes)).unwrap();
     stage.write(LINKS, "+ann:x").write(TAGS, "+ann:x").cut().release(TAGS).settle();
     assert_eq!(stage.world.deaths(COPIES[0]), 1);
 
@@ -127,6 +134,37 @@ fn a_slow_reader_delays_only_itself_until_the_floor_passes_it() {
     stage.raise_floor(floor).settle().set_reading(stuck, true);
     stage.expect(stuck, &["accepted", "Stalled"]);
     assert_eq!(stage.world.disk(COPIES[0]).used_bytes(), 0);
+}
+
+#[test]
+fn unread_snapshots_are_shared_and_the_oldest_go_when_they_outgrow_the_budget() {
+    let mut stage = Stage::with_budget(8, Budget { bytes: 5 << 20, ..Budget::default() });
+    let query = stage.register("ann", "links(_, x)");
+    stage.write(LINKS, &bulk('+', "ann", 0));
+    let mut unread = Vec::new();
+    for version in [0, 1, 2] {
+        stage.write(LINKS, &format!("+ann:v{version}")).cut().settle();
+        for _ in 0..3 {
+            unread.push(stage.watch("ann", &[query], Start::Answer));
+            stage.set_reading(unread[unread.len() - 1], false);
+            stage.settle();
+        }
+    }
+    unread.iter().for_each(|&watch| stage.set_reading(watch, true));
+    let ends: Vec<_> =
+        unread.iter().map(|&watch| stage.settle().lines(watch)[1].split(' ').next().unwrap().to_owned()).collect();
+    assert_eq!(ends, [["Stalled"; 3], ["snapshot"; 3], ["snapshot"; 3]].concat());
+}
+
+#[test]
+fn long_turns_do_not_keep_a_new_query_from_starting() {
+    let mut stage = Stage::new(9);
+    stage.settle().world.set_pace(SLOW_JOBS);
+    (0..12).for_each(|tenant| _ = stage.register(&format!("slow{tenant}"), "links(_, x)"));
+    stage.cut().settle().world.set_pace(Pace::CALM);
+    let query = stage.register("ann", "links(_, x)");
+    let watch = stage.cut().watch("ann", &[query], Start::Answer);
+    stage.expect(watch, &["accepted", "snapshot 3"]);
 }
 
 #[test]

@@ -15,8 +15,10 @@ const VALUES: [&str; 4] = ["a", "b", "c", "d"];
 
 type Rows = BTreeSet<(Producer, &'static str, &'static str)>;
 
-/// Each body, and whether a value is in its answer if it is a link, a tag and a note.
-const BODIES: [(&str, fn([bool; 3]) -> bool); 5] = [
+/// Whether a value is in an answer, given whether it is a link, a tag and a note.
+type Meaning = fn([bool; 3]) -> bool;
+
+const BODIES: [(&str, Meaning); 5] = [
     ("links(_, x)", |[link, _, _]| link),
     ("notes(_, x)", |[_, _, note]| note),
     ("tags(_, x), !links(_, x)", |[link, tag, _]| tag && !link),

@@ -145,6 +145,10 @@ pub struct Stage {
 impl Stage {
     /// Two copies of the tenants' evaluator and one of the operator's, with empty streams at cut 1.
     pub fn new(seed: u64) -> Stage {
+        Stage::with_budget(seed, BUDGET)
+    }
+
+    pub fn with_budget(seed: u64, budget: Budget) -> Stage {
         let definition = Definition::new(NETWORK, [("pair.dl", ".decl pair(owner: symbol, x: symbol)")]);
         let network = Arc::new(Network::check(&definition).unwrap());
         let tenants = |copy| Duty::Query { shard: Shard::Tenants { index: 0, of: 1 }, copy };
@@ -165,7 +169,7 @@ impl Stage {
         });
         for me in [COPIES[0], COPIES[1], OPERATOR] {
             let (network, layout) = (network.clone(), layout.clone());
-            world.add("evaluator", move |io| QueryEvaluator::new(io, network.clone(), layout.clone(), me, BUDGET));
+            world.add("evaluator", move |io| QueryEvaluator::new(io, network.clone(), layout.clone(), me, budget));
         }
         world.add("gateway", |_| Ok(Listener::default()));
         let mut stage = Stage { world, cut: Cut(0), next: BTreeMap::new(), held: BTreeMap::new(), texts: Vec::new() };
