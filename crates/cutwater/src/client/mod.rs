@@ -1,0 +1,247 @@
+//! A client of the HTTP interface, which does what is easy to get wrong: failing over, retrying safely, resuming.
+//!
+//! A request whose outcome is unknown is sent again, to the next gateway, until the client's patience is over. That is
+//! safe because every request can be repeated: a transaction always goes with a producer and a `seq`.
+
+mod documents;
+mod watch;
+
+use std::{
+    cell::Cell,
+    thread,
+    time::{Duration, Instant, SystemTime},
+};
+
+use bytes::Bytes;
+use cutwater_gateway::{Subject, mint};
+use reqwest::{
+    Certificate, Method, StatusCode, Url,
+    blocking::{self, RequestBuilder, Response},
+    header::CONTENT_TYPE,
+};
+use serde::de::DeserializeOwned;
+use serde_json::json;
+
+pub use self::{
+    documents::{Answer, Change, Event, EventKind, Positions, Problem, Query, Row, RuleError, Stamp, Transaction},
+    watch::{Start, Watch},
+};
+
+/// How long a request is repeated, unless the client is told otherwise.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// The pause once every gateway has failed in turn.
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+const CONNECT_WITHIN: Duration = Duration::from_secs(2);
+/// A gateway may wait 30 s for positions before it answers.
+const ANSWER_WITHIN: Duration = Duration::from_secs(35);
+/// A live stream carries something at least every 5 s.
+const LONGEST_SILENCE: Duration = Duration::from_secs(7);
+/// How long a token lasts that the client signs for one request.
+const TOKEN_LIFE: Duration = Duration::from_secs(3600);
+
+/// How a client proves who it is.
+#[derive(Clone)]
+pub enum Credential {
+    /// A token that someone else has signed.
+    Token(String),
+    /// The cluster's secret, with which the client signs its own tokens for this subject.
+    Secret(Vec<u8>, Subject),
+}
+
+/// Why a request failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The cluster refused it, and nothing changed; or it ended a watch for good.
+    #[error("{0}")]
+    Refused(Problem),
+    /// No gateway gave an answer in time. It may have taken effect all the same.
+    #[error("no gateway served the request ({gateway}: {reason}); is the cluster up?")]
+    Unavailable {
+        /// The last one that was tried.
+        gateway: Url,
+        /// What came of that.
+        reason: String,
+    },
+    /// What answered is no gateway of a Cutwater cluster.
+    #[error("the answer is not a Cutwater gateway's: {0}")]
+    Malformed(#[from] serde_json::Error),
+    /// The client cannot work as it was set up.
+    #[error("{0}")]
+    Unusable(String),
+}
+
+/// One subject's connection to one cluster.
+pub struct Client {
+    gateways: Vec<Url>,
+    /// The index of the gateway that is tried first: the last one that worked.
+    current: Cell<usize>,
+    credential: Credential,
+    patience: Duration,
+    requests: blocking::Client,
+    streams: blocking::Client,
+    producer: String,
+    seq: Cell<u64>,
+}
+
+impl Client {
+    /// A client that tries these gateways in turn. With a `root`, it trusts that certificate and no other.
+    pub fn new(gateways: Vec<Url>, credential: Credential, root: Option<Certificate>) -> Result<Client, Error> {
+        if gateways.is_empty() || gateways.iter().any(|url| !matches!(url.scheme(), "http" | "https")) {
+            return Err(Error::Unusable("give a gateway's address, such as http://127.0.0.1:7400".to_owned()));
+        }
+        let http = |timeout| {
+            let builder = blocking::Client::builder().no_proxy().connect_timeout(CONNECT_WITHIN).timeout(timeout);
+            // The system's certificates are slow to load, and a small machine may have none.
+            let needs_system_roots = root.is_none() && gateways.iter().any(|url| url.scheme() == "https");
+            let builder = if needs_system_roots { builder } else { builder.tls_certs_only(root.clone()) };
+            builder.build().map_err(|error| Error::Unusable(root_cause(&error)))
+        };
+        let random = getrandom::u64().map_err(|error| Error::Unusable(error.to_string()))?;
+        Ok(Client {
+            requests: http(ANSWER_WITHIN)?,
+            streams: http(LONGEST_SILENCE)?,
+            gateways,
+            current: Cell::new(0),
+            credential,
+            patience: PATIENCE,
+            producer: format!("client-{random:016x}"),
+            seq: Cell::new(0),
+        })
+    }
+
+    /// Sets how long a request is repeated before it fails as [`Error::Unavailable`].
+    pub fn with_patience(self, patience: Duration) -> Client {
+        Client { patience, ..self }
+    }
+
+    /// Appends a transaction to a source, once however often it has to be sent, and gives its position.
+    pub fn write(&self, source: &str, mut transaction: Transaction) -> Result<u64, Error> {
+        if transaction.producer.is_none() && transaction.seq.is_none() {
+            self.seq.update(|seq| seq + 1);
+            (transaction.producer, transaction.seq) = (Some(self.producer.clone()), Some(self.seq.get()));
+        }
+        let path = ["sources", source, "transactions"];
+        let written: documents::Written = parse(self.call(Method::POST, &path, |request| request.json(&transaction))?)?;
+        Ok(written.position)
+    }
+
+    /// Registers a query. It is no error if the same one exists.
+    pub fn add_query(&self, name: &str, rules: &str) -> Result<(), Error> {
+        let with_rules = |request: RequestBuilder| request.header(CONTENT_TYPE, "text/plain").body(rules.to_owned());
+        self.call(Method::PUT, &["queries", name], with_rules).map(drop)
+    }
+
+    /// The subject's queries.
+    pub fn queries(&self) -> Result<Vec<Query>, Error> {
+        parse(self.call(Method::GET, &["queries"], |request| request)?)
+    }
+
+    /// Deletes a query.
+    pub fn remove_query(&self, name: &str) -> Result<(), Error> {
+        self.call(Method::DELETE, &["queries", name], |request| request).map(drop)
+    }
+
+    /// A query's answer at some cut that includes `at_least`.
+    pub fn answer(&self, name: &str, at_least: &Positions) -> Result<Answer, Error> {
+        let path = ["queries", name, "answer"];
+        parse(self.call(Method::GET, &path, |request| request.query(&at_least_parameter(at_least)))?)
+    }
+
+    /// Watches queries. Nothing is sent until the first event is asked for.
+    pub fn watch(&self, queries: &[impl AsRef<str>], start: Start) -> Watch<'_> {
+        Watch::new(self, queries.iter().map(AsRef::as_ref).collect::<Vec<_>>().join(","), start)
+    }
+
+    /// Has the cluster remember a cursor for these queries, for [`Start::Acked`].
+    pub fn acknowledge(&self, queries: &[impl AsRef<str>], cursor: &str) -> Result<(), Error> {
+        let body = json!({"queries": queries.iter().map(AsRef::as_ref).collect::<Vec<_>>(), "cursor": cursor});
+        self.call(Method::POST, &["acks"], |request| request.json(&body)).map(drop)
+    }
+
+    /// Each node's health, cut and lag. It is for the operator.
+    pub fn status(&self) -> Result<serde_json::Value, Error> {
+        parse(self.call(Method::GET, &["status"], |request| request)?)
+    }
+
+    /// The whole body of a good answer.
+    fn call(
+        &self,
+        method: Method,
+        path: &[&str],
+        complete: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Bytes, Error> {
+        self.persist(|| {
+            let response = self.send(complete(self.requests.request(method.clone(), self.url(path))))?;
+            response.bytes().map_err(|error| self.unavailable(root_cause(&error)))
+        })
+    }
+
+    /// Goes from gateway to gateway while the outcome is unknown. Each is tried at least once.
+    fn persist<T>(&self, attempt: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
+        let (began, first) = (Instant::now(), self.current.get());
+        loop {
+            let outcome = attempt();
+            if !matches!(outcome, Err(Error::Unavailable { .. })) {
+                return outcome;
+            }
+            self.move_on();
+            if self.current.get() == first {
+                if began.elapsed() >= self.patience {
+                    return outcome;
+                }
+                thread::sleep(RETRY_AFTER);
+            }
+        }
+    }
+
+    fn move_on(&self) {
+        self.current.update(|current| (current + 1) % self.gateways.len());
+    }
+
+    fn url(&self, path: &[&str]) -> Url {
+        let mut url = self.gateways[self.current.get()].clone();
+        url.path_segments_mut().expect("an HTTP address has a path").pop_if_empty().push("v1").extend(path);
+        url
+    }
+
+    /// Sends a request once.
+    fn send(&self, request: RequestBuilder) -> Result<Response, Error> {
+        let token = match &self.credential {
+            Credential::Token(token) => token.clone(),
+            Credential::Secret(secret, subject) => mint(secret, subject, SystemTime::now() + TOKEN_LIFE)
+                .map_err(|error| Error::Unusable(error.to_string()))?,
+        };
+        let failed = |error: reqwest::Error| match error.is_builder() {
+            true => Error::Unusable("the token has characters that no token has".to_owned()),
+            false => self.unavailable(root_cause(&error)),
+        };
+        let response = request.bearer_auth(token).send().map_err(failed)?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let problem = parse::<Problem>(response.bytes().map_err(failed)?);
+        if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT {
+            return Err(self.unavailable(problem.map_or(status.to_string(), |problem| problem.detail)));
+        }
+        Err(Error::Refused(problem?))
+    }
+
+    fn unavailable(&self, reason: String) -> Error {
+        Error::Unavailable { gateway: self.gateways[self.current.get()].clone(), reason }
+    }
+}
+
+fn parse<T: DeserializeOwned>(body: impl AsRef<[u8]>) -> Result<T, Error> {
+    Ok(serde_json::from_slice(body.as_ref())?)
+}
+
+fn at_least_parameter(positions: &Positions) -> Vec<(&'static str, String)> {
+    let list: Vec<_> = positions.iter().map(|(source, position)| format!("{source}:{position}")).collect();
+    (!list.is_empty()).then(|| ("at_least", list.join(","))).into_iter().collect()
+}
+
+/// The innermost reason, such as "Connection refused". The layers around it only say that a request was being sent.
+fn root_cause(error: &dyn std::error::Error) -> String {
+    error.source().map_or_else(|| error.to_string(), root_cause)
+}

@@ -1,0 +1,123 @@
+//! A watch that outlives its connections.
+//!
+//! When a stream breaks or falls silent, the watch goes on at the next gateway, after the last event that it handed
+//! out. An event that was cut off never happened, so no event is repeated and none is skipped.
+
+use std::{
+    io::{BufRead, BufReader},
+    thread,
+};
+
+use reqwest::blocking::Response;
+
+use super::{Client, Error, Event, EventKind, Positions, Problem, RETRY_AFTER, at_least_parameter, parse};
+
+/// The codes of an `error` event after which another stream may do better. A fixed token that has expired is then refused.
+const PASSING: [&str; 2] = ["unavailable", "token_expired"];
+
+/// Where a watch begins.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// With a snapshot that includes at least these positions.
+    Snapshot(Positions),
+    /// With the diffs after a cursor.
+    After(String),
+    /// With the diffs after the queries' acknowledged cursor.
+    Acked,
+}
+
+/// The events of some queries, one cut at a time.
+pub struct Watch<'a> {
+    client: &'a Client,
+    queries: String,
+    /// Where the next stream would begin.
+    start: Start,
+    stream: Option<BufReader<Response>>,
+}
+
+impl Watch<'_> {
+    pub(super) fn new(client: &Client, queries: String, start: Start) -> Watch<'_> {
+        Watch { client, queries, start, stream: None }
+    }
+
+    /// Waits for the next event. After [`Error::Unavailable`] it may be called again, and goes on where it was.
+    pub fn next_event(&mut self) -> Result<Event, Error> {
+        loop {
+            let mut stream = match self.stream.take() {
+                Some(stream) => stream,
+                None => BufReader::new(self.client.persist(|| self.open())?),
+            };
+            if let Some(event) = read_event(&mut stream)? {
+                (self.start, self.stream) = (Start::After(event.cursor.clone()), Some(stream));
+                return Ok(event);
+            }
+            self.client.move_on();
+            thread::sleep(RETRY_AFTER);
+        }
+    }
+
+    fn open(&self) -> Result<Response, Error> {
+        let request = self.client.streams.get(self.client.url(&["watch"])).query(&[("queries", &self.queries)]);
+        self.client.send(match &self.start {
+            Start::Snapshot(at_least) => request.query(&at_least_parameter(at_least)),
+            Start::After(cursor) => request.query(&[("after", cursor)]),
+            Start::Acked => request.query(&[("after", "acked")]),
+        })
+    }
+}
+
+/// The next whole event, or nothing if the stream is over and can be resumed.
+fn read_event(stream: &mut impl BufRead) -> Result<Option<Event>, Error> {
+    let (mut name, mut cursor, mut data) = (String::new(), String::new(), String::new());
+    for line in stream.lines().map_while(Result::ok) {
+        let (field, value) = line.split_once(':').unwrap_or((&line, ""));
+        match field {
+            "event" => value.trim().clone_into(&mut name),
+            "id" => value.trim().clone_into(&mut cursor),
+            "data" => data.push_str(value),
+            _ if line.is_empty() && !data.is_empty() => {
+                let kind = match name.as_str() {
+                    "snapshot" => EventKind::Snapshot,
+                    "diff" => EventKind::Diff,
+                    "progress" => EventKind::Progress,
+                    "error" => return resumable(parse(&data)?).map(|()| None),
+                    _ => {
+                        data.clear();
+                        continue;
+                    }
+                };
+                return Ok(Some(Event { kind, cursor, ..parse(&data)? }));
+            }
+            _ => {}
+        }
+    }
+    Ok(None)
+}
+
+fn resumable(problem: Problem) -> Result<(), Error> {
+    if PASSING.contains(&problem.code.as_str()) { Ok(()) } else { Err(Error::Refused(problem)) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DIFF: &str = ": idle\nevent: diff\nid: c7\ndata: {\"cut\": 7, \"time\": \"t\", \"positions\": {\"eu\": 3},\n\
+                        : idle\ndata: \"changes\": {\"a\": {\"insert\": [[\"é\", 1]], \"delete\": []}}}\n\n";
+
+    #[test]
+    fn an_event_counts_only_with_its_blank_line() {
+        let event = read_event(&mut DIFF.as_bytes()).unwrap().unwrap();
+        assert_eq!((event.kind, &*event.cursor, event.changes["a"].insert.len()), (EventKind::Diff, "c7", 1));
+        for length in 0..DIFF.len() {
+            assert_eq!(read_event(&mut &DIFF.as_bytes()[..length]).unwrap(), None);
+        }
+    }
+
+    #[test]
+    fn only_some_errors_end_a_watch_for_good() {
+        let ending = |code| format!("event: error\ndata: {{\"code\": \"{code}\", \"detail\": \"why\"}}\n\n");
+        assert!(matches!(read_event(&mut ending("unavailable").as_bytes()), Ok(None)));
+        assert!(matches!(read_event(&mut ending("query_deleted").as_bytes()), Err(Error::Refused(_))));
+    }
+}

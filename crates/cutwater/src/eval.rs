@@ -1,0 +1,122 @@
+//! `cutwater eval`: runs one program over files, as `souffle` does, on the evaluator that a cluster's programs use.
+//!
+//! A file has a row on each line and a tab between columns. The one row of a relation without columns is `()`.
+
+use std::{
+    fs,
+    io::{self, BufWriter, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use cutwater_datalog::{Diagnostic, Diagnostics, File, plan::Relation};
+use cutwater_engine::{Dataflow, Evaluator};
+use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Type, Value};
+
+use crate::counted;
+
+const EMPTY_ROW: &str = "()";
+/// How many bad lines of one file are shown.
+const MOST_BAD_LINES: usize = 10;
+
+/// Evaluate rules once, over files of facts
+#[derive(clap::Args)]
+pub struct Eval {
+    /// The rules; several files are read as one
+    #[arg(required = true)]
+    rules: Vec<PathBuf>,
+    /// Where each input R is read from, as R.facts
+    #[arg(short = 'F', long, value_name = "DIR", default_value = ".")]
+    fact_dir: PathBuf,
+    /// Where each output R is written, as R.csv
+    #[arg(short = 'D', long, value_name = "DIR", default_value = ".")]
+    output_dir: PathBuf,
+}
+
+impl Eval {
+    pub fn run(self) -> Result<()> {
+        let rules = self.rules.iter().map(|path| read(path)).collect::<Result<Vec<_>>>()?;
+        let plan = cutwater_datalog::compile(&rules)?;
+        let (mut facts, mut errors) = (Vec::new(), Vec::new());
+        for (id, input) in plan.inputs() {
+            match parse_facts(&read(&self.fact_dir.join(format!("{}.facts", input.name)))?, input) {
+                Ok(rows) => facts.push((id, rows)),
+                Err(bad) => errors.extend(bad),
+            }
+        }
+        if !errors.is_empty() {
+            return Err(Diagnostics(errors).into());
+        }
+        fs::create_dir_all(&self.output_dir).with_context(|| format!("cannot make {}", self.output_dir.display()))?;
+
+        // A file may repeat a row.
+        let overlapping: Vec<_> = plan.inputs().map(|(id, _)| id).collect();
+        let derived = Dataflow::new(&plan, &overlapping).step(vec![facts]).concat();
+        for (id, output) in plan.outputs() {
+            let rows = derived.iter().filter(|(relation, _)| *relation == id).flat_map(|(_, rows)| rows.iter());
+            let path = self.output_dir.join(format!("{}.csv", output.name));
+            write_rows(&path, rows.map(|(_, row)| row).collect())
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(())
+    }
+}
+
+fn read(path: &Path) -> Result<File> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let name = path.display().to_string();
+    String::from_utf8(bytes).map(|text| File::new(&name, text)).map_err(|error| {
+        let (file, at) =
+            (File::new(&name, String::from_utf8_lossy(error.as_bytes())), error.utf8_error().valid_up_to());
+        Diagnostics::from(Diagnostic::new(&file, at..at, "this is not UTF-8")).into()
+    })
+}
+
+fn parse_facts(file: &File, relation: &Relation) -> Result<Changes, Vec<Diagnostic>> {
+    let (mut rows, mut errors) = (ChangesBuilder::default(), Vec::new());
+    // A blank line is a row only where it can be one: the empty symbol.
+    let blank_is_a_row = matches!(&relation.columns[..], [only] if only.kind == Type::Symbol);
+    for line in file.text.lines().filter(|line| blank_is_a_row || !line.is_empty()) {
+        match parse_line(line, relation) {
+            Ok(values) => rows.push_values(Sign::Insert, values),
+            Err((part, message)) => {
+                let start = part.as_ptr().addr() - file.text.as_ptr().addr();
+                let columns: Vec<_> = relation.columns.iter().map(|c| format!("{}: {}", c.name, c.kind)).collect();
+                let help = format!("a line is one row of {}({}), with tabs between", relation.name, columns.join(", "));
+                errors.push(Diagnostic::new(file, start..start + part.len(), message).with_help(help));
+            }
+        }
+        if errors.len() == MOST_BAD_LINES {
+            break;
+        }
+    }
+    if errors.is_empty() { Ok(rows.finish()) } else { Err(errors) }
+}
+
+/// The values of a line, or the part of it that is wrong, and why.
+fn parse_line<'a>(line: &'a str, relation: &Relation) -> Result<Vec<Value<'a>>, (&'a str, String)> {
+    let (wanted, found) = (relation.columns.len(), line.split('\t').count());
+    if found != wanted && !(wanted == 0 && line == EMPTY_ROW) {
+        return Err((line, format!("expected {}, found {found}", counted(wanted, "column"))));
+    }
+    let value = |(cell, kind): (&'a str, Type)| match kind {
+        Type::Symbol => Ok(cell.into()),
+        Type::Number => {
+            cell.trim().parse().map(Value::Number).map_err(|_| (cell, "not a number of 64 bits".to_owned()))
+        }
+    };
+    line.split('\t').zip(relation.columns.iter().map(|column| column.kind)).map(value).collect()
+}
+
+/// Sorted by value, so that two runs can be compared.
+fn write_rows(path: &Path, mut rows: Vec<Row>) -> io::Result<()> {
+    rows.sort_unstable_by(|a, b| a.values().cmp(b.values()));
+    let mut out = BufWriter::new(fs::File::create(path)?);
+    for row in rows {
+        let mut values = row.values();
+        write!(out, "{}", values.next().unwrap_or(EMPTY_ROW.into()))?;
+        values.try_for_each(|value| write!(out, "\t{value}"))?;
+        writeln!(out)?;
+    }
+    out.flush()
+}

@@ -1,0 +1,124 @@
+//! `cutwater node`: one role in one process. Only `up` runs it.
+//!
+//! The network comes from the record in the data folder, never from the operator's files, which may have changed. The
+//! rest comes as a briefing on standard input, where no other process can read the secret.
+
+use std::{convert::Infallible, io, mem, path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use cutwater_gateway::{Options, Tls};
+use cutwater_network::{Duty, Layout, Network};
+use cutwater_node::{Budget, ProgramNode, QueryEvaluator};
+use cutwater_shell::{
+    NodeId, Role,
+    process::{Config, Process},
+};
+use rustix::process::{Signal, set_parent_process_death_signal};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    data::{Data, Record},
+    logging::Logging,
+};
+
+/// Run one node, for `up`
+#[derive(clap::Args)]
+pub struct RunNode {
+    name: String,
+    #[arg(long)]
+    data: PathBuf,
+}
+
+/// The flags of `up` that are for its nodes. They may differ from one start to the next.
+#[derive(clap::Args, Serialize, Deserialize)]
+pub struct Settings {
+    /// How long history is kept, so that a watch can resume, as in 5s, 10m or 1h
+    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
+    retention: Duration,
+    /// Have the gateways serve HTTPS with this certificate and its chain, in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// The certificate's private key, in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+    #[command(flatten)]
+    pub logging: Logging,
+}
+
+impl Settings {
+    pub fn tls(&self) -> Option<Tls> {
+        Some(Tls { certificate: self.tls_cert.clone()?, key: self.tls_key.clone()? })
+    }
+}
+
+/// What `up` tells each node as it starts.
+#[derive(Serialize, Deserialize)]
+pub struct Briefing {
+    supervisor: u32,
+    secret: Vec<u8>,
+    fingerprint: [u8; 32],
+    settings: Settings,
+}
+
+impl Briefing {
+    /// A briefing from this process.
+    pub fn new(secret: Vec<u8>, fingerprint: [u8; 32], settings: Settings) -> Briefing {
+        Briefing { supervisor: std::process::id(), secret, fingerprint, settings }
+    }
+
+    /// Ties this process's life to its supervisor's, and waits to hear from it.
+    fn receive() -> Result<Briefing> {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        // Or `top` would show the name of the link by which it was started.
+        rustix::thread::set_name(c"cutwater")?;
+        let briefing: Briefing = serde_json::from_reader(io::stdin().lock()).context("only `up` can start a node")?;
+        ensure!(briefing.supervisor == std::os::unix::process::parent_id(), "`up` ended as this node started");
+        Ok(briefing)
+    }
+}
+
+impl RunNode {
+    pub fn run(self) -> Result<()> {
+        let briefing = Briefing::receive()?;
+        briefing.settings.logging.start();
+        let _named = tracing::error_span!("node", name = self.name).entered();
+        let Err(error) = self.serve(briefing);
+        tracing::error!("{error:#}");
+        std::process::exit(1)
+    }
+
+    fn serve(&self, briefing: Briefing) -> Result<Infallible> {
+        let Briefing { secret, fingerprint, settings, .. } = briefing;
+        let data = Data(self.data.clone());
+        let (network, layout) = load(&data)?;
+        let me = NodeId(layout.nodes.iter().position(|node| node.name == self.name).context("there is no such node")?);
+        let duty = layout.node(me).duty.clone();
+        let mut process = Process::new(Config {
+            me,
+            addresses: layout.nodes.iter().map(|node| (node.host.clone(), node.port)).collect(),
+            listen: duty != Duty::Gateway,
+            secret: secret.clone(),
+            fingerprint,
+            dir: data.node_dir(&self.name),
+        })
+        .context("cannot open its folder or its port")?;
+        let mut role: Box<dyn Role> = match duty {
+            Duty::Log { .. } => anyhow::bail!("this build has no log server"),
+            Duty::Program { .. } => Box::new(ProgramNode::new(&mut process, network, layout, me)?),
+            Duty::Query { .. } => Box::new(QueryEvaluator::new(&mut process, network, layout, me, Budget::default())?),
+            Duty::Gateway => {
+                let options = Options { secret, tls: settings.tls() };
+                return Err(cutwater_gateway::serve(process, network, layout, me, options).into());
+            }
+        };
+        let stop = process.run(role.as_mut());
+        // To drop a role or its process might be to wait for their threads.
+        mem::forget((role, process));
+        Err(stop.into())
+    }
+}
+
+fn load(data: &Data) -> Result<(Arc<Network>, Arc<Layout>)> {
+    let Record { definition, layout, .. } = data.record()?.context("the record of the cluster is gone")?;
+    Ok((Arc::new(Network::check(&definition)?), Arc::new(layout)))
+}

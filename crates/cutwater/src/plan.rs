@@ -1,0 +1,82 @@
+//! `cutwater plan`, and the flags that place nodes, which `up` shares.
+
+use std::{
+    io::{self, Write},
+    path::PathBuf,
+};
+
+use anyhow::{Result, ensure};
+use clap::value_parser;
+use cutwater_network::{Host, Layout, Network, Placement};
+
+use crate::Listing;
+
+/// Print every node of a network's cluster, as JSON
+#[derive(clap::Args)]
+pub struct Plan {
+    /// The network file
+    network: PathBuf,
+    #[command(flatten)]
+    placing: Placing,
+}
+
+impl Plan {
+    pub fn run(self) -> Result<()> {
+        let network = Network::load(&self.network)?;
+        let layout = self.placing.layout(&network)?;
+        let listings: Vec<_> = layout.nodes.iter().map(|node| Listing::new(node, &network, false)).collect();
+        Ok(io::stdout().write_all(Listing::to_json(&listings).as_bytes())?)
+    }
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Placement")]
+pub struct Placing {
+    /// Nodes take TCP ports from this one upward; a host's first gateway has this one
+    #[arg(long, default_value_t = Placement::default().port, value_parser = value_parser!(u16).range(1..))]
+    port: u16,
+    /// Copies of each program and of each query evaluator
+    #[arg(long, value_name = "N", default_value_t = Placement::default().replicas as u8)]
+    replicas: u8,
+    /// All the machines, in the same order on each, as NAME or NAME@ZONE [default: 127.0.0.1]
+    #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
+    hosts: Vec<Host>,
+    /// Which of them this machine is
+    #[arg(long, value_name = "A", requires = "hosts")]
+    host: Option<Host>,
+    /// Log servers, a multiple of three; fixed once there is data [default: by the sources and hosts]
+    #[arg(long, value_name = "N")]
+    log_servers: Option<u16>,
+    /// Query evaluators among which tenants are divided [default: by the network and hosts]
+    #[arg(long, value_name = "N")]
+    shards: Option<u16>,
+    /// Gateways [default: by the network and hosts]
+    #[arg(long, value_name = "N")]
+    gateways: Option<u16>,
+}
+
+impl Placing {
+    pub fn layout(&self, network: &Network) -> Result<Layout> {
+        let placement = Placement {
+            hosts: self.hosts(),
+            port: self.port,
+            replicas: self.replicas.into(),
+            log_servers: self.log_servers.map(usize::from),
+            shards: self.shards.map(usize::from),
+            gateways: self.gateways.map(usize::from),
+        };
+        Ok(Layout::plan(network, &placement)?)
+    }
+
+    /// The name of this machine among the hosts.
+    pub fn this_host(&self) -> Result<String> {
+        let mut hosts = self.hosts();
+        hosts.retain(|host| self.host.as_ref().is_none_or(|this| this.name == host.name));
+        ensure!(hosts.len() == 1, "say with --host which one of --hosts this machine is");
+        Ok(hosts.remove(0).name)
+    }
+
+    fn hosts(&self) -> Vec<Host> {
+        if self.hosts.is_empty() { Placement::default().hosts } else { self.hosts.clone() }
+    }
+}
