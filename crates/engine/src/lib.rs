@@ -2,6 +2,7 @@
 
 mod dataflow;
 mod delta;
+mod slots;
 pub mod symbols;
 
 use cutwater_datalog::plan::RelationId;

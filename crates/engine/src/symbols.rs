@@ -5,16 +5,21 @@
 //!
 //! Words are dense, and depend on the order of the calls alone. They say nothing about the order of their texts.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hasher};
 
-use foldhash::fast::RandomState;
-use hashbrown::{HashTable, hash_table::Entry};
+use foldhash::quality::RandomState;
+use smallvec::SmallVec;
+
+use crate::slots::Slots;
 
 /// The longest text that is held in place. With its length and tag it takes the room that a box and tag would.
 const SHORT_BYTES: usize = 22;
 
 /// What a symbol costs beyond a long text: its entry, and its share of the hash table.
-const ENTRY_BYTES: usize = size_of::<Text>() + 8;
+const ENTRY_BYTES: usize = size_of::<Text>() + 16;
+
+/// How many texts [`Symbols::intern_all`] takes without allocating.
+pub const BATCH_TEXTS: usize = 256;
 
 /// Texts, and the words that stand for them.
 #[derive(Debug, Default)]
@@ -22,7 +27,7 @@ pub struct Symbols {
     texts: Vec<Text>,
     /// The words below `texts.len()` that stand for nothing, the lowest last.
     free: Vec<u32>,
-    words: HashTable<u32>,
+    words: Slots,
     hasher: RandomState,
     long_bytes: usize,
 }
@@ -60,20 +65,17 @@ impl Symbols {
     /// The word for a text, which is new if the text is.
     #[inline]
     pub fn intern(&mut self, text: &[u8]) -> u32 {
-        let Symbols { texts, free, words, hasher, long_bytes } = self;
-        let text_of = |&word: &u32| texts[word as usize].bytes();
-        match words.entry(hasher.hash_one(text), |word| text_of(word) == text, |word| hasher.hash_one(text_of(word))) {
-            Entry::Occupied(entry) => *entry.get(),
-            Entry::Vacant(entry) => {
-                let word = free.pop().unwrap_or_else(|| {
-                    texts.push(Text::Free);
-                    u32::try_from(texts.len() - 1).expect("at most 2^32 symbols")
-                });
-                texts[word as usize] = Text::new(text);
-                *long_bytes += texts[word as usize].long_bytes();
-                *entry.insert(word).get()
-            }
+        self.intern_hashed(text, self.hash(text))
+    }
+
+    /// Interns several texts, sooner than one by one.
+    pub fn intern_all(&mut self, texts: &[&[u8]]) -> SmallVec<[u32; BATCH_TEXTS]> {
+        let mut words: SmallVec<_> = texts.iter().map(|text| self.hash(text)).collect();
+        self.words.warm(&words, |word| self.text(word).len() as u32);
+        for (text, hash_then_word) in texts.iter().zip(&mut words) {
+            *hash_then_word = self.intern_hashed(text, *hash_then_word);
         }
+        words
     }
 
     /// The text of a word in use.
@@ -87,26 +89,63 @@ impl Symbols {
         self.texts.len()
     }
 
-    /// About how much memory the symbols take. Unlike the true figure, it does not depend on their hashes.
+    /// About how much memory the symbols take.
     pub fn bytes(&self) -> usize {
         self.words.len() * ENTRY_BYTES + self.long_bytes
     }
 
     /// Frees every symbol that is not `in_use`. Takes time in proportion to [`Symbols::bound`].
     pub fn retain(&mut self, mut in_use: impl FnMut(u32) -> bool) {
-        let Symbols { texts, free, words, hasher, long_bytes } = self;
+        let Symbols { texts, free, words, long_bytes, .. } = self;
         for (word, text) in (0..).zip(texts.iter_mut()) {
             if !matches!(text, Text::Free) && !in_use(word) {
                 *long_bytes -= std::mem::replace(text, Text::Free).long_bytes();
             }
         }
         let is_free = |text: &Text| matches!(text, Text::Free);
-        words.retain(|word| !is_free(&texts[*word as usize]));
-        words.shrink_to(2 * words.len(), |&word| hasher.hash_one(texts[word as usize].bytes()));
+        words.retain(|word| !is_free(&texts[word as usize]));
 
         texts.truncate(texts.iter().rposition(|text| !is_free(text)).map_or(0, |last| last + 1));
         texts.shrink_to(2 * texts.len());
         *free = (0..texts.len() as u32).rev().filter(|&word| is_free(&texts[word as usize])).collect();
+    }
+
+    #[inline]
+    fn hash(&self, text: &[u8]) -> u32 {
+        let mut hasher = self.hasher.build_hasher();
+        hasher.write(text);
+        (hasher.finish() >> 32) as u32
+    }
+
+    #[inline]
+    fn intern_hashed(&mut self, text: &[u8], hash: u32) -> u32 {
+        self.words.find(hash, |word| same_text(self.text(word), text)).unwrap_or_else(|| self.add(text, hash))
+    }
+
+    fn add(&mut self, text: &[u8], hash: u32) -> u32 {
+        let word = self.free.pop().unwrap_or_else(|| {
+            self.texts.push(Text::Free);
+            u32::try_from(self.texts.len()).expect("fewer than 2^32 symbols") - 1
+        });
+        self.texts[word as usize] = Text::new(text);
+        self.long_bytes += self.texts[word as usize].long_bytes();
+        self.words.insert(hash, word);
+        word
+    }
+}
+
+/// `a == b`, without a call of `memcmp` for the lengths that names tend to have.
+#[inline(always)]
+pub fn same_text(a: &[u8], b: &[u8]) -> bool {
+    fn same_ends<const N: usize>(a: &[u8], b: &[u8]) -> bool {
+        a.first_chunk::<N>() == b.first_chunk() && a.last_chunk::<N>() == b.last_chunk()
+    }
+    match a.len() {
+        length if length != b.len() => false,
+        4..8 => same_ends::<4>(a, b),
+        8..16 => same_ends::<8>(a, b),
+        16..32 => same_ends::<16>(a, b),
+        _ => a == b,
     }
 }
 
@@ -123,6 +162,16 @@ mod tests {
                 assert_eq!(symbols.intern(text), word);
                 assert_eq!(symbols.text(word), text);
             }
+        }
+    }
+
+    #[test]
+    fn texts_that_differ_in_any_byte_are_not_the_same() {
+        for (length, at) in (0..40).flat_map(|length| (0..length).map(move |at| (length, at))) {
+            let [text, mut other] = [(); 2].map(|_| vec![b'a'; length]);
+            assert!(same_text(&text, &other));
+            other[at] = b'b';
+            assert!(!same_text(&text, &other));
         }
     }
 

@@ -114,7 +114,7 @@ impl fmt::Debug for Changes {
 #[derive(Clone, Debug, Default)]
 pub struct ChangesBuilder {
     entries: Vec<u8>,
-    row: Vec<u8>,
+    header: Vec<u8>,
 }
 
 impl ChangesBuilder {
@@ -128,11 +128,18 @@ impl ChangesBuilder {
     /// Adds the row that has these values.
     #[inline]
     pub fn push_values<'a>(&mut self, sign: Sign, values: impl IntoIterator<Item = Value<'a>>) {
-        let mut row = std::mem::take(&mut self.row);
-        row.clear();
-        values.into_iter().for_each(|value| value.encode(&mut row));
-        self.push(sign, Row::from_bytes(&row));
-        self.row = row;
+        // The row is written in place, after room for the one byte of header that a short row has.
+        let start = self.entries.len();
+        self.entries.push(0);
+        values.into_iter().for_each(|value| value.encode(&mut self.entries));
+        let header = 2 * (self.entries.len() - start - 1) as u64 + u64::from(sign == Sign::Insert);
+        if header < 0x80 {
+            self.entries[start] = header as u8;
+        } else {
+            self.header.clear();
+            varint::put(&mut self.header, header);
+            self.entries.splice(start..=start, self.header.iter().copied());
+        }
     }
 
     /// Adds every entry of another list.

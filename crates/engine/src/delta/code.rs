@@ -152,6 +152,8 @@ pub(super) enum Keeping {
 
 pub(super) struct Stratum {
     pub keeping: Keeping,
+    /// Whether an input is fed straight into one of its tables.
+    pub is_fed: bool,
     /// The summaries that it is the first to read, among those of the program's or query's store.
     pub summaries: Span,
     pub tables: Span,

@@ -1,31 +1,73 @@
 //! Between encoded rows and the words of tables.
 
-use cutwater_rows::{Changes, ChangesBuilder, Sign, Type, Value};
+use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Type, Value};
+use smallvec::{SmallVec, smallvec};
 
-use super::table::{Batch, Table, join_words, split_words, width};
-use crate::symbols::Symbols;
+use super::{
+    table::Table,
+    words::{BATCH_ROWS, Batch, join_words, split_words, width},
+};
+use crate::symbols::{BATCH_TEXTS, Symbols, same_text};
 
-/// Counts each change in a table that has these of its columns, which are in ascending order.
-pub(super) fn decode(changes: &Changes, columns: &[usize], table: &mut Table, symbols: &mut Symbols) {
-    let (mut batch, mut words) = (Batch::default(), Vec::with_capacity(table.width()));
-    // Neighbouring rows tend to share values, and comparing a text is cheaper than interning it.
-    let mut recent: Vec<Option<(&[u8], u32)>> = vec![None; columns.len()];
-    for (sign, row) in changes.iter() {
-        let (mut values, mut passed) = (row.values(), 0);
-        for (&column, recent) in columns.iter().zip(&mut recent) {
-            match (values.nth(column - passed).expect("a value for each column"), *recent) {
-                (Value::Number(number), _) => words.extend(split_words(number)),
-                (Value::Symbol(text), Some((same, word))) if text == same => words.push(word),
-                (Value::Symbol(text), _) => words.push(recent.insert((text, symbols.intern(text))).1),
-            }
-            passed = column + 1;
+/// A column of the changes that the table has.
+#[derive(Clone, Copy)]
+struct Wanted {
+    /// Where its words go in a row.
+    offset: usize,
+    /// The place of its latest text among those of the batch.
+    latest: Option<u32>,
+}
+
+/// Turns each change into a row of a table, which has these of its columns, and has `count` drain them into it.
+pub(super) fn decode(
+    changes: &Changes,
+    columns: &[usize],
+    table: &mut Table,
+    symbols: &mut Symbols,
+    mut count: impl FnMut(&mut Table, &mut Batch),
+) {
+    let mut wanted: SmallVec<[Option<Wanted>; 8]> = smallvec![None; columns.iter().max().map_or(0, |last| last + 1)];
+    for (at, &column) in columns.iter().enumerate() {
+        wanted[column] = Some(Wanted { offset: table.offsets(at).start as usize, latest: None });
+    }
+    let (symbol_offsets, width) = (table.symbol_offsets(), table.width());
+    let (mut changes, mut batch, mut texts) =
+        (changes.iter().peekable(), Batch::default(), Vec::with_capacity(BATCH_TEXTS));
+    while changes.peek().is_some() {
+        for (sign, row) in changes.by_ref().take(BATCH_ROWS) {
+            batch.numbers.push(sign.count());
+            let start = batch.words.len();
+            batch.words.extend(std::iter::repeat_n(0, width));
+            read(row, &mut wanted, &mut batch.words[start..], &mut texts);
         }
-        assert_eq!(words.len(), table.width(), "a row has the types of its relation");
-        if batch.push(words.drain(..), sign.count()) {
-            table.add_all(&mut batch);
+        let interned = symbols.intern_all(&texts);
+        for &offset in &symbol_offsets {
+            let places = batch.words[offset as usize..].iter_mut().step_by(width);
+            places.for_each(|word| *word = interned[*word as usize]);
+        }
+        count(table, &mut batch);
+        wanted.iter_mut().flatten().for_each(|wanted| wanted.latest = None);
+        texts.clear();
+    }
+}
+
+/// Writes the words of a row. For a symbol that is, as yet, its place among `texts`.
+#[inline]
+fn read<'a>(row: Row<'a>, wanted: &mut [Option<Wanted>], words: &mut [u32], texts: &mut Vec<&'a [u8]>) {
+    for (wanted, value) in wanted.iter_mut().zip(row.values()) {
+        let Some(Wanted { offset, latest }) = wanted else { continue };
+        match value {
+            Value::Number(number) => words[*offset..][..2].copy_from_slice(&split_words(number)),
+            Value::Symbol(text) => {
+                // Neighbouring rows tend to share values, and comparing a text is cheaper than interning it.
+                let place = latest.filter(|&place| same_text(texts[place as usize], text)).unwrap_or_else(|| {
+                    texts.push(text);
+                    texts.len() as u32 - 1
+                });
+                words[*offset] = *latest.insert(place);
+            }
         }
     }
-    table.add_all(&mut batch);
 }
 
 /// The value whose words come first.

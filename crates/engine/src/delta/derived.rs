@@ -9,10 +9,10 @@ use super::{
     join::{Context, Join, Pass, Scratch},
     ranks,
     reads::Reader,
-    slots::RowId,
     store::{Store, Uncounted, size_of_table},
     table::NEW,
 };
+use crate::slots::RowId;
 
 /// The work of a round of recursion, beyond that of its joins.
 const ROUND_WORK: usize = 4;
@@ -42,6 +42,7 @@ impl Derived {
         let Derived { code, store, rounds } = self;
         let Run { context, scratch, meter, reader } = run;
         scratch.registers.clone_from(&code.registers);
+        scratch.due.resize(scratch.due.len().max(store.tables.len()), Vec::new());
         meter.spend(code.triggers.len())?;
         let (pass, head, keeping) = (Pass::FROM_SCRATCH, 0, Keeping::Counts);
         let mut join = Join { code, store, context, scratch, meter, reader, pass, head, keeping };
@@ -65,32 +66,33 @@ struct Rules<'s, 'a, 'r> {
 
 impl<'a> Rules<'_, 'a, '_> {
     fn run(mut self, uncounted: Uncounted) -> Metered {
-        if uncounted == Uncounted::Changes && !self.is_stirred() {
-            return Ok(());
-        }
-        let (due, tables) = (&mut self.join.scratch.due, self.join.store.tables.len());
-        if self.stratum.keeping == Keeping::Ranks && due.len() < tables {
-            due.resize(tables, Vec::new());
-        }
         if uncounted == Uncounted::All {
-            self.each_rule(Pass::FROM_SCRATCH, |join, rule| join.run(rule.start, 0))?;
-        } else {
+            self.recall();
+            self.each_rule(Pass::FROM_SCRATCH, |join, rule| join.run(rule.start))?;
+        } else if self.is_stirred() {
             self.each_rule(Pass::LOSE, from_below)?;
             self.recurse(Pass::FALL)?;
-            self.recall_fallen();
+            self.recall();
             self.each_rule(Pass::GAIN, from_below)?;
+        } else {
+            return Ok(());
         }
-        self.recurse(Pass::RISE)
+        self.recurse(Pass::RISE)?;
+        for &table in self.join.code.numbers(self.stratum.tables) {
+            self.join.store.tables[table as usize].order_touched();
+        }
+        Ok(())
     }
 
     /// Whether anything that the rules read may have changed.
     fn is_stirred(&self) -> bool {
         let Join { code, store, reader, .. } = &*self.join;
         let mut triggers = code.rules[self.stratum.rules.range()].iter().flat_map(|rule| rule.triggers.range());
-        triggers.any(|trigger| match (code.triggers[trigger].source, reader) {
-            (Source::View(_), Some(reader)) => reader.hits.of(trigger).next().is_some(),
-            (Source::Own(table) | Source::View(table), _) => !store.tables[table as usize].touched().is_empty(),
-        })
+        self.stratum.is_fed
+            || triggers.any(|trigger| match (code.triggers[trigger].source, reader) {
+                (Source::View(_), Some(reader)) => reader.hits.of(trigger).next().is_some(),
+                (Source::Own(table) | Source::View(table), _) => !store.tables[table as usize].touched().is_empty(),
+            })
     }
 
     fn each_rule(&mut self, pass: Pass, mut run: impl FnMut(&mut Join, &Rule) -> Metered) -> Metered {
@@ -121,6 +123,7 @@ impl<'a> Rules<'_, 'a, '_> {
                 let (table, rows) = (&mut self.join.store.tables[id], &mut frontier[id]);
                 rows.clear();
                 std::mem::swap(rows, &mut self.join.scratch.due[id]);
+                rows.sort_unstable();
                 let before = size_of_table(table);
                 if rising {
                     ranks::raise(table, rows, *self.rounds)
@@ -141,8 +144,8 @@ impl<'a> Rules<'_, 'a, '_> {
         Ok(())
     }
 
-    /// Makes the fallen rows that still have a derivation due to come again.
-    fn recall_fallen(&mut self) {
+    /// Makes the absent rows that have a derivation due to come: those that have fallen, and those that were fed.
+    fn recall(&mut self) {
         for id in self.recursive_tables() {
             let table = &self.join.store.tables[id];
             let derivable = table.touched().iter().filter(|&&row| table.flags(row) & NEW == 0 && table.count(row) > 0);
@@ -157,11 +160,15 @@ fn from_below(join: &mut Join, rule: &Rule) -> Metered {
         let trigger = &join.code.triggers[number];
         match (trigger.source, &join.reader) {
             _ if trigger.recursive => {}
-            (Source::View(_), Some(reader)) => reader.hits.of(number).try_for_each(|row| join.seed(trigger, row))?,
+            (Source::View(_), Some(reader)) => {
+                reader.hits.of(number).try_for_each(|rows| join.seed_all(trigger, rows))?
+            }
             (Source::Own(table) | Source::View(table), _) => {
-                for at in 0..join.store.tables[table as usize].touched().len() {
-                    join.seed(trigger, join.store.tables[table as usize].touched()[at])?;
-                }
+                // No rule of this stratum adds to the list, so it can be lent.
+                let touched = std::mem::take(join.store.tables[table as usize].touched_mut());
+                let seeded = join.seed_all(trigger, &touched);
+                *join.store.tables[table as usize].touched_mut() = touched;
+                seeded?;
             }
         }
     }
@@ -172,7 +179,7 @@ fn from_below(join: &mut Join, rule: &Rule) -> Metered {
 fn from_frontier(join: &mut Join, rule: &Rule, frontier: &[Vec<RowId>]) -> Metered {
     for trigger in &join.code.triggers[rule.triggers.range()] {
         if let (Source::Own(table), true) = (trigger.source, trigger.recursive) {
-            frontier[table as usize].iter().try_for_each(|&row| join.seed(trigger, row))?;
+            join.seed_all(trigger, &frontier[table as usize])?;
         }
     }
     Ok(())

@@ -10,10 +10,10 @@ use cutwater_datalog::plan::Fold;
 use cutwater_rows::Type;
 
 use super::{
-    slots::RowId,
-    table::{NEW, OLD, Table, join_words, split_words},
+    table::{NEW, OLD, Table},
+    words::{join_words, split_words},
 };
-use crate::symbols::Symbols;
+use crate::{slots::RowId, symbols::Symbols};
 
 /// The notes of a group: two optional values, of three words each, and a sum of four.
 pub(super) const NOTES: u32 = 10;

@@ -15,11 +15,11 @@ use super::{
     code::{Bounds, Code, Keeping, Op, Operand, Pattern, Register, Role, Search, Seed, Source, Trigger},
     codec, fold, ranks,
     reads::Reader,
-    slots::RowId,
     store::{COUNT_WORK, Store, TableId, size_of_table},
-    table::{Batch, FRONTIER, IndexId, NEW, OLD, Table, gather, join_words, split_words, width},
+    table::{FRONTIER, IndexId, NEW, OLD, Table},
+    words::{BATCH_ROWS, Batch, gather, join_words, split_words, width},
 };
-use crate::symbols::Symbols;
+use crate::{slots::RowId, symbols::Symbols};
 
 /// How many bytes of text are copied, compared or hashed for a unit of work.
 pub(super) const BYTES_PER_WORK: usize = 32;
@@ -134,9 +134,27 @@ fn fits(pattern: Pattern, words: &[u32], code: &Code, registers: &mut [u32]) -> 
 }
 
 impl Join<'_, '_> {
-    /// Finds the derivations that a row gains or loses through one atom, if it has changed in the way of this pass.
-    #[inline]
-    pub fn seed(&mut self, trigger: &Trigger, id: RowId) -> Metered {
+    /// Finds the derivations that some rows gain or lose through one atom.
+    pub fn seed_all(&mut self, trigger: &Trigger, rows: &[RowId]) -> Metered {
+        for rows in rows.chunks(BATCH_ROWS) {
+            table(trigger.source, self.store, &self.reader).warm(rows);
+            for &id in rows {
+                if let Some(rank) = self.seed(trigger, id)? {
+                    self.search(trigger.start, rank)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs the join that starts at this step, and from no row.
+    pub fn run(&mut self, start: u32) -> Metered {
+        self.search(start, 0)
+    }
+
+    /// Binds a row's variables and returns its rank, if it has changed in the way of this pass, and fits.
+    #[inline(always)]
+    fn seed(&mut self, trigger: &Trigger, id: RowId) -> Metered<Option<i64>> {
         self.meter.spend(1)?;
         let table = table(trigger.source, self.store, &self.reader);
         let changed = match trigger.seed {
@@ -150,15 +168,13 @@ impl Join<'_, '_> {
             }
         };
         if !changed || !fits(trigger.pattern, table.words(id), self.code, &mut self.scratch.registers) {
-            return Ok(());
+            return Ok(None);
         }
-        let rank = if trigger.recursive { ranks::rank(table, id) } else { 0 };
-        self.run(trigger.start, rank)
+        Ok(Some(if trigger.recursive { ranks::rank(table, id) } else { 0 }))
     }
 
-    /// Runs the join that starts at this step.
-    #[inline]
-    pub fn run(&mut self, start: u32, mut rank: i64) -> Metered {
+    #[inline(always)]
+    fn search(&mut self, start: u32, mut rank: i64) -> Metered {
         let mut at = start as usize;
         loop {
             self.meter.spend(1)?;
@@ -203,7 +219,8 @@ impl Join<'_, '_> {
         Ok(match *op {
             Op::Each { search, index, pattern } => {
                 let (table, key) = self.key(search);
-                let row = index.map_or((table.bound() > 0).then_some(0), |index| table.first(index, key));
+                let row = index
+                    .map_or((table.bound() > 0).then_some(0), |index| table.first(index, &self.scratch.registers, key));
                 if row.is_some() {
                     self.scratch.choices.push(Choice { next, rank, rest: Rest::Rows { search, index, pattern, row } });
                 }
@@ -211,7 +228,9 @@ impl Join<'_, '_> {
             }
             Op::Present(search) => {
                 let (table, key) = self.key(search);
-                let found = table.find(key).filter(|&id| sees(self.pass.sight(search.role), table.flags(id)));
+                let found = table
+                    .find(&self.scratch.registers, key)
+                    .filter(|&id| sees(self.pass.sight(search.role), table.flags(id)));
                 if let (Some(id), true) = (found, search.role.recursive) {
                     *highest_rank = rank.max(ranks::rank(table, id));
                 }
@@ -219,7 +238,9 @@ impl Join<'_, '_> {
             }
             Op::Absent(search) => {
                 let (table, key) = self.key(search);
-                table.find(key).is_none_or(|id| table.flags(id) & self.pass.sight(search.role) == 0)
+                table
+                    .find(&self.scratch.registers, key)
+                    .is_none_or(|id| table.flags(id) & self.pass.sight(search.role) == 0)
             }
             Op::Fold { search, zero_over_nothing, result } => self.fold(search, zero_over_nothing, result),
             Op::Read { path, key, trigger } => {
@@ -286,13 +307,14 @@ impl Join<'_, '_> {
     }
 
     #[inline]
-    fn key(&self, search: Search) -> (&Table, impl Iterator<Item = u32> + Clone) {
-        (table(search.source, self.store, &self.reader), gather(&self.scratch.registers, self.code.numbers(search.key)))
+    fn key(&self, search: Search) -> (&Table, &[Register]) {
+        (table(search.source, self.store, &self.reader), self.code.numbers(search.key))
     }
 
+    #[inline(never)]
     fn fold(&mut self, search: Search, zero_over_nothing: bool, result: Register) -> bool {
         let (groups, key) = self.key(search);
-        let group = groups.find(key);
+        let group = groups.find(&self.scratch.registers, key);
         let value = |time| fold::value(groups, group, time, zero_over_nothing);
         match self.pass.sight(search.role) {
             BOTH if value(OLD) != value(NEW) => false,
@@ -303,6 +325,7 @@ impl Join<'_, '_> {
         }
     }
 
+    #[inline(never)]
     fn test(&mut self, test: Test, a: Operand, b: Register) -> Metered<bool> {
         let Context { symbols, patterns, undefined } = self.context;
         let [a, b] = [a.register, b].map(|at| codec::value(a.kind, &self.scratch.registers[at as usize..], symbols));
@@ -318,6 +341,7 @@ impl Join<'_, '_> {
         Ok(holds == Some(true))
     }
 
+    #[inline(never)]
     fn apply(&mut self, functor: Functor, arguments: [Option<Operand>; 3], result: Register) -> Metered<bool> {
         let (Scratch { registers, text, .. }, symbols) = (&mut *self.scratch, &mut self.context.symbols);
         let value = |operand: Operand| codec::value(operand.kind, &registers[operand.register as usize..], symbols);

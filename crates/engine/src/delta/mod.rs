@@ -7,7 +7,7 @@
 //! All losses come before all gains, so no join ever pairs a row that is going with one that is coming.
 //!
 //! From the bottom up:
-//! - `slots`, `table` and `codec` hold rows as words, and `store` adds the projections and aggregates of tables.
+//! - `words`, `table` and `codec` hold rows, and `store` adds the projections and aggregates of tables.
 //! - `split`, `order` and `planner` turn a plan into the `code` that `join` runs.
 //! - `derived` runs the strata in turn, and `ranks` keeps a cycle from supporting itself.
 //! - `program` feeds that from a program's inputs. `tenant` feeds it from `views`, through `reads`, within a `budget`.
@@ -24,13 +24,13 @@ mod program;
 mod query;
 mod ranks;
 mod reads;
-mod slots;
 mod split;
 mod store;
 mod sweep;
 mod table;
 mod tenant;
 mod views;
+mod words;
 
 pub use budget::{Budget, OverBudget, Usage};
 pub use program::DeltaRules;

@@ -8,6 +8,7 @@ use super::{
     derived::{Derived, Run},
     join::{Context, Scratch},
     planner::{self, Feed, Inputs},
+    ranks,
     split::split,
     store::Uncounted,
     sweep::Sweeper,
@@ -46,12 +47,20 @@ impl DeltaRules {
 
     fn apply(&mut self, transaction: Transaction) -> Transaction {
         let DeltaRules { derived, feeds, outputs, uncounted, context, scratch, sweeper } = self;
+        scratch.due.resize(derived.store.tables.len(), Vec::new());
         for (input, changes) in transaction {
             for feed in feeds.iter().filter(|feed| feed.input == input) {
                 let table = &mut derived.store.tables[feed.table as usize];
-                codec::decode(&changes, &feed.columns, table, &mut context.symbols);
+                let due = &mut scratch.due[feed.table as usize];
+                codec::decode(&changes, &feed.columns, table, &mut context.symbols, |table, batch| match feed.ranked {
+                    false => table.add_all(batch),
+                    true => table.drain(batch, |table, id, change| {
+                        due.extend(ranks::count_fed(table, id, change).then_some(id));
+                    }),
+                });
             }
         }
+        feeds.iter().for_each(|feed| derived.store.tables[feed.table as usize].order_touched());
         let run = Run { context, scratch, meter: &mut Meter::unlimited(), reader: None };
         derived.run(std::mem::replace(uncounted, Uncounted::Changes), run).expect("a program has no limits");
         scratch.due.clear();

@@ -8,9 +8,10 @@
 //! derivation has it from rows that stand on the inputs, and comes again with a new rank.
 
 use super::{
-    slots::RowId,
-    table::{FRONTIER, NEW, Table, join_words, split_words},
+    table::{FRONTIER, NEW, Table},
+    words::{join_words, split_words},
 };
+use crate::slots::RowId;
 
 /// The notes of a row are one number: its rank, and below that the count of its firm derivations.
 pub(super) const NOTES: u32 = 2;
@@ -45,6 +46,14 @@ pub(super) fn count(table: &mut Table, id: RowId, derivation_rank: i64, change: 
     change < 0 && firm & FIRM_MASK == 0
 }
 
+/// Counts a derivation that is a row of an input. Those come in any order, so a count may dip below zero on its way.
+/// Returns whether the row is now due to fall. If it is due to come, it is absent and touched, and has a count.
+#[inline]
+pub(super) fn count_fed(table: &mut Table, id: RowId, change: i64) -> bool {
+    count(table, id, 0, change);
+    table.flags(id) & NEW != 0 && join_words(table.notes(id)) & FIRM_MASK == 0
+}
+
 /// Begins a round in which these rows come.
 pub(super) fn raise(table: &mut Table, rows: &[RowId], round: i64) {
     assert!(round < i64::MAX >> FIRM_BITS, "ranks are used up");
@@ -55,7 +64,7 @@ pub(super) fn raise(table: &mut Table, rows: &[RowId], round: i64) {
     }
 }
 
-/// Begins a round in which these rows fall. One that is listed again, as its count wrapped, is dropped from the list.
+/// Begins a round in which these rows fall. One that is listed again is dropped from the list.
 pub(super) fn topple(table: &mut Table, rows: &mut Vec<RowId>) {
     rows.retain(|&id| {
         let stands = table.flags(id) & (NEW | FRONTIER) == NEW;

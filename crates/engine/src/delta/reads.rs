@@ -11,12 +11,12 @@ use cutwater_rows::Type;
 use super::{
     budget::{Meter, Metered, Size},
     join::BYTES_PER_WORK,
-    slots::RowId,
     store::COUNT_WORK,
-    table::{Batch, IndexId, Table, gather},
+    table::{IndexId, Table},
     views::{PathId, Views},
+    words::{Batch, gather},
 };
-use crate::symbols::Symbols;
+use crate::{slots::RowId, symbols::Symbols};
 
 /// A query's place in its tenant.
 pub(super) type Seat = u32;
@@ -47,15 +47,15 @@ struct Hit {
 pub(super) struct Routes {
     /// In order.
     hits: Vec<Hit>,
-    /// Each with the hash of its key. The rows of one key are together, and are listed once for all its readers.
-    rows: Vec<(u32, RowId)>,
+    /// The rows of one key are together, and are listed once for all its readers.
+    rows: Vec<RowId>,
 }
 
 /// The part of the routes that leads to one query.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Hits<'a> {
     hits: &'a [Hit],
-    rows: &'a [(u32, RowId)],
+    rows: &'a [RowId],
 }
 
 impl Default for Reads {
@@ -74,25 +74,23 @@ impl Reads {
 
     /// Finds the readers of the views' changes. Its work is at most in proportion to those changes and to the reads.
     pub fn route(&self, views: &Views, symbols: &Symbols, meter: &mut Meter) -> Metered<Routes> {
-        let Routes { mut hits, mut rows } = Routes::default();
+        let (Routes { mut hits, mut rows }, mut hashed) = (Routes::default(), Vec::new());
         for (id, path) in views.paths().filter(|(_, path)| path.is_read) {
-            let (table, mut start) = (&views.tables()[path.table as usize], rows.len());
-            let first_read = |hash| self.0.first(BY_KEY, [id, hash].into_iter());
+            let table = &views.tables()[path.table as usize];
+            let first_read = |hash| self.0.first(BY_KEY, &[id, hash], &[0, 1]);
             meter.spend(table.touched().len())?;
-            let hashed = table.touched().iter().map(|&row| {
-                let (hash, _) = path.hash(gather(table.words(row), &path.offsets), symbols);
-                (hash, row)
-            });
-            rows.extend(hashed.filter(|&(hash, _)| first_read(hash).is_some()));
-            rows[start..].sort_by_key(|&(hash, _)| hash);
-            for same_key in rows[start..].chunk_by(|a, b| a.0 == b.0) {
-                let end = start + same_key.len();
+            let hash = |row| path.hash(gather(table.words(row), &path.offsets), symbols).0;
+            hashed.clear();
+            hashed.extend(table.touched().iter().map(|&row| (hash(row), row)).filter(|it| first_read(it.0).is_some()));
+            hashed.sort_unstable();
+            for same_key in hashed.chunk_by(|a, b| a.0 == b.0) {
+                let start = rows.len();
+                rows.extend(same_key.iter().map(|&(_, row)| row));
                 for read in std::iter::successors(first_read(same_key[0].0), |&read| self.0.next(BY_KEY, read)) {
                     let [seat, trigger] = [SEAT, TRIGGER].map(|word| self.0.words(read)[word as usize]);
-                    hits.push(Hit { seat, trigger, rows: (start, end) });
+                    hits.push(Hit { seat, trigger, rows: (start, rows.len()) });
                     meter.spend(COUNT_WORK)?;
                 }
-                start = end;
             }
         }
         hits.sort_unstable();
@@ -101,7 +99,7 @@ impl Reads {
 
     /// Forgets the reads of a query.
     pub fn forget(&mut self, seat: Seat) {
-        let mut next = self.0.first(BY_SEAT, [seat].into_iter());
+        let mut next = self.0.first(BY_SEAT, &[seat], &[0]);
         while let Some(read) = next {
             self.0.add(read, -self.0.count(read));
             next = self.0.next(BY_SEAT, read);
@@ -124,10 +122,10 @@ impl Routes {
 
 impl<'a> Hits<'a> {
     /// The changed rows that a trigger has to see.
-    pub fn of(self, trigger: usize) -> impl Iterator<Item = RowId> + use<'a> {
+    pub fn of(self, trigger: usize) -> impl Iterator<Item = &'a [RowId]> + use<'a> {
         let rest = &self.hits[self.hits.partition_point(|hit| (hit.trigger as usize) < trigger)..];
         let hits = rest.iter().take_while(move |hit| hit.trigger as usize == trigger);
-        hits.flat_map(move |hit| &self.rows[hit.rows.0..hit.rows.1]).map(|&(_, row)| row)
+        hits.map(move |hit| &self.rows[hit.rows.0..hit.rows.1])
     }
 }
 
@@ -142,6 +140,7 @@ pub(super) struct Reader<'a> {
 
 impl Reader<'_> {
     /// Counts a search that a run from scratch would now make (1), or no longer make (-1).
+    #[inline(never)]
     pub fn record(
         &mut self,
         path: PathId,

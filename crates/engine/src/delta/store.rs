@@ -11,7 +11,8 @@ use cutwater_rows::Type;
 use super::{
     budget::{Meter, Metered, Size},
     fold::{self, Folder},
-    table::{Batch, NEW, Table, gather, join_words},
+    table::{NEW, Table},
+    words::{Batch, gather, join_words},
 };
 use crate::symbols::Symbols;
 

@@ -2,7 +2,7 @@
 //!
 //! A sweep reads every row, so it waits until enough new symbols, or enough deleted rows, have paid for it.
 
-use super::table::{Table, gather};
+use super::{table::Table, words::gather};
 use crate::symbols::Symbols;
 
 /// Symbols may always grow by this much between sweeps.

@@ -8,8 +8,10 @@
 //! of ids, of changes and of chains depends on the history of the table, and never on a hash.
 
 use cutwater_rows::Type;
+use smallvec::SmallVec;
 
-use super::slots::{RowId, Slots, hash};
+use super::words::{BATCH_ROWS, Batch, gather, join_words, same, split_words, unrolled, width};
+use crate::slots::{RowId, Slots, hash};
 
 /// The row was present when the step began.
 pub(super) const OLD: u32 = 1;
@@ -27,67 +29,10 @@ const FLAG_BITS: u32 = 8;
 const STATE_WORDS: usize = 2;
 const NO_ROW: RowId = RowId::MAX;
 
-/// How many rows are looked up together, so that their cache misses overlap.
-const BATCH_ROWS: usize = 128;
+/// Touched rows are put in order if they are more than a batch, and more than the records divided by this.
+const ORDER_SHARE: usize = 16;
 /// A table is rebuilt once its records number twice its rows and this many more.
 const SLACK_ROWS: usize = 64;
-
-/// How many words a value takes.
-pub(super) fn width(kind: Type) -> usize {
-    match kind {
-        Type::Symbol => 1,
-        Type::Number => 2,
-    }
-}
-
-/// The number in two words.
-#[inline]
-pub(super) fn join_words(words: &[u32]) -> i64 {
-    (u64::from(words[1]) << 32 | u64::from(words[0])) as i64
-}
-
-/// The two words of a number.
-#[inline]
-pub(super) fn split_words(number: i64) -> [u32; 2] {
-    [number as u32, (number >> 32) as u32]
-}
-
-/// The words at these offsets.
-#[inline]
-pub(super) fn gather<'a>(words: &'a [u32], offsets: &'a [u32]) -> impl Iterator<Item = u32> + Clone + 'a {
-    offsets.iter().map(|&offset| words[offset as usize])
-}
-
-/// Rows on their way into a table, each with a number that tells what to do with it.
-#[derive(Default)]
-pub(super) struct Batch {
-    words: Vec<u32>,
-    numbers: Vec<i64>,
-}
-
-impl Batch {
-    /// Adds a row. Returns whether the batch is full, and must be drained.
-    #[inline]
-    pub fn push(&mut self, words: impl Iterator<Item = u32>, number: i64) -> bool {
-        self.words.extend(words);
-        self.numbers.push(number);
-        self.numbers.len() == BATCH_ROWS
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.numbers.is_empty()
-    }
-
-    /// Each row, given their width, with its number.
-    pub fn rows(&self, width: usize) -> impl Iterator<Item = (&[u32], i64)> {
-        self.numbers.iter().enumerate().map(move |(at, &number)| (&self.words[at * width..][..width], number))
-    }
-
-    pub fn clear(&mut self) {
-        self.words.clear();
-        self.numbers.clear();
-    }
-}
 
 /// An index's place in its table.
 pub(super) type IndexId = u32;
@@ -153,7 +98,7 @@ impl Table {
     }
 
     /// Where the symbols are in a row.
-    pub fn symbol_offsets(&self) -> Vec<u32> {
+    pub fn symbol_offsets(&self) -> SmallVec<[u32; 8]> {
         let symbols = (0..self.kinds.len()).filter(|&column| self.kinds[column] == Type::Symbol);
         symbols.map(|column| self.offsets(column).start).collect()
     }
@@ -182,6 +127,10 @@ impl Table {
     /// Every row that may have changed in this step, once.
     pub fn touched(&self) -> &[RowId] {
         &self.touched
+    }
+
+    pub fn touched_mut(&mut self) -> &mut Vec<RowId> {
+        &mut self.touched
     }
 
     /// The rows that have changed in this step, each with its [`Table::change`].
@@ -222,17 +171,31 @@ impl Table {
         &mut self.records[start..][..self.notes as usize]
     }
 
-    /// The row that has these words, present or not.
-    #[inline]
-    pub fn find(&self, words: impl Iterator<Item = u32> + Clone) -> Option<RowId> {
-        self.rows.find(hash(words.clone()), |id| same(self.words(id).iter().copied(), words.clone()))
+    /// The row, present or not, whose words are at these places among the values.
+    #[inline(always)]
+    pub fn find(&self, values: &[u32], places: &[u32]) -> Option<RowId> {
+        unrolled(
+            places.len(),
+            #[inline(always)]
+            |width| {
+                let words = || gather(values, &places[..width]);
+                self.rows.find(hash(words()), |id| same(self.leading_words(id, width), words()))
+            },
+        )
     }
 
-    /// The first of the rows, present or not, that have this key.
-    #[inline]
-    pub fn first(&self, index: IndexId, key: impl Iterator<Item = u32> + Clone) -> Option<RowId> {
+    /// The first of the rows, present or not, whose key is at these places among the values.
+    #[inline(always)]
+    pub fn first(&self, index: IndexId, values: &[u32], places: &[u32]) -> Option<RowId> {
         let Index { key: offsets, heads } = &self.indexes[index as usize];
-        heads.find(hash(key.clone()), |id| same(gather(self.words(id), offsets), key.clone()))
+        unrolled(
+            places.len(),
+            #[inline(always)]
+            |width| {
+                let key = || gather(values, &places[..width]);
+                heads.find(hash(key()), |id| same(gather(self.words(id), &offsets[..width]), key()))
+            },
+        )
     }
 
     /// The next of the rows that have this row's key.
@@ -241,20 +204,35 @@ impl Table {
         Some(self.records[self.links(index, id) + 1]).filter(|&next| next != NO_ROW)
     }
 
+    /// Brings rows into the cache, all at once.
+    #[inline]
+    pub fn warm(&self, rows: &[RowId]) {
+        std::hint::black_box(rows.iter().fold(0, |all, &id| all ^ self.peek(id)));
+    }
+
     /// Empties a batch into the table: finds each row, or makes it with a count of 0, and hands it to `apply`.
     #[inline]
     pub fn drain(&mut self, batch: &mut Batch, mut apply: impl FnMut(&mut Table, RowId, i64)) {
         let mut hashes = [0; BATCH_ROWS];
         let hashes = &mut hashes[..batch.numbers.len()];
-        for (hashed, (words, _)) in hashes.iter_mut().zip(batch.rows(self.width())) {
-            *hashed = hash(words.iter().copied());
-        }
-        self.rows.warm(hashes);
-        for (&hash, (words, number)) in hashes.iter().zip(batch.rows(self.width())) {
-            let found = self.rows.find(hash, |id| same(self.words(id).iter().copied(), words.iter().copied()));
-            let id = found.unwrap_or_else(|| self.insert(hash, words));
-            apply(self, id, number);
-        }
+        unrolled(
+            self.width(),
+            #[inline(always)]
+            |width| {
+                for (hashed, (words, _)) in hashes.iter_mut().zip(batch.rows(width)) {
+                    *hashed = hash(words.iter().copied());
+                }
+                self.rows.warm(hashes, |id| self.peek(id));
+                for (&hash, (words, number)) in hashes.iter().zip(batch.rows(width)) {
+                    let id = match self.rows.find(hash, |id| same(self.leading_words(id, width), words.iter().copied()))
+                    {
+                        Some(id) => id,
+                        None => self.insert(hash, words),
+                    };
+                    apply(self, id, number);
+                }
+            },
+        );
         batch.clear();
     }
 
@@ -308,6 +286,16 @@ impl Table {
     #[inline]
     pub fn is_touched(&self, id: RowId) -> bool {
         self.flags(id) & TOUCHED != 0
+    }
+
+    /// If a good share of the rows are touched, lists them in the order of their records, which is the fastest to read.
+    pub fn order_touched(&mut self) {
+        if self.touched.len() > BATCH_ROWS.max(self.bound as usize / ORDER_SHARE) && !self.touched.is_sorted() {
+            let mut touched = std::mem::take(&mut self.touched);
+            touched.clear();
+            touched.extend((0..self.bound).filter(|&id| self.is_touched(id)));
+            self.touched = touched;
+        }
     }
 
     /// Takes back every count and note. Only what was [`OLD`] is remembered.
@@ -382,7 +370,7 @@ impl Table {
     fn rebuild(&mut self, stride: u32) {
         let (old_stride, present) = (std::mem::replace(&mut self.stride, stride), self.present);
         let records = self.clear();
-        self.records.reserve(present as usize * stride as usize);
+        self.rows = Slots::with_room(present as usize);
         for record in records.chunks_exact(old_stride as usize).filter(|record| record[0] & NEW != 0) {
             let (words, notes) = record[STATE_WORDS..].split_at(self.width());
             let id = self.make_record(hash(words.iter().copied()), words);
@@ -394,27 +382,23 @@ impl Table {
         self.present = present;
     }
 
-    #[inline]
+    #[inline(always)]
     fn insert(&mut self, hash: u32, words: &[u32]) -> RowId {
         let id = self.make_record(hash, words);
         self.touch(id);
         id
     }
 
-    #[inline]
+    #[inline(always)]
     fn make_record(&mut self, hash: u32, words: &[u32]) -> RowId {
-        let id = if self.first_vacant == NO_ROW {
-            self.records.resize(self.records.len() + self.stride as usize, 0);
-            self.bound = self.bound.checked_add(1).expect("fewer than 2^32 rows");
-            self.bound - 1
-        } else {
-            let (id, start) = (self.first_vacant, self.start(self.first_vacant));
-            self.first_vacant = self.records[start + 1];
-            self.records[start..][..self.stride as usize].fill(0);
-            id
-        };
-        let start = self.start(id) + STATE_WORDS;
-        self.records[start..][..words.len()].copy_from_slice(words);
+        if self.first_vacant == NO_ROW {
+            self.add_vacant();
+        }
+        let (id, start) = (self.first_vacant, self.start(self.first_vacant));
+        self.first_vacant = self.records[start + 1];
+        let record = &mut self.records[start..][..STATE_WORDS + words.len()];
+        record[..STATE_WORDS].fill(0);
+        record[STATE_WORDS..].copy_from_slice(words);
         self.rows.insert(hash, id);
         for index in 0..self.indexes.len() as IndexId {
             self.link(index, id, words);
@@ -422,20 +406,35 @@ impl Table {
         id
     }
 
+    /// Adds some vacant records, whose notes are zero like those of any other.
+    #[inline(never)]
+    fn add_vacant(&mut self) {
+        let first = self.bound;
+        self.bound = first.checked_add((first / 8).clamp(1, BATCH_ROWS as u32)).expect("fewer than 2^32 rows");
+        self.records.resize(self.start(self.bound), 0);
+        (first..self.bound).rev().for_each(|id| self.vacate(id));
+    }
+
+    fn vacate(&mut self, id: RowId) {
+        let start = self.start(id);
+        self.records[start..][..STATE_WORDS].copy_from_slice(&[VACANT, self.first_vacant]);
+        self.first_vacant = id;
+    }
+
     /// A row joins its chain in second place, so the hash table changes only for a new key.
     #[inline]
     fn link(&mut self, index: IndexId, id: RowId, words: &[u32]) {
-        let Index { key: offsets, heads } = &self.indexes[index as usize];
+        let offsets = &self.indexes[index as usize].key;
         if offsets.is_empty() {
             return;
         }
-        let hash = hash(gather(words, offsets));
-        match heads.find(hash, |head| same(gather(self.words(head), offsets), gather(words, offsets))) {
+        match self.first(index, words, offsets) {
             Some(head) => {
                 self.connect(index, id, self.next(index, head).unwrap_or(NO_ROW));
                 self.connect(index, head, id);
             }
             None => {
+                let hash = hash(gather(words, offsets));
                 self.indexes[index as usize].heads.insert(hash, id);
                 self.connect(index, NO_ROW, id);
                 self.connect(index, id, NO_ROW);
@@ -449,9 +448,8 @@ impl Table {
         for index in 0..self.indexes.len() as IndexId {
             self.unlink(index, id);
         }
-        let start = self.start(id);
-        self.records[start..][..STATE_WORDS].copy_from_slice(&[VACANT, self.first_vacant]);
-        self.first_vacant = id;
+        self.notes_mut(id).fill(0);
+        self.vacate(id);
     }
 
     fn unlink(&mut self, index: IndexId, id: RowId) {
@@ -482,6 +480,18 @@ impl Table {
         }
     }
 
+    /// The words of a row, given their number, which may be known when compiling.
+    #[inline(always)]
+    fn leading_words(&self, id: RowId, width: usize) -> impl Iterator<Item = u32> {
+        self.records[self.start(id) + STATE_WORDS..][..width].iter().copied()
+    }
+
+    /// Reads both ends of a record, to bring it into the cache.
+    #[inline]
+    fn peek(&self, id: RowId) -> u32 {
+        self.records[self.start(id)] ^ self.records[self.start(id + 1) - 1]
+    }
+
     #[inline]
     fn start(&self, id: RowId) -> usize {
         id as usize * self.stride as usize
@@ -492,10 +502,4 @@ impl Table {
     fn links(&self, index: IndexId, id: RowId) -> usize {
         self.start(id) + STATE_WORDS + (self.width + self.notes + 2 * index) as usize
     }
-}
-
-/// Keys are a few words long, for which a loop beats a call of `memcmp`.
-#[inline]
-fn same(a: impl Iterator<Item = u32>, b: impl Iterator<Item = u32>) -> bool {
-    a.zip(b).all(|(a, b)| a == b)
 }

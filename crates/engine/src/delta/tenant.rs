@@ -21,8 +21,9 @@ use super::{
     split::split,
     store::{COUNT_WORK, Uncounted},
     sweep::Sweeper,
-    table::Batch,
+    table::Table,
     views::{MAX_INDEXES, Views},
+    words::Batch,
 };
 
 /// Each query that fails in a commit halves the work that the next may do, this many times at most. So a crowd of
@@ -94,7 +95,7 @@ impl Tenant {
         let table = self.views.table(view, || first.values().map(kind).collect());
         let table = &mut self.views.store.tables[table as usize];
         let columns: Vec<_> = (0..table.kinds().len()).collect();
-        codec::decode(changes, &columns, table, &mut self.context.symbols);
+        codec::decode(changes, &columns, table, &mut self.context.symbols, Table::add_all);
     }
 
     /// Adds a query with the next commit, in place of any that has its number. `views[i]` is the view of the plan's
@@ -180,6 +181,7 @@ impl Tenant {
         let mut overgrown = Vec::new();
         let mut room = self.room();
         let store = &mut self.views.store;
+        store.tables.iter_mut().for_each(Table::order_touched);
         let changes = store.summaries.iter().map(|summary| store.tables[summary.shape.source as usize].touched().len());
         let work = (COUNT_WORK * changes.sum::<usize>()) as i64;
         if work > commit.fuel {

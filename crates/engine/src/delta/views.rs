@@ -8,11 +8,10 @@ use cutwater_rows::Type;
 
 use super::{
     budget::{Limit, Meter, Metered},
-    slots::hash_from,
     store::{COUNT_WORK, Shape, Store, TableId, Uncounted},
     table::{IndexId, Table},
 };
-use crate::symbols::Symbols;
+use crate::{slots::hash_from, symbols::Symbols};
 
 /// How many indexes one table may have. Five columns can need no more.
 pub(super) const MAX_INDEXES: usize = 30;

@@ -8,7 +8,8 @@ use crate::delta::{
     budget::Metered,
     code::{Bounds, Op, Operand, Pattern, Register, Role, Search, Seed, Source, Span, Trigger},
     fold,
-    table::{IndexId, Table, split_words, width},
+    table::{IndexId, Table},
+    words::{split_words, width},
 };
 
 pub(super) struct Line<'l, 'a, 'i> {

@@ -31,6 +31,8 @@ pub(super) struct Feed {
     pub input: RelationId,
     pub columns: Box<[usize]>,
     pub table: TableId,
+    /// Whether the table is recursive.
+    pub ranked: bool,
 }
 
 /// Where a plan's inputs come from.
@@ -44,29 +46,57 @@ pub(super) enum Inputs<'a> {
 /// Compiles a plan. The table of a relation that is no input has the relation's number.
 pub(super) fn compile(plan: &Plan, inputs: Inputs, symbols: &mut Symbols, meter: &mut Meter) -> Metered<Derived> {
     let (code, store, constants, temporaries) = Default::default();
-    let mut planner = Planner { plan, inputs, symbols, meter, code, store, constants, temporaries };
+    let mut planner = Planner { plan, uses: uses(plan), inputs, symbols, meter, code, store, constants, temporaries };
     let mut notes = vec![0; plan.relations.len()];
-    let mut is_read = vec![false; plan.relations.len()];
-    for stratum in &plan.strata {
-        if stratum.recursive {
-            stratum.relations.iter().for_each(|relation| notes[relation.0] = ranks::NOTES);
-        }
-        let atoms = stratum.rules.iter().flat_map(|rule| &rule.body).filter_map(order::atom);
-        atoms.for_each(|atom| is_read[atom.relation.0] = true);
+    for relation in plan.strata.iter().filter(|stratum| stratum.recursive).flat_map(|stratum| &stratum.relations) {
+        notes[relation.0] = ranks::NOTES;
     }
     for (relation, notes) in plan.relations.iter().zip(notes) {
         planner.store.add_table(Table::new(relation.columns.iter().map(|column| column.kind).collect(), notes));
     }
     for stratum in &plan.strata {
-        planner.stratum(stratum, &is_read)?;
+        planner.stratum(stratum)?;
     }
     planner.code.shrink_to_fit();
     planner.store.tables.shrink_to_fit();
     Ok(Derived::new(planner.code, planner.store))
 }
 
+/// How much the rules need of a relation: the least first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Use {
+    Unread,
+    /// Some of its columns, or a copy of its rows.
+    InPart,
+    Whole,
+}
+
+fn uses(plan: &Plan) -> Vec<Use> {
+    let mut uses = vec![Use::Unread; plan.relations.len()];
+    for rule in plan.strata.iter().flat_map(|stratum| &stratum.rules) {
+        for (literal, atom) in rule.body.iter().filter_map(|literal| Some((literal, order::atom(literal)?))) {
+            let in_part = atom.terms.contains(&Term::Any) || copied_columns(rule).is_some();
+            let needed = if in_part && !matches!(literal, Literal::Aggregate(_)) { Use::InPart } else { Use::Whole };
+            uses[atom.relation.0] = needed.max(uses[atom.relation.0]);
+        }
+    }
+    uses
+}
+
+/// If all that a rule does is copy some columns of each row of a relation, that relation and those columns.
+fn copied_columns(rule: &plan::Rule) -> Option<(RelationId, Box<[usize]>)> {
+    let [Literal::Present(atom)] = &rule.body[..] else { return None };
+    let column = |term| atom.terms.iter().position(|it| it == term && matches!(it, Term::Variable(_)));
+    let columns: Box<[usize]> = rule.head.terms.iter().map(column).collect::<Option<_>>()?;
+    let is_copied = |(at, term): (usize, &Term)| *term == Term::Any || columns.contains(&at);
+    let named = atom.terms.iter().filter(|&term| *term != Term::Any).count();
+    (named == columns.len() && atom.terms.iter().enumerate().all(is_copied)).then_some((atom.relation, columns))
+}
+
 struct Planner<'a, 'i> {
     plan: &'a Plan,
+    /// By relation.
+    uses: Vec<Use>,
     inputs: Inputs<'i>,
     symbols: &'a mut Symbols,
     meter: &'a mut Meter,
@@ -88,20 +118,31 @@ struct Reading<'a> {
 }
 
 impl Planner<'_, '_> {
-    fn stratum(&mut self, stratum: &plan::Stratum, is_read: &[bool]) -> Metered {
+    fn stratum(&mut self, stratum: &plan::Stratum) -> Metered {
         let (first_summary, first_rule) = (self.store.summaries.len(), self.code.rules.len());
+        let mut is_fed = false;
         for rule in &stratum.rules {
-            self.rule(rule, &stratum.relations)?;
+            let copied = copied_columns(rule).filter(|&(relation, _)| self.is_fed_in_parts(relation));
+            match (copied, &mut self.inputs) {
+                // The input needs no table of its own: each of its rows counts as a derivation of the head.
+                (Some((input, columns)), Inputs::Fed(feeds)) => {
+                    let table = rule.head.relation.0 as TableId;
+                    feeds.push(Feed { input, columns, table, ranked: stratum.recursive });
+                    is_fed = true;
+                }
+                _ => self.rule(rule, &stratum.relations)?,
+            }
         }
+        let is_unread = |rule: &plan::Rule| self.uses[rule.head.relation.0] == Use::Unread;
         let keeping = match &stratum.rules[..] {
             _ if stratum.recursive => Keeping::Ranks,
-            [rule] if !is_read[rule.head.relation.0] && self.derives_each_row_once(rule) => Keeping::Nothing,
+            [rule] if !is_fed && is_unread(rule) && self.derives_each_row_once(rule) => Keeping::Nothing,
             _ => Keeping::Counts,
         };
         let summaries = Span::new(first_summary..self.store.summaries.len());
         let tables = self.code.add_numbers(stratum.relations.iter().map(|relation| relation.0 as TableId));
         let rules = Span::new(first_rule..self.code.rules.len());
-        self.code.strata.push(Stratum { keeping, summaries, tables, rules });
+        self.code.strata.push(Stratum { keeping, is_fed, summaries, tables, rules });
         Ok(())
     }
 
@@ -121,11 +162,13 @@ impl Planner<'_, '_> {
 
     /// Whether a positive atom is worth a projection. If it joins with nothing, the rule's head does as well.
     fn projects(&self, rule: &plan::Rule, atom: &Atom) -> bool {
-        self.is_fed(atom.relation) || rule.body.iter().filter_map(order::atom).count() > 1
+        self.is_fed_in_parts(atom.relation) || rule.body.iter().filter_map(order::atom).count() > 1
     }
 
-    fn is_fed(&self, relation: RelationId) -> bool {
-        self.plan.relations[relation.0].input && matches!(self.inputs, Inputs::Fed(_))
+    /// Whether a relation is a program's input that no table holds for the sake of all its columns.
+    fn is_fed_in_parts(&self, relation: RelationId) -> bool {
+        let is_input = self.plan.relations[relation.0].input;
+        is_input && self.uses[relation.0] < Use::Whole && matches!(self.inputs, Inputs::Fed(_))
     }
 
     fn rule(&mut self, rule: &plan::Rule, stratum: &[RelationId]) -> Metered {
@@ -182,7 +225,7 @@ impl Planner<'_, '_> {
             Literal::Present(_) if recursive || !self.projects(rule, atom) => (all.clone(), None),
             _ => (named, None),
         };
-        if self.is_fed(atom.relation) && fold.is_none() {
+        if self.is_fed_in_parts(atom.relation) && fold.is_none() {
             return Ok((self.table(atom.relation, &columns), columns));
         }
         let whole = self.table(atom.relation, &all);
@@ -214,10 +257,11 @@ impl Planner<'_, '_> {
                 Source::View(views.table(of_inputs[input], kinds))
             }
             Inputs::Fed(feeds) => {
-                let known = feeds.iter().find(|feed| feed.input == relation && *feed.columns == *columns);
+                let mut added = feeds.iter().filter(|feed| feed.table as usize >= self.plan.relations.len());
+                let known = added.find(|feed| feed.input == relation && *feed.columns == *columns);
                 Source::Own(known.map(|feed| feed.table).unwrap_or_else(|| {
                     let table = self.store.add_table(Table::new(kinds(), 0));
-                    feeds.push(Feed { input: relation, columns: columns.into(), table });
+                    feeds.push(Feed { input: relation, columns: columns.into(), table, ranked: false });
                     table
                 }))
             }

@@ -6,26 +6,29 @@
 //!
 //! Probing is linear and leaves no tombstones, so the size depends on the number of keys alone, never on the seed.
 
-use std::{hash::BuildHasher, sync::LazyLock};
+use std::{hash::BuildHasher, hint::black_box, ops::BitXor, sync::LazyLock};
 
 /// A row's place in its table.
-pub(super) type RowId = u32;
+pub(crate) type RowId = u32;
 
 /// The size of a table with its first key: one cache line.
 const MIN_SLOTS: usize = 8;
+
+/// Most searches end within this many slots of their start.
+const LIKELY_PROBES: usize = 3;
 
 /// Secret, so that no tenant can choose numbers that collide.
 static SEED: LazyLock<u64> = LazyLock::new(|| foldhash::quality::RandomState::default().hash_one(0));
 
 /// The hash of a key.
 #[inline]
-pub(super) fn hash(key: impl Iterator<Item = u32>) -> u32 {
+pub(crate) fn hash(key: impl Iterator<Item = u32>) -> u32 {
     hash_from(*SEED, key.map(u64::from))
 }
 
 /// A hash that depends on its arguments alone.
 #[inline]
-pub(super) fn hash_from(seed: u64, key: impl Iterator<Item = u64>) -> u32 {
+pub(crate) fn hash_from(seed: u64, key: impl Iterator<Item = u64>) -> u32 {
     const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
     let mixed = key.fold(seed, |state, word| {
         let product = u128::from(state ^ word) * u128::from(ODD);
@@ -35,16 +38,22 @@ pub(super) fn hash_from(seed: u64, key: impl Iterator<Item = u64>) -> u32 {
 }
 
 /// Row ids by the hash of a key. At most three quarters of the slots are taken.
-#[derive(Default)]
-pub(super) struct Slots {
+#[derive(Debug, Default)]
+pub(crate) struct Slots {
     /// The hash in the high half, and the id plus one in the low half; 0 if vacant. There are 0 or 2^n.
     slots: Box<[u64]>,
     taken: usize,
 }
 
 impl Slots {
+    /// A table that need not grow for this many keys.
+    pub fn with_room(keys: usize) -> Slots {
+        let slots = if keys == 0 { 0 } else { MIN_SLOTS.max((4 * keys).div_ceil(3).next_power_of_two()) };
+        Slots { slots: vec![0; slots].into(), taken: 0 }
+    }
+
     /// The row with this hash that `matches`.
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, hash: u32, matches: impl Fn(RowId) -> bool) -> Option<RowId> {
         let mut at = self.home(hash);
         loop {
@@ -87,11 +96,25 @@ impl Slots {
         self.taken -= 1;
     }
 
-    /// Brings the slots at which searches for these hashes start into the cache, all at once.
+    /// Reads what searches for these hashes will read: their slots, and through `peek` the rows that they are likely
+    /// to find. No read waits for another, so the misses overlap.
     #[inline]
-    pub fn warm(&self, hashes: &[u32]) {
-        let first_slots = hashes.iter().filter_map(|&hash| self.slots.get(self.home(hash)));
-        std::hint::black_box(first_slots.fold(0, |all, slot| all ^ slot));
+    pub fn warm(&self, hashes: &[u32], peek: impl Fn(RowId) -> u32) {
+        let Some(last) = self.slots.len().checked_sub(1) else { return };
+        let ends = |&hash: &u32| self.slots[self.home(hash)] ^ self.slots[(self.home(hash) + LIKELY_PROBES) & last];
+        black_box(hashes.iter().map(ends).fold(0, BitXor::bitxor));
+        black_box(hashes.iter().filter_map(|&hash| self.find(hash, |_| true)).map(peek).fold(0, BitXor::bitxor));
+    }
+
+    /// Removes the rows that are not to be kept, and shrinks to fit the others.
+    pub fn retain(&mut self, keep: impl Fn(RowId) -> bool) {
+        let kept: Vec<_> = self.slots.iter().copied().filter(|&slot| slot != 0 && keep(row_in(slot))).collect();
+        *self = Slots::with_room(kept.len());
+        kept.into_iter().for_each(|slot| self.insert(hash_in(slot), row_in(slot)));
+    }
+
+    pub fn len(&self) -> usize {
+        self.taken
     }
 
     pub fn bytes(&self) -> usize {

@@ -1,0 +1,87 @@
+//! Rows as 32-bit words: one for a symbol, and two for a number.
+
+use cutwater_rows::Type;
+
+/// How many rows are looked up together, so that their cache misses overlap.
+pub(super) const BATCH_ROWS: usize = 64;
+
+/// How many words a value takes.
+pub(super) fn width(kind: Type) -> usize {
+    match kind {
+        Type::Symbol => 1,
+        Type::Number => 2,
+    }
+}
+
+/// The number in two words.
+#[inline]
+pub(super) fn join_words(words: &[u32]) -> i64 {
+    (u64::from(words[1]) << 32 | u64::from(words[0])) as i64
+}
+
+/// The two words of a number.
+#[inline]
+pub(super) fn split_words(number: i64) -> [u32; 2] {
+    [number as u32, (number >> 32) as u32]
+}
+
+/// The words at these offsets.
+#[inline]
+pub(super) fn gather<'a>(words: &'a [u32], offsets: &'a [u32]) -> impl Iterator<Item = u32> + Clone + 'a {
+    offsets.iter().map(|&offset| words[offset as usize])
+}
+
+/// Rows on their way into a table, each with a number that tells what to do with it.
+pub(super) struct Batch {
+    pub words: Vec<u32>,
+    pub numbers: Vec<i64>,
+}
+
+impl Default for Batch {
+    fn default() -> Batch {
+        Batch { words: Vec::with_capacity(4 * BATCH_ROWS), numbers: Vec::with_capacity(BATCH_ROWS) }
+    }
+}
+
+impl Batch {
+    /// Adds a row. Returns whether the batch is full, and must be drained.
+    #[inline]
+    pub fn push(&mut self, words: impl Iterator<Item = u32>, number: i64) -> bool {
+        self.words.extend(words);
+        self.numbers.push(number);
+        self.numbers.len() == BATCH_ROWS
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.numbers.is_empty()
+    }
+
+    /// Each row, given their width, with its number.
+    #[inline(always)]
+    pub fn rows(&self, width: usize) -> impl Iterator<Item = (&[u32], i64)> {
+        self.numbers.iter().enumerate().map(move |(at, &number)| (&self.words[at * width..][..width], number))
+    }
+
+    pub fn clear(&mut self) {
+        self.words.clear();
+        self.numbers.clear();
+    }
+}
+
+/// Keys are a few words long, for which a loop beats a call of `memcmp`.
+#[inline]
+pub(super) fn same(a: impl Iterator<Item = u32>, b: impl Iterator<Item = u32>) -> bool {
+    a.zip(b).all(|(a, b)| a == b)
+}
+
+/// `run(words)`, compiled apart for the commonest numbers of words, so that its loops over them are unrolled.
+#[inline(always)]
+pub(super) fn unrolled<T>(words: usize, run: impl FnOnce(usize) -> T) -> T {
+    match words {
+        1 => run(1),
+        2 => run(2),
+        3 => run(3),
+        4 => run(4),
+        _ => run(words),
+    }
+}
