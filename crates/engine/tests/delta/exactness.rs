@@ -1,65 +1,69 @@
-//! Random queries come and go, and commits are interrupted, and yet every answer is the reference evaluator's.
+//! Against the dataflow evaluator, on graphs large enough to fill batches, rebuild tables and sweep symbols.
+//!
+//! The cross-check with the reference evaluator has far more programs, but only a few rows in each.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
-use cutwater_datalog::{
-    plan::Constant,
-    random::Case,
-    reference::{Reference, Rows, owned},
-};
+use cutwater_datalog::{File, compile};
+use cutwater_engine::{Dataflow, DeltaRules, Evaluator};
 
 use super::*;
 
-const CASES: u64 = 1000;
-const COMMITS: usize = 20;
+const STEPS: usize = 120;
+const NODES: usize = 150;
 
-/// Applies changes that must be exact.
-fn apply(rows: &mut Rows, changes: &Changes, seed: u64) {
-    for (sign, row) in changes.iter() {
-        let changed = if sign == Sign::Insert { rows.insert(owned(row)) } else { rows.remove(&owned(row)) };
-        assert!(changed, "seed {seed}: {sign:?} of {row:?} changes nothing");
-    }
-}
+const QUERIES: [(&str, &str); 8] = [
+    ("a: symbol, b: symbol", "answer(a, b) :- link(a, b). answer(a, c) :- answer(a, b), link(b, c)."),
+    ("a: symbol, b: symbol", "answer(b, a) :- link(a, b). answer(a, c) :- answer(a, b), answer(b, c), score(b, 0)."),
+    ("a: symbol", "answer(a) :- score(a, _). answer(c) :- answer(a), link(a, b), link(b, c), !score(b, 1)."),
+    ("a: symbol, n: number", "answer(a, 0) :- score(a, 0). answer(b, n + 1) :- answer(a, n), link(a, b), n < 5."),
+    ("a: symbol, n: number", "answer(a, n) :- link(a, _), n = sum x : { link(a, b), score(b, x) }."),
+    ("a: symbol, b: symbol", "answer(a, m) :- score(a, _), m = min b : { link(a, b) }, !link(m, _)."),
+    ("a: symbol, b: symbol", "answer(a, b) :- score(a, x), score(b, x + 1), link(_, b)."),
+    ("a: symbol, n: number", r#"answer(cat(a, "!"), n) :- link(a, _), n = count : { link(_, a) }."#),
+];
 
-fn check(seed: u64) {
-    let (mut case, mut random) = (Case::new(seed), fastrand::Rng::with_seed(seed));
-    let (reference, inputs) = (Reference::new(&[case.program()]).unwrap(), case.inputs.clone());
-    let view = |name: &str| inputs.iter().position(|input| input.name == name);
-    let (mut tenant, mut answers) = (Tenant::new(Budget::default()), BTreeMap::new());
-    for _ in 0..COMMITS {
-        for (name, sign, row) in case.batch() {
-            let mut change = ChangesBuilder::default();
-            change.push_values(sign, row.iter().map(Constant::value));
-            tenant.change(view(&name).unwrap(), &change.finish());
-        }
-        for (query, relation) in (0..).zip(&case.derived) {
-            if answers.contains_key(&query) && random.u8(..12) == 0 {
-                tenant.remove(query);
-                answers.remove(&query);
-            } else if !answers.contains_key(&query) && random.bool() {
-                let plan = compile_query(&case.query(&relation.name), &|name| Some(&inputs[view(name)?].columns));
-                let plan = plan.unwrap();
-                tenant.add(query, &plan, &Vec::from_iter(plan.inputs().flat_map(|(_, input)| view(&input.name))));
-                answers.insert(query, Rows::new());
-            }
-        }
-        let fuels = [if random.bool() { u64::MAX } else { random.u64(..2000) }, random.u64(..500), u64::MAX];
-        for (query, outcome) in fuels.into_iter().find_map(|fuel| tenant.commit(fuel)).unwrap() {
-            let Outcome::Changed(changes) = outcome else { panic!("seed {seed}: {outcome:?}") };
-            apply(answers.get_mut(&query).unwrap(), &changes, seed);
-        }
-        let expected = reference.evaluate(&case.rows);
-        for (&query, answer) in &answers {
-            let name = &case.derived[query as usize].name;
-            assert_eq!(answer, &expected[name], "seed {seed}: {}", case.query(name));
-            assert_eq!(&Rows::from_iter(tenant.answer(query).iter().map(|(_, row)| owned(row))), answer);
-        }
+/// A few changes as a rule, and now and then very many. Names are used for a while, and then never again.
+fn churn(rows: &mut BTreeSet<String>, step: usize, view: usize, random: &mut fastrand::Rng) -> Changes {
+    let (goes, comes) = match random.u8(..16) {
+        0 => (0.9, 0),
+        1 | 2 => (0.1, NODES),
+        _ => (0.02, 4),
+    };
+    let mut written: Vec<_> = rows.extract_if(.., |_| random.f64() < goes).map(|row| format!("-{row}")).collect();
+    for _ in 0..comes {
+        let [a, b] = [(); 2].map(|_| 3 * step + random.usize(..NODES));
+        let row = if view == LINK { format!("vm-{a},vm-{b}") } else { format!("vm-{a},{}", b % 8) };
+        written.extend(rows.insert(row.clone()).then(|| format!("+{row}")));
     }
-    answers.keys().for_each(|&query| tenant.remove(query));
-    assert_eq!((commit(&mut tenant).len(), tenant.usage().rows), (0, 0));
+    random.shuffle(&mut written);
+    changes(written)
 }
 
 #[test]
-fn answers_are_exact_through_additions_removals_and_interruptions() {
-    (0..CASES).for_each(check);
+fn programs_and_queries_agree_with_the_dataflow_through_storms() {
+    for (seed, (columns, rules)) in (0..).zip(QUERIES) {
+        let inputs = ".decl link(a: symbol, b: symbol)\n.decl score(a: symbol, n: number)\n.input link, score";
+        let text = format!("{inputs}\n.decl answer({columns})\n.output answer\n{rules}");
+        let plan = compile(&[File::new("graph.dl", text)]).unwrap();
+        let (mut dataflow, mut program) = (Dataflow::new(&plan, &[]), DeltaRules::new(&plan));
+        let mut tenant = tenant_with(Budget::default(), columns, rules);
+        let (mut rows, mut random) = ([BTreeSet::new(), BTreeSet::new()], fastrand::Rng::with_seed(seed));
+        for step in 0..STEPS {
+            let changes = [LINK, SCORE].map(|view| churn(&mut rows[view], step, view, &mut random));
+            let of_input = |name: &str| changes[usize::from(name == "score")].clone();
+            let transaction: Vec<_> = plan.inputs().map(|(id, input)| (id, of_input(&input.name))).collect();
+            let step_of = |evaluator: &mut dyn Evaluator| {
+                let outputs = evaluator.step(vec![transaction.clone()]).remove(0);
+                Vec::from_iter(outputs.iter().map(|(_, changes)| format!("0: {}", written(changes))))
+            };
+            let expected = step_of(&mut dataflow);
+            assert_eq!(step_of(&mut program), expected, "step {step} of {rules}");
+
+            [LINK, SCORE].into_iter().for_each(|view| tenant.change(view, &changes[view]));
+            let fuels = [random.u64(..5000), random.u64(..5000), u64::MAX];
+            let outcomes = fuels.into_iter().find_map(|fuel| tenant.commit(fuel)).unwrap();
+            assert_eq!(told(outcomes), expected, "step {step} of {rules}");
+        }
+    }
 }

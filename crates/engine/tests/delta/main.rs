@@ -63,13 +63,17 @@ fn written(changes: &Changes) -> String {
     rows.join(" ")
 }
 
-/// Commits, and tells each outcome as `query: rows` or `query: reason`.
-fn commit(tenant: &mut Tenant) -> Vec<String> {
-    let told = |(query, outcome)| match outcome {
+/// Each outcome as `query: rows` or `query: reason`.
+fn told(outcomes: Vec<(u64, Outcome)>) -> Vec<String> {
+    let tell = |(query, outcome)| match outcome {
         Outcome::Changed(changes) => format!("{query}: {}", written(&changes)),
         Outcome::Failed(reason) => format!("{query}: {reason:?}"),
     };
-    tenant.commit(u64::MAX).unwrap().into_iter().map(told).collect()
+    outcomes.into_iter().map(tell).collect()
+}
+
+fn commit(tenant: &mut Tenant) -> Vec<String> {
+    told(tenant.commit(u64::MAX).unwrap())
 }
 
 /// Changes one view, and commits.
