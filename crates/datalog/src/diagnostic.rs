@@ -4,7 +4,7 @@
 
 use std::{fmt, ops::Range};
 
-use annotate_snippets::{AnnotationKind, Level, Renderer, Snippet};
+use annotate_snippets::{AnnotationKind, Level, Origin, Renderer, Snippet};
 
 /// An excerpt reaches at most this far before the start of what it marks, and twice as far after.
 const EXCERPT_BYTES: usize = 160;
@@ -79,14 +79,16 @@ impl Diagnostic {
 
 impl fmt::Display for Diagnostic {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        // The renderer would count the column from the start of the excerpt, so the place is given apart from it.
-        let place = annotate_snippets::Origin::path(&self.file).line(self.line).char_column(self.column);
         let mark = AnnotationKind::Primary.span(self.marked.clone()).label(self.label.as_deref());
-        let report = Level::ERROR
-            .primary_title(&self.message)
-            .element(place)
-            .element(Snippet::source(&self.excerpt).line_start(self.line).annotation(mark))
-            .elements(self.help.iter().map(|help| Level::HELP.message(help)));
+        let snippet = Snippet::source(&self.excerpt).line_start(self.line).annotation(mark);
+        let title = Level::ERROR.primary_title(&self.message);
+        // The renderer counts the column from the start of the excerpt, which is wrong if the line has been cut.
+        let report = if self.excerpt[..self.marked.start].chars().count() + 1 == self.column {
+            title.element(snippet.path(&self.file))
+        } else {
+            title.element(Origin::path(&self.file).line(self.line).char_column(self.column)).element(snippet)
+        };
+        let report = report.elements(self.help.iter().map(|help| Level::HELP.message(help)));
         f.write_str(&Renderer::plain().render(&[report]))
     }
 }

@@ -111,12 +111,21 @@ fn slice(text: &[u8], start: i64, length: i64) -> Option<&[u8]> {
     (!starts_mid_character(rest) && !starts_mid_character(after)).then_some(taken)
 }
 
-/// As in Soufflé, white space before the number and anything after it are ignored.
+/// As in Soufflé, `0x` and `0b` are understood, and white space before the number and anything after it are ignored.
 fn leading_number(text: &[u8]) -> Option<i64> {
     let text = text.trim_ascii_start();
-    let sign = usize::from(matches!(text.first(), Some(b'+' | b'-')));
-    let digits = text[sign..].iter().take_while(|byte| byte.is_ascii_digit()).count();
-    str::from_utf8(&text[..sign + digits]).ok()?.parse().ok()
+    let (sign, text) = match text {
+        [b'-', rest @ ..] => (-1, rest),
+        [b'+', rest @ ..] | rest => (1, rest),
+    };
+    let (radix, text) = match text {
+        [b'0', b'x', rest @ ..] => (16, rest),
+        [b'0', b'b', rest @ ..] => (2, rest),
+        rest => (10, rest),
+    };
+    let mut digits = text.iter().map_while(|&byte| char::from(byte).to_digit(radix)).peekable();
+    digits.peek()?;
+    digits.try_fold(0i64, |number, digit| number.checked_mul(radix.into())?.checked_add(sign * i64::from(digit)))
 }
 
 impl Test {
@@ -259,9 +268,9 @@ mod tests {
 
     #[test]
     fn a_number_is_read_from_the_start_of_a_symbol() {
-        let read = ["-12", " +7 ports", "x1", "", "-", "99999999999999999999"];
+        let read = ["-12", " +7 ports", "-0xff", "x1", "", "-", "99999999999999999999"];
         let read = read.map(|text| applied(Functor::ToNumber, &[text.into()]));
-        assert_eq!(read, ["-12", "7", "none", "none", "none", "none"]);
+        assert_eq!(read, ["-12", "7", "-255", "none", "none", "none", "none"]);
     }
 
     #[test]

@@ -28,14 +28,19 @@ pub(super) fn resolve(draft: &mut Draft<'_>) {
 }
 
 /// `visible` are the variables of this scope that the body may not mention; `given` are those grounded from outside.
-fn resolve_scope(body: &mut [Literal], mut visible: Variables, given: Variables, names: &mut Vec<Name<'_>>) {
+fn resolve_scope(body: &mut Vec<Literal>, mut visible: Variables, given: Variables, names: &mut Vec<Name<'_>>) {
     body.iter().for_each(|literal| literal.visit_variables(&mut |variable| _ = visible.insert(variable)));
     let grounded = grounded(body, given);
-    for literal in body {
+    let mut equations = Vec::new();
+    for literal in &mut *body {
         if let Literal::Aggregate(aggregate) = literal {
             resolve_aggregate(aggregate, &visible, &grounded, names);
+            equations.extend(lift_keys(aggregate, names));
+            // A name may have been lifted out, or taken for its own by an aggregate further in.
+            aggregate.group = &mentioned(aggregate) & &aggregate.group;
         }
     }
+    body.extend(equations);
 }
 
 fn resolve_aggregate(aggregate: &mut Aggregate, visible: &Variables, outside: &Variables, names: &mut Vec<Name<'_>>) {
@@ -64,8 +69,24 @@ fn resolve_aggregate(aggregate: &mut Aggregate, visible: &Variables, outside: &V
     written.extend(aggregate.witnesses.iter().map(|(own, _)| own));
     aggregate.target.visit_variables(&mut |variable| _ = written.insert(variable));
     resolve_scope(&mut aggregate.body, written, group.clone(), names);
-    // An aggregate further in may have taken a name for its own.
-    aggregate.group = &group & &mentioned(aggregate);
+    aggregate.group = group;
+}
+
+/// In `sum w : { item(i + 1, w) }`, makes `i + 1` a variable of the group. Returns the equations that compute them.
+fn lift_keys(aggregate: &mut Aggregate, names: &mut Vec<Name<'_>>) -> Vec<Literal> {
+    let mut equations = Vec::new();
+    for literal in &mut aggregate.body {
+        let Literal::Present(atom) = literal else { continue };
+        for argument in atom.arguments.iter_mut().flatten() {
+            if matches!(argument.form, Form::Apply(..)) && argument.all_variables(|it| aggregate.group.contains(&it)) {
+                let key = Expression::new(Form::Variable(Variable(names.len())), argument.span);
+                names.push(Name { text: "", span: argument.span });
+                aggregate.group.extend(key.variable());
+                equations.push(Literal::Test(Test::Equal, [std::mem::replace(argument, key.clone()), key]));
+            }
+        }
+    }
+    equations
 }
 
 /// What a body grounds, if each of its aggregates has a result and none has witnesses.

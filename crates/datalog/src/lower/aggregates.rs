@@ -2,14 +2,8 @@
 //!
 //! If the body is a plain atom, that is the relation. Otherwise the body becomes the rule of a new relation, its *rows*,
 //! with a column for each variable of the group and of its own. Witnesses are found by joining with the rows again.
-//!
-//! A body may not ground its group, as in `count : { score(s), s > mine }`. Its rule then also reads a *demand*: a
-//! relation that holds every group that the enclosing rule can ask about, derived from that rule's other literals.
-//! A demand may hold too much, but never too little.
 
-use petgraph::unionfind::UnionFind;
-
-use super::{Lowering, expression, order::order, variables};
+use super::{Lowering, expression, variables};
 use crate::{
     check,
     plan::{Aggregate, Atom, Expression, Fold, Literal, Term, Test, Variable},
@@ -79,45 +73,6 @@ impl Lowering<'_> {
         self.emit(rows.clone(), body)?;
         Ok(rows)
     }
-
-    /// Adds a demand if the body needs one, or if without one it would pair up groups that no one asks about.
-    fn demand(
-        &mut self,
-        aggregate: &check::Aggregate,
-        body: &[Literal],
-        context: &[Literal],
-    ) -> Result<Option<Atom>, Problem> {
-        let (group, count) = (&aggregate.group, self.types.len());
-        let grounds_group = |body: Vec<Literal>| {
-            let ordered = order(body, count);
-            ordered.complete && group.iter().all(|variable| ordered.bound[variable.0])
-        };
-        let holds_group = |literal: &Literal| matches!(literal, Literal::Present(atom) if group.iter().all(|it| atom.terms.contains(&Term::Variable(*it))));
-        if group.is_empty() || body.iter().any(holds_group) {
-            return Ok(None);
-        }
-        self.spend(body)?;
-        self.spend(context)?;
-        let is_recursive =
-            |it: &Literal| variables::atom(it).is_some_and(|it| self.strata.together(self.head, it.relation));
-        let (recursive, complete): (Vec<_>, Vec<_>) = context.iter().cloned().partition(is_recursive);
-        let known = order(complete, count);
-        let demanded: Vec<_> = group.iter().copied().filter(|variable| known.bound[variable.0]).collect();
-        if !recursive.is_empty() && grounds_group(body.to_vec()) {
-            return Ok(None);
-        }
-        let demand = self.add_relation("demand", &demanded);
-        if !grounds_group([&[Literal::Present(demand.clone())], body].concat()) {
-            return Err(Problem::new(
-                aggregate.span,
-                "this aggregate is grounded only through the recursion of its rule",
-            )
-            .label("it uses a variable of the rule, and none of its atoms holds that variable")
-            .help("add an atom that holds all the values of the variable, and does not depend on the rule's head"));
-        }
-        self.emit(demand.clone(), connected(known.body, &demanded, count))?;
-        Ok(Some(demand))
-    }
 }
 
 /// `r(x, x)` filters rows, which an aggregate's atom cannot do with columns outside the group.
@@ -144,20 +99,4 @@ fn witnesses(
         .and_then(outer)
         .map(|outer| Literal::Test(Test::Equal, Expression::Variable(outer), Expression::Variable(aggregate.result)));
     equation.into_iter().chain([Literal::Present(rows)]).collect()
-}
-
-/// The literals that a chain of shared variables links to the wanted ones. The others would only multiply rows.
-fn connected(mut body: Vec<Literal>, wanted: &[Variable], count: usize) -> Vec<Literal> {
-    let first_variable = |literal: &Literal| {
-        let mut first = None;
-        variables::visit(literal, &mut |variable| first = first.or(Some(variable.0)));
-        first
-    };
-    let mut linked = UnionFind::<usize>::new(count + 1);
-    wanted.iter().for_each(|variable| _ = linked.union(variable.0, count));
-    for (literal, first) in body.iter().filter_map(|literal| Some((literal, first_variable(literal)?))) {
-        variables::visit(literal, &mut |variable| _ = linked.union(variable.0, first));
-    }
-    body.retain(|literal| first_variable(literal).is_some_and(|first| linked.equiv(first, count)));
-    body
 }

@@ -6,6 +6,9 @@
 
 mod aggregates;
 mod assembly;
+mod demand;
+mod domains;
+mod keys;
 mod order;
 mod simplify;
 mod variables;
@@ -30,6 +33,7 @@ pub(crate) fn lower(program: Program, role: Role<'_>) -> Result<Plan, Report> {
         strata: &strata,
         relations,
         rules: Vec::with_capacity(clauses.len()),
+        domains: Vec::new(),
         head: RelationId(0),
         span: Span::default(),
         types: Vec::new(),
@@ -39,9 +43,12 @@ pub(crate) fn lower(program: Program, role: Role<'_>) -> Result<Plan, Report> {
         if let Err(problem) = lowering.clause(clause) {
             report.add(problem);
             if lowering.budget.is_spent() || lowering.rules.len() >= lowering.limits.rules {
-                break;
+                return Err(report);
             }
         }
+    }
+    if let Err(problem) = lowering.derive_domains(&clauses) {
+        report.add(problem);
     }
     if report.is_empty() { Ok(assembly::assemble(lowering.relations, lowering.rules, role)) } else { Err(report) }
 }
@@ -52,6 +59,7 @@ struct Lowering<'p> {
     strata: &'p Strata,
     relations: Vec<Relation>,
     rules: Vec<Rule>,
+    domains: Vec<domains::Domain>,
     /// The head of the clause at hand.
     head: RelationId,
     /// Where that head is written.
@@ -61,9 +69,13 @@ struct Lowering<'p> {
 }
 
 impl Lowering<'_> {
-    fn clause(&mut self, clause: &Clause) -> Result<(), Problem> {
+    fn enter(&mut self, clause: &Clause) {
         (self.head, self.span) = (clause.head.relation, clause.head.span);
         self.types.clone_from(&clause.variables);
+    }
+
+    fn clause(&mut self, clause: &Clause) -> Result<(), Problem> {
+        self.enter(clause);
         let mut body = self.body(&clause.body, &[])?;
         let head = self.atom(&clause.head, &mut body);
         self.emit(head, body)
@@ -71,6 +83,17 @@ impl Lowering<'_> {
 
     /// The flat literals, in no useful order. `context` holds wherever this body matters.
     fn body(&mut self, literals: &[check::Literal], context: &[Literal]) -> Result<Vec<Literal>, Problem> {
+        let mut body = self.without_aggregates(literals);
+        for literal in literals {
+            if let check::Literal::Aggregate(aggregate) = literal {
+                let flat = self.aggregate(aggregate, &[context, &body].concat())?;
+                body.extend(flat);
+            }
+        }
+        Ok(body)
+    }
+
+    fn without_aggregates(&mut self, literals: &[check::Literal]) -> Vec<Literal> {
         let mut body = Vec::with_capacity(literals.len());
         for literal in literals {
             let flat = match literal {
@@ -85,13 +108,7 @@ impl Lowering<'_> {
             };
             body.push(flat);
         }
-        for literal in literals {
-            if let check::Literal::Aggregate(aggregate) = literal {
-                let flat = self.aggregate(aggregate, &[context, &body].concat())?;
-                body.extend(flat);
-            }
-        }
-        Ok(body)
+        body
     }
 
     fn atom(&mut self, atom: &check::Atom, body: &mut Vec<Literal>) -> Atom {
@@ -130,18 +147,27 @@ impl Lowering<'_> {
         self.budget.spend(body.len(), size + self.types.len() / 8, self.span)
     }
 
-    /// Adds a rule whose body is grounded.
-    fn emit(&mut self, mut head: Atom, mut body: Vec<Literal>) -> Result<(), Problem> {
+    /// The literals that can be run, in order.
+    fn order(&mut self, body: Vec<Literal>) -> Result<order::Ordered, Problem> {
         self.spend(&body)?;
+        Ok(order::order(body, self.types.len()))
+    }
+
+    /// Adds a rule whose body is grounded, after any that it needs.
+    fn emit(&mut self, mut head: Atom, mut body: Vec<Literal>) -> Result<(), Problem> {
         if self.rules.len() >= self.limits.rules {
             let message = format!("the text comes to more than {} rules and facts", self.limits.rules);
             return Err(Problem::new(self.span, message).help("put rows in a source"));
         }
         simplify::unify(&mut head, &mut body, self.types.len());
         simplify::drop_unused(&head, &mut body, self.types.len());
-        let ordered = order::order(body, self.types.len());
+        let mut ordered = self.order(body)?;
+        while self.join_on_computed_key(&mut ordered.body)? {
+            simplify::drop_unused(&head, &mut ordered.body, self.types.len());
+            ordered = self.order(ordered.body)?;
+        }
         assert!(ordered.complete, "a checked rule is grounded");
-        self.rules.push(simplify::renumber(head, ordered.body, &self.types));
+        self.rules.push(simplify::finish(head, ordered.body, &self.types));
         Ok(())
     }
 }

@@ -32,7 +32,7 @@ enum Rank {
 }
 
 pub(super) struct Ordered {
-    /// The literals that can be run, with each equation that binds a variable turned into a [`Literal::Let`].
+    /// The literals that can be run, in order.
     pub body: Vec<Literal>,
     /// For each variable, whether they bind it.
     pub bound: Vec<bool>,
@@ -60,7 +60,8 @@ pub(super) fn order(mut waiting: Vec<Literal>, count: usize) -> Ordered {
     while let Some((_, index)) =
         waiting.iter().enumerate().filter_map(|(index, it)| Some((state.rank(it)?, index))).min()
     {
-        body.push(state.run(waiting.remove(index)));
+        variables::visit(&waiting[index], &mut |variable| state.bound[variable.0] = true);
+        body.push(waiting.remove(index));
     }
     Ordered { body, bound: state.bound, complete: waiting.is_empty() }
 }
@@ -87,7 +88,7 @@ impl State {
             return Some(self.rank_atom(atom));
         }
         let awaited = |variable: Variable, rank| if self.mentions[variable.0] > 1 { rank } else { Rank::Finish };
-        if let Some((variable, _)) = self.solution(literal) {
+        if let Some(variable) = self.unknown(literal) {
             let preempts = self.sources[variable.0] == Source::Aggregate;
             return Some(if preempts { Rank::Preempt } else { awaited(variable, Rank::Compute) });
         }
@@ -97,8 +98,7 @@ impl State {
             (Literal::Aggregate(_), Some(result)) => awaited(result, Rank::Summarise),
             (Literal::Aggregate(_) | Literal::Absent(_), None) => Rank::Lookup,
             (Literal::Range(_), Some(_)) => Rank::Generate,
-            (_, Some(result)) => awaited(result, Rank::Compute),
-            (_, None) => Rank::Filter,
+            _ => Rank::Filter,
         })
     }
 
@@ -115,20 +115,14 @@ impl State {
         }
     }
 
-    /// The variable that an equation would bind now, and its value.
-    fn solution<'l>(&self, literal: &'l Literal) -> Option<(Variable, &'l Expression)> {
+    /// The variable that an equation would bind now.
+    fn unknown(&self, literal: &Literal) -> Option<Variable> {
         let Literal::Test(Test::Equal, a, b) = literal else { return None };
         [(a, b), (b, a)].into_iter().find_map(|(unknown, value)| {
             let Expression::Variable(variable) = *unknown else { return None };
             let mut solvable = !self.bound[variable.0];
             variables::visit_expression(value, &mut |operand| solvable &= self.bound[operand.0]);
-            solvable.then_some((variable, value))
+            solvable.then_some(variable)
         })
-    }
-
-    fn run(&mut self, literal: Literal) -> Literal {
-        let literal = self.solution(&literal).map(|(it, value)| Literal::Let(it, value.clone())).unwrap_or(literal);
-        variables::visit(&literal, &mut |variable| self.bound[variable.0] = true);
-        literal
     }
 }

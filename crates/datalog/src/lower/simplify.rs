@@ -54,16 +54,29 @@ pub(super) fn drop_unused(head: &Atom, body: &mut Vec<Literal>, count: usize) {
     }
 }
 
-/// The rule with its variables numbered as they appear, so that rules which differ only in names are equal.
-pub(super) fn renumber(mut head: Atom, mut body: Vec<Literal>, types: &[Type]) -> Rule {
+/// The rule of an ordered body. Its variables are numbered as they appear, so that rules which differ only in names are
+/// equal, and an equation in which one appears first becomes a [`Literal::Let`].
+pub(super) fn finish(mut head: Atom, mut body: Vec<Literal>, types: &[Type]) -> Rule {
     let (mut numbers, mut variables) = (vec![None; types.len()], Vec::new());
-    let mut replacement = |variable: Variable| {
-        Term::Variable(*numbers[variable.0].get_or_insert_with(|| {
-            variables.push(types[variable.0]);
-            Variable(variables.len() - 1)
-        }))
-    };
-    body.iter_mut().for_each(|literal| variables::substitute(literal, &mut replacement));
-    variables::substitute_atom(&mut head, &mut replacement);
+    for literal in &mut body {
+        match &*literal {
+            Literal::Test(Test::Equal, Expression::Variable(variable), value)
+            | Literal::Test(Test::Equal, value, Expression::Variable(variable))
+                if numbers[variable.0].is_none() =>
+            {
+                *literal = Literal::Let(*variable, value.clone());
+            }
+            _ => {}
+        }
+        variables::substitute(literal, &mut |variable| {
+            Term::Variable(*numbers[variable.0].get_or_insert_with(|| {
+                variables.push(types[variable.0]);
+                Variable(variables.len() - 1)
+            }))
+        });
+    }
+    variables::substitute_atom(&mut head, &mut |variable| {
+        Term::Variable(numbers[variable.0].expect("a grounded head"))
+    });
     Rule { head, body, variables }
 }

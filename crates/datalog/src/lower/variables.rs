@@ -38,6 +38,13 @@ pub(super) fn of_atom(atom: &Atom) -> impl Iterator<Item = Variable> {
     atom.terms.iter().filter_map(|term| if let Term::Variable(variable) = term { Some(*variable) } else { None })
 }
 
+/// The variables of an expression.
+pub(super) fn of_expression(expression: &Expression) -> Vec<Variable> {
+    let mut variables = Vec::new();
+    visit_expression(expression, &mut |variable| variables.push(variable));
+    variables
+}
+
 pub(super) fn visit_expression(expression: &Expression, visit: &mut impl FnMut(Variable)) {
     match expression {
         Expression::Variable(variable) => visit(*variable),

@@ -15,6 +15,7 @@ const QUOTED_BYTES: usize = 40;
 pub(super) type Parsed<T> = Result<T, Problem>;
 
 pub(super) struct Parser<'t> {
+    text: &'t str,
     tokens: Vec<Token<'t>>,
     /// For each opening bracket, the index of the token that closes it.
     closers: Vec<u32>,
@@ -36,7 +37,7 @@ impl<'t> Parser<'t> {
                 _ => {}
             }
         }
-        Parser { tokens, closers, at: 0, limits, nesting: 0, deepest: 0 }
+        Parser { text, tokens, closers, at: 0, limits, nesting: 0, deepest: 0 }
     }
 
     pub fn token(&self, index: usize) -> Token<'t> {
@@ -45,6 +46,11 @@ impl<'t> Parser<'t> {
 
     pub fn peek(&self) -> Token<'t> {
         self.token(self.at)
+    }
+
+    /// Whether the next token is at the very start of a line.
+    pub fn at_margin(&self) -> bool {
+        self.text[..self.peek().span.start as usize].ends_with('\n')
     }
 
     /// The index after the token, or after the whole group if the token opens one.
@@ -127,7 +133,7 @@ impl<'t> Parser<'t> {
             Kind::Stray if text.starts_with('"') => {
                 Problem::new(span, "this symbol is never closed").help(r#"end it with `"`; write a line break as `\n`"#)
             }
-            Kind::Stray => Problem::new(span, format!("`{}` has no meaning here", text.escape_debug()))
+            Kind::Stray => Problem::new(span, format!("the character {text:?} has no meaning here"))
                 .help("only symbols in double quotes, and comments, may hold any character"),
             Kind::Preprocessor => Problem::unsupported(
                 span,

@@ -42,19 +42,21 @@ impl<'t> Parser<'t> {
     }
 
     /// Goes past the statement that began at `start`: to the next directive, or past the next `.` or component.
+    /// Nothing marks the end of a directive, so it is taken to end before a line that starts with a name.
     fn skip_statement(&mut self, start: usize) {
         if self.token(start).kind == Kind::Preprocessor {
             self.at = start + 1;
             return;
         }
         let is_component = self.token(start + 1).text == "comp";
+        let is_directive = self.token(start).text == ".";
         self.at = self.at.max(start + 1);
         while !self.at_directive() && !matches!(self.peek().kind, Kind::End | Kind::Preprocessor) {
             if is_component && self.peek().text == "{" {
                 self.at = self.after(self.at);
                 return;
             }
-            if self.take().text == "." {
+            if is_directive && self.peek().kind == Kind::Name && self.at_margin() || self.take().text == "." {
                 return;
             }
         }

@@ -1,0 +1,65 @@
+//! The groups that a rule can ask an aggregate about.
+//!
+//! An aggregate's body may not ground its group, as in `count : { score(s), s > mine }`. The rule of its rows then also
+//! reads a *demand*: a relation derived from the other literals of the enclosing rule. Rows must be complete before they
+//! are summed up, so a demand cannot read the rule's own stratum. It leaves those atoms out, or reads their `domains`.
+//!
+//! A demand may hold too much, but never too little.
+
+use petgraph::unionfind::UnionFind;
+
+use super::{Lowering, variables};
+use crate::{
+    check::Aggregate,
+    plan::{Atom, Literal, Term, Variable},
+    problem::Problem,
+};
+
+impl Lowering<'_> {
+    /// Adds a demand if the body needs one, or if without one it would pair up groups that no one asks about.
+    pub(super) fn demand(
+        &mut self,
+        aggregate: &Aggregate,
+        body: &[Literal],
+        context: &[Literal],
+    ) -> Result<Option<Atom>, Problem> {
+        let mut group = Vec::from_iter(aggregate.group.iter().copied());
+        let holds_group = |atom: &Atom| group.iter().all(|&variable| atom.terms.contains(&Term::Variable(variable)));
+        if group.is_empty() || body.iter().any(|it| matches!(it, Literal::Present(atom) if holds_group(atom))) {
+            return Ok(None);
+        }
+        // Without its recursive atoms the context may be a cross product, so then only what must be demanded is.
+        if context.iter().any(|literal| self.is_recursive(literal)) {
+            let grounded = self.order(body.to_vec())?.bound;
+            group.retain(|variable| !grounded[variable.0]);
+            if group.is_empty() {
+                return Ok(None);
+            }
+        }
+        let context = self.approximate(context.to_vec(), &group, aggregate.span)?;
+        let demand = self.add_relation("demand", &group);
+        self.emit(demand.clone(), context)?;
+        Ok(Some(demand))
+    }
+
+    /// Whether the literal reads the stratum of the clause at hand.
+    pub(super) fn is_recursive(&self, literal: &Literal) -> bool {
+        variables::atom(literal).is_some_and(|atom| self.strata.together(self.head, atom.relation))
+    }
+}
+
+/// The literals that a chain of shared variables links to the wanted ones. The others would only multiply rows.
+pub(super) fn connected(mut body: Vec<Literal>, wanted: &[Variable], count: usize) -> Vec<Literal> {
+    let first_variable = |literal: &Literal| {
+        let mut first = None;
+        variables::visit(literal, &mut |variable| first = first.or(Some(variable.0)));
+        first
+    };
+    let mut linked = UnionFind::<usize>::new(count + 1);
+    wanted.iter().for_each(|variable| _ = linked.union(variable.0, count));
+    for (literal, first) in body.iter().filter_map(|literal| Some((literal, first_variable(literal)?))) {
+        variables::visit(literal, &mut |variable| _ = linked.union(variable.0, first));
+    }
+    body.retain(|literal| first_variable(literal).is_some_and(|first| linked.equiv(first, count)));
+    body
+}
