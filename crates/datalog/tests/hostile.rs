@@ -91,13 +91,14 @@ fn an_error_far_along_a_line_has_its_true_column_and_a_short_excerpt() {
     assert!(errors.contains("long.dl:2:5012") && errors.len() < 1000, "{errors}");
 }
 
+/// Random cases skip what is refused, which would hide a checker that refuses too much.
 #[test]
-fn most_random_programs_compile_and_the_rest_have_an_unbounded_aggregate() {
-    let refused: Vec<_> = (0..2000).filter_map(|seed| compile(&[Case::unchecked(seed).program()]).err()).collect();
-    assert!(refused.len() < 400, "{} were refused", refused.len());
-    for errors in refused {
-        assert!(errors.0.iter().all(|error| error.message.starts_with("this aggregate depends on")), "{errors}");
-    }
+fn random_programs_are_refused_only_for_aggregates_that_cannot_be_grounded() {
+    let refused = (0..2000).filter_map(|seed| compile(&[Case::unchecked(seed).program()]).err());
+    let (unbounded, circular): (Vec<_>, Vec<_>) =
+        refused.map(|mut errors| errors.0.remove(0)).partition(|error| error.message.starts_with("this aggregate"));
+    assert!(unbounded.len() < 200 && circular.len() < 10, "{} and {} were refused", unbounded.len(), circular.len());
+    assert!(circular.iter().all(|error| error.message.ends_with("is not grounded")), "{circular:?}");
 }
 
 /// Mutations that keep tokens whole, so that many mutants get past the parser. `fuzz/` searches longer and with coverage.

@@ -10,6 +10,9 @@ use crate::{
     syntax::{self, Condition, Formula, Name},
 };
 
+/// Settling an aggregate's scope takes about as long as checking this many terms.
+const AGGREGATE_TERMS: usize = 8;
+
 /// Conditions, each with whether it is negated.
 type Conjunction<'s, 't> = Vec<(&'s Condition<'t>, bool)>;
 
@@ -214,6 +217,7 @@ impl<'t> Drafter<'_, 't, '_> {
             let help = "derive the disjunction in a relation of its own, which says what is counted once";
             self.fail(Problem::unsupported(span, "disjunctions within an aggregate", help));
         }
+        self.terms += AGGREGATE_TERMS;
         let outside = std::mem::take(&mut self.body);
         let target = self.expression(&written.target)?;
         self.conjunction(&alternatives[0])?;

@@ -47,10 +47,11 @@ fn resolve_aggregate(aggregate: &mut Aggregate, visible: &Variables, outside: &V
     let mut targets = Variables::new();
     aggregate.target.visit_variables(&mut |variable| _ = targets.insert(variable));
     let shared = &mentioned(aggregate) & visible;
-    let inside = grounded_within(aggregate, &(&shared & outside) - &targets);
-    let selects = aggregate.summary.selects();
-    let is_witness = |variable| selects && inside.contains(variable) && !outside.contains(variable);
-    let is_own = |variable| is_witness(variable) || inside.contains(variable) && targets.contains(variable);
+    let given = &shared & outside;
+    let shadowed = &targets & &grounded_within(aggregate, &given - &targets);
+    let offered = if aggregate.summary.selects() { grounded_within(aggregate, given) } else { Variables::new() };
+    let is_witness = |variable| offered.contains(variable) && !outside.contains(variable);
+    let is_own = |variable| is_witness(variable) || shadowed.contains(variable);
     let group: Variables = shared.iter().filter(|variable| !is_own(variable)).copied().collect();
 
     let mut renamed = BTreeMap::new();

@@ -41,7 +41,7 @@ impl Case {
         std::iter::repeat_with(|| Case::unchecked(rng.u64(..))).find(compiles).expect("an endless search")
     }
 
-    /// As [`Case::new`], but now and then the program has an aggregate that must be refused.
+    /// As [`Case::new`], but now and then an aggregate waits for its own result or its recursion, and is refused.
     pub fn unchecked(seed: u64) -> Case {
         let mut rng = Rng::with_seed(seed);
         let inputs = Vec::from_iter((0..rng.usize(2..5)).map(|index| relation(&mut rng, format!("in{index}"), true)));

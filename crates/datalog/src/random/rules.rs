@@ -87,7 +87,8 @@ impl Writer<'_> {
     }
 
     fn constant(&mut self, kind: Type) -> String {
-        format!("{:?}", constant(self.rng, kind).value())
+        let written = format!("{:?}", constant(self.rng, kind).value());
+        if written.starts_with('-') { format!("({written})") } else { written }
     }
 
     fn term(&mut self, kind: Type) -> String {
