@@ -1,7 +1,8 @@
 //! The chain of cuts, as a node that follows the cut log knows it: each cut's time and positions, from the floor on.
 //!
-//! The cut log's stream has two relations. `time(milliseconds)` has one row, and `head(log, position, term, index)` one for
-//! each log that has an entry in the cut. A cut replaces the rows that have moved.
+//! The cut log's stream has three relations. `time(milliseconds)` has one row, and `head(slot, position, term, index)` one
+//! for each log that has an entry in the cut. A cut replaces the rows that have moved. `lagging()` has its row while log
+//! servers are to refuse writes.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -12,6 +13,7 @@ use cutwater_stream::{Cut, Delta, Epoch, Inlet, Input, Position, Selection};
 
 pub(crate) const TIME: usize = 0;
 pub(crate) const HEAD: usize = 1;
+pub(crate) const LAGGING: usize = 2;
 
 /// A log's place in a cut's vector: the registry's is first, and then come the sources.
 pub(crate) fn slot(log: Producer) -> usize {
@@ -59,7 +61,11 @@ pub struct Chain {
 impl Chain {
     /// A chain that knows no cut yet.
     pub fn new(network: &Network, layout: &Layout, me: NodeId) -> Self {
-        let wanted = [TIME, HEAD].map(|relation| (Producer::Cuts, Selection::all(relation, relation)));
+        Chain::of(&[TIME, HEAD], network, layout, me)
+    }
+
+    pub(crate) fn of(relations: &[usize], network: &Network, layout: &Layout, me: NodeId) -> Self {
+        let wanted = relations.iter().map(|&relation| (Producer::Cuts, Selection::all(relation, relation)));
         let inlet = Inlet::new(Input::gather(layout, me, wanted));
         Chain { inlet, slots: 1 + network.sources.len(), points: VecDeque::new(), advanced: None }
     }
@@ -107,7 +113,13 @@ impl Chain {
 
     /// Takes in the cuts that have come, so call it before reading. Says when to be polled again.
     pub fn poll(&mut self, io: &mut dyn Io) -> Moment {
-        while let Some(delta) = self.inlet.release() {
+        self.poll_with(io, |_, _| {})
+    }
+
+    /// The same, showing `heard` each delta of the stream.
+    pub(crate) fn poll_with(&mut self, io: &mut dyn Io, mut heard: impl FnMut(Epoch, &Delta)) -> Moment {
+        while let Some((delta, epoch)) = self.inlet.release().zip(self.inlet.epoch()) {
+            heard(epoch, &delta);
             self.extend(&delta);
             self.advanced = Some(io.now());
         }
@@ -124,7 +136,7 @@ impl Chain {
             for (_, row) in changes.iter().filter(|&(sign, _)| sign == Sign::Insert) {
                 if *relation == TIME {
                     [point.time] = numbers(row);
-                } else {
+                } else if *relation == HEAD {
                     let [slot, position] = numbers(row);
                     point.positions[slot as usize] = Position(position);
                 }
@@ -135,7 +147,7 @@ impl Chain {
 }
 
 /// The first columns of a row of numbers.
-fn numbers<const N: usize>(row: Row<'_>) -> [u64; N] {
+pub(crate) fn numbers<const N: usize>(row: Row<'_>) -> [u64; N] {
     let mut values = row.values();
     std::array::from_fn(|_| match values.next() {
         Some(Value::Number(number)) => number as u64,

@@ -1,0 +1,455 @@
+//! One replica's part in its log's Raft group.
+//!
+//! A leader sends entries while its own fsync is under way, and counts itself towards a majority only after it. Whatever
+//! vouches for the disk, an acknowledgement or a vote, is held until all that the replica wrote before it is durable.
+
+use std::{cell::Cell, collections::VecDeque, io, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cutwater_network::Producer;
+use cutwater_shell::{File, Io, NodeId, Stop};
+use protobuf::Message as _;
+use raft::{
+    Config, INVALID_ID, Progress, ProgressState, Raft, StateRole,
+    prelude::{Message, MessageType},
+};
+
+use super::{
+    Members, Note, Peers, Talk, generation,
+    raft_store::RaftStore,
+    recovery::{Recovery, next_generation},
+    transfer::{Transfer, offered_index},
+};
+use crate::{
+    machine::State,
+    storage::{End, Entry, Run, Store, Ticket, Vote, Wal},
+};
+
+/// The time between two calls of [`Group::tick`].
+pub(crate) const TICK: Duration = Duration::from_millis(100);
+const HEARTBEAT_TICKS: usize = 2;
+/// For how long after hearing its leader a follower votes for nobody else.
+const LEASE_TICKS: usize = 10;
+/// Replicas stand this far apart after the lease, in their order. That needs no chance, and splits no votes for long.
+const STAGGER_TICKS: usize = 2;
+/// For how long the preferred replica must have kept up before it asks to lead.
+const PROBATION_TICKS: u32 = 30;
+/// A snapshot of which no piece has been fetched for this long is offered again, and may be replaced.
+const LOAN_TICKS: u32 = 50;
+/// A follower is sent at most this many messages ahead of its acknowledgements, each of about `APPEND_BYTES`.
+const APPENDS_IN_FLIGHT: usize = 16;
+const APPEND_BYTES: u64 = 64 << 10;
+
+pub(crate) struct Group {
+    log: Producer,
+    pub(crate) members: Members,
+    raft: Raft<RaftStore>,
+    recovery: Option<Recovery>,
+    /// Whether the replica could serve at once if it were elected.
+    fit: bool,
+    /// The end of the log as of each write that is not yet durable.
+    writes: VecDeque<(Ticket, End)>,
+    /// Messages that wait for a write.
+    held: VecDeque<(Ticket, Message)>,
+    transfer: Option<Transfer>,
+    /// The ticks for which the snapshot still counts as being fetched.
+    loan: u32,
+    /// The commit index in the leader's latest append.
+    leader_commit: u64,
+    ticks_kept_up: u32,
+}
+
+impl Group {
+    /// A replica that is recovering. All of its store must be durable.
+    pub(crate) fn new(
+        log: Producer,
+        members: Members,
+        me: NodeId,
+        mut store: Store,
+        trusted: bool,
+    ) -> Result<Self, Stop> {
+        let id = members.id(me).expect("a replica is a member");
+        if store.vote.term < store.end().term {
+            store.vote = Vote { term: store.end().term, candidate: id };
+        }
+        let timeout = LEASE_TICKS + STAGGER_TICKS * id as usize;
+        let config = Config {
+            id,
+            applied: store.archived(),
+            heartbeat_tick: HEARTBEAT_TICKS,
+            election_tick: LEASE_TICKS,
+            // A range of one value makes the library's only random draw a constant.
+            min_election_tick: timeout,
+            max_election_tick: timeout + 1,
+            pre_vote: true,
+            check_quorum: true,
+            max_inflight_msgs: APPENDS_IN_FLIGHT,
+            max_size_per_msg: APPEND_BYTES,
+            // The followers of other logs learn from each cut what is committed, and have no use for it earlier.
+            skip_bcast_commit: log != Producer::Cuts,
+            ..Config::default()
+        };
+        let (store, logger) =
+            (RaftStore { store, failure: Cell::new(None) }, slog::Logger::root(slog::Discard, slog::o!()));
+        Ok(Group {
+            log,
+            members,
+            raft: Raft::new(&config, store, &logger).map_err(Stop::new)?,
+            recovery: Some(Recovery::new(trusted)),
+            fit: false,
+            writes: VecDeque::new(),
+            held: VecDeque::new(),
+            transfer: None,
+            loan: 0,
+            leader_commit: 0,
+            ticks_kept_up: 0,
+        })
+    }
+
+    /// The log, as of the last [`Group::drive`].
+    pub(crate) fn store(&self) -> &Store {
+        &self.raft.store().store
+    }
+
+    pub(crate) fn store_mut(&mut self) -> &mut Store {
+        &mut self.raft.mut_store().store
+    }
+
+    pub(crate) fn term(&self) -> u64 {
+        self.raft.term
+    }
+
+    /// The term in which it leads, if it does.
+    pub(crate) fn leads(&self) -> Option<u64> {
+        (self.raft.state == StateRole::Leader).then_some(self.raft.term)
+    }
+
+    pub(crate) fn committed(&self) -> u64 {
+        self.raft.raft_log.committed
+    }
+
+    pub(crate) fn is_recovering(&self) -> bool {
+        self.recovery.is_some()
+    }
+
+    /// Whether another replica is fetching the snapshot, or has just done so and needs the entries after it.
+    pub(crate) fn is_lending(&self) -> bool {
+        self.loan > 0
+    }
+
+    /// Whether the log has an entry that a cut names. If so, it is committed up to there, whatever the leader has said.
+    pub(crate) fn confirm(&mut self, end: End) -> bool {
+        let held = self.store().holds(end);
+        if held {
+            self.raft.raft_log.commit_to(end.index);
+        }
+        held
+    }
+
+    /// Whether [`Group::propose`] may be called: it leads, and is not handing over.
+    pub(crate) fn takes_proposals(&self) -> bool {
+        self.leads().is_some() && self.raft.lead_transferee.is_none()
+    }
+
+    /// Appends at least one entry, and returns the place of the first.
+    pub(crate) fn propose(&mut self, data: impl Iterator<Item = Bytes>) -> End {
+        let first = End { term: self.raft.term, index: self.raft.raft_log.last_index() + 1 };
+        let mut message = self.local(MessageType::MsgPropose);
+        message.entries = data.map(|data| raft::prelude::Entry { data, ..Default::default() }).collect();
+        self.raft.step(message).expect("a leader that takes proposals");
+        first
+    }
+
+    /// Asks the followers whether it still leads. Returns false if it cannot yet, as nothing of its term is committed.
+    pub(crate) fn begin_read(&mut self, round: u64) -> bool {
+        let able = self.leads().is_some() && self.raft.commit_to_current_term();
+        if able {
+            let mut message = self.local(MessageType::MsgReadIndex);
+            message
+                .entries
+                .push(raft::prelude::Entry { data: round.to_le_bytes().to_vec().into(), ..Default::default() });
+            self.step(message);
+        }
+        able
+    }
+
+    /// The latest round of reads that the followers have confirmed, and the index that those reads must see.
+    pub(crate) fn confirmed_read(&mut self) -> Option<(u64, u64)> {
+        let read = self.raft.read_states.drain(..).next_back()?;
+        Some((u64::from_le_bytes(read.request_ctx.try_into().expect("a round's number")), read.index))
+    }
+
+    /// There is a new link to a server, which may have restarted with any disk.
+    pub(crate) fn meet(&mut self, node: NodeId, peers: &mut Peers) -> io::Result<()> {
+        let Some(peer) = self.members.id(node) else { return Ok(()) };
+        self.raft.msgs.retain(|message| message.to != peer);
+        self.held.retain(|(_, message)| message.to != peer);
+        let mut progress = Progress::new(self.raft.raft_log.last_index() + 1, APPENDS_IN_FLIGHT);
+        progress.recent_active = true;
+        *self.raft.mut_prs().get_mut(peer).expect("a member") = progress;
+        if self.is_recovering() {
+            self.say(peers, peer, Talk::Ask);
+        }
+        self.transfer
+            .take_if(|transfer| transfer.offer.from == peer)
+            .map_or(Ok(()), |transfer| transfer.snapshot.remove())
+    }
+
+    /// The link to a server has closed. If that is the leader, it has most likely died, and its lease is cut short.
+    pub(crate) fn lose(&mut self, node: NodeId) {
+        if self.members.id(node) == Some(self.raft.leader_id) {
+            self.raft.election_elapsed = self.raft.election_elapsed.max(LEASE_TICKS);
+        }
+    }
+
+    /// Takes what another replica has said.
+    pub(crate) fn hear(
+        &mut self,
+        io: &mut dyn Io,
+        node: NodeId,
+        talk: Talk,
+        wal: &Wal,
+        peers: &mut Peers,
+    ) -> Result<(), Stop> {
+        let from = self.members.id(node).ok_or_else(|| Stop::new("word of a log from a server that lacks it"))?;
+        match talk {
+            Talk::Raft(bytes) => {
+                let message = Message::parse_from_carllerche_bytes(&bytes).map_err(Stop::new)?;
+                if message.entries.is_empty() || !wal.is_backed_up() {
+                    self.receive(io, message, peers)?;
+                }
+            }
+            Talk::Ask => {
+                let end = End { term: self.raft.raft_log.last_term(), index: self.raft.raft_log.last_index() };
+                self.say(peers, from, Talk::Standing { term: self.raft.term, end });
+            }
+            Talk::Standing { term, end } => {
+                if self.recovery.as_mut().is_some_and(|recovery| recovery.hear(from, end)) && term >= self.raft.term {
+                    self.take_term(term);
+                }
+            }
+            Talk::Fetch { index, piece } => {
+                if let Some(snapshot) = self.store().snapshot().filter(|_| self.store().base().index == index) {
+                    self.say(peers, from, Talk::Piece { index, piece: snapshot.piece(piece)? });
+                    self.loan = LOAN_TICKS;
+                }
+            }
+            Talk::Piece { index, piece } => {
+                if let Some(transfer) = &mut self.transfer
+                    && transfer.receive(io, from, index, &piece)?
+                {
+                    self.fetch(peers);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets one [`TICK`] pass. A replica stands for election only if it has recovered and is `fit`.
+    pub(crate) fn tick(&mut self, fit: bool, peers: &mut Peers) {
+        self.fit = fit && !self.is_recovering();
+        if self.recovery.as_mut().is_some_and(Recovery::tick) {
+            tracing::warn!("{:?}: trusting this disk, as told", self.log);
+            self.take_term(next_generation(self.raft.term));
+        }
+        if self.is_recovering() {
+            Members::IDS.into_iter().filter(|&id| id != self.raft.id).for_each(|id| self.say(peers, id, Talk::Ask));
+        }
+        if self.fit || self.leads().is_some() {
+            self.pass_over_committed();
+            self.raft.tick();
+        } else {
+            // Capped, so that replicas that become fit together still stand in their order.
+            self.raft.election_elapsed = (self.raft.election_elapsed + 1).min(LEASE_TICKS);
+        }
+        self.reclaim_leadership();
+        self.expire_loan();
+    }
+
+    /// Gives the write-ahead log what is new, and sends what may be sent.
+    pub(crate) fn drive(&mut self, wal: &mut Wal, peers: &mut Peers) -> io::Result<()> {
+        self.write(wal);
+        while let Some((_, end)) = self.writes.pop_front_if(|(ticket, _)| *ticket <= wal.durable()) {
+            self.raft.on_persist_entries(end.index, end.term);
+        }
+        if let Some(goal) = self.recovery.as_ref().and_then(Recovery::goal)
+            && self.store().at(self.raft.raft_log.persisted) >= Some(goal)
+        {
+            tracing::debug!("{:?}: recovered", self.log);
+            self.recovery = None;
+        }
+        let last_write = self.writes.back().map_or(wal.durable(), |&(ticket, _)| ticket);
+        for message in std::mem::take(&mut self.raft.msgs) {
+            use MessageType::{MsgAppendResponse, MsgRequestVote, MsgRequestVoteResponse};
+            match message.msg_type {
+                MsgAppendResponse | MsgRequestVote | MsgRequestVoteResponse => self.hold(last_write, message),
+                _ => self.send(peers, &message),
+            }
+        }
+        while let Some((_, message)) = self.held.pop_front_if(|(ticket, _)| *ticket <= wal.durable()) {
+            self.send(peers, &message);
+        }
+        self.raft.store().failure.take().map_or(Ok(()), Err)
+    }
+
+    /// Restates in a new write-ahead log what is not in the archive, and returns the archive's files to sync.
+    pub(crate) fn checkpoint(&mut self, wal: &mut Wal) -> io::Result<Vec<Arc<dyn File>>> {
+        self.write(wal);
+        let committed = self.committed();
+        let (tail, archives) = self.store_mut().checkpoint(committed)?;
+        wal.write(self.log, self.store().vote, &tail);
+        Ok(archives)
+    }
+
+    /// The state in a snapshot that has just replaced the log, if one has.
+    pub(crate) fn install(&mut self) -> io::Result<Option<State>> {
+        let Some(state) = self.transfer.as_mut().map_or(Ok(None), Transfer::finished)? else { return Ok(None) };
+        let Transfer { offer, snapshot, .. } = self.transfer.take().expect("a transfer that has finished");
+        self.step(offer);
+        if self.raft.snap().is_none() {
+            return snapshot.remove().map(|()| None);
+        }
+        let base = state.head.end;
+        self.store_mut().rebase(snapshot, base)?;
+        self.raft.raft_log.stable_snap(base.index);
+        self.raft.on_persist_snap(base.index);
+        Ok(Some(state))
+    }
+
+    fn receive(&mut self, io: &mut dyn Io, message: Message, peers: &mut Peers) -> Result<(), Stop> {
+        if self.recovery.as_ref().is_some_and(|recovery| !recovery.admits(&message)) {
+            return Ok(());
+        }
+        let current = message.term >= self.raft.term;
+        match message.msg_type {
+            MessageType::MsgTimeoutNow if !self.fit => return Ok(()),
+            MessageType::MsgAppend if current => {
+                self.check_lineage(message.term, message.index)?;
+                self.leader_commit = message.commit;
+            }
+            MessageType::MsgSnapshot if current => {
+                let (index, term) = (offered_index(&message), message.get_snapshot().get_metadata().term);
+                let held = self.raft.raft_log.match_term(index, term);
+                self.check_lineage(message.term, if held { index } else { index - 1 })?;
+                if !held && index >= self.committed() {
+                    return Ok(self.accept_offer(io, message, peers)?);
+                }
+            }
+            _ => {}
+        }
+        self.step(message);
+        Ok(())
+    }
+
+    /// A leader of a later generation that starts below what is committed here has lost that. This replica was given up
+    /// for good and has come back; its entries belong to an epoch that is over.
+    fn check_lineage(&self, leader_term: u64, after: u64) -> Result<(), Stop> {
+        if generation(leader_term) > generation(self.raft.raft_log.last_term()) && after < self.committed() {
+            self.store().folder.condemn()?;
+            return Err(Stop::new(format!("{:?} went on from another disk: this one will be cleared", self.log)));
+        }
+        Ok(())
+    }
+
+    fn accept_offer(&mut self, io: &mut dyn Io, offer: Message, peers: &mut Peers) -> io::Result<()> {
+        match self.transfer.take() {
+            Some(mut transfer) if transfer.matches(&offer) => {
+                transfer.offer = offer;
+                self.transfer = Some(transfer);
+            }
+            other => {
+                other.map_or(Ok(()), |transfer| transfer.snapshot.remove())?;
+                self.transfer = Some(Transfer::start(io, &self.store().folder, offer)?);
+            }
+        }
+        self.fetch(peers);
+        Ok(())
+    }
+
+    fn fetch(&self, peers: &mut Peers) {
+        if let Some(transfer) = &self.transfer
+            && let Some(request) = transfer.request()
+        {
+            self.say(peers, transfer.offer.from, request);
+        }
+    }
+
+    fn expire_loan(&mut self) {
+        self.loan = self.loan.saturating_sub(1);
+        for from in Members::IDS {
+            if self.loan == 0 && self.raft.prs().get(from).is_some_and(|peer| peer.state == ProgressState::Snapshot) {
+                self.step(Message { from, reject: true, ..self.local(MessageType::MsgSnapStatus) });
+            }
+        }
+    }
+
+    /// Brings leadership back to the preferred replica, which spreads the logs evenly again after a failure.
+    fn reclaim_leadership(&mut self) {
+        let following = self.raft.state == StateRole::Follower && self.raft.leader_id != INVALID_ID;
+        let keeping_up = following && self.fit && self.raft.raft_log.last_index() >= self.leader_commit;
+        self.ticks_kept_up = if keeping_up { (self.ticks_kept_up + 1) % PROBATION_TICKS } else { 0 };
+        if keeping_up && self.ticks_kept_up == 0 && self.raft.id == Members::PREFERRED {
+            self.step(self.local(MessageType::MsgTransferLeader));
+        }
+    }
+
+    /// Moves to a term in which an earlier life may have voted.
+    fn take_term(&mut self, term: u64) {
+        let elapsed = self.raft.election_elapsed;
+        self.raft.become_follower(term, INVALID_ID);
+        (self.raft.vote, self.raft.election_elapsed) = (self.raft.id, elapsed);
+    }
+
+    fn write(&mut self, wal: &mut Wal) {
+        let vote = Vote { term: self.raft.term, candidate: self.raft.vote };
+        let unstable = self.raft.raft_log.unstable_entries();
+        if unstable.is_empty() && vote == self.store().vote {
+            return;
+        }
+        let after = self.store().at(self.raft.raft_log.unstable.offset - 1).expect("the entry before the new ones");
+        let entries = unstable.iter().map(|entry| Entry { term: entry.term, data: entry.data.clone() }).collect();
+        let run = Run { after, entries };
+        let end = run.end();
+        self.writes.push_back((wal.write(self.log, vote, &run), end));
+        self.store_mut().vote = vote;
+        if !run.entries.is_empty() {
+            self.store_mut().append(run);
+            self.raft.raft_log.stable_entries(end.index, end.term);
+        }
+    }
+
+    /// Holds a message until a write is durable. An acknowledgement makes an earlier one of the same batch needless.
+    fn hold(&mut self, ticket: Ticket, message: Message) {
+        let is_ack = |held: &Message| held.msg_type == MessageType::MsgAppendResponse && !held.reject;
+        self.held.pop_back_if(|(earlier, held)| {
+            let same = (*earlier, held.to, held.term) == (ticket, message.to, message.term);
+            same && is_ack(held) && is_ack(&message) && held.index <= message.index
+        });
+        self.held.push_back((ticket, message));
+    }
+
+    fn send(&mut self, peers: &mut Peers, message: &Message) {
+        if message.msg_type == MessageType::MsgSnapshot {
+            self.loan = LOAN_TICKS;
+        }
+        self.say(peers, message.to, Talk::Raft(message.write_to_bytes().expect("every message can be encoded").into()));
+    }
+
+    fn say(&self, peers: &mut Peers, to: u64, talk: Talk) {
+        peers.send(self.members.node(to), &Note::Log(self.log, talk));
+    }
+
+    fn step(&mut self, message: Message) {
+        self.pass_over_committed();
+        self.raft.step(message).expect("only a proposal can be refused");
+    }
+
+    /// Before it stands, the library reads all unapplied entries in search of a change of members. There never is one.
+    fn pass_over_committed(&mut self) {
+        self.raft.raft_log.applied = self.committed();
+    }
+
+    fn local(&self, msg_type: MessageType) -> Message {
+        Message { msg_type, from: self.raft.id, ..Message::default() }
+    }
+}

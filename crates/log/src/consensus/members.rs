@@ -1,0 +1,49 @@
+//! Who holds a log, and who should lead it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cutwater_network::{Duty, Layout, Producer};
+use cutwater_shell::{NodeId, Stop};
+
+/// A log's replicas, in the order in which they should lead. Raft knows them as 1, 2 and 3.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Members([NodeId; 3]);
+
+impl Members {
+    pub(super) const IDS: [u64; 3] = [1, 2, 3];
+    pub(super) const PREFERRED: u64 = 1;
+
+    /// The members of every log. Each goes to the replica that leads fewest, and a server's logs pass to different heirs.
+    pub(crate) fn of_all(layout: &Layout) -> Result<BTreeMap<Producer, Members>, Stop> {
+        let mut logs = BTreeSet::<Producer>::new();
+        for node in &layout.nodes {
+            if let Duty::Log { logs: held } = &node.duty {
+                logs.extend(held);
+            }
+        }
+        let mut led = vec![0; layout.nodes.len()];
+        let members = |log| {
+            let mut replicas: [NodeId; 3] =
+                layout.copies(log).try_into().map_err(|_| Stop::new(format!("{log:?} needs three replicas")))?;
+            replicas.sort_by_key(|replica| led[replica.0]);
+            let [leader, heirs @ ..] = &mut replicas;
+            heirs.sort();
+            heirs.rotate_left(led[leader.0] % 2);
+            led[leader.0] += 1;
+            Ok((log, Members(replicas)))
+        };
+        logs.into_iter().map(members).collect()
+    }
+
+    pub(crate) fn contains(self, node: NodeId) -> bool {
+        self.0.contains(&node)
+    }
+
+    pub(super) fn id(self, node: NodeId) -> Option<u64> {
+        Self::IDS.into_iter().find(|&id| self.node(id) == node)
+    }
+
+    pub(super) fn node(self, id: u64) -> NodeId {
+        self.0[id as usize - 1]
+    }
+}

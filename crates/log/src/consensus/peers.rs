@@ -1,0 +1,160 @@
+//! The links among log servers: one for each pair, which all their logs share.
+//!
+//! A link joins one life of a server to one life of another, so the link itself is the fence between lives. Only the
+//! newest link to a peer is read. The server with the lower id dials, and says nothing but hello until it is greeted in
+//! return; so a link of a dead life that is accepted late carries nothing, and at worst makes the living one dial again.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use cutwater_network::{Duty, Layout, Producer};
+use cutwater_shell::{Event, Io, Link, Moment, NodeId, Service, Stop};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    dialer::Dialer,
+    machine::Head,
+    storage::{End, Piece},
+};
+
+/// Notes are sent together, in frames that end with the note that takes them to this size.
+const FRAME_BYTES: usize = 256 << 10;
+/// A link is closed if its peer leaves this much unread.
+const UNSENT_BYTES: usize = 512 << 20;
+
+/// From one server to another. Any may be lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Note {
+    /// Between two replicas of a log.
+    Log(Producer, Talk),
+    /// To the leader of the cut log: a log has just come this far.
+    Moved(Producer, Head),
+    Gossip(Gossip),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Talk {
+    /// A message of raft-rs, in its own encoding.
+    Raft(Bytes),
+    /// From a replica that is recovering: how do you stand?
+    Ask,
+    Standing {
+        term: u64,
+        end: End,
+    },
+    /// Send a piece of the snapshot at this index.
+    Fetch {
+        index: u64,
+        piece: u64,
+    },
+    Piece {
+        index: u64,
+        piece: Piece,
+    },
+}
+
+/// What each server tells every other at each tick.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Gossip {
+    /// How far each of its logs has come, and whether it knows, as the leader, that none of the replicas is further.
+    pub(crate) heads: Vec<(Producer, Head, bool)>,
+    pub(crate) leads_cuts: bool,
+    pub(crate) disk_is_full: bool,
+}
+
+/// What an event on a link comes to.
+pub(crate) enum Heard {
+    Notes(Vec<Note>),
+    /// There is a new link, perhaps to a new life. Nothing more comes of any earlier one.
+    Met,
+    Lost,
+}
+
+pub(crate) struct Peers(BTreeMap<NodeId, Peer>);
+
+struct Peer {
+    /// If it is for this server to dial.
+    dialer: Option<Dialer>,
+    /// The link on which both have said hello.
+    link: Option<Link>,
+    frames: Vec<Vec<u8>>,
+}
+
+impl Peers {
+    pub(crate) fn new(layout: &Layout, me: NodeId) -> Self {
+        let is_peer = |&id: &NodeId| id != me && matches!(layout.node(id).duty, Duty::Log { .. });
+        let peer = |id| {
+            let dialer = (me < id).then(|| Dialer::new(id, Service::Replication));
+            (id, Peer { dialer, link: None, frames: Vec::new() })
+        };
+        Peers((0..layout.nodes.len()).map(NodeId).filter(is_peer).map(peer).collect())
+    }
+
+    /// Takes an event on a link of `Service::Replication`.
+    pub(crate) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<Heard, Stop> {
+        let peer = self.0.get_mut(&link.peer).ok_or_else(|| Stop::new("replication with a node that has no log"))?;
+        let Event::Received(frame) = event else { return Ok(peer.hung_up(link)) };
+        if peer.link == Some(link) {
+            let (mut notes, mut rest) = (Vec::new(), &frame[..]);
+            while !rest.is_empty() {
+                let note;
+                (note, rest) = postcard::take_from_bytes(rest).map_err(Stop::new)?;
+                notes.push(note);
+            }
+            return Ok(Heard::Notes(notes));
+        }
+        peer.link.replace(link).into_iter().for_each(|older| io.close(older));
+        peer.frames.clear();
+        if !link.dialed {
+            say_hello(io, link);
+        }
+        Ok(Heard::Met)
+    }
+
+    /// Queues a note, if there is a link.
+    pub(crate) fn send(&mut self, to: NodeId, note: &Note) {
+        self.0.get_mut(&to).expect("a log server").send(note);
+    }
+
+    pub(crate) fn broadcast(&mut self, note: &Note) {
+        self.0.values_mut().for_each(|peer| peer.send(note));
+    }
+
+    /// Sends what is queued, and dials.
+    pub(crate) fn flush(&mut self, io: &mut dyn Io) -> Moment {
+        let mut deadline = Moment::NEVER;
+        for peer in self.0.values_mut() {
+            if let Some(link) = peer.link.filter(|_| !peer.frames.is_empty()) {
+                peer.frames.drain(..).for_each(|frame| io.send_bytes(link, &frame));
+                if io.unsent(link) > UNSENT_BYTES {
+                    io.close(link);
+                    peer.hung_up(link);
+                }
+            }
+            if let Some(dialer) = &mut peer.dialer {
+                dialer.dial(io).into_iter().for_each(|link| say_hello(io, link));
+                deadline = deadline.min(dialer.deadline());
+            }
+        }
+        deadline
+    }
+}
+
+impl Peer {
+    fn send(&mut self, note: &Note) {
+        if self.link.is_some() {
+            let mut frame = self.frames.pop_if(|frame| frame.len() < FRAME_BYTES).unwrap_or_default();
+            postcard::to_io(note, &mut frame).expect("every note can be encoded");
+            self.frames.push(frame);
+        }
+    }
+
+    fn hung_up(&mut self, link: Link) -> Heard {
+        self.dialer.iter_mut().filter(|dialer| dialer.link() == Some(link)).for_each(Dialer::hung_up);
+        if self.link.take_if(|&mut current| current == link).is_some() { Heard::Lost } else { Heard::Notes(Vec::new()) }
+    }
+}
+
+fn say_hello(io: &mut dyn Io, link: Link) {
+    io.send_bytes(link, b"hello");
+}

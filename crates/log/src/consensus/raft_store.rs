@@ -1,0 +1,73 @@
+//! A [`Store`], as raft-rs reads it.
+
+use std::{cell::Cell, io};
+
+use raft::{
+    Error, GetEntriesContext, RaftState, Storage, StorageError,
+    prelude::{ConfState, Entry, HardState, Snapshot},
+};
+
+use super::Members;
+use crate::storage::Store;
+
+pub(super) struct RaftStore {
+    pub(super) store: Store,
+    /// A read that failed. The library would panic, so it is told to try later, and the node stops before then.
+    pub(super) failure: Cell<Option<io::Error>>,
+}
+
+fn voters() -> ConfState {
+    ConfState::from((Members::IDS, []))
+}
+
+impl Storage for RaftStore {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let (vote, commit) = (self.store.vote, self.store.archived());
+        Ok(RaftState::new(
+            HardState { term: vote.term, vote: vote.candidate, commit, ..HardState::default() },
+            voters(),
+        ))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        let bytes = max_size.into().map_or(usize::MAX, |bytes| bytes as usize);
+        let run = self.store.read(low - 1, high - 1, bytes).map_err(|error| {
+            self.failure.set(Some(error));
+            Error::Store(StorageError::LogTemporarilyUnavailable)
+        })?;
+        let entries = run.iter().map(|(at, data)| Entry {
+            term: at.term,
+            index: at.index,
+            data: data.clone(),
+            ..Entry::default()
+        });
+        Ok(entries.collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        self.store.at(index).map(|entry| entry.term).ok_or(Error::Store(StorageError::Compacted))
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.store.base().index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.store.end().index)
+    }
+
+    /// Only names the snapshot. The follower fetches it in pieces.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        let (mut snapshot, base) = (Snapshot::default(), self.store.base());
+        let metadata = snapshot.mut_metadata();
+        (metadata.term, metadata.index) = (base.term, base.index);
+        metadata.set_conf_state(voters());
+        Ok(snapshot)
+    }
+}

@@ -1,0 +1,91 @@
+//! Raises the floor, in steps: choose a cut, seal it in the registry, wait until that has settled, publish it.
+//!
+//! The floor is a cut that every unit had reached one retention ago. That age is measured on this node's monotonic clock
+//! and never by the cuts' own times, which a jump of the calendar would make a day old at once. All three replicas keep
+//! the samples, so that a new leader need not wait a whole retention.
+
+use std::{collections::VecDeque, time::Duration};
+
+use cutwater_shell::{Io, Moment};
+use cutwater_stream::{Cut, Epoch};
+
+use super::health::Health;
+use crate::{
+    Client,
+    protocol::{Command, Reply, Request},
+};
+
+/// The floor rises at most this many times in one retention.
+pub(crate) const STEPS: u32 = 10;
+/// The time between two samples, and between two questions to the registry.
+const INTERVAL: Duration = Duration::from_millis(500);
+const SEAL_PATIENCE: Duration = Duration::from_secs(5);
+
+pub(super) struct Floor {
+    retention: Duration,
+    epoch: Epoch,
+    /// What every unit had reached, and when. Only the first can be older than the retention.
+    samples: VecDeque<(Moment, Cut)>,
+    next_sample: Moment,
+    next_step: Moment,
+    /// The cut that is sealed, or about to be.
+    candidate: Cut,
+    asking: bool,
+    /// The highest cut at which the registry is known to have settled.
+    settled: Cut,
+}
+
+impl Floor {
+    pub(super) fn new(retention: Duration, epoch: Epoch) -> Self {
+        let (next_sample, next_step) = (Moment::START, Moment::START);
+        let (samples, candidate, settled) = (VecDeque::new(), Cut(0), Cut(0));
+        Floor { retention, epoch, samples, next_sample, next_step, candidate, asking: false, settled }
+    }
+
+    pub(super) fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// The floor that the next cut may publish, if it is above the `current` one.
+    pub(super) fn to_publish(&self, now: Moment, health: &Health, current: Cut) -> Cut {
+        if self.settled > current && health.allows(now, self.epoch, self.settled) { self.settled } else { current }
+    }
+
+    /// The registry has answered the seal of a cut, or has failed to.
+    pub(super) fn hear(&mut self, (epoch, cut): (Epoch, Cut), reply: &Reply) {
+        self.asking = false;
+        if epoch == self.epoch && *reply == (Reply::Sealed { settled: true }) {
+            self.settled = self.settled.max(cut);
+        }
+    }
+
+    /// Takes a sample if one is due, and returns whether it did.
+    pub(super) fn sample(&mut self, now: Moment, health: &Health, latest: Cut) -> bool {
+        if now < self.next_sample {
+            return false;
+        }
+        self.next_sample = now + INTERVAL;
+        self.samples.extend(health.reached(now, self.epoch, latest).map(|reached| (now, reached)));
+        while self.samples.get(1).is_some_and(|&(taken, _)| now - taken >= self.retention) {
+            self.samples.pop_front();
+        }
+        true
+    }
+
+    /// At the leader: chooses the next floor if that is due, and asks the registry to seal it until it has settled.
+    pub(super) fn seal(&mut self, io: &mut dyn Io, health: &Health, client: &mut Client<(Epoch, Cut)>, current: Cut) {
+        let (now, epoch) = (io.now(), self.epoch);
+        if self.candidate <= current
+            && now >= self.next_step
+            && let Some(&(taken, reached)) = self.samples.front()
+            && now - taken >= self.retention
+            && health.allows(now, epoch, reached)
+        {
+            (self.candidate, self.next_step) = (reached, now + self.retention / STEPS);
+        }
+        let cut = self.candidate;
+        if cut > current.max(self.settled) && !std::mem::replace(&mut self.asking, true) {
+            client.submit(io, (epoch, cut), Request::Change(Command::Seal { epoch, cut }), SEAL_PATIENCE);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! What the nodes' reports come to: how far the floor may rise, and whether writes must be refused.
+//!
+//! A *unit* is a program or a shard of tenants, with all its copies. It has come as far as its best copy.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use cutwater_network::{Duty, Layout};
+use cutwater_shell::{Moment, NodeId};
+use cutwater_stream::{Cut, Epoch};
+
+use crate::{Report, protocol::NodeStatus};
+
+/// A node is silent once its last report is this old.
+const FRESH: Duration = Duration::from_secs(4);
+/// A copy is overwhelmed once it has come to a later cut so many times in a row, each time with more lag, and its lag has
+/// reached `LAG_LIMIT`. One large cut, however long it takes, counts once.
+const GROWING_REPORTS: u32 = 4;
+const LAG_LIMIT: Duration = Duration::from_secs(3);
+/// It stays so until its lag is down to this.
+const LAG_CLEARED: Duration = Duration::from_secs(1);
+
+pub(super) struct Health {
+    units: Vec<Vec<NodeId>>,
+    nodes: Vec<Option<Heard>>,
+}
+
+struct Heard {
+    report: Report,
+    at: Moment,
+    lag: Duration,
+    strain: Strain,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Strain {
+    /// The last cut that it was seen to come to, and its lag then.
+    cut: Cut,
+    lag: Duration,
+    growing: u32,
+    overwhelmed: bool,
+}
+
+impl Health {
+    pub(super) fn new(layout: &Layout) -> Self {
+        let (mut programs, mut shards) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+        for (id, node) in layout.nodes.iter().enumerate() {
+            match node.duty {
+                Duty::Program { program, .. } => programs.entry(program).or_default().push(NodeId(id)),
+                Duty::Query { shard, .. } => shards.entry(shard).or_default().push(NodeId(id)),
+                Duty::Log { .. } | Duty::Gateway => {}
+            }
+        }
+        let units = programs.into_values().chain(shards.into_values()).collect();
+        Health { units, nodes: layout.nodes.iter().map(|_| None).collect() }
+    }
+
+    /// Takes a report from a node that lags by so much.
+    pub(super) fn hear(&mut self, now: Moment, node: NodeId, report: Report, lag: Duration) {
+        let before = self.fresh(now, node).map(|heard| heard.strain).unwrap_or_default();
+        let strain = match report.progress {
+            Some(progress) if report.waiting_for.is_none() && lag > LAG_CLEARED => before.after(progress.cut, lag),
+            _ => Strain::default(),
+        };
+        self.nodes[node.0] = Some(Heard { report, at: now, lag, strain });
+    }
+
+    /// The last cut that every unit has reached, but not above `latest`. `None` if a unit has no fresh word of any.
+    pub(super) fn reached(&self, now: Moment, epoch: Epoch, latest: Cut) -> Option<Cut> {
+        let best = |unit: &Vec<NodeId>| self.live(now, unit).filter_map(|heard| heard.needs(epoch)).max();
+        self.units.iter().map(best).fold(Some(latest), Option::min)
+    }
+
+    /// Whether the floor may rise to a cut now: every unit has a live copy, and no live copy needs less.
+    pub(super) fn allows(&self, now: Moment, epoch: Epoch, floor: Cut) -> bool {
+        let least = |unit: &Vec<NodeId>| self.live(now, unit).map(|heard| heard.needs(epoch)).min().flatten();
+        self.units.iter().all(|unit| least(unit) >= Some(floor))
+    }
+
+    /// Whether the best copy of some unit is overwhelmed. One that is silent, or waits for an input, never is.
+    pub(super) fn is_lagging(&self, now: Moment) -> bool {
+        let best = |unit| self.live(now, unit).max_by_key(|heard| heard.report.progress.map(|progress| progress.cut));
+        self.units.iter().any(|unit| best(unit).is_some_and(|heard| heard.strain.overwhelmed))
+    }
+
+    pub(super) fn statuses(&self, now: Moment) -> Vec<Option<NodeStatus>> {
+        let status = |heard: &Heard| NodeStatus { report: heard.report.clone(), age: now - heard.at, lag: heard.lag };
+        self.nodes.iter().map(|heard| heard.as_ref().map(status)).collect()
+    }
+
+    fn live<'a>(&'a self, now: Moment, unit: &'a [NodeId]) -> impl Iterator<Item = &'a Heard> {
+        unit.iter().filter_map(move |&node| self.fresh(now, node))
+    }
+
+    fn fresh(&self, now: Moment, node: NodeId) -> Option<&Heard> {
+        self.nodes[node.0].as_ref().filter(|heard| now - heard.at < FRESH)
+    }
+}
+
+impl Heard {
+    fn needs(&self, epoch: Epoch) -> Option<Cut> {
+        self.report.progress.filter(|progress| progress.epoch == epoch).map(|progress| progress.needs)
+    }
+}
+
+impl Strain {
+    fn after(self, cut: Cut, lag: Duration) -> Strain {
+        if cut == self.cut {
+            return self;
+        }
+        let growing = if lag > self.lag { self.growing + 1 } else { 0 };
+        Strain { cut, lag, growing, overwhelmed: self.overwhelmed || growing > GROWING_REPORTS && lag >= LAG_LIMIT }
+    }
+}

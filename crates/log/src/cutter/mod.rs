@@ -1,0 +1,142 @@
+//! The cutter: hears how far each log and each node has come, and at the cut log's leader proposes the cuts.
+//!
+//! It runs beside all three replicas of the cut log, so that a new leader starts with all that the old one knew. Only
+//! committed entries are ever observed. One cut is proposed at a time, so a slow disk makes cuts fewer and not later.
+//!
+//! A log whose disk was trusted by force shows up with a new generation of terms, and may have used positions again. No
+//! cut is then taken until every log's leader has said where it stands, and the next begins a new epoch.
+
+mod floor;
+mod health;
+mod pace;
+
+pub(crate) use floor::STEPS;
+
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use cutwater_network::{Layout, Network, Producer};
+use cutwater_shell::{Io, Moment, NodeId};
+use cutwater_stream::{Cut, Epoch};
+
+use self::{floor::Floor, health::Health, pace::Pace};
+use crate::{
+    Client, Report, Settings,
+    chain::slot,
+    consensus::generation,
+    machine::{CutEntry, Cuts, Head, Machine, encode_entry},
+    protocol::{Reply, Status},
+    replica::Replica,
+    storage::End,
+};
+
+/// For how long a leader's word on where its log stands will do for the start of an epoch.
+const WORD_LASTS: Duration = Duration::from_secs(1);
+
+pub(crate) struct Cutter {
+    /// Seals cuts in the registry.
+    pub(crate) client: Client<(Epoch, Cut)>,
+    retention: Duration,
+    /// By slot: the furthest head that was heard of, and when its leader last vouched that none is further.
+    observed: Vec<(Head, Option<Moment>)>,
+    health: Health,
+    floor: Option<Floor>,
+    pace: Pace,
+    /// The entry of the last cut that was proposed here.
+    proposed: End,
+}
+
+impl Cutter {
+    pub(crate) fn new(io: &mut dyn Io, network: &Network, layout: &Arc<Layout>, settings: &Settings) -> Self {
+        Cutter {
+            client: Client::new(io, layout.clone()),
+            retention: settings.retention,
+            observed: vec![(Head::default(), None); 1 + network.sources.len()],
+            health: Health::new(layout),
+            floor: None,
+            pace: Pace::new(settings.pace),
+            proposed: End::default(),
+        }
+    }
+
+    /// A replica of a source or of the registry has applied this much, and if it is `established`, leads.
+    pub(crate) fn observe(&mut self, now: Moment, log: Producer, head: Head, established: bool) {
+        let (furthest, vouched) = &mut self.observed[slot(log)];
+        *furthest = head.max(*furthest);
+        *vouched = established.then_some(now).or(*vouched);
+    }
+
+    /// Takes a report from a node that lags by so much.
+    pub(crate) fn hear(&mut self, now: Moment, node: NodeId, report: Report, lag: Duration) {
+        self.health.hear(now, node, report, lag);
+    }
+
+    pub(crate) fn status(&self, now: Moment, replica: &Replica) -> Reply {
+        let Some(Machine::Cuts(Cuts { epoch: Some(epoch), cut, time, floor, lagging, .. })) = replica.machine() else {
+            return Reply::Unknown;
+        };
+        let nodes = self.health.statuses(now);
+        Reply::Status(Box::new(Status {
+            epoch: *epoch,
+            cut: *cut,
+            time: *time,
+            floor: *floor,
+            lagging: *lagging,
+            nodes,
+        }))
+    }
+
+    /// Moves the floor along, and proposes a cut to the cut log's `replica` if one is due. Says when the next is.
+    pub(crate) fn poll(&mut self, io: &mut dyn Io, replica: &mut Replica) -> Moment {
+        let Some(Machine::Cuts(cuts)) = replica.machine() else { return Moment::NEVER };
+        let leads = replica.is_established();
+        if let Some(epoch) = cuts.epoch {
+            self.tend_floor(io, epoch, cuts, leads);
+        }
+        let deadline = self.client.poll(io);
+        if !leads || replica.head().end < self.proposed || !replica.group.takes_proposals() {
+            return deadline;
+        }
+        let moved = self.observed.iter().zip(&cuts.heads).any(|((observed, _), known)| observed > known);
+        let due = self.pace.due(moved);
+        if io.now() < due {
+            return deadline.min(due);
+        }
+        if let Some(entry) = self.next_entry(io, cuts, replica.group.term()) {
+            self.pace.note(io.now());
+            self.proposed = replica.group.propose([encode_entry(&entry)].into_iter());
+        }
+        deadline
+    }
+
+    fn tend_floor(&mut self, io: &mut dyn Io, epoch: Epoch, cuts: &Cuts, leads: bool) {
+        self.floor.take_if(|floor| floor.epoch() != epoch);
+        let floor = self.floor.get_or_insert_with(|| Floor::new(self.retention, epoch));
+        while let Some((sealed, reply)) = self.client.take_reply() {
+            floor.hear(sealed, &reply);
+        }
+        if floor.sample(io.now(), &self.health, cuts.cut) && leads {
+            floor.seal(io, &self.health, &mut self.client, cuts.floor);
+        }
+    }
+
+    /// The next cut, unless it must begin an epoch and cannot yet.
+    fn next_entry(&self, io: &mut dyn Io, cuts: &Cuts, term: u64) -> Option<CutEntry> {
+        let now = io.now();
+        let time = io.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let Some(floor) = &self.floor else {
+            return Some(CutEntry { begins: Some(io.random()), time, ..CutEntry::default() });
+        };
+        let observed = self.observed.iter().map(|&(head, _)| head).enumerate();
+        let heads: Vec<_> = observed.filter(|&(slot, head)| head > cuts.heads[slot]).collect();
+        let renewed = |&(slot, head): &(usize, Head)| generation(head.end.term) > generation(cuts.heads[slot].end.term);
+        if generation(term) > generation(cuts.entry.term) || heads.iter().any(renewed) {
+            let vouched = self.observed.iter().all(|(_, vouched)| vouched.is_some_and(|at| now - at < WORD_LASTS));
+            return vouched.then(|| CutEntry { begins: Some(io.random()), time, heads, ..CutEntry::default() });
+        }
+        let (floor, lagging) = (floor.to_publish(now, &self.health, cuts.floor), self.health.is_lagging(now));
+        Some(CutEntry { begins: None, time, heads, floor, lagging })
+    }
+}

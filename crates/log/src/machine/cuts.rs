@@ -1,0 +1,104 @@
+//! The cut log: each entry is one cut.
+//!
+//! An entry records only what its leader had observed. The cut's number, vector and time are computed here, as the maximum
+//! with the cut before, since a new leader may have heard older positions or have a slower clock.
+
+use cutwater_rows::{Row, Sign, Value};
+use cutwater_stream::{Cut, Epoch, Position};
+use serde::{Deserialize, Serialize};
+
+use super::{Effects, Head};
+use crate::{
+    chain::{HEAD, LAGGING, TIME, numbers},
+    consensus::generation,
+    protocol::Reply,
+    storage::End,
+};
+
+/// An entry of the cut log.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CutEntry {
+    /// If given, the cut is the first of a new epoch, with this nonce, and takes its heads as they are.
+    pub(crate) begins: Option<u64>,
+    /// The leader's clock, in milliseconds since 1970.
+    pub(crate) time: u64,
+    /// The slots of some logs, each with an entry of it that is committed.
+    pub(crate) heads: Vec<(usize, Head)>,
+    /// A floor at which the registry has settled.
+    pub(crate) floor: Cut,
+    pub(crate) lagging: bool,
+}
+
+/// The latest cut.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Cuts {
+    /// `None` until the first entry.
+    pub(crate) epoch: Option<Epoch>,
+    pub(crate) cut: Cut,
+    /// The entry that made it.
+    pub(crate) entry: End,
+    pub(crate) time: u64,
+    pub(crate) heads: Vec<Head>,
+    pub(crate) floor: Cut,
+    pub(crate) lagging: bool,
+}
+
+impl Cuts {
+    pub(super) fn new(slots: usize) -> Self {
+        let (cut, entry, heads) = (Cut(0), End::default(), vec![Head::default(); slots]);
+        Cuts { epoch: None, cut, entry, time: 0, heads, floor: cut, lagging: false }
+    }
+
+    pub(super) fn apply(&mut self, entry: CutEntry, end: End, effects: &mut Effects) -> Reply {
+        self.note_time(effects, Sign::Delete);
+        self.cut = if self.epoch.is_some() { self.cut.next() } else { Cut(0) };
+        if let Some(nonce) = entry.begins {
+            let began = self.epoch.map_or(0, |before| before.began + 1).max(entry.time);
+            (self.epoch, self.floor) = (Some(Epoch { began, nonce }), self.cut);
+        }
+        for (slot, head) in entry.heads {
+            let known = self.heads[slot];
+            let continues = head > known && generation(head.end.term) == generation(known.end.term);
+            if continues || entry.begins.is_some() {
+                self.note_head(effects, Sign::Delete, slot);
+                self.heads[slot] = head;
+                self.note_head(effects, Sign::Insert, slot);
+            }
+        }
+        (self.entry, self.time, self.floor) = (end, self.time.max(entry.time), self.floor.max(entry.floor));
+        self.lagging = entry.lagging;
+        self.note_time(effects, Sign::Insert);
+        Reply::Done
+    }
+
+    pub(super) fn list_rows(&self, rows: &mut Effects) {
+        self.note_time(rows, Sign::Insert);
+        (0..self.heads.len()).for_each(|slot| self.note_head(rows, Sign::Insert, slot));
+    }
+
+    fn note_time(&self, effects: &mut Effects, sign: Sign) {
+        if self.epoch.is_some() {
+            note(effects, TIME, sign, [self.time]);
+        }
+        if self.lagging {
+            note(effects, LAGGING, sign, []);
+        }
+    }
+
+    fn note_head(&self, effects: &mut Effects, sign: Sign, slot: usize) {
+        let Head { end, position } = self.heads[slot];
+        if end.index > 0 {
+            note(effects, HEAD, sign, [slot as u64, position.0, end.term, end.index]);
+        }
+    }
+}
+
+/// The slot and the head in a row of the relation `head`.
+pub(crate) fn head_of(row: Row<'_>) -> (usize, Head) {
+    let [slot, position, term, index] = numbers(row);
+    (slot as usize, Head { end: End { term, index }, position: Position(position) })
+}
+
+fn note<const N: usize>(effects: &mut Effects, relation: usize, sign: Sign, numbers: [u64; N]) {
+    effects.push(relation, sign, Row::from_bytes(&Row::encode(numbers.map(|number| Value::Number(number as i64)))));
+}

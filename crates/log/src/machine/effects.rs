@@ -1,0 +1,94 @@
+//! The rows that entries inserted and deleted, kept until a cut takes them in.
+//!
+//! Entries are applied as soon as they are committed, since the writer waits for its reply. Which cut they belong to is
+//! known only later.
+
+use cutwater_rows::{Changes, ChangesBuilder, Row, Sign};
+
+#[derive(Default)]
+pub(crate) struct Effects {
+    bytes: Vec<u8>,
+    effects: Vec<Effect>,
+    /// How many effects at the front have been taken.
+    taken: usize,
+    entry: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Effect {
+    entry: u64,
+    start: usize,
+    length: u32,
+    relation: u32,
+    sign: Sign,
+}
+
+impl Effects {
+    /// What follows is the doing of the entry with this index.
+    pub(super) fn begin_entry(&mut self, index: u64) {
+        self.entry = index;
+    }
+
+    pub(super) fn push(&mut self, relation: usize, sign: Sign, row: Row<'_>) {
+        let (start, length) = (self.bytes.len(), row.as_bytes().len() as u32);
+        self.effects.push(Effect { entry: self.entry, start, length, relation: relation as u32, sign });
+        self.bytes.extend_from_slice(row.as_bytes());
+    }
+
+    /// Whether the latest entry has had any effect.
+    pub(super) fn entry_had_effect(&self) -> bool {
+        self.effects.last().is_some_and(|effect| effect.entry == self.entry)
+    }
+
+    /// About how many bytes are kept.
+    pub(crate) fn weight(&self) -> usize {
+        let kept = &self.effects[self.taken..];
+        kept.first().map_or(0, |first| self.bytes.len() - first.start + size_of_val(kept))
+    }
+
+    /// Takes the effects of the entries up to an index, and gives what they come to: exact changes, in order.
+    pub(crate) fn take_through(&mut self, index: u64) -> Vec<(usize, Changes)> {
+        let effects = self.effects[self.taken..].iter().take_while(|effect| effect.entry <= index);
+        let mut rows: Vec<_> = effects.map(|effect| ((effect.relation, self.row(effect)), effect.sign)).collect();
+        rows.sort_unstable_by_key(|&(row, _)| row);
+        let mut changes = Vec::new();
+        for rows in rows.chunk_by(|a, b| a.0.0 == b.0.0) {
+            let mut net = ChangesBuilder::default();
+            for same in rows.chunk_by(|a, b| a.0 == b.0) {
+                match same.iter().map(|(_, sign)| sign.count()).sum() {
+                    0 => {}
+                    1 => net.push(Sign::Insert, same[0].0.1),
+                    -1 => net.push(Sign::Delete, same[0].0.1),
+                    count => panic!("a row of a set changed by {count}"),
+                }
+            }
+            changes.push((rows[0].0.0 as usize, net.finish()));
+        }
+        self.drop_through(index);
+        changes
+    }
+
+    /// Forgets the effects of the entries up to an index.
+    pub(crate) fn drop_through(&mut self, index: u64) {
+        self.taken += self.effects[self.taken..].partition_point(|effect| effect.entry <= index);
+        if self.taken > self.effects.len() / 2 {
+            let start = self.effects.get(self.taken).map_or(self.bytes.len(), |first| first.start);
+            // Copied, and not moved down, so that the room that one large transaction needed is given back.
+            self.bytes = self.bytes[start..].to_vec();
+            self.effects =
+                self.effects[self.taken..].iter().map(|&kept| Effect { start: kept.start - start, ..kept }).collect();
+            self.taken = 0;
+        }
+    }
+
+    /// Adds to `rows` the opposite of every effect that is kept.
+    pub(crate) fn undo_in(&self, rows: &mut Effects) {
+        for effect in &self.effects[self.taken..] {
+            rows.push(effect.relation as usize, -effect.sign, self.row(effect));
+        }
+    }
+
+    fn row(&self, effect: &Effect) -> Row<'_> {
+        Row::from_bytes(&self.bytes[effect.start..][..effect.length as usize])
+    }
+}

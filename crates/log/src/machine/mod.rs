@@ -1,0 +1,84 @@
+//! What the entries of each kind of log mean: pure state machines, the same at every replica.
+//!
+//! Applying an entry gives its reply, and notes in [`Effects`] exactly which rows of the log's stream came and went.
+
+mod cuts;
+mod effects;
+mod registry;
+mod rows;
+mod source;
+
+pub(crate) use cuts::{CutEntry, Cuts, head_of};
+pub(crate) use effects::Effects;
+pub(crate) use source::SourceEntry;
+
+use cutwater_network::{Network, Producer};
+use cutwater_stream::Position;
+use serde::{Deserialize, Serialize};
+
+use crate::{protocol::Reply, storage::End};
+
+/// How far a log has come. An entry that changes nothing, such as a repeated write, takes an index but no position.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Head {
+    pub(crate) end: End,
+    pub(crate) position: Position,
+}
+
+/// All that a prefix of a log comes to. A snapshot holds one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct State {
+    pub(crate) head: Head,
+    pub(crate) machine: Machine,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Machine {
+    Source(source::Source),
+    Registry(registry::Registry),
+    Cuts(Cuts),
+}
+
+impl State {
+    /// The state of an empty log.
+    pub(crate) fn new(network: &Network, log: Producer) -> State {
+        let machine = match log {
+            Producer::Source(_) => Machine::Source(source::Source::default()),
+            Producer::Registry => Machine::Registry(registry::Registry::default()),
+            Producer::Cuts => Machine::Cuts(Cuts::new(1 + network.sources.len())),
+            Producer::Program(_) => panic!("a program has no log"),
+        };
+        State { head: Head::default(), machine }
+    }
+
+    /// Applies the next entry.
+    pub(crate) fn apply(&mut self, end: End, data: &[u8], effects: &mut Effects) -> Reply {
+        assert_eq!(end.index, self.head.end.index + 1, "entries are applied in order");
+        self.head.end = end;
+        effects.begin_entry(end.index);
+        match &mut self.machine {
+            _ if data.is_empty() => Reply::Done,
+            Machine::Source(source) => source.apply(decode_entry(data), &mut self.head.position, effects),
+            Machine::Registry(registry) => registry.apply(decode_entry(data), &mut self.head.position, effects),
+            Machine::Cuts(cuts) => cuts.apply(decode_entry(data), end, effects),
+        }
+    }
+
+    /// Notes every row that its stream has, as an insert.
+    pub(crate) fn list_rows(&self, rows: &mut Effects) {
+        match &self.machine {
+            Machine::Source(source) => source.list_rows(rows),
+            Machine::Registry(registry) => registry.list_rows(rows),
+            Machine::Cuts(cuts) => cuts.list_rows(rows),
+        }
+    }
+}
+
+/// The data of an entry.
+pub(crate) fn encode_entry(entry: &impl Serialize) -> bytes::Bytes {
+    postcard::to_stdvec(entry).expect("every entry can be encoded").into()
+}
+
+pub(crate) fn decode_entry<T: serde::de::DeserializeOwned>(data: &[u8]) -> T {
+    postcard::from_bytes(data).expect("an entry that a leader wrote and a checksum kept")
+}

@@ -1,0 +1,233 @@
+//! The registry: every tenant's queries, with their acknowledgements, failures and saved answers.
+//!
+//! An acknowledged cut stays good for as long as its query exists, but the floor must move on. So the cut log first seals
+//! a cut here, after which nothing is acknowledged below it, and waits until the answer of every query that already is has
+//! been saved. Both are entries of this one log, so an acknowledgement is either refused or waited for.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cutwater_network::ViewId;
+use cutwater_rows::{Changes, Row, Sign};
+use cutwater_stream::{Cut, Epoch, Position};
+use serde::{Deserialize, Serialize};
+
+use super::{Effects, rows::RowSet};
+use crate::{
+    protocol::{Command, PAGE_BYTES, QUERIES_PER_TENANT, Query, QueryId, Reply},
+    registry::{About, Fact},
+};
+
+type Cursor = (Epoch, Cut);
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Registry {
+    /// Each tenant's queries, by name.
+    names: BTreeMap<String, BTreeMap<String, QueryId>>,
+    queries: BTreeMap<QueryId, Registered>,
+    seal: Option<Cursor>,
+    /// The acknowledged cursors whose answers would have to be saved, were the floor to pass them.
+    unsaved: BTreeSet<(Cursor, QueryId)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Registered {
+    tenant: String,
+    name: String,
+    text: String,
+    known: Query,
+    saved: RowSet,
+    whole: bool,
+}
+
+impl Registry {
+    /// A command takes a position only if it changes something.
+    pub(super) fn apply(&mut self, command: Command, position: &mut Position, effects: &mut Effects) -> Reply {
+        let reply = match command {
+            Command::Register { tenant, name, text, views } => {
+                self.register(QueryId(position.0 + 1), tenant, name, text, views, effects)
+            }
+            Command::Delete { tenant, name } => self.delete(&tenant, name, effects),
+            Command::Acknowledge { tenant, names, epoch, cut, registry } => {
+                self.acknowledge(&tenant, names, (epoch, cut), registry, effects)
+            }
+            Command::Fail { tenant, id, reason } => self.fail(&tenant, id, reason, effects),
+            Command::Save { tenant, id, cut, rows, total } => self.save(&tenant, id, cut, &rows, total, effects),
+            Command::Seal { epoch, cut } => self.seal((epoch, cut), effects),
+        };
+        position.0 += u64::from(effects.entry_had_effect());
+        reply
+    }
+
+    pub(crate) fn lookup(&self, tenant: &str, names: &[String]) -> Reply {
+        Reply::Found(names.iter().map(|name| self.find(tenant, name).map(|query| query.known.clone())).collect())
+    }
+
+    pub(crate) fn list(&self, tenant: &str, after: Option<String>) -> Reply {
+        use std::ops::Bound::{Excluded, Unbounded};
+        let range = (after.map_or(Unbounded, Excluded), Unbounded);
+        let mut ids = self.names.get(tenant).into_iter().flat_map(|names| names.range(range.clone())).peekable();
+        let (mut queries, mut bytes) = (Vec::new(), 0);
+        while let Some((name, id)) = ids.next_if(|_| bytes < PAGE_BYTES) {
+            bytes += name.len() + self.queries[id].text.len();
+            queries.push((name.clone(), self.queries[id].text.clone()));
+        }
+        Reply::Listed { queries, more: ids.peek().is_some() }
+    }
+
+    pub(super) fn list_rows(&self, rows: &mut Effects) {
+        self.seal.iter().for_each(|&(_, cut)| note(rows, Sign::Insert, Fact::Seal(cut)));
+        self.queries.values().for_each(|query| query.note_all(rows, Sign::Insert));
+    }
+
+    fn find(&self, tenant: &str, name: &str) -> Option<&Registered> {
+        Some(&self.queries[self.names.get(tenant)?.get(name)?])
+    }
+
+    fn register(
+        &mut self,
+        id: QueryId,
+        tenant: String,
+        name: String,
+        text: String,
+        views: Vec<ViewId>,
+        effects: &mut Effects,
+    ) -> Reply {
+        if let Some(query) = self.find(&tenant, &name) {
+            return if query.text == text { Reply::Same(query.known.id) } else { Reply::Conflict };
+        }
+        let names = self.names.entry(tenant.clone()).or_default();
+        if names.len() >= QUERIES_PER_TENANT {
+            return Reply::TooMany;
+        }
+        names.insert(name.clone(), id);
+        let known = Query { id, views, acked: None, failure: None };
+        let query = Registered { tenant, name, text, known, saved: RowSet::default(), whole: false };
+        query.note_all(effects, Sign::Insert);
+        self.queries.insert(id, query);
+        Reply::Created(id)
+    }
+
+    fn delete(&mut self, tenant: &str, name: String, effects: &mut Effects) -> Reply {
+        let Some(id) = self.names.get_mut(tenant).and_then(|names| names.remove(&name)) else {
+            return Reply::NoSuchQuery(name);
+        };
+        if self.names[tenant].is_empty() {
+            self.names.remove(tenant);
+        }
+        self.move_cursor(id, None, effects);
+        self.queries.remove(&id).expect("a query that has a name").note_all(effects, Sign::Delete);
+        Reply::Done
+    }
+
+    fn acknowledge(
+        &mut self,
+        tenant: &str,
+        names: Vec<String>,
+        cursor: Cursor,
+        registry: Position,
+        effects: &mut Effects,
+    ) -> Reply {
+        let mut moving = BTreeSet::new();
+        for name in names {
+            let Some(Registered { known, .. }) = self.find(tenant, &name) else { return Reply::NoSuchQuery(name) };
+            moving.extend((known.acked < Some(cursor)).then_some(known.id));
+        }
+        if moving.last().is_some_and(|newest| Some(cursor) < self.seal || registry < newest.position()) {
+            return Reply::Gone;
+        }
+        moving.into_iter().for_each(|id| self.move_cursor(id, Some(cursor), effects));
+        Reply::Done
+    }
+
+    fn fail(&mut self, tenant: &str, id: QueryId, reason: String, effects: &mut Effects) -> Reply {
+        if let Some(query) = self.queries.get_mut(&id).filter(|query| query.is_live_for(tenant)) {
+            query.note(effects, Sign::Insert, About::Failed(&reason));
+            query.known.failure = Some(reason);
+            let acked = query.known.acked;
+            self.move_cursor(id, acked, effects);
+        }
+        Reply::Done
+    }
+
+    fn save(
+        &mut self,
+        tenant: &str,
+        id: QueryId,
+        cut: Cut,
+        rows: &Changes,
+        total: u64,
+        effects: &mut Effects,
+    ) -> Reply {
+        if let Some(query) = self.queries.get_mut(&id).filter(|query| query.is_live_for(tenant) && !query.whole)
+            && let Some(acked) = query.known.acked.filter(|&acked| acked.1 == cut && Some(acked) < self.seal)
+        {
+            for (_, row) in rows.iter() {
+                if query.saved.change(Sign::Insert, row) {
+                    query.note(effects, Sign::Insert, About::Saved(cut, row));
+                }
+            }
+            if query.saved.len() as u64 == total {
+                query.whole = true;
+                query.note(effects, Sign::Insert, About::Whole(cut));
+                self.unsaved.remove(&(acked, id));
+            }
+        }
+        Reply::Done
+    }
+
+    fn seal(&mut self, cursor: Cursor, effects: &mut Effects) -> Reply {
+        let (epoch, cut) = cursor;
+        if self.seal.is_none_or(|(sealed, _)| sealed < epoch) {
+            let outdated = |query: &&Registered| query.known.acked.is_some_and(|(acked, _)| acked < epoch);
+            let ids: Vec<_> = self.queries.values().filter(outdated).map(|query| query.known.id).collect();
+            ids.into_iter().for_each(|id| self.move_cursor(id, None, effects));
+        }
+        if self.seal < Some(cursor) {
+            self.seal.replace(cursor).iter().for_each(|&(_, old)| note(effects, Sign::Delete, Fact::Seal(old)));
+            note(effects, Sign::Insert, Fact::Seal(cut));
+        }
+        Reply::Sealed { settled: self.unsaved.first().is_none_or(|&(acked, _)| acked >= cursor) }
+    }
+
+    /// Sets a query's acknowledged cursor, and drops what was saved for the old one.
+    fn move_cursor(&mut self, id: QueryId, cursor: Option<Cursor>, effects: &mut Effects) {
+        let query = self.queries.get_mut(&id).expect("a query that exists");
+        query.note_cursor(effects, Sign::Delete);
+        if let Some(old) = std::mem::replace(&mut query.known.acked, cursor) {
+            self.unsaved.remove(&(old, id));
+        }
+        (query.saved, query.whole) = (RowSet::default(), false);
+        query.note_cursor(effects, Sign::Insert);
+        self.unsaved.extend(cursor.filter(|_| query.known.failure.is_none()).map(|cursor| (cursor, id)));
+    }
+}
+
+impl Registered {
+    fn is_live_for(&self, tenant: &str) -> bool {
+        self.tenant == tenant && self.known.failure.is_none()
+    }
+
+    fn note_all(&self, effects: &mut Effects, sign: Sign) {
+        self.note(effects, sign, About::Registered { name: &self.name, text: &self.text });
+        self.known.failure.iter().for_each(|reason| self.note(effects, sign, About::Failed(reason)));
+        self.note_cursor(effects, sign);
+    }
+
+    fn note_cursor(&self, effects: &mut Effects, sign: Sign) {
+        let Some((epoch, cut)) = self.known.acked else { return };
+        self.note(effects, sign, About::Acked(epoch, cut));
+        self.saved.iter().for_each(|row| self.note(effects, sign, About::Saved(cut, row)));
+        if self.whole {
+            self.note(effects, sign, About::Whole(cut));
+        }
+    }
+
+    fn note(&self, effects: &mut Effects, sign: Sign, about: About<'_>) {
+        note(effects, sign, Fact::Query { tenant: &self.tenant, id: self.known.id, about });
+    }
+}
+
+fn note(effects: &mut Effects, sign: Sign, fact: Fact<'_>) {
+    let (relation, row) = fact.encode();
+    effects.push(relation, sign, Row::from_bytes(&row));
+}

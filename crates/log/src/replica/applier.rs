@@ -1,0 +1,81 @@
+//! Turns committed entries into replies, and their effects into the deltas of cuts.
+//!
+//! This is all computation and no I/O, so a large task can take the applier with it to another thread.
+
+use cutwater_stream::{Cut, Delta, Epoch};
+
+use super::marks::Mark;
+use crate::{
+    machine::{Effects, Head, Machine, State},
+    protocol::Reply,
+    storage::Run,
+};
+
+pub(super) struct Applier {
+    pub(super) state: State,
+    /// Those of the entries after `settled`.
+    pub(super) effects: Effects,
+    /// The index up to which entries are in the stream, or in its snapshot to be.
+    pub(super) settled: u64,
+}
+
+/// Some entries to apply, and what can then be published.
+pub(super) struct Task {
+    pub(super) run: Run,
+    /// The stream has no use for the effects of the entries up to this index.
+    pub(super) passed: u64,
+    pub(super) publication: Option<Publication>,
+}
+
+pub(super) struct Publication {
+    pub(super) epoch: Epoch,
+    /// If given, the stream begins with a snapshot at this cut, which ends at `passed`.
+    pub(super) begin: Option<Cut>,
+    /// The cuts to append.
+    pub(super) marks: Vec<Mark>,
+}
+
+#[derive(Default)]
+pub(super) struct Outcome {
+    /// For each entry, the log's head after it, and the reply.
+    pub(super) replies: Vec<(Head, Reply)>,
+    /// The cuts that the entries made, if this is the cut log.
+    pub(super) taken: Vec<(Epoch, Mark)>,
+    pub(super) snapshot: Option<(Epoch, Delta)>,
+    pub(super) deltas: Vec<Delta>,
+}
+
+impl Applier {
+    pub(super) fn new(state: State) -> Self {
+        Applier { settled: state.head.end.index, effects: Effects::default(), state }
+    }
+
+    pub(super) fn run(&mut self, task: Task) -> Outcome {
+        let mut outcome = Outcome::default();
+        for (end, data) in task.run.iter() {
+            let reply = self.state.apply(end, data, &mut self.effects);
+            outcome.replies.push((self.state.head, reply));
+            outcome.taken.extend(self.latest_cut().filter(|(_, mark)| mark.head.end == end));
+        }
+        self.settled = self.settled.max(task.passed.min(self.state.head.end.index));
+        self.effects.drop_through(self.settled);
+        let Some(Publication { epoch, begin, marks }) = task.publication else { return outcome };
+        if let Some(cut) = begin {
+            let mut rows = Effects::default();
+            self.state.list_rows(&mut rows);
+            self.effects.undo_in(&mut rows);
+            outcome.snapshot = Some((epoch, Delta { cut, changes: rows.take_through(u64::MAX) }));
+        }
+        for Mark { cut, head } in marks {
+            self.settled = self.settled.max(head.end.index);
+            outcome.deltas.push(Delta { cut, changes: self.effects.take_through(head.end.index) });
+        }
+        outcome
+    }
+
+    /// If this is the cut log, its latest cut.
+    pub(super) fn latest_cut(&self) -> Option<(Epoch, Mark)> {
+        let Machine::Cuts(cuts) = &self.state.machine else { return None };
+        Some((cuts.epoch?, Mark { cut: cuts.cut, head: Head { end: cuts.entry, ..Head::default() } }))
+    }
+}

@@ -1,0 +1,65 @@
+//! Moves a log's snapshot up to the floor, on another thread.
+//!
+//! The live state is far ahead of the floor, so the new snapshot is the old one with the entries since replayed. A
+//! snapshot of the current rows would be cheaper, but replacing three replicas in turn would then lose the history.
+
+use std::io;
+
+use cutwater_shell::{Io, Job};
+
+use crate::{
+    machine::{Effects, Head, State},
+    storage::{Block, Snapshot, Store},
+};
+
+/// A snapshot is written anew only to save more than this part of its size.
+const WORTH_COMPACTING: u64 = 8;
+
+pub(super) struct Compaction {
+    head: Head,
+    snapshot: Snapshot,
+    job: Job<io::Result<()>>,
+}
+
+impl Compaction {
+    /// Starts on the snapshot at a committed head, if that is worth it. `empty` is the state of an empty log.
+    pub(super) fn start(io: &mut dyn Io, store: &mut Store, empty: State, head: Head) -> io::Result<Option<Self>> {
+        let (old, blocks) = (store.snapshot().cloned(), store.blocks_through(head.end.index)?);
+        let saved: u64 = blocks.iter().map(|block| block.length as u64).sum();
+        if saved * WORTH_COMPACTING < old.as_ref().map_or(0, Snapshot::size) {
+            return Ok(None);
+        }
+        let snapshot = Snapshot::create(&store.folder, head.end.index, io.random())?;
+        let draft = snapshot.clone();
+        let job = Job::start(io, move || {
+            let state = replay(old.map_or(Ok(empty), |old| old.read())?, &blocks, head.end.index)?;
+            assert_eq!(state.head, head, "a replay ends where the cut says");
+            draft.write(&state)?;
+            draft.sync()
+        });
+        Ok(Some(Compaction { head, snapshot, job }))
+    }
+
+    /// Whether the snapshot is durable. It says so once.
+    pub(super) fn finished(&mut self) -> io::Result<bool> {
+        Ok(self.job.finished().transpose()?.is_some())
+    }
+
+    /// Starts the log at the new snapshot and returns its head, unless a later one has come from the leader meanwhile.
+    pub(super) fn adopt(self, store: &mut Store) -> io::Result<Option<Head>> {
+        if store.base() >= self.head.end {
+            return self.snapshot.remove().map(|()| None);
+        }
+        store.rebase(self.snapshot, self.head.end).map(|()| Some(self.head))
+    }
+}
+
+fn replay(mut state: State, blocks: &[Block], through: u64) -> io::Result<State> {
+    for block in blocks {
+        let mut effects = Effects::default();
+        for (end, data) in block.read()?.between(state.head.end.index, through).iter() {
+            state.apply(end, data, &mut effects);
+        }
+    }
+    Ok(state)
+}

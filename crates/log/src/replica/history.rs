@@ -1,0 +1,54 @@
+//! Reads a source's transactions back by position.
+//!
+//! A position is an index less the entries that took none: a new leader's first, a retry, a conflict. Those are few, so
+//! they are what is remembered.
+
+use std::{collections::VecDeque, io};
+
+use cutwater_stream::Position;
+
+use crate::{
+    machine::{Head, SourceEntry, decode_entry},
+    protocol::{PAGE_BYTES, Reply},
+    storage::Store,
+};
+
+pub(super) struct History {
+    /// The head of the snapshot, and then the head after each entry that took no position.
+    gaps: VecDeque<Head>,
+    pub(super) head: Head,
+}
+
+impl History {
+    pub(super) fn new(base: Head) -> Self {
+        History { gaps: VecDeque::from([base]), head: base }
+    }
+
+    /// The next entry has been applied.
+    pub(super) fn extend(&mut self, head: Head) {
+        if head.position == self.head.position {
+            self.gaps.push_back(head);
+        }
+        self.head = head;
+    }
+
+    /// The log now starts at a later snapshot.
+    pub(super) fn rebase(&mut self, base: Head) {
+        while self.gaps.pop_front_if(|gap| *gap <= base).is_some() {}
+        self.gaps.push_front(base);
+    }
+
+    pub(super) fn read(&self, store: &Store, after: Position, limit: usize) -> io::Result<Reply> {
+        if after >= self.head.position {
+            return Ok(Reply::Transactions(Vec::new()));
+        }
+        let Some(gap) = self.gaps.partition_point(|gap| gap.position <= after).checked_sub(1) else {
+            return Ok(Reply::Gone);
+        };
+        let start = self.gaps[gap].end.index + (after.0 - self.gaps[gap].position.0);
+        let run = store.read(start, self.head.end.index, PAGE_BYTES)?;
+        let written = run.iter().filter(|(end, _)| self.gaps.binary_search_by_key(end, |gap| gap.end).is_err());
+        let transactions = written.take(limit).map(|(_, data)| decode_entry::<SourceEntry>(data).transaction);
+        Ok(Reply::Transactions(transactions.collect()))
+    }
+}

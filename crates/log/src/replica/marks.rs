@@ -1,0 +1,90 @@
+//! Where each cut ends in one log, from the floor on.
+
+use std::collections::VecDeque;
+
+use cutwater_stream::{Cut, Epoch};
+
+use crate::machine::Head;
+
+/// Marks below the floor are kept for a stream that has yet to pass them, but only while there are fewer than this.
+const MARKS_KEPT: usize = 1 << 18;
+
+/// A cut, and the last entry of the log that it holds.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Mark {
+    pub(super) cut: Cut,
+    pub(super) head: Head,
+}
+
+pub(crate) struct Marks {
+    pub(super) epoch: Epoch,
+    /// The latest cut that is known.
+    pub(super) upper: Cut,
+    floor: Cut,
+    /// Never empty. A cut that is not listed ends where the one before it does.
+    moves: VecDeque<Mark>,
+}
+
+/// The cut from which a stream is to go on.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Anchor {
+    pub(super) mark: Mark,
+    /// Whether the stream must first begin afresh, with a snapshot there.
+    pub(super) afresh: bool,
+}
+
+impl Marks {
+    /// Marks that start at a cut which is not above the floor.
+    pub(crate) fn new(epoch: Epoch, cut: Cut, head: Head) -> Self {
+        Marks { epoch, upper: cut, floor: cut, moves: VecDeque::from([Mark { cut, head }]) }
+    }
+
+    /// There is a later cut, which ends here.
+    pub(crate) fn extend(&mut self, cut: Cut, head: Head) {
+        self.upper = cut;
+        if self.moves.back().is_some_and(|last| last.head != head) {
+            self.moves.push_back(Mark { cut, head });
+        }
+    }
+
+    /// Takes note of the floor, unless it is a cut that is yet to be heard of.
+    pub(crate) fn raise_floor(&mut self, floor: Cut) {
+        if floor <= self.upper {
+            self.floor = self.floor.max(floor);
+        }
+    }
+
+    pub(super) fn floor(&self) -> Mark {
+        self.at(self.floor)
+    }
+
+    /// Where a stream that has come as far as `published` goes on, if the effects of all entries after the index
+    /// `settled` are at hand. `None` if this replica's snapshot is ahead of the floor that is known here.
+    pub(super) fn anchor(&self, published: Option<(Epoch, Cut)>, settled: u64) -> Option<Anchor> {
+        if published >= Some((self.epoch, self.upper)) {
+            return Some(Anchor { mark: self.at(self.upper), afresh: false });
+        }
+        let reached = published.filter(|&published| published >= (self.epoch, self.moves[0].cut));
+        let onward = reached.map(|(_, cut)| Anchor { mark: self.at(cut), afresh: false });
+        let afresh = Anchor { mark: self.floor(), afresh: true };
+        onward.into_iter().chain([afresh]).find(|anchor| anchor.mark.head.end.index >= settled)
+    }
+
+    /// The later cuts at which the log has moved.
+    pub(super) fn after(&self, cut: Cut) -> impl Iterator<Item = Mark> {
+        self.moves.range(self.moves.partition_point(|mark| mark.cut <= cut)..).copied()
+    }
+
+    /// Forgets what lies below the floor, as far as the stream has passed it.
+    pub(super) fn trim(&mut self, published: Option<(Epoch, Cut)>) {
+        let needed = published.filter(|&(epoch, _)| epoch == self.epoch && self.moves.len() < MARKS_KEPT);
+        let kept = needed.map_or(self.floor, |(_, cut)| cut.min(self.floor));
+        while self.moves.get(1).is_some_and(|next| next.cut <= kept) {
+            self.moves.pop_front();
+        }
+    }
+
+    fn at(&self, cut: Cut) -> Mark {
+        Mark { cut, head: self.moves[self.moves.partition_point(|mark| mark.cut <= cut) - 1].head }
+    }
+}

@@ -1,0 +1,332 @@
+//! One replica of one log: its Raft group, its state machine, its requests and its stream.
+//!
+//! ```text
+//!   requests ─▶ group ─▶ committed entries ─▶ applier ─▶ replies
+//!                                                │ effects
+//!   the cut log ─▶ marks ───────────────────────▶ deltas ─▶ stream
+//! ```
+//!
+//! A cut names the log's last entry by term and index, and is published only by a replica that has that very entry: a
+//! deposed leader holds other rows at the same positions. A cut at which the log has not moved needs nothing of it, so a
+//! log without a leader stalls nobody.
+
+mod applier;
+mod compaction;
+mod history;
+mod marks;
+mod requests;
+
+pub(crate) use marks::Marks;
+pub(crate) use requests::Asker;
+
+use std::io;
+
+use cutwater_network::{Network, Producer};
+use cutwater_shell::{Io, Job, Stop};
+use cutwater_stream::{Cut, Epoch, Outlet, Position};
+
+use self::{
+    applier::{Applier, Outcome, Publication, Task},
+    compaction::Compaction,
+    history::History,
+    marks::{Anchor, Mark},
+    requests::Requests,
+};
+use crate::{
+    Point,
+    consensus::{Group, generation},
+    machine::{Head, Machine, SourceEntry, State, encode_entry},
+    protocol::{Reply, Request},
+};
+
+/// A task takes entries until they come to this size.
+const TASK_BYTES: usize = 1 << 20;
+/// A task that is larger than this runs on another thread.
+const INLINE_BYTES: usize = 128 << 10;
+/// While the effects that wait for a cut come to this size, no entry is applied beyond the next cut.
+const EFFECTS_BYTES: usize = 16 << 20;
+/// A replica with more committed entries than this to apply is replaying, and does not stand for election.
+const BACKLOG_ENTRIES: u64 = 8192;
+
+pub(crate) struct Replica {
+    pub(crate) log: Producer,
+    pub(crate) group: Group,
+    /// `None` until a cut has been heard of.
+    marks: Option<Marks>,
+    work: Work,
+    history: History,
+    requests: Requests,
+    /// The commit index as of when there was last nothing to do; `None` if there may be something.
+    rested: Option<u64>,
+    compaction: Option<Compaction>,
+    /// The index at the last floor for which compaction was considered.
+    considered: u64,
+}
+
+enum Work {
+    Here(Box<Applier>),
+    Away(Job<(Box<Applier>, Outcome)>),
+    /// Only while the one becomes the other.
+    Leaving,
+}
+
+impl Replica {
+    /// A replica whose state is that of its group's snapshot.
+    pub(crate) fn new(log: Producer, group: Group, state: State) -> Self {
+        let mut replica = Replica {
+            log,
+            group,
+            marks: None,
+            work: Work::Leaving,
+            history: History::new(state.head),
+            requests: Requests::default(),
+            rested: None,
+            compaction: None,
+            considered: 0,
+        };
+        replica.start_from(state);
+        replica
+    }
+
+    /// The last entry that has been applied.
+    pub(crate) fn head(&self) -> Head {
+        self.history.head
+    }
+
+    /// The state, unless it is on another thread.
+    pub(crate) fn machine(&self) -> Option<&Machine> {
+        let Work::Here(applier) = &self.work else { return None };
+        Some(&applier.state.machine)
+    }
+
+    /// The term for which it takes requests, if it leads.
+    pub(crate) fn serves(&self) -> Option<u64> {
+        self.requests.term
+    }
+
+    /// Whether it leads, and has applied all that earlier leaders committed.
+    pub(crate) fn is_established(&self) -> bool {
+        self.group.leads() == Some(self.head().end.term)
+    }
+
+    pub(crate) fn is_replaying(&self) -> bool {
+        self.group.committed() - self.head().end.index > BACKLOG_ENTRIES
+    }
+
+    /// Whether it is replaying on another thread.
+    pub(crate) fn uses_a_thread(&self) -> bool {
+        matches!(self.work, Work::Away(_)) && self.is_replaying()
+    }
+
+    /// The size of the requests that it has yet to answer.
+    pub(crate) fn bytes_in_flight(&self) -> usize {
+        self.requests.bytes()
+    }
+
+    /// The marks, for the cut log's news.
+    pub(crate) fn marks_mut(&mut self) -> &mut Option<Marks> {
+        self.rested = None;
+        &mut self.marks
+    }
+
+    /// Takes a request for the term in which it [serves](Replica::serves). `latest` is the latest cut that is known.
+    pub(crate) fn take(&mut self, io: &mut dyn Io, asker: Asker, request: Request, latest: Option<&Point>) {
+        match request {
+            Request::Write { transaction, .. } => {
+                let follows = transaction.follows.clone();
+                let floor = self.marks.as_ref().map_or(Position(0), |marks| marks.floor().head.position);
+                self.requests.write(io, asker, encode_entry(&SourceEntry { transaction, floor }), follows, latest);
+            }
+            Request::Change(command) => self.requests.write(io, asker, encode_entry(&command), Vec::new(), latest),
+            read => self.requests.read(io, asker, read),
+        }
+    }
+
+    /// Looks again at the writes that wait for the positions that they follow.
+    pub(crate) fn review(&mut self, io: &mut dyn Io, latest: Option<&Point>) {
+        self.requests.review(io, latest);
+    }
+
+    /// Proposes the requests that are ready.
+    pub(crate) fn submit(&mut self, io: &mut dyn Io) {
+        self.requests.submit(io, &mut self.group);
+    }
+
+    /// Applies, answers and publishes what it can; a replay only if it is given a `thread`. Call it after the group has
+    /// been driven. Returns whether there may be more to do at once.
+    pub(crate) fn advance(&mut self, io: &mut dyn Io, outlet: &mut Outlet, thread: bool) -> Result<bool, Stop> {
+        if let Some(state) = self.group.install()? {
+            self.requests.applied(io, state.head.end, Reply::Unknown);
+            self.start_from(state);
+            return Ok(true);
+        }
+        if let Work::Away(job) = &mut self.work {
+            let Some((applier, outcome)) = job.finished() else { return Ok(false) };
+            self.work = Work::Here(applier);
+            self.conclude(io, outlet, outcome)?;
+        }
+        self.answer_reads(io)?;
+        if self.rested == Some(self.group.committed()) || self.is_replaying() && !thread {
+            return Ok(false);
+        }
+        let Some((task, weight)) = self.plan(outlet)? else {
+            self.rest(outlet)?;
+            return Ok(false);
+        };
+        let Work::Here(mut applier) = std::mem::replace(&mut self.work, Work::Leaving) else { panic!("no applier") };
+        if weight > INLINE_BYTES {
+            self.work = Work::Away(Job::start(io, move || {
+                let outcome = applier.run(task);
+                (applier, outcome)
+            }));
+            return Ok(false);
+        }
+        let outcome = applier.run(task);
+        self.work = Work::Here(applier);
+        self.conclude(io, outlet, outcome)?;
+        Ok(true)
+    }
+
+    /// Starts moving the snapshot up to the floor, if that is due, and returns whether it has.
+    pub(crate) fn begin_compacting(&mut self, io: &mut dyn Io, network: &Network) -> io::Result<bool> {
+        let Some(head) = self.marks.as_ref().map(|marks| marks.floor().head) else { return Ok(false) };
+        let Work::Here(applier) = &self.work else { return Ok(false) };
+        let is_new = head.end.index > self.considered.max(self.group.store().base().index);
+        if is_new && head.end.index <= applier.settled && !self.group.is_lending() && self.group.confirm(head.end) {
+            self.considered = head.end.index;
+            self.compaction = Compaction::start(io, self.group.store_mut(), State::new(network, self.log), head)?;
+        }
+        Ok(self.compaction.is_some())
+    }
+
+    pub(crate) fn is_compacting(&self) -> bool {
+        self.compaction.is_some()
+    }
+
+    /// Adopts the new snapshot if it is ready, and returns whether one is still being made.
+    pub(crate) fn go_on_compacting(&mut self) -> io::Result<bool> {
+        if self.compaction.as_mut().map_or(Ok(false), Compaction::finished)?
+            && let Some(compaction) = self.compaction.take()
+            && let Some(base) = compaction.adopt(self.group.store_mut())?
+        {
+            self.history.rebase(base);
+        }
+        Ok(self.compaction.is_some())
+    }
+
+    fn start_from(&mut self, state: State) {
+        let applier = Box::new(Applier::new(state));
+        if let Some((epoch, mark)) = applier.latest_cut() {
+            self.marks = Some(Marks::new(epoch, mark.cut, mark.head));
+        }
+        (self.history, self.work, self.rested) = (History::new(applier.state.head), Work::Here(applier), None);
+    }
+
+    fn published(&self, outlet: &Outlet) -> Option<(Epoch, Cut)> {
+        outlet.stream(self.log).extent().map(|extent| (extent.epoch, extent.upper))
+    }
+
+    /// The next task, if there is any, and about how many bytes it will go through.
+    fn plan(&mut self, outlet: &Outlet) -> io::Result<Option<(Task, usize)>> {
+        let Work::Here(applier) = &self.work else { return Ok(None) };
+        let (published, applied) = (self.published(outlet), self.head().end);
+        let anchor = self.marks.as_ref().and_then(|marks| marks.anchor(published, applier.settled));
+        let anchor = anchor.filter(|anchor| self.group.confirm(anchor.mark.head.end));
+        let passed = anchor.map_or(0, |anchor| anchor.mark.head.end.index);
+        let later = self.marks.iter().zip(anchor).flat_map(|(marks, anchor)| marks.after(anchor.mark.cut));
+        let named: Vec<_> =
+            later.take(BACKLOG_ENTRIES as usize).take_while(|mark| self.group.confirm(mark.head.end)).collect();
+
+        // No cut of a new generation comes until its leader has applied all, so there the limit would wait for ever.
+        let renewing = generation(self.group.term()) > generation(applied.term);
+        let through = match named.first() {
+            _ if renewing || applier.effects.weight() < EFFECTS_BYTES => self.group.committed(),
+            next => next.map_or(passed, |mark| mark.head.end.index),
+        };
+        let run = self.group.store().read(applied.index, through, TASK_BYTES)?;
+        let reach = run.end().index;
+        let publication = self.marks.as_ref().zip(anchor.filter(|anchor| !anchor.afresh || passed <= reach));
+        let publication = publication.and_then(|(marks, anchor)| publishable(marks, anchor, published, named, reach));
+        let weight = match &publication {
+            None if run.entries.is_empty() && passed.min(reach) <= applier.settled => return Ok(None),
+            None => run.weight(),
+            Some(Publication { begin: None, .. }) => run.weight() + applier.effects.weight(),
+            Some(Publication { begin: Some(_), .. }) => usize::MAX,
+        };
+        Ok(Some((Task { run, passed, publication }, weight)))
+    }
+
+    fn conclude(&mut self, io: &mut dyn Io, outlet: &mut Outlet, outcome: Outcome) -> Result<(), Stop> {
+        for (head, reply) in outcome.replies {
+            self.history.extend(head);
+            self.requests.applied(io, head.end, reply);
+        }
+        for (epoch, Mark { cut, head }) in outcome.taken {
+            match &mut self.marks {
+                Some(marks) if marks.epoch == epoch => marks.extend(cut, head),
+                marks => *marks = Some(Marks::new(epoch, cut, head)),
+            }
+        }
+        if let Some(Machine::Cuts(cuts)) = self.machine() {
+            let floor = cuts.floor;
+            self.marks.iter_mut().for_each(|marks| marks.raise_floor(floor));
+        }
+        if let Some((epoch, snapshot)) = outcome.snapshot {
+            outlet.stream_mut(self.log).begin(io, epoch, snapshot)?;
+        }
+        for delta in outcome.deltas {
+            outlet.stream_mut(self.log).append(delta)?;
+        }
+        Ok(())
+    }
+
+    /// Tidies up, once all that can be done has been.
+    fn rest(&mut self, outlet: &mut Outlet) -> Result<(), Stop> {
+        let (published, committed) = (self.published(outlet), self.group.committed());
+        // A cut may name entries that are still on their way, and their coming does not move the commit index.
+        let waits = self.marks.as_ref().is_some_and(|marks| published < Some((marks.epoch, marks.upper)));
+        self.rested = (!waits).then_some(committed);
+        self.group.store_mut().shorten_tail(committed)?;
+        let Some(marks) = &mut self.marks else { return Ok(()) };
+        marks.trim(published);
+        let floor = marks.floor().cut;
+        if published.is_some_and(|(epoch, upper)| epoch == marks.epoch && floor <= upper) {
+            outlet.stream_mut(self.log).raise_floor(floor)?;
+        }
+        Ok(())
+    }
+
+    fn answer_reads(&mut self, io: &mut dyn Io) -> io::Result<()> {
+        while let Some((asker, request)) = self.requests.next_read(self.head().end.index) {
+            let reply = match (request, self.machine()) {
+                (Request::Read { after, limit, .. }, _) => self.history.read(self.group.store(), after, limit)?,
+                (Request::Lookup { tenant, names }, Some(Machine::Registry(registry))) => {
+                    registry.lookup(&tenant, &names)
+                }
+                (Request::List { tenant, after }, Some(Machine::Registry(registry))) => registry.list(&tenant, after),
+                (request, _) => panic!("{:?} cannot answer {request:?}", self.log),
+            };
+            asker.reply(io, reply);
+        }
+        Ok(())
+    }
+}
+
+/// What can be published from an anchor on, given the later cuts whose entries are `named` and an index to be reached.
+fn publishable(
+    marks: &Marks,
+    anchor: Anchor,
+    published: Option<(Epoch, Cut)>,
+    mut named: Vec<Mark>,
+    reach: u64,
+) -> Option<Publication> {
+    named.truncate(named.partition_point(|mark| mark.head.end.index <= reach));
+    let last = named.last().copied().unwrap_or(anchor.mark);
+    let quiet_until = marks.after(last.cut).next().map_or(marks.upper, |next| next.cut.previous());
+    if quiet_until > last.cut && last.head.end.index <= reach {
+        named.push(Mark { cut: quiet_until, ..last });
+    }
+    let begin = anchor.afresh.then_some(anchor.mark.cut);
+    let news = begin.is_some() || named.last().is_some_and(|last| published < Some((marks.epoch, last.cut)));
+    news.then_some(Publication { epoch: marks.epoch, begin, marks: named })
+}

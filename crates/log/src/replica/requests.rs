@@ -1,0 +1,185 @@
+//! The requests that a leader has taken and not yet answered.
+//!
+//! A write waits for the positions that it follows, is proposed, and is answered when its entry is applied. A read waits
+//! until a majority has confirmed that this replica still leads, and all that was then committed has been applied.
+//! A request is handed back as [`Notice::Deposed`] only when it is certain never to take effect.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use cutwater_network::SourceId;
+use cutwater_shell::{Io, Link, Moment};
+use cutwater_stream::Position;
+
+use crate::{
+    Point,
+    consensus::Group,
+    protocol::{FOLLOWS_PATIENCE, Overload, Reply, Request},
+    storage::End,
+    wire::Notice,
+};
+
+/// A log refuses requests while it has this many bytes of them unanswered.
+const IN_FLIGHT_BYTES: usize = 128 << 20;
+/// What a request counts for beyond its entry.
+const REQUEST_BYTES: usize = 512;
+
+/// Where a reply goes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Asker {
+    pub(crate) link: Link,
+    pub(crate) id: u64,
+}
+
+impl Asker {
+    pub(crate) fn reply(self, io: &mut dyn Io, reply: Reply) {
+        io.send(self.link, &Notice::Reply { id: self.id, reply });
+    }
+
+    pub(crate) fn turn_away(self, io: &mut dyn Io) {
+        io.send(self.link, &Notice::Deposed { id: self.id });
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Requests {
+    /// The term for which requests are taken, if any.
+    pub(super) term: Option<u64>,
+    bytes: usize,
+    following: Vec<Following>,
+    queued: Vec<(Asker, Bytes)>,
+    /// By index and term, each with the size of its entry.
+    proposed: BTreeMap<(u64, u64), (Asker, usize)>,
+    applied_term: u64,
+    /// In the order of their rounds. Those of the round `self.round` have yet to be asked for.
+    reads: VecDeque<Read>,
+    round: u64,
+    /// The rounds that have been confirmed, each with the index that it must see.
+    confirmed: VecDeque<(u64, u64)>,
+}
+
+struct Following {
+    asker: Asker,
+    entry: Bytes,
+    follows: Vec<(SourceId, Position)>,
+    deadline: Moment,
+}
+
+struct Read {
+    round: u64,
+    asker: Asker,
+    request: Request,
+}
+
+impl Requests {
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Takes an entry, to be proposed once `latest` holds what it follows.
+    pub(super) fn write(
+        &mut self,
+        io: &mut dyn Io,
+        asker: Asker,
+        entry: Bytes,
+        follows: Vec<(SourceId, Position)>,
+        latest: Option<&Point>,
+    ) {
+        if !self.admit(io, asker, entry.len()) {
+            return;
+        }
+        if follows.is_empty() || latest.is_some_and(|latest| latest.holds(&follows)) {
+            self.queued.push((asker, entry));
+        } else {
+            self.following.push(Following { asker, entry, follows, deadline: io.now() + FOLLOWS_PATIENCE });
+        }
+    }
+
+    pub(super) fn read(&mut self, io: &mut dyn Io, asker: Asker, request: Request) {
+        if self.admit(io, asker, 0) {
+            self.reads.push_back(Read { round: self.round, asker, request });
+        }
+    }
+
+    /// Lets go the writes whose positions a committed cut holds, and refuses those that have waited too long.
+    pub(super) fn review(&mut self, io: &mut dyn Io, latest: Option<&Point>) {
+        for write in std::mem::take(&mut self.following) {
+            if latest.is_some_and(|latest| latest.holds(&write.follows)) {
+                self.queued.push((write.asker, write.entry));
+            } else if io.now() >= write.deadline {
+                self.bytes -= REQUEST_BYTES + write.entry.len();
+                write.asker.reply(io, Reply::TimedOut);
+            } else {
+                self.following.push(write);
+            }
+        }
+    }
+
+    /// Gives the group what is ready for it, or if it no longer leads in that term, hands all of that back.
+    pub(super) fn submit(&mut self, io: &mut dyn Io, group: &mut Group) {
+        if self.term != group.leads() {
+            self.term = group.leads();
+            self.resign(io);
+        }
+        if !self.queued.is_empty() && group.takes_proposals() {
+            let first = group.propose(self.queued.iter().map(|(_, entry)| entry.clone()));
+            for (index, (asker, entry)) in (first.index..).zip(self.queued.drain(..)) {
+                self.proposed.insert((index, first.term), (asker, entry.len()));
+            }
+        }
+        if self.reads.back().is_some_and(|read| read.round == self.round) && group.begin_read(self.round) {
+            self.round += 1;
+        }
+        self.confirmed.extend(group.confirmed_read());
+    }
+
+    /// An entry has been applied, or with `Reply::Unknown`, a snapshot that ends in it.
+    pub(super) fn applied(&mut self, io: &mut dyn Io, end: End, reply: Reply) {
+        if let Some((asker, size)) = self.proposed.remove(&(end.index, end.term)) {
+            self.bytes -= REQUEST_BYTES + size;
+            asker.reply(io, reply);
+        }
+        let passed = self.proposed.first_key_value().is_some_and(|(&(index, _), _)| index <= end.index);
+        if passed || std::mem::replace(&mut self.applied_term, end.term) < end.term {
+            // Terms never fall along a log, so no entry of an earlier term can come after this one.
+            let lost = |&(index, term): &(u64, u64), _: &mut _| index <= end.index || term < end.term;
+            for ((index, _), (asker, size)) in self.proposed.extract_if(.., lost) {
+                self.bytes -= REQUEST_BYTES + size;
+                if index < end.index { asker.reply(io, Reply::Unknown) } else { asker.turn_away(io) }
+            }
+        }
+    }
+
+    /// The next read that the state at this index may answer.
+    pub(super) fn next_read(&mut self, applied: u64) -> Option<(Asker, Request)> {
+        loop {
+            let &(round, _) = self.confirmed.front().filter(|&&(_, index)| index <= applied)?;
+            if let Some(read) = self.reads.pop_front_if(|read| read.round <= round) {
+                self.bytes -= REQUEST_BYTES;
+                return Some((read.asker, read.request));
+            }
+            self.confirmed.pop_front();
+        }
+    }
+
+    fn admit(&mut self, io: &mut dyn Io, asker: Asker, size: usize) -> bool {
+        let room = self.bytes < IN_FLIGHT_BYTES;
+        if room {
+            self.bytes += REQUEST_BYTES + size;
+        } else {
+            asker.reply(io, Reply::Overloaded(Overload::InFlight));
+        }
+        room
+    }
+
+    /// What has been proposed stays: the next leader may yet commit it.
+    fn resign(&mut self, io: &mut dyn Io) {
+        let following = self.following.drain(..).map(|write| (write.asker, write.entry));
+        let writes = following.chain(self.queued.drain(..)).map(|(asker, entry)| (asker, entry.len()));
+        for (asker, size) in writes.chain(self.reads.drain(..).map(|read| (read.asker, 0))) {
+            self.bytes -= REQUEST_BYTES + size;
+            asker.turn_away(io);
+        }
+        self.confirmed.clear();
+    }
+}

@@ -1,0 +1,346 @@
+//! The log server: a replica of each of many logs, on one loop, with one write-ahead log and one link to each peer.
+//!
+//! Events only step the groups and queue requests. Each poll then proposes, writes, applies and sends all that has
+//! gathered, so the busier a server is, the larger its batches. Nothing slow happens on the loop.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use cutwater_network::{Layout, Network, Producer};
+use cutwater_shell::{Event, Io, Link, Moment, NodeId, Role, Service, Stop, decode};
+use cutwater_stream::Outlet;
+
+use crate::{
+    Report, Reporter,
+    consensus::{Gossip, Heard, Note, Peers, TICK},
+    cutter::{Cutter, STEPS},
+    protocol::{Overload, Reply, Request},
+    replica::{Asker, Replica},
+    startup,
+    storage::{Snapshot, Wal},
+    timeline::Timeline,
+    wire::{Call, Notice},
+};
+
+/// How many logs may replay their history at once, each on a thread.
+const REPLAY_THREADS: usize = 4;
+/// How many tasks one replica is given before the others have their turn.
+const TASKS_PER_TURN: usize = 4;
+/// How often the disk is looked at.
+const INSPECTION: Duration = Duration::from_secs(1);
+/// The longest time between two checkpoints. With a short retention they come at each step of the floor.
+const CHECKPOINT: Duration = Duration::from_secs(30);
+
+/// How a log server is to run. All servers of a cluster should agree.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// For how long history is kept.
+    pub retention: Duration,
+    /// The least time between two cuts.
+    pub pace: Duration,
+    /// Writes are refused once the disk has less room than this, beyond what new snapshots need. It lets the floor rise.
+    pub reserve_bytes: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Settings { retention: Duration::from_secs(600), pace: Duration::from_millis(20), reserve_bytes: 256 << 20 }
+    }
+}
+
+/// The role of a node with `Duty::Log`.
+pub struct LogServer {
+    network: Arc<Network>,
+    settings: Settings,
+    /// In the order of their logs, so the cut log's is first if there is one.
+    replicas: Vec<Replica>,
+    wal: Wal,
+    peers: Peers,
+    /// What each peer that has a link said last, less its heads.
+    gossip: BTreeMap<NodeId, Gossip>,
+    outlet: Outlet,
+    timeline: Timeline,
+    cutter: Option<Cutter>,
+    reporter: Reporter,
+    /// Each client's link, with its nonce.
+    clients: BTreeMap<Link, u64>,
+    /// The replica that is being compacted, or was last.
+    compacting: usize,
+    disk_is_full: bool,
+    next_tick: Moment,
+    next_inspection: Moment,
+    next_checkpoint: Moment,
+}
+
+impl LogServer {
+    /// Reads back whatever its disk holds. Each of its logs takes part once both other replicas have been heard.
+    pub fn new(
+        io: &mut dyn Io,
+        network: Arc<Network>,
+        layout: Arc<Layout>,
+        me: NodeId,
+        settings: Settings,
+    ) -> Result<Self, Stop> {
+        let mut outlet = Outlet::default();
+        let (replicas, wal) = startup::recover(io, &network, &layout, me, &mut outlet)?;
+        let holds_cuts = replicas.first().ok_or_else(|| Stop::new("a log server without logs"))?.log == Producer::Cuts;
+        Ok(LogServer {
+            settings,
+            replicas,
+            wal,
+            peers: Peers::new(&layout, me),
+            gossip: BTreeMap::new(),
+            outlet,
+            cutter: holds_cuts.then(|| Cutter::new(io, &network, &layout, &settings)),
+            reporter: Reporter::new(&layout),
+            timeline: Timeline::new(network.clone(), layout, me),
+            network,
+            clients: BTreeMap::new(),
+            compacting: 0,
+            disk_is_full: false,
+            next_tick: Moment::START,
+            next_inspection: Moment::START,
+            next_checkpoint: Moment::START,
+        })
+    }
+
+    /// The logs that it leads, each with its term.
+    pub fn leading(&self) -> Vec<(Producer, u64)> {
+        self.replicas.iter().filter_map(|replica| Some((replica.log, replica.serves()?))).collect()
+    }
+
+    /// Whether any of its logs has yet to catch up since the start. Until none has, no other disk may be lost.
+    pub fn is_recovering(&self) -> bool {
+        self.replicas.iter().any(|replica| replica.group.is_recovering())
+    }
+
+    fn find(&self, log: Producer) -> Result<usize, Stop> {
+        let found = self.replicas.binary_search_by_key(&log, |replica| replica.log);
+        found.map_err(|_| Stop::new(format!("asked about {log:?}, which is not here")))
+    }
+
+    fn handle_peer(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Stop> {
+        match self.peers.handle(io, link, event)? {
+            Heard::Notes(notes) => notes.into_iter().try_for_each(|note| self.hear(io, link.peer, note))?,
+            Heard::Met => {
+                self.replicas.iter_mut().try_for_each(|replica| replica.group.meet(link.peer, &mut self.peers))?;
+            }
+            Heard::Lost => {
+                self.gossip.remove(&link.peer);
+                self.replicas.iter_mut().for_each(|replica| replica.group.lose(link.peer));
+            }
+        }
+        Ok(())
+    }
+
+    fn hear(&mut self, io: &mut dyn Io, peer: NodeId, note: Note) -> Result<(), Stop> {
+        match note {
+            Note::Log(log, talk) => {
+                let replica = self.find(log)?;
+                self.replicas[replica].group.hear(io, peer, talk, &self.wal, &mut self.peers)?;
+            }
+            Note::Moved(log, head) => {
+                self.cutter.iter_mut().for_each(|cutter| cutter.observe(io.now(), log, head, false))
+            }
+            Note::Gossip(mut gossip) => {
+                self.observe_all(io.now(), &mut gossip);
+                self.gossip.insert(peer, gossip);
+            }
+        }
+        Ok(())
+    }
+
+    fn observe_all(&mut self, now: Moment, gossip: &mut Gossip) {
+        for (log, head, established) in gossip.heads.drain(..) {
+            self.cutter.iter_mut().for_each(|cutter| cutter.observe(now, log, head, established));
+        }
+    }
+
+    fn handle_client(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Stop> {
+        let Event::Received(message) = event else {
+            self.clients.remove(&link);
+            return Ok(());
+        };
+        match decode::<Call>(&message)? {
+            Call::Hello { client } => {
+                self.clients.extract_if(.., |_, nonce| *nonce == client).for_each(|(older, _)| io.close(older));
+                self.clients.insert(link, client);
+                io.send(link, &Notice::Leading(self.leading()));
+            }
+            Call::Ask { id, term, request } => self.take(io, Asker { link, id }, term, request)?,
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, io: &mut dyn Io, asker: Asker, term: u64, request: Request) -> Result<(), Stop> {
+        let at = self.find(request.log())?;
+        if self.replicas[at].serves() != Some(term) {
+            asker.turn_away(io);
+        } else if let (Request::Status, Some(cutter)) = (&request, &self.cutter) {
+            let status = cutter.status(io.now(), &self.replicas[at]);
+            asker.reply(io, status);
+        } else if let (Request::Write { .. }, Some(overload)) = (&request, self.overload(&self.replicas[at])) {
+            asker.reply(io, Reply::Overloaded(overload));
+        } else {
+            self.replicas[at].take(io, asker, request, self.timeline.latest());
+        }
+        Ok(())
+    }
+
+    /// Why a source takes no writes now, if it doesn't.
+    fn overload(&self, replica: &Replica) -> Option<Overload> {
+        let is_full = |(&peer, gossip): (_, &Gossip)| gossip.disk_is_full && replica.group.members.contains(peer);
+        if self.disk_is_full || self.gossip.iter().any(is_full) {
+            Some(Overload::Disk)
+        } else if self.wal.is_backed_up() {
+            Some(Overload::InFlight)
+        } else {
+            self.timeline.is_lagging().then_some(Overload::Lag)
+        }
+    }
+
+    /// After a pause, the ticks that were missed are not made up for: the peers were not silent, this server was deaf.
+    fn tick(&mut self, io: &mut dyn Io) -> Result<(), Stop> {
+        self.next_tick = io.now() + TICK;
+        if io.now() >= self.next_inspection {
+            self.inspect_disk(io)?;
+        }
+        for replica in &mut self.replicas {
+            replica.group.tick(!replica.is_replaying(), &mut self.peers);
+            replica.review(io, self.timeline.latest());
+        }
+        let (cuts, others) = self.replicas.split_at(usize::from(self.cutter.is_some()));
+        let mut gossip = Gossip {
+            heads: others.iter().map(|replica| (replica.log, replica.head(), replica.is_established())).collect(),
+            leads_cuts: cuts.iter().any(|replica| replica.serves().is_some()),
+            disk_is_full: self.disk_is_full,
+        };
+        self.peers.broadcast(&Note::Gossip(gossip.clone()));
+        self.observe_all(io.now(), &mut gossip);
+        Ok(())
+    }
+
+    fn inspect_disk(&mut self, io: &mut dyn Io) -> Result<(), Stop> {
+        self.next_inspection = io.now() + INSPECTION;
+        if startup::is_trusted(&*io.disk())? {
+            return Err(Stop::new("told to trust this disk, which takes a restart"));
+        }
+        // A log's snapshot and its stream's are each written anew before the old one goes.
+        let snapshots: u64 =
+            self.replicas.iter().filter_map(|replica| replica.group.store().snapshot()).map(Snapshot::size).sum();
+        self.disk_is_full = io.disk().free_bytes()? < self.settings.reserve_bytes + 2 * snapshots;
+        Ok(())
+    }
+
+    /// Gives each replica its turn, and returns whether one has more to do.
+    fn run_replicas(&mut self, io: &mut dyn Io) -> Result<bool, Stop> {
+        let mut threads = self.replicas.iter().filter(|replica| replica.uses_a_thread()).count();
+        let (mut unfinished, mut leadership_moved) = (false, false);
+        for replica in &mut self.replicas {
+            let (head, served) = (replica.head(), replica.serves());
+            replica.submit(io);
+            replica.group.drive(&mut self.wal, &mut self.peers)?;
+            let used = usize::from(replica.uses_a_thread());
+            let mut more = true;
+            for _ in 0..TASKS_PER_TURN {
+                more = more && replica.advance(io, &mut self.outlet, threads - used < REPLAY_THREADS)?;
+            }
+            let uses = usize::from(replica.uses_a_thread());
+            threads = threads - used + uses;
+            unfinished |= more || uses < used;
+            leadership_moved |= replica.serves() != served;
+            if replica.head() != head && replica.log != Producer::Cuts && replica.serves().is_some() {
+                self.cutter.iter_mut().for_each(|cutter| cutter.observe(io.now(), replica.log, replica.head(), false));
+                for (&peer, _) in self.gossip.iter().filter(|(_, gossip)| gossip.leads_cuts) {
+                    self.peers.send(peer, &Note::Moved(replica.log, replica.head()));
+                }
+            }
+        }
+        if leadership_moved {
+            let notice = Notice::Leading(self.leading());
+            self.clients.keys().for_each(|&link| io.send(link, &notice));
+        }
+        Ok(unfinished)
+    }
+
+    /// Compacts one log at a time, each in turn, since a compaction holds a second copy of its log's rows.
+    fn compact(&mut self, io: &mut dyn Io, ticked: bool) -> Result<(), Stop> {
+        let was_running = self.replicas[self.compacting].is_compacting();
+        if self.replicas[self.compacting].go_on_compacting()? || !(ticked || was_running) {
+            return Ok(());
+        }
+        for _ in 0..self.replicas.len() {
+            self.compacting = (self.compacting + 1) % self.replicas.len();
+            if self.replicas[self.compacting].begin_compacting(io, &self.network)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn checkpoint(&mut self, now: Moment) -> Result<(), Stop> {
+        if self.wal.wants_checkpoint(now >= self.next_checkpoint) {
+            self.next_checkpoint = now + CHECKPOINT.min(self.settings.retention / STEPS);
+            self.wal.checkpoint(|wal| {
+                let archives = self.replicas.iter_mut().map(|replica| replica.group.checkpoint(wal));
+                Ok(archives.collect::<Result<Vec<_>, _>>()?.concat())
+            })?;
+        }
+        Ok(())
+    }
+
+    fn report(&mut self, io: &mut dyn Io) -> Moment {
+        let count = |test: fn(&Replica) -> bool| self.replicas.iter().filter(|replica| test(replica)).count();
+        self.reporter.poll(io, || {
+            let behind = count(|replica| replica.group.is_recovering() || replica.is_replaying());
+            let counters = [
+                ("logs_led", count(|replica| replica.serves().is_some())),
+                ("logs_catching_up", behind),
+                ("request_bytes_in_flight", self.replicas.iter().map(Replica::bytes_in_flight).sum()),
+            ];
+            let counters = counters.map(|(name, value)| (name.to_owned(), value as u64)).into();
+            Report { progress: self.timeline.progress().filter(|_| behind == 0), waiting_for: None, counters }
+        })
+    }
+}
+
+impl Role for LogServer {
+    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Stop> {
+        match (link.service, link.dialed, &mut self.cutter) {
+            (Service::Replication, ..) => self.handle_peer(io, link, event)?,
+            (Service::Log, false, _) => self.handle_client(io, link, event)?,
+            (Service::Log, true, Some(cutter)) => cutter.client.handle(io, link, event)?,
+            (Service::Stream, false, _) => self.outlet.handle(io, link, event)?,
+            (Service::Stream, true, _) => self.timeline.handle(io, link, event),
+            (Service::Report, false, Some(cutter)) => {
+                if let Event::Received(message) = event {
+                    let report: Report = decode(&message)?;
+                    let lag = report.progress.map(|progress| self.timeline.lag(progress)).unwrap_or_default();
+                    cutter.hear(io.now(), link.peer, report, lag);
+                }
+            }
+            (Service::Report, true, _) => self.reporter.handle(link, &event),
+            _ => io.close(link),
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
+        self.wal.collect(io)?;
+        let ticked = io.now() >= self.next_tick;
+        if ticked {
+            self.tick(io)?;
+        }
+        let mut deadline = self.next_tick.min(self.timeline.poll(io, &mut self.replicas));
+        if self.run_replicas(io)? {
+            deadline = Moment::START;
+        }
+        if let Some(cutter) = &mut self.cutter {
+            deadline = deadline.min(cutter.poll(io, &mut self.replicas[0]));
+            self.replicas[0].group.drive(&mut self.wal, &mut self.peers)?;
+        }
+        self.compact(io, ticked)?;
+        self.checkpoint(io.now())?;
+        self.wal.flush(io);
+        Ok(deadline.min(self.peers.flush(io)).min(self.outlet.poll(io)?).min(self.report(io)))
+    }
+}

@@ -1,0 +1,85 @@
+//! What a log server makes of its disk when it starts, and how an operator tells it to trust that disk.
+
+use std::{collections::BTreeMap, io};
+
+use cutwater_network::{Layout, Network, Producer};
+use cutwater_shell::{Disk, Io, NodeId, Stop};
+use cutwater_stream::{Outlet, Stream};
+
+use crate::{
+    consensus::{Group, Members},
+    machine::State,
+    replica::Replica,
+    storage::{Folder, Snapshot, Store, Wal},
+};
+
+/// The file whose presence is the operator's word. It is good for one start.
+const TRUST: &str = "trust-this-disk";
+
+/// Tells the log server that has this folder to go on without hearing from both other replicas of its logs.
+///
+/// This is the way out when one replica is gone for good and another has restarted, which stops their logs. If this disk
+/// is older than it should be, acknowledged writes are lost and their positions are used again. So the cluster starts a
+/// new epoch in any case: all derived data is rebuilt, and every cursor and acknowledgement becomes void.
+///
+/// A server that is running notices within a second, and restarts.
+pub fn trust_disk(disk: &dyn Disk) -> io::Result<()> {
+    disk.open(TRUST)?;
+    disk.sync_names()
+}
+
+pub(crate) fn is_trusted(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(disk.list()?.iter().any(|name| name == TRUST))
+}
+
+/// Reads back this server's logs, in their order, and offers their streams. All that was read is durable afterwards.
+pub(crate) fn recover(
+    io: &mut dyn Io,
+    network: &Network,
+    layout: &Layout,
+    me: NodeId,
+    outlet: &mut Outlet,
+) -> Result<(Vec<Replica>, Wal), Stop> {
+    let disk = io.disk();
+    let trusted = is_trusted(&*disk)?;
+    let (mut found, mut condemned) = (BTreeMap::new(), BTreeMap::new());
+    for (log, members) in Members::of_all(layout)?.into_iter().filter(|(_, members)| members.contains(me)) {
+        let folder = Folder { disk: disk.clone(), log: name(network, log) };
+        outlet.offer(log, Stream::recover(disk.clone(), &format!("stream-{}", folder.log))?);
+        if folder.is_condemned()? {
+            folder.clear()?;
+            condemned.insert(log, folder.clone());
+        }
+        let (snapshot, state) = Snapshot::recover::<State>(&folder)?.unzip();
+        let state = state.unwrap_or_else(|| State::new(network, log));
+        let store = Store::recover(folder, snapshot.map(|snapshot| (snapshot, state.head.end)))?;
+        found.insert(log, (members, store, state));
+    }
+    let mut wal = Wal::recover(disk.clone(), |log, vote, run| {
+        if let Some((_, store, _)) = found.get_mut(&log).filter(|_| !condemned.contains_key(&log)) {
+            store.replay(vote, run);
+        }
+    })?;
+    let (mut replicas, mut archives) = (Vec::new(), Vec::new());
+    for (log, (members, store, state)) in found {
+        let mut group = Group::new(log, members, me, store, trusted)?;
+        archives.extend(group.checkpoint(&mut wal)?);
+        replicas.push(Replica::new(log, group, state));
+    }
+    wal.settle(&archives)?;
+    // The old files must be gone for good before a verdict on them is, and that before anything new is written.
+    disk.sync_names()?;
+    condemned.values().try_for_each(Folder::pardon)?;
+    disk.remove(TRUST)?;
+    disk.sync_names()?;
+    Ok((replicas, wal))
+}
+
+fn name(network: &Network, log: Producer) -> String {
+    match log {
+        Producer::Cuts => "cuts".to_owned(),
+        Producer::Registry => "registry".to_owned(),
+        Producer::Source(source) => format!("source-{}", network.sources[source.0].name),
+        Producer::Program(_) => panic!("a program has no log"),
+    }
+}

@@ -1,0 +1,122 @@
+//! The committed entries of one log, in blocks on disk, with one line of index in memory for each block.
+//!
+//! Committed entries never change, so an archive only grows at its end and loses whole segments at its start. It is not
+//! synced as it is written: until the next checkpoint, the write-ahead log has the same entries.
+
+use std::{collections::VecDeque, io, sync::Arc};
+
+use cutwater_shell::{
+    File,
+    record::{self, Scan},
+};
+
+use super::{End, Folder, Run, create, malformed, next_sound};
+
+const KIND: &str = "entries";
+/// A segment is closed at this size, and whenever the log is compacted.
+const SEGMENT_BYTES: u64 = 64 << 20;
+
+/// A run of entries that has been written.
+#[derive(Clone)]
+pub(crate) struct Block {
+    file: Arc<dyn File>,
+    offset: u64,
+    pub(crate) length: usize,
+    end: End,
+}
+
+impl Block {
+    pub(crate) fn read(&self) -> io::Result<Run> {
+        let run = Run::decode(&record::read(&*self.file, self.offset, self.length)?)?;
+        if run.end() == self.end { Ok(run) } else { Err(malformed("a block of a log is not the one that was written")) }
+    }
+}
+
+pub(super) struct Archive {
+    folder: Folder,
+    blocks: VecDeque<Block>,
+    /// Each segment's name and last index.
+    segments: VecDeque<(String, u64)>,
+    /// The last segment, unless it has been closed.
+    open: Option<Arc<dyn File>>,
+    /// The segments that have been written since the last checkpoint.
+    unsynced: Vec<Arc<dyn File>>,
+}
+
+impl Archive {
+    /// What an earlier life left, as far as it follows on from the snapshot that ends at `base`. Shows `found` each run.
+    pub(super) fn recover(folder: Folder, base: End, mut found: impl FnMut(&Run)) -> io::Result<Archive> {
+        let (mut blocks, mut segments, mut unsynced, mut end) = (VecDeque::new(), VecDeque::new(), Vec::new(), base);
+        for name in folder.list(KIND)? {
+            let file = folder.disk.open(&name)?;
+            let (mut scan, mut sound, before) = (Scan::new(&*file), 0, end);
+            while let Some(payload) = next_sound(&mut scan, &name)? {
+                let run = Run::decode(&payload)?.between(base.index, u64::MAX);
+                if !run.entries.is_empty() {
+                    if run.after != end {
+                        break;
+                    }
+                    found(&run);
+                    end = run.end();
+                    blocks.push_back(Block {
+                        file: file.clone(),
+                        offset: sound,
+                        length: (scan.offset() - sound) as usize,
+                        end,
+                    });
+                }
+                sound = scan.offset();
+            }
+            if end == before {
+                folder.disk.remove(&name)?;
+            } else {
+                file.truncate(sound)?;
+                segments.push_back((name, end.index));
+                unsynced.push(file);
+            }
+        }
+        Ok(Archive { folder, blocks, segments, open: None, unsynced })
+    }
+
+    pub(super) fn append(&mut self, run: &Run) -> io::Result<()> {
+        let file = match self.open.take() {
+            Some(file) => file,
+            None => {
+                let name = self.folder.name(run.after.index + 1, KIND);
+                self.segments.push_back((name.clone(), 0));
+                create(&*self.folder.disk, &name)?
+            }
+        };
+        let (mut bytes, offset, end) = (Vec::new(), file.size(), run.end());
+        record::put_value(&mut bytes, run);
+        file.append(&bytes)?;
+        self.segments.back_mut().expect("an open segment").1 = end.index;
+        self.blocks.push_back(Block { file: file.clone(), offset, length: bytes.len(), end });
+        if self.unsynced.last().is_none_or(|last| !Arc::ptr_eq(last, &file)) {
+            self.unsynced.push(file.clone());
+        }
+        self.open = (file.size() < SEGMENT_BYTES).then_some(file);
+        Ok(())
+    }
+
+    /// The blocks that hold the entries above `after` and up to `through`.
+    pub(super) fn blocks(&self, after: u64, through: u64) -> impl Iterator<Item = &Block> {
+        let holding = |index| self.blocks.partition_point(|block| block.end.index < index);
+        self.blocks.range(holding(after + 1)..self.blocks.len().min(holding(through) + 1))
+    }
+
+    /// Drops what a durable snapshot has made needless.
+    pub(super) fn drop_through(&mut self, index: u64) -> io::Result<()> {
+        self.open = None;
+        while self.blocks.pop_front_if(|block| block.end.index <= index).is_some() {}
+        while let Some((name, _)) = self.segments.pop_front_if(|&mut (_, last)| last <= index) {
+            self.folder.disk.remove(&name)?;
+        }
+        Ok(())
+    }
+
+    /// The files to sync before the write-ahead log may forget what they hold.
+    pub(super) fn take_unsynced(&mut self) -> Vec<Arc<dyn File>> {
+        std::mem::take(&mut self.unsynced)
+    }
+}

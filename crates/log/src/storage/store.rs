@@ -1,0 +1,187 @@
+//! One replica's log: a snapshot, then the archive on disk, then a short tail in memory.
+//!
+//! The tail holds whatever is not known to be committed, and the latest entries, which are about to be sent or applied.
+
+use std::{collections::VecDeque, io, sync::Arc};
+
+use cutwater_shell::File;
+use serde::{Deserialize, Serialize};
+
+use super::{Block, End, Entry, Folder, Run, Snapshot, archive::Archive};
+
+/// A block ends with the entry that takes it to this size, and one is written once the tail holds two.
+const BLOCK_BYTES: usize = 64 << 10;
+
+/// A replica's term, and whom it has voted for in it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Vote {
+    pub(crate) term: u64,
+    pub(crate) candidate: u64,
+}
+
+pub(crate) struct Store {
+    pub(crate) folder: Folder,
+    /// As last given to the write-ahead log.
+    pub(crate) vote: Vote,
+    snapshot: Option<Snapshot>,
+    /// The snapshot's end, and then the first entry of each later term.
+    terms: Vec<End>,
+    archive: Archive,
+    /// The index of the last entry before the tail.
+    archived: u64,
+    tail: VecDeque<Entry>,
+    tail_bytes: usize,
+}
+
+impl Store {
+    /// What the archive adds to a snapshot. The write-ahead log has the rest, for [`Store::replay`].
+    pub(crate) fn recover(folder: Folder, snapshot: Option<(Snapshot, End)>) -> io::Result<Store> {
+        let (snapshot, base) = snapshot.unzip();
+        let base = base.unwrap_or_default();
+        let (mut terms, mut archived) = (vec![base], base.index);
+        let archive = Archive::recover(folder.clone(), base, |run| {
+            run.iter().for_each(|(end, _)| note_term(&mut terms, end));
+            archived = run.end().index;
+        })?;
+        let vote = Vote::default();
+        Ok(Store { folder, vote, snapshot, terms, archive, archived, tail: VecDeque::new(), tail_bytes: 0 })
+    }
+
+    /// Takes from a record of the write-ahead log what is new and fits.
+    pub(crate) fn replay(&mut self, vote: Vote, run: Run) {
+        if vote.term >= self.vote.term {
+            self.vote = vote;
+        }
+        let run = run.between(self.archived, u64::MAX);
+        let known = run.iter().take_while(|&(end, _)| self.holds(end)).count() as u64;
+        let after = run.after.index + known;
+        let run = run.between(after, u64::MAX);
+        if !run.entries.is_empty() && self.holds(run.after) {
+            self.append(run);
+        }
+    }
+
+    pub(crate) fn snapshot(&self) -> Option<&Snapshot> {
+        self.snapshot.as_ref()
+    }
+
+    /// The last entry that is in the snapshot.
+    pub(crate) fn base(&self) -> End {
+        self.terms[0]
+    }
+
+    /// The index up to which entries are in the snapshot or the archive, and so are committed.
+    pub(crate) fn archived(&self) -> u64 {
+        self.archived
+    }
+
+    pub(crate) fn end(&self) -> End {
+        End { term: self.terms[self.terms.len() - 1].term, index: self.archived + self.tail.len() as u64 }
+    }
+
+    /// The entry at an index, from the base to the end.
+    pub(crate) fn at(&self, index: u64) -> Option<End> {
+        let first = self.terms.iter().rfind(|first| first.index <= index)?;
+        (index <= self.end().index).then_some(End { term: first.term, index })
+    }
+
+    pub(crate) fn holds(&self, end: End) -> bool {
+        self.at(end.index) == Some(end)
+    }
+
+    /// Entries above `after` and up to `through`: at least one if there is any, and no more than about `bytes`.
+    pub(crate) fn read(&self, after: u64, through: u64, bytes: usize) -> io::Result<Run> {
+        let (mut run, mut weight) = (Run::empty(self.at(after).expect("an index within the log")), 0);
+        let mut next = after;
+        while next < through && weight < bytes {
+            let more = if next < self.archived {
+                let block = self.archive.blocks(next, through).next().expect("a block for each archived entry");
+                block.read()?.between(next, through).entries
+            } else {
+                self.read_tail(next, through, bytes - weight)
+            };
+            next += more.len() as u64;
+            weight += more.iter().map(Entry::weight).sum::<usize>();
+            run.entries.extend(more);
+        }
+        Ok(run)
+    }
+
+    /// Puts entries in place of all that follow `run.after`.
+    pub(crate) fn append(&mut self, run: Run) {
+        let kept = run.after.index.checked_sub(self.archived).expect("committed entries are never replaced");
+        self.tail_bytes -= self.tail.drain(kept as usize..).map(|entry| entry.weight()).sum::<usize>();
+        while self.terms.pop_if(|first| first.index > run.after.index).is_some() {}
+        run.iter().for_each(|(end, _)| note_term(&mut self.terms, end));
+        self.tail_bytes += run.weight();
+        self.tail.extend(run.entries);
+    }
+
+    /// Moves committed entries to the archive, in full blocks, while the tail is long.
+    pub(crate) fn shorten_tail(&mut self, committed: u64) -> io::Result<()> {
+        while self.tail_bytes >= 2 * BLOCK_BYTES {
+            let entries = self.read_tail(self.archived, committed, BLOCK_BYTES);
+            if entries.iter().map(Entry::weight).sum::<usize>() < BLOCK_BYTES {
+                break;
+            }
+            self.archive_block(entries)?;
+        }
+        Ok(())
+    }
+
+    /// Archives all that is committed. Gives the rest, which a new write-ahead log must restate, and the files to sync.
+    pub(crate) fn checkpoint(&mut self, committed: u64) -> io::Result<(Run, Vec<Arc<dyn File>>)> {
+        self.archive_through(committed)?;
+        Ok((self.read(self.archived, self.end().index, usize::MAX)?, self.archive.take_unsynced()))
+    }
+
+    /// The blocks that take the snapshot's state to that at a committed index.
+    pub(crate) fn blocks_through(&mut self, index: u64) -> io::Result<Vec<Block>> {
+        self.archive_through(index)?;
+        Ok(self.archive.blocks(self.base().index, index).cloned().collect())
+    }
+
+    /// Starts the log at a later snapshot, which is durable. The entries after it stay if they follow on from it.
+    pub(crate) fn rebase(&mut self, snapshot: Snapshot, base: End) -> io::Result<()> {
+        if base.index > self.archived {
+            (self.archived, self.tail, self.tail_bytes, self.terms) = (base.index, VecDeque::new(), 0, Vec::new());
+        }
+        self.terms.retain(|first| first.index > base.index);
+        self.terms.insert(0, base);
+        self.archive.drop_through(base.index)?;
+        self.snapshot.replace(snapshot).map_or(Ok(()), Snapshot::remove)
+    }
+
+    fn read_tail(&self, after: u64, through: u64, bytes: usize) -> Vec<Entry> {
+        let mut weight = 0;
+        let wanted = |entry: &&Entry| {
+            let room = weight < bytes;
+            weight += entry.weight();
+            room
+        };
+        let range = (after - self.archived) as usize..(through - self.archived) as usize;
+        self.tail.range(range).take_while(wanted).cloned().collect()
+    }
+
+    fn archive_through(&mut self, index: u64) -> io::Result<()> {
+        while self.archived < index {
+            self.archive_block(self.read_tail(self.archived, index, BLOCK_BYTES))?;
+        }
+        Ok(())
+    }
+
+    fn archive_block(&mut self, entries: Vec<Entry>) -> io::Result<()> {
+        let run = Run { after: self.at(self.archived).expect("the entry before the tail"), entries };
+        self.archive.append(&run)?;
+        self.tail.drain(..run.entries.len());
+        self.tail_bytes -= run.weight();
+        self.archived = run.end().index;
+        Ok(())
+    }
+}
+
+fn note_term(terms: &mut Vec<End>, entry: End) {
+    if terms.last().is_none_or(|last| last.term != entry.term) {
+        terms.push(entry);
+    }
+}

@@ -1,0 +1,168 @@
+//! The write-ahead log that all logs of a server share, so that one fsync serves them all.
+//!
+//! Records gather in a buffer while the batch before them is written and synced on another thread. A failed write or
+//! sync stops the node, since nobody can tell what the disk then holds.
+//!
+//! A checkpoint starts a new file that restates each log's vote and unarchived entries. The older files are removed
+//! once that, and the archives, are durable.
+
+use std::{io, sync::Arc};
+
+use cutwater_network::Producer;
+use cutwater_shell::{
+    Disk, File, Io, Job,
+    record::{self, Scan},
+};
+
+use super::{Folder, Run, Vote, create, malformed, next_sound};
+
+const KIND: &str = "ahead";
+/// A run is divided into records that end with the entry that takes them to this size.
+const RECORD_BYTES: usize = 1 << 20;
+/// A checkpoint is due once this much has been written since the last.
+const FILE_BYTES: usize = 64 << 20;
+/// No more entries are taken on while this much waits for the disk.
+const BACKLOG_BYTES: usize = 256 << 20;
+
+/// Names a write. Writes become durable in the order of their tickets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Ticket(u64);
+
+pub(crate) struct Wal {
+    folder: Folder,
+    file: Arc<dyn File>,
+    number: u64,
+    buffer: Vec<u8>,
+    /// How much has been written since the last checkpoint.
+    grown: usize,
+    written: Ticket,
+    durable: Ticket,
+    syncing: Option<Job<io::Result<Ticket>>>,
+    checkpoint: Checkpoint,
+}
+
+enum Checkpoint {
+    Done,
+    /// The new file is not durable until this ticket is. These archives are then to be synced.
+    Restating(Ticket, Vec<Arc<dyn File>>),
+    Retiring(Job<io::Result<()>>),
+}
+
+impl Wal {
+    /// Shows `replay` every sound record that earlier lives left, and starts a new file after them.
+    pub(crate) fn recover(disk: Arc<dyn Disk>, mut replay: impl FnMut(Producer, Vote, Run)) -> io::Result<Wal> {
+        let folder = Folder { disk, log: "all".to_owned() };
+        let mut number = 0;
+        for name in folder.list(KIND)? {
+            let file = folder.disk.open(&name)?;
+            let mut scan = Scan::new(&*file);
+            while let Some(payload) = next_sound(&mut scan, &name)? {
+                let ((log, vote), run) = postcard::take_from_bytes(&payload).map_err(malformed)?;
+                replay(log, vote, Run::decode(&payload.slice_ref(run))?);
+            }
+            number = name.split('.').nth(1).and_then(|number| number.parse().ok()).unwrap_or(number) + 1;
+        }
+        let file = create(&*folder.disk, &folder.name(number, KIND))?;
+        let (written, durable, checkpoint) = (Ticket(0), Ticket(0), Checkpoint::Done);
+        Ok(Wal { folder, file, number, buffer: Vec::new(), grown: 0, written, durable, syncing: None, checkpoint })
+    }
+
+    /// Completes the first checkpoint, which the caller has written, here and now. What a killed process had written
+    /// may not be durable yet, and a replica must not vouch for it until it is.
+    pub(crate) fn settle(&mut self, archives: &[Arc<dyn File>]) -> io::Result<()> {
+        self.file.append(&std::mem::take(&mut self.buffer))?;
+        self.file.sync()?;
+        (self.durable, self.grown) = (self.written, 0);
+        retire(&self.folder, self.number, archives)
+    }
+
+    /// Adds a log's vote and any number of its entries to the next batch.
+    pub(crate) fn write(&mut self, log: Producer, vote: Vote, run: &Run) -> Ticket {
+        let (before, mut after, mut rest) = (self.buffer.len(), run.after, &run.entries[..]);
+        loop {
+            let mut weight = 0;
+            let full = rest.iter().position(|entry| {
+                weight += entry.weight();
+                weight >= RECORD_BYTES
+            });
+            let entries = rest.split_off(..full.map_or(rest.len(), |at| at + 1)).expect("a part of the whole");
+            record::put_value(&mut self.buffer, &(log, vote, after, entries));
+            let Some(last) = entries.last().filter(|_| !rest.is_empty()) else { break };
+            after.term = last.term;
+            after.index += entries.len() as u64;
+        }
+        self.grown += self.buffer.len() - before;
+        self.written.0 += 1;
+        self.written
+    }
+
+    /// All writes up to this one are on the disk.
+    pub(crate) fn durable(&self) -> Ticket {
+        self.durable
+    }
+
+    pub(crate) fn is_backed_up(&self) -> bool {
+        self.buffer.len() >= BACKLOG_BYTES
+    }
+
+    /// Whether to start a checkpoint: if the file is long, or if it is `time` and there is anything to drop.
+    pub(crate) fn wants_checkpoint(&self, time: bool) -> bool {
+        matches!(self.checkpoint, Checkpoint::Done) && (self.grown >= FILE_BYTES || time && self.grown > 0)
+    }
+
+    /// Starts a new file, into which `restate` writes all that is not in the archives. It returns their unsynced files.
+    pub(crate) fn checkpoint(
+        &mut self,
+        restate: impl FnOnce(&mut Wal) -> io::Result<Vec<Arc<dyn File>>>,
+    ) -> io::Result<()> {
+        self.number += 1;
+        self.file = create(&*self.folder.disk, &self.folder.name(self.number, KIND))?;
+        let archives = restate(self)?;
+        (self.checkpoint, self.grown) = (Checkpoint::Restating(self.written, archives), 0);
+        Ok(())
+    }
+
+    /// Takes note of what other threads have finished.
+    pub(crate) fn collect(&mut self, io: &mut dyn Io) -> io::Result<()> {
+        if let Some(synced) = self.syncing.as_mut().and_then(Job::finished) {
+            (self.durable, self.syncing) = (synced?, None);
+        }
+        match &mut self.checkpoint {
+            Checkpoint::Restating(ticket, archives) if *ticket <= self.durable => {
+                let (folder, number, archives) = (self.folder.clone(), self.number, std::mem::take(archives));
+                self.checkpoint = Checkpoint::Retiring(Job::start(io, move || retire(&folder, number, &archives)));
+            }
+            Checkpoint::Retiring(job) => {
+                if job.finished().transpose()?.is_some() {
+                    self.checkpoint = Checkpoint::Done;
+                }
+            }
+            Checkpoint::Restating(..) | Checkpoint::Done => {}
+        }
+        Ok(())
+    }
+
+    /// Starts the next batch on its way, unless one is still under way.
+    pub(crate) fn flush(&mut self, io: &mut dyn Io) {
+        if self.syncing.is_some() || self.buffer.is_empty() {
+            return;
+        }
+        let (file, batch, ticket) = (self.file.clone(), std::mem::take(&mut self.buffer), self.written);
+        let disk = self.folder.disk.clone();
+        self.syncing = Some(Job::start(io, move || {
+            if file.size() == 0 {
+                disk.sync_names()?;
+            }
+            file.append(&batch)?;
+            file.sync().map(|()| ticket)
+        }));
+    }
+}
+
+/// Makes the archives durable, and then removes the files before the one with this number.
+fn retire(folder: &Folder, number: u64, archives: &[Arc<dyn File>]) -> io::Result<()> {
+    archives.iter().try_for_each(|archive| archive.sync())?;
+    folder.disk.sync_names()?;
+    let current = folder.name(number, KIND);
+    folder.list(KIND)?.iter().filter(|&name| *name < current).try_for_each(|name| folder.disk.remove(name))
+}

@@ -1,0 +1,126 @@
+//! Some log servers and a user, and the steps of which the tests are told.
+
+use std::{sync::Arc, time::Duration};
+
+use cutwater_log::{
+    LogServer, Settings,
+    protocol::{Reply, Request, Stamp, Transaction},
+};
+use cutwater_network::{Duty, Layout, Network, Node, Producer, ProgramId, Source, SourceId};
+use cutwater_rows::{Changes, ChangesBuilder, Sign, Value};
+use cutwater_shell::{NodeId, simulated::World};
+
+use crate::{ledger::MARKS, user::User};
+
+pub const SECOND: Duration = Duration::from_secs(1);
+
+pub struct Cluster {
+    pub world: World,
+    pub servers: Vec<NodeId>,
+    pub user: NodeId,
+    marks: i64,
+}
+
+impl Cluster {
+    /// The first three servers hold the cut log and the registry, and source `n` is on the three from server `n` on.
+    pub fn of(seed: u64, servers: usize, sources: usize, settings: Settings) -> Cluster {
+        let source = |id| Source { name: format!("s{id}"), relations: Arc::new([]) };
+        let network = Network { sources: (0..sources).map(source).collect(), programs: Vec::new(), views: Vec::new() };
+        let logs = |server: usize| {
+            let held = (0..sources).filter(|id| (server + servers - id % servers) % servers < 3);
+            let built_in = [Producer::Cuts, Producer::Registry].into_iter().filter(|_| server < 3);
+            Duty::Log { logs: built_in.chain(held.map(|id| Producer::Source(SourceId(id)))).collect() }
+        };
+        let duties = (0..servers).map(logs).chain([Duty::Program { program: ProgramId(0), copy: 0 }]);
+        let node = |duty| Node { name: String::new(), host: String::new(), port: 0, duty };
+        let (network, layout) = (Arc::new(network), Arc::new(Layout { nodes: duties.map(node).collect(), shards: 0 }));
+
+        let mut world = World::new(seed);
+        let add_server = |id| {
+            let (network, layout) = (network.clone(), layout.clone());
+            let boot = move |io: &mut dyn cutwater_shell::Io| {
+                LogServer::new(io, network.clone(), layout.clone(), NodeId(id), settings)
+            };
+            world.add(&format!("log-{id}"), boot)
+        };
+        let servers: Vec<_> = (0..servers).map(add_server).collect();
+        let me = NodeId(servers.len());
+        let user = world.add("user", move |io| Ok(User::new(io, network.clone(), layout.clone(), me)));
+        let mut cluster = Cluster { world, servers, user, marks: 0 };
+        cluster.settle();
+        cluster
+    }
+
+    pub fn user(&self) -> &User {
+        self.world.role(self.user)
+    }
+
+    pub fn with_user<T>(&mut self, call: impl FnOnce(&mut User) -> T) -> T {
+        self.world.with(self.user, |user: &mut User, _| call(user))
+    }
+
+    #[track_caller]
+    pub fn until(&mut self, condition: impl Fn(&User) -> bool) {
+        self.world.run_until(|world| condition(world.role(self.user)));
+    }
+
+    /// A transaction that has a new mark and nothing else.
+    pub fn transaction(&mut self) -> Transaction {
+        self.marks += 1;
+        Transaction { inserts: vec![(MARKS, rows([self.marks]))], ..Transaction::default() }
+    }
+
+    /// Sends a request, and returns its ticket.
+    pub fn send(&mut self, request: Request) -> u64 {
+        self.world.with(self.user, |user: &mut User, io| user.send(io, request))
+    }
+
+    #[track_caller]
+    pub fn reply(&mut self, ticket: u64) -> Reply {
+        self.until(|user| user.replies.contains_key(&ticket));
+        self.user().replies[&ticket].clone()
+    }
+
+    #[track_caller]
+    pub fn ask(&mut self, request: Request) -> Reply {
+        let ticket = self.send(request);
+        self.reply(ticket)
+    }
+
+    /// Whether a server is up, and every one of its logs has caught up.
+    pub fn has_recovered(world: &World, server: NodeId) -> bool {
+        world.try_role::<LogServer>(server).is_some_and(|server| !server.is_recovering())
+    }
+
+    /// Waits until every server has recovered, and every replica's stream has a new cut and every acknowledged write.
+    #[track_caller]
+    pub fn settle(&mut self) {
+        self.world.run_until(|world| self.servers.iter().all(|&server| Self::has_recovered(world, server)));
+        let before = self.user().chain.latest();
+        self.until(|user| user.readers.iter().all(|reader| reader.cut > before));
+        self.until(|user| {
+            user.readers.iter().all(|reader| match reader.log {
+                Producer::Source(source) => user.ledger.is_all_in(source, &reader.rows),
+                _ => true,
+            })
+        });
+    }
+}
+
+/// Rows of one number each.
+pub fn rows(numbers: impl IntoIterator<Item = i64>) -> Changes {
+    let mut rows = ChangesBuilder::default();
+    numbers.into_iter().for_each(|number| rows.push_values(Sign::Insert, [Value::Number(number)]));
+    rows.finish()
+}
+
+/// One row of about so many bytes.
+pub fn ballast(number: i64, bytes: usize) -> Changes {
+    let mut rows = ChangesBuilder::default();
+    rows.push_values(Sign::Insert, [Value::Number(number), Value::Symbol(&vec![b'x'; bytes])]);
+    rows.finish()
+}
+
+pub fn stamp(producer: &str, seq: u64) -> Option<Stamp> {
+    Some(Stamp { producer: producer.to_owned(), seq })
+}

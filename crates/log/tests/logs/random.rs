@@ -1,0 +1,142 @@
+//! Random traffic under random faults. `SEEDS=0..10000` searches longer.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use cutwater_log::{
+    Settings,
+    protocol::{Reply, Request},
+};
+use cutwater_network::SourceId;
+use cutwater_shell::{
+    NodeId,
+    simulated::{Image, Pace},
+};
+
+use crate::{
+    cluster::{Cluster, SECOND, ballast, rows, stamp},
+    user::User,
+};
+
+const SOURCES: usize = 3;
+const STEPS: usize = 600;
+
+struct Run {
+    cluster: Cluster,
+    backups: BTreeMap<NodeId, Image>,
+    /// The server whose disk went back last. No other may until it has recovered.
+    damaged: Option<NodeId>,
+}
+
+impl Run {
+    fn draw(&mut self, below: usize) -> usize {
+        self.cluster.world.rng().usize(..below)
+    }
+
+    fn write(&mut self) {
+        let (source, mut transaction) = (SourceId(self.draw(SOURCES)), self.cluster.transaction());
+        transaction.deletes.push((1, rows([self.draw(8) as i64, self.draw(8) as i64])));
+        transaction.inserts.push((1, rows([self.draw(8) as i64, self.draw(8) as i64])));
+        if self.draw(20) == 0 {
+            transaction.inserts.push((2, ballast(self.draw(4) as i64, 140_000)));
+        }
+        if self.draw(2) == 0 {
+            transaction.stamp = stamp(&format!("{:?}", transaction.inserts[0]), 1);
+        }
+        if self.draw(5) == 0 {
+            let other = SourceId(self.draw(SOURCES));
+            let latest = self.cluster.user().ledger.acknowledged.keys().rfind(|(source, _)| *source == other);
+            transaction.follows.extend(latest);
+        }
+        self.cluster.send(Request::Write { source, transaction });
+    }
+
+    fn strike(&mut self) {
+        let (server, other) =
+            (NodeId(self.draw(self.cluster.servers.len())), NodeId(self.draw(self.cluster.user.0 + 1)));
+        let (fault, world) = (self.draw(20), &mut self.cluster.world);
+        self.damaged.take_if(|&mut damaged| Cluster::has_recovered(world, damaged));
+        match fault {
+            0 => world.restart(server),
+            1 => world.cut_power(server),
+            2 => world.disk(server).lose_power_after(other.0 as u64 * 7),
+            3 => world.disk(server).fail_next_sync(),
+            4 if world.is_running(server) => world.pause(server),
+            5 => world.isolate(&[server]),
+            6 if other != server => world.block(server, other),
+            7 => world.break_links(server, 0.5),
+            8 => world.set_clock_error(server, (other.0 as i64 - 2) * 86_400_000),
+            9 => drop(self.backups.insert(server, world.disk(server).image())),
+            10..14 if self.damaged.is_none_or(|damaged| damaged == server) => {
+                self.damaged = Some(server);
+                world.kill(server);
+                match self.backups.get(&server) {
+                    Some(backup) if fault == 10 => world.disk(server).restore(backup.clone()),
+                    _ if fault == 11 => world.disk(server).wipe(),
+                    _ => (0..3).for_each(|_| world.disk(server).corrupt()),
+                }
+                world.start(server);
+            }
+            14 if other.0 == 0 => self.cluster.servers.iter().for_each(|&server| world.cut_power(server)),
+            15 => self.cluster.with_user(User::read_afresh),
+            _ => self.heal(),
+        }
+    }
+
+    fn heal(&mut self) {
+        self.cluster.world.heal();
+        for &server in &self.cluster.servers {
+            self.cluster.world.disk(server).repair();
+            self.cluster.world.resume(server);
+            self.cluster.world.start(server);
+        }
+    }
+}
+
+/// Returns the world's digest.
+fn run(seed: u64) -> u32 {
+    let settings = Settings { retention: SECOND * [2, 10, 600][seed as usize % 3], ..Settings::default() };
+    let cluster = Cluster::of(seed, 3 + usize::from(seed.is_multiple_of(5)), SOURCES, settings);
+    let mut run = Run { cluster, backups: BTreeMap::new(), damaged: None };
+    run.cluster.world.set_pace(if seed.is_multiple_of(2) { Pace::ROUGH } else { Pace::CALM });
+    let calm = 5 + run.draw(40);
+    for _ in 0..STEPS {
+        if run.draw(calm) == 0 {
+            run.strike()
+        } else {
+            run.write()
+        }
+        let longest = if run.draw(3) == 0 { 600 } else { 5 };
+        let pause = Duration::from_millis(run.draw(longest) as u64);
+        run.cluster.world.run_for(pause);
+    }
+    run.heal();
+    let Run { mut cluster, .. } = run;
+    cluster.settle();
+    for source in (0..SOURCES).map(SourceId) {
+        let mut transaction = cluster.transaction();
+        transaction.stamp = stamp("last", 1);
+        assert!(matches!(cluster.ask(Request::Write { source, transaction }), Reply::Written(_)));
+    }
+    cluster.settle();
+    let unexplained = cluster.world.stops().iter().find(|(_, reason)| !reason.contains("input or output failed"));
+    assert_eq!(unexplained, None);
+    cluster.world.digest()
+}
+
+fn seeds() -> Range<u64> {
+    let Ok(seeds) = std::env::var("SEEDS") else { return 0..30 };
+    let (first, end) = seeds.split_once("..").expect("SEEDS=FIRST..END");
+    first.parse().expect("a number")..end.parse().expect("a number")
+}
+
+#[test]
+fn no_fault_loses_or_repeats_a_write_and_all_replicas_converge() {
+    for seed in seeds() {
+        run(seed);
+    }
+}
+
+#[test]
+fn a_seed_repeats_exactly() {
+    assert_eq!(run(0), run(0));
+}
