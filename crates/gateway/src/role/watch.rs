@@ -229,7 +229,10 @@ impl Watching {
     fn subscribe(&mut self, around: &mut Around) -> Result<(), Mark> {
         let cuts = &around.cluster.cuts;
         let newest = *self.ids.iter().max().expect("a watch has a query");
-        let known = cuts.chain.first_where(|point| point.registry() >= newest).ok_or((Producer::Registry, newest.0))?;
+        let registered =
+            cuts.chain.first_where(|point| point.registry() >= newest).ok_or((Producer::Registry, newest.0))?;
+        // A copy that is replaying the registry must not refuse a cursor whose acknowledgement it has yet to read.
+        let known = cuts.chain.latest().unwrap_or(registered);
         let mut not_before = cuts.chain.floor();
         for &(source, position) in self.at_least() {
             let reached = cuts.chain.first_where(|point| point.position(source) >= position);

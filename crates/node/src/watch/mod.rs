@@ -55,8 +55,8 @@ pub struct Subscription {
     pub queries: Vec<Position>,
     /// The history to which all cuts here belong.
     pub epoch: Epoch,
-    /// Any cut that includes the registry's position at the gateway's lookup. The evaluator judges the subscription only
-    /// once it has read the registry that far, so a query that it then lacks has been deleted.
+    /// The gateway's latest cut, which includes the registrations. The evaluator judges the subscription only once it has
+    /// read the registry that far, so a query that it then lacks has been deleted, and it knows of acknowledgements.
     pub known: Cut,
     /// No event is for an earlier cut: the gateway's floor, or for a snapshot whatever later cut its client asked for.
     pub not_before: Cut,
