@@ -108,6 +108,11 @@ impl Data {
         })
     }
 
+    /// The record, where there has to be one.
+    pub fn started(&self) -> Result<Record> {
+        self.record()?.with_context(|| format!("no cluster has been started with --data {}", self.0.display()))
+    }
+
     pub fn save_record(&self, record: &Record) -> Result<()> {
         self.replace(RECORD, &serde_json::to_vec(record)?, READABLE, File::sync_all)
     }

@@ -12,6 +12,7 @@ mod logging;
 mod node;
 mod plan;
 mod remote;
+mod trust;
 mod up;
 
 use std::io::{self, Write};
@@ -41,6 +42,7 @@ enum Command {
     Answer(remote::Answer),
     Watch(remote::Watch),
     Status(remote::Status),
+    TrustDisk(trust::TrustDisk),
     /// Print completions for a shell, as in `source <(cutwater completions bash)`
     Completions {
         shell: clap_complete::Shell,
@@ -63,6 +65,7 @@ impl Cli {
             Command::Answer(answer) => answer.run(),
             Command::Watch(watch) => watch.run(),
             Command::Status(status) => status.run(),
+            Command::TrustDisk(trust) => trust.run(),
             Command::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Cli::command(), "cutwater", &mut script);

@@ -7,6 +7,7 @@ use std::{convert::Infallible, io, mem, path::PathBuf, sync::Arc, time::Duration
 
 use anyhow::{Context, Result, ensure};
 use cutwater_gateway::{Options, Tls};
+use cutwater_log::LogServer;
 use cutwater_network::{Duty, Layout, Network};
 use cutwater_node::{Budget, ProgramNode, QueryEvaluator};
 use cutwater_shell::{
@@ -35,6 +36,10 @@ pub struct Settings {
     /// How long history is kept, so that a watch can resume, as in 5s, 10m or 1h
     #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
     retention: Duration,
+    /// The least time between two cuts. A longer one costs less CPU, and delays diffs
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(default_value = humantime::format_duration(cutwater_log::Settings::default().pace).to_string())]
+    pace: Duration,
     /// Have the gateways serve HTTPS with this certificate and its chain, in PEM
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
@@ -46,6 +51,10 @@ pub struct Settings {
 }
 
 impl Settings {
+    fn for_logs(&self) -> cutwater_log::Settings {
+        cutwater_log::Settings { retention: self.retention, pace: self.pace, ..Default::default() }
+    }
+
     pub fn tls(&self) -> Option<Tls> {
         Some(Tls { certificate: self.tls_cert.clone()?, key: self.tls_key.clone()? })
     }
@@ -103,7 +112,7 @@ impl RunNode {
         })
         .context("cannot open its folder or its port")?;
         let mut role: Box<dyn Role> = match duty {
-            Duty::Log { .. } => anyhow::bail!("this build has no log server"),
+            Duty::Log { .. } => Box::new(LogServer::new(&mut process, network, layout, me, settings.for_logs())?),
             Duty::Program { .. } => Box::new(ProgramNode::new(&mut process, network, layout, me)?),
             Duty::Query { .. } => Box::new(QueryEvaluator::new(&mut process, network, layout, me, Budget::default())?),
             Duty::Gateway => {
@@ -119,6 +128,6 @@ impl RunNode {
 }
 
 fn load(data: &Data) -> Result<(Arc<Network>, Arc<Layout>)> {
-    let Record { definition, layout, .. } = data.record()?.context("the record of the cluster is gone")?;
+    let Record { definition, layout, .. } = data.started()?;
     Ok((Arc::new(Network::check(&definition)?), Arc::new(layout)))
 }

@@ -63,8 +63,7 @@ impl Keys {
     /// That of `--data`, or else of the one cluster on this machine that has these gateways.
     fn record(&self, gateways: &[Url]) -> Result<Record> {
         if let Some(path) = &self.data {
-            let record = Data(path.clone()).record()?;
-            return record.with_context(|| format!("no cluster has been started with --data {}", path.display()));
+            return Data(path.clone()).started();
         }
         let mut found: Vec<(Data, Record)> = (Data::in_use().into_iter())
             .filter_map(|data| Some((data.clone(), data.record().ok()??)))
