@@ -3,5 +3,7 @@
 mod cursors;
 mod cuts;
 mod isolation;
+mod listener;
 mod random;
+mod registry;
 mod stage;

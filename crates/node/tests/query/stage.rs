@@ -10,11 +10,13 @@ use cutwater_log::{
 use cutwater_network::{Definition, Duty, Layout, Network, Node, Producer, Shard, SourceId};
 use cutwater_node::{
     Budget, QueryEvaluator,
-    watch::{Heartbeat, Kind, Piece, Reply, Request, Start, Subscription, WatchId},
+    watch::{Heartbeat, Request, Start, Subscription, WatchId},
 };
 use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Value};
 use cutwater_shell::{Event, Io, Link, Moment, NodeId, Role, Service, Stop, decode, simulated::World};
 use cutwater_stream::{Cut, Delta, Epoch, Outlet, Position, Stream};
+
+use crate::listener::{Heard, Listener};
 
 const NETWORK: &str = r#"
     sources = { a.schema = "pair.dl", b.schema = "pair.dl", c.schema = "pair.dl", d.schema = "pair.dl", e.schema = "pair.dl" }
@@ -60,74 +62,6 @@ impl Role for Upstream {
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
         self.outlet.poll(io)
-    }
-}
-
-/// Writes down what each watch is sent.
-#[derive(Default)]
-struct Listener {
-    links: BTreeMap<NodeId, Link>,
-    heartbeats: BTreeMap<NodeId, Heartbeat>,
-    watches: Vec<Heard>,
-}
-
-struct Heard {
-    link: Link,
-    /// The credit that is being withheld, while the watch's reader is away.
-    owed: Option<usize>,
-    pieces: Vec<Piece>,
-    lines: Vec<String>,
-}
-
-impl Heard {
-    /// Once an event is whole, it becomes a line such as `diff 7 +0:x -1:y`.
-    fn take(&mut self, piece: Piece) {
-        let (cut, kind, last) = (piece.cut, piece.kind, piece.last);
-        self.pieces.push(piece);
-        if !last {
-            return;
-        }
-        assert!(self.pieces.iter().all(|piece| (piece.cut, piece.kind) == (cut, kind)));
-        let runs: Vec<_> = self.pieces.drain(..).flat_map(|piece| piece.runs).collect();
-        assert!(runs.is_sorted_by_key(|run| (run.query, -run.sign)));
-        assert!(!runs.is_empty() || matches!(kind, Kind::Snapshot | Kind::Progress));
-        let mut words = Vec::new();
-        for run in &runs {
-            assert!(!run.rows.is_empty() && run.rows.iter().all(|(sign, _)| sign == run.sign));
-            let sign = if run.sign == Sign::Insert { '+' } else { '-' };
-            words.extend(
-                run.rows.iter().map(|(_, row)| format!(" {sign}{}:{}", run.query, row.values().next().unwrap())),
-            );
-        }
-        words.sort();
-        self.lines.push(format!("{kind:?} {cut}").to_lowercase() + &words.concat());
-    }
-}
-
-impl Role for Listener {
-    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Stop> {
-        let Event::Received(message) = event else {
-            self.links.retain(|_, open| *open != link);
-            return Ok(());
-        };
-        match decode(&message)? {
-            Reply::Heartbeat(heartbeat) => _ = self.heartbeats.insert(link.peer, heartbeat),
-            Reply::Accepted(id) => self.watches[id.0 as usize].lines.push("accepted".to_owned()),
-            Reply::Ended(id, ending) => self.watches[id.0 as usize].lines.push(format!("{ending:?}")),
-            Reply::Piece(id, piece) => {
-                let heard = &mut self.watches[id.0 as usize];
-                match &mut heard.owed {
-                    Some(owed) => *owed += piece.weight(),
-                    None => io.send(link, &Request::Credit(id, piece.weight())),
-                }
-                heard.take(piece);
-            }
-        }
-        Ok(())
-    }
-
-    fn poll(&mut self, _: &mut dyn Io) -> Result<Moment, Stop> {
-        Ok(Moment::NEVER)
     }
 }
 
@@ -274,13 +208,7 @@ impl Stage {
     }
 
     pub fn subscribe(&mut self, evaluator: NodeId, subscription: Subscription) -> WatchId {
-        self.world.with(GATEWAY, |listener: &mut Listener, io| {
-            let link = *listener.links.entry(evaluator).or_insert_with(|| io.connect(evaluator, Service::Watch));
-            let id = WatchId(listener.watches.len() as u64);
-            listener.watches.push(Heard { link, owed: None, pieces: Vec::new(), lines: Vec::new() });
-            io.send(link, &Request::Subscribe(id, subscription));
-            id
-        })
+        self.world.with(GATEWAY, |listener: &mut Listener, io| listener.subscribe(io, evaluator, subscription))
     }
 
     pub fn cancel(&mut self, watch: WatchId) {
