@@ -1,0 +1,85 @@
+//! The commands, as a person would type them.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{Cluster, printed, refused, wait_for},
+    model::rules,
+};
+
+#[test]
+fn eval_reads_facts_and_names_each_bad_line() {
+    let cluster = Cluster::prepare();
+    let eval = || cluster.command(&["eval", "cloud.dl", "reach.dl", "-D", "out"]);
+    refused(&mut eval(), "cannot read ./edge.facts");
+    fs::write(cluster.path("edge.facts"), "a b\t10\t2\r\n\na b\t2\t-3\na b\t10\t2\n").unwrap();
+    printed(&mut eval());
+    assert_eq!(fs::read_to_string(cluster.path("out/reach.csv")).unwrap(), "a b\t2\t-3\na b\t10\t-3\na b\t10\t2\n");
+
+    fs::write(cluster.path("edge.facts"), "a\t1\t2\na\t1\na\t1\tx\n").unwrap();
+    for expected in ["expected 3 columns, found 2", "edge.facts:2:1", "edge.facts:3:5"] {
+        refused(&mut eval(), expected);
+    }
+}
+
+#[test]
+fn a_tenant_gets_from_a_write_to_a_diff_by_commands_alone() {
+    let cluster = Cluster::start();
+    let run = |arguments: &[&str]| printed(cluster.command(arguments).env("CUTWATER_TENANT", "acme"));
+    let json = |arguments: &[&str]| serde_json::from_str::<Value>(&run(arguments)).unwrap();
+
+    fs::write(cluster.path("query.dl"), rules("far")).unwrap();
+    assert_eq!(run(&["query", "add", "hops", "query.dl"]), "added hops\n");
+    assert_eq!(run(&["query", "list"]), "NAME  RULES\nhops  answer(a, b) :- far(_, a, b).\n");
+    assert_eq!(run(&["write", "cloud", "-i", "edge(acme, 1, 2)", "-i", "edge(acme, 2, 3)"]), "cloud:1\n");
+    assert_eq!(run(&["answer", "hops", "--at-least", "cloud:1"]), "1   3\n");
+    assert!(
+        run(&["watch", "hops", "--at-least", "cloud:1", "--ack", "--count", "1"]).ends_with("cloud:1\n+ hops(1, 3)\n")
+    );
+
+    let transaction = json!({"delete": {"edge": [["acme", 2, 3]]}, "insert": {"edge": [["acme", 2, 4]]}});
+    fs::write(cluster.path("more.jsonl"), transaction.to_string()).unwrap();
+    assert_eq!(json(&["write", "cloud", "--file", "more.jsonl", "--json"]), json!({"position": 2}));
+    let resume = ["watch", "hops", "--after", "acked", "--count", "1"];
+    assert!(run(&resume).ends_with("cloud:2\n- hops(1, 3)\n+ hops(1, 4)\n"));
+    assert_eq!(json(&[&resume[..], &["--json"]].concat())["changes"]["hops"]["insert"], json!([[1, 4]]));
+
+    assert_eq!(run(&["query", "remove", "hops"]), "removed hops\n");
+    assert_eq!(json(&["query", "list", "--json"]), json!([]));
+    wait_for("a healthy cluster", || run(&["status"]).contains("13 of 13 nodes are healthy").then_some(()));
+}
+
+#[test]
+fn a_cluster_on_this_machine_is_found_and_any_other_takes_a_token() {
+    let cluster = Cluster::start();
+    let url = cluster.node("gateway-1").url.unwrap();
+    let list = |flags: &[&str]| {
+        let mut command = cluster.command(&["query", "list", "--json"]);
+        command.args(flags).env_remove("CUTWATER_DATA");
+        command
+    };
+    // Other tests have clusters too, so the address has to say which one is meant.
+    assert_eq!(printed(&mut list(&["--url", &url])), "[]\n");
+    refused(&mut list(&["--url", "http://127.0.0.1:1"]), "give --token or --secret-file");
+
+    let token = |ttl| printed(&mut cluster.command(&["token", "tenant:acme", "--ttl", ttl]));
+    assert_eq!(printed(&mut list(&["--url", &url, "--token", &token("1h")])), "[]\n");
+    refused(&mut list(&["--url", &url, "--token", &token("0s")]), "expired");
+}
+
+#[test]
+fn bad_input_is_explained() {
+    let mut cluster = Cluster::start();
+    refused(&mut cluster.command(&["query", "add", "q", "--rules", &rules("fra")]), "answer(a, b) :- fra(_, a, b).");
+    refused(&mut cluster.command(&["query", "add", "q", "lost.dl"]), "cannot read lost.dl");
+    refused(&mut cluster.command(&["watch", "nothing"]), "nothing");
+    refused(&mut cluster.command(&["write", "clod", "-i", "edge(acme, 1, 2)"]), "clod");
+    refused(&mut cluster.command(&["write", "cloud", "-i", "edge(acme, 1)"]), "edge");
+    refused(&mut cluster.command(&["write", "cloud", "--file", "far.dl"]), "stopped at transaction 1");
+    refused(&mut cluster.command(&["status", "--data", "elsewhere"]), "no cluster has been started");
+    cluster.stop(Signal::TERM);
+    refused(&mut cluster.command(&["status"]), "is the cluster up?");
+}

@@ -1,0 +1,7 @@
+//! Tests of the real binary: whole clusters of processes, with sockets and disks, on the network in `diamond/`.
+
+mod commands;
+mod diffs;
+mod harness;
+mod model;
+mod supervision;

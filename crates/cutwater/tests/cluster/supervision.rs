@@ -1,0 +1,72 @@
+//! What `up` refuses, and that it leaves nothing behind.
+
+use std::{fs, net::TcpListener, os::unix::fs::PermissionsExt};
+
+use cutwater::Listing;
+use rustix::process::Signal;
+
+use crate::{
+    harness::{Cluster, printed, refused, wait_for},
+    model::Model,
+};
+
+fn is_running(pid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+#[test]
+fn no_node_outlives_up_not_even_a_paused_one() {
+    let mut cluster = Cluster::prepare();
+    for signal in [Signal::INT, Signal::TERM, Signal::KILL] {
+        cluster.up(&[]);
+        let pids: Vec<u32> = cluster.nodes().iter().map(|node| node.pid.unwrap()).collect();
+        cluster.signal(&["log-0"], Signal::STOP);
+        assert_eq!(cluster.stop(signal), signal != Signal::KILL);
+        wait_for("every node to end", || (!pids.iter().copied().any(is_running)).then_some(()));
+    }
+}
+
+#[test]
+fn the_nodes_are_those_of_the_plan_and_the_secret_is_private() {
+    let cluster = Cluster::start();
+    let plan = printed(&mut cluster.command(&["plan", "network.toml", "--port", &cluster.port.to_string()]));
+    let running: Vec<_> = cluster.nodes().into_iter().map(|node| Listing { pid: None, dir: None, ..node }).collect();
+    assert_eq!(serde_json::from_str::<Vec<Listing>>(&plan).unwrap(), running);
+    assert_eq!(fs::metadata(cluster.path("data/secret")).unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn a_restarted_node_runs_the_rules_that_the_cluster_was_started_with() {
+    let cluster = Cluster::start();
+    let model = Model::new(&cluster);
+    cluster.edit("reach.dl", "reach(t, a, c) :-", "// reach(t, a, c) :-");
+    cluster.restart(&["reach-0", "reach-1"]);
+    model.write(&[], &[(1, 2), (2, 3)]);
+    model.subscribe().catch_up();
+}
+
+#[test]
+fn data_belongs_to_one_up_and_one_network_and_one_placement_of_logs() {
+    let mut cluster = Cluster::start();
+    refused(&mut cluster.up_command(), "another `cutwater up` is using");
+    cluster.stop(Signal::TERM);
+    refused(cluster.up_command().args(["--log-servers", "6"]), "--log-servers 3");
+    refused(cluster.up_command().args(["--hosts", "127.0.0.1,127.0.0.2", "--host", "127.0.0.1"]), "would move logs");
+    cluster.edit("far.dl", "!edge(t, a, b)", "!edge(t, b, a)");
+    refused(&mut cluster.up_command(), "program `far` has other rules");
+    cluster.edit("far.dl", "!edge(t, b, a)", "/* as it was */ !edge(t, a, b)");
+    cluster.up(&[]);
+}
+
+#[test]
+fn a_start_that_cannot_work_is_refused_before_anything_is_recorded() {
+    let cluster = Cluster::prepare();
+    let two_hosts = ["--hosts", "127.0.0.1,127.0.0.2"];
+    refused(cluster.up_command().args(two_hosts), "say with --host");
+    refused(cluster.up_command().args(two_hosts).args(["--host", "127.0.0.1"]), "all hosts need the same secret");
+    refused(cluster.up_command().args(["--secret-file", "lost"]), "cannot read the secret");
+    refused(cluster.up_command().args(["--tls-cert", "far.dl", "--tls-key", "far.dl"]), "far.dl");
+    let _taken = wait_for("a port", || TcpListener::bind(("127.0.0.1", cluster.port + 5)).ok());
+    refused(&mut cluster.up_command(), &format!("port {} is in use", cluster.port + 5));
+    assert!(!cluster.path("data/cluster.json").exists() && !cluster.path("data/nodes.json").exists());
+}
