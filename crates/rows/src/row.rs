@@ -37,7 +37,7 @@ pub enum Value<'a> {
 
 impl Value<'_> {
     /// Appends this value to a row under construction.
-    #[inline]
+    #[inline(always)]
     pub fn encode(self, row: &mut Vec<u8>) {
         match self {
             Value::Symbol(text) => {

@@ -11,6 +11,10 @@ pub(crate) fn put(out: &mut Vec<u8>, mut number: u64) {
 
 #[inline]
 pub(crate) fn take(bytes: &mut &[u8]) -> u64 {
+    if let [byte @ ..0x80, rest @ ..] = *bytes {
+        *bytes = rest;
+        return (*byte).into();
+    }
     let (mut number, mut shift) = (0, 0);
     loop {
         let byte = *bytes.split_off_first().expect("a whole integer");

@@ -52,7 +52,7 @@ pub(super) fn decode(
 }
 
 /// Writes the words of a row. For a symbol that is, as yet, its place among `texts`.
-#[inline]
+#[inline(always)]
 fn read<'a>(row: Row<'a>, wanted: &mut [Option<Wanted>], words: &mut [u32], texts: &mut Vec<&'a [u8]>) {
     for (wanted, value) in wanted.iter_mut().zip(row.values()) {
         let Some(Wanted { offset, latest }) = wanted else { continue };

@@ -219,8 +219,10 @@ impl Join<'_, '_> {
         Ok(match *op {
             Op::Each { search, index, pattern } => {
                 let (table, key) = self.key(search);
-                let row = index
-                    .map_or((table.bound() > 0).then_some(0), |index| table.first(index, &self.scratch.registers, key));
+                let row = match index {
+                    Some(index) => table.first(index, &self.scratch.registers, key),
+                    None => (table.bound() > 0).then_some(0),
+                };
                 if row.is_some() {
                     self.scratch.choices.push(Choice { next, rank, rest: Rest::Rows { search, index, pattern, row } });
                 }

@@ -31,7 +31,7 @@ fn note(table: &mut Table, id: RowId, rank: i64, firm: i64) {
 
 /// Counts a derivation that is gained (1) or lost (-1), and whose highest rank is given. Returns whether the row is
 /// now due to come, or to fall.
-#[inline]
+#[inline(always)]
 pub(super) fn count(table: &mut Table, id: RowId, derivation_rank: i64, change: i64) -> bool {
     let count = table.recount(id, change);
     if table.flags(id) & NEW == 0 {

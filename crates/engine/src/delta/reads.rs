@@ -78,10 +78,14 @@ impl Reads {
         for (id, path) in views.paths().filter(|(_, path)| path.is_read) {
             let table = &views.tables()[path.table as usize];
             let first_read = |hash| self.0.first(BY_KEY, &[id, hash], &[0, 1]);
-            meter.spend(table.touched().len())?;
-            let hash = |row| path.hash(gather(table.words(row), &path.offsets), symbols).0;
             hashed.clear();
-            hashed.extend(table.touched().iter().map(|&row| (hash(row), row)).filter(|it| first_read(it.0).is_some()));
+            for &row in table.touched() {
+                let (hash, bytes) = path.hash(gather(table.words(row), &path.offsets), symbols);
+                meter.spend(1 + bytes / BYTES_PER_WORK)?;
+                if hashed.last().is_some_and(|&(last, _)| last == hash) || first_read(hash).is_some() {
+                    hashed.push((hash, row));
+                }
+            }
             hashed.sort_unstable();
             for same_key in hashed.chunk_by(|a, b| a.0 == b.0) {
                 let start = rows.len();

@@ -174,28 +174,14 @@ impl Table {
     /// The row, present or not, whose words are at these places among the values.
     #[inline(always)]
     pub fn find(&self, values: &[u32], places: &[u32]) -> Option<RowId> {
-        unrolled(
-            places.len(),
-            #[inline(always)]
-            |width| {
-                let words = || gather(values, &places[..width]);
-                self.rows.find(hash(words()), |id| same(self.leading_words(id, width), words()))
-            },
-        )
+        self.search(&self.rows, |at| at, values, places)
     }
 
     /// The first of the rows, present or not, whose key is at these places among the values.
     #[inline(always)]
     pub fn first(&self, index: IndexId, values: &[u32], places: &[u32]) -> Option<RowId> {
-        let Index { key: offsets, heads } = &self.indexes[index as usize];
-        unrolled(
-            places.len(),
-            #[inline(always)]
-            |width| {
-                let key = || gather(values, &places[..width]);
-                heads.find(hash(key()), |id| same(gather(self.words(id), &offsets[..width]), key()))
-            },
-        )
+        let Index { key, heads } = &self.indexes[index as usize];
+        self.search(heads, |at| key[at] as usize, values, places)
     }
 
     /// The next of the rows that have this row's key.
@@ -224,8 +210,7 @@ impl Table {
                 }
                 self.rows.warm(hashes, |id| self.peek(id));
                 for (&hash, (words, number)) in hashes.iter().zip(batch.rows(width)) {
-                    let id = match self.rows.find(hash, |id| same(self.leading_words(id, width), words.iter().copied()))
-                    {
+                    let id = match self.rows.find(hash, |id| same(width, |at| self.word(id, at), |at| words[at])) {
                         Some(id) => id,
                         None => self.insert(hash, words),
                     };
@@ -480,10 +465,26 @@ impl Table {
         }
     }
 
-    /// The words of a row, given their number, which may be known when compiling.
+    /// Searches for the key at these places among the values. `offset` tells where each of its words is in a row.
     #[inline(always)]
-    fn leading_words(&self, id: RowId, width: usize) -> impl Iterator<Item = u32> {
-        self.records[self.start(id) + STATE_WORDS..][..width].iter().copied()
+    fn search(&self, slots: &Slots, offset: impl Fn(usize) -> usize, values: &[u32], places: &[u32]) -> Option<RowId> {
+        unrolled(
+            places.len(),
+            #[inline(always)]
+            |width| {
+                let key = |at| values[places[at] as usize];
+                slots.find(
+                    hash((0..width).map(key)),
+                    #[inline(always)]
+                    |id| same(width, |at| self.word(id, offset(at)), key),
+                )
+            },
+        )
+    }
+
+    #[inline(always)]
+    fn word(&self, id: RowId, offset: usize) -> u32 {
+        self.records[self.start(id) + STATE_WORDS + offset]
     }
 
     /// Reads both ends of a record, to bring it into the cache.

@@ -173,6 +173,8 @@ impl Tenant {
             commit.waiting.extend(query.map(|query| self.seat(query)));
             self.run_waiting(commit)?;
         }
+        // An emptied map keeps a node, which would outweigh a small tenant.
+        self.added.clear();
         Ok(())
     }
 

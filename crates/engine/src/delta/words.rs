@@ -45,9 +45,11 @@ impl Default for Batch {
 
 impl Batch {
     /// Adds a row. Returns whether the batch is full, and must be drained.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, words: impl Iterator<Item = u32>, number: i64) -> bool {
-        self.words.extend(words);
+        for word in words {
+            self.words.push(word);
+        }
         self.numbers.push(number);
         self.numbers.len() == BATCH_ROWS
     }
@@ -68,10 +70,14 @@ impl Batch {
     }
 }
 
-/// Keys are a few words long, for which a loop beats a call of `memcmp`.
-#[inline]
-pub(super) fn same(a: impl Iterator<Item = u32>, b: impl Iterator<Item = u32>) -> bool {
-    a.zip(b).all(|(a, b)| a == b)
+/// Whether two keys of this many words are equal. They are short, and so a loop beats a call of `memcmp`.
+#[inline(always)]
+pub(super) fn same(width: usize, a: impl Fn(usize) -> u32, b: impl Fn(usize) -> u32) -> bool {
+    let mut differences = 0;
+    for at in 0..width {
+        differences |= a(at) ^ b(at);
+    }
+    differences == 0
 }
 
 /// `run(words)`, compiled apart for the commonest numbers of words, so that its loops over them are unrolled.
