@@ -4,6 +4,11 @@
 
 use std::ops::{Add, Sub};
 
+/// How many bytes of text are copied, compared or hashed for a unit of work.
+pub(super) const BYTES_PER_WORK: usize = 32;
+/// The work of counting a row in a table, which is a search and often an insertion.
+pub(super) const COUNT_WORK: usize = 3;
+
 /// The limits of one tenant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Budget {
@@ -53,6 +58,9 @@ pub enum OverBudget {
     /// The tenant's queries search one view by too many sets of columns.
     #[error("the query took its tenant beyond the budget of {0} indexes on one view")]
     Indexes(u64),
+    /// In a program, so long a symbol has no value. In a query it is taken for a runaway, which the tenant should hear of.
+    #[error("the query made a symbol beyond the budget of {0} bytes")]
+    Symbol(u64),
 }
 
 /// Which limit was met. What was being done is left half done.
@@ -62,6 +70,7 @@ pub(super) enum Limit {
     Bytes,
     Work,
     Indexes,
+    Symbol,
 }
 
 /// The result of anything that is metered.

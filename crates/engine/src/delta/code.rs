@@ -157,6 +157,8 @@ pub(super) struct Stratum {
     /// The summaries that it is the first to read, among those of the program's or query's store.
     pub summaries: Span,
     pub tables: Span,
+    /// The rules that have no atom, and so run only once; and the others.
+    pub facts: Span,
     pub rules: Span,
 }
 
@@ -169,7 +171,7 @@ pub(super) struct Code {
     pub ops: Vec<Op>,
     /// The registers and offsets of keys, patterns and heads.
     pub numbers: Vec<u32>,
-    /// The registers before a run: constants, and room for the rest.
+    /// The constants, and room for all other values.
     pub registers: Vec<u32>,
     /// The symbols among the constants.
     pub symbols: Vec<u32>,

@@ -5,7 +5,7 @@
 
 use super::{
     budget::{Meter, Metered},
-    code::{Code, Keeping, Rule, Source, Stratum},
+    code::{Code, Keeping, Rule, Source, Span, Stratum},
     join::{Context, Join, Pass, Scratch},
     ranks,
     reads::Reader,
@@ -41,19 +41,21 @@ impl Derived {
     pub fn run(&mut self, uncounted: Uncounted, run: Run) -> Metered {
         let Derived { code, store, rounds } = self;
         let Run { context, scratch, meter, reader } = run;
-        scratch.registers.clone_from(&code.registers);
         scratch.due.resize(scratch.due.len().max(store.tables.len()), Vec::new());
         meter.spend(code.triggers.len())?;
+        // No step writes to a constant's register, so the registers are lent, and not copied.
+        scratch.registers = std::mem::take(&mut code.registers);
         let (pass, head, keeping) = (Pass::FROM_SCRATCH, 0, Keeping::Counts);
         let mut join = Join { code, store, context, scratch, meter, reader, pass, head, keeping };
-        for stratum in &code.strata {
+        let ran = code.strata.iter().try_for_each(|stratum| {
             for summary in stratum.summaries.range() {
                 join.store.refresh(summary, uncounted, &join.context.symbols, join.meter)?;
             }
             join.keeping = stratum.keeping;
-            Rules { join: &mut join, stratum, rounds }.run(uncounted)?;
-        }
-        Ok(())
+            Rules { join: &mut join, stratum, rounds }.run(uncounted)
+        });
+        code.registers = std::mem::take(&mut scratch.registers);
+        ran
     }
 }
 
@@ -68,12 +70,14 @@ impl<'a> Rules<'_, 'a, '_> {
     fn run(mut self, uncounted: Uncounted) -> Metered {
         if uncounted == Uncounted::All {
             self.recall();
-            self.each_rule(Pass::FROM_SCRATCH, |join, rule| join.run(rule.start))?;
+            for rules in [self.stratum.facts, self.stratum.rules] {
+                self.each_rule(rules, Pass::FROM_SCRATCH, |join, rule| join.run(rule.start))?;
+            }
         } else if self.is_stirred() {
-            self.each_rule(Pass::LOSE, from_below)?;
+            self.each_rule(self.stratum.rules, Pass::LOSE, from_below)?;
             self.recurse(Pass::FALL)?;
             self.recall();
-            self.each_rule(Pass::GAIN, from_below)?;
+            self.each_rule(self.stratum.rules, Pass::GAIN, from_below)?;
         } else {
             return Ok(());
         }
@@ -95,9 +99,9 @@ impl<'a> Rules<'_, 'a, '_> {
             })
     }
 
-    fn each_rule(&mut self, pass: Pass, mut run: impl FnMut(&mut Join, &Rule) -> Metered) -> Metered {
+    fn each_rule(&mut self, rules: Span, pass: Pass, mut run: impl FnMut(&mut Join, &Rule) -> Metered) -> Metered {
         self.join.pass = pass;
-        for rule in &self.join.code.rules[self.stratum.rules.range()] {
+        for rule in &self.join.code.rules[rules.range()] {
             self.join.head = rule.head;
             self.join.meter.spend(1)?;
             run(self.join, rule)?;
@@ -108,7 +112,7 @@ impl<'a> Rules<'_, 'a, '_> {
 
     /// The tables whose rows have ranks.
     fn recursive_tables(&self) -> impl Iterator<Item = usize> + Clone + use<'a> {
-        let tables = if self.stratum.keeping == Keeping::Ranks { self.stratum.tables } else { Default::default() };
+        let tables = if self.stratum.keeping == Keeping::Ranks { self.stratum.tables } else { Span::default() };
         self.join.code.numbers(tables).iter().map(|&table| table as usize)
     }
 
@@ -133,7 +137,7 @@ impl<'a> Rules<'_, 'a, '_> {
                 self.join.meter.grow(size_of_table(table) - before)?;
                 self.join.meter.spend(ROUND_WORK + rows.len())?;
             }
-            self.each_rule(pass, |join, rule| from_frontier(join, rule, &frontier))?;
+            self.each_rule(self.stratum.rules, pass, |join, rule| from_frontier(join, rule, &frontier))?;
             for id in tables.clone() {
                 let table = &mut self.join.store.tables[id];
                 let before = size_of_table(table);

@@ -11,18 +11,16 @@ use cutwater_datalog::{
 use cutwater_rows::{ChangesBuilder, Type, Value};
 
 use super::{
-    budget::{Meter, Metered, Size},
+    budget::{BYTES_PER_WORK, COUNT_WORK, Limit, Meter, Metered, Size},
     code::{Bounds, Code, Keeping, Op, Operand, Pattern, Register, Role, Search, Seed, Source, Trigger},
     codec, fold, ranks,
     reads::Reader,
-    store::{COUNT_WORK, Store, TableId, size_of_table},
+    store::{Store, TableId, size_of_table},
     table::{FRONTIER, IndexId, NEW, OLD, Table},
     words::{BATCH_ROWS, Batch, gather, join_words, split_words, width},
 };
 use crate::{slots::RowId, symbols::Symbols};
 
-/// How many bytes of text are copied, compared or hashed for a unit of work.
-pub(super) const BYTES_PER_WORK: usize = 32;
 /// The work of compiling a pattern of `match`, at worst.
 const PATTERN_WORK: usize = 20_000;
 /// That of making a symbol.
@@ -350,6 +348,7 @@ impl Join<'_, '_> {
         let values = arguments.map(|operand| operand.map_or(Value::Number(0), value));
         self.meter.spend(INTERN_WORK + values.iter().map(|&value| length(value)).sum::<usize>() / BYTES_PER_WORK)?;
         let value = match functor.apply(&values[..arguments.iter().flatten().count()], text) {
+            None if functor == Functor::Cat && self.reader.is_some() => return Err(Limit::Symbol),
             None => None,
             Some(Value::Number(number)) => Some(number),
             Some(Value::Symbol(made)) => {

@@ -4,10 +4,9 @@ use cutwater_datalog::Plan;
 use cutwater_rows::{Changes, ChangesBuilder};
 
 use super::{
-    budget::{Meter, Metered, Size},
+    budget::{BYTES_PER_WORK, Meter, Metered, Size},
     codec,
     derived::Derived,
-    join::BYTES_PER_WORK,
     planner::{self, Inputs},
     store::{TableId, Uncounted},
     table::{OLD, Table},

@@ -9,9 +9,7 @@
 use cutwater_rows::Type;
 
 use super::{
-    budget::{Meter, Metered, Size},
-    join::BYTES_PER_WORK,
-    store::COUNT_WORK,
+    budget::{BYTES_PER_WORK, COUNT_WORK, Meter, Metered, Size},
     table::{IndexId, Table},
     views::{PathId, Views},
     words::{Batch, gather},

@@ -9,7 +9,7 @@ use cutwater_datalog::plan::Fold;
 use cutwater_rows::Type;
 
 use super::{
-    budget::{Meter, Metered, Size},
+    budget::{BYTES_PER_WORK, COUNT_WORK, Meter, Metered, Size},
     fold::{self, Folder},
     table::{NEW, Table},
     words::{Batch, gather, join_words},
@@ -18,9 +18,6 @@ use crate::symbols::Symbols;
 
 /// A table's place in its store.
 pub(super) type TableId = u32;
-
-/// The work of counting a row in a table, which is a search and often an insertion.
-pub(super) const COUNT_WORK: usize = 3;
 
 /// What a summary is of.
 #[derive(Clone, PartialEq, Eq)]
@@ -156,16 +153,19 @@ impl Summary {
         let folded = self.shape.fold.and_then(fold::column).map(|column| source.offsets(column));
         let (mut batch, mut values, mut full) = (Batch::default(), Vec::new(), true);
         while full {
-            let before = self.size(table);
+            let (before, mut bytes) = (self.size(table), 0);
             full = changes.any(|(id, change)| {
                 values.push(match folded.as_ref().map(|at| &source.words(id)[at.start as usize..at.end as usize]) {
                     None => 0,
-                    Some(&[word]) => word.into(),
+                    Some(&[word]) => {
+                        bytes += symbols.text(word).len();
+                        word.into()
+                    }
                     Some(words) => join_words(words),
                 });
                 batch.push(gather(source.words(id), &self.offsets), change)
             });
-            meter.spend(COUNT_WORK * values.len())?;
+            meter.spend(COUNT_WORK * values.len() + bytes / BYTES_PER_WORK)?;
             let mut values = values.drain(..);
             match &mut self.folder {
                 None => table.add_all(&mut batch),

@@ -8,18 +8,18 @@
 
 use std::collections::BTreeMap;
 
-use cutwater_datalog::Plan;
+use cutwater_datalog::{Plan, value::MAX_CAT_BYTES};
 use cutwater_rows::{Changes, Type, Value};
 
 use super::{
-    budget::{Budget, Limit, Meter, Metered, OverBudget, Size, Usage},
+    budget::{Budget, COUNT_WORK, Limit, Meter, Metered, OverBudget, Size, Usage},
     codec,
     derived::Run,
     join::{Context, Scratch},
     query::{Query, Registration},
     reads::{Reader, Reads, Routes, Seat},
     split::split,
-    store::{COUNT_WORK, Uncounted},
+    store::Uncounted,
     sweep::Sweeper,
     table::Table,
     views::{MAX_INDEXES, Views},
@@ -269,6 +269,7 @@ impl Tenant {
             Limit::Work => OverBudget::Work(allowed as u64),
             Limit::Rows => OverBudget::Rows(self.budget.rows),
             Limit::Bytes => OverBudget::Bytes(self.budget.bytes),
+            Limit::Symbol => OverBudget::Symbol(MAX_CAT_BYTES as u64),
             Limit::Indexes => OverBudget::Indexes(MAX_INDEXES as u64),
         };
         // A query that fails cheaply has taken nothing from the others.

@@ -7,8 +7,8 @@ use std::hash::BuildHasher;
 use cutwater_rows::Type;
 
 use super::{
-    budget::{Limit, Meter, Metered},
-    store::{COUNT_WORK, Shape, Store, TableId, Uncounted},
+    budget::{COUNT_WORK, Limit, Meter, Metered},
+    store::{Shape, Store, TableId, Uncounted},
     table::{IndexId, Table},
 };
 use crate::{slots::hash_from, symbols::Symbols};

@@ -22,6 +22,7 @@ fn a_runaway_fails_alone_and_is_freed() {
     assert_eq!(end_of("answer(x) :- x = range(0, 2000000000), x * x < 0."), "1: Work(1000000)");
     let symbols = r#".decl s(x: symbol) s("a"). s(cat(x, "b")) :- s(x). answer(1) :- s("")."#;
     assert_eq!(end_of(symbols), "1: Bytes(4194304)");
+    assert_eq!(end_of(&symbols.replace(r#""b""#, "x")), "1: Symbol(1048576)");
 }
 
 #[test]

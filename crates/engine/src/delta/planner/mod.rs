@@ -119,9 +119,11 @@ struct Reading<'a> {
 
 impl Planner<'_, '_> {
     fn stratum(&mut self, stratum: &plan::Stratum) -> Metered {
-        let (first_summary, first_rule) = (self.store.summaries.len(), self.code.rules.len());
-        let mut is_fed = false;
-        for rule in &stratum.rules {
+        let (first_summary, first_fact) = (self.store.summaries.len(), self.code.rules.len());
+        let is_fact = |rule: &&plan::Rule| rule.body.iter().all(|literal| order::atom(literal).is_none());
+        stratum.rules.iter().filter(is_fact).try_for_each(|fact| self.rule(fact, &stratum.relations))?;
+        let (first_rule, mut is_fed) = (self.code.rules.len(), false);
+        for rule in stratum.rules.iter().filter(|rule| !is_fact(rule)) {
             let copied = copied_columns(rule).filter(|&(relation, _)| self.is_fed_in_parts(relation));
             match (copied, &mut self.inputs) {
                 // The input needs no table of its own: each of its rows counts as a derivation of the head.
@@ -141,8 +143,8 @@ impl Planner<'_, '_> {
         };
         let summaries = Span::new(first_summary..self.store.summaries.len());
         let tables = self.code.add_numbers(stratum.relations.iter().map(|relation| relation.0 as TableId));
-        let rules = Span::new(first_rule..self.code.rules.len());
-        self.code.strata.push(Stratum { keeping, is_fed, summaries, tables, rules });
+        let (facts, rules) = (Span::new(first_fact..first_rule), Span::new(first_rule..self.code.rules.len()));
+        self.code.strata.push(Stratum { keeping, is_fed, summaries, tables, facts, rules });
         Ok(())
     }
 

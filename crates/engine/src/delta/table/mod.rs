@@ -1,16 +1,19 @@
 //! A counted set of rows that shows, during a step, both what it held before and what it holds now.
 //!
 //! A row is one record in one flat array: its flags and count, its words, some notes for the table's owner, and two
-//! links for each index. So a row costs no allocation, and as a rule one cache line. An index chains the rows that
-//! share a key in a doubly linked list, which makes leaving it as cheap as joining it.
+//! links for each index. So a row costs no allocation, and as a rule one cache line.
 //!
 //! Until [`Table::commit`], ids are stable and no row is removed: one that goes only loses its [`NEW`] flag. The order
 //! of ids, of changes and of chains depends on the history of the table, and never on a hash.
 
+mod index;
+
 use cutwater_rows::Type;
 use smallvec::SmallVec;
 
-use super::words::{BATCH_ROWS, Batch, gather, join_words, same, split_words, unrolled, width};
+use self::index::Index;
+pub(super) use self::index::IndexId;
+use super::words::{BATCH_ROWS, Batch, join_words, same, split_words, unrolled, width};
 use crate::slots::{RowId, Slots, hash};
 
 /// The row was present when the step began.
@@ -34,17 +37,7 @@ const ORDER_SHARE: usize = 16;
 /// A table is rebuilt once its records number twice its rows and this many more.
 const SLACK_ROWS: usize = 64;
 
-/// An index's place in its table.
-pub(super) type IndexId = u32;
-
-struct Index {
-    /// The offsets of the key's words in a row. Empty if the index was dropped, and its links are free for another.
-    key: Box<[u32]>,
-    /// The first row of each chain.
-    heads: Slots,
-}
-
-/// See the module.
+/// Counted rows, and the indexes on them.
 pub(super) struct Table {
     records: Vec<u32>,
     rows: Slots,
@@ -175,19 +168,6 @@ impl Table {
     #[inline(always)]
     pub fn find(&self, values: &[u32], places: &[u32]) -> Option<RowId> {
         self.search(&self.rows, |at| at, values, places)
-    }
-
-    /// The first of the rows, present or not, whose key is at these places among the values.
-    #[inline(always)]
-    pub fn first(&self, index: IndexId, values: &[u32], places: &[u32]) -> Option<RowId> {
-        let Index { key, heads } = &self.indexes[index as usize];
-        self.search(heads, |at| key[at] as usize, values, places)
-    }
-
-    /// The next of the rows that have this row's key.
-    #[inline]
-    pub fn next(&self, index: IndexId, id: RowId) -> Option<RowId> {
-        Some(self.records[self.links(index, id) + 1]).filter(|&next| next != NO_ROW)
     }
 
     /// Brings rows into the cache, all at once.
@@ -323,33 +303,6 @@ impl Table {
         }
     }
 
-    /// Whether a search by the words at these offsets needs an index: whether they are neither none nor all.
-    pub fn needs_index(&self, key: &[u32]) -> bool {
-        !key.is_empty() && key.len() < self.width()
-    }
-
-    /// The index on these offsets, which is made if it is new. Only between steps.
-    pub fn index(&mut self, key: &[u32]) -> IndexId {
-        let position = |key: &[u32]| self.indexes.iter().position(|index| *index.key == *key);
-        if let Some(index) = position(key) {
-            return index as IndexId;
-        }
-        let index = position(&[]).unwrap_or(self.indexes.len());
-        if index == self.indexes.len() {
-            self.indexes.reserve_exact(1);
-            self.indexes.push(Index { key: key.into(), heads: Slots::default() });
-            self.rebuild(self.stride + 2);
-        } else {
-            self.indexes[index].key = key.into();
-            self.rebuild(self.stride);
-        }
-        index as IndexId
-    }
-
-    pub fn drop_index(&mut self, index: IndexId) {
-        self.indexes[index as usize] = Index { key: Box::default(), heads: Slots::default() };
-    }
-
     /// Commits by moving the rows that are present into new records. After a mass deletion that is less work than
     /// removing the others, and it gives their memory back.
     fn rebuild(&mut self, stride: u32) {
@@ -406,27 +359,6 @@ impl Table {
         self.first_vacant = id;
     }
 
-    /// A row joins its chain in second place, so the hash table changes only for a new key.
-    #[inline]
-    fn link(&mut self, index: IndexId, id: RowId, words: &[u32]) {
-        let offsets = &self.indexes[index as usize].key;
-        if offsets.is_empty() {
-            return;
-        }
-        match self.first(index, words, offsets) {
-            Some(head) => {
-                self.connect(index, id, self.next(index, head).unwrap_or(NO_ROW));
-                self.connect(index, head, id);
-            }
-            None => {
-                let hash = hash(gather(words, offsets));
-                self.indexes[index as usize].heads.insert(hash, id);
-                self.connect(index, NO_ROW, id);
-                self.connect(index, id, NO_ROW);
-            }
-        }
-    }
-
     fn remove(&mut self, id: RowId) {
         assert_eq!(self.count(id), 0, "a row was deleted more often than inserted");
         self.rows.remove(hash(self.words(id).iter().copied()), id);
@@ -435,34 +367,6 @@ impl Table {
         }
         self.notes_mut(id).fill(0);
         self.vacate(id);
-    }
-
-    fn unlink(&mut self, index: IndexId, id: RowId) {
-        let offsets = &self.indexes[index as usize].key;
-        if offsets.is_empty() {
-            return;
-        }
-        let links = self.links(index, id);
-        let (previous, next) = (self.records[links], self.records[links + 1]);
-        if previous == NO_ROW {
-            let hash = hash(gather(self.words(id), offsets));
-            let heads = &mut self.indexes[index as usize].heads;
-            if next == NO_ROW { heads.remove(hash, id) } else { heads.replace(hash, id, next) }
-        }
-        self.connect(index, previous, next);
-    }
-
-    /// Makes two rows neighbours in a chain. Either may be its end.
-    #[inline]
-    fn connect(&mut self, index: IndexId, previous: RowId, next: RowId) {
-        if previous != NO_ROW {
-            let links = self.links(index, previous);
-            self.records[links + 1] = next;
-        }
-        if next != NO_ROW {
-            let links = self.links(index, next);
-            self.records[links] = previous;
-        }
     }
 
     /// Searches for the key at these places among the values. `offset` tells where each of its words is in a row.
@@ -496,11 +400,5 @@ impl Table {
     #[inline]
     fn start(&self, id: RowId) -> usize {
         id as usize * self.stride as usize
-    }
-
-    /// Where a row's previous and next rows in a chain are recorded.
-    #[inline]
-    fn links(&self, index: IndexId, id: RowId) -> usize {
-        self.start(id) + STATE_WORDS + (self.width + self.notes + 2 * index) as usize
     }
 }

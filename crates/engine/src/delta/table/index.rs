@@ -1,0 +1,117 @@
+//! An index chains the rows that share a key in a doubly linked list, whose links are in the rows' own records.
+//!
+//! So a group costs no allocation, and leaving one is as cheap as joining it, however large it is. A row joins behind
+//! the first, and none leaves during a step, so a search can walk a chain while rows are added.
+
+use super::{NO_ROW, STATE_WORDS, Table};
+use crate::{
+    delta::words::gather,
+    slots::{RowId, Slots, hash},
+};
+
+/// An index's place in its table.
+pub type IndexId = u32;
+
+pub(super) struct Index {
+    /// The offsets of the key's words in a row. Empty if the index was dropped, and its links are free for another.
+    key: Box<[u32]>,
+    /// The first row of each chain.
+    pub heads: Slots,
+}
+
+impl Table {
+    /// Whether a search by the words at these offsets needs an index: whether they are neither none nor all.
+    pub fn needs_index(&self, key: &[u32]) -> bool {
+        !key.is_empty() && key.len() < self.width()
+    }
+
+    /// The index on these offsets, which is made if it is new. Only between steps.
+    pub fn index(&mut self, key: &[u32]) -> IndexId {
+        let position = |key: &[u32]| self.indexes.iter().position(|index| *index.key == *key);
+        if let Some(index) = position(key) {
+            return index as IndexId;
+        }
+        let index = position(&[]).unwrap_or(self.indexes.len());
+        if index == self.indexes.len() {
+            self.indexes.reserve_exact(1);
+            self.indexes.push(Index { key: key.into(), heads: Slots::default() });
+            self.rebuild(self.stride + 2);
+        } else {
+            self.indexes[index].key = key.into();
+            self.rebuild(self.stride);
+        }
+        index as IndexId
+    }
+
+    pub fn drop_index(&mut self, index: IndexId) {
+        self.indexes[index as usize] = Index { key: Box::default(), heads: Slots::default() };
+    }
+
+    /// The first of the rows, present or not, whose key is at these places among the values.
+    #[inline(always)]
+    pub fn first(&self, index: IndexId, values: &[u32], places: &[u32]) -> Option<RowId> {
+        let Index { key, heads } = &self.indexes[index as usize];
+        self.search(heads, |at| key[at] as usize, values, places)
+    }
+
+    /// The next of the rows that have this row's key.
+    #[inline]
+    pub fn next(&self, index: IndexId, id: RowId) -> Option<RowId> {
+        Some(self.records[self.links(index, id) + 1]).filter(|&next| next != NO_ROW)
+    }
+
+    /// A row joins its chain in second place, so the hash table changes only for a new key.
+    #[inline]
+    pub(super) fn link(&mut self, index: IndexId, id: RowId, words: &[u32]) {
+        let offsets = &self.indexes[index as usize].key;
+        if offsets.is_empty() {
+            return;
+        }
+        match self.first(index, words, offsets) {
+            Some(head) => {
+                self.connect(index, id, self.next(index, head).unwrap_or(NO_ROW));
+                self.connect(index, head, id);
+            }
+            None => {
+                let hash = hash(gather(words, offsets));
+                self.indexes[index as usize].heads.insert(hash, id);
+                self.connect(index, NO_ROW, id);
+                self.connect(index, id, NO_ROW);
+            }
+        }
+    }
+
+    pub(super) fn unlink(&mut self, index: IndexId, id: RowId) {
+        let offsets = &self.indexes[index as usize].key;
+        if offsets.is_empty() {
+            return;
+        }
+        let links = self.links(index, id);
+        let (previous, next) = (self.records[links], self.records[links + 1]);
+        if previous == NO_ROW {
+            let hash = hash(gather(self.words(id), offsets));
+            let heads = &mut self.indexes[index as usize].heads;
+            if next == NO_ROW { heads.remove(hash, id) } else { heads.replace(hash, id, next) }
+        }
+        self.connect(index, previous, next);
+    }
+
+    /// Makes two rows neighbours in a chain. Either may be its end.
+    #[inline]
+    fn connect(&mut self, index: IndexId, previous: RowId, next: RowId) {
+        if previous != NO_ROW {
+            let links = self.links(index, previous);
+            self.records[links + 1] = next;
+        }
+        if next != NO_ROW {
+            let links = self.links(index, next);
+            self.records[links] = previous;
+        }
+    }
+
+    /// Where a row's previous and next rows in a chain are recorded.
+    #[inline]
+    fn links(&self, index: IndexId, id: RowId) -> usize {
+        self.start(id) + STATE_WORDS + (self.width + self.notes + 2 * index) as usize
+    }
+}
