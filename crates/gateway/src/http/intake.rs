@@ -92,3 +92,35 @@ impl Intake {
         tokio::task::spawn_blocking(held).await.expect("no panic is survived")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use futures_util::{FutureExt, stream};
+
+    use super::*;
+
+    /// A body that does not say how long it is.
+    fn chunked(chunks: usize) -> Body {
+        Body::from_stream(stream::iter((0..chunks).map(|_| Ok::<_, Infallible>(vec![b' '; SMALL_BYTES]))))
+    }
+
+    #[tokio::test]
+    async fn a_body_of_unknown_length_is_held_to_its_limit() {
+        let intake = Intake::new();
+        assert_eq!(intake.read(chunked(3), 3 * SMALL_BYTES).await.unwrap().0.len(), 3 * SMALL_BYTES);
+        assert_eq!(intake.read(chunked(4), 3 * SMALL_BYTES).await.unwrap_err().code, Code::BodyTooLarge);
+    }
+
+    #[tokio::test]
+    async fn while_the_budget_is_used_up_only_large_bodies_wait() {
+        let intake = Intake::new();
+        let hog = intake.read(chunked(2), BUDGET_BYTES).await.unwrap();
+        let mut large = Box::pin(intake.read(chunked(2), BUDGET_BYTES));
+        assert!(large.as_mut().now_or_never().is_none());
+        assert!(intake.read(chunked(1), BUDGET_BYTES).await.is_ok());
+        drop(hog);
+        assert!(large.await.is_ok());
+    }
+}

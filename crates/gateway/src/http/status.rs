@@ -279,3 +279,54 @@ fn name_of(network: &Network, producer: Producer) -> &str {
 fn names(nodes: &[Node], chosen: &[NodeId]) -> Vec<String> {
     chosen.iter().map(|node| nodes[node.0].name.clone()).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use cutwater_log::{Progress, Report};
+    use cutwater_network::{Definition, Placement};
+    use cutwater_stream::{Cut, Epoch};
+
+    use super::*;
+
+    const DIAMOND: &str = "
+        sources.s.schema = 'source.dl'
+        programs.left = { rules = 'copy.dl', inputs.a = ['s.b'] }
+        programs.right = { rules = 'copy.dl', inputs.a = ['s.b'] }
+        programs.join = { rules = 'copy.dl', inputs.a = ['left.b', 'right.b'] }
+        views.joined.from = ['join.b']
+        views.righted.from = ['right.b']";
+
+    /// Each view's lag and who holds it back, when nodes have lagged and then been silent for so many seconds.
+    fn check(seconds: impl Fn(&str) -> (u64, u64)) -> Vec<String> {
+        let copy = ".decl a(x: number)\n.input a\n.decl b(x: number)\n.output b\nb(x) :- a(x).";
+        let definition = Definition::new(DIAMOND, [("source.dl", ".decl b(x: number)"), ("copy.dl", copy)]);
+        let network = Network::check(&definition).unwrap();
+        let layout = Layout::plan(&network, &Placement::default()).unwrap();
+        let (epoch, cut) = (Epoch { began: 1, nonce: 1 }, Cut(1));
+        let heard = |node: &cutwater_network::Node| {
+            let report = Report { progress: Some(Progress { epoch, cut, needs: cut }), ..Report::default() };
+            let (lag, age) = seconds(&node.name);
+            Some(NodeStatus { report, age: Duration::from_secs(age), lag: Duration::from_secs(lag) })
+        };
+        let nodes = layout.nodes.iter().map(heard).collect();
+        let heard = protocol::Status { epoch, cut, time: 0, floor: cut, lagging: false, nodes };
+        let describe = |ViewStatus { view, pace, .. }| format!("{} {:?} {:?}", view.name, pace.lag_ms, pace.held_back_by);
+        Status::new(&network, &layout, &heard).views.into_iter().map(describe).collect()
+    }
+
+    #[test]
+    fn a_late_view_is_blamed_on_the_arm_that_stopped_and_not_on_the_fan_in_that_waits() {
+        let views = check(|name| match name {
+            "left-0" | "left-1" => (0, 30),
+            "join-0" | "join-1" => (29, 1),
+            _ => (0, 1),
+        });
+        assert_eq!(views, [r#"joined Some(29000) {"left-0", "left-1"}"#, "righted Some(0) {}"]);
+    }
+
+    #[test]
+    fn one_silent_copy_holds_nothing_back() {
+        let views = check(|name| (0, if name == "right-0" { 30 } else { 1 }));
+        assert_eq!(views, ["joined Some(0) {}", "righted Some(0) {}"]);
+    }
+}

@@ -281,3 +281,63 @@ impl Visitor<'_> for Cell<'_> {
         self.visit_i64(signed)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cutwater_network::Definition;
+
+    use super::*;
+
+    /// The body as the log would give it back, or the refusal's detail.
+    fn check(body: &str) -> String {
+        let schema = [("s.dl", ".decl link(a: symbol, n: number)\n.decl flag()")];
+        let network = "sources.north.schema = 's.dl'\nsources.south.schema = 's.dl'";
+        let (network, mut out) = (Network::check(&Definition::new(network, schema)).unwrap(), Vec::new());
+        match parse(&network, SourceId(0), body.as_bytes()) {
+            Ok(transaction) => put(&mut out, &network, SourceId(0), 1, &transaction),
+            Err(refusal) => return refusal.detail,
+        }
+        String::from_utf8(out).unwrap().replace("{\"position\":1,", "{").trim_end().into()
+    }
+
+    #[test]
+    fn a_transaction_comes_back_as_it_was_sent() {
+        let body = concat!(
+            r#"{"producer":"p\"","seq":18446744073709551615,"follows":{"south":7},"delete":{"link":[]},"#,
+            r#""insert":{"link":[["é\n\\",-9223372036854775808],["",9223372036854775807]],"flag":[[]]}}"#
+        );
+        assert_eq!(check(body), body);
+    }
+
+    #[test]
+    fn a_retry_is_the_same_whatever_the_order_of_its_keys() {
+        assert_eq!(
+            check(r#"{"insert": {"flag": [[]], "link": [["\u0061", 1]]}, "delete": null, "seq": 1, "producer": "p"}"#),
+            r#"{"producer":"p","seq":1,"insert":{"link":[["a",1]],"flag":[[]]}}"#
+        );
+    }
+
+    #[test]
+    fn a_refusal_says_what_was_expected() {
+        let row = |row: &str| format!(r#"{{"insert": {{"link": [["a", 1], {row}]}}}}"#);
+        for (body, expected) in [
+            (row(r#"["a"]"#), "expected a row of link(a: symbol, n: number)"),
+            (row(r#"["a", 1, 2]"#), "too many columns"),
+            (row("[1, 1]"), "expected a string for link.a"),
+            (row(r#"["a", "1"]"#), "expected a signed integer of 64 bits for link.n"),
+            (row(r#"["a", 1.0]"#), "expected a signed integer"),
+            (row(r#"["a", 9223372036854775808]"#), "expected a signed integer"),
+            (row(r#"["\ud800", 1]"#), "hex escape"),
+            (row(&"[".repeat(100_000)), "expected a string"),
+            (r#"{"insert": {"links": []}}"#.into(), "this source has no relation `links`"),
+            (r#"{"insert": {"link": [], "link": []}}"#.into(), "comes twice"),
+            (r#"{"insert": {}, "insert": {}}"#.into(), "comes twice"),
+            (r#"{"inserts": {}}"#.into(), "unknown field `inserts`"),
+            (r#"{"follows": {"east": 1}}"#.into(), "there is no source `east`"),
+            (r#"{"producer": "p"}"#.into(), "only together"),
+            ("{} {}".into(), "trailing characters"),
+        ] {
+            assert!(check(&body).contains(expected), "{:.80} gave: {}", body, check(&body));
+        }
+    }
+}

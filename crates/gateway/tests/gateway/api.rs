@@ -1,0 +1,188 @@
+//! The HTTP interface, over TLS. Every response is also checked against the OpenAPI document.
+
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+    ops::Range,
+    time::Duration,
+};
+
+use cutwater_gateway::Tls;
+use serde_json::{Value, json};
+
+use crate::{
+    ITEMS,
+    served::{CLUSTER, DOCUMENT, Events, call, eventually, send, token},
+};
+
+const WRITE: &str = "POST /v1/sources/north/transactions";
+
+fn items(tenant: &str, numbers: Range<i64>) -> Value {
+    json!({"item": numbers.map(|number| json!([tenant, number])).collect::<Value>()})
+}
+
+fn write(transaction: Value) -> u64 {
+    call("source:north", WRITE, transaction).1["position"].as_u64().unwrap()
+}
+
+fn refusal(subject: &str, line: &str, body: &str) -> String {
+    let (status, problem) = call(subject, line, body);
+    format!("{status} {}", problem["code"].as_str().unwrap_or_default())
+}
+
+/// The numbers in some rows of one column, in order.
+fn numbers(rows: &Value) -> Vec<i64> {
+    let mut numbers: Vec<_> = rows.as_array().unwrap().iter().map(|row| row[0].as_i64().unwrap()).collect();
+    numbers.sort_unstable();
+    numbers
+}
+
+#[test]
+fn a_query_is_registered_read_watched_acknowledged_and_deleted() {
+    let ann = |line: &str, body: &str| call("tenant:ann", line, body);
+    assert_eq!([ann("PUT /v1/queries/q", ITEMS).0, ann("PUT /v1/queries/q", ITEMS).0], [201, 200]);
+    assert_eq!(ann("GET /v1/queries", "").1, json!([{"name": "q", "text": ITEMS}]));
+    let position = write(json!({"insert": items("ann", 0..2)}));
+    let (_, answer) = ann(&format!("GET /v1/queries/q/answer?at_least=north:{position}"), "");
+    assert_eq!((numbers(&answer["rows"]), answer["positions"].get("south")), (vec![0, 1], None));
+
+    assert_eq!(refusal("tenant:ann", "GET /v1/watch?queries=q&after=acked", ""), "409 not_acked");
+    assert_eq!(ann("POST /v1/acks", &json!({"queries": ["q"], "cursor": answer["cursor"]}).to_string()).0, 204);
+    write(json!({"delete": items("ann", 0..1)}));
+    let mut events = Events::new(send("tenant:ann", "GET /v1/watch?queries=q&after=acked&progress_ms=10", ""));
+    assert_eq!(events.next().unwrap().1["changes"], json!({"q": {"insert": [], "delete": [[0]]}}));
+
+    // As a browser reconnects: with the old address, and the last id.
+    write(json!({"insert": items("ann", 2..3)}));
+    let again = CLUSTER.request(Some(&token("tenant:ann", Duration::from_secs(600))), "GET /v1/watch?queries=q&after=acked");
+    let mut events = Events::new(again.header("Last-Event-ID", events.id).send().unwrap());
+    assert_eq!(events.next().unwrap().1["changes"], json!({"q": {"insert": [[2]], "delete": []}}));
+
+    assert_eq!(ann("DELETE /v1/queries/q", "").0, 204);
+    assert_eq!(events.map(|(_, data)| data["code"].clone()).collect::<Vec<_>>(), ["query_deleted"]);
+}
+
+#[test]
+fn a_large_event_of_several_queries_is_one_document_in_short_lines() {
+    let odd = ITEMS.replace("items(_, n)", "items(_, n), n % 2 = 1");
+    let low = ITEMS.replace("items(_, n)", "items(_, n), n < 10");
+    for (name, text) in [("all", ITEMS), ("low", &low), ("odd", &odd)] {
+        assert_eq!(call("tenant:big", &format!("PUT /v1/queries/{name}"), text).0, 201);
+    }
+    let position = write(json!({"insert": items("big", 0..30_000)}));
+    let line = format!("GET /v1/watch?queries=odd,low,all,low&at_least=north:{position}");
+    let mut events = Events::new(send("tenant:big", &line, ""));
+    assert_eq!(numbers(&events.next().unwrap().1["changes"]["low"]["insert"]), Vec::from_iter(0..10));
+
+    let position = write(json!({"delete": items("big", 0..30_000), "insert": items("big", 30_000..60_000)}));
+    let (kind, Value::Object(event)) = events.next().unwrap() else { panic!("no object") };
+    let changed = |query: &str, list: &str| numbers(&event["changes"][query][list]);
+    assert_eq!(kind, "diff");
+    assert!(changed("all", "insert").into_iter().eq(30_000..60_000) && changed("all", "delete").into_iter().eq(0..30_000));
+    assert_eq!([changed("low", "insert").len(), changed("low", "delete").len()], [0, 10]);
+    assert_eq!([changed("odd", "insert").len(), changed("odd", "delete").len()], [15_000, 15_000]);
+    assert!(events.longest_line < 20_000);
+    let (_, answer) = call("tenant:big", &format!("GET /v1/queries/all/answer?at_least=north:{position}"), "");
+    assert!(numbers(&answer["rows"]).into_iter().eq(30_000..60_000));
+}
+
+#[test]
+fn a_log_and_a_listing_that_take_many_pages_come_whole() {
+    let padded = |seq: u64| json!({"producer": "p", "seq": seq, "insert": {"item": [["x".repeat(50_000), 1]]}});
+    for seq in 1..=20 {
+        assert_eq!(call("source:south", "POST /v1/sources/south/transactions", padded(seq)).1["position"], seq);
+        let text = format!("{ITEMS}\n// {}", "x".repeat(50_000));
+        assert_eq!(call("tenant:wordy", &format!("PUT /v1/queries/q{seq}"), text).0, 201);
+    }
+    let (_, log) = call("operator", "GET /v1/sources/south/transactions?after=2&limit=17", "");
+    let positions = log.as_array().unwrap().iter().map(|line| (line["position"].as_u64(), line["seq"].as_u64()));
+    assert!(positions.eq((3..20).map(|seq| (Some(seq), Some(seq)))));
+    assert_eq!(call("tenant:wordy", "GET /v1/queries", "").1.as_array().unwrap().len(), 20);
+    assert_eq!(call("source:south", "POST /v1/sources/south/transactions", padded(1)).1["code"], "seq_conflict");
+}
+
+#[test]
+fn every_bad_request_gets_its_problem() {
+    assert_eq!(call("tenant:odd", "PUT /v1/queries/q", ITEMS).0, 201);
+    let (other, secret) = (format!("{ITEMS} "), ITEMS.replace("items", "secrets"));
+    for (subject, line, body, expected) in [
+        ("", "GET /v1/queries", "", "401 bad_token"),
+        ("tenant:north", WRITE, "{}", "403 forbidden"),
+        ("operator", WRITE, "{}", "403 forbidden"),
+        ("source:south", "GET /v1/sources/north/transactions", "", "403 forbidden"),
+        ("source:north", "GET /v1/queries", "", "403 forbidden"),
+        ("tenant:odd", "GET /metrics", "", "403 forbidden"),
+        ("source:east", "POST /v1/sources/east/transactions", "{}", "404 unknown_source"),
+        ("source:north", WRITE, "{", "400 bad_body"),
+        ("operator", "GET /v1/sources/north/transactions?after=-1", "", "400 bad_request"),
+        ("operator", "GET /v1/nothing", "", "404 unknown_path"),
+        ("operator", "PATCH /v1/queries", "", "405 wrong_method"),
+        ("tenant:odd", "PUT /v1/queries/a%20b", ITEMS, "400 bad_request"),
+        ("tenant:odd", "PUT /v1/queries/%ff", ITEMS, "400 bad_request"),
+        ("tenant:odd", "PUT /v1/queries/q", &other, "409 query_conflict"),
+        ("tenant:odd", "PUT /v1/queries/pry", &secret, "400 bad_query"),
+        ("tenant:other", "GET /v1/queries/q/answer", "", "404 unknown_query"),
+        ("tenant:odd", "GET /v1/watch", "", "400 bad_request"),
+        ("tenant:odd", "GET /v1/watch?queries=q&progress_ms=9", "", "400 bad_request"),
+        ("tenant:odd", "GET /v1/watch?queries=q&at_least=east:1", "", "400 bad_request"),
+        ("tenant:odd", "GET /v1/watch?queries=q&after=1", "", "400 bad_cursor"),
+        ("tenant:odd", "GET /v1/watch?queries=q&after=1-0123456789abcdef", "", "410 cursor_gone"),
+        ("tenant:odd", "POST /v1/acks", r#"{"queries": [], "cursor": ""}"#, "400 bad_request"),
+    ] {
+        assert_eq!(refusal(subject, line, body), expected, "{line} as {subject}");
+    }
+    let (_, problem) = call("tenant:odd", "PUT /v1/queries/typo", ITEMS.replace("items", "item"));
+    assert_eq!([&problem["line"], &problem["column"], &problem["errors"][0]["line"]], [3, 14, 3]);
+}
+
+#[test]
+fn a_body_beyond_its_limit_is_refused_in_words_that_its_sender_gets_to_read() {
+    assert_eq!(refusal("tenant:long", "PUT /v1/queries/q", &" ".repeat(32 << 20)), "413 body_too_large");
+    assert_eq!(refusal("source:north", WRITE, &" ".repeat(65 << 20)), "413 body_too_large");
+}
+
+#[test]
+fn a_stream_ends_when_its_token_expires() {
+    assert_eq!(call("tenant:brief", "PUT /v1/queries/q", ITEMS).0, 201);
+    eventually(|| {
+        let brief = token("tenant:brief", Duration::from_secs(2));
+        let response = CLUSTER.request(Some(&brief), "GET /v1/watch?queries=q").send().unwrap();
+        // On a slow machine it may have expired already.
+        response.status() == 200 && Events::new(response).last().unwrap().1["code"] == "token_expired"
+    });
+}
+
+#[test]
+fn the_operator_sees_every_node_and_view_and_a_tenant_the_views_that_it_may_use() {
+    let names = |list: &Value| list.as_array().unwrap().iter().map(|item| item["name"].clone()).collect::<Vec<_>>();
+    assert_eq!(names(&call("tenant:ann", "GET /v1/views", "").1), ["items"]);
+    eventually(|| {
+        let (_, status) = call("operator", "GET /v1/status", "");
+        assert_eq!(names(&status["views"]), ["items", "secrets"]);
+        status["nodes"].as_array().unwrap().iter().all(|node| node["health"] == "healthy")
+    });
+    let (_, Value::String(metrics)) = call("operator", "GET /metrics", "") else { panic!("no text") };
+    for series in [
+        r#"cutwater_node_lag_seconds{node="log-0",role="log"} "#,
+        r#"cutwater_http_request_duration_seconds_count{method="GET",route="/v1/status",code="200"} "#,
+    ] {
+        assert!(metrics.contains(series), "no {series} in {metrics}");
+    }
+}
+
+#[test]
+fn the_document_names_every_request_of_the_interface() {
+    let operations = DOCUMENT["paths"].as_object().unwrap().values().map(|item| item.as_object().unwrap().len());
+    assert_eq!(operations.sum::<usize>(), 13);
+    assert_eq!(call("", "GET /readyz", ""), (200, "ready\n".into()));
+}
+
+#[test]
+fn a_gateway_with_tls_serves_no_plain_http_and_says_which_file_it_cannot_use() {
+    let (mut plain, mut heard) = (TcpStream::connect(("127.0.0.1", CLUSTER.port)).unwrap(), Vec::new());
+    plain.write_all(b"GET /readyz HTTP/1.1\r\n\r\n").unwrap();
+    drop(plain.read_to_end(&mut heard));
+    assert!(!heard.starts_with(b"HTTP"));
+    let missing = Tls { certificate: "missing.pem".into(), key: "key.pem".into() };
+    assert!(missing.check().unwrap_err().to_string().contains("missing.pem"));
+}

@@ -1,0 +1,27 @@
+//! The gateway, in front of real logs and evaluators: as a role in the simulated world, and as a server on a port.
+
+mod api;
+mod role;
+mod served;
+mod simulated;
+
+use std::sync::Arc;
+
+use cutwater_network::{Definition, Layout, Network, Placement};
+
+const SECRET: &[u8] = b"the secret";
+/// The tenant's items.
+const ITEMS: &str = ".decl answer(n: number)\n.output answer\nanswer(n) :- items(_, n).";
+
+/// Two sources, a view of each, and no program: a gateway never talks to one.
+fn plan() -> (Arc<Network>, Layout) {
+    let network = "
+        sources.north.schema = 'schema.dl'
+        sources.south.schema = 'schema.dl'
+        views.items = { from = ['north.item'], tenant_column = 'tenant' }
+        views.secrets.from = ['south.item']";
+    let definition = Definition::new(network, [("schema.dl", ".decl item(tenant: symbol, n: number)")]);
+    let network = Network::check(&definition).unwrap();
+    let layout = Layout::plan(&network, &Placement { gateways: Some(1), ..Placement::default() }).unwrap();
+    (Arc::new(network), layout)
+}

@@ -1,0 +1,157 @@
+//! What the role does about time, limits and failures. All durations here are the simulation's.
+
+use std::time::Duration;
+
+use cutwater_gateway::{Begin, Code, Reply, Request, STREAMS_PER_TENANT};
+use cutwater_network::Producer;
+use cutwater_node::watch::Kind;
+use cutwater_shell::{NodeId, simulated::World};
+use cutwater_stream::Position;
+
+use crate::{
+    ITEMS,
+    simulated::{Cluster, NORTH, RETENTION, watch, write},
+};
+
+/// Ten thousand rows for each item, so that a few items are more than any watch has credit for.
+const MANY: &str = ".decl answer(n: number, m: number)\n.output answer\nanswer(n, m) :- items(_, n), m = range(0, 10000).";
+
+fn code(reply: Reply) -> Code {
+    if let Reply::Refused(refusal) = reply { refusal.code } else { panic!("{reply:?} is no refusal") }
+}
+
+fn snapshot() -> Begin {
+    Begin::Snapshot { at_least: Vec::new() }
+}
+
+#[test]
+fn watches_leave_a_dead_paused_or_unreachable_copy_within_a_second_and_miss_nothing() {
+    let faults: [fn(&mut World, NodeId); 3] = [World::kill, World::pause, |world, node| world.isolate(&[node])];
+    for (fault, copy) in faults.into_iter().flat_map(|fault| [(fault, 0), (fault, 1)]) {
+        let mut cluster = Cluster::start();
+        cluster.register("ann", ITEMS);
+        let watches = [cluster.follow("ann"), cluster.follow("ann")];
+        let (victim, began) = (cluster.evaluators()[copy], cluster.world.now());
+        fault(&mut cluster.world, victim);
+        for items in [0..1, 1..3] {
+            cluster.insert("ann", items.clone());
+            watches.iter().for_each(|&ticket| assert_eq!(cluster.event(ticket), Ok((Kind::Diff, items.clone().count()))));
+        }
+        assert!(cluster.world.now() - began < Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn watches_spread_over_the_copies_and_one_that_loses_its_copy_within_an_event_is_interrupted() {
+    let mut cluster = Cluster::start();
+    cluster.register("ann", MANY);
+    let watches = [cluster.follow("ann"), cluster.follow("ann")];
+    cluster.insert("ann", 0..40);
+    watches.iter().for_each(|&ticket| assert!(matches!(cluster.next(ticket), Reply::Piece(..))));
+    let victim = cluster.evaluators()[0];
+    cluster.world.kill(victim);
+    let ends = watches.map(|ticket| cluster.event(ticket));
+    assert!(ends.contains(&Err(Reply::Interrupted)) && ends.iter().any(Result::is_ok), "{ends:?}");
+}
+
+#[test]
+fn a_quiet_watch_can_change_copy_long_after_its_last_event() {
+    let mut cluster = Cluster::start();
+    cluster.register("ann", ITEMS);
+    let ticket = cluster.follow("ann");
+    cluster.world.run_for(6 * RETENTION);
+    for copy in cluster.evaluators() {
+        cluster.world.restart(copy);
+        cluster.world.run_for(Duration::from_secs(1));
+    }
+    cluster.insert("ann", 0..1);
+    assert_eq!(cluster.event(ticket), Ok((Kind::Diff, 1)));
+}
+
+#[test]
+fn a_slow_reader_holds_little_and_delays_no_other() {
+    let mut cluster = Cluster::start();
+    cluster.register("ann", MANY);
+    let [slow, quick] = [cluster.follow("ann"), cluster.follow("ann")];
+    cluster.insert("ann", 0..40);
+    assert_eq!(cluster.event(quick), Ok((Kind::Diff, 400_000)));
+    cluster.world.run_for(Duration::from_secs(1));
+    assert!((1..1200 << 10).contains(&cluster.untaken(slow)));
+    assert_eq!(cluster.event(slow), Ok((Kind::Diff, 400_000)));
+}
+
+#[test]
+fn at_least_holds_a_snapshot_back_for_30_s_and_no_longer() {
+    let mut cluster = Cluster::start();
+    cluster.register("ann", ITEMS);
+    let [soon, never] =
+        [1, 2].map(|position| cluster.submit(watch("ann", Begin::Answer { at_least: vec![(NORTH, Position(position))] })));
+    let began = cluster.world.now();
+    cluster.world.run_for(Duration::from_secs(25));
+    cluster.insert("ann", 0..3);
+    assert_eq!(cluster.next(soon), Reply::Opened(vec![NORTH]));
+    assert_eq!(cluster.event(soon), Ok((Kind::Snapshot, 3)));
+    assert_eq!(code(cluster.next(never)), Code::NotReached);
+    assert_eq!((cluster.world.now() - began).as_secs_f32().round(), 30.0);
+}
+
+#[test]
+fn a_gateway_that_hears_no_cuts_sends_its_clients_away_until_it_does() {
+    let mut cluster = Cluster::start();
+    cluster.register("ann", ITEMS);
+    let (ticket, began) = (cluster.follow("ann"), cluster.world.now());
+    cluster.layout.copies(Producer::Cuts).into_iter().for_each(|log| cluster.world.block(log, cluster.gateway));
+    assert_eq!(cluster.next(ticket), Reply::Interrupted);
+    assert!(cluster.world.now() - began < Duration::from_millis(3100));
+    assert_eq!(code(cluster.call(Request::Ready)), Code::Unavailable);
+    assert_eq!(code(cluster.call(watch("ann", snapshot()))), Code::Unavailable);
+    cluster.world.heal();
+    cluster.await_readiness(true);
+}
+
+#[test]
+fn no_event_comes_before_the_chain_has_its_cut() {
+    let mut cluster = Cluster::start();
+    cluster.register("ann", ITEMS);
+    let ticket = cluster.follow("ann");
+    cluster.layout.copies(Producer::Cuts).into_iter().for_each(|log| cluster.world.block(log, cluster.gateway));
+    cluster.submit(write("ann", 0..1));
+    cluster.world.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.untaken(ticket), 0);
+    cluster.world.heal();
+    let Reply::Piece(caption, _) = cluster.next(ticket) else { panic!("no diff") };
+    assert_eq!(caption.point.position(NORTH), Position(1));
+}
+
+#[test]
+fn a_watch_without_any_evaluator_is_interrupted() {
+    let mut cluster = Cluster::start();
+    cluster.register("ann", ITEMS);
+    let ticket = cluster.follow("ann");
+    cluster.evaluators().into_iter().for_each(|copy| cluster.world.kill(copy));
+    assert_eq!(cluster.next(ticket), Reply::Interrupted);
+}
+
+#[test]
+fn a_failure_is_told_only_once_reading_the_query_shows_it() {
+    let mut cluster = Cluster::start();
+    cluster.register("ann", MANY);
+    let ticket = cluster.follow("ann");
+    cluster.insert("ann", 0..100);
+    assert_eq!(code(cluster.next(ticket)), Code::QueryFailed);
+    // With no evaluator to ask, only the registry can know.
+    cluster.evaluators().into_iter().for_each(|copy| cluster.world.kill(copy));
+    assert_eq!(code(cluster.call(watch("ann", snapshot()))), Code::QueryFailed);
+}
+
+#[test]
+fn too_many_streams_are_refused_for_their_tenant_alone_until_one_ends() {
+    let mut cluster = Cluster::start();
+    ["ann", "bob"].into_iter().for_each(|tenant| cluster.register(tenant, ITEMS));
+    let tickets: Vec<_> = (0..STREAMS_PER_TENANT).map(|_| cluster.submit(watch("ann", snapshot()))).collect();
+    assert_eq!(code(cluster.call(watch("ann", snapshot()))), Code::TooManyStreams);
+    assert!(matches!(cluster.call(watch("ann", Begin::Answer { at_least: Vec::new() })), Reply::Opened(_)));
+    cluster.follow("bob");
+    cluster.cancel(tickets[0]);
+    cluster.follow("ann");
+}

@@ -1,0 +1,162 @@
+//! A cluster in the simulated world, with the test as its gateway's client.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
+
+use cutwater_gateway::{Begin, Gateway, Reply, Request, Ticket, Watch};
+use cutwater_log::{LogServer, protocol::Transaction};
+use cutwater_network::{Duty, Layout, Network, Shard, SourceId};
+use cutwater_node::{Budget, QueryEvaluator, watch::Kind};
+use cutwater_rows::{ChangesBuilder, Sign};
+use cutwater_shell::{Event, Io, Link, Moment, NodeId, Role, Stop, simulated::World};
+
+use crate::{SECRET, plan};
+
+pub const NORTH: SourceId = SourceId(0);
+pub const RETENTION: Duration = Duration::from_secs(5);
+/// The most derived rows of a tenant.
+pub const ROWS: usize = 500_000;
+
+/// A gateway that keeps its replies until the test takes them.
+struct Kept {
+    gateway: Gateway,
+    replies: BTreeMap<Ticket, VecDeque<Reply>>,
+}
+
+impl Role for Kept {
+    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Stop> {
+        self.gateway.handle(io, link, event)
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
+        let deadline = self.gateway.poll(io)?;
+        self.gateway.replies().for_each(|(ticket, reply)| self.replies.entry(ticket).or_default().push_back(reply));
+        Ok(deadline)
+    }
+}
+
+pub struct Cluster {
+    pub world: World,
+    pub layout: Arc<Layout>,
+    pub gateway: NodeId,
+    network: Arc<Network>,
+    tickets: u64,
+}
+
+impl Cluster {
+    pub fn start() -> Cluster {
+        let (network, layout) = plan();
+        let (layout, mut world, mut gateway) = (Arc::new(layout), World::new(1), NodeId(0));
+        for (me, node) in layout.nodes.iter().enumerate().map(|(index, node)| (NodeId(index), node)) {
+            let (name, network, layout) = (&node.name, network.clone(), layout.clone());
+            let budget = Budget { rows: ROWS, ..Budget::default() };
+            match node.duty {
+                Duty::Log { .. } => {
+                    world.add(name, move |io| LogServer::new(io, network.clone(), layout.clone(), me, RETENTION));
+                }
+                Duty::Query { .. } => {
+                    world.add(name, move |io| QueryEvaluator::new(io, network.clone(), layout.clone(), me, budget));
+                }
+                _ => {
+                    let keep = |gateway| Kept { gateway, replies: BTreeMap::new() };
+                    gateway =
+                        world.add(name, move |io| Gateway::new(io, network.clone(), layout.clone(), me, SECRET).map(keep));
+                }
+            }
+        }
+        let mut cluster = Cluster { world, layout, gateway, network, tickets: 0 };
+        cluster.await_readiness(true);
+        cluster
+    }
+
+    pub fn await_readiness(&mut self, ready: bool) {
+        self.world.run_until(|world| world.role::<Kept>(self.gateway).gateway.is_ready() == ready);
+    }
+
+    /// The copies of the tenants' evaluator.
+    pub fn evaluators(&self) -> Vec<NodeId> {
+        self.layout.evaluators(Shard::of(b"anyone", self.layout.shards))
+    }
+
+    pub fn submit(&mut self, request: Request) -> Ticket {
+        self.tickets += 1;
+        let ticket = Ticket(self.tickets);
+        self.world.with(self.gateway, |kept: &mut Kept, io| kept.gateway.submit(io, ticket, request));
+        ticket
+    }
+
+    pub fn cancel(&mut self, ticket: Ticket) {
+        self.world.with(self.gateway, |kept: &mut Kept, io| kept.gateway.cancel(io, ticket));
+    }
+
+    /// The weight of the pieces that have come and not been taken.
+    pub fn untaken(&self, ticket: Ticket) -> usize {
+        let replies = self.world.role::<Kept>(self.gateway).replies.get(&ticket).into_iter().flatten();
+        replies.map(|reply| if let Reply::Piece(_, piece) = reply { piece.weight() } else { 0 }).sum()
+    }
+
+    /// Waits for the next reply, and gives credit for it.
+    pub fn next(&mut self, ticket: Ticket) -> Reply {
+        let has_come = |kept: &Kept| kept.replies.get(&ticket).is_some_and(|replies| !replies.is_empty());
+        self.world.run_until(|world| has_come(world.role(self.gateway)));
+        self.world.with(self.gateway, |kept: &mut Kept, io| {
+            let reply = kept.replies.get_mut(&ticket).unwrap().pop_front().unwrap();
+            if let Reply::Piece(_, piece) = &reply {
+                kept.gateway.credit(io, ticket, piece.weight());
+            }
+            reply
+        })
+    }
+
+    pub fn call(&mut self, request: Request) -> Reply {
+        let ticket = self.submit(request);
+        self.next(ticket)
+    }
+
+    /// Gives a tenant the query `q`.
+    pub fn register(&mut self, tenant: &str, text: &str) {
+        let request = Request::register(&self.network, tenant.into(), "q".into(), text.into()).unwrap();
+        assert_eq!(self.call(request), Reply::Registered { created: true });
+    }
+
+    pub fn insert(&mut self, tenant: &str, items: Range<i64>) {
+        assert!(matches!(self.call(write(tenant, items)), Reply::Written(_)));
+    }
+
+    /// A watch of `q` that has had its snapshot.
+    pub fn follow(&mut self, tenant: &str) -> Ticket {
+        let ticket = self.submit(watch(tenant, Begin::Snapshot { at_least: Vec::new() }));
+        assert_eq!(self.next(ticket), Reply::Opened(vec![NORTH]));
+        assert!(matches!(self.event(ticket), Ok((Kind::Snapshot, _))));
+        ticket
+    }
+
+    /// The kind of the next whole event and how many rows it has, or else what came in its place.
+    pub fn event(&mut self, ticket: Ticket) -> Result<(Kind, usize), Reply> {
+        let mut rows = 0;
+        loop {
+            let reply = self.next(ticket);
+            let Reply::Piece(_, piece) = reply else { return Err(reply) };
+            rows += piece.runs.iter().map(|run| run.rows.iter().count()).sum::<usize>();
+            if piece.last {
+                return Ok((piece.kind, rows));
+            }
+        }
+    }
+}
+
+/// A watch of `q` that wants no progress.
+pub fn watch(tenant: &str, begin: Begin) -> Request {
+    Request::Watch(Watch { tenant: tenant.into(), queries: vec!["q".into()], begin, progress: Duration::MAX })
+}
+
+pub fn write(tenant: &str, items: Range<i64>) -> Request {
+        let mut rows = ChangesBuilder::default();
+        items.for_each(|item| rows.push_values(Sign::Insert, [tenant.into(), item.into()]));
+        let transaction = Transaction { inserts: vec![(0, rows.finish())], ..Transaction::default() };
+Request::Write { source: NORTH, transaction }
+}
