@@ -12,7 +12,7 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{AsyncRead, AsyncWrite, copy, sink},
     net::{TcpListener, TcpSocket, TcpStream},
     runtime::Handle,
     time::{sleep, timeout},
@@ -32,6 +32,8 @@ const BACKLOG: u32 = 65_535;
 const HEAD_TIMEOUT: Duration = Duration::from_secs(75);
 /// How long a TLS handshake may take.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the rest of a request is read and dropped, once its connection is done with.
+const LINGER: Duration = Duration::from_secs(5);
 /// The most that a connection buffers each way, and so the longest head of a request.
 const BUFFER_BYTES: usize = 128 << 10;
 /// The pause after a failure to accept, which is as a rule for want of file descriptors.
@@ -104,12 +106,14 @@ async fn converse_securely(socket: TcpStream, tls: TlsAcceptor, router: Router) 
     converse(timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??, router).await
 }
 
-async fn converse(socket: impl AsyncRead + AsyncWrite + Unpin, router: Router) -> io::Result<()> {
+async fn converse(mut socket: impl AsyncRead + AsyncWrite + Unpin, router: Router) -> io::Result<()> {
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEAD_TIMEOUT)
         .max_buf_size(BUFFER_BYTES)
-        .serve_connection(TokioIo::new(socket), TowerToHyperService::new(router))
+        .serve_connection(TokioIo::new(&mut socket), TowerToHyperService::new(router))
         .await
-        .map_err(io::Error::other)
+        .map_err(io::Error::other)?;
+    // Closing on unread bytes resets the connection, and a client that is still sending would never see its refusal.
+    timeout(LINGER, copy(&mut socket, &mut sink())).await?.map(drop)
 }

@@ -19,7 +19,7 @@ use crate::{SECRET, plan};
 pub const NORTH: SourceId = SourceId(0);
 pub const RETENTION: Duration = Duration::from_secs(5);
 /// The most derived rows of a tenant.
-pub const ROWS: usize = 500_000;
+const ROWS: u64 = 500_000;
 
 /// A gateway that keeps its replies until the test takes them.
 struct Kept {
