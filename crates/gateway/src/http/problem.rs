@@ -26,19 +26,15 @@ pub(super) struct Problem {
     code: Code,
     /// What is wrong, and what to do. Its wording may change.
     detail: String,
-    #[serde(flatten)]
-    rules: Option<Box<RuleErrors>>,
-}
-
-/// What a problem with the code `bad_query` adds.
-#[derive(Debug, Serialize, ToSchema)]
-struct RuleErrors {
-    /// The line of the first error, from 1.
-    line: usize,
-    /// The column of the first error, in characters from 1.
-    column: usize,
-    /// Every error.
-    errors: Vec<RuleError>,
+    /// With `bad_query`: the line of the first error, from 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    line: Option<usize>,
+    /// With `bad_query`: the column of the first error, in characters from 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    column: Option<usize>,
+    /// With `bad_query`: every error.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    errors: Option<Vec<RuleError>>,
 }
 
 /// One error in a query's text.
@@ -77,7 +73,7 @@ impl From<Refusal> for Problem {
         detail.truncate(detail.floor_char_boundary(DETAIL_BYTES));
         let status = status(code);
         let title = status.canonical_reason().unwrap_or_default();
-        Problem { title, status: status.as_u16(), code, detail, rules: None }
+        Problem { title, status: status.as_u16(), code, detail, line: None, column: None, errors: None }
     }
 }
 
@@ -86,7 +82,7 @@ impl From<Diagnostics> for Problem {
         let Diagnostic { line, column, ref message, .. } = diagnostics[0];
         let refusal = Code::BadQuery.because(format!("line {line}, column {column}: {message}"));
         let errors = diagnostics.into_iter().map(RuleError::from).collect();
-        Problem { rules: Some(Box::new(RuleErrors { line, column, errors })), ..refusal.into() }
+        Problem { line: Some(line), column: Some(column), errors: Some(errors), ..refusal.into() }
     }
 }
 

@@ -310,7 +310,8 @@ mod tests {
         };
         let nodes = layout.nodes.iter().map(heard).collect();
         let heard = protocol::Status { epoch, cut, time: 0, floor: cut, lagging: false, nodes };
-        let describe = |ViewStatus { view, pace, .. }| format!("{} {:?} {:?}", view.name, pace.lag_ms, pace.held_back_by);
+        let describe =
+            |ViewStatus { view, pace, .. }| format!("{} {:?} {:?}", view.name, pace.lag_ms, pace.held_back_by);
         Status::new(&network, &layout, &heard).views.into_iter().map(describe).collect()
     }
 

@@ -54,7 +54,8 @@ fn a_query_is_registered_read_watched_acknowledged_and_deleted() {
 
     // As a browser reconnects: with the old address, and the last id.
     write(json!({"insert": items("ann", 2..3)}));
-    let again = CLUSTER.request(Some(&token("tenant:ann", Duration::from_secs(600))), "GET /v1/watch?queries=q&after=acked");
+    let again =
+        CLUSTER.request(Some(&token("tenant:ann", Duration::from_secs(600))), "GET /v1/watch?queries=q&after=acked");
     let mut events = Events::new(again.header("Last-Event-ID", events.id).send().unwrap());
     assert_eq!(events.next().unwrap().1["changes"], json!({"q": {"insert": [[2]], "delete": []}}));
 
@@ -78,7 +79,9 @@ fn a_large_event_of_several_queries_is_one_document_in_short_lines() {
     let (kind, Value::Object(event)) = events.next().unwrap() else { panic!("no object") };
     let changed = |query: &str, list: &str| numbers(&event["changes"][query][list]);
     assert_eq!(kind, "diff");
-    assert!(changed("all", "insert").into_iter().eq(30_000..60_000) && changed("all", "delete").into_iter().eq(0..30_000));
+    assert!(
+        changed("all", "insert").into_iter().eq(30_000..60_000) && changed("all", "delete").into_iter().eq(0..30_000)
+    );
     assert_eq!([changed("low", "insert").len(), changed("low", "delete").len()], [0, 10]);
     assert_eq!([changed("odd", "insert").len(), changed("odd", "delete").len()], [15_000, 15_000]);
     assert!(events.longest_line < 20_000);

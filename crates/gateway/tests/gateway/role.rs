@@ -14,7 +14,8 @@ use crate::{
 };
 
 /// Ten thousand rows for each item, so that a few items are more than any watch has credit for.
-const MANY: &str = ".decl answer(n: number, m: number)\n.output answer\nanswer(n, m) :- items(_, n), m = range(0, 10000).";
+const MANY: &str =
+    ".decl answer(n: number, m: number)\n.output answer\nanswer(n, m) :- items(_, n), m = range(0, 10000).";
 
 fn code(reply: Reply) -> Code {
     if let Reply::Refused(refusal) = reply { refusal.code } else { panic!("{reply:?} is no refusal") }
@@ -35,7 +36,9 @@ fn watches_leave_a_dead_paused_or_unreachable_copy_within_a_second_and_miss_noth
         fault(&mut cluster.world, victim);
         for items in [0..1, 1..3] {
             cluster.insert("ann", items.clone());
-            watches.iter().for_each(|&ticket| assert_eq!(cluster.event(ticket), Ok((Kind::Diff, items.clone().count()))));
+            watches
+                .iter()
+                .for_each(|&ticket| assert_eq!(cluster.event(ticket), Ok((Kind::Diff, items.clone().count()))));
         }
         assert!(cluster.world.now() - began < Duration::from_secs(1));
     }
@@ -84,8 +87,8 @@ fn a_slow_reader_holds_little_and_delays_no_other() {
 fn at_least_holds_a_snapshot_back_for_30_s_and_no_longer() {
     let mut cluster = Cluster::start();
     cluster.register("ann", ITEMS);
-    let [soon, never] =
-        [1, 2].map(|position| cluster.submit(watch("ann", Begin::Answer { at_least: vec![(NORTH, Position(position))] })));
+    let [soon, never] = [1, 2]
+        .map(|position| cluster.submit(watch("ann", Begin::Answer { at_least: vec![(NORTH, Position(position))] })));
     let began = cluster.world.now();
     cluster.world.run_for(Duration::from_secs(25));
     cluster.insert("ann", 0..3);

@@ -11,7 +11,7 @@ use std::{
 };
 
 use cutwater_gateway::{Options, Tls, mint, serve};
-use cutwater_log::LogServer;
+use cutwater_log::{LogServer, Settings};
 use cutwater_network::{Duty, Layout, Network};
 use cutwater_node::{Budget, QueryEvaluator};
 use cutwater_shell::{
@@ -53,7 +53,8 @@ impl Cluster {
         }
         let root = reqwest::Certificate::from_der(certified.cert.der()).unwrap();
         let client = Client::builder().no_proxy().tls_certs_only([root]).timeout(PATIENCE).build().unwrap();
-        let cluster = Cluster { port: layout.nodes.iter().find(|node| node.duty == Duty::Gateway).unwrap().port, client };
+        let cluster =
+            Cluster { port: layout.nodes.iter().find(|node| node.duty == Duty::Gateway).unwrap().port, client };
         eventually(|| cluster.request(None, "GET /readyz").send().is_ok_and(|response| response.status() == 200));
         cluster
     }
@@ -77,10 +78,10 @@ fn run(network: Arc<Network>, layout: Arc<Layout>, me: NodeId, dir: &Path, tls: 
         dir: dir.join(&node.name),
     })?;
     match node.duty {
-        Duty::Log { .. } => LogServer::new(&mut process, network, layout, me, HOUR).map(|mut role| process.run(&mut role)),
-        Duty::Query { .. } => {
-            QueryEvaluator::new(&mut process, network, layout, me, Budget::default()).map(|mut role| process.run(&mut role))
-        }
+        Duty::Log { .. } => LogServer::new(&mut process, network, layout, me, Settings::default())
+            .map(|mut role| process.run(&mut role)),
+        Duty::Query { .. } => QueryEvaluator::new(&mut process, network, layout, me, Budget::default())
+            .map(|mut role| process.run(&mut role)),
         _ => Ok(serve(process, network, layout, me, Options { secret: SECRET.into(), tls: Some(tls) })),
     }
 }
@@ -141,7 +142,8 @@ fn documented(line: &str, response: &Response) -> Value {
 }
 
 fn conforming(text: &str, schema: &Value) -> Value {
-    let (value, whole) = (serde_json::from_str(text).unwrap(), json!({"allOf": [schema], "components": DOCUMENT["components"]}));
+    let (value, whole) =
+        (serde_json::from_str(text).unwrap(), json!({"allOf": [schema], "components": DOCUMENT["components"]}));
     jsonschema::validate(&whole, &value).unwrap();
     value
 }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use cutwater_gateway::{Begin, Gateway, Reply, Request, Ticket, Watch};
-use cutwater_log::{LogServer, protocol::Transaction};
+use cutwater_log::{LogServer, Settings, protocol::Transaction};
 use cutwater_network::{Duty, Layout, Network, Shard, SourceId};
 use cutwater_node::{Budget, QueryEvaluator, watch::Kind};
 use cutwater_rows::{ChangesBuilder, Sign};
@@ -54,17 +54,18 @@ impl Cluster {
         for (me, node) in layout.nodes.iter().enumerate().map(|(index, node)| (NodeId(index), node)) {
             let (name, network, layout) = (&node.name, network.clone(), layout.clone());
             let budget = Budget { rows: ROWS, ..Budget::default() };
+            let settings = Settings { retention: RETENTION, ..Settings::default() };
             match node.duty {
                 Duty::Log { .. } => {
-                    world.add(name, move |io| LogServer::new(io, network.clone(), layout.clone(), me, RETENTION));
+                    world.add(name, move |io| LogServer::new(io, network.clone(), layout.clone(), me, settings));
                 }
                 Duty::Query { .. } => {
                     world.add(name, move |io| QueryEvaluator::new(io, network.clone(), layout.clone(), me, budget));
                 }
                 _ => {
                     let keep = |gateway| Kept { gateway, replies: BTreeMap::new() };
-                    gateway =
-                        world.add(name, move |io| Gateway::new(io, network.clone(), layout.clone(), me, SECRET).map(keep));
+                    gateway = world
+                        .add(name, move |io| Gateway::new(io, network.clone(), layout.clone(), me, SECRET).map(keep));
                 }
             }
         }
@@ -155,8 +156,8 @@ pub fn watch(tenant: &str, begin: Begin) -> Request {
 }
 
 pub fn write(tenant: &str, items: Range<i64>) -> Request {
-        let mut rows = ChangesBuilder::default();
-        items.for_each(|item| rows.push_values(Sign::Insert, [tenant.into(), item.into()]));
-        let transaction = Transaction { inserts: vec![(0, rows.finish())], ..Transaction::default() };
-Request::Write { source: NORTH, transaction }
+    let mut rows = ChangesBuilder::default();
+    items.for_each(|item| rows.push_values(Sign::Insert, [tenant.into(), item.into()]));
+    let transaction = Transaction { inserts: vec![(0, rows.finish())], ..Transaction::default() };
+    Request::Write { source: NORTH, transaction }
 }
