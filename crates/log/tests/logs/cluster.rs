@@ -4,15 +4,21 @@ use std::{sync::Arc, time::Duration};
 
 use cutwater_log::{
     LogServer, Settings,
-    protocol::{Reply, Request, Stamp, Transaction},
+    protocol::{Reply, Request, Stamp, Status, Transaction},
 };
 use cutwater_network::{Duty, Layout, Network, Node, Producer, ProgramId, Source, SourceId};
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Value};
-use cutwater_shell::{NodeId, simulated::World};
+use cutwater_shell::{
+    Io, NodeId,
+    simulated::{Image, World},
+};
+use cutwater_stream::Position;
 
 use crate::{ledger::MARKS, user::User};
 
 pub const SECOND: Duration = Duration::from_secs(1);
+pub const SOURCE: SourceId = SourceId(0);
+pub const LOG: Producer = Producer::Source(SOURCE);
 
 pub struct Cluster {
     pub world: World,
@@ -22,6 +28,16 @@ pub struct Cluster {
 }
 
 impl Cluster {
+    /// Three servers and one source, which keep history for so long.
+    pub fn keeping(retention: Duration) -> Cluster {
+        Cluster::of(1, 3, 1, Settings { retention, ..Settings::default() })
+    }
+
+    /// Three servers and one source.
+    pub fn small() -> Cluster {
+        Cluster::of(1, 3, 1, Settings::default())
+    }
+
     /// The first three servers hold the cut log and the registry, and source `n` is on the three from server `n` on.
     pub fn of(seed: u64, servers: usize, sources: usize, settings: Settings) -> Cluster {
         let source = |id| Source { name: format!("s{id}"), relations: Arc::new([]) };
@@ -38,9 +54,7 @@ impl Cluster {
         let mut world = World::new(seed);
         let add_server = |id| {
             let (network, layout) = (network.clone(), layout.clone());
-            let boot = move |io: &mut dyn cutwater_shell::Io| {
-                LogServer::new(io, network.clone(), layout.clone(), NodeId(id), settings)
-            };
+            let boot = move |io: &mut dyn Io| LogServer::new(io, network.clone(), layout.clone(), NodeId(id), settings);
             world.add(&format!("log-{id}"), boot)
         };
         let servers: Vec<_> = (0..servers).map(add_server).collect();
@@ -85,6 +99,53 @@ impl Cluster {
     pub fn ask(&mut self, request: Request) -> Reply {
         let ticket = self.send(request);
         self.reply(ticket)
+    }
+
+    /// Sends a new write that is safe to repeat.
+    pub fn send_write(&mut self, source: SourceId, ballast_bytes: usize) -> u64 {
+        let mut transaction = self.transaction();
+        transaction.stamp = stamp(&self.marks.to_string(), 1);
+        transaction.inserts.push((1, ballast(self.marks, ballast_bytes)));
+        self.send(Request::Write { source, transaction })
+    }
+
+    /// Writes, and waits for the acknowledgement.
+    #[track_caller]
+    pub fn write(&mut self, source: SourceId) -> Position {
+        let ticket = self.send_write(source, 0);
+        match self.reply(ticket) {
+            Reply::Written(position) => position,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[track_caller]
+    pub fn status(&mut self) -> Status {
+        let Reply::Status(status) = self.ask(Request::Status) else { panic!("no status") };
+        *status
+    }
+
+    /// Of the servers that are running, the one that leads a log in the latest term.
+    pub fn leader(&self, log: Producer) -> Option<NodeId> {
+        let world = &self.world;
+        let term = |server| world.role::<LogServer>(server).leading().iter().find(|led| led.0 == log).map(|led| led.1);
+        let running = self.servers.iter().filter(|&&server| world.is_running(server));
+        running.filter_map(|&server| Some((term(server)?, server))).max().map(|(_, server)| server)
+    }
+
+    /// The leader of a log that the first three servers hold, and then the other two.
+    #[track_caller]
+    pub fn leader_first(&self, log: Producer) -> [NodeId; 3] {
+        let leader = self.leader(log).expect("a leader");
+        [0, 1, 2].map(|step| NodeId((leader.0 + step) % 3))
+    }
+
+    /// Restarts a server on an old disk, or with `None` on an empty one.
+    pub fn restart_on(&mut self, server: NodeId, backup: Option<Image>) {
+        self.world.kill(server);
+        self.world.disk(server).wipe();
+        backup.into_iter().for_each(|backup| self.world.disk(server).restore(backup));
+        self.world.start(server);
     }
 
     /// Whether a server is up, and every one of its logs has caught up.

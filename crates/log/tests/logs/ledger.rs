@@ -76,6 +76,11 @@ impl Ledger {
         }
     }
 
+    /// Lets positions be used again, as a new epoch may.
+    pub fn forget_acknowledgements(&mut self) {
+        self.acknowledged.clear();
+    }
+
     /// A cut always names the same, and no later cut has an earlier time or a smaller position.
     pub fn follow(&mut self, chain: &Chain, sources: usize) {
         let Some((epoch, latest)) = chain.epoch().zip(chain.latest()) else { return };
@@ -103,7 +108,9 @@ impl Ledger {
             assert!(rows.relations[&MARKS].contains(mark), "cut {cut} of {log:?} lacks its last write");
         }
         for (_, marks) in delta.changes.iter().filter(|(relation, _)| *relation == MARKS) {
-            let premature = marks.iter().find(|(_, mark)| !point.holds(&self.follows[mark.as_bytes()]));
+            let premature = marks
+                .iter()
+                .find(|(_, mark)| self.follows.get(mark.as_bytes()).is_some_and(|follows| !point.holds(follows)));
             assert_eq!(premature, None, "cut {cut} lacks what a write in it follows");
         }
     }

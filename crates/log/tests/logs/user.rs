@@ -40,6 +40,8 @@ pub struct Reader {
     inlet: Inlet,
     /// A delta of a cut that the chain has yet to hear of.
     early: Option<Delta>,
+    /// The cut of its snapshot.
+    pub since: Option<Cut>,
     pub cut: Option<Cut>,
     pub rows: Rows,
 }
@@ -127,7 +129,7 @@ impl Reader {
     fn new(log: Producer, replica: NodeId) -> Self {
         let selections = (0..cutwater_log::registry::RELATIONS).map(|relation| Selection::all(relation, relation));
         let inlet = Inlet::new(vec![Input { producer: log, copies: vec![replica], selections: selections.collect() }]);
-        Reader { log, replica, inlet, early: None, cut: None, rows: Rows::default() }
+        Reader { log, replica, inlet, early: None, since: None, cut: None, rows: Rows::default() }
     }
 
     fn release(&mut self, chain: &Chain, ledger: &mut Ledger) {
@@ -139,7 +141,7 @@ impl Reader {
             }
             self.rows.apply(&delta);
             ledger.read(self.log, epoch, &delta, &self.rows);
-            self.cut = Some(delta.cut);
+            (self.since, self.cut) = (self.since.or(Some(delta.cut)), Some(delta.cut));
         }
     }
 }

@@ -1,0 +1,107 @@
+//! The chain of cuts, and the streams that follow it.
+
+use cutwater_log::{
+    Settings,
+    protocol::{Reply, Request, Transaction},
+};
+use cutwater_network::{Producer, SourceId};
+use cutwater_shell::NodeId;
+use cutwater_stream::{Cut, Position};
+
+use crate::{
+    cluster::{Cluster, SECOND, SOURCE},
+    user::User,
+};
+
+fn latest(user: &User) -> Cut {
+    user.chain.latest().expect("a cut")
+}
+
+fn time(user: &User) -> u64 {
+    user.chain.at(latest(user)).expect("the latest cut").time
+}
+
+#[test]
+fn cuts_come_every_second_when_idle_at_once_for_a_write_and_never_faster_than_the_pace() {
+    let mut cluster = Cluster::of(1, 3, 1, Settings { pace: SECOND / 10, ..Settings::default() });
+    let mut cuts_in_ten_seconds = |writes: u32| {
+        let first = latest(cluster.user());
+        for _ in 0..writes {
+            cluster.send_write(SOURCE, 0);
+            cluster.world.run_for(10 * SECOND / writes);
+        }
+        latest(cluster.user()).0 - first.0
+    };
+    assert!((10..15).contains(&cuts_in_ten_seconds(1)));
+    assert!((90..=101).contains(&cuts_in_ten_seconds(1000)));
+
+    cluster.settle();
+    cluster.world.run_for(SECOND / 5);
+    let position = cluster.write(SOURCE);
+    cluster.world.run_for(SECOND / 20);
+    assert!(cluster.user().chain.first_where(|point| point.holds(&[(SOURCE, position)])).is_some());
+}
+
+#[test]
+fn time_does_not_go_back_with_a_leader_whose_clock_is_behind() {
+    let mut cluster = Cluster::small();
+    let [leader, others @ ..] = cluster.leader_first(Producer::Cuts);
+    others.iter().for_each(|&other| cluster.world.set_clock_error(other, -3_600_000));
+    let (cut, before) = (latest(cluster.user()), time(cluster.user()));
+    cluster.world.kill(leader);
+    cluster.until(|user| latest(user).0 > cut.0 + 3);
+    assert!(time(cluster.user()) >= before);
+}
+
+#[test]
+fn a_deposed_leader_publishes_no_cut_from_its_own_entries() {
+    // The source is on servers 1, 2 and 3, each of which hears the cuts from server 0.
+    let (mut cluster, source) = (Cluster::of(1, 4, 2, Settings::default()), SourceId(1));
+    let deposed = cluster.leader(Producer::Source(source)).unwrap();
+    for other in (1..4).map(NodeId).filter(|&other| other != deposed) {
+        cluster.world.block(deposed, other);
+        cluster.world.block(other, deposed);
+    }
+    for _ in 0..5 {
+        let transaction = cluster.transaction();
+        cluster.send(Request::Write { source, transaction });
+    }
+    assert_eq!(cluster.write(source), Position(1));
+    cluster.world.run_for(3 * SECOND);
+    let cut = cluster.user().chain.first_where(|point| point.position(source) == Position(1));
+    let mut readers = cluster.user().readers.iter().filter(|reader| reader.log == Producer::Source(source));
+    assert!(readers.all(|reader| (reader.cut < cut) == (reader.replica == deposed)));
+
+    cluster.world.heal();
+    cluster.settle();
+}
+
+#[test]
+fn a_source_without_a_majority_stalls_neither_the_cuts_nor_its_own_stream() {
+    // The source is on servers 2, 3 and 4.
+    let (mut cluster, source) = (Cluster::of(1, 5, 3, Settings::default()), SourceId(2));
+    cluster.write(source);
+    cluster.settle();
+    cluster.world.kill(NodeId(3));
+    cluster.world.kill(NodeId(4));
+    cluster.send_write(source, 0);
+    let goal = Some(Cut(latest(cluster.user()).0 + 10));
+    cluster.until(|user| user.readers.iter().all(|reader| reader.replica.0 > 2 || reader.cut > goal));
+}
+
+#[test]
+fn a_write_follows_only_what_a_committed_cut_holds() {
+    // Both sources are on servers 3, 4 and 5, and the cut log on the other three.
+    let (mut cluster, firewall, routes) = (Cluster::of(1, 6, 10, Settings::default()), SourceId(3), SourceId(9));
+    (0..2).for_each(|server| cluster.world.pause(NodeId(server)));
+    let closed = cluster.write(firewall);
+    let transaction = Transaction { follows: vec![(firewall, closed)], ..cluster.transaction() };
+    let opening = Request::Write { source: routes, transaction };
+    assert_eq!(cluster.ask(opening.clone()), Reply::TimedOut);
+
+    let ticket = cluster.send(opening);
+    assert_eq!(cluster.write(routes), Position(1));
+    (0..2).for_each(|server| cluster.world.resume(NodeId(server)));
+    assert_eq!(cluster.reply(ticket), Reply::Written(Position(2)));
+    cluster.settle();
+}

@@ -1,0 +1,121 @@
+//! The floor, what is compacted below it, and the refusal of writes that cannot be kept up with.
+
+use std::time::Duration;
+
+use cutwater_log::{
+    Progress, Report,
+    protocol::{Overload, Reply, Request},
+};
+use cutwater_network::Producer;
+use cutwater_stream::Cut;
+
+use crate::{
+    cluster::{Cluster, SECOND, SOURCE, ballast},
+    user::{Account, User},
+};
+
+const RETENTION: Duration = Duration::from_secs(20);
+
+/// A program that has come only as far as `reached` says, given the latest cut.
+fn program(waiting_for: Option<Producer>, mut reached: impl FnMut(Cut) -> Cut + 'static) -> Account {
+    Box::new(move |progress| {
+        let progress = progress.map(|Progress { epoch, cut, .. }| (epoch, reached(cut)));
+        let progress = progress.map(|(epoch, cut)| Progress { epoch, cut, needs: cut });
+        Some(Report { progress, waiting_for, ..Report::default() })
+    })
+}
+
+/// Whether a write is refused for lag at some time within a minute of steady traffic.
+fn refuses(cluster: &mut Cluster, account: Account) -> bool {
+    cluster.with_user(|user| user.account = account);
+    (0..600).any(|_| {
+        let ticket = cluster.send_write(SOURCE, 0);
+        cluster.world.run_for(SECOND / 10);
+        cluster.reply(ticket) == Reply::Overloaded(Overload::Lag)
+    })
+}
+
+#[test]
+fn the_floor_is_one_retention_old_by_the_monotonic_clock_whatever_the_calendar_does() {
+    let mut cluster = Cluster::keeping(RETENTION);
+    cluster.world.run_for(RETENTION);
+    let (cut, taken) = (cluster.status().cut, cluster.world.now());
+    cluster.servers.iter().for_each(|&server| cluster.world.set_clock_error(server, 86_400_000));
+    cluster.until(|user| user.chain.floor() > cut);
+    assert!((RETENTION..RETENTION * 3 / 2).contains(&(cluster.world.now() - taken)));
+}
+
+#[test]
+fn a_program_that_is_silent_rebuilding_or_stalled_holds_the_floor_but_not_the_cuts() {
+    let accounts: [Account; 3] =
+        [Box::new(|_| None), Box::new(|_| Some(Report::default())), program(Some(Producer::Cuts), |_| Cut(0))];
+    for account in accounts {
+        let mut cluster = Cluster::keeping(RETENTION);
+        cluster.world.run_for(RETENTION / 2);
+        let healthy = cluster.with_user(|user| std::mem::replace(&mut user.account, account));
+        cluster.world.run_for(3 * RETENTION);
+        let status = cluster.status();
+        assert!(status.floor == Cut(0) && status.cut > Cut(60), "{status:?}");
+
+        cluster.with_user(|user| user.account = healthy);
+        cluster.until(|user| user.chain.floor() >= status.cut);
+    }
+}
+
+#[test]
+fn replacing_all_three_disks_in_turn_loses_no_history_above_the_floor() {
+    let mut cluster = Cluster::keeping(3 * RETENTION);
+    while cluster.user().chain.floor() < Cut(20) {
+        cluster.write(SOURCE);
+        cluster.world.run_for(SECOND / 2);
+    }
+    for server in cluster.servers.clone() {
+        cluster.restart_on(server, None);
+        cluster.settle();
+    }
+    let floor = cluster.status().floor;
+    let after = cluster.user().chain.at(floor).unwrap().position(SOURCE);
+    let page = cluster.ask(Request::Read { source: SOURCE, after, limit: 1000 });
+    assert!(matches!(page, Reply::Transactions(transactions) if transactions.len() > 50));
+
+    cluster.with_user(User::read_afresh);
+    cluster.settle();
+    assert!(cluster.user().readers.iter().all(|reader| reader.since <= Some(cluster.user().chain.floor())));
+}
+
+#[test]
+fn disks_stay_level_under_churn_of_names_that_are_never_used_again() {
+    let (mut cluster, mut name) = (Cluster::keeping(RETENTION), 0);
+    let mut peak_of_a_minute = || {
+        let used = (0..600).map(|_| {
+            let mut transaction = cluster.transaction();
+            transaction.deletes.push((1, ballast(name, 2000)));
+            name += 1;
+            transaction.inserts.push((1, ballast(name, 2000)));
+            cluster.send(Request::Write { source: SOURCE, transaction });
+            cluster.world.run_for(SECOND / 10);
+            cluster.world.disk(cluster.servers[0]).used_bytes()
+        });
+        used.max().unwrap()
+    };
+    let peaks = [(); 5].map(|()| peak_of_a_minute());
+    assert!(peaks[4] < peaks[1] * 11 / 10, "{peaks:?}");
+}
+
+#[test]
+fn writes_are_refused_while_a_running_programs_lag_keeps_growing() {
+    let mut cluster = Cluster::small();
+    assert!(refuses(&mut cluster, program(None, |latest| Cut(latest.0 / 2))));
+    cluster.with_user(|user| user.account = program(None, |latest| latest));
+    cluster.world.run_for(3 * SECOND);
+    cluster.write(SOURCE);
+}
+
+#[test]
+fn no_write_is_refused_for_a_program_that_is_silent_held_back_or_busy_with_large_cuts() {
+    let held_back = program(Some(Producer::Cuts), |latest| Cut(latest.0 / 2));
+    let one_large_cut_after_another = program(None, |latest| Cut(latest.0 / 200));
+    for account in [Box::new(|_| None), held_back, one_large_cut_after_another] {
+        assert!(!refuses(&mut Cluster::small(), account));
+    }
+}

@@ -1,0 +1,200 @@
+//! The recovery rule, guard by guard, and the way out of it.
+
+use cutwater_log::{
+    protocol::{Reply, Request},
+    trust_disk,
+};
+use cutwater_shell::simulated::Pace;
+use cutwater_stream::Position;
+
+use crate::{
+    cluster::{Cluster, LOG, SECOND, SOURCE},
+    ledger::MARKS,
+    user::User,
+};
+
+/// Long enough for the links across a partition to close, and lose what was on its way.
+const LINKS_CLOSE: std::time::Duration = std::time::Duration::from_secs(30);
+
+/// Writes a few megabytes, which take a follower many appends or pieces.
+fn write_much(cluster: &mut Cluster) {
+    for ticket in [(); 40].map(|()| cluster.send_write(SOURCE, 100_000)) {
+        cluster.reply(ticket);
+    }
+}
+
+#[track_caller]
+fn assert_stopped(cluster: &mut Cluster) {
+    let transaction = cluster.transaction();
+    assert_eq!(cluster.ask(Request::Write { source: SOURCE, transaction }), Reply::Unknown);
+}
+
+#[test]
+fn a_leader_forgets_what_a_follower_had_matched_before_its_disk_went_back() {
+    let mut cluster = Cluster::small();
+    let [_, first, second] = cluster.leader_first(LOG);
+    let backup = cluster.world.disk(second).image();
+    for (follower, disk) in [(first, None), (second, Some(backup))] {
+        cluster.write(SOURCE);
+        cluster.settle();
+        cluster.restart_on(follower, disk);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_late_acknowledgement_from_an_earlier_life_is_not_heard() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::of(seed, 3, 1, Default::default());
+        let [leader, follower, _] = cluster.leader_first(LOG);
+        assert!(follower < leader, "the follower must be the one that dials, or the leader has one link at a time");
+        cluster.world.set_pace(Pace { message: SECOND / 1000..SECOND / 2, ..Pace::CALM });
+        cluster.send_write(SOURCE, 0);
+        cluster.world.block(follower, leader);
+        cluster.world.run_for(SECOND);
+        cluster.world.cut_power(follower);
+        cluster.restart_on(follower, None);
+        cluster.world.set_pace(Pace { hiccups: 0.2, ..Pace::CALM });
+        cluster.world.heal();
+        cluster.world.set_pace(Pace::CALM);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_restarted_replica_makes_no_majority_until_it_has_heard_both_others() {
+    let mut cluster = Cluster::small();
+    let [leader, witness, absent] = cluster.leader_first(LOG);
+    let backup = cluster.world.disk(witness).image();
+    cluster.world.isolate(&[absent]);
+    cluster.world.run_for(LINKS_CLOSE);
+    cluster.write(SOURCE);
+
+    cluster.world.kill(leader);
+    cluster.restart_on(witness, Some(backup));
+    cluster.world.heal();
+    assert_stopped(&mut cluster);
+    cluster.world.start(leader);
+    cluster.settle();
+}
+
+#[test]
+fn a_recovering_replica_votes_for_no_log_that_is_worse_than_one_it_has_heard_of() {
+    let mut cluster = Cluster::small();
+    let [leader, witness, absent] = cluster.leader_first(LOG);
+    let backup = cluster.world.disk(witness).image();
+    cluster.world.isolate(&[absent]);
+    cluster.world.run_for(LINKS_CLOSE);
+    cluster.write(SOURCE);
+
+    // The witness hears the leader's report, but takes no entries until it has the other's too.
+    cluster.restart_on(witness, Some(backup));
+    cluster.world.run_for(SECOND / 2);
+    cluster.world.kill(leader);
+    cluster.world.heal();
+    assert_stopped(&mut cluster);
+    cluster.world.start(leader);
+    cluster.settle();
+}
+
+#[test]
+fn a_deposed_leader_gains_no_majority_from_a_disk_that_has_forgotten_the_term() {
+    let mut cluster = Cluster::small();
+    let deposed = cluster.leader_first(LOG)[0];
+    let backups: Vec<_> = cluster.servers.iter().map(|&server| cluster.world.disk(server).image()).collect();
+    cluster.world.pause(deposed);
+    let others: Vec<_> = cluster.servers.iter().copied().filter(|&server| server != deposed).collect();
+    others.iter().for_each(|&other| cluster.world.block(other, deposed));
+    cluster.world.run_for(LINKS_CLOSE);
+    cluster.write(SOURCE);
+
+    let successor = cluster.leader_first(LOG)[0];
+    let forgetful = others[usize::from(others[0] == successor)];
+    cluster.restart_on(forgetful, Some(backups[forgetful.0].clone()));
+    cluster.world.run_for(SECOND / 2);
+    cluster.world.kill(successor);
+    cluster.world.kill(cluster.user);
+    cluster.world.heal();
+    cluster.world.start(cluster.user);
+    cluster.world.resume(deposed);
+    assert_stopped(&mut cluster);
+    cluster.world.start(successor);
+    cluster.settle();
+}
+
+#[test]
+fn a_recovering_replica_lets_its_leaders_lease_run_out() {
+    let mut cluster = Cluster::small();
+    write_much(&mut cluster);
+    let [leader, follower, _] = cluster.leader_first(LOG);
+    cluster.restart_on(follower, None);
+    cluster.world.run_until(|world| world.disk(follower).used_bytes() > 100_000);
+    cluster.world.pause(leader);
+    let paused = cluster.world.now();
+    cluster.write(SOURCE);
+    assert!(cluster.world.now() - paused < 4 * SECOND);
+}
+
+#[test]
+fn all_restart_at_once_with_one_disk_empty_and_one_old() {
+    let mut cluster = Cluster::small();
+    let [first, second, third] = cluster.leader_first(LOG);
+    let backup = cluster.world.disk(second).image();
+    cluster.write(SOURCE);
+    cluster.settle();
+    cluster.restart_on(first, None);
+    cluster.restart_on(second, Some(backup));
+    cluster.world.restart(third);
+    assert_eq!(cluster.write(SOURCE), Position(2));
+}
+
+#[test]
+fn an_empty_replica_fetches_a_snapshot_of_many_pieces_even_if_its_links_keep_breaking() {
+    let mut cluster = Cluster::keeping(2 * SECOND);
+    write_much(&mut cluster);
+    cluster.world.run_for(10 * SECOND);
+    assert_eq!(cluster.ask(Request::Read { source: SOURCE, after: Position(0), limit: 1 }), Reply::Gone);
+
+    let [_, follower, _] = cluster.leader_first(LOG);
+    cluster.restart_on(follower, None);
+    for megabytes in 1..4 {
+        cluster.world.run_until(|world| world.disk(follower).used_bytes() > megabytes << 20);
+        cluster.world.break_links(follower, 1.0);
+    }
+    cluster.with_user(User::read_afresh);
+    cluster.settle();
+}
+
+#[test]
+fn a_trusted_disk_starts_a_new_epoch_in_which_a_replica_that_was_given_up_starts_empty() {
+    let mut cluster = Cluster::small();
+    let [gone, trusted, behind] = cluster.leader_first(LOG);
+    cluster.write(SOURCE);
+    cluster.settle();
+    let (backup, epoch) = (cluster.world.disk(trusted).image(), cluster.status().epoch);
+    cluster.world.isolate(&[behind]);
+    cluster.world.run_for(LINKS_CLOSE);
+    for lost in 2..10 {
+        assert_eq!(cluster.write(SOURCE), Position(lost));
+    }
+    cluster.world.run_for(SECOND);
+
+    cluster.world.isolate(&[gone]);
+    cluster.world.run_for(LINKS_CLOSE);
+    cluster.world.pause(gone);
+    cluster.restart_on(trusted, Some(backup));
+    cluster.world.heal();
+    cluster.world.isolate(&[gone]);
+    assert_stopped(&mut cluster);
+
+    // What the operator was warned of happens: positions are used again.
+    cluster.with_user(|user| user.ledger.forget_acknowledgements());
+    trust_disk(cluster.world.disk(trusted)).unwrap();
+    assert_eq!(cluster.write(SOURCE), Position(2));
+    cluster.until(|user| user.chain.epoch() > Some(epoch));
+
+    cluster.world.heal();
+    cluster.world.resume(gone);
+    cluster.settle();
+    assert!(cluster.user().readers.iter().all(|reader| reader.log != LOG || reader.rows.of(MARKS).len() == 2));
+}

@@ -1,0 +1,175 @@
+//! Queries, acknowledgements, and how they hold the floor.
+
+use cutwater_log::{
+    protocol::{Command, QUERIES_PER_TENANT, Query, QueryId, Reply, Request},
+    registry::{About, Fact, RELATIONS},
+};
+use cutwater_network::{Producer, ViewId};
+use cutwater_stream::{Cut, Position};
+
+use crate::{
+    cluster::{Cluster, SECOND, rows},
+    user::User,
+};
+
+const TENANT: &str = "acme";
+
+fn register(name: &str, text: &str) -> Request {
+    let (tenant, name, text) = (TENANT.to_owned(), name.to_owned(), text.to_owned());
+    Request::Change(Command::Register { tenant, name, text, views: vec![ViewId(3)] })
+}
+
+fn delete(name: &str) -> Request {
+    Request::Change(Command::Delete { tenant: TENANT.to_owned(), name: name.to_owned() })
+}
+
+/// Registers a query, and returns it with a cut that has it.
+fn create(cluster: &mut Cluster, name: &str) -> (QueryId, Cut) {
+    let Reply::Created(id) = cluster.ask(register(name, "rules")) else { panic!("{name} was not created") };
+    let first = move |user: &User| user.chain.first_where(|point| point.registry() >= id.position());
+    cluster.until(|user| first(user).is_some());
+    (id, first(cluster.user()).unwrap())
+}
+
+fn acknowledge(cluster: &mut Cluster, names: &[&str], cut: Cut) -> Reply {
+    let chain = &cluster.user().chain;
+    let (epoch, registry) = (chain.epoch().unwrap(), chain.at(cut).map_or(Position(0), |point| point.registry()));
+    let (tenant, names) = (TENANT.to_owned(), names.iter().map(|&name| name.to_owned()).collect());
+    cluster.ask(Request::Change(Command::Acknowledge { tenant, names, epoch, cut, registry }))
+}
+
+fn lookup(cluster: &mut Cluster, tenant: &str, name: &str) -> Option<Query> {
+    match cluster.ask(Request::Lookup { tenant: tenant.to_owned(), names: vec![name.to_owned()] }) {
+        Reply::Found(mut found) => found.remove(0),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn acked(cluster: &mut Cluster, name: &str) -> Option<Cut> {
+    lookup(cluster, TENANT, name).unwrap().acked.map(|(_, cut)| cut)
+}
+
+fn facts(user: &User) -> Vec<Fact<'_>> {
+    let rows = &user.readers.last().expect("a reader of the registry").rows;
+    (0..RELATIONS).flat_map(|relation| rows.of(relation).map(move |row| Fact::decode(relation, row))).collect()
+}
+
+fn seal(user: &User) -> Option<Cut> {
+    facts(user).into_iter().find_map(|fact| if let Fact::Seal(cut) = fact { Some(cut) } else { None })
+}
+
+#[test]
+fn a_query_is_known_by_its_registration_and_belongs_to_its_tenant() {
+    let mut cluster = Cluster::small();
+    assert_eq!(cluster.ask(register("a", "one")), Reply::Created(QueryId(1)));
+    assert_eq!(cluster.ask(register("a", "one")), Reply::Same(QueryId(1)));
+    assert_eq!(cluster.ask(register("a", "two")), Reply::Conflict);
+    assert_eq!(lookup(&mut cluster, "other", "a"), None);
+    assert_eq!(cluster.ask(delete("a")), Reply::Done);
+    assert_eq!(cluster.ask(delete("a")), Reply::NoSuchQuery("a".to_owned()));
+    assert_eq!(cluster.ask(register("a", "two")), Reply::Created(QueryId(3)));
+
+    for (id, reason) in [(1, "of the query before"), (3, "too large"), (3, "said again")] {
+        let (tenant, reason) = (TENANT.to_owned(), reason.to_owned());
+        assert_eq!(cluster.ask(Request::Change(Command::Fail { tenant, id: QueryId(id), reason })), Reply::Done);
+    }
+    let (id, failure) = (QueryId(3), Some("too large".to_owned()));
+    assert_eq!(lookup(&mut cluster, TENANT, "a"), Some(Query { id, views: vec![ViewId(3)], acked: None, failure }));
+    let rows = [About::Registered { name: "a", text: "two" }, About::Failed("too large")];
+    cluster.until(|user| facts(user) == rows.map(|about| Fact::Query { tenant: TENANT, id, about }));
+}
+
+#[test]
+fn a_tenant_has_so_many_queries_at_most_and_they_are_listed_in_pages() {
+    let (mut cluster, text) = (Cluster::small(), "x".repeat(100));
+    let names: Vec<_> = (0..QUERIES_PER_TENANT).map(|number| format!("q{number:05}")).collect();
+    for name in &names {
+        cluster.send(register(name, &text));
+    }
+    assert_eq!(cluster.ask(register("more", &text)), Reply::TooMany);
+
+    let (mut listed, mut pages) = (Vec::<String>::new(), 0);
+    loop {
+        let request = Request::List { tenant: TENANT.to_owned(), after: listed.last().cloned() };
+        let Reply::Listed { queries, more } = cluster.ask(request) else { panic!("no list") };
+        listed.extend(queries.into_iter().map(|(name, _)| name));
+        pages += 1;
+        if !more {
+            return assert!(listed == names && pages > 1);
+        }
+    }
+}
+
+#[test]
+fn a_leader_that_has_been_deposed_unawares_answers_no_lookup() {
+    let mut cluster = Cluster::small();
+    let [deposed, others @ ..] = cluster.leader_first(Producer::Registry);
+    cluster.world.pause(deposed);
+    others.iter().for_each(|&other| cluster.world.block(other, deposed));
+    create(&mut cluster, "a");
+
+    others.iter().for_each(|&other| cluster.world.block(other, cluster.user));
+    cluster.world.restart(cluster.user);
+    cluster.world.resume(deposed);
+    let ticket = cluster.send(Request::Lookup { tenant: TENANT.to_owned(), names: vec!["a".to_owned()] });
+    cluster.world.run_for(5 * SECOND);
+    cluster.world.heal();
+    assert!(matches!(cluster.reply(ticket), Reply::Found(found) if found[0].is_some()));
+}
+
+#[test]
+fn an_acknowledgement_moves_all_its_queries_or_none_and_never_back() {
+    let mut cluster = Cluster::small();
+    let [(_, early), (_, late)] = ["a", "b"].map(|name| create(&mut cluster, name));
+    assert_eq!(acknowledge(&mut cluster, &["a", "b"], early), Reply::Gone);
+    assert_eq!(acknowledge(&mut cluster, &["a", "c"], late), Reply::NoSuchQuery("c".to_owned()));
+    assert_eq!(acked(&mut cluster, "a"), None);
+    assert_eq!(acknowledge(&mut cluster, &["a", "b"], late), Reply::Done);
+    assert_eq!(acknowledge(&mut cluster, &["a", "b"], early), Reply::Done);
+    assert_eq!(["a", "b"].map(|name| acked(&mut cluster, name)), [Some(late); 2]);
+}
+
+#[test]
+fn the_floor_passes_an_acknowledged_cut_only_once_its_answer_is_saved_whole() {
+    let mut cluster = Cluster::keeping(5 * SECOND);
+    create(&mut cluster, "late");
+    let (id, cut) = create(&mut cluster, "a");
+    acknowledge(&mut cluster, &["a"], cut);
+
+    // The cut is still above the floor, but an acknowledgement there could no longer be waited for.
+    cluster.until(|user| seal(user) > Some(cut));
+    assert_eq!(acknowledge(&mut cluster, &["late"], cut), Reply::Gone);
+    for piece in [[1, 2], [2, 1], [3, 2]] {
+        cluster.world.run_for(10 * SECOND);
+        assert!(cluster.status().floor <= cut);
+        cluster.ask(Request::Change(Command::Save { tenant: TENANT.to_owned(), id, cut, rows: rows(piece), total: 3 }));
+    }
+    cluster.until(|user| user.chain.floor() > cut);
+
+    // The answer outlives the entries that saved it, and every disk in turn.
+    cluster.world.run_for(20 * SECOND);
+    for server in cluster.servers.clone() {
+        cluster.restart_on(server, None);
+        cluster.settle();
+    }
+    cluster.with_user(User::read_afresh);
+    cluster.settle();
+    let is_saved = |fact: &&Fact| matches!(fact, Fact::Query { about: About::Saved(..) | About::Whole(_), .. });
+    assert_eq!(facts(cluster.user()).iter().filter(is_saved).count(), 4);
+    assert_eq!(acknowledge(&mut cluster, &["a"], cut), Reply::Done);
+
+    let latest = cluster.user().chain.latest().unwrap();
+    acknowledge(&mut cluster, &["a"], latest);
+    cluster.until(|user| facts(user).iter().filter(is_saved).count() == 0);
+}
+
+#[test]
+fn a_query_that_is_deleted_or_given_up_no_longer_holds_the_floor() {
+    let mut cluster = Cluster::keeping(5 * SECOND);
+    let [_, (id, cut)] = ["deleted", "failed"].map(|name| create(&mut cluster, name));
+    acknowledge(&mut cluster, &["deleted", "failed"], cut);
+    cluster.until(|user| seal(user) > Some(cut));
+    cluster.ask(delete("deleted"));
+    cluster.ask(Request::Change(Command::Fail { tenant: TENANT.to_owned(), id, reason: String::new() }));
+    cluster.until(|user| user.chain.floor() > cut);
+}

@@ -1,0 +1,151 @@
+//! Writing to a source, and reading it back.
+
+use cutwater_log::{
+    LogServer, Settings,
+    protocol::{Overload, Reply, Request, Transaction},
+};
+use cutwater_rows::Value;
+use cutwater_shell::{
+    NodeId,
+    simulated::{Pace, World},
+};
+use cutwater_stream::Position;
+
+use crate::cluster::{Cluster, LOG, SECOND, SOURCE, ballast, rows, stamp};
+
+fn write(cluster: &mut Cluster, transaction: &Transaction) -> Reply {
+    cluster.ask(Request::Write { source: SOURCE, transaction: transaction.clone() })
+}
+
+fn read(cluster: &mut Cluster, after: u64, limit: usize) -> Vec<Transaction> {
+    match cluster.ask(Request::Read { source: SOURCE, after: Position(after), limit }) {
+        Reply::Transactions(page) => page,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn deletes_apply_first_and_neither_kind_is_an_error_when_it_changes_nothing() {
+    let mut cluster = Cluster::small();
+    for (deletes, inserts) in [(vec![9], vec![1, 2, 2, 3]), (vec![1, 2, 2, 4], vec![2, 3, 4])] {
+        let mut transaction = cluster.transaction();
+        transaction.deletes.push((1, rows(deletes)));
+        transaction.inserts.push((1, rows(inserts)));
+        assert!(matches!(write(&mut cluster, &transaction), Reply::Written(_)));
+        cluster.settle();
+    }
+    let left: Vec<_> = cluster.user().readers[0].rows.of(1).flat_map(|row| row.values()).collect();
+    assert_eq!(left, [2, 3, 4].map(Value::Number));
+}
+
+#[test]
+fn a_producers_latest_seq_answers_the_first_position_and_any_other_reuse_conflicts() {
+    let mut cluster = Cluster::keeping(2 * SECOND);
+    let [first, mut second, other] =
+        [1, 5, 5].map(|seq| Transaction { stamp: stamp("p", seq), ..cluster.transaction() });
+    second.inserts.push((1, rows([1, 2])));
+    assert_eq!(write(&mut cluster, &first), Reply::Written(Position(1)));
+    assert_eq!(write(&mut cluster, &second), Reply::Written(Position(2)));
+
+    // The producer outlives the retention, and a restart from the snapshot.
+    cluster.world.run_for(10 * SECOND);
+    cluster.servers.iter().for_each(|&server| cluster.world.restart(server));
+    second.inserts[1].1 = rows([2, 1]);
+    assert_eq!(write(&mut cluster, &second), Reply::Written(Position(2)));
+    assert_eq!(write(&mut cluster, &first), Reply::Conflict);
+    assert_eq!(write(&mut cluster, &other), Reply::Conflict);
+    assert_eq!(cluster.write(SOURCE), Position(3));
+}
+
+#[test]
+fn the_log_reads_back_as_sent_in_pages_whatever_took_no_position() {
+    let (mut cluster, mut sent) = (Cluster::small(), Vec::new());
+    for seq in 0..12 {
+        let mut transaction = Transaction { stamp: stamp("p", seq), ..cluster.transaction() };
+        transaction.deletes.push((1, ballast(0, 50_000)));
+        (0..=seq % 3).for_each(|_| drop(write(&mut cluster, &transaction)));
+        sent.push(transaction);
+        if seq == 6 {
+            cluster.world.restart(cluster.leader_first(LOG)[0]);
+        }
+    }
+    for after in 0..12 {
+        assert_eq!(read(&mut cluster, after as u64, 1), sent[after..=after]);
+    }
+    let page = read(&mut cluster, 0, usize::MAX);
+    assert!((2..12).contains(&page.len()) && sent.starts_with(&page));
+    assert_eq!(read(&mut cluster, 12, 10), []);
+}
+
+#[test]
+fn what_is_acknowledged_survives_the_loss_of_all_power_at_that_instant() {
+    let mut cluster = Cluster::small();
+    cluster.world.set_pace(Pace { job: SECOND / 50..SECOND / 5, ..Pace::CALM });
+    for round in 1..=20 {
+        assert_eq!(cluster.write(SOURCE), Position(round));
+        cluster.servers.iter().for_each(|&server| cluster.world.cut_power(server));
+        // Two disks had the write, so any one may be lost besides.
+        cluster.world.disk(NodeId(round as usize % 3)).wipe();
+        cluster.servers.iter().for_each(|&server| cluster.world.start(server));
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_leader_that_is_killed_paused_or_cut_off_delays_no_write_by_four_seconds() {
+    let faults: [fn(&mut World, NodeId); 3] = [World::kill, World::pause, |world, leader| world.isolate(&[leader])];
+    for fault in faults {
+        let mut cluster = Cluster::small();
+        cluster.write(SOURCE);
+        let ([leader, ..], began) = (cluster.leader_first(LOG), cluster.world.now());
+        fault(&mut cluster.world, leader);
+        let transaction = cluster.transaction();
+        let unrepeatable = cluster.send(Request::Write { source: SOURCE, transaction });
+        assert_eq!(cluster.write(SOURCE), Position(2));
+        assert_eq!(cluster.reply(unrepeatable), Reply::Unknown);
+        assert!(cluster.world.now() - began < 4 * SECOND);
+    }
+}
+
+#[test]
+fn leaders_are_spread_evenly_and_go_back_without_failing_a_write() {
+    let mut cluster = Cluster::of(1, 3, 10, Settings::default());
+    let led = |cluster: &Cluster, server| cluster.world.role::<LogServer>(NodeId(server)).leading().len();
+    let victim = cluster.leader_first(LOG)[0];
+    cluster.world.kill(victim);
+    cluster.world.run_for(3 * SECOND);
+    assert!((0..3).filter(|&server| server != victim.0).all(|server| led(&cluster, server) == 6));
+
+    cluster.world.start(victim);
+    while (0..3).any(|server| led(&cluster, server) != 4) {
+        let transaction = cluster.transaction();
+        assert!(matches!(write(&mut cluster, &transaction), Reply::Written(_)));
+        assert!(cluster.world.now() < 60 * SECOND);
+    }
+}
+
+#[test]
+fn a_failed_fsync_ends_the_process() {
+    let mut cluster = Cluster::small();
+    let [leader, ..] = cluster.leader_first(LOG);
+    cluster.world.disk(leader).fail_next_sync();
+    cluster.write(SOURCE);
+    cluster.world.run_until(|world| world.deaths(leader) == 1);
+    cluster.settle();
+}
+
+#[test]
+fn any_replicas_full_disk_refuses_writes_until_there_is_room_again() {
+    let mut cluster = Cluster::small();
+    for server in cluster.leader_first(LOG) {
+        cluster.world.disk(server).limit_free_bytes(Some(Settings::default().reserve_bytes - 1));
+        cluster.world.run_for(2 * SECOND);
+        let transaction = cluster.transaction();
+        assert_eq!(write(&mut cluster, &transaction), Reply::Overloaded(Overload::Disk));
+        cluster.settle();
+
+        cluster.world.disk(server).repair();
+        cluster.world.run_for(2 * SECOND);
+        cluster.write(SOURCE);
+    }
+}
