@@ -1,7 +1,7 @@
 # The two evaluators beside the rules by hand
 
     cargo build --release -p cutwater-bench
-    target/release/cutwater-bench WORKLOAD [--engine delta] [--cuts-per-second 10] [--counts] [--no-queries]
+    target/release/cutwater-bench WORKLOAD [--engine delta|dataflow] [--cuts-per-second 10] [--counts] [--no-queries]
     peer WORKLOAD --split --tick-ms 100 --counts          # ../shared/peer
 
 The reference workload (`--scale 1 --seconds 20 --storm`), 400 programs, ten cuts a second. The machine was busy, so the three

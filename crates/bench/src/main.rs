@@ -12,12 +12,13 @@ use std::path::PathBuf;
 
 use anyhow::{Result, anyhow};
 use clap::Parser;
+use cutwater_engine::Engine;
 use cutwater_network::Network;
 use serde_json::json;
 
 use crate::{
     cost::{Schedule, peak_mib},
-    programs::{Engine, Programs},
+    programs::Programs,
 };
 
 #[global_allocator]
@@ -31,8 +32,8 @@ struct Arguments {
     /// How many cuts are taken of each second of traffic.
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=1000))]
     cuts_per_second: u64,
-    /// The evaluator for the programs.
-    #[arg(long, value_enum, default_value_t = Engine::Dataflow)]
+    /// The evaluator for the programs: delta or dataflow.
+    #[arg(long, default_value_t)]
     engine: Engine,
     /// First print how many rows each output of each program ends with.
     #[arg(long)]

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use cutwater_engine::{Dataflow, DeltaRules, Evaluator};
+use cutwater_engine::{Engine, Evaluator};
 use cutwater_network::{Network, Output, Producer, Program, ProgramId};
 use serde_json::{Map, Value};
 
@@ -12,15 +12,6 @@ use crate::{
     cost::{Cost, Schedule, timed},
     workload::Delta,
 };
-
-/// Which evaluator runs the programs.
-#[derive(Clone, Copy, clap::ValueEnum)]
-pub enum Engine {
-    /// Differential dataflow, as in a cluster.
-    Dataflow,
-    /// Delta rules, which a cluster uses for queries.
-    Delta,
-}
 
 /// The running programs.
 pub struct Programs<'a> {
@@ -38,14 +29,7 @@ pub struct Programs<'a> {
 impl<'a> Programs<'a> {
     /// Programs whose inputs are empty.
     pub fn new(network: &'a Network, engine: Engine) -> Self {
-        let start = |program: &Program| -> Box<dyn Evaluator> {
-            let unions = program.inputs.iter().filter(|(_, from)| from.len() > 1);
-            let overlapping: Vec<_> = unions.map(|(input, _)| *input).collect();
-            match engine {
-                Engine::Dataflow => Box::new(Dataflow::new(&program.plan, &overlapping)),
-                Engine::Delta => Box::new(DeltaRules::new(&program.plan)),
-            }
-        };
+        let start = |program: &Program| engine.start(&program.plan, &program.unions());
         Programs {
             network,
             evaluators: network.programs.iter().map(start).collect(),

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use cutwater_datalog::{Diagnostic, Diagnostics, File, plan::Relation};
-use cutwater_engine::{Dataflow, Evaluator};
+use cutwater_engine::Engine;
 use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Type, Value};
 
 use crate::counted;
@@ -31,6 +31,9 @@ pub struct Eval {
     /// Where each output R is written, as R.csv
     #[arg(short = 'D', long, value_name = "DIR", default_value = ".")]
     output_dir: PathBuf,
+    /// The evaluator: delta or dataflow
+    #[arg(long, default_value_t)]
+    engine: Engine,
 }
 
 impl Eval {
@@ -51,7 +54,7 @@ impl Eval {
 
         // A file may repeat a row.
         let overlapping: Vec<_> = plan.inputs().map(|(id, _)| id).collect();
-        let derived = Dataflow::new(&plan, &overlapping).step(vec![facts]).concat();
+        let derived = self.engine.start(&plan, &overlapping).step(vec![facts]).concat();
         for (id, output) in plan.outputs() {
             let rows = derived.iter().filter(|(relation, _)| *relation == id).flat_map(|(_, rows)| rows.iter());
             let path = self.output_dir.join(format!("{}.csv", output.name));

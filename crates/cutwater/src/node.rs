@@ -6,6 +6,7 @@
 use std::{convert::Infallible, io, mem, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use cutwater_engine::Engine;
 use cutwater_gateway::{Options, Tls};
 use cutwater_log::LogServer;
 use cutwater_network::{Duty, Layout, Network};
@@ -40,6 +41,9 @@ pub struct Settings {
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[arg(default_value = humantime::format_duration(cutwater_log::Settings::default().pace).to_string())]
     pace: Duration,
+    /// The evaluator for the programs: delta or dataflow
+    #[arg(long, default_value_t)]
+    engine: Engine,
     /// Have the gateways serve HTTPS with this certificate and its chain, in PEM
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
@@ -113,7 +117,7 @@ impl RunNode {
         .context("cannot open its folder or its port")?;
         let mut role: Box<dyn Role> = match duty {
             Duty::Log { .. } => Box::new(LogServer::new(&mut process, network, layout, me, settings.for_logs())?),
-            Duty::Program { .. } => Box::new(ProgramNode::new(&mut process, network, layout, me)?),
+            Duty::Program { .. } => Box::new(ProgramNode::new(&mut process, network, layout, me, settings.engine)?),
             Duty::Query { .. } => Box::new(QueryEvaluator::new(&mut process, network, layout, me, Budget::default())?),
             Duty::Gateway => {
                 let options = Options { secret, tls: settings.tls() };

@@ -5,8 +5,9 @@ mod delta;
 mod slots;
 pub mod symbols;
 
-use cutwater_datalog::plan::RelationId;
+use cutwater_datalog::plan::{Plan, RelationId};
 use cutwater_rows::Changes;
+use serde::{Deserialize, Serialize};
 
 pub use crate::{
     dataflow::Dataflow,
@@ -15,6 +16,27 @@ pub use crate::{
 
 /// Changes to some relations, which take effect together. A relation may be listed any number of times.
 pub type Transaction = Vec<(RelationId, Changes)>;
+
+/// Which evaluator runs a program. Both give the same rows; journal/ has what each costs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::EnumString)]
+#[strum(serialize_all = "lowercase")]
+pub enum Engine {
+    /// [`DeltaRules`], whose cost does not depend on how often it is stepped.
+    #[default]
+    Delta,
+    /// [`Dataflow`], which keeps the partial results of its joins.
+    Dataflow,
+}
+
+impl Engine {
+    /// An evaluator whose inputs are empty. Those that are not `overlapping` must never hold a row twice.
+    pub fn start(self, plan: &Plan, overlapping: &[RelationId]) -> Box<dyn Evaluator> {
+        match self {
+            Engine::Delta => Box::new(DeltaRules::new(plan)),
+            Engine::Dataflow => Box::new(Dataflow::new(plan, overlapping)),
+        }
+    }
+}
 
 /// Keeps the outputs of one plan up to date.
 pub trait Evaluator {

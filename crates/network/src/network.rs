@@ -88,6 +88,13 @@ pub struct Program {
     pub sources: Vec<SourceId>,
 }
 
+impl Program {
+    /// The inputs that are the union of several relations, and so may get a row more than once.
+    pub fn unions(&self) -> Vec<RelationId> {
+        self.inputs.iter().filter(|(_, from)| from.len() > 1).map(|&(input, _)| input).collect()
+    }
+}
+
 /// A relation that queries can read.
 #[derive(Clone, Debug, Hash)]
 pub struct View {

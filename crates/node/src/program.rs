@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use cutwater_datalog::plan::RelationId;
-use cutwater_engine::{Dataflow, Evaluator, Transaction};
+use cutwater_engine::{Engine, Evaluator, Transaction};
 use cutwater_log::{Progress, Report, Reporter};
 use cutwater_network::{Duty, Layout, Network, Producer, Program};
 use cutwater_shell::{Event, Io, Link, Moment, NodeId, Role, Service, Stop};
@@ -30,19 +30,23 @@ pub struct ProgramNode {
 
 impl ProgramNode {
     /// The node `me`, with whatever is sound of the stream on its disk.
-    pub fn new(io: &mut dyn Io, network: Arc<Network>, layout: Arc<Layout>, me: NodeId) -> Result<Self, Stop> {
+    pub fn new(
+        io: &mut dyn Io,
+        network: Arc<Network>,
+        layout: Arc<Layout>,
+        me: NodeId,
+        engine: Engine,
+    ) -> Result<Self, Stop> {
         let Duty::Program { program, .. } = layout.node(me).duty else { panic!("{me:?} is no program") };
         let (producer, program) = (Producer::Program(program), &network.programs[program.0]);
         let stream = Stream::recover(io.disk(), "stream")?;
         let resume = stream.extent().map(|extent| (extent.epoch, extent.upper));
         let mut outlet = Outlet::default();
         outlet.offer(producer, stream);
-        let unions: Vec<_> =
-            program.inputs.iter().filter(|(_, from)| from.len() > 1).map(|&(input, _)| input).collect();
         Ok(ProgramNode {
             producer,
             inlet: Inlet::resuming(inputs(program, &layout, me), resume),
-            evaluator: Box::new(Dataflow::new(&program.plan, &unions)),
+            evaluator: engine.start(&program.plan, &program.unions()),
             outlet,
             reporter: Reporter::new(&layout),
             cut: None,
