@@ -3,6 +3,7 @@
 //! ```text
 //! up.lock        held by the one `up` that may use the folder
 //! cluster.json   the network and layout that the data belongs to
+//! cluster.bin    the same, checked and packed, for the nodes of the `up` that is running
 //! secret         unless --secret-file names another
 //! nodes.json     this host's nodes, and their processes
 //! nodes/NAME/    all that one node stores
@@ -19,7 +20,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use cutwater_network::{Definition, Duty, Layout};
+use cutwater_network::{Definition, Duty, Layout, Network, Packed};
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,7 @@ use crate::{Listing, listing::url};
 
 const LOCK: &str = "up.lock";
 const RECORD: &str = "cluster.json";
+const PACKED: &str = "cluster.bin";
 const SECRET: &str = "secret";
 const LISTINGS: &str = "nodes.json";
 
@@ -115,6 +117,19 @@ impl Data {
 
     pub fn save_record(&self, record: &Record) -> Result<()> {
         self.replace(RECORD, &serde_json::to_vec(record)?, READABLE, File::sync_all)
+    }
+
+    /// Each `up` makes it anew, so it need not outlast a loss of power.
+    pub fn save_packed(&self, packed: &Packed) -> Result<()> {
+        self.replace(PACKED, &packed.0, READABLE, |_| Ok(()))
+    }
+
+    /// What was packed with this fingerprint.
+    pub fn unpack(&self, fingerprint: [u8; 32]) -> Result<(Network, Layout)> {
+        let path = self.0.join(PACKED);
+        let packed = fs::read(&path).ok().map(Packed).filter(|packed| packed.fingerprint() == fingerprint);
+        let unpacked = packed.and_then(|packed| packed.unpack());
+        unpacked.with_context(|| format!("{} is gone or damaged: start `up` again", path.display()))
     }
 
     /// It tells of processes, so it need not outlast a loss of power.

@@ -1,6 +1,6 @@
 //! `cutwater node`: one role in one process. Only `up` runs it.
 //!
-//! The network comes from the record in the data folder, never from the operator's files, which may have changed. The
+//! The network comes from the data folder, as `up` checked it, never from the operator's files, which may have changed. The
 //! rest comes as a briefing on standard input, where no other process can read the secret.
 
 use std::{convert::Infallible, io, mem, path::PathBuf, sync::Arc, time::Duration};
@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use cutwater_engine::Engine;
 use cutwater_gateway::{Options, Tls};
 use cutwater_log::LogServer;
-use cutwater_network::{Duty, Layout, Network};
+use cutwater_network::Duty;
 use cutwater_node::{Budget, ProgramNode, QueryEvaluator};
 use cutwater_shell::{
     NodeId, Role,
@@ -18,10 +18,7 @@ use cutwater_shell::{
 use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    data::{Data, Record},
-    logging::Logging,
-};
+use crate::{data::Data, logging::Logging};
 
 /// Run one node, for `up`
 #[derive(clap::Args)]
@@ -103,7 +100,8 @@ impl RunNode {
     fn serve(&self, briefing: Briefing) -> Result<Infallible> {
         let Briefing { secret, fingerprint, settings, .. } = briefing;
         let data = Data(self.data.clone());
-        let (network, layout) = load(&data)?;
+        let (network, layout) = data.unpack(fingerprint)?;
+        let (network, layout) = (Arc::new(network), Arc::new(layout));
         let me = NodeId(layout.nodes.iter().position(|node| node.name == self.name).context("there is no such node")?);
         let duty = layout.node(me).duty.clone();
         let mut process = Process::new(Config {
@@ -129,9 +127,4 @@ impl RunNode {
         mem::forget((role, process));
         Err(stop.into())
     }
-}
-
-fn load(data: &Data) -> Result<(Arc<Network>, Arc<Layout>)> {
-    let Record { definition, layout, .. } = data.started()?;
-    Ok((Arc::new(Network::check(&definition)?), Arc::new(layout)))
 }

@@ -8,17 +8,18 @@
 use std::sync::Arc;
 
 use cutwater_rows::{Type, Value};
+use serde::{Deserialize, Serialize};
 
 /// A relation's index in [`Plan::relations`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RelationId(pub usize);
 
 /// A variable's index in [`Rule::variables`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Variable(pub usize);
 
 /// A program or a query, ready to be evaluated.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Plan {
     /// The inputs, the outputs and all that they need: declared relations, views, and those that planning added.
     pub relations: Vec<Relation>,
@@ -43,7 +44,7 @@ impl Plan {
 }
 
 /// A named set of rows.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Relation {
     /// Unique among the inputs, and among the outputs.
     pub name: String,
@@ -57,7 +58,7 @@ pub struct Relation {
 }
 
 /// One column of a relation.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Column {
     /// As declared.
     pub name: String,
@@ -66,7 +67,7 @@ pub struct Column {
 }
 
 /// Relations that depend on one another, and all the rules that derive them.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stratum {
     /// One relation, unless the stratum is mutually recursive.
     pub relations: Vec<RelationId>,
@@ -77,7 +78,7 @@ pub struct Stratum {
 }
 
 /// `head :- body.`
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Rule {
     /// Its terms are variables and constants.
     pub head: Atom,
@@ -89,7 +90,7 @@ pub struct Rule {
 }
 
 /// A relation with a term for each column.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Atom {
     /// The relation.
     pub relation: RelationId,
@@ -98,7 +99,7 @@ pub struct Atom {
 }
 
 /// What an atom asks of one column.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Term {
     /// That it equal the variable.
     Variable(Variable),
@@ -109,7 +110,7 @@ pub enum Term {
 }
 
 /// A value written in a rule.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Constant {
     /// A symbol.
     Symbol(Arc<str>),
@@ -128,7 +129,7 @@ impl Constant {
 }
 
 /// One condition of a rule. Where a literal would bind a variable that is already bound, it tests for equality instead.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Literal {
     /// Holds for each matching row, and binds the atom's variables.
     Present(Atom),
@@ -145,7 +146,7 @@ pub enum Literal {
 }
 
 /// `variable = range(from, to, step)`. Needs the variables of its expressions.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Range {
     /// What it binds.
     pub variable: Variable,
@@ -158,7 +159,7 @@ pub struct Range {
 }
 
 /// `result = fold : { atom }`, over the rows of one relation.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Aggregate {
     /// What it binds.
     pub result: Variable,
@@ -169,7 +170,7 @@ pub struct Aggregate {
 }
 
 /// A summary of a group of rows. A column is given by its index in the atom.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Fold {
     /// How many rows there are; 0 for none.
     Count,
@@ -182,7 +183,7 @@ pub enum Fold {
 }
 
 /// A test of two values of one type. Symbols compare by bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Test {
     /// `a = b`
     Equal,
@@ -203,7 +204,7 @@ pub enum Test {
 }
 
 /// A computation that has one value, or none. Its depth is limited, so it may be walked recursively.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Expression {
     /// A bound variable.
     Variable(Variable),
@@ -214,7 +215,7 @@ pub enum Expression {
 }
 
 /// An operator or a built-in function. The variants are named after what they are in the language.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Functor {
     Negate,

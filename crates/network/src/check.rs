@@ -1,6 +1,6 @@
 //! From a definition to a network: compiles the rules, resolves every name, and orders the programs.
 //!
-//! Every node does this as it starts, so each distinct list of files is compiled once, and its programs share the plan.
+//! Each distinct list of files is compiled once, and its programs share the plan.
 //! Until the end, a [`ProgramId`] here is an index in the manifest.
 
 use std::{

@@ -1,7 +1,7 @@
 //! The text of a network: its network file, and every file that it names.
 //!
-//! A cluster keeps the definition that it was started from, so a node that restarts runs the same rules as its peers,
-//! whatever has become of the files since.
+//! A cluster keeps the definition that it was started from, so that it can tell later, whatever has become of the
+//! files and of the compiler, whether a network is the one that its data belongs to.
 
 use std::{
     collections::BTreeMap,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Producer, ProgramId};
 
 /// Every node of a cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     /// A [`NodeId`] is an index here.
     pub nodes: Vec<Node>,
@@ -17,7 +17,7 @@ pub struct Layout {
 }
 
 /// One process.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Node {
     /// Unique in the cluster, such as `log-0` or `reach_eu1-1`.
     pub name: String,
@@ -30,7 +30,7 @@ pub struct Node {
 }
 
 /// What a node does.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Duty {
     /// It holds a replica of each of some logs.
     Log {

@@ -5,17 +5,18 @@
 
 mod check;
 mod definition;
-mod identity;
+mod difference;
 mod layout;
 mod manifest;
 mod network;
 mod order;
+mod packed;
 mod placement;
 mod report;
 mod wiring;
 
 pub use definition::{Definition, LoadError};
-pub use identity::fingerprint;
 pub use layout::{Duty, Layout, Node, Shard};
 pub use network::{Audience, Network, Output, Producer, Program, ProgramId, Source, SourceId, View, ViewId};
+pub use packed::Packed;
 pub use placement::{Host, Placement, PlacementError};

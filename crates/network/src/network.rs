@@ -34,7 +34,7 @@ pub enum Producer {
 }
 
 /// One relation of a stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Output {
     /// The stream.
     pub producer: Producer,
@@ -43,7 +43,7 @@ pub struct Output {
 }
 
 /// Sources, programs and views. Numbering depends on names and inputs only, not on the order in the file.
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug)]
 pub struct Network {
     /// In the order of their names.
     pub sources: Vec<Source>,
@@ -67,7 +67,7 @@ impl Network {
 }
 
 /// A replicated log of transactions.
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug)]
 pub struct Source {
     /// Its name.
     pub name: String,
@@ -76,7 +76,7 @@ pub struct Source {
 }
 
 /// Rules over the relations of sources and other programs.
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug)]
 pub struct Program {
     /// Its name.
     pub name: String,
@@ -96,7 +96,7 @@ impl Program {
 }
 
 /// A relation that queries can read.
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct View {
     /// Its name.
     pub name: String,
@@ -111,7 +111,7 @@ pub struct View {
 }
 
 /// Who may read a view, besides the operator, who sees every row of every view.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Audience {
     /// Each tenant sees the rows that hold its name in this column.
     Tenant {

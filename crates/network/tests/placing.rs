@@ -1,10 +1,12 @@
 //! Where nodes go, on one host and on hundreds.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use cutwater_network::{
-    Definition, Duty, Host, Layout, Network, Placement, PlacementError, Producer, ProgramId, Shard, SourceId,
-    fingerprint,
+    Definition, Duty, Host, Layout, Network, Packed, Placement, PlacementError, Producer, ProgramId, Shard, SourceId,
 };
 
 /// Each source has a chain of five programs. Two more, with awkward names, read the ends of all the chains.
@@ -102,8 +104,17 @@ fn other_choices_and_further_hosts_leave_the_logs_where_they_are() {
             .map(|placement| Layout::plan(&network, &placement).unwrap());
     let servers = |layout: &Layout| Vec::from_iter(layout.nodes[..9].iter().map(|n| (n.host.clone(), n.duty.clone())));
     assert_eq!(servers(&before), servers(&after));
-    assert_ne!(fingerprint(&network, &before), fingerprint(&network, &after));
-    assert_eq!(fingerprint(&network, &before), fingerprint(&self::network(25), &before));
+}
+
+#[test]
+fn a_packed_cluster_unpacks_to_the_same_one_and_only_that_has_its_fingerprint() {
+    let (network, layout) = (network(3), Layout::plan(&network(3), &on(2, 1)).unwrap());
+    let packed = Packed::new(&network, &layout);
+    let (unpacked, same_layout) = packed.unpack().unwrap();
+    assert_eq!((format!("{unpacked:?}"), &same_layout), (format!("{network:?}"), &layout));
+    assert!(Arc::ptr_eq(&unpacked.programs[0].plan, &unpacked.programs[1].plan));
+    assert_eq!(Packed::new(&unpacked, &layout).fingerprint(), packed.fingerprint());
+    assert_ne!(Packed::new(&network, &Layout::plan(&network, &on(3, 1)).unwrap()).fingerprint(), packed.fingerprint());
 }
 
 #[test]

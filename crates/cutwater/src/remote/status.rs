@@ -10,6 +10,8 @@ use super::{access::Access, print_json, print_table};
 
 /// In a larger cluster, healthy copies of programs are listed only on request.
 const MOST_NODES_LISTED: usize = 40;
+/// How many of the nodes that hold a view back are named.
+const MOST_CULPRITS: usize = 4;
 
 /// Print each node's health, cut and lag
 #[derive(clap::Args)]
@@ -66,12 +68,19 @@ impl Status {
         let more = if all { "" } else { "; --all lists the healthy programs too" };
         writeln!(out, "\n{healthy} of {} nodes are healthy at cut {cut}, taken {time}{more}", nodes.len())?;
         for view in views.iter().filter(|view| !view.held_back_by.is_empty()) {
-            writeln!(out, "the view {} is held back by {}", view.name, view.held_back_by.join(", "))?;
+            writeln!(out, "the view {} is held back by {}", view.name, some_of(&view.held_back_by))?;
         }
         if overloaded {
             writeln!(out, "writes are being refused, as they come faster than the programs can follow")?;
         }
         Ok(())
+    }
+}
+
+fn some_of(names: &[String]) -> String {
+    match names.split_at_checked(MOST_CULPRITS) {
+        Some((first, rest @ [_, ..])) => format!("{} and {} more", first.join(", "), rest.len()),
+        _ => names.join(", "),
     }
 }
 

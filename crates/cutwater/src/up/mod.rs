@@ -11,7 +11,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use cutwater_gateway::Tls;
-use cutwater_network::{Definition, Duty, Network, Node, fingerprint};
+use cutwater_network::{Definition, Duty, Network, Node, Packed};
 
 use self::supervisor::Supervisor;
 use crate::{
@@ -60,8 +60,10 @@ impl Up {
         let secret = read_secret(&secret_file)?;
         let tls = self.settings.tls().is_some();
         data.save_record(&Record { definition, layout: layout.clone(), host, secret_file, tls })?;
+        let packed = Packed::new(&network, &layout);
+        data.save_packed(&packed)?;
 
-        let briefing = Briefing::new(secret, fingerprint(&network, &layout), self.settings);
+        let briefing = Briefing::new(secret, packed.fingerprint(), self.settings);
         let listings = here.iter().map(|node| Listing::new(node, &network, tls)).collect();
         let supervisor = Supervisor::start(data, listings, &briefing)?;
         let gateways = |nodes: &[&Node]| -> Vec<String> {

@@ -3,14 +3,9 @@
 //! What is compared is the checked network and not its text, so comments, spacing, the names of files and the order of
 //! the network file may all change.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    hash::{Hash, Hasher},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use sha2::{Digest, Sha256};
-
-use crate::{Layout, Network, Output, Producer, Program};
+use crate::{Network, Output, Producer, Program};
 
 impl Network {
     /// A sentence for each source, program and view that is not as it was in an `earlier` network.
@@ -84,25 +79,4 @@ fn compare<T>(
         Some(format!("{kind} `{name}` {what}"))
     };
     old.keys().chain(new.keys()).collect::<BTreeSet<_>>().into_iter().filter_map(difference).collect()
-}
-
-/// A digest on which two nodes agree only if they run the same plans and number everything alike.
-///
-/// It is for nodes that talk to one another, and not for keeping: another build may give another.
-pub fn fingerprint(network: &Network, layout: &Layout) -> [u8; 32] {
-    struct Digester(Sha256);
-
-    impl Hasher for Digester {
-        fn write(&mut self, bytes: &[u8]) {
-            self.0.update(bytes);
-        }
-
-        fn finish(&self) -> u64 {
-            unreachable!("the whole digest is taken instead")
-        }
-    }
-
-    let mut digester = Digester(Sha256::new());
-    (network, layout).hash(&mut digester);
-    digester.0.finalize().into()
 }

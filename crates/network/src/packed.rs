@@ -1,0 +1,81 @@
+//! A checked network and its layout as bytes, which is how each of hundreds of processes gets them.
+//!
+//! Unpacking parses and compiles nothing, so it is quick and leaves no garbage. Equal plans and schemas are packed once,
+//! and shared again when unpacked. The bytes are for one build, and not for keeping.
+
+use std::sync::Arc;
+
+use cutwater_datalog::{
+    Plan,
+    plan::{Relation, RelationId},
+};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::{Layout, Network, Output, Program, Source, SourceId, View};
+
+/// A network and its layout.
+pub struct Packed(pub Vec<u8>);
+
+#[derive(Serialize, Deserialize)]
+struct Parts {
+    schemas: Vec<Arc<[Relation]>>,
+    plans: Vec<Arc<Plan>>,
+    /// The name of each, and the index of its schema.
+    sources: Vec<(String, usize)>,
+    programs: Vec<PackedProgram>,
+    views: Vec<View>,
+    layout: Layout,
+}
+
+#[derive(Serialize, Deserialize)]
+struct PackedProgram {
+    name: String,
+    plan: usize,
+    inputs: Vec<(RelationId, Vec<Output>)>,
+    sources: Vec<SourceId>,
+}
+
+impl Packed {
+    /// Equal networks and layouts give equal bytes.
+    pub fn new(network: &Network, layout: &Layout) -> Packed {
+        let Network { sources, programs, views } = network.clone();
+        let (mut schemas, mut plans) = (Vec::new(), Vec::new());
+        let source = |Source { name, relations }| (name, index_in(&mut schemas, relations));
+        let sources = sources.into_iter().map(source).collect();
+        let program = |Program { name, plan, inputs, sources }| PackedProgram {
+            name,
+            plan: index_in(&mut plans, plan),
+            inputs,
+            sources,
+        };
+        let programs = programs.into_iter().map(program).collect();
+        let parts = Parts { schemas, plans, sources, programs, views, layout: layout.clone() };
+        Packed(postcard::to_stdvec(&parts).expect("every network can be encoded"))
+    }
+
+    /// A digest on which two nodes agree only if they run the same plans and number everything alike.
+    pub fn fingerprint(&self) -> [u8; 32] {
+        Sha256::digest(&self.0).into()
+    }
+
+    /// Nothing, if these are not such bytes.
+    pub fn unpack(&self) -> Option<(Network, Layout)> {
+        let Parts { schemas, plans, sources, programs, views, layout } = postcard::from_bytes(&self.0).ok()?;
+        let source = |(name, schema): (_, usize)| Some(Source { name, relations: schemas.get(schema)?.clone() });
+        let program = |PackedProgram { name, plan, inputs, sources }| {
+            Some(Program { name, plan: plans.get(plan)?.clone(), inputs, sources })
+        };
+        let sources = sources.into_iter().map(source).collect::<Option<_>>()?;
+        let programs = programs.into_iter().map(program).collect::<Option<_>>()?;
+        Some((Network { sources, programs, views }, layout))
+    }
+}
+
+/// Where an equal item is, once it has been added if there was none.
+fn index_in<T: PartialEq>(distinct: &mut Vec<T>, item: T) -> usize {
+    distinct.iter().position(|known| *known == item).unwrap_or_else(|| {
+        distinct.push(item);
+        distinct.len() - 1
+    })
+}
