@@ -103,7 +103,9 @@ impl Outlet {
     pub fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
         let (now, mut deadline) = (io.now(), Moment::NEVER);
         for Offer { stream, readers, stirred } in self.offers.values_mut() {
-            if let Some(content) = stream.content().filter(|_| std::mem::take(stirred)) {
+            if std::mem::take(stirred)
+                && let Some(content) = stream.content()
+            {
                 for (&link, reader) in readers.iter_mut() {
                     *stirred |= reader.serve(io, link, content)?;
                 }
