@@ -108,13 +108,9 @@ impl Watcher {
         Ok(Verdict::Accept(watcher, Some((earliest, Wish::Past(ids, saved)))))
     }
 
-    /// Its wish has come true.
+    /// Its wish has come true. A merged diff is sent even if all cancels out: silence would say that nothing had changed.
     pub(super) fn receive(&mut self, Recalled { cut, parts, .. }: Recalled) {
         let State::Wishing(kind) = self.state else { panic!("rows for a watch that wished for none") };
-        if kind == Kind::Merged && parts.is_empty() {
-            (self.cut, self.state) = (cut, State::Following);
-            return;
-        }
         let run = |Part { query, sign, rows }: &Part| Run { query: *query, sign: *sign, rows: Changes::clone(rows) };
         let (runs, held) = (parts.iter().map(run).collect(), parts.into_iter().map(|part| part.rows).collect());
         self.state = State::Recalled { kind, cut, runs, held };
