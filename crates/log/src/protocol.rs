@@ -71,8 +71,8 @@ impl Request {
     pub(crate) fn is_repeatable(&self) -> bool {
         match self {
             Request::Write { transaction, .. } => transaction.stamp.is_some(),
-            // The second would answer that there is no such query, which claims that nothing has changed.
-            Request::Change(Command::Delete { .. }) => false,
+            // The second would answer that the query is there already, or is not there: that nothing has changed.
+            Request::Change(Command::Register { .. } | Command::Delete { .. }) => false,
             _ => true,
         }
     }
