@@ -98,6 +98,11 @@ impl World {
         self.nodes[node.0].role.is_some() && self.nodes[node.0].machine.paused.is_none()
     }
 
+    /// Whether a node has no process.
+    pub fn is_down(&self, node: NodeId) -> bool {
+        self.nodes[node.0].role.is_none()
+    }
+
     /// How many times a node's process has ended.
     pub fn deaths(&self, node: NodeId) -> u64 {
         self.nodes[node.0].machine.life

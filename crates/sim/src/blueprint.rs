@@ -1,0 +1,172 @@
+//! The network that a seed picks: its graph, its rules and its views.
+//!
+//! Every relation has the same three columns, so any rules fit any inputs. Programs and queries read two relations, `l`
+//! and `r`, and most rules set one against the other: a cut in which one of them is late shows as a wrong row.
+
+use std::fmt::Write;
+
+use cutwater_network::Definition;
+use fastrand::Rng;
+
+/// What each source and each program offers.
+pub(crate) const RELATIONS: [&str; 2] = ["e", "f"];
+/// What each program reads.
+pub(crate) const INPUTS: [&str; 2] = ["l", "r"];
+pub(crate) const COLUMNS: &str = "(tenant: symbol, a: symbol, b: symbol)";
+
+/// Ways to derive `OUT` from `LEFT` and `RIGHT`.
+const RULES: [&str; 8] = [
+    "OUT(t, a, b) :- LEFT(t, a, b).",
+    "OUT(t, a, b) :- LEFT(t, a, b) ; RIGHT(t, b, a).",
+    "OUT(t, a, b) :- LEFT(t, a, b), !RIGHT(t, a, b).",
+    "OUT(t, a, b) :- LEFT(t, a, b), !RIGHT(t, b, _) ; RIGHT(t, a, b), !LEFT(t, a, b).",
+    "OUT(t, a, c) :- LEFT(t, a, b), RIGHT(t, b, c).",
+    "OUT(t, a, b) :- LEFT(t, a, b). OUT(t, a, c) :- OUT(t, a, b), RIGHT(t, b, c).",
+    "OUT(t, a, to_string(n)) :- LEFT(t, a, _), n = count : { RIGHT(t, _, _) }.",
+    "OUT(t, a, to_string(n)) :- LEFT(t, a, _), n = max strlen(b) : { RIGHT(t, a, b) }.",
+];
+
+/// Added to a query, this never ends once a certain row is there.
+const RUNAWAY: &str = r#".decl n(x: number) n(0) :- LEFT(_, "0", "1"). n(x + 1) :- n(x). OUT("", "", "") :- n(-1)."#;
+/// What that comes to for the oracle: a row that no event has, so that every event from then on is wrong.
+const RUNAWAY_MEANING: &str = r#"OUT("", "", "") :- LEFT(_, "0", "1")."#;
+
+/// A relation of a source or of a program: the index of that among both, sources first, and one of [`RELATIONS`].
+pub(crate) type Offer = (usize, usize);
+
+pub(crate) struct Blueprint {
+    pub(crate) sources: usize,
+    /// Each reads only sources and earlier programs.
+    pub(crate) programs: Vec<Program>,
+    pub(crate) views: Vec<View>,
+}
+
+pub(crate) struct Program {
+    pub(crate) rules: String,
+    /// For each of [`INPUTS`], the relations of which it is the union; or nothing, for a program of facts.
+    pub(crate) inputs: Vec<Vec<Offer>>,
+}
+
+pub(crate) struct View {
+    pub(crate) from: Vec<Offer>,
+    /// If not, each tenant sees its own rows.
+    pub(crate) public: bool,
+}
+
+/// Rules over two views, for a tenant or the operator.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Query {
+    pub(crate) tenant: &'static str,
+    pub(crate) views: [usize; 2],
+    pub(crate) runaway: bool,
+    rule: usize,
+}
+
+impl Blueprint {
+    pub(crate) fn new(rng: &mut Rng) -> Blueprint {
+        let sources = rng.usize(1..=3);
+        let programs: Vec<_> = (0..rng.usize(0..=4)).map(|index| Program::new(rng, sources + index)).collect();
+        let view = |_| View { from: union(rng, sources + programs.len()), public: rng.u8(..4) == 0 };
+        Blueprint { sources, views: (0..3).map(view).collect(), programs }
+    }
+
+    pub(crate) fn query(&self, rng: &mut Rng, tenant: &'static str) -> Query {
+        let views = [(); 2].map(|()| rng.usize(..self.views.len()));
+        Query { tenant, views, runaway: rng.u8(..16) == 0, rule: rng.usize(..RULES.len()) }
+    }
+
+    /// The sources on which a query depends, some of them more than once.
+    pub(crate) fn sources_of(&self, query: &Query) -> Vec<usize> {
+        let mut open = Vec::from_iter(query.views_read().iter().flat_map(|&view| &self.views[view].from));
+        let mut sources = Vec::new();
+        while let Some(&(producer, _)) = open.pop() {
+            match producer.checked_sub(self.sources) {
+                Some(program) => open.extend(self.programs[program].inputs.iter().flatten()),
+                None => sources.push(producer),
+            }
+        }
+        sources
+    }
+
+    /// The network file.
+    pub(crate) fn manifest(&self) -> String {
+        let name = |&(producer, relation): &Offer| match producer.checked_sub(self.sources) {
+            Some(program) => format!("p{program}.{}", RELATIONS[relation]),
+            None => format!("s{producer}.{}", RELATIONS[relation]),
+        };
+        let names = |offers: &[Offer]| format!("{:?}", Vec::from_iter(offers.iter().map(name)));
+        let mut lines =
+            Vec::from_iter((0..self.sources).map(|index| format!("[sources.s{index}]\nschema = 'source.dl'")));
+        for (index, program) in self.programs.iter().enumerate() {
+            lines.push(format!("[programs.p{index}]\nrules = 'p{index}.dl'"));
+            lines.extend(
+                INPUTS.iter().zip(&program.inputs).map(|(input, from)| format!("inputs.{input} = {}", names(from))),
+            );
+        }
+        for (index, view) in self.views.iter().enumerate() {
+            let audience = if view.public { "public = true" } else { "tenant_column = 'tenant'" };
+            lines.push(format!("[views.v{index}]\nfrom = {}\n{audience}", names(&view.from)));
+        }
+        lines.join("\n")
+    }
+
+    pub(crate) fn definition(&self) -> Definition {
+        let schema = RELATIONS.map(|relation| format!(".decl {relation}{COLUMNS}\n")).concat();
+        let paths = Vec::from_iter((0..self.programs.len()).map(|index| format!("p{index}.dl")));
+        let rules = paths.iter().zip(&self.programs).map(|(path, program)| (&**path, &*program.rules));
+        Definition::new(&self.manifest(), rules.chain([("source.dl", &*schema)]))
+    }
+}
+
+impl Program {
+    fn new(rng: &mut Rng, earlier: usize) -> Program {
+        let mut rules = RELATIONS.map(|output| format!(".decl {output}{COLUMNS} .output {output}\n")).concat();
+        if rng.u8(..20) == 0 {
+            return Program { rules: rules + r#"e("ada", "0", "1"). f("bob", "1", "0")."#, inputs: Vec::new() };
+        }
+        for (input, output) in INPUTS.into_iter().zip(RELATIONS) {
+            let mut sides = INPUTS;
+            rng.shuffle(&mut sides);
+            let rule = instantiate(RULES[rng.usize(..RULES.len())], output, sides);
+            writeln!(rules, ".decl {input}{COLUMNS} .input {input}\n{rule}").expect("a string takes any text");
+        }
+        Program { rules, inputs: INPUTS.map(|_| union(rng, earlier)).into() }
+    }
+}
+
+impl Query {
+    /// Its text, which tells whose it is.
+    pub(crate) fn text(&self) -> String {
+        self.text_with(RUNAWAY)
+    }
+
+    /// The same, for the reference evaluator, which has no budget.
+    pub(crate) fn meaning(&self) -> String {
+        self.text_with(RUNAWAY_MEANING)
+    }
+
+    fn text_with(&self, runaway: &str) -> String {
+        let [left, right] = self.views.map(|view| format!("v{view}"));
+        let rules = [RULES[self.rule], if self.runaway { runaway } else { "" }].join("\n");
+        let rule = instantiate(&rules, "answer", [&left, &right]);
+        format!("// of <{}>\n.decl answer{COLUMNS} .output answer\n{rule}", self.tenant)
+    }
+
+    /// The views that its text names.
+    pub(crate) fn views_read(&self) -> &[usize] {
+        &self.views[..if RULES[self.rule].contains("RIGHT") { 2 } else { 1 }]
+    }
+}
+
+fn instantiate(rules: &str, output: &str, [left, right]: [&str; 2]) -> String {
+    rules.replace("OUT", output).replace("LEFT", left).replace("RIGHT", right)
+}
+
+/// One or two relations of the first so many producers, and more often of the later ones, which makes long paths.
+fn union(rng: &mut Rng, producers: usize) -> Vec<Offer> {
+    let count = if rng.u8(..3) == 0 { 2 } else { 1 };
+    let offer = |_| (rng.usize(..producers).max(rng.usize(..producers)), rng.usize(..RELATIONS.len()));
+    let mut offers: Vec<_> = (0..count).map(offer).collect();
+    offers.dedup();
+    offers
+}

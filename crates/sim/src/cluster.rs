@@ -1,0 +1,148 @@
+//! The nodes in their world, and the loop that runs them by turns with the clients.
+//!
+//! Clients and faults are `async`, so that each reads as a story. They wait only through [`Cluster::wait`], and all of
+//! them are polled whenever a gateway has answered or a deadline has come.
+
+use std::{
+    cell::{Cell, RefCell, RefMut},
+    future::poll_fn,
+    pin::{Pin, pin},
+    rc::Rc,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use cutwater_gateway::Gateway;
+use cutwater_log::{LogServer, Settings};
+use cutwater_network::{Duty, Layout, Network, Placement, Producer};
+use cutwater_node::{Budget, ProgramNode, QueryEvaluator};
+use cutwater_shell::{NodeId, simulated::World};
+
+use crate::{
+    blueprint::Blueprint,
+    desk::{Desk, Mail},
+    history::History,
+    witness::Witness,
+};
+
+/// The work that one query may do in one cut: far more than an honest one needs, and little enough to run out of cheaply.
+const WORK: u64 = 20_000;
+/// So small that a disk which is filling up is sometimes noticed in time, and sometimes runs full.
+const RESERVE_BYTES: u64 = 2000;
+
+pub(crate) struct Cluster {
+    pub(crate) blueprint: Blueprint,
+    pub(crate) network: Arc<Network>,
+    pub(crate) layout: Arc<Layout>,
+    pub(crate) gateways: Vec<NodeId>,
+    pub(crate) retention: Duration,
+    pub(crate) mail: Rc<RefCell<Mail>>,
+    /// Whether clients are to finish what they are doing, and start nothing new.
+    pub(crate) closing: Cell<bool>,
+    /// When the run fails for not having ended, and what it was waiting for.
+    pub(crate) limit: Cell<(Duration, &'static str)>,
+    world: RefCell<World>,
+    history: Rc<RefCell<History>>,
+    /// The earliest deadline of those who wait.
+    alarm: Cell<Duration>,
+}
+
+impl Cluster {
+    pub(crate) fn new(mut world: World, blueprint: Blueprint, placement: &Placement, retention: Duration) -> Cluster {
+        let network = Arc::new(Network::check(&blueprint.definition()).unwrap_or_else(|errors| panic!("{errors}")));
+        let layout = Arc::new(Layout::plan(&network, placement).expect("a placement that fits"));
+        let (mail, history) = (Rc::<RefCell<Mail>>::default(), Rc::<RefCell<History>>::default());
+        let (budget, mut gateways) = (Budget { work: WORK, ..Budget::default() }, Vec::new());
+        let settings = Settings { retention, reserve_bytes: RESERVE_BYTES, ..Settings::default() };
+        for (me, node) in (0..).map(NodeId).zip(&layout.nodes) {
+            let (name, network, layout, mail) = (&node.name, network.clone(), layout.clone(), mail.clone());
+            let given = move || (network.clone(), layout.clone());
+            match node.duty {
+                Duty::Log { .. } => world.add(name, move |io| LogServer::new(io, given().0, given().1, me, settings)),
+                Duty::Program { .. } => world.add(name, move |io| ProgramNode::new(io, given().0, given().1, me)),
+                Duty::Query { .. } => {
+                    world.add(name, move |io| QueryEvaluator::new(io, given().0, given().1, me, budget))
+                }
+                Duty::Gateway => {
+                    gateways.push(me);
+                    let desk = move |gateway| Desk::new(gateway, mail.clone());
+                    world.add(name, move |io| Gateway::new(io, given().0, given().1, me, b"secret").map(&desk))
+                }
+            };
+        }
+        let seen = (network.clone(), layout.clone(), history.clone());
+        world.add("witness", move |_| Ok(Witness::new(&seen.0, &seen.1, seen.2.clone())));
+        let (closing, limit, alarm) = (Cell::new(false), Cell::new((Duration::MAX, "")), Cell::new(Duration::MAX));
+        let world = RefCell::new(world);
+        Cluster { blueprint, network, layout, gateways, retention, mail, closing, limit, world, history, alarm }
+    }
+
+    pub(crate) fn world(&self) -> RefMut<'_, World> {
+        self.world.borrow_mut()
+    }
+
+    pub(crate) fn history(&self) -> RefMut<'_, History> {
+        self.history.borrow_mut()
+    }
+
+    pub(crate) fn now(&self) -> Duration {
+        self.world().now()
+    }
+
+    /// All but the witness.
+    pub(crate) fn nodes(&self) -> Vec<NodeId> {
+        (0..self.layout.nodes.len()).map(NodeId).collect()
+    }
+
+    pub(crate) fn logs_at(&self, node: NodeId) -> &[Producer] {
+        if let Duty::Log { logs } = &self.layout.node(node).duty { logs } else { &[] }
+    }
+
+    /// Waits until `look` finds something, or else until the deadline.
+    pub(crate) async fn wait<T>(&self, deadline: Duration, mut look: impl FnMut() -> Option<T>) -> Option<T> {
+        poll_fn(|_| match look() {
+            None if self.now() < deadline => {
+                self.alarm.set(self.alarm.get().min(deadline));
+                Poll::Pending
+            }
+            found => Poll::Ready(found),
+        })
+        .await
+    }
+
+    pub(crate) async fn sleep_until(&self, time: Duration) {
+        self.wait(time, || None::<()>).await;
+    }
+
+    pub(crate) async fn sleep(&self, duration: Duration) {
+        self.sleep_until(self.now() + duration).await;
+    }
+
+    /// Runs the world until a story has ended.
+    pub(crate) fn play(&self, story: impl Future<Output = ()>) {
+        let mut story = pin!(story);
+        while story.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+            let ((limit, awaited), mut world) = (self.limit.get(), self.world());
+            assert!(world.now() < limit, "all is healed, and yet {awaited}; the last stop: {:?}", world.stops().last());
+            let alarm = self.alarm.replace(Duration::MAX).min(limit);
+            while world.step(alarm).is_some() && !std::mem::take(&mut self.mail.borrow_mut().fresh) {}
+        }
+    }
+}
+
+pub(crate) type Story<'a> = Pin<Box<dyn Future<Output = ()> + 'a>>;
+
+pub(crate) fn story<'a>(story: impl Future<Output = ()> + 'a) -> Story<'a> {
+    Box::pin(story)
+}
+
+/// Tells stories side by side, each step in the order given, until all have ended.
+pub(crate) async fn together<'a>(stories: impl IntoIterator<Item = Story<'a>>) {
+    let mut stories = Vec::from_iter(stories);
+    poll_fn(|context| {
+        stories.retain_mut(|story| story.as_mut().poll(context).is_pending());
+        if stories.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+}

@@ -1,0 +1,165 @@
+//! Where clients meet a gateway, in place of HTTP.
+//!
+//! A request waits at the desk until the gateway's next step. So one that its client has long given up on, and has sent
+//! elsewhere, is still carried out when a paused gateway goes on.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, VecDeque},
+    rc::Rc,
+    time::Duration,
+};
+
+use cutwater_gateway::{Code, Gateway, Reply, Request, Ticket};
+use cutwater_shell::{Event, Io, Link, Moment, NodeId, Role, Stop};
+use fastrand::Rng;
+
+use crate::{cluster::Cluster, scenario::span};
+
+/// The longest that a client waits for a reply, and that it waits before it tries again.
+const PATIENCE: Duration = Duration::from_secs(8);
+const BACKOFF: Duration = Duration::from_secs(1);
+
+/// The replies that clients have yet to take.
+#[derive(Default)]
+pub(crate) struct Mail {
+    boxes: BTreeMap<Ticket, VecDeque<Reply>>,
+    tickets: u64,
+    /// Whether any has come since the clients last looked.
+    pub(crate) fresh: bool,
+}
+
+/// A gateway with its desk.
+pub(crate) struct Desk {
+    gateway: Gateway,
+    orders: Vec<(Ticket, Order)>,
+    mail: Rc<RefCell<Mail>>,
+}
+
+enum Order {
+    Submit(Request),
+    Credit(usize),
+    Cancel,
+}
+
+impl Desk {
+    pub(crate) fn new(gateway: Gateway, mail: Rc<RefCell<Mail>>) -> Self {
+        Desk { gateway, orders: Vec::new(), mail }
+    }
+}
+
+impl Role for Desk {
+    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Stop> {
+        self.gateway.handle(io, link, event)
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
+        for (ticket, order) in self.orders.drain(..) {
+            match order {
+                Order::Submit(request) => self.gateway.submit(io, ticket, request),
+                Order::Credit(weight) => self.gateway.credit(io, ticket, weight),
+                Order::Cancel => self.gateway.cancel(io, ticket),
+            }
+        }
+        let deadline = self.gateway.poll(io)?;
+        let Mail { boxes, fresh, .. } = &mut *self.mail.borrow_mut();
+        for (ticket, reply) in self.gateway.replies() {
+            tracing::debug!("answers {}: {:.400}", ticket.0, format!("{reply:?}"));
+            boxes.entry(ticket).and_modify(|replies| replies.push_back(reply));
+            *fresh = true;
+        }
+        Ok(deadline)
+    }
+}
+
+/// A client's connection to one life of one gateway, for one request. Dropping it hangs up.
+pub(crate) struct Exchange<'a> {
+    cluster: &'a Cluster,
+    gateway: NodeId,
+    deaths: u64,
+    ticket: Ticket,
+}
+
+impl<'a> Exchange<'a> {
+    /// Sends a request to any gateway.
+    pub(crate) fn open(cluster: &'a Cluster, rng: &mut Rng, request: Request) -> Self {
+        let (gateway, mut mail) = (cluster.gateways[rng.usize(..cluster.gateways.len())], cluster.mail.borrow_mut());
+        mail.tickets += 1;
+        let ticket = Ticket(mail.tickets);
+        mail.boxes.insert(ticket, VecDeque::new());
+        tracing::debug!("{:?} request {} to {gateway:?}: {:.400}", cluster.now(), ticket.0, format!("{request:?}"));
+        let exchange = Exchange { cluster, gateway, deaths: cluster.world().deaths(gateway), ticket };
+        if !exchange.order(Order::Submit(request)) {
+            mail.boxes.insert(ticket, [Reply::Interrupted].into());
+        }
+        exchange
+    }
+
+    /// The next reply, or `None` if there is none by the deadline.
+    pub(crate) async fn next(&self, deadline: Duration) -> Option<Reply> {
+        let reply = || self.cluster.mail.borrow_mut().boxes.get_mut(&self.ticket)?.pop_front();
+        let broken = || (self.cluster.world().deaths(self.gateway) != self.deaths).then_some(Reply::Interrupted);
+        self.cluster.wait(deadline, || reply().or_else(broken)).await
+    }
+
+    pub(crate) fn credit(&self, weight: usize) {
+        self.order(Order::Credit(weight));
+    }
+
+    fn order(&self, order: Order) -> bool {
+        let mut world = self.cluster.world();
+        let connected = !world.is_down(self.gateway) && world.deaths(self.gateway) == self.deaths;
+        if connected {
+            world.with(self.gateway, |desk: &mut Desk, _| desk.orders.push((self.ticket, order)));
+        }
+        connected
+    }
+}
+
+impl Drop for Exchange<'_> {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            self.order(Order::Cancel);
+            self.cluster.mail.borrow_mut().boxes.remove(&self.ticket);
+        }
+    }
+}
+
+/// Whether a reply says no more than "try again".
+pub(crate) fn is_inconclusive(reply: &Reply) -> bool {
+    match reply {
+        Reply::Refused(refusal) => matches!(refusal.code, Code::Unavailable | Code::NotReached),
+        reply => *reply == Reply::Interrupted,
+    }
+}
+
+/// Sends a request once, and gives its first reply. With `None` its outcome is unknown, and a pause has been made.
+pub(crate) async fn attempt(cluster: &Cluster, rng: &mut Rng, request: Request) -> Option<Reply> {
+    let patience = if rng.u8(..8) == 0 { span(rng, PATIENCE) } else { PATIENCE };
+    let reply = Exchange::open(cluster, rng, request).next(cluster.now() + patience).await;
+    let reply = reply.filter(|reply| !is_inconclusive(reply));
+    if reply.is_none() {
+        back_off(cluster, rng).await;
+    }
+    reply
+}
+
+/// Sends a request until it is answered. Also says whether an earlier attempt may yet take effect, or may have.
+pub(crate) async fn insist(cluster: &Cluster, rng: &mut Rng, request: Request) -> (Reply, bool) {
+    let mut doubtful = false;
+    loop {
+        match attempt(cluster, rng, request.clone()).await {
+            Some(reply) => return (reply, doubtful),
+            None => doubtful = true,
+        }
+    }
+}
+
+pub(crate) async fn back_off(cluster: &Cluster, rng: &mut Rng) {
+    cluster.sleep(span(rng, BACKOFF)).await;
+}
+
+/// The code of a refusal.
+pub(crate) fn code(reply: &Reply) -> Option<Code> {
+    if let Reply::Refused(refusal) = reply { Some(refusal.code) } else { None }
+}

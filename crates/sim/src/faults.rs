@@ -1,0 +1,254 @@
+//! What goes wrong in a run, and how it is put right.
+//!
+//! Any number of faults overlap, with one limit. A write is on two disks of three, so only one replica of a log may lose
+//! what it has synced, until all is healed and that one has caught up.
+
+use std::time::Duration;
+
+use cutwater_network::{Duty, Producer};
+use cutwater_shell::{
+    NodeId,
+    simulated::{Image, World},
+};
+use fastrand::Rng;
+
+use crate::{cluster::Cluster, history::Outage, scenario::span};
+
+/// The longest that a fault lasts: longer than a link takes to time out, and than most runs' retention.
+const LONGEST: Duration = Duration::from_secs(14);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    Kill,
+    PowerCut,
+    /// Between two operations on the disk.
+    PowerCutWithinStep,
+    /// Of the log servers, at the moment when a client hears that its write is safe.
+    PowerCutOnAcknowledgement,
+    Pause,
+    Partition,
+    OneWayPartition,
+    BrokenLinks,
+    ClockJump,
+    FullDisk,
+    FailedSync,
+    EmptyDisk,
+    OldDisk,
+    CorruptDisk,
+    /// One replica is down while another restarts, which leaves no majority that may count.
+    Outage,
+    /// A replica misses some writes; then, of the two that have them, one loses its disk and the other goes down.
+    Amnesia,
+}
+
+impl Fault {
+    pub(crate) const ALL: [Fault; 16] = [
+        Fault::Kill,
+        Fault::PowerCut,
+        Fault::PowerCutWithinStep,
+        Fault::PowerCutOnAcknowledgement,
+        Fault::Pause,
+        Fault::Partition,
+        Fault::OneWayPartition,
+        Fault::BrokenLinks,
+        Fault::ClockJump,
+        Fault::FullDisk,
+        Fault::FailedSync,
+        Fault::EmptyDisk,
+        Fault::OldDisk,
+        Fault::CorruptDisk,
+        Fault::Outage,
+        Fault::Amnesia,
+    ];
+}
+
+/// A stretch of faults.
+pub(crate) struct Storm<'a> {
+    pub(crate) cluster: &'a Cluster,
+    pub(crate) faults: &'a [Fault],
+    pub(crate) end: Duration,
+    /// Which of each log's three replicas may lose what it has synced.
+    pub(crate) unlucky: usize,
+}
+
+impl Storm<'_> {
+    /// Causes one fault after another, until the storm's end. Several of these run at once.
+    pub(crate) async fn rage(&self, mut rng: Rng) {
+        while self.cluster.now() < self.end {
+            self.last(&mut rng, LONGEST / 4).await;
+            let Some(&fault) = rng.choice(self.faults) else { continue };
+            let nodes = self.victims(&mut rng);
+            self.strike(&mut rng, fault, nodes).await;
+        }
+    }
+
+    async fn strike(&self, rng: &mut Rng, fault: Fault, nodes: Vec<NodeId>) {
+        let cluster = self.cluster;
+        let each =
+            |act: &mut dyn FnMut(&mut World, NodeId)| nodes.iter().for_each(|&node| act(&mut cluster.world(), node));
+        if !matches!(fault, Fault::PowerCutOnAcknowledgement | Fault::Outage | Fault::Amnesia) {
+            self.announce(fault, &nodes);
+        }
+        match fault {
+            Fault::Kill => each(&mut World::kill),
+            Fault::PowerCut => each(&mut World::cut_power),
+            Fault::PowerCutWithinStep => each(&mut |world, node| world.disk(node).lose_power_after(rng.u64(..20))),
+            Fault::Pause => each(&mut World::pause),
+            Fault::Partition => self.partition(&nodes, [true, true]),
+            Fault::OneWayPartition => self.partition(&nodes, if rng.bool() { [true, false] } else { [false, true] }),
+            Fault::BrokenLinks => return each(&mut |world, node| world.break_links(node, rng.f32())),
+            Fault::ClockJump => {
+                return each(&mut |world, node| world.set_clock_error(node, rng.i64(-1000..1000) << rng.u8(..24)));
+            }
+            Fault::FullDisk => each(&mut |world, node| world.disk(node).limit_free_bytes(Some(rng.u64(..5000)))),
+            Fault::FailedSync => each(&mut |world, node| world.disk(node).fail_next_sync()),
+            Fault::EmptyDisk | Fault::OldDisk | Fault::CorruptDisk => self.damage(rng, fault, &nodes).await,
+            Fault::PowerCutOnAcknowledgement => return self.cut_power_on_acknowledgement(rng).await,
+            Fault::Outage => return self.outage(rng).await,
+            Fault::Amnesia => return self.amnesia(rng).await,
+        }
+        self.last(rng, LONGEST).await;
+        self.mend(&nodes, matches!(fault, Fault::Partition | Fault::OneWayPartition));
+    }
+
+    /// Mostly one node, and a log server as often as not; or else all that share a duty, or any few, or all.
+    fn victims(&self, rng: &mut Rng) -> Vec<NodeId> {
+        let (nodes, layout) = (self.cluster.nodes(), &self.cluster.layout);
+        let one = if rng.bool() { self.replicas(rng)[rng.usize(..3)] } else { nodes[rng.usize(..nodes.len())] };
+        match (rng.u8(..12), &layout.node(one).duty) {
+            (0 | 1, Duty::Log { logs }) => rng.choose_multiple(layout.copies(logs[0]), 2 + usize::from(one.0 % 2 == 0)),
+            (0 | 1, Duty::Program { program, .. }) => layout.copies(Producer::Program(*program)),
+            (0 | 1, Duty::Query { shard, .. }) => layout.evaluators(*shard),
+            (2, _) => nodes.into_iter().filter(|_| rng.bool()).collect(),
+            (3, Duty::Log { .. }) => nodes,
+            (3, _) => nodes.into_iter().filter(|&node| self.cluster.logs_at(node).is_empty()).collect(),
+            _ => vec![one],
+        }
+    }
+
+    /// The three servers of some log.
+    fn replicas(&self, rng: &mut Rng) -> [NodeId; 3] {
+        let logs = self.cluster.nodes().into_iter().filter_map(|node| self.cluster.logs_at(node).first().copied());
+        let log = rng.choice(Vec::from_iter(logs)).expect("a log");
+        self.cluster.layout.copies(log).try_into().expect("three replicas")
+    }
+
+    fn partition(&self, side: &[NodeId], [outward, inward]: [bool; 2]) {
+        let others = self.cluster.nodes().into_iter().filter(|node| !side.contains(node));
+        let mut world = self.cluster.world();
+        // Half of all partitions are partial, so that some nodes hear both sides.
+        let reach = if world.rng().bool() { 1.0 } else { 0.5 };
+        for other in others {
+            if world.rng().f32() < reach {
+                side.iter().filter(|_| outward).for_each(|&node| world.block(node, other));
+                side.iter().filter(|_| inward).for_each(|&node| world.block(other, node));
+            }
+        }
+    }
+
+    async fn damage(&self, rng: &mut Rng, fault: Fault, nodes: &[NodeId]) {
+        let expendable = |node: &&NodeId| {
+            let replicas = self.cluster.logs_at(**node).first().map(|&log| self.cluster.layout.copies(log));
+            replicas.is_none_or(|replicas| replicas[self.unlucky] == **node)
+        };
+        let backup = |&node| match fault {
+            Fault::OldDisk => (node, self.cluster.world().disk(node).image()),
+            _ => (node, Image::new()),
+        };
+        let backups: Vec<_> = nodes.iter().filter(expendable).map(backup).collect();
+        if fault == Fault::OldDisk {
+            self.last(rng, LONGEST).await;
+        }
+        tracing::info!("the disks of {:?} are damaged", Vec::from_iter(backups.iter().map(|(node, _)| node.0)));
+        if fault == Fault::CorruptDisk {
+            for &(node, _) in &backups {
+                (0..rng.u8(1..4)).for_each(|_| self.cluster.world().disk(node).corrupt());
+            }
+            // The node runs on for a while, but must have found the damage before another replica's disk may be lost.
+            self.last(rng, LONGEST).await;
+        }
+        let mut world = self.cluster.world();
+        for (node, backup) in backups {
+            world.kill(node);
+            if fault != Fault::CorruptDisk {
+                world.disk(node).restore(backup);
+            }
+        }
+    }
+
+    async fn cut_power_on_acknowledgement(&self, rng: &mut Rng) {
+        let (cluster, replicas) = (self.cluster, self.replicas(rng));
+        let before = cluster.history().acknowledged_writes();
+        cluster.wait(self.end, || (cluster.history().acknowledged_writes() > before).then_some(())).await;
+        self.announce(Fault::PowerCutOnAcknowledgement, &replicas);
+        replicas.iter().for_each(|&node| cluster.world().cut_power(node));
+        self.last(rng, LONGEST / 10).await;
+        self.mend(&replicas, false);
+    }
+
+    async fn outage(&self, rng: &mut Rng) {
+        let (cluster, mut replicas) = (self.cluster, self.replicas(rng));
+        rng.shuffle(&mut replicas);
+        let [down, restarted, _] = replicas;
+        self.announce(Fault::Outage, &[down, restarted]);
+        cluster.world().kill(down);
+        cluster.world().restart(restarted);
+        let (began, deaths) = (cluster.now(), cluster.world().deaths(down));
+        self.last(rng, LONGEST).await;
+        // Another fault's end may have started it meanwhile.
+        if cluster.world().is_down(down) && cluster.world().deaths(down) == deaths {
+            cluster.history().outages.push(Outage { logs: cluster.logs_at(down).to_vec(), time: began..cluster.now() });
+        }
+        self.mend(&[down], false);
+    }
+
+    async fn amnesia(&self, rng: &mut Rng) {
+        let (cluster, mut replicas) = (self.cluster, self.replicas(rng));
+        replicas.rotate_left(self.unlucky);
+        rng.shuffle(&mut replicas[1..]);
+        let [forgetful, behind, keeper] = replicas;
+        self.announce(Fault::Amnesia, &replicas);
+        for other in [forgetful, keeper] {
+            cluster.world().block(other, behind);
+        }
+        self.last(rng, LONGEST).await;
+        cluster.world().kill(forgetful);
+        cluster.world().disk(forgetful).wipe();
+        cluster.world().break_links(behind, 1.0);
+        cluster.world().start(forgetful);
+        // The keeper goes either at once, or just after it has told the forgetful one where the log ends.
+        if rng.bool() {
+            cluster.world().heal();
+            self.last(rng, LONGEST / 100).await;
+        }
+        cluster.world().pause(keeper);
+        cluster.world().heal();
+        self.last(rng, LONGEST).await;
+        self.mend(&[keeper], false);
+    }
+
+    fn announce(&self, fault: Fault, nodes: &[NodeId]) {
+        let names = Vec::from_iter(nodes.iter().map(|&node| &self.cluster.layout.node(node).name));
+        tracing::info!("{fault:?} of {names:?}");
+        self.cluster.history().faults += 1;
+    }
+
+    /// Lets some time pass, within the storm.
+    async fn last(&self, rng: &mut Rng, longest: Duration) {
+        self.cluster.sleep_until(self.end.min(self.cluster.now() + span(rng, longest))).await;
+    }
+
+    /// Brings nodes back, and perhaps the network.
+    pub(crate) fn mend(&self, nodes: &[NodeId], network: bool) {
+        tracing::info!("mends {:?}, network: {network}", Vec::from_iter(nodes.iter().map(|node| node.0)));
+        let mut world = self.cluster.world();
+        if network {
+            world.heal();
+        }
+        for &node in nodes {
+            world.disk(node).repair();
+            world.resume(node);
+            world.start(node);
+        }
+    }
+}

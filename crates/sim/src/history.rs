@@ -1,0 +1,128 @@
+//! The record of a run: what clients sent, what they got back and when, and the cuts that a witness heard of.
+
+use std::{collections::BTreeMap, fmt, ops::Range, rc::Rc, sync::Arc, time::Duration};
+
+use cutwater_datalog::{plan::Constant, reference::Rows};
+use cutwater_gateway::Caption;
+use cutwater_log::{Point, protocol::Transaction};
+use cutwater_network::{Producer, SourceId};
+use cutwater_node::watch::Kind;
+use cutwater_stream::{Cut, Position};
+
+use crate::blueprint::Query;
+
+#[derive(Default)]
+pub(crate) struct History {
+    pub(crate) writes: Vec<Write>,
+    /// Pages of the logs, as they were read back: each after which position.
+    pub(crate) pages: Vec<(SourceId, Position, Vec<Transaction>)>,
+    pub(crate) events: Vec<Event>,
+    pub(crate) lapses: Vec<Lapse>,
+    /// Each tenant's listings: the texts.
+    pub(crate) listings: Vec<(&'static str, Vec<String>)>,
+    /// The queries of each watch that was refused or ended because one of them was given up.
+    pub(crate) failures: Vec<Rc<[Query]>>,
+    pub(crate) outages: Vec<Outage>,
+    /// From a write to its event, in a healthy cluster.
+    pub(crate) delays: Vec<Duration>,
+    pub(crate) cuts: BTreeMap<Cut, Arc<Point>>,
+    pub(crate) floor: Cut,
+    pub(crate) faults: usize,
+}
+
+/// One transaction, however often it was sent.
+pub(crate) struct Write {
+    pub(crate) source: SourceId,
+    pub(crate) edit: Edit,
+    pub(crate) transaction: Transaction,
+    pub(crate) first_sent: Duration,
+    /// Each time that it was acknowledged: at which position, and when.
+    pub(crate) acknowledged: Vec<(Position, Duration)>,
+}
+
+/// The rows of a transaction, each with its relation.
+#[derive(Debug, Default)]
+pub(crate) struct Edit {
+    pub(crate) deletes: Vec<(usize, Vec<Constant>)>,
+    pub(crate) inserts: Vec<(usize, Vec<Constant>)>,
+}
+
+/// A whole event.
+pub(crate) struct Event {
+    pub(crate) queries: Rc<[Query]>,
+    pub(crate) kind: Kind,
+    /// The sources whose positions it names.
+    pub(crate) sources: Vec<SourceId>,
+    /// For a snapshot, the positions that were asked for.
+    pub(crate) at_least: Vec<(SourceId, Position)>,
+    /// What it was applied to, unless it is a snapshot.
+    pub(crate) before: Option<Rc<Holding>>,
+    pub(crate) after: Rc<Holding>,
+    /// Whether it inserted a row that was there, or deleted one that was not.
+    pub(crate) redundant: bool,
+}
+
+/// A subscriber's accumulated answers, and the last event that went into them.
+pub(crate) struct Holding {
+    pub(crate) caption: Arc<Caption>,
+    pub(crate) answers: Vec<Rows>,
+}
+
+/// A cursor was found to be too old for exact diffs.
+#[derive(Debug)]
+pub(crate) struct Lapse {
+    pub(crate) cursor: Arc<Caption>,
+    pub(crate) at: Duration,
+    /// Whether it was the acknowledged one; `None` if an acknowledgement's outcome is unknown.
+    pub(crate) acknowledged: Option<bool>,
+    /// Whether the diffs came merged, and were not refused.
+    pub(crate) merged: bool,
+}
+
+/// A time during which one replica of some logs was down, and had been since before another one started.
+pub(crate) struct Outage {
+    pub(crate) logs: Vec<Producer>,
+    pub(crate) time: Range<Duration>,
+}
+
+/// How much happened in a run that passed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    /// A checksum of every message and of its time.
+    pub digest: u32,
+    /// Named counts, which show that runs do reach what they are meant to.
+    pub counts: BTreeMap<&'static str, u64>,
+}
+
+impl History {
+    pub(crate) fn acknowledged_writes(&self) -> usize {
+        self.writes.iter().filter(|write| !write.acknowledged.is_empty()).count()
+    }
+
+    /// The highest position that has been acknowledged at a source.
+    pub(crate) fn position(&self, source: SourceId) -> Position {
+        let writes = self.writes.iter().filter(|write| write.source == source);
+        writes.flat_map(|write| &write.acknowledged).map(|&(position, _)| position).max().unwrap_or_default()
+    }
+
+    pub(crate) fn counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        let events = |kind| self.events.iter().filter(|event| event.kind == kind).count();
+        let counts = [
+            ("faults", self.faults),
+            ("writes", self.acknowledged_writes()),
+            ("cuts", self.cuts.len()),
+            ("snapshots", events(Kind::Snapshot)),
+            ("diffs", events(Kind::Diff)),
+            ("merged diffs", events(Kind::Merged)),
+            ("cursors too old", self.lapses.iter().filter(|lapse| !lapse.merged).count()),
+            ("queries given up", self.failures.len()),
+        ];
+        counts.into_iter().map(|(name, count)| (name, count as u64))
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&Vec::from_iter(self.counts.iter().map(|(name, count)| format!("{count} {name}"))).join(", "))
+    }
+}

@@ -1,0 +1,97 @@
+//! Runs seeds of the simulation: many on all cores, or one with a trace.
+
+use std::{
+    num::NonZero,
+    panic,
+    process::ExitCode,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread,
+};
+
+use clap::Parser;
+use cutwater_sim::{Summary, run};
+use tracing_subscriber::EnvFilter;
+
+/// After this many seeds, and each time again, it says how far it has come.
+const PROGRESS_SEEDS: u64 = 10_000;
+
+/// Simulates a whole cluster under faults, and checks every promise.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    #[arg(default_value_t = 0)]
+    seed: u64,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// How many run at once. By default one on each core.
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
+    /// Goes on after a seed has failed.
+    #[arg(long)]
+    keep_going: bool,
+    /// Prints what happens: `info` for faults, `debug` for requests, `trace` for messages, or a filter as in RUST_LOG.
+    #[arg(long, conflicts_with = "count")]
+    trace: Option<String>,
+}
+
+#[derive(Default)]
+struct Outcome {
+    passed: u64,
+    failed: Vec<u64>,
+    total: Summary,
+}
+
+fn main() -> ExitCode {
+    let Arguments { seed, count, threads, keep_going, trace } = Arguments::parse();
+    if let Some(filter) = trace {
+        tracing_subscriber::fmt()
+            .with_env_filter(EnvFilter::new(filter))
+            .without_time()
+            .with_ansi(false)
+            .with_target(false)
+            .init();
+    }
+    // One line for a failure, under the name of its thread, which is its seed.
+    panic::set_hook(Box::new(|panic| {
+        let (seed, reason) = (thread::current(), panic.payload_as_str().unwrap_or_default().replace('\n', " "));
+        let place = panic.location().map(ToString::to_string).unwrap_or_default();
+        println!("{} fails at {place}: {reason}", seed.name().unwrap_or_default());
+    }));
+    let (next, outcome) = (AtomicU64::new(seed), Mutex::new(Outcome::default()));
+    let work = || {
+        for seed in
+            std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed)).take_while(|&next| next < seed + count)
+        {
+            let runner = thread::Builder::new().name(format!("seed {seed}")).spawn(move || run(seed));
+            let result = runner.expect("a thread").join();
+            let mut outcome = outcome.lock().expect("a lock that nobody panics with");
+            outcome.note(seed, result.ok());
+            if !keep_going && !outcome.failed.is_empty() {
+                return;
+            }
+        }
+    };
+    let threads = threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
+
+    let Outcome { passed, failed, total } = outcome.into_inner().expect("a lock that nobody panics with");
+    println!("{passed} passed, with {total}");
+    let Some(first) = failed.iter().min() else { return ExitCode::SUCCESS };
+    println!("{} failed; the first is seed {first}", failed.len());
+    ExitCode::FAILURE
+}
+
+impl Outcome {
+    fn note(&mut self, seed: u64, summary: Option<Summary>) {
+        let Some(summary) = summary else { return self.failed.push(seed) };
+        summary.counts.into_iter().for_each(|(name, count)| *self.total.counts.entry(name).or_default() += count);
+        self.passed += 1;
+        if self.passed.is_multiple_of(PROGRESS_SEEDS) {
+            println!("{} passed so far", self.passed);
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! What every answer must be: the query evaluated from scratch, through all programs, over prefixes of the logs.
+//!
+//! It goes by the blueprint and the reference evaluator alone, and so shares no wiring and no evaluation with the cluster.
+//! Its only cleverness is not to evaluate the same rules over the same rows twice.
+
+use std::{collections::BTreeMap, rc::Rc};
+
+use cutwater_datalog::{
+    File,
+    plan::Constant,
+    reference::{Database, Reference, Rows},
+};
+use cutwater_network::Shard;
+use cutwater_stream::Position;
+
+use crate::{
+    blueprint::{Blueprint, COLUMNS, INPUTS, Offer, Query, RELATIONS},
+    history::Edit,
+};
+
+/// The rows of each of [`RELATIONS`].
+type Offered = [Rows; 2];
+
+pub(crate) struct Oracle<'a> {
+    blueprint: &'a Blueprint,
+    /// Each source's rows at each of its positions.
+    sources: Vec<Vec<Offered>>,
+    programs: Vec<Rules>,
+    queries: BTreeMap<Query, Rules>,
+    views: BTreeMap<Vec<Position>, Rc<[Rows]>>,
+    answers: BTreeMap<(Query, Vec<Position>), Rc<Database>>,
+}
+
+struct Rules {
+    reference: Reference,
+    known: BTreeMap<Database, Rc<Database>>,
+}
+
+impl Rules {
+    fn new(text: &str) -> Rules {
+        let reference = Reference::new(&[File::new("rules", text)]).expect("a blueprint's rules are sound");
+        Rules { reference, known: BTreeMap::new() }
+    }
+
+    fn evaluate(&mut self, inputs: Database) -> Rc<Database> {
+        self.known.entry(inputs).or_insert_with_key(|inputs| Rc::new(self.reference.evaluate(inputs))).clone()
+    }
+}
+
+impl<'a> Oracle<'a> {
+    pub(crate) fn new(blueprint: &'a Blueprint, logs: &[Vec<&Edit>]) -> Self {
+        let replay = |log: &Vec<&Edit>| {
+            let mut states = vec![Offered::default()];
+            for edit in log {
+                let mut rows = states[states.len() - 1].clone();
+                edit.deletes.iter().for_each(|(relation, row)| _ = rows[*relation].remove(row));
+                edit.inserts.iter().for_each(|(relation, row)| _ = rows[*relation].insert(row.clone()));
+                states.push(rows);
+            }
+            states
+        };
+        Oracle {
+            blueprint,
+            sources: logs.iter().map(replay).collect(),
+            programs: blueprint.programs.iter().map(|program| Rules::new(&program.rules)).collect(),
+            queries: BTreeMap::new(),
+            views: BTreeMap::new(),
+            answers: BTreeMap::new(),
+        }
+    }
+
+    /// A query's answer, given each source's position.
+    pub(crate) fn answer(&mut self, query: &Query, positions: &[Position]) -> &Rows {
+        let key = (query.clone(), positions.to_vec());
+        if !self.answers.contains_key(&key) {
+            let answer = self.evaluate(query, positions);
+            self.answers.insert(key.clone(), answer);
+        }
+        &self.answers[&key]["answer"]
+    }
+
+    fn evaluate(&mut self, query: &Query, positions: &[Position]) -> Rc<Database> {
+        let (views, owner) = (self.views(positions), Constant::Symbol(query.tenant.into()));
+        let visible = |&view: &usize| {
+            let sees_all = self.blueprint.views[view].public || query.tenant == Shard::OPERATOR;
+            (format!("v{view}"), views[view].iter().filter(|row| sees_all || row[0] == owner).cloned().collect())
+        };
+        let inputs = query.views_read().iter().map(visible).collect();
+        let declared = (0..views.len()).map(|view| format!(".decl v{view}{COLUMNS} .input v{view}\n"));
+        let rules = || Rules::new(&(declared.collect::<String>() + &query.meaning()));
+        self.queries.entry(query.clone()).or_insert_with(rules).evaluate(inputs)
+    }
+
+    fn views(&mut self, positions: &[Position]) -> Rc<[Rows]> {
+        let Oracle { blueprint, sources, programs, views, .. } = self;
+        let from_scratch = || {
+            let mut derived: Vec<Rc<Database>> = Vec::new();
+            let union = |derived: &[Rc<Database>], offers: &[Offer]| -> Rows {
+                let rows = |&(producer, relation): &Offer| match producer.checked_sub(sources.len()) {
+                    Some(program) => &derived[program][RELATIONS[relation]],
+                    None => &sources[producer][positions[producer].0 as usize][relation],
+                };
+                offers.iter().flat_map(rows).cloned().collect()
+            };
+            for (program, rules) in blueprint.programs.iter().zip(programs) {
+                let inputs = INPUTS.iter().zip(&program.inputs);
+                let inputs = inputs.map(|(input, from)| (input.to_string(), union(&derived, from))).collect();
+                derived.push(rules.evaluate(inputs));
+            }
+            blueprint.views.iter().map(|view| union(&derived, &view.from)).collect()
+        };
+        views.entry(positions.to_vec()).or_insert_with(from_scratch).clone()
+    }
+}

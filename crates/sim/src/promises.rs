@@ -1,0 +1,199 @@
+//! One checker for each promise of INTERFACE.md. Each reads the record of a run, and panics with what is wrong.
+//!
+//! That everything arrives in the end is required by the scenario, which does not end before.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use cutwater_datalog::plan::Constant;
+use cutwater_log::Point;
+use cutwater_network::{Producer, Shard, SourceId};
+use cutwater_node::watch::Kind;
+use cutwater_stream::{Cut, Position};
+
+use crate::{
+    blueprint::Blueprint,
+    history::{Event, History, Write},
+    oracle::Oracle,
+};
+
+const NOTIFIED_WITHIN: Duration = Duration::from_secs(2);
+
+/// What the checkers go by.
+struct Record<'a> {
+    blueprint: &'a Blueprint,
+    history: &'a History,
+    /// Every cut that anyone heard of.
+    cuts: BTreeMap<Cut, &'a Point>,
+    /// Each source's log.
+    logs: Vec<Vec<&'a Write>>,
+}
+
+pub(crate) fn check(blueprint: &Blueprint, retention: Duration, history: &History) {
+    let cuts = one_chain_of_cuts(history);
+    let last = cuts.values().next_back().expect("a cut");
+    let logs =
+        sources(blueprint).map(|source| nothing_lost_or_doubled(history, source, last.position(source))).collect();
+    let record = Record { blueprint, history, cuts, logs };
+    record.writes_follow_what_they_name();
+    record.tenants_see_only_their_own();
+    record.subscribers_only_move_forward();
+    record.answers_are_exact();
+    record.cursors_last(retention);
+    record.notifications_are_prompt();
+    record.a_restarted_replica_waits_for_both_others();
+    record.only_runaways_are_given_up();
+}
+
+fn sources(blueprint: &Blueprint) -> impl Iterator<Item = SourceId> + use<> {
+    (0..blueprint.sources).map(SourceId)
+}
+
+/// A cut names one vector and one time, for everyone.
+fn one_chain_of_cuts(history: &History) -> BTreeMap<Cut, &Point> {
+    let mut cuts = BTreeMap::from_iter(history.cuts.iter().map(|(&cut, point)| (cut, &**point)));
+    for caption in history.events.iter().map(|event| &event.after.caption) {
+        let known = cuts.entry(caption.cut).or_insert(&caption.point);
+        assert_eq!(**known, *caption.point, "promise 3: cut {} names two things", caption.cut);
+    }
+    cuts
+}
+
+/// Promise 1. The log is the acknowledged writes, each at its one position, and at most the one write that nobody sent
+/// again. Reading it back gives the same.
+fn nothing_lost_or_doubled(history: &History, source: SourceId, included: Position) -> Vec<&Write> {
+    let writes = || history.writes.iter().filter(|write| write.source == source);
+    let mut placed = BTreeMap::new();
+    for write in writes() {
+        let Some(&(position, _)) = write.acknowledged.first() else { continue };
+        let once = write.acknowledged.iter().all(|&(again, _)| again == position);
+        assert!(once, "promise 1: a write to {source:?} is applied twice: {:?}", write.acknowledged);
+        assert!(placed.insert(position, write).is_none(), "promise 1: a write at {position:?} of {source:?} was lost");
+    }
+    let mut doubtful = writes().filter(|write| write.acknowledged.is_empty());
+    let write_at = |position| {
+        let write = placed.get(&Position(position)).copied().or_else(|| doubtful.next());
+        write.unwrap_or_else(|| panic!("promise 1: no write accounts for position {position} of {source:?}"))
+    };
+    let log = Vec::from_iter((1..=included.max(history.position(source)).0).map(write_at));
+    for (_, after, page) in history.pages.iter().filter(|(read, ..)| *read == source) {
+        let sent = log.iter().skip(after.0 as usize).take(page.len()).map(|write| &write.transaction);
+        assert!(sent.eq(page), "promise 1: {source:?} reads otherwise than it was written, after {after:?}");
+    }
+    log
+}
+
+impl Record<'_> {
+    /// No cut has a write and lacks what that write follows.
+    fn writes_follow_what_they_name(&self) {
+        for (cut, point) in &self.cuts {
+            let kept = self.included(point).all(|write| point.holds(&write.transaction.follows));
+            assert!(kept, "cut {cut} has a write, and lacks what it follows");
+        }
+    }
+
+    /// Promise 2. After every event the answers are those from scratch, and no cut without an event changed them.
+    fn answers_are_exact(&self) {
+        let logs = Vec::from_iter(self.logs.iter().map(|log| Vec::from_iter(log.iter().map(|write| &write.edit))));
+        let mut oracle = Oracle::new(self.blueprint, &logs);
+        for event @ Event { queries, kind, before, after, .. } in &self.history.events {
+            let cut = after.caption.cut;
+            assert!(!event.redundant, "promise 2: the {kind:?} at cut {cut} repeats a row, or deletes an absent one");
+            let named = queries.iter().flat_map(|query| self.blueprint.sources_of(query));
+            assert!(named.map(SourceId).all(|id| event.sources.contains(&id)), "promise 2: a source is not named");
+            if let Some(before) = before.as_ref().filter(|_| *kind != Kind::Merged) {
+                let changed = before.answers != after.answers;
+                assert_eq!(changed, *kind == Kind::Diff, "promise 2: the {kind:?} at cut {cut} is misnamed");
+                for (passed, point) in self.cuts.range(before.caption.cut.next()..cut) {
+                    for (query, held) in queries.iter().zip(&before.answers) {
+                        let same = oracle.answer(query, &self.positions(point)) == held;
+                        assert!(
+                            same,
+                            "promise 2: {query:?} changed at cut {passed}, and no diff came before cut {cut}"
+                        );
+                    }
+                }
+            }
+            for (query, held) in queries.iter().zip(&after.answers) {
+                let right = oracle.answer(query, &self.positions(&after.caption.point));
+                let wrong = || format!("{:.300}", format!("{:?}", Vec::from_iter(right.symmetric_difference(held))));
+                assert!(right == held, "promise 2: after the {kind:?} at cut {cut}, {query:?} is wrong in {}", wrong());
+            }
+        }
+    }
+
+    /// Promise 3. Positions and times never go back along the chain, and a subscriber's cuts rise strictly, from one
+    /// stream to the next too.
+    fn subscribers_only_move_forward(&self) {
+        for ((_, earlier), (cut, later)) in self.cuts.iter().zip(self.cuts.iter().skip(1)) {
+            let risen = sources(self.blueprint).all(|source| earlier.position(source) <= later.position(source));
+            let risen = risen && earlier.registry() <= later.registry() && earlier.time <= later.time;
+            assert!(risen, "promise 3: cut {cut} goes back from {earlier:?} to {later:?}");
+        }
+        for Event { kind, at_least, before, after, .. } in &self.history.events {
+            let (from, cut) = (before.as_ref().map(|before| before.caption.cut), after.caption.cut);
+            assert_eq!(from.is_none(), *kind == Kind::Snapshot, "promise 3: a {kind:?} comes after {from:?}");
+            assert!(from < Some(cut), "promise 3: cut {cut} comes after {from:?}");
+            assert!(after.caption.point.holds(at_least), "promise 3: cut {cut} lacks {at_least:?}");
+        }
+    }
+
+    /// Promise 3. A cursor is good for the retention, and an acknowledged one for ever, though its diffs may be merged.
+    fn cursors_last(&self, retention: Duration) {
+        for lapse in &self.history.lapses {
+            assert!(lapse.acknowledged != Some(!lapse.merged), "promise 3: merged or refused wrongly: {lapse:?}");
+            let earliest = self.included(&lapse.cursor.point).map(|write| write.first_sent).max().unwrap_or_default();
+            assert!(lapse.at - earliest >= retention, "promise 3: history is gone within the retention: {lapse:?}");
+        }
+    }
+
+    /// Promise 4.
+    fn notifications_are_prompt(&self) {
+        for delay in &self.history.delays {
+            assert!(*delay <= NOTIFIED_WITHIN, "promise 4: a healthy cluster took {delay:?} over a write");
+        }
+    }
+
+    /// Promise 5. That a replica's damaged disk loses nothing is a case of promise 1.
+    fn a_restarted_replica_waits_for_both_others(&self) {
+        for outage in &self.history.outages {
+            let within = |write: &&Write| {
+                let acknowledged = write.acknowledged.iter().any(|(_, at)| outage.time.contains(at));
+                acknowledged && write.first_sent > outage.time.start
+            };
+            let mut taken = self.history.writes.iter().filter(within).map(|write| Producer::Source(write.source));
+            assert!(!taken.any(|log| outage.logs.contains(&log)), "promise 5: a write in the outage {:?}", outage.time);
+        }
+    }
+
+    /// Promise 6, as far as it lies below HTTP and above the links.
+    fn tenants_see_only_their_own(&self) {
+        for Event { queries, after, .. } in &self.history.events {
+            for (query, answer) in
+                queries.iter().zip(&after.answers).filter(|(query, _)| query.tenant != Shard::OPERATOR)
+            {
+                let public = query.views_read().iter().any(|&view| self.blueprint.views[view].public);
+                let own = answer.iter().all(|row| row[0] == Constant::Symbol(query.tenant.into()));
+                assert!(public || own, "promise 6: {query:?} has another tenant's row at cut {}", after.caption.cut);
+            }
+        }
+        for (tenant, texts) in &self.history.listings {
+            let own = texts.iter().all(|text| text.contains(&format!("<{tenant}>")));
+            assert!(own, "promise 6: {tenant:?} is shown another tenant's query");
+        }
+    }
+
+    /// Promise 7. That a runaway is ended ahead of any event is a case of promise 2.
+    fn only_runaways_are_given_up(&self) {
+        for queries in &self.history.failures {
+            assert!(queries.iter().any(|query| query.runaway), "promise 7: one of {queries:?} was given up");
+        }
+    }
+
+    fn positions(&self, point: &Point) -> Vec<Position> {
+        sources(self.blueprint).map(|source| point.position(source)).collect()
+    }
+
+    fn included(&self, point: &Point) -> impl Iterator<Item = &Write> {
+        self.logs.iter().zip(self.positions(point)).flat_map(|(log, position)| &log[..position.0 as usize]).copied()
+    }
+}

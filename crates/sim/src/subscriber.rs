@@ -1,0 +1,336 @@
+//! A tenant's program: it registers queries, watches them, moves between gateways, acknowledges, and deletes them.
+//!
+//! Its queries are its own, and it does one thing after another, each at any gateway. So it knows what each reply must
+//! be, and insists on that at once. Whether the rows are right is left to the checkers.
+
+use std::{rc::Rc, time::Duration};
+
+use cutwater_datalog::reference::{Rows, owned};
+use cutwater_gateway::{Begin, Code, Cursor, Reply, Request, Watch};
+use cutwater_network::SourceId;
+use cutwater_node::watch::{Kind, Piece};
+use cutwater_rows::Sign;
+use cutwater_stream::Position;
+use fastrand::Rng;
+
+use crate::{
+    blueprint::Query,
+    cluster::Cluster,
+    desk::{Exchange, attempt, back_off, code, insist, is_inconclusive},
+    history::{Event, Holding, Lapse},
+    scenario::span,
+};
+
+/// The longest that it stays with one stream, and that it stays away.
+const STAY: Duration = Duration::from_secs(12);
+/// While it waits for something, it looks this often whether to go on waiting.
+const GLANCE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Subscriber<'a> {
+    cluster: &'a Cluster,
+    rng: Rng,
+    tenant: &'static str,
+    /// Its queries' names are made of these. The same names are in use at other tenants.
+    index: usize,
+    generation: usize,
+    /// Whether a registration of these names went unanswered, and so may still come after their deletion.
+    haunted: bool,
+    queries: Rc<[Query]>,
+    holding: Option<Rc<Holding>>,
+    acknowledged: Acknowledged,
+    /// Whether one of the queries has been given up.
+    failed: bool,
+}
+
+enum Acknowledged {
+    Nothing,
+    At(Rc<Holding>),
+    Unknown,
+}
+
+/// An open watch.
+pub(crate) struct Stream<'a> {
+    exchange: Exchange<'a>,
+    at_least: Vec<(SourceId, Position)>,
+    sources: Vec<SourceId>,
+    /// What has come of an event that is not whole yet.
+    pieces: Vec<Piece>,
+}
+
+impl<'a> Subscriber<'a> {
+    pub(crate) fn new(cluster: &'a Cluster, rng: Rng, tenant: &'static str, index: usize) -> Self {
+        let (queries, acknowledged) = (Rc::default(), Acknowledged::Nothing);
+        Subscriber {
+            cluster,
+            rng,
+            tenant,
+            index,
+            generation: 0,
+            haunted: false,
+            queries,
+            holding: None,
+            acknowledged,
+            failed: false,
+        }
+    }
+
+    pub(crate) async fn run(&mut self) {
+        self.register(true).await;
+        while !self.cluster.closing.get() {
+            match self.rng.u8(..24) {
+                _ if self.failed => self.replace().await,
+                0 => self.replace().await,
+                1 => self.list().await,
+                2 => self.read_answer().await,
+                3..=5 => self.cluster.sleep(span(&mut self.rng, 2 * STAY)).await,
+                6..=9 => self.acknowledge().await,
+                kind => {
+                    let begin = if kind < 14 { self.fall_back() } else { self.go_on() };
+                    let (mut stream, end) = (self.open(begin), self.cluster.now() + span(&mut self.rng, STAY));
+                    self.follow(&mut stream, end, |_| false).await;
+                }
+            }
+        }
+    }
+
+    /// Watches until it has these positions: from where it is, and then once more from where it has acknowledged.
+    pub(crate) async fn catch_up(&mut self, positions: &[(SourceId, Position)]) {
+        for again in [false, true] {
+            if again {
+                self.fall_back();
+            }
+            let arrived = |holding: &Holding| holding.caption.point.holds(positions);
+            while !self.failed && !self.holding.as_deref().is_some_and(arrived) {
+                let begin = self.go_on();
+                let mut stream = self.open(begin);
+                self.follow(&mut stream, Duration::MAX, arrived).await;
+            }
+        }
+    }
+
+    /// Makes new queries under the present names.
+    pub(crate) async fn register(&mut self, may_run_away: bool) {
+        let query = |_| self.cluster.blueprint.query(&mut self.rng, self.tenant);
+        let mut queries = Vec::from_iter((0..3).map(query));
+        queries.truncate(self.rng.usize(1..=3));
+        queries.iter_mut().for_each(|query| query.runaway &= may_run_away);
+        (self.queries, self.holding, self.acknowledged, self.failed) =
+            (queries.into(), None, Acknowledged::Nothing, false);
+        for (name, query) in self.names().into_iter().zip(self.queries.clone().iter()) {
+            let request = Request::register(&self.cluster.network, self.tenant.into(), name, query.text());
+            let (reply, doubtful) = insist(self.cluster, &mut self.rng, request.expect("a sound query")).await;
+            let right = matches!(reply, Reply::Registered { created } if created || doubtful);
+            assert!(right, "a new query is answered with {reply:?}");
+            self.haunted |= doubtful;
+        }
+    }
+
+    /// Deletes its queries while it watches them, and makes others: under the same names, if nothing can still happen to those.
+    async fn replace(&mut self) {
+        let (begin, mut reusable) = (self.go_on(), !self.haunted);
+        let mut stream = self.open(begin);
+        let soon = self.cluster.now() + span(&mut self.rng, GLANCE);
+        let watching = self.follow(&mut stream, soon, |_| false).await;
+        for name in self.names() {
+            let request = Request::Delete { tenant: self.tenant.into(), name };
+            let (reply, doubtful) = insist(self.cluster, &mut self.rng, request).await;
+            let right = reply == Reply::Done || doubtful && code(&reply) == Some(Code::UnknownQuery);
+            assert!(right, "a deletion is answered with {reply:?}");
+            reusable &= !doubtful;
+        }
+        if !self.haunted {
+            self.expect(Begin::Snapshot { at_least: Vec::new() }, Code::UnknownQuery, "a deleted query").await;
+        }
+        // A watch that opens only now could find a query that has come back, and would never end.
+        if watching && !self.haunted {
+            while self.take(&mut stream, Duration::MAX, &[Code::QueryDeleted, Code::UnknownQuery]).await == Some(true) {
+            }
+        }
+        drop(stream);
+        let stale = self.holding.take();
+        (self.generation, self.haunted) = (self.generation + usize::from(!reusable), false);
+        self.register(true).await;
+        if let Some(stale) = stale.filter(|_| self.queries.iter().all(|query| !query.runaway)) {
+            self.expect(Begin::After(cursor(&stale)), Code::CursorGone, "a cursor older than its query").await;
+            self.expect(Begin::Acked, Code::NotAcked, "a new query's acknowledged cursor").await;
+        }
+    }
+
+    async fn list(&mut self) {
+        let request = Request::List { tenant: self.tenant.into(), after: None };
+        let Some(reply) = attempt(self.cluster, &mut self.rng, request).await else { return };
+        let Reply::Listed { queries, .. } = reply else { panic!("a listing is answered with {reply:?}") };
+        for own in self.names().into_iter().zip(self.queries.iter().map(Query::text)) {
+            assert!(queries.contains(&own), "{} is missing from a listing", own.0);
+        }
+        self.cluster.history().listings.push((self.tenant, queries.into_iter().map(|(_, text)| text).collect()));
+    }
+
+    /// Reads the answers with its own last writes in them, if it were the writer.
+    async fn read_answer(&mut self) {
+        let source = SourceId(self.rng.usize(..self.cluster.blueprint.sources));
+        let (kept, at_least) = (self.holding.take(), vec![(source, self.cluster.history().position(source))]);
+        let mut stream = self.open(Begin::Answer { at_least });
+        self.follow(&mut stream, self.cluster.now() + STAY, |_| true).await;
+        self.holding = kept;
+    }
+
+    async fn acknowledge(&mut self) {
+        let Some(holding) = self.holding.clone() else { return };
+        let request =
+            Request::Acknowledge { tenant: self.tenant.into(), queries: self.names(), cursor: cursor(&holding) };
+        let (reply, doubtful) = insist(self.cluster, &mut self.rng, request).await;
+        let cut = holding.caption.cut;
+        match (&reply, &self.acknowledged) {
+            (Reply::Done, Acknowledged::At(known)) if known.caption.cut >= cut => {}
+            (Reply::Done, Acknowledged::Unknown) => {}
+            (Reply::Done, _) => self.acknowledged = Acknowledged::At(holding),
+            _ => {
+                assert_eq!(code(&reply), Some(Code::CursorGone), "an acknowledgement is answered with {reply:?}");
+                self.lapse(false);
+                if doubtful {
+                    self.acknowledged = Acknowledged::Unknown;
+                }
+            }
+        }
+    }
+
+    /// Where to go on from what it holds; or now and then, and if it holds nothing, a snapshot that is no older.
+    pub(crate) fn go_on(&mut self) -> Begin {
+        let sources = (0..self.cluster.blueprint.sources).map(SourceId);
+        match self.holding.take_if(|_| self.rng.u8(..10) == 0) {
+            Some(had) => Begin::Snapshot { at_least: sources.map(|id| (id, had.caption.point.position(id))).collect() },
+            None => self.holding.as_deref().map(cursor).map_or(Begin::Snapshot { at_least: Vec::new() }, Begin::After),
+        }
+    }
+
+    /// Forgets all since its acknowledgement, as if it had crashed.
+    fn fall_back(&mut self) -> Begin {
+        let Acknowledged::At(holding) = &self.acknowledged else { return self.go_on() };
+        self.holding = Some(holding.clone());
+        Begin::Acked
+    }
+
+    pub(crate) fn open(&mut self, begin: Begin) -> Stream<'a> {
+        let (Begin::Snapshot { at_least } | Begin::Answer { at_least }) = &begin else {
+            return self.open_with(begin, Vec::new());
+        };
+        let at_least = at_least.clone();
+        self.open_with(begin, at_least)
+    }
+
+    fn open_with(&mut self, begin: Begin, at_least: Vec<(SourceId, Position)>) -> Stream<'a> {
+        let request = self.watch(begin);
+        Stream {
+            exchange: Exchange::open(self.cluster, &mut self.rng, request),
+            at_least,
+            sources: Vec::new(),
+            pieces: Vec::new(),
+        }
+    }
+
+    /// Applies events until it has `enough` or the time is up, and says so; or until the stream ends.
+    pub(crate) async fn follow(
+        &mut self,
+        stream: &mut Stream<'a>,
+        end: Duration,
+        enough: impl Fn(&Holding) -> bool,
+    ) -> bool {
+        let slow = !self.cluster.closing.get() && self.rng.u8(..6) == 0;
+        while !self.holding.as_deref().is_some_and(&enough) && self.cluster.now() < end {
+            if self.take(stream, end, &[]).await == Some(false) {
+                back_off(self.cluster, &mut self.rng).await;
+                return false;
+            }
+            if slow {
+                self.cluster.sleep_until(end.min(self.cluster.now() + span(&mut self.rng, GLANCE))).await;
+            }
+        }
+        true
+    }
+
+    /// Takes one reply, if one comes in time, and says whether the stream goes on.
+    async fn take(&mut self, stream: &mut Stream<'a>, deadline: Duration, expected: &[Code]) -> Option<bool> {
+        let reply = stream.exchange.next(deadline).await?;
+        let goes_on = matches!(reply, Reply::Opened(_) | Reply::Piece(..));
+        match reply {
+            Reply::Opened(sources) => stream.sources = sources,
+            Reply::Piece(caption, piece) => {
+                assert!(
+                    piece.cut == caption.cut && stream.pieces.iter().all(|first| first.cut == piece.cut),
+                    "mixed events"
+                );
+                stream.exchange.credit(piece.weight());
+                if stream.pieces.push_mut(piece).last {
+                    self.apply(stream, Holding { caption, answers: vec![Rows::new(); self.queries.len()] });
+                }
+            }
+            reply if is_inconclusive(&reply) || code(&reply).is_some_and(|code| expected.contains(&code)) => {}
+            reply if code(&reply) == Some(Code::CursorGone) => {
+                self.lapse(false);
+                self.holding = None;
+            }
+            reply => {
+                assert_eq!(code(&reply), Some(Code::QueryFailed), "a watch gets {reply:?}");
+                self.cluster.history().failures.push(self.queries.clone());
+                if !std::mem::replace(&mut self.failed, true) && expected.is_empty() {
+                    self.expect(Begin::Answer { at_least: Vec::new() }, Code::QueryFailed, "a failed query").await;
+                }
+            }
+        }
+        Some(goes_on)
+    }
+
+    fn apply(&mut self, stream: &mut Stream<'a>, mut after: Holding) {
+        let (kind, before) = (stream.pieces[0].kind, self.holding.clone());
+        if kind == Kind::Merged {
+            self.lapse(true);
+        }
+        if let Some(before) = &before {
+            after.answers.clone_from(&before.answers);
+        }
+        let mut redundant = false;
+        for run in stream.pieces.drain(..).flat_map(|piece| piece.runs) {
+            for row in run.rows.iter().map(|(_, row)| owned(row)) {
+                let answer = &mut after.answers[run.query];
+                redundant |= !if run.sign == Sign::Insert { answer.insert(row) } else { answer.remove(&row) };
+            }
+        }
+        let (queries, sources, at_least) = (self.queries.clone(), stream.sources.clone(), stream.at_least.clone());
+        let after = self.holding.insert(Rc::new(after)).clone();
+        self.cluster.history().events.push(Event { queries, kind, sources, at_least, before, after, redundant });
+    }
+
+    /// Records that what it holds has turned out too old.
+    fn lapse(&self, merged: bool) {
+        let cursor = self.holding.as_ref().expect("only a cursor can be too old").caption.clone();
+        let acknowledged = match &self.acknowledged {
+            Acknowledged::Nothing => Some(false),
+            Acknowledged::At(holding) => Some(holding.caption.cut == cursor.cut),
+            Acknowledged::Unknown => None,
+        };
+        self.cluster.history().lapses.push(Lapse { cursor, at: self.cluster.now(), acknowledged, merged });
+    }
+
+    /// Asks for a watch that must be refused, if it is answered at all.
+    async fn expect(&mut self, begin: Begin, refusal: Code, what: &str) {
+        let request = self.watch(begin);
+        if let Some(reply) = attempt(self.cluster, &mut self.rng, request).await {
+            assert_eq!(code(&reply), Some(refusal), "{what} is answered with {reply:?}");
+        }
+    }
+
+    fn watch(&mut self, begin: Begin) -> Request {
+        let progress =
+            Duration::from_millis(if self.cluster.closing.get() { 10 } else { [10, 1000, 5000][self.rng.usize(..3)] });
+        Request::Watch(Watch { tenant: self.tenant.into(), queries: self.names(), begin, progress })
+    }
+
+    fn names(&self) -> Vec<String> {
+        (0..self.queries.len()).map(|query| format!("q{}.{}.{query}", self.index, self.generation)).collect()
+    }
+}
+
+fn cursor(holding: &Holding) -> Cursor {
+    holding.caption.cursor.parse().expect("an event's id is a cursor")
+}

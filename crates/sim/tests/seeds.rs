@@ -1,0 +1,23 @@
+//! A share of the simulation's seeds. The `cutwater-sim` command runs any number.
+
+use cutwater_sim::run;
+
+/// Each of the two tests below runs so many, so that two cores share them.
+const SEEDS: u64 = 60;
+
+#[test]
+fn even_seeds_keep_every_promise() {
+    (0..SEEDS).for_each(|half| _ = run(2 * half));
+}
+
+#[test]
+fn odd_seeds_keep_every_promise() {
+    (0..SEEDS).for_each(|half| _ = run(2 * half + 1));
+}
+
+#[test]
+fn a_seed_replays_its_run_exactly() {
+    for seed in 1000..1010 {
+        assert_eq!(run(seed), run(seed), "seed {seed}");
+    }
+}
