@@ -13,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use cutwater_engine::Engine;
 use cutwater_gateway::Gateway;
 use cutwater_log::{LogServer, Settings};
 use cutwater_network::{Duty, Layout, Network, Placement, Producer};
@@ -60,7 +61,11 @@ impl Cluster {
             let given = move || (network.clone(), layout.clone());
             match node.duty {
                 Duty::Log { .. } => world.add(name, move |io| LogServer::new(io, given().0, given().1, me, settings)),
-                Duty::Program { .. } => world.add(name, move |io| ProgramNode::new(io, given().0, given().1, me)),
+                Duty::Program { .. } => world.add(name, move |io| {
+                    // Copies, and lives of one copy, are interchangeable even if their engines differ.
+                    let engine = if io.random().is_multiple_of(4) { Engine::Dataflow } else { Engine::Delta };
+                    ProgramNode::new(io, given().0, given().1, me, engine)
+                }),
                 Duty::Query { .. } => {
                     world.add(name, move |io| QueryEvaluator::new(io, given().0, given().1, me, budget))
                 }
