@@ -1,8 +1,8 @@
 //! The turns that run on threads of their own, and those that wait for one.
 //!
-//! A storm that reaches every tenant must not start a thread for each, so only a few turns run at once. But a runaway keeps
-//! its thread for many seconds, and a few of them must not keep a new query waiting. So a turn that has proven long no
-//! longer counts among the few. A tenant has at most one turn here.
+//! A storm that reaches every tenant must not start a thread for each, so only a few turns run at once. But a runaway
+//! keeps its thread for many seconds, and a few of them must not keep a new query waiting. So a turn that has proven
+//! long no longer counts among the few. A tenant has at most one turn here.
 
 use std::{collections::VecDeque, io, time::Duration};
 

@@ -1,7 +1,7 @@
 //! What has come of the streams, and has yet to be applied for some tenant.
 //!
-//! Each tenant has a queue for each view that names it. A public view has one queue for all, in which each reader keeps its
-//! own place. What all have passed is folded into the view's base, from which a new reader starts.
+//! Each tenant has a queue for each view that names it. A public view has one queue for all, in which each reader keeps
+//! its own place. What all have passed is folded into the view's base, from which a new reader starts.
 //!
 //! A queue holds only whole cuts, and all of them up to its view's upper.
 

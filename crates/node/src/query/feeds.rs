@@ -142,7 +142,8 @@ impl Feeds {
             (self.registry.inlet.epoch().expect("known by the first release"), first.max(self.floor()).max(Cut(1)));
         tracing::info!(cut = %start.1, "starts");
         self.start = Some(start);
-        // The operator's evaluator would hold every row of the cluster, so it opens only the views that its queries read.
+        // The operator's evaluator would hold every row of the cluster, so it opens only the views that its queries
+        // read.
         for view in (0..self.network.views.len()).map(ViewId) {
             if !matches!(self.owner(view), Owner::Operator) {
                 self.open(view, start.1, tenants);
@@ -210,7 +211,8 @@ fn size(delta: &Delta) -> usize {
     delta.changes.iter().map(|(_, changes)| changes.size()).sum()
 }
 
-/// Gives each row to its owner. The shares are in the order of their first rows, and hold nothing of the delta's buffers.
+/// Gives each row to its owner. The shares are in the order of their first rows, and hold nothing of the delta's
+/// buffers.
 fn divide(delta: Delta, owner: Owner) -> Vec<Share> {
     let (mut shares, mut places) = (Vec::<(Share, ChangesBuilder)>::new(), HashMap::new());
     let mut last = None;

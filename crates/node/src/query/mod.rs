@@ -7,10 +7,11 @@
 //!                                               └─▶ registrar ══▶ failures and saved answers, to the registry
 //! ```
 //!
-//! Each tenant moves through the cuts at its own pace, so a lagging view, a storm or a runaway query delays only those whom
-//! it concerns. The diffs are a function of the logs alone, so the copies of an evaluator are interchangeable.
+//! Each tenant moves through the cuts at its own pace, so a lagging view, a storm or a runaway query delays only those
+//! whom it concerns. The diffs are a function of the logs alone, so the copies of an evaluator are interchangeable.
 //!
-//! The disk is only room for what does not fit in memory. At each start it is emptied, and all is rebuilt from the floor.
+//! The disk is only room for what does not fit in memory. At each start it is emptied, and all is rebuilt from the
+//! floor.
 
 mod aside;
 mod backlog;

@@ -26,8 +26,8 @@ pub(super) enum Wish {
     Notice,
     /// These answers at the tenant's cut.
     Latest(Arc<[Position]>),
-    /// These answers at the cut waited for, or at the start of their history if that is later; less some earlier answers
-    /// of the same queries, if any are given.
+    /// These answers at the cut waited for, or at the start of their history if that is later; less some earlier
+    /// answers of the same queries, if any are given.
     Past(Arc<[Position]>, Vec<Changes>),
 }
 

@@ -97,7 +97,8 @@ impl Registrar {
 
     /// The answer that was wished for at `cut` has come, as of `recalled`.
     pub(super) fn save(&mut self, query: Position, cut: Cut, recalled: Cut, parts: &[Part]) {
-        // If the history no longer reaches the cut, the floor has passed it, which it does only once the answer is saved.
+        // If the history no longer reaches the cut, the floor has passed it, which it does only once the answer is
+        // saved.
         let Some(tenant) = self.wished.remove(&(query, cut)).filter(|_| recalled == cut) else { return };
         let mut rest = parts.first().map(|part| Changes::clone(&part.rows)).unwrap_or_default();
         let (total, page) = (rest.iter().count() as u64, rest.split_front(PAGE_BYTES));

@@ -1,8 +1,8 @@
 //! The spool: many queues of rows, each in the order of its cuts, that together take only so much memory.
 //!
-//! What a held-back tenant has yet to apply, and every answer's history, can be far larger than memory, but most of it is
-//! read at once or never. So a queue's newest entries stay in memory until the spool is full, and then go as blocks into
-//! segment files that all queues share. A segment is removed with the last block in it.
+//! What a held-back tenant has yet to apply, and every answer's history, can be far larger than memory, but most of it
+//! is read at once or never. So a queue's newest entries stay in memory until the spool is full, and then go as blocks
+//! into segment files that all queues share. A segment is removed with the last block in it.
 //!
 //! Once [`Spool::spill`] has caught up, at most `RESIDENT_BYTES` are in memory, besides a few words for each block.
 
@@ -156,7 +156,8 @@ impl<K: Copy + Ord> Spool<K> {
         extract
     }
 
-    /// Drops the entries up to a cut, except those that share a block with later ones. Returns the last cut that lost any.
+    /// Drops the entries up to a cut, except those that share a block with later ones. Returns the last cut that lost
+    /// any.
     pub(super) fn drop_through(&mut self, key: K, cut: Cut) -> Option<Cut> {
         let (queue, mut lost) = (self.queues.get_mut(&key)?, None);
         while let Some(block) = queue.blocks.pop_front_if(|block| block.last.cut <= cut) {
@@ -226,7 +227,8 @@ impl Queue {
         self.tail.range(self.tail.partition_point(|entry| entry.0 < from)..)
     }
 
-    /// Moves the oldest entries of the tail into `out`, which is to be appended to the segment. Returns the memory freed.
+    /// Moves the oldest entries of the tail into `out`, which is to be appended to the segment. Returns the memory
+    /// freed.
     fn write_block(&mut self, segment: &Arc<Segment>, out: &mut Vec<u8>) -> usize {
         let (first, mut payload, mut freed) = (self.tail[0].0, Vec::new(), 0);
         let mut last = first;

@@ -1,11 +1,12 @@
 //! One tenant: its queries, how far it has come, and what its next turn should do.
 //!
-//! A tenant's cut is the least of the registry's and those of the views that its queries read, and nothing is applied for
-//! it beyond that. So a query registered at cut n holds its tenant at n - 1 until each of its views has reached n, and
-//! starts with all of them at exactly n. The cut is worked out when it is asked for, so a quiet tenant costs nothing.
+//! A tenant's cut is the least of the registry's and those of the views that its queries read, and nothing is applied
+//! for it beyond that. So a query registered at cut n holds its tenant at n - 1 until each of its views has reached n,
+//! and starts with all of them at exactly n. The cut is worked out when it is asked for, so a quiet tenant costs
+//! nothing.
 //!
-//! A deletion or a failure does not wait for its cut. Nobody may read the query any more, so its diffs are owed to nobody,
-//! and a replay skips it.
+//! A deletion or a failure does not wait for its cut. Nobody may read the query any more, so its diffs are owed to
+//! nobody, and a replay skips it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

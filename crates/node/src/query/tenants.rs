@@ -1,10 +1,10 @@
 //! All tenants of an evaluator, and whose turn it is.
 //!
-//! A tenant is looked at only when it is stirred: by rows, by the registry, by a wish, or because the stream that it waits
-//! for has come far enough. So a cut costs nothing for the tenants that it does not concern.
+//! A tenant is looked at only when it is stirred: by rows, by the registry, by a wish, or because the stream that it
+//! waits for has come far enough. So a cut costs nothing for the tenants that it does not concern.
 //!
-//! The stirred tenants get one turn each in a round, and more of the streams is taken only between rounds. An evaluator that
-//! is overloaded thus falls behind its streams, where that shows, while a single busy tenant falls behind alone.
+//! The stirred tenants get one turn each in a round, and more of the streams is taken only between rounds. An evaluator
+//! that is overloaded thus falls behind its streams, where that shows, while a single busy tenant falls behind alone.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, VecDeque},

@@ -1,10 +1,10 @@
 //! A turn: a tenant's engine together with some work for it, which can be done on any thread.
 //!
-//! Most turns take microseconds, and are run where they are. One that is known to be heavy, or that runs out of fuel, moves
-//! aside to a thread of its own, so that no tenant waits for another. It touches nothing that it does not own.
+//! Most turns take microseconds, and are run where they are. One that is known to be heavy, or that runs out of fuel,
+//! moves aside to a thread of its own, so that no tenant waits for another. It touches nothing that it does not own.
 //!
-//! A turn compiles, then recalls answers at the tenant's cut, then applies cuts: each as one commit, so that the diffs are
-//! the same however the cuts fall into turns.
+//! A turn compiles, then recalls answers at the tenant's cut, then applies cuts: each as one commit, so that the diffs
+//! are the same however the cuts fall into turns.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -23,10 +23,12 @@ use super::{
     spool::{ENTRY_BYTES, Extract},
 };
 
-/// A turn is light if it reads no more than this many bytes, for a tenant of no more than `LIGHT_ROWS`. A query that runs
-/// out of fuel starts again from scratch, which only a small tenant can afford.
+/// A turn is light if it reads no more than this many bytes, for a tenant of no more than `LIGHT_ROWS`. A query that
+/// runs out of fuel starts again from scratch, which only a small tenant can afford.
 const LIGHT_BYTES: usize = 8 << 10;
 const LIGHT_ROWS: u64 = 50_000;
+/// How many queries a light turn may add and remove, which is not metered.
+const LIGHT_QUERIES: usize = 16;
 /// The work that a light turn may do: a millisecond or two.
 const LIGHT_FUEL: u64 = 50_000;
 /// A turn aside applies no further cut once it has done this much work, or made this many bytes of diffs.
@@ -116,11 +118,11 @@ impl Turn {
 
     /// Runs the turn if that takes only a moment. Returns whether it is over.
     pub(super) fn try_here(&mut self) -> io::Result<bool> {
-        let Work { texts, bases, changes, recalled_bytes, .. } = &self.work;
+        let Work { texts, starts, removed, bases, changes, recalled_bytes, .. } = &self.work;
         let read = bases.iter().map(|(_, rows)| rows.size()).chain(changes.iter().map(|(_, rows)| rows.size()));
         let (bytes, usage) = (recalled_bytes + read.sum::<usize>(), self.engine.usage());
-        let is_light = texts.is_empty() && bytes <= LIGHT_BYTES && usage.rows + usage.view_rows <= LIGHT_ROWS;
-        Ok(is_light && self.run(LIGHT_FUEL, LIGHT_FUEL / 2)?)
+        let is_light = texts.is_empty() && starts.len() + removed.len() <= LIGHT_QUERIES && bytes <= LIGHT_BYTES;
+        Ok(is_light && usage.rows + usage.view_rows <= LIGHT_ROWS && self.run(LIGHT_FUEL, LIGHT_FUEL / 2)?)
     }
 
     /// Runs the turn, or the rest of it, however long that takes.
@@ -183,7 +185,8 @@ impl Turn {
         for (_, changes) in &mut work.changes {
             next = next.into_iter().chain(changes.peek()?).min();
         }
-        // What lies behind the tenant's cut is of views that none of its queries reads yet, so one commit does for it all.
+        // What lies behind the tenant's cut is of views that none of its queries reads yet, so one commit does for it
+        // all.
         let next = next.into_iter().chain(work.starts.front().map(|start| start.0)).min();
         let Some(cut) = next.map(|next| next.max(work.cut.min(work.through))) else { return Ok(None) };
 

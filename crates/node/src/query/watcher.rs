@@ -1,7 +1,7 @@
 //! One watch at its evaluator: whether it can be served, and its next piece.
 //!
-//! All that a watch keeps of the diffs is its place in the history, so a live subscriber, one that resumes and one that is
-//! slow are served by the same code, from the same bytes. Only a snapshot or a merged diff is made for the occasion.
+//! All that a watch keeps of the diffs is its place in the history, so a live subscriber, one that resumes and one that
+//! is slow are served by the same code, from the same bytes. Only a snapshot or a merged diff is made for the occasion.
 
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
@@ -108,7 +108,8 @@ impl Watcher {
         Ok(Verdict::Accept(watcher, Some((earliest, Wish::Past(ids, saved)))))
     }
 
-    /// Its wish has come true. A merged diff is sent even if all cancels out: silence would say that nothing had changed.
+    /// Its wish has come true. A merged diff is sent even if all cancels out: silence would say that nothing had
+    /// changed.
     pub(super) fn receive(&mut self, Recalled { cut, parts, .. }: Recalled) {
         let State::Wishing(kind) = self.state else { panic!("rows for a watch that wished for none") };
         let run = |Part { query, sign, rows }: &Part| Run { query: *query, sign: *sign, rows: Changes::clone(rows) };

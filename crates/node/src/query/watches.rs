@@ -1,7 +1,8 @@
 //! All watches of an evaluator, and the links that they share.
 //!
-//! Like a tenant, a watch is looked at only when it is stirred: by a diff, by credit, or by the time for progress. On each
-//! link the tenants take turns, a piece at a time, so neither a huge event nor a crowd of watches delays another tenant.
+//! Like a tenant, a watch is looked at only when it is stirred: by a diff, by credit, or by the time for progress. On
+//! each link the tenants take turns, a piece at a time, so neither a huge event nor a crowd of watches delays another
+//! tenant.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet, VecDeque},
@@ -31,7 +32,8 @@ const STEPS_PER_POLL: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Watches {
-    /// The limit on the snapshots and merged diffs that wait for one tenant's readers. Beyond it, the oldest watches end.
+    /// The limit on the snapshots and merged diffs that wait for one tenant's readers. Beyond it, the oldest watches
+    /// end.
     held_bytes: usize,
     gateways: BTreeMap<u64, Gateway>,
     /// The subscriptions that have not been judged, with the cut of the registry that each waits for.

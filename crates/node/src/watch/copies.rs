@@ -1,8 +1,9 @@
 //! Which copy of an evaluator to watch, judged by the heartbeats of all of them.
 //!
 //! A quiet watch says nothing about its copy: the tenant may be busy with a large change, or held back by a view, and
-//! then it is so at every copy. So a heartbeat tells how far the copy has taken each *stream*, and a copy is left only for
-//! one that is demonstrably better: one that talks while it is silent, or that had cuts which it still lacks a while later.
+//! then it is so at every copy. So a heartbeat tells how far the copy has taken each *stream*, and a copy is left only
+//! for one that is demonstrably better: one that talks while it is silent, or that had cuts which it still lacks a
+//! while later.
 
 use std::time::Duration;
 

@@ -12,8 +12,8 @@
 //!      │ ── Credit, …, Cancel ───────────────▶ │
 //! ```
 //!
-//! The cuts of a watch's events rise strictly, and both copies send the same diffs. So a watch moves to the other copy by
-//! subscribing there after its last whole event; [`Copies`] says when to. Watches end with their link.
+//! The cuts of a watch's events rise strictly, and both copies send the same diffs. So a watch moves to the other copy
+//! by subscribing there after its last whole event; [`Copies`] says when to. Watches end with their link.
 
 mod copies;
 
@@ -55,8 +55,9 @@ pub struct Subscription {
     pub queries: Vec<Position>,
     /// The history to which all cuts here belong.
     pub epoch: Epoch,
-    /// The gateway's latest cut, which includes the registrations. The evaluator judges the subscription only once it has
-    /// read the registry that far, so a query that it then lacks has been deleted, and it knows of acknowledgements.
+    /// The gateway's latest cut, which includes the registrations. The evaluator judges the subscription only once it
+    /// has read the registry that far, so a query that it then lacks has been deleted, and it knows of
+    /// acknowledgements.
     pub known: Cut,
     /// No event is for an earlier cut: the gateway's floor, or for a snapshot whatever later cut its client asked for.
     pub not_before: Cut,
@@ -75,8 +76,8 @@ pub enum Start {
     Snapshot,
     /// The same, and with that the watch is over.
     Answer,
-    /// With the diffs after this cut. If it is older than the history, and is the acknowledged cut of all of the queries,
-    /// those that are too old come merged.
+    /// With the diffs after this cut. If it is older than the history, and is the acknowledged cut of all of the
+    /// queries, those that are too old come merged.
     After(Cut),
 }
 
@@ -149,6 +150,7 @@ pub enum Ending {
     Younger(usize),
     /// What comes next is no longer kept, or belongs to an earlier epoch.
     Gone,
-    /// Its client took so long over an event that the rest was dropped. It may subscribe again after its last whole one.
+    /// Its client took so long over an event that the rest was dropped. It may subscribe again after its last whole
+    /// one.
     Stalled,
 }

@@ -19,7 +19,11 @@ use cutwater_stream::{Cut, Delta, Epoch, Outlet, Position, Stream};
 use crate::listener::{Heard, Listener};
 
 const NETWORK: &str = r#"
-    sources = { a.schema = "pair.dl", b.schema = "pair.dl", c.schema = "pair.dl", d.schema = "pair.dl", e.schema = "pair.dl" }
+    sources.a.schema = "pair.dl"
+    sources.b.schema = "pair.dl"
+    sources.c.schema = "pair.dl"
+    sources.d.schema = "pair.dl"
+    sources.e.schema = "pair.dl"
     views.links = { from = ["a.pair", "b.pair"], tenant_column = "owner" }
     views.tags = { from = ["c.pair"], tenant_column = "owner" }
     views.notes = { from = ["d.pair"], public = true }
