@@ -13,9 +13,9 @@
 
 use std::{
     collections::BTreeSet,
-    fs::{self, DirEntry, File, Permissions},
-    io::{ErrorKind, Write},
-    os::unix::fs::{MetadataExt, PermissionsExt},
+    fs::{self, DirEntry, File},
+    io::{self, ErrorKind, Write},
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
@@ -149,14 +149,15 @@ impl Data {
         self.replace(SECRET, text.as_bytes(), PRIVATE, File::sync_all)
     }
 
-    fn replace(&self, name: &str, bytes: &[u8], mode: u32, sync: fn(&File) -> std::io::Result<()>) -> Result<()> {
-        let path = self.0.join(name);
-        let write = || -> Result<()> {
-            let mut draft = tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(&self.0)?;
-            draft.write_all(bytes)?;
-            sync(draft.as_file())?;
-            draft.persist(&path)?;
-            Ok(sync(&File::open(&self.0)?)?)
+    /// Only the holder of the lock writes, so a draft has a fixed name, and a crash leaves no more than that one.
+    fn replace(&self, name: &str, bytes: &[u8], mode: u32, sync: fn(&File) -> io::Result<()>) -> Result<()> {
+        let (path, draft) = (self.0.join(name), self.0.join(format!(".{name}.draft")));
+        let write = || {
+            let mut file = File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
+            file.write_all(bytes)?;
+            sync(&file)?;
+            fs::rename(&draft, &path)?;
+            sync(&File::open(&self.0)?)
         };
         write().with_context(|| format!("cannot write {}", path.display()))
     }

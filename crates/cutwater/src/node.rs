@@ -91,7 +91,7 @@ impl RunNode {
     pub fn run(self) -> Result<()> {
         let briefing = Briefing::receive()?;
         briefing.settings.logging.start();
-        let _named = tracing::error_span!("node", name = self.name).entered();
+        let _named = tracing::error_span!("node", id = self.name).entered();
         let Err(error) = self.serve(briefing);
         tracing::error!("{error:#}");
         std::process::exit(1)

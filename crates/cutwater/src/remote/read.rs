@@ -70,7 +70,7 @@ pub struct Watch {
     #[arg(long)]
     progress: bool,
     /// Stop after printing this many events
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     count: Option<u64>,
     #[command(flatten)]
     reading: Reading,

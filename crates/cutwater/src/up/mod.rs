@@ -7,7 +7,7 @@ mod preflight;
 mod readiness;
 mod supervisor;
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use cutwater_gateway::Tls;
@@ -41,6 +41,7 @@ pub struct Up {
 
 impl Up {
     pub fn run(self) -> Result<()> {
+        let began = Instant::now();
         self.settings.logging.start();
         let definition = Definition::read(&self.network)?;
         let network = Network::check(&definition)?;
@@ -69,7 +70,7 @@ impl Up {
         let gateways = |nodes: &[&Node]| -> Vec<String> {
             nodes.iter().filter(|node| node.duty == Duty::Gateway).map(|node| url(node, tls)).collect()
         };
-        readiness::announce(here.len(), gateways(&here), gateways(&elsewhere))?;
+        readiness::announce(began, here.len(), gateways(&here), gateways(&elsewhere))?;
         supervisor.run()
     }
 

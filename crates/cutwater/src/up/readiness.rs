@@ -17,8 +17,7 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const SLOW_AFTER: Duration = Duration::from_secs(30);
 
 /// Prints a line that starts with `ready` once this host's gateways are, or, if it has none, once another host's is.
-pub fn announce(nodes: usize, here: Vec<String>, elsewhere: Vec<String>) -> Result<()> {
-    let began = Instant::now();
+pub fn announce(began: Instant, nodes: usize, here: Vec<String>, elsewhere: Vec<String>) -> Result<()> {
     let spinner = ProgressBar::new_spinner().with_style(ProgressStyle::with_template("{spinner} {msg} ({elapsed})")?);
     spinner.set_message("waiting for the logs to elect their leaders");
     // Nothing secret is sent, and the certificate may well be for a name by which only clients know the gateways.
