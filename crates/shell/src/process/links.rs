@@ -10,7 +10,7 @@ use std::{
 };
 
 use foldhash::HashMap;
-use mio::{Events, Interest, Poll, Token};
+use mio::{Events, Poll, Token};
 
 use super::{
     Config,
@@ -59,14 +59,14 @@ impl Links {
         let (host, port) = &config.addresses[config.me.0];
         let mut listener = config.listen.then(|| Listener::bind(host, *port)).transpose()?;
         if let Some(listener) = &mut listener {
-            poll.registry().register(&mut listener.0, LISTENER, Interest::READABLE)?;
+            listener.register(poll.registry(), LISTENER)?;
         }
         let links = Links {
             poll,
             readiness: Events::with_capacity(EVENTS_PER_TURN),
             credentials: Credentials::new(config.me, &config.secret, &config.fingerprint),
+            dialer: Dialer::new(host),
             addresses: config.addresses,
-            dialer: Dialer::default(),
             listener,
             accept_within: None,
             connections: HashMap::default(),

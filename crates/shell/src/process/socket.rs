@@ -1,6 +1,6 @@
-//! Sockets, and how they find out that the machine at the other end has gone.
+//! Sockets: TCP between hosts, and within a host Unix sockets, which spare each message the way through TCP and IP.
 //!
-//! The kernels do that, with keep-alive probes, so a busy or paused process is never mistaken for a dead one. The dialer
+//! The kernels find out when the machine at the other end has gone, with keep-alive probes, so a busy or paused process is never mistaken for a dead one. The dialer
 //! gives up soon, as it is the one that must dial again, and after a partition a new connection is faster than an old
 //! one that has backed off. The listener only needs to tidy up in the end.
 
@@ -8,14 +8,16 @@ use std::{
     collections::BTreeMap,
     io::{self, ErrorKind, Read, Write},
     net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs},
+    os::{linux::net::SocketAddrExt, unix},
     sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant},
 };
 
 use mio::{
+    Interest, Registry, Token,
     event::Source,
-    net::{TcpListener, TcpStream},
+    net::{TcpListener, TcpStream, UnixListener, UnixStream},
 };
 use socket2::{Domain, SockRef, TcpKeepalive, Type};
 
@@ -31,9 +33,13 @@ const LOOKUP_LASTS: Duration = Duration::from_secs(5);
 pub(super) trait Socket: Read + Write + Source + Send {}
 
 impl Socket for TcpStream {}
+impl Socket for UnixStream {}
 
 /// Where other nodes reach this one.
-pub(super) struct Listener(pub(super) TcpListener);
+pub(super) struct Listener {
+    remote: TcpListener,
+    local: UnixListener,
+}
 
 impl Listener {
     pub(super) fn bind(host: &str, port: u16) -> io::Result<Listener> {
@@ -42,11 +48,23 @@ impl Listener {
         socket.set_reuse_address(true)?;
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
-        Ok(Listener(TcpListener::from_std(socket.into())))
+        Ok(Listener {
+            remote: TcpListener::from_std(socket.into()),
+            local: UnixListener::bind_addr(&local_address(host, port)?)?,
+        })
+    }
+
+    pub(super) fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.remote, token, Interest::READABLE)?;
+        registry.register(&mut self.local, token, Interest::READABLE)
     }
 
     pub(super) fn accept(&self) -> io::Result<Box<dyn Socket>> {
-        let (stream, _) = self.0.accept()?;
+        match self.local.accept() {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            accepted => return Ok(Box::new(accepted?.0)),
+        }
+        let (stream, _) = self.remote.accept()?;
         tune(&stream, LISTENER_PROBES_EVERY)?;
         Ok(Box::new(stream))
     }
@@ -57,9 +75,14 @@ pub fn listening_address(host: &str) -> IpAddr {
     host.parse().unwrap_or(if host == "localhost" { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED }.into())
 }
 
+/// An abstract name, which like a port belongs to the network namespace and goes with its process.
+fn local_address(host: &str, port: u16) -> io::Result<unix::net::SocketAddr> {
+    unix::net::SocketAddr::from_abstract_name(format!("cutwater {:08x} {port}", crc32c::crc32c(host.as_bytes())))
+}
+
 /// Opens connections, without ever waiting for a name to be looked up.
-#[derive(Default)]
 pub(super) struct Dialer {
+    own_host: String,
     lookups: BTreeMap<String, Lookup>,
 }
 
@@ -69,7 +92,14 @@ struct Lookup {
 }
 
 impl Dialer {
+    pub(super) fn new(own_host: &str) -> Self {
+        Dialer { own_host: own_host.to_owned(), lookups: BTreeMap::new() }
+    }
+
     pub(super) fn dial(&mut self, host: &str, port: u16) -> io::Result<Box<dyn Socket>> {
+        if host == self.own_host {
+            return Ok(Box::new(UnixStream::connect_addr(&local_address(host, port)?)?));
+        }
         let address = host.parse().ok().or_else(|| self.look_up(host)).ok_or(ErrorKind::HostUnreachable)?;
         let stream = TcpStream::connect(SocketAddr::new(address, port))?;
         tune(&stream, DIALER_PROBES_EVERY)?;
