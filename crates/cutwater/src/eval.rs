@@ -1,6 +1,7 @@
 //! `cutwater eval`: runs one program over files, as `souffle` does, on the evaluator that a cluster's programs use.
 //!
 //! A file has a row on each line and a tab between columns. The one row of a relation without columns is `()`.
+//! The parameters of `.input` and `.output` may name another file or delimiter, or ask for a line of headers.
 
 use std::{
     fs,
@@ -9,8 +10,12 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use cutwater_datalog::{Diagnostic, Diagnostics, File, plan::Relation};
-use cutwater_engine::Engine;
+use cutwater_datalog::{
+    Diagnostic, Diagnostics, File, Plan,
+    plan::{Relation, RelationId},
+    transfer::{Direction, Transfer},
+};
+use cutwater_engine::{Engine, Transaction};
 use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Type, Value};
 
 use crate::counted;
@@ -39,30 +44,56 @@ pub struct Eval {
 impl Eval {
     pub fn run(self) -> Result<()> {
         let rules = self.rules.iter().map(|path| read(path)).collect::<Result<Vec<_>>>()?;
-        let plan = cutwater_datalog::compile(&rules)?;
-        let (mut facts, mut errors) = (Vec::new(), Vec::new());
-        for (id, input) in plan.inputs() {
-            match parse_facts(&read(&self.fact_dir.join(format!("{}.facts", input.name)))?, input) {
-                Ok(rows) => facts.push((id, rows)),
-                Err(bad) => errors.extend(bad),
-            }
-        }
-        if !errors.is_empty() {
-            return Err(Diagnostics(errors).into());
-        }
+        let (plan, transfers) = cutwater_datalog::compile_standalone(&rules)?;
+        let (inputs, outputs): (Vec<_>, Vec<_>) = transfers.iter().partition(|it| it.direction == Direction::Input);
+        let facts = self.read_facts(&plan, &inputs)?;
         fs::create_dir_all(&self.output_dir).with_context(|| format!("cannot make {}", self.output_dir.display()))?;
 
         // A file may repeat a row.
         let overlapping: Vec<_> = plan.inputs().map(|(id, _)| id).collect();
         let derived = self.engine.start(&plan, &overlapping).step(vec![facts]).concat();
-        for (id, output) in plan.outputs() {
+        for transfer in outputs {
+            let (id, output) = named(plan.outputs(), transfer);
             let rows = derived.iter().filter(|(relation, _)| *relation == id).flat_map(|(_, rows)| rows.iter());
-            let path = self.output_dir.join(format!("{}.csv", output.name));
-            write_rows(&path, rows.map(|(_, row)| row).collect())
-                .with_context(|| format!("cannot write {}", path.display()))?;
+            let rows = rows.map(|(_, row)| row);
+            match &transfer.file {
+                _ if transfer.direction == Direction::Size => {
+                    writeln!(io::stdout(), "{}\t{}", output.name, rows.count())?
+                }
+                None => write_rows(io::stdout().lock(), rows.collect(), output, transfer)?,
+                Some(file) => {
+                    let path = self.output_dir.join(file);
+                    let written =
+                        fs::File::create(&path).and_then(|to| write_rows(to, rows.collect(), output, transfer));
+                    written.with_context(|| format!("cannot write {}", path.display()))?;
+                }
+            }
         }
         Ok(())
     }
+
+    fn read_facts(&self, plan: &Plan, transfers: &[&Transfer]) -> Result<Transaction> {
+        let (mut facts, mut errors) = (Vec::new(), Vec::new());
+        for transfer in transfers {
+            let (id, input) = named(plan.inputs(), transfer);
+            let file = match &transfer.file {
+                Some(file) => read(&self.fact_dir.join(file))?,
+                None => File::new("stdin", io::read_to_string(io::stdin()).context("cannot read standard input")?),
+            };
+            match parse_facts(&file, input, transfer) {
+                Ok(rows) => facts.push((id, rows)),
+                Err(bad) => errors.extend(bad),
+            }
+        }
+        if errors.is_empty() { Ok(facts) } else { Err(Diagnostics(errors).into()) }
+    }
+}
+
+fn named<'p>(
+    mut relations: impl Iterator<Item = (RelationId, &'p Relation)>,
+    transfer: &Transfer,
+) -> (RelationId, &'p Relation) {
+    relations.find(|(_, relation)| relation.name == transfer.relation).expect("a relation for each directive")
 }
 
 fn read(path: &Path) -> Result<File> {
@@ -75,17 +106,19 @@ fn read(path: &Path) -> Result<File> {
     })
 }
 
-fn parse_facts(file: &File, relation: &Relation) -> Result<Changes, Vec<Diagnostic>> {
+fn parse_facts(file: &File, relation: &Relation, transfer: &Transfer) -> Result<Changes, Vec<Diagnostic>> {
     let (mut rows, mut errors) = (ChangesBuilder::default(), Vec::new());
     // A blank line is a row only where it can be one: the empty symbol.
     let blank_is_a_row = matches!(&relation.columns[..], [only] if only.kind == Type::Symbol);
-    for line in file.text.lines().filter(|line| blank_is_a_row || !line.is_empty()) {
-        match parse_line(line, relation) {
+    for line in file.text.lines().skip(transfer.headers.into()).filter(|line| blank_is_a_row || !line.is_empty()) {
+        match parse_line(line, relation, &transfer.delimiter) {
             Ok(values) => rows.push_values(Sign::Insert, values),
             Err((part, message)) => {
                 let start = part.as_ptr().addr() - file.text.as_ptr().addr();
                 let columns: Vec<_> = relation.columns.iter().map(|c| format!("{}: {}", c.name, c.kind)).collect();
-                let help = format!("a line is one row of {}({}), with tabs between", relation.name, columns.join(", "));
+                let between = if transfer.delimiter == "\t" { "tabs" } else { "the delimiter" };
+                let help =
+                    format!("a line is one row of {}({}), with {between} between", relation.name, columns.join(", "));
                 errors.push(Diagnostic::new(file, start..start + part.len(), message).with_help(help));
             }
         }
@@ -97,8 +130,8 @@ fn parse_facts(file: &File, relation: &Relation) -> Result<Changes, Vec<Diagnost
 }
 
 /// The values of a line, or the part of it that is wrong, and why.
-fn parse_line<'a>(line: &'a str, relation: &Relation) -> Result<Vec<Value<'a>>, (&'a str, String)> {
-    let (wanted, found) = (relation.columns.len(), line.split('\t').count());
+fn parse_line<'a>(line: &'a str, relation: &Relation, delimiter: &str) -> Result<Vec<Value<'a>>, (&'a str, String)> {
+    let (wanted, found) = (relation.columns.len(), line.split(delimiter).count());
     if found != wanted && !(wanted == 0 && line == EMPTY_ROW) {
         return Err((line, format!("expected {}, found {found}", counted(wanted, "column"))));
     }
@@ -108,17 +141,21 @@ fn parse_line<'a>(line: &'a str, relation: &Relation) -> Result<Vec<Value<'a>>, 
             cell.trim().parse().map(Value::Number).map_err(|_| (cell, "not a number of 64 bits".to_owned()))
         }
     };
-    line.split('\t').zip(relation.columns.iter().map(|column| column.kind)).map(value).collect()
+    line.split(delimiter).zip(relation.columns.iter().map(|column| column.kind)).map(value).collect()
 }
 
 /// Sorted by value, so that two runs can be compared.
-fn write_rows(path: &Path, mut rows: Vec<Row>) -> io::Result<()> {
+fn write_rows(to: impl Write, mut rows: Vec<Row>, relation: &Relation, transfer: &Transfer) -> io::Result<()> {
     rows.sort_unstable_by(|a, b| a.values().cmp(b.values()));
-    let mut out = BufWriter::new(fs::File::create(path)?);
+    let mut out = BufWriter::new(to);
+    let delimiter = &transfer.delimiter;
+    if transfer.headers {
+        writeln!(out, "{}", Vec::from_iter(relation.columns.iter().map(|column| &*column.name)).join(delimiter))?;
+    }
     for row in rows {
         let mut values = row.values();
         write!(out, "{}", values.next().unwrap_or(EMPTY_ROW.into()))?;
-        values.try_for_each(|value| write!(out, "\t{value}"))?;
+        values.try_for_each(|value| write!(out, "{delimiter}{value}"))?;
         writeln!(out)?;
     }
     out.flush()

@@ -20,7 +20,8 @@ pub type Rows = BTreeSet<Vec<Constant>>;
 /// Relations by name.
 pub type Database = BTreeMap<String, Rows>;
 
-type Bindings = BTreeMap<Variable, Constant>;
+/// The value of each variable of a clause, if it has one yet.
+type Bindings = Vec<Option<Constant>>;
 
 /// A checked program.
 #[derive(Debug)]
@@ -41,7 +42,7 @@ impl Reference {
             let mut grew = true;
             while std::mem::take(&mut grew) {
                 for clause in clauses.iter().filter(|clause| stratum.contains(&clause.head.relation)) {
-                    for bindings in world.solve(&clause.body, &Bindings::new()) {
+                    for bindings in world.solve(&clause.body, &vec![None; clause.variables.len()]) {
                         let row = values(clause.head.arguments.iter().flatten(), &bindings);
                         grew |= row.is_some_and(|row| world.rows[clause.head.relation.0].insert(row));
                     }
@@ -78,7 +79,7 @@ struct Attempt<'c> {
 
 impl<'c> Attempt<'c> {
     fn bind(mut self, variable: Variable, value: Constant) -> Option<Self> {
-        (*self.bindings.entry(variable).or_insert_with(|| value.clone()) == value).then_some(self)
+        (*self.bindings[variable.0].get_or_insert_with(|| value.clone()) == value).then_some(self)
     }
 
     fn equate(mut self, expression: &'c Expression, value: Constant) -> Option<Self> {
@@ -166,7 +167,10 @@ impl World {
             return vec![attempt];
         }
         let witnessed = |way: &Bindings| {
-            aggregate.witnesses.iter().try_fold(attempt.clone(), |it, (own, outer)| it.bind(*outer, way[own].clone()))
+            aggregate
+                .witnesses
+                .iter()
+                .try_fold(attempt.clone(), |it, (own, outer)| it.bind(*outer, way[own.0].clone()?))
         };
         ways.iter()
             .filter(|(target, _)| Some(target) == result.as_ref())
@@ -183,17 +187,17 @@ fn is_ready(literal: &Literal, bindings: &Bindings) -> bool {
         Literal::Test(Test::Equal, sides) => sides.iter().any(known),
         Literal::Test(_, sides) => sides.iter().all(known),
         Literal::Range(_, arguments) => arguments.iter().all(known),
-        Literal::Aggregate(aggregate) => aggregate.group.iter().all(|variable| bindings.contains_key(variable)),
+        Literal::Aggregate(aggregate) => aggregate.group.iter().all(|variable| bindings[variable.0].is_some()),
     }
 }
 
 fn is_known(expression: &Expression, bindings: &Bindings) -> bool {
-    expression.all_variables(|variable| bindings.contains_key(&variable))
+    expression.all_variables(|variable| bindings[variable.0].is_some())
 }
 
 fn value(expression: &Expression, bindings: &Bindings) -> Option<Constant> {
     match &expression.form {
-        Form::Variable(variable) => Some(bindings[variable].clone()),
+        Form::Variable(variable) => bindings[variable.0].clone(),
         Form::Constant(constant) => Some(constant.clone()),
         Form::Apply(functor, arguments) => {
             let arguments = values(arguments, bindings)?;

@@ -26,6 +26,16 @@ fn eval_reads_facts_and_names_each_bad_line() {
 }
 
 #[test]
+fn eval_obeys_the_parameters_of_inputs_and_outputs() {
+    let cluster = Cluster::prepare();
+    let text = r#".decl e(a: symbol, n: number) .input e(filename="e.txt", delimiter=",", headers=true)
+                  .output e(IO=stdout, delimiter=" | ", headers=true) .printsize e"#;
+    fs::write(cluster.path("copy.dl"), text).unwrap();
+    fs::write(cluster.path("e.txt"), "name,size\nx,1\ny,2\n").unwrap();
+    assert_eq!(printed(&mut cluster.command(&["eval", "copy.dl"])), "a | n\nx | 1\ny | 2\ne\t2\n");
+}
+
+#[test]
 fn a_tenant_gets_from_a_write_to_a_diff_by_commands_alone() {
     let cluster = Cluster::start();
     let run = |arguments: &[&str]| printed(cluster.command(arguments).env("CUTWATER_TENANT", "acme"));
