@@ -22,6 +22,9 @@ Soufflé's `evaluation`, `example`, `semantic` and `syntactic` folders hold 565 
 rows, 168 were refused by name for what the language leaves out, and 92 that Soufflé refuses were refused. The rest showed:
 - `to_number` reads `0x` and `0b`. It was wrongly taken to be decimal only.
 - An aggregate may need a variable of its recursion: see [the entry on aggregates](aggregates-over-one-relation.md).
+- `a(x) :- b(x), c(y), d(y)` was planned as a cross product. A part of a body that has no bearing on the head is now a
+  relation without columns.
+- The file of an input that no output needs may be missing.
 - 19 that Soufflé refuses were not refused by the compiler, mostly for mistakes among subtypes, in hints or in facts files.
 - One needs the magic-set transformation to finish, and one expects numbers of 32 bits.
 

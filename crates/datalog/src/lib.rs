@@ -27,16 +27,20 @@ pub use plan::Plan;
 
 use check::Role;
 use problem::Report;
-use transfer::Transfer;
+use transfer::{Direction, Transfer};
 
 /// Compiles a program, whose files are read as one.
 pub fn compile(files: &[File]) -> Result<Plan, Diagnostics> {
     compile_as(Role::Program, files).map(|(plan, _)| plan)
 }
 
-/// Compiles a program that runs alone, as under Soufflé, and says which files it reads and writes.
+/// Compiles a program that runs alone, as under Soufflé, and says which files it reads and writes. An input that no
+/// output needs is not read.
 pub fn compile_standalone(files: &[File]) -> Result<(Plan, Vec<Transfer>), Diagnostics> {
-    compile_as(Role::Standalone, files)
+    let (plan, mut transfers) = compile_as(Role::Standalone, files)?;
+    let is_read = |transfer: &Transfer| plan.inputs().any(|(_, input)| input.name == transfer.relation);
+    transfers.retain(|transfer| transfer.direction != Direction::Input || is_read(transfer));
+    Ok((plan, transfers))
 }
 
 /// Compiles a query. Its inputs are the views that it uses, and it has one output.

@@ -82,7 +82,7 @@ fn the_reference_gives_rows_that_were_worked_out_by_hand() {
 
 #[test]
 fn a_standalone_program_says_which_files_it_uses() {
-    let text = r#".input edge(IO=file, filename="e.csv", delimiter=",", headers=true) .input node()
+    let text = r#".input edge(IO=file, filename="e.csv", delimiter=",", headers=true) .input node, name()
                   .output edge .output node(IO=stdout) .printsize cost"#;
     let (plan, transfers) = compile_standalone(&[prelude(""), File::new("rules.dl", text)]).unwrap();
     let described =

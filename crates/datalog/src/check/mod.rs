@@ -26,7 +26,7 @@ use crate::{
 #[derive(Clone, Copy)]
 pub(crate) enum Role<'v> {
     Program,
-    /// A program whose `.printsize` relations are outputs too.
+    /// A program outside a network. Its `.printsize` relations are outputs too.
     Standalone,
     /// With the columns of each view.
     Query(&'v dyn Fn(&str) -> Option<Vec<Column>>),

@@ -9,8 +9,9 @@ use crate::{
 
 pub(super) fn assemble(mut relations: Vec<Relation>, mut rules: Vec<Rule>, role: Role<'_>) -> Plan {
     separate_inputs(&mut relations, &mut rules);
-    // A program's inputs are wired by the network file, so they stay even if they are not read.
-    drop_unneeded(&mut relations, &mut rules, |relation| relation.output || relation.input && !role.is_query());
+    // In a network, a program's inputs are wired by name, so they stay even if they are not read.
+    let keeps_inputs = matches!(role, Role::Program);
+    drop_unneeded(&mut relations, &mut rules, |relation| relation.output || relation.input && keeps_inputs);
 
     let order = Strata::new(relations.len(), &reads(&rules));
     let empty = |members: &Vec<_>| Stratum { relations: members.clone(), rules: Vec::new(), recursive: false };

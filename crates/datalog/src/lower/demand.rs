@@ -6,12 +6,10 @@
 //!
 //! A demand may hold too much, but never too little.
 
-use petgraph::unionfind::UnionFind;
-
 use super::{Lowering, variables};
 use crate::{
     check::Aggregate,
-    plan::{Atom, Literal, Term, Variable},
+    plan::{Atom, Literal, Term},
     problem::Problem,
 };
 
@@ -46,20 +44,4 @@ impl Lowering<'_> {
     pub(super) fn is_recursive(&self, literal: &Literal) -> bool {
         variables::atom(literal).is_some_and(|atom| self.strata.together(self.head, atom.relation))
     }
-}
-
-/// The literals that a chain of shared variables links to the wanted ones. The others would only multiply rows.
-pub(super) fn connected(mut body: Vec<Literal>, wanted: &[Variable], count: usize) -> Vec<Literal> {
-    let first_variable = |literal: &Literal| {
-        let mut first = None;
-        variables::visit(literal, &mut |variable| first = first.or(Some(variable.0)));
-        first
-    };
-    let mut linked = UnionFind::<usize>::new(count + 1);
-    wanted.iter().for_each(|variable| _ = linked.union(variable.0, count));
-    for (literal, first) in body.iter().filter_map(|literal| Some((literal, first_variable(literal)?))) {
-        variables::visit(literal, &mut |variable| _ = linked.union(variable.0, first));
-    }
-    body.retain(|literal| first_variable(literal).is_some_and(|first| linked.equiv(first, count)));
-    body
 }

@@ -8,7 +8,10 @@
 //!
 //! A loosened rule might run for ever where the rule itself stops. Unless it plainly does stop, the text is refused.
 
-use super::{Lowering, demand::connected, expression, variables};
+use super::{
+    Lowering, expression,
+    variables::{self, Part},
+};
 use crate::{
     check::{self, Clause},
     plan::{Atom, Constant, Expression, Functor, Literal, RelationId, Rule, Term, Test, Variable},
@@ -58,7 +61,9 @@ impl Lowering<'_> {
         if !wanted.iter().all(|variable| ordered.bound[variable.0]) {
             return Err(unbounded(needed_by));
         }
-        Ok(connected(ordered.body, wanted, self.types.len()))
+        // What is not linked to the wanted variables would only multiply rows.
+        let parts = variables::parts_of(&ordered.body, wanted, self.types.len());
+        Ok(ordered.body.into_iter().zip(parts).filter(|(_, part)| *part == Some(Part::Wanted)).map(|it| it.0).collect())
     }
 
     fn domain(&mut self, of: (RelationId, usize), like: Variable, needed_by: Span) -> Result<RelationId, Problem> {

@@ -8,8 +8,8 @@ mod aggregates;
 mod assembly;
 mod demand;
 mod domains;
-mod keys;
 mod order;
+mod products;
 mod simplify;
 mod variables;
 
@@ -161,6 +161,7 @@ impl Lowering<'_> {
         }
         simplify::unify(&mut head, &mut body, self.types.len());
         simplify::drop_unused(&head, &mut body, self.types.len());
+        self.detach_conditions(&head, &mut body)?;
         let mut ordered = self.order(body)?;
         while self.join_on_computed_key(&mut ordered.body)? {
             simplify::drop_unused(&head, &mut ordered.body, self.types.len());

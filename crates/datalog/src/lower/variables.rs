@@ -1,9 +1,11 @@
 //! Walks over the variables of flat literals.
 
+use petgraph::unionfind::UnionFind;
+
 use crate::plan::{Atom, Expression, Literal, Range, Term, Variable};
 
 /// The literal's atom, its expressions, and the variable that it computes, as far as it has them.
-fn parts(literal: &Literal) -> (Option<&Atom>, [Option<&Expression>; 3], Option<Variable>) {
+fn pieces(literal: &Literal) -> (Option<&Atom>, [Option<&Expression>; 3], Option<Variable>) {
     match literal {
         Literal::Present(atom) | Literal::Absent(atom) => (Some(atom), [None; 3], None),
         Literal::Test(_, a, b) => (None, [Some(a), Some(b), None], None),
@@ -17,12 +19,12 @@ fn parts(literal: &Literal) -> (Option<&Atom>, [Option<&Expression>; 3], Option<
 
 /// The atom that the literal reads.
 pub(super) fn atom(literal: &Literal) -> Option<&Atom> {
-    parts(literal).0
+    pieces(literal).0
 }
 
 /// The variable that the literal computes.
 pub(super) fn result(literal: &Literal) -> Option<Variable> {
-    parts(literal).2
+    pieces(literal).2
 }
 
 /// How many terms and operators the literal has.
@@ -30,7 +32,7 @@ pub(super) fn size(literal: &Literal) -> usize {
     fn nodes(expression: &Expression) -> usize {
         1 + if let Expression::Apply(_, arguments) = expression { arguments.iter().map(nodes).sum() } else { 0 }
     }
-    let (atom, expressions, _) = parts(literal);
+    let (atom, expressions, _) = pieces(literal);
     1 + atom.map_or(0, |atom| atom.terms.len()) + expressions.into_iter().flatten().map(nodes).sum::<usize>()
 }
 
@@ -55,7 +57,7 @@ pub(super) fn visit_expression(expression: &Expression, visit: &mut impl FnMut(V
 
 /// Visits every mention of a variable but the literal's result.
 pub(super) fn visit_operands(literal: &Literal, visit: &mut impl FnMut(Variable)) {
-    let (atom, expressions, _) = parts(literal);
+    let (atom, expressions, _) = pieces(literal);
     atom.into_iter().flat_map(of_atom).for_each(&mut *visit);
     expressions.into_iter().flatten().for_each(|expression| visit_expression(expression, visit));
 }
@@ -71,6 +73,28 @@ pub(super) fn mentions(body: &[Literal], count: usize) -> Vec<u32> {
     let mut mentions = vec![0; count];
     body.iter().for_each(|literal| visit(literal, &mut |variable| mentions[variable.0] += 1));
     mentions
+}
+
+/// Literals that chains of shared variables link.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Part {
+    /// Linked to the wanted variables.
+    Wanted,
+    Other(usize),
+}
+
+/// The part that each literal is in, if it has a variable.
+pub(super) fn parts_of(body: &[Literal], wanted: &[Variable], count: usize) -> Vec<Option<Part>> {
+    let mut linked = UnionFind::<usize>::new(count + 1);
+    wanted.iter().for_each(|variable| _ = linked.union(variable.0, count));
+    let link = |literal| {
+        let mut first = None;
+        visit(literal, &mut |variable| _ = linked.union(variable.0, *first.get_or_insert(variable.0)));
+        first
+    };
+    let firsts: Vec<_> = body.iter().map(link).collect();
+    let part = |first| if linked.equiv(first, count) { Part::Wanted } else { Part::Other(linked.find(first)) };
+    firsts.into_iter().map(|first| first.map(part)).collect()
 }
 
 pub(super) fn substitute_atom(atom: &mut Atom, replacement: &mut impl FnMut(Variable) -> Term) {

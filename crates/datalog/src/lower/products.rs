@@ -1,15 +1,21 @@
-//! Joins on computed keys.
+//! Cross products that no order avoids, but a further relation does.
 //!
-//! In `a(x), b(y), x / 256 = y / 256`, no order avoids pairing every `a` with every `b`, as only columns can be indexed.
+//! In `r(x) :- a(x), b(y), c(y)`, all that matters of `b` and `c` is whether they meet. That becomes a relation without
+//! columns.
+//!
+//! In `a(x), b(y), x / 256 = y / 256`, there is a join, but only columns can be indexed.
 //! So `b` is copied into a relation that has `y / 256` as a further column, and the rule joins with that.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_rows::Type;
 
-use super::{Lowering, variables};
+use super::{
+    Lowering,
+    variables::{self, Part},
+};
 use crate::{
-    plan::{Constant, Expression, Literal, Test},
+    plan::{Atom, Constant, Expression, Literal, Test},
     problem::Problem,
 };
 
@@ -24,6 +30,30 @@ struct Product {
 }
 
 impl Lowering<'_> {
+    /// Replaces each part of a body that shares no variable with the rest, or with the head, by whether it holds.
+    pub(super) fn detach_conditions(&mut self, head: &Atom, body: &mut Vec<Literal>) -> Result<(), Problem> {
+        if body.len() < 3 {
+            return Ok(());
+        }
+        let parts = variables::parts_of(body, &Vec::from_iter(variables::of_atom(head)), self.types.len());
+        if parts.iter().flatten().min() == parts.iter().flatten().max() {
+            return Ok(());
+        }
+        let mut detached = BTreeMap::<_, Vec<_>>::new();
+        for (literal, part) in std::mem::take(body).into_iter().zip(parts) {
+            match part {
+                None | Some(Part::Wanted) => body.push(literal),
+                Some(Part::Other(part)) => detached.entry(part).or_default().push(literal),
+            }
+        }
+        for part in detached.into_values() {
+            let holds = self.add_relation("holds", &[]);
+            self.emit(holds.clone(), part)?;
+            body.push(Literal::Present(holds));
+        }
+        Ok(())
+    }
+
     /// Turns one cross product of an ordered body into a join, if it can. The body must then be ordered again.
     pub(super) fn join_on_computed_key(&mut self, body: &mut Vec<Literal>) -> Result<bool, Problem> {
         let Some(Product { atom, equation, known, key }) = product(body) else { return Ok(false) };
