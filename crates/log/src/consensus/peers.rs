@@ -158,3 +158,53 @@ impl Peer {
 fn say_hello(io: &mut dyn Io, link: Link) {
     io.send_bytes(link, b"hello");
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use cutwater_network::Node;
+    use cutwater_shell::{Role, simulated::World};
+
+    use super::*;
+
+    /// Keeps the notes that it hears. It never dials, so that the test can.
+    struct Server(Peers, Vec<Note>);
+
+    impl Role for Server {
+        fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Stop> {
+            if !link.dialed
+                && let Heard::Notes(notes) = self.0.handle(io, link, event)?
+            {
+                self.1.extend(notes);
+            }
+            Ok(())
+        }
+
+        fn poll(&mut self, _: &mut dyn Io) -> Result<Moment, Stop> {
+            Ok(Moment::NEVER)
+        }
+    }
+
+    #[test]
+    fn nothing_is_heard_of_an_earlier_life_once_a_later_one_has_said_hello() {
+        let mut world = World::new(1);
+        let [caller, callee] = [0, 1].map(|me| {
+            let node = Node { name: String::new(), host: String::new(), port: 0, duty: Duty::Log { logs: Vec::new() } };
+            let layout = Layout { nodes: vec![node; 2], shards: 0 };
+            world.add("log", move |_| Ok(Server(Peers::new(&layout, NodeId(me)), Vec::new())))
+        });
+        let [earlier, later] = [(); 2].map(|()| {
+            let link = world.with(caller, |_: &mut Server, io| io.connect(callee, Service::Replication));
+            world.with(caller, |_: &mut Server, io| say_hello(io, link));
+            world.run_for(Duration::from_secs(1));
+            link
+        });
+        world.with(caller, |_: &mut Server, io| {
+            io.send(earlier, &Note::Log(Producer::Cuts, Talk::Ask));
+            io.send(later, &Note::Log(Producer::Registry, Talk::Ask));
+        });
+        world.run_for(Duration::from_secs(1));
+        assert!(matches!(world.role::<Server>(callee).1[..], [Note::Log(Producer::Registry, _)]));
+    }
+}

@@ -111,3 +111,50 @@ impl Strain {
         Strain { cut, lag, growing, overwhelmed: self.overwhelmed || growing > GROWING_REPORTS && lag >= LAG_LIMIT }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cutwater_network::{Node, ProgramId};
+
+    use super::*;
+    use crate::Progress;
+
+    const EPOCH: Epoch = Epoch { began: 1, nonce: 1 };
+
+    fn two_copies() -> Health {
+        let duty = |copy| Duty::Program { program: ProgramId(0), copy };
+        let node = |copy| Node { name: String::new(), host: String::new(), port: 0, duty: duty(copy) };
+        Health::new(&Layout { nodes: vec![node(0), node(1)], shards: 0 })
+    }
+
+    fn at(cut: u64) -> Report {
+        Report { progress: Some(Progress { epoch: EPOCH, cut: Cut(cut), needs: Cut(cut) }), ..Report::default() }
+    }
+
+    #[test]
+    fn a_copy_that_is_rebuilding_holds_the_floor_for_as_long_as_it_lives() {
+        let (mut health, now) = (two_copies(), Moment::START);
+        health.hear(now, NodeId(0), at(100), Duration::ZERO);
+        for rebuilding in [Report::default(), at(49)] {
+            health.hear(now, NodeId(1), rebuilding, Duration::ZERO);
+            assert_eq!(health.reached(now, EPOCH, Cut(200)), Some(Cut(100)));
+            assert!(!health.allows(now, EPOCH, Cut(50)));
+        }
+        health.hear(now + FRESH, NodeId(0), at(100), Duration::ZERO);
+        assert!(health.allows(now + FRESH, EPOCH, Cut(50)));
+    }
+
+    #[test]
+    fn one_overwhelmed_copy_refuses_no_write_while_the_other_keeps_up() {
+        let (mut health, mut now) = (two_copies(), Moment::START);
+        for second in 1..20 {
+            now = now + Duration::from_secs(1);
+            health.hear(now, NodeId(0), at(second), Duration::from_secs(second));
+            if second < 10 {
+                health.hear(now, NodeId(1), at(2 * second), Duration::ZERO);
+                assert!(!health.is_lagging(now));
+            }
+        }
+        assert!(health.is_lagging(now));
+    }
+}

@@ -102,3 +102,22 @@ pub(crate) fn head_of(row: Row<'_>) -> (usize, Head) {
 fn note<const N: usize>(effects: &mut Effects, relation: usize, sign: Sign, numbers: [u64; N]) {
     effects.push(relation, sign, Row::from_bytes(&Row::encode(numbers.map(|number| Value::Number(number as i64)))));
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cut_is_the_maximum_of_what_was_observed_and_the_cut_before() {
+        let head = |index| Head { end: End { term: 1, index }, position: Position(index) };
+        let mut cuts = Cuts::new(2);
+        for entry in [
+            CutEntry { begins: Some(7), time: 10, ..CutEntry::default() },
+            CutEntry { time: 30, heads: vec![(0, head(5)), (1, head(5))], floor: Cut(1), ..CutEntry::default() },
+            CutEntry { time: 20, heads: vec![(0, head(4)), (1, head(6))], ..CutEntry::default() },
+        ] {
+            cuts.apply(entry, End::default(), &mut Effects::default());
+        }
+        assert_eq!((cuts.cut, cuts.time, cuts.heads, cuts.floor), (Cut(2), 30, vec![head(5), head(6)], Cut(1)));
+    }
+}

@@ -96,3 +96,26 @@ fn digest(transaction: &Transaction) -> u64 {
     };
     changes(transaction).map(hash).fold(0, u64::wrapping_add)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::Stamp;
+
+    #[test]
+    fn a_producer_is_forgotten_only_below_the_floor_and_after_many_others() {
+        let many = 2 * PRODUCERS_KEPT as u64;
+        for (floor, oldest_kept) in [(0, 1), (10, 11), (many, many - PRODUCERS_KEPT as u64 + 1)] {
+            let (mut source, mut position) = (Source::default(), Position(0));
+            let mut write = |producer: u64| {
+                let stamp = Some(Stamp { producer: producer.to_string(), seq: 1 });
+                let entry =
+                    SourceEntry { transaction: Transaction { stamp, ..Default::default() }, floor: Position(floor) };
+                source.apply(entry, &mut position, &mut Effects::default())
+            };
+            (1..=many).for_each(|producer| drop(write(producer)));
+            assert_eq!(write(oldest_kept), Reply::Written(Position(oldest_kept)));
+            assert_eq!(write(1), Reply::Written(Position(if floor == 0 { 1 } else { many + 1 })));
+        }
+    }
+}

@@ -185,3 +185,33 @@ fn note_term(terms: &mut Vec<End>, entry: End) {
         terms.push(entry);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cutwater_shell::simulated::SimulatedDisk;
+
+    use super::*;
+
+    /// The terms of the log that these records leave. Each is the term and index before it, and its entries' terms.
+    fn replayed(records: &[((u64, u64), &[u64])]) -> Vec<u64> {
+        let folder = Folder { disk: Arc::new(SimulatedDisk::new(0)), log: "log".to_owned() };
+        let mut store = Store::recover(folder, None).unwrap();
+        for &((term, index), terms) in records {
+            let entries = terms.iter().map(|&term| Entry { term, data: Default::default() }).collect();
+            store.replay(Vote::default(), Run { after: End { term, index }, entries });
+        }
+        (1..=store.end().index).map(|index| store.at(index).unwrap().term).collect()
+    }
+
+    #[test]
+    fn a_record_replaces_only_entries_that_conflict_with_it() {
+        assert_eq!(replayed(&[((0, 0), &[1, 1, 1]), ((0, 0), &[1])]), [1, 1, 1]);
+        assert_eq!(replayed(&[((0, 0), &[1, 1, 1]), ((0, 0), &[1, 2])]), [1, 2]);
+    }
+
+    #[test]
+    fn a_record_after_one_that_was_lost_is_not_joined_to_what_that_had_replaced() {
+        assert_eq!(replayed(&[((0, 0), &[1, 1]), ((2, 2), &[2])]), [1, 1]);
+        assert_eq!(replayed(&[((0, 0), &[1]), ((1, 2), &[1])]), [1]);
+    }
+}

@@ -43,7 +43,7 @@ fn a_leader_forgets_what_a_follower_had_matched_before_its_disk_went_back() {
 }
 
 #[test]
-fn a_late_acknowledgement_from_an_earlier_life_is_not_heard() {
+fn a_follower_returns_empty_while_its_acknowledgements_are_still_under_way() {
     for seed in 0..20 {
         let mut cluster = Cluster::of(seed, 3, 1, Default::default());
         let [leader, follower, _] = cluster.leader_first(LOG);
