@@ -5,6 +5,7 @@
 //!
 //! Every error is a problem document, and a request's token is judged before anything else in it.
 
+mod console;
 mod courier;
 mod document;
 mod extract;
@@ -123,13 +124,14 @@ fn api() -> OpenApiRouter<Arc<Desk>> {
         .routes(routes!(document::read_openapi))
 }
 
-/// All that is served. What is no part of the API, such as static pages, is merged in after the metrics' layer.
+/// All that is served. The console is no part of the API, so it is merged in after the metrics' layer.
 fn router(desk: Desk) -> Router {
     let unknown_path = async || Problem::from(Code::UnknownPath.because("nothing is here; /openapi.json says what is"));
     let wrong_method = async |method: Method| Problem::from(Code::WrongMethod.because(format!("no {method} here")));
     let desk = Arc::new(desk);
     Router::from(api())
         .route_layer(middleware::from_fn_with_state(desk.clone(), metrics::measure))
+        .merge(console::routes())
         .fallback(unknown_path)
         .method_not_allowed_fallback(wrong_method)
         .with_state(desk)

@@ -1,0 +1,108 @@
+// The gateway's HTTP interface. The token is kept for this tab alone, and is sent only in a header.
+
+const RETRY_AFTER_MS = 500;
+/** A live stream carries something at least every 5 s. */
+const LONGEST_SILENCE_MS = 10_000;
+/** A gateway may wait 30 s before it answers. */
+const ANSWER_WITHIN_MS = 35_000;
+
+/** The cluster said no, or ended a watch. Any other error leaves the outcome unknown. */
+export class Refusal extends Error {
+  constructor({ code, detail, errors }) {
+    super(detail);
+    Object.assign(this, { code, errors });
+  }
+}
+
+export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+export function signIn(token) {
+  sessionStorage.token = token.trim();
+}
+
+/** Starts the page afresh, so that nothing of what the token could see stays on it. */
+export function signOut(reason = "") {
+  sessionStorage.clear();
+  sessionStorage.reason = reason;
+  location.reload();
+}
+
+/** Whom the token claims to stand for, or nothing if it is no token. */
+export function subject() {
+  try {
+    return JSON.parse(atob(sessionStorage.token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))).sub;
+  } catch {
+    return undefined;
+  }
+}
+
+export async function request(method, path, { body, signal = AbortSignal.timeout(ANSWER_WITHIN_MS) } = {}) {
+  const headers = { Authorization: `Bearer ${sessionStorage.token}` };
+  const response = await fetch(`../v1/${path}`, { method, headers, body, signal });
+  if (response.ok) return response;
+  const problem = await response.json();
+  if (response.status === 401) signOut(problem.detail);
+  throw response.status >= 500 ? new Error(problem.detail) : new Refusal(problem);
+}
+
+export const read = async (path, options) => (await request("GET", path, options)).json();
+
+/**
+ * A query's events, each once and in order, until the signal ends them or a Refusal does. A stream that breaks is resumed
+ * after its last whole event, and an event of the kind "broken" says so meanwhile.
+ */
+export async function* watch(query, signal) {
+  const parameters = new URLSearchParams({ queries: query });
+  while (!signal.aborted) {
+    try {
+      for await (const { event, id, data } of events(`watch?${parameters}`, signal)) {
+        if (signal.aborted) return;
+        if (event === "error") {
+          if (["unavailable", "token_expired"].includes(data.code)) break;
+          throw new Refusal(data);
+        }
+        parameters.set("after", id);
+        yield { kind: event, ...data };
+      }
+    } catch (error) {
+      if (error instanceof Refusal && !signal.aborted) throw error;
+    }
+    if (!signal.aborted) yield { kind: "broken" };
+    await sleep(RETRY_AFTER_MS);
+  }
+}
+
+/** The whole events of one stream. The browser's EventSource will not do, as it cannot send a token. */
+async function* events(path, signal) {
+  const over = new AbortController();
+  const watchdog = () => setTimeout(() => over.abort(), LONGEST_SILENCE_MS);
+  let [timer, unfinished, fields] = [watchdog(), "", {}];
+  try {
+    const response = await request("GET", path, { signal: AbortSignal.any([signal, over.signal]) });
+    const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+    for (let chunk; !(chunk = await reader.read()).done; ) {
+      clearTimeout(timer);
+      timer = watchdog();
+      const lines = (unfinished + chunk.value).split("\n");
+      unfinished = lines.pop();
+      for (const line of lines) {
+        const [, name, value] = line.match(/^([^:]*):? ?(.*)$/s);
+        if (name) fields[name] = (fields[name] ?? "") + value;
+        if (line === "" && fields.data) {
+          yield { ...fields, data: parse(fields.data) };
+          fields = {};
+        }
+      }
+    }
+  } finally {
+    clearTimeout(timer);
+    over.abort();
+  }
+}
+
+/** A `number` has 64 bits, which is more than JavaScript's have. */
+function parse(text) {
+  const exact = (_, value, context) =>
+    typeof value === "number" && !Number.isSafeInteger(value) && context ? BigInt(context.source) : value;
+  return JSON.parse(text, /\d{16}/.test(text) ? exact : undefined);
+}

@@ -1,0 +1,123 @@
+// The network page: a verdict in one line, the graph, and the processes behind it.
+
+import { read, sleep } from "./api.js";
+import { clock, counted, duration, find, html, listed } from "./dom.js";
+import { drawGraph, isLate } from "./graph.js";
+
+/** Nodes report once a second. */
+const ASK_EVERY_MS = 1000;
+const ANSWER_WITHIN_MS = 5000;
+/** In a larger cluster, the healthy copies of a program are listed only once it is chosen. */
+const MOST_NODES_LISTED = 48;
+const MOST_NAMES = 4;
+
+const STATE_OF_HEALTH = {
+  healthy: "healthy",
+  waiting: "waiting",
+  loading: "stalled",
+  lagging: "stalled",
+  silent: "stalled",
+};
+
+export async function startNetwork() {
+  let status, parts, colour, choice;
+  const show = () => {
+    colour(parts, new Set(choice?.ids));
+    showNodes(status, parts, choice);
+  };
+  const choose = (label, ids) => {
+    choice = label && { label, ids };
+    show();
+  };
+  find("#deselect").addEventListener("click", () => choose());
+  for (; ; await sleep(ASK_EVERY_MS)) {
+    if (status && (document.hidden || find("#network").hidden)) continue;
+    try {
+      status = await read("status", { signal: AbortSignal.timeout(ANSWER_WITHIN_MS) });
+    } catch (error) {
+      say("stalled", `No news from the cluster, so this is how it last was (${error.message})`);
+      find("#network").classList.add("stale");
+      continue;
+    }
+    find("#network").classList.remove("stale");
+    parts = partsOf(status);
+    colour ??= drawGraph(find("#graph"), [...parts.values()], choose);
+    find("#latest-cut").textContent = `cut ${status.cut} · ${clock(status.time)} UTC`;
+    say(...verdict(status, [...parts.values()]));
+    show();
+  }
+}
+
+/** The sources, programs and views by id, each with its inputs, its nodes and its state. */
+function partsOf({ nodes, sources, programs, views }) {
+  for (const node of nodes) node.state = STATE_OF_HEALTH[node.health];
+  const named = new Map(nodes.map((node) => [node.name, node]));
+  const part = (kind) => (given) => {
+    const { name, input_sources = [], input_programs = [], held_back_by = [] } = given;
+    const inputs = [...input_sources.map((name) => `source ${name}`), ...input_programs.map((name) => `program ${name}`)];
+    const own = (given.nodes ?? []).map((name) => named.get(name));
+    const id = `${kind} ${name}`;
+    return [id, { ...given, id, kind, inputs, nodes: own, held_back_by, state: stateOf(kind, own, held_back_by) }];
+  };
+  return new Map([...sources.map(part("source")), ...programs.map(part("program")), ...views.map(part("view"))]);
+}
+
+function stateOf(kind, nodes, heldBackBy) {
+  if (heldBackBy.length) return nodes.some(({ name }) => heldBackBy.includes(name)) ? "stalled" : "waiting";
+  const down = nodes.filter(({ state }) => state !== "healthy").length;
+  if (kind === "source" && 2 * down > nodes.length) return "stalled";
+  return down ? "degraded" : "healthy";
+}
+
+function verdict({ nodes, overloaded }, parts) {
+  const names = (some) => listed(some.map(({ name }) => name), MOST_NAMES);
+  const late = parts.filter((part) => part.kind === "view" && isLate(part));
+  const ailing = nodes.filter(({ state }) => state === "stalled");
+  if (overloaded) return ["stalled", "Writes are being refused, as they come faster than the programs can follow"];
+  if (late.length) {
+    const culprits = listed([...new Set(late.flatMap((view) => view.held_back_by))], MOST_NAMES);
+    return ["waiting", `${late.length > 1 ? `${late.length} views are` : `The view ${names(late)} is`} held back by ${culprits}`];
+  }
+  if (ailing.length) return ["degraded", `Not keeping up: ${names(ailing)}`];
+  return ["healthy", `All ${nodes.length} nodes keep up`];
+}
+
+function say(state, text) {
+  const line = find("#verdict");
+  line.dataset.state = state;
+  if (line.textContent !== text) line.textContent = text;
+}
+
+function showNodes({ nodes }, parts, choice) {
+  const chosen = choice?.ids.map((id) => parts.get(id));
+  const matters = (node) => nodes.length <= MOST_NODES_LISTED || node.role !== "program" || node.state !== "healthy";
+  const shown = chosen ? [...new Set(chosen.flatMap((part) => part.nodes))] : nodes.filter(matters);
+  const hidden = nodes.length - shown.length;
+  const rest = hidden ? `${hidden} healthy copies of programs are left out. Click on the graph to see them.` : "";
+  find("#nodes-title").textContent = choice?.label ?? "Nodes";
+  find("#deselect").hidden = !choice;
+  find("#selection").textContent = chosen?.length === 1 ? describe(chosen[0], parts) : chosen ? counted(chosen.length, chosen[0].kind) : rest;
+  const urgency = ({ state }) => ["stalled", "waiting", "healthy"].indexOf(state);
+  find("#nodes").replaceChildren(...shown.sort((a, b) => urgency(a) - urgency(b)).map(drawNode));
+}
+
+function describe({ inputs, relations, columns, held_back_by }, parts) {
+  const signature = (columns) => `(${columns.map(({ name }) => name).join(", ")})`;
+  return [
+    relations && `Holds ${relations.map(({ name, columns }) => name + signature(columns)).join(", ")}.`,
+    columns && `Has the columns ${signature(columns)}.`,
+    inputs.length && `Reads ${listed(inputs.map((id) => parts.get(id).name), 3 * MOST_NAMES)}.`,
+    held_back_by.length && `Held back by ${listed(held_back_by, MOST_NAMES)}.`,
+  ].filter(Boolean).join(" ");
+}
+
+function drawNode({ name, host, port, state, health, waiting_for, cut, lag_ms }) {
+  return html(
+    "li",
+    { "data-state": state, title: `${host}:${port}` },
+    html("b", {}, name),
+    html("span", { class: "lag" }, duration(lag_ms)),
+    html("span", { class: "faint" }, waiting_for ? `waits for ${waiting_for}` : health),
+    html("span", { class: "faint" }, cut === null ? "" : `cut ${cut}`),
+  );
+}

@@ -1,0 +1,106 @@
+// The queries page: choosing, writing, registering and deleting a query.
+
+import { startWatching, stopWatching } from "./answer.js";
+import { read, request } from "./api.js";
+import { find, html } from "./dom.js";
+import { markErrors, rules, setRules, startEditor } from "./editor.js";
+
+const MOST_QUERIES_LISTED = 200;
+
+const nameField = find("#query-name");
+const pathOf = (name) => `queries/${encodeURIComponent(name)}`;
+
+export const startQueries = explained(async () => {
+  const form = find("#query-form");
+  startEditor(() => form.requestSubmit());
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    register();
+  });
+  nameField.addEventListener("input", () => (find("#delete").hidden = true));
+  find("#delete").addEventListener("click", () => offer("Delete", "", remove));
+
+  const [queries, views] = await Promise.all([listQueries(), read("views")]);
+  const columns = (view) => html("small", {}, view.columns.map(({ name }) => name).join(", "));
+  find("#view-list").replaceChildren(...views.map((view) => item(() => draft(view), view.name, columns(view))));
+  if (queries.length) open(queries[0]);
+  else if (views.length) draft(views[0]);
+});
+
+/** Makes an action show its failure under the editor. */
+function explained(action) {
+  return async () => {
+    find("#query-problem").replaceChildren();
+    try {
+      await action();
+    } catch (error) {
+      const errors = error.errors ?? [];
+      markErrors(errors);
+      find("#query-problem").replaceChildren(...(errors.length ? errors.map(explain) : [error.message]));
+    }
+  };
+}
+
+const explain = ({ line, column, message, help }) =>
+  html("p", {}, `Line ${line}, column ${column}: ${message}`, html("span", { class: "faint" }, help ?? ""));
+
+const item = (click, ...label) => html("li", {}, html("button", { click }, ...label));
+
+async function listQueries() {
+  const queries = await read("queries");
+  const items = queries.slice(0, MOST_QUERIES_LISTED).map((query) => item(() => open(query), query.name));
+  const more = queries.length - items.length;
+  const note = more || !items.length ? [html("li", { class: "faint" }, more ? `and ${more} more` : "None yet")] : [];
+  find("#query-list").replaceChildren(...items, ...note);
+  return queries;
+}
+
+function edit({ name, text }, registered) {
+  nameField.value = name;
+  setRules(text);
+  find("#delete").hidden = !registered;
+  find("#query-problem").replaceChildren();
+}
+
+function open(query) {
+  edit(query, true);
+  startWatching(query);
+}
+
+/** A query for all of a view's rows, as something to change. */
+function draft({ name, columns }) {
+  const declared = columns.map((column) => `${column.name}: ${column.type}`).join(", ");
+  const variables = columns.map((column) => column.name).join(", ");
+  const text = `.decl answer(${declared})\n.output answer\nanswer(${variables}) :-\n    ${name}(${variables}).\n`;
+  edit({ name: `my_${name}`, text }, false);
+  stopWatching();
+}
+
+const register = explained(async () => {
+  const query = { name: nameField.value, text: rules() };
+  const put = async () => {
+    await request("PUT", pathOf(query.name), { body: query.text });
+    open(query);
+    await listQueries();
+  };
+  try {
+    await put();
+  } catch (error) {
+    if (error.code !== "query_conflict") throw error;
+    offer("Replace", "A query of this name has other rules. ", () => request("DELETE", pathOf(query.name)).then(put));
+  }
+});
+
+async function remove(name) {
+  stopWatching();
+  await request("DELETE", pathOf(name));
+  find("#delete").hidden = true;
+  await listQueries();
+}
+
+/** Someone may depend on a query, so ending it takes a second click. */
+function offer(verb, reason, action) {
+  const name = nameField.value;
+  const button = html("button", { type: "button", click: explained(() => action(name)) }, `${verb} ${name}`);
+  find("#query-problem").replaceChildren(`${reason}Its watches will end, and its acknowledged cursor will go. `, button);
+}
