@@ -132,6 +132,10 @@ impl Data {
         unpacked.with_context(|| format!("{} is gone or damaged: start `up` again", path.display()))
     }
 
+    pub fn listings(&self) -> Result<Vec<Listing>> {
+        Ok(serde_json::from_slice(&fs::read(self.0.join(LISTINGS))?)?)
+    }
+
     /// It tells of processes, so it need not outlast a loss of power.
     pub fn save_listings<'a>(&self, listings: impl IntoIterator<Item = &'a Listing>) -> Result<()> {
         self.replace(LISTINGS, Listing::to_json(listings).as_bytes(), READABLE, |_| Ok(()))

@@ -6,6 +6,7 @@
 mod check;
 pub mod client;
 mod data;
+mod demo;
 mod eval;
 mod listing;
 mod logging;
@@ -32,6 +33,7 @@ pub struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    Demo(demo::Demo),
     Up(up::Up),
     Plan(plan::Plan),
     Check(check::Check),
@@ -55,6 +57,7 @@ impl Cli {
     /// Runs the command.
     pub fn run(self) -> Result<()> {
         match self.command {
+            Command::Demo(demo) => demo.run(),
             Command::Up(up) => up.run(),
             Command::Plan(plan) => plan.run(),
             Command::Check(check) => check.run(),

@@ -72,7 +72,9 @@ impl Keys {
         match found.len() {
             1 => Ok(found.remove(0).1),
             0 if gateways.is_empty() => {
-                bail!("no cluster is running on this machine: start one with `cutwater up`, or give --url and --token")
+                bail!(
+                    "no cluster is running on this machine: start one with `cutwater demo` or `up`, or give --url and --token"
+                )
             }
             0 => bail!("that cluster does not run on this machine, so give --token or --secret-file too"),
             _ => {

@@ -41,6 +41,11 @@ pub struct Up {
 
 impl Up {
     pub fn run(self) -> Result<()> {
+        self.run_and(|| ())
+    }
+
+    /// Runs the cluster, and `once_ready` on another thread when it is ready.
+    pub fn run_and(self, once_ready: impl FnOnce() + Send + 'static) -> Result<()> {
         let began = Instant::now();
         self.settings.logging.start();
         let definition = Definition::read(&self.network)?;
@@ -70,7 +75,7 @@ impl Up {
         let gateways = |nodes: &[&Node]| -> Vec<String> {
             nodes.iter().filter(|node| node.duty == Duty::Gateway).map(|node| url(node, tls)).collect()
         };
-        readiness::announce(began, here.len(), gateways(&here), gateways(&elsewhere))?;
+        readiness::announce(began, here.len(), gateways(&here), gateways(&elsewhere), once_ready)?;
         supervisor.run()
     }
 

@@ -17,7 +17,13 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const SLOW_AFTER: Duration = Duration::from_secs(30);
 
 /// Prints a line that starts with `ready` once this host's gateways are, or, if it has none, once another host's is.
-pub fn announce(began: Instant, nodes: usize, here: Vec<String>, elsewhere: Vec<String>) -> Result<()> {
+pub fn announce(
+    began: Instant,
+    nodes: usize,
+    here: Vec<String>,
+    elsewhere: Vec<String>,
+    then: impl FnOnce() + Send + 'static,
+) -> Result<()> {
     let spinner = ProgressBar::new_spinner().with_style(ProgressStyle::with_template("{spinner} {msg} ({elapsed})")?);
     spinner.set_message("waiting for the logs to elect their leaders");
     // Nothing secret is sent, and the certificate may well be for a name by which only clients know the gateways.
@@ -38,6 +44,7 @@ pub fn announce(began: Instant, nodes: usize, here: Vec<String>, elsewhere: Vec<
         spinner.finish_and_clear();
         let gateways = if here.is_empty() { elsewhere } else { here };
         say(&format!("ready after {:.1} s at {}", began.elapsed().as_secs_f64(), gateways.join(" ")));
+        then();
     });
     Ok(())
 }
