@@ -1,0 +1,156 @@
+"""Writing, querying and watching."""
+
+import ssl
+import threading
+import uuid
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
+from contextlib import closing, suppress
+from typing import Any, Final
+from urllib.parse import quote
+
+import httpx
+from httpx_sse import EventSource, ServerSentEvent
+
+from .documents import Answer, Event, Positions, read_answer, read_event
+from .errors import Refused
+from .gateways import Gateways
+
+ACKED: Final = "acked"
+"""As `after`: the cursor that was last acknowledged for the queries."""
+
+LONGEST_SILENCE = 7.0
+"""A live stream carries something at least every 5 s."""
+PASSING = {"unavailable", "token_expired"}
+"""The codes of an `error` event after which another stream may do better."""
+
+Rows = Mapping[str, Iterable[Sequence[str | int]]]
+"""Rows by the name of their relation."""
+
+
+class Client:
+    """One subject's connection to one cluster. Threads may share it.
+
+    `token` may be a function that gives a fresh one. A call is repeated for `patience` seconds, which may be
+    `math.inf`, before it raises `Unavailable`. `tls` says whom to trust, if not the usual authorities.
+    """
+
+    def __init__(
+        self,
+        gateways: str | Sequence[str],
+        token: str | Callable[[], str],
+        *,
+        patience: float = 60.0,
+        tls: ssl.SSLContext | None = None,
+    ) -> None:
+        urls = gateways.split(",") if isinstance(gateways, str) else gateways
+        self._gateways = Gateways(urls, token if callable(token) else lambda: token, patience, tls)
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes its connections."""
+        self._gateways.close()
+
+    def producer(self, source: str, name: str | None = None, *, seq: int = 0) -> "Producer":
+        """A writer to a source.
+
+        To be safe across its own crashes too, a program gives a `name` that lasts, and the `seq` of the last
+        transaction that it knows to be written. If it then writes the same next one again, that is not applied twice.
+        """
+        return Producer(self._gateways, source, name or f"python-{uuid.uuid4().hex}", seq)
+
+    def add_query(self, name: str, rules: str) -> None:
+        """Registers a query. It is no error if the same one exists."""
+        self._gateways.send("PUT", _query(name), content=rules, headers={"Content-Type": "text/plain"})
+
+    def queries(self) -> dict[str, str]:
+        """The rules of each query, by its name."""
+        return {query["name"]: query["text"] for query in self._gateways.send("GET", "queries").json()}
+
+    def remove_query(self, name: str) -> None:
+        """Deletes a query. It is no error if there is none, as an attempt whose answer was lost may have deleted it."""
+        try:
+            self._gateways.send("DELETE", _query(name))
+        except Refused as refusal:
+            if refusal.code != "unknown_query":
+                raise
+
+    def answer(self, name: str, *, at_least: Positions | None = None) -> Answer:
+        """A query's answer, at some cut that includes the positions `at_least`."""
+        return read_answer(self._gateways.send("GET", f"{_query(name)}/answer", params=_at_least(at_least)).json())
+
+    def watch(
+        self, *queries: str, after: str | None = None, at_least: Positions | None = None, progress_ms: int = 1000
+    ) -> Generator[Event, None, None]:
+        """Each event of some queries, once and in order, whatever becomes of the gateways.
+
+        It begins with a snapshot that includes `at_least`, or else with the diffs `after` a cursor or `ACKED`.
+        """
+        fixed = {"queries": ",".join(queries), "progress_ms": progress_ms}
+        while True:
+            parameters = fixed | ({"after": after} if after else _at_least(at_least))
+            stream = self._gateways.send("GET", "watch", params=parameters, stream=True, within=LONGEST_SILENCE)
+            with closing(stream):
+                for sent in _whole_events(stream):
+                    after = sent.id
+                    yield read_event(sent.event, sent.id, sent.json(), queries)
+            self._gateways.move_on(pause=True)
+
+    def acknowledge(self, *queries: str, cursor: str) -> None:
+        """Has the cluster keep a cursor good for as long as the queries exist. Call it once the event is applied."""
+        self._gateways.send("POST", "acks", json={"queries": queries, "cursor": cursor})
+
+
+class Producer:
+    """Writes to one source, one transaction at a time. Use several to have several in flight."""
+
+    def __init__(self, gateways: Gateways, source: str, name: str, seq: int) -> None:
+        self.name = name
+        self.seq = seq
+        """The number of the latest transaction that was sent."""
+        self._gateways = gateways
+        self._path = f"sources/{quote(source, safe='')}/transactions"
+        self._turn = threading.Lock()
+        self._unsettled: dict[str, Any] | None = None
+
+    def write(self, *, insert: Rows | None = None, delete: Rows | None = None, follows: Positions | None = None) -> int:
+        """Appends a transaction, and gives its position. Deletes apply first.
+
+        No cut holds it without the positions that it `follows`. After `Unavailable`, the same call made again is the
+        same transaction, and is applied once.
+        """
+        changes = {"insert": _lists(insert), "delete": _lists(delete), "follows": dict(follows or {})}
+        with self._turn:
+            if changes != self._unsettled:
+                self.seq += 1
+            self._unsettled = changes
+            written = self._gateways.send("POST", self._path, json={"producer": self.name, "seq": self.seq, **changes})
+            self._unsettled = None
+            return int(written.json()["position"])
+
+
+def _whole_events(stream: httpx.Response) -> Iterator[ServerSentEvent]:
+    """Ends where the stream can be resumed. An event that was cut off never happened."""
+    with suppress(httpx.TransportError):
+        for sent in EventSource(stream).iter_sse():
+            if sent.event in ("snapshot", "diff", "progress"):
+                yield sent
+            elif sent.event == "error" and sent.json()["code"] not in PASSING:
+                raise Refused(sent.json())
+
+
+def _query(name: str) -> str:
+    # Or the names `.` and `..` would be taken for steps of the path.
+    return "queries/" + quote(name, safe="").replace(".", "%2E")
+
+
+def _at_least(positions: Positions | None) -> dict[str, str]:
+    return {"at_least": ",".join(f"{source}:{n}" for source, n in positions.items())} if positions else {}
+
+
+def _lists(rows: Rows | None) -> dict[str, list[list[str | int]]]:
+    return {relation: [list(row) for row in some] for relation, some in (rows or {}).items()}

@@ -1,0 +1,71 @@
+"""What the cluster sends."""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Any, Literal
+
+Row = tuple[str | int, ...]
+"""Strings for symbols, and integers for numbers."""
+
+Positions = Mapping[str, int]
+"""How many transactions of each source are included."""
+
+
+@dataclass(frozen=True)
+class Stamp:
+    """A cut, and what it stands for."""
+
+    cursor: str
+    """A watch that starts after it carries exactly the changes since."""
+    cut: int
+    time: datetime
+    positions: Positions
+
+
+@dataclass(frozen=True)
+class Answer(Stamp):
+    """The whole answer of a query at one cut."""
+
+    rows: frozenset[Row]
+
+
+@dataclass(frozen=True)
+class Change:
+    """What one cut did to one answer. It inserts only absent rows, and deletes only present ones."""
+
+    insert: frozenset[Row]
+    delete: frozenset[Row]
+
+
+@dataclass(frozen=True)
+class Event(Stamp):
+    """One cut of a watch. A snapshot has the whole answers as inserts, and progress has no rows."""
+
+    kind: Literal["snapshot", "diff", "progress"]
+    changes: Mapping[str, Change]
+    """For each watched query, whether it changed or not."""
+    merged: bool
+    """Whether it stands for several diffs that were too old to be kept apart."""
+
+
+def read_answer(document: Any) -> Answer:
+    return Answer(document["cursor"], *_cut(document), _rows(document["rows"]))
+
+
+def read_event(kind: Any, cursor: str, document: Any, queries: Iterable[str]) -> Event:
+    def change(query: str) -> Change:
+        sent = document["changes"].get(query, {})
+        return Change(_rows(sent.get("insert", [])), _rows(sent.get("delete", [])))
+
+    return Event(
+        cursor, *_cut(document), kind, {query: change(query) for query in queries}, document.get("merged", False)
+    )
+
+
+def _cut(document: Any) -> tuple[int, datetime, Positions]:
+    return document["cut"], datetime.fromisoformat(document["time"].replace("Z", "+00:00")), document["positions"]
+
+
+def _rows(rows: Any) -> frozenset[Row]:
+    return frozenset(map(tuple, rows))

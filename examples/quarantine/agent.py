@@ -1,0 +1,84 @@
+"""Quarantines each port that the query `alarms` reports, and releases it when the alarm clears: each exactly once.
+
+With `cutwater demo` running, and the client installed:
+
+    CUTWATER_TOKEN=$(cutwater token tenant:acme) python examples/quarantine/agent.py quarantine.db
+
+Kill it whenever you like. An event's actions and its cursor are stored in one transaction, so it starts again after the
+last event that took effect. The table `actions` is an outbox, from which firewalls would be changed in order.
+"""
+
+import argparse
+import json
+import math
+import os
+import sqlite3
+import sys
+
+from cutwater import Client, Error, Event, Refused
+
+QUERY = "alarms"
+SCHEMA = """
+CREATE TABLE IF NOT EXISTS quarantined (vm TEXT, port INTEGER, PRIMARY KEY (vm, port));
+CREATE TABLE IF NOT EXISTS actions (id INTEGER PRIMARY KEY, cut INTEGER, action TEXT, vm TEXT, port INTEGER);
+CREATE TABLE IF NOT EXISTS applied (id INTEGER PRIMARY KEY CHECK (id = 1), cursor TEXT, positions TEXT);
+"""
+
+
+def apply(db: sqlite3.Connection, event: Event) -> None:
+    begun, ended = event.changes[QUERY].insert, event.changes[QUERY].delete
+    if event.kind == "snapshot":
+        held = frozenset(db.execute("SELECT vm, port FROM quarantined"))
+        begun, ended = begun - held, held - begun
+    actions = [("release", *row) for row in sorted(ended)] + [("quarantine", *row) for row in sorted(begun)]
+    with db:
+        db.executemany("DELETE FROM quarantined WHERE vm = ? AND port = ?", ended)
+        db.executemany("INSERT INTO quarantined VALUES (?, ?)", begun)
+        db.executemany("INSERT INTO actions VALUES (NULL, ?, ?, ?, ?)", [(event.cut, *action) for action in actions])
+        db.execute("REPLACE INTO applied VALUES (1, ?, ?)", (event.cursor, json.dumps(event.positions)))
+    for action in actions:
+        print(f"cut {event.cut}:", *action, flush=True)
+
+
+def follow(client: Client, db: sqlite3.Connection) -> None:
+    cursor, positions = db.execute("SELECT cursor, positions FROM applied").fetchone() or (None, "{}")
+    if cursor:
+        # It may have been killed between storing this and saying so.
+        client.acknowledge(QUERY, cursor=cursor)
+    for event in client.watch(QUERY, after=cursor, at_least=json.loads(positions)):
+        if event.kind != "progress":
+            apply(db, event)
+            # Now the cursor stays good however long the agent is away.
+            client.acknowledge(QUERY, cursor=event.cursor)
+
+
+def run(client: Client, db: sqlite3.Connection) -> None:
+    db.executescript(SCHEMA)
+    while True:
+        try:
+            follow(client, db)
+        except Refused as refusal:
+            if refusal.code != "cursor_gone":
+                raise
+            # What happened since is lost, but a snapshot that is no older says what is left to do.
+            with db:
+                db.execute("UPDATE applied SET cursor = NULL")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("database", help="the SQLite file, which is made if there is none")
+    parser.add_argument("--url", default="http://127.0.0.1:7400,http://127.0.0.1:7401", help="the gateways")
+    arguments = parser.parse_args()
+    token = os.environ.get("CUTWATER_TOKEN") or parser.error("set CUTWATER_TOKEN to what `cutwater token` prints")
+    try:
+        with Client(arguments.url, token, patience=math.inf) as client:
+            run(client, sqlite3.connect(arguments.database))
+    except (Error, ValueError, sqlite3.Error) as error:
+        sys.exit(f"error: {error}")
+    except KeyboardInterrupt:
+        pass
+
+
+if __name__ == "__main__":
+    main()
