@@ -1,0 +1,82 @@
+"""The demo as a real cluster, on free ports, which a test can break."""
+
+import json
+import os
+import socket
+import subprocess
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+from cutwater import Client
+
+ROOT = Path(__file__).parent.parent.resolve()
+BINARY = (ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug/cutwater").resolve()
+PORTS = range(8100, 8400)
+"""Below the ports that the kernel hands out, and apart from those of the tests in Rust."""
+PORTS_PER_CLUSTER = 20
+
+
+def wait_for(condition):
+    """Its first true value. The test's timeout ends the wait."""
+    while not (value := condition()):
+        time.sleep(0.01)
+    return value
+
+
+@contextmanager
+def free_ports():
+    """The first of a block. Holding its last port keeps other tests out of it."""
+    for first in PORTS[::PORTS_PER_CLUSTER]:
+        try:
+            claim = socket.create_server(("127.0.0.1", first + PORTS_PER_CLUSTER - 1))
+            for port in range(first, first + PORTS_PER_CLUSTER - 1):
+                socket.create_server(("127.0.0.1", port)).close()
+        except OSError:
+            continue
+        with claim:
+            yield first
+        return
+    raise RuntimeError(f"no block of ports is free in {PORTS}")
+
+
+class Demo:
+    """`cutwater demo --still`, with its temporary folder in `folder`."""
+
+    def __init__(self, folder, port):
+        self.folder = folder
+        command = [BINARY, "demo", "--still", "--port", str(port)]
+        self.process = subprocess.Popen(command, env={"TMPDIR": folder}, stdout=subprocess.PIPE, text=True)
+
+    def await_invitation(self):
+        self.invitation = []
+        while not (line := self.process.stdout.readline()).startswith("Ctrl-C"):
+            assert line, "the demo has ended"
+            self.invitation.append(line.strip())
+        (self.data,) = self.folder.glob("cutwater-demo-*/data")
+        self.console = next(line for line in self.invitation if "/console/" in line)
+        self.gateways = [node["url"] for node in self.nodes() if node["role"] == "gateway"]
+
+    def nodes(self):
+        return json.loads((self.data / "nodes.json").read_text())
+
+    def pid(self, name):
+        return wait_for(lambda: next(node.get("pid") for node in self.nodes() if node["name"] == name))
+
+    def signal(self, number, *names):
+        for name in names:
+            os.kill(self.pid(name), number)
+
+    def restart(self, name):
+        before = self.pid(name)
+        os.kill(before, 9)
+        wait_for(lambda: self.pid(name) != before)
+
+    def token(self, subject, ttl="1h"):
+        return subprocess.check_output([BINARY, "token", subject, "--ttl", ttl, "--data", self.data], text=True).strip()
+
+    def client(self, subject, **options):
+        return Client(self.gateways, self.token(subject), **options)
+
+    def infra(self):
+        return self.client("source:infra").producer("infra")

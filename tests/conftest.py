@@ -1,0 +1,21 @@
+"""Tests of what is not Rust, against real clusters: the Python client, its example, the console and the documents."""
+
+import pytest
+from cluster import Demo, free_ports
+
+
+@pytest.fixture
+def port():
+    with free_ports() as first:
+        yield first
+
+
+@pytest.fixture
+def demo(tmp_path, port):
+    demo = Demo(tmp_path, port)
+    with demo.process:
+        try:
+            demo.await_invitation()
+            yield demo
+        finally:
+            demo.process.terminate()

@@ -1,0 +1,127 @@
+"""The console, in a real browser: the `chromium` on the PATH, or the one that CHROMIUM names."""
+
+import itertools
+import os
+import shutil
+import signal
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+expect.set_options(timeout=60_000)
+ROUTE = {"route": [("acme", "edge", "vault")]}
+
+
+@pytest.fixture(scope="module")
+def browser():
+    path = os.environ.get("CHROMIUM") or shutil.which("chromium")
+    assert path, "install Chromium, or set CHROMIUM to its path"
+    with sync_playwright() as playwright, playwright.chromium.launch(executable_path=path) as browser:
+        yield browser
+
+
+@pytest.fixture
+def page(browser, demo):
+    """No script may fail, and nothing may be fetched from anywhere but the gateway."""
+    with browser.new_context(viewport={"width": 1440, "height": 900}) as context:
+        page, failures, fetched = context.new_page(), [], []
+        page.on("pageerror", lambda error: failures.append(error))
+        page.on("request", lambda request: fetched.append(request.url))
+        yield page
+    assert not failures
+    assert all(url.startswith(f"{demo.gateways[0]}/") for url in fetched)
+
+
+def sign_in(page, token):
+    page.locator("#token").fill(token)
+    page.get_by_role("button", name="Sign in").click()
+
+
+def expect_states(page, **states):
+    for name, state in states.items():
+        expect(page.locator(f'.box[data-name="{name}"]')).to_have_attribute("data-state", state)
+
+
+def test_nothing_is_shown_without_a_good_token(page, demo):
+    page.goto(demo.gateways[0])
+    for token, reason in [("nonsense", "not a token"), (demo.token("operator", "0s"), "expired")]:
+        sign_in(page, token)
+        expect(page.locator("#sign-in-problem")).to_contain_text(reason)
+    sign_in(page, demo.token("tenant:globex"))
+    expect(page.locator("#answer tbody tr")).to_have_count(2)
+    expect(page.get_by_role("link", name="Network")).to_be_hidden()
+    page.get_by_role("button", name="Sign out").click()
+    expect(page.locator("#token")).to_be_visible()
+
+
+def test_a_held_back_diamond_is_plain_to_see(page, demo):
+    page.goto(demo.console)
+    expect(page.locator("#verdict")).to_have_text("All 15 nodes keep up")
+    assert "token" not in page.url
+
+    demo.signal(signal.SIGSTOP, "firewall-0")
+    expect_states(page, firewall="degraded", exposure="healthy")
+    demo.signal(signal.SIGSTOP, "firewall-1")
+    expect_states(page, firewall="stalled", exposure="waiting", exposed="waiting", routing="healthy", waived="healthy")
+    expect(page.locator("#verdict")).to_have_text("The view exposed is held back by firewall-0, firewall-1")
+    page.locator('.box[data-name="exposure"]').click()
+    expect(page.locator("#nodes li")).to_contain_text(["waits for firewall"] * 2)
+
+    demo.signal(signal.SIGCONT, "firewall-0", "firewall-1")
+    expect(page.locator("#verdict")).to_have_text("All 15 nodes keep up")
+    demo.process.terminate()
+    expect(page.locator("#verdict")).to_contain_text("No news from the cluster")
+
+
+def test_a_query_is_written_corrected_and_watched_through_a_restart(page, demo):
+    page.goto(f"{demo.gateways[0]}/console/#token={demo.token('tenant:acme')}")
+    expect(page.get_by_label("Name", exact=True)).to_have_value("alarms")
+    rules = ".decl db(vm: symbol, n: number)\n.output db\ndb(vm, 9007199254740993) :- /* é */ exposed(_, vm, 5432)."
+    page.get_by_label("Rules").fill(rules.replace("exposed", "exposd"))
+    page.get_by_role("button", name="Watch").click()
+    expect(page.locator("#painted > div:nth-child(3) mark")).to_have_text("exposd")
+    expect(page.locator("#query-problem")).to_contain_text("Line 3, column 37")
+
+    page.get_by_label("Rules").fill(rules)
+    page.keyboard.press("Control+Enter")
+    page.get_by_role("button", name="Replace alarms").click()
+    expect(page.locator("#answer th")).to_have_text(["vm", "n"])
+    expect(page.locator("#answer-note")).to_have_text("0 rows")
+
+    infra = demo.infra()
+    infra.write(insert=ROUTE)
+    expect(page.locator("#answer td")).to_have_text(["db-1", "9007199254740993"])
+    demo.restart("gateway-0")
+    infra.write(delete=ROUTE)
+    expect(page.locator("#changes li")).to_contain_text(['infra:3, policy:1− "db-1"', "infra:2, policy:1+", "snapshot"])
+    expect(page.locator("#answer td")).to_have_count(0)
+
+    page.get_by_role("button", name="Delete").click()
+    page.get_by_role("button", name="Delete alarms").click()
+    expect(page.locator("#query-list")).to_have_text("None yet")
+
+
+def repeat_network(route):
+    """Answers with the demo's status as if there were a hundred such networks: 700 parts, of which one is stalled."""
+    status = route.fetch().json()
+    names = ["name", "nodes", "input_sources", "input_programs"]
+
+    def renamed(value, n):
+        return [renamed(name, n) for name in value] if isinstance(value, list) else f"{value}_r{n}"
+
+    for kind in ["nodes", "sources", "programs", "views"]:
+        parts = itertools.product(status[kind], range(100))
+        status[kind] = [part | {key: renamed(part[key], n) for key in names if key in part} for part, n in parts]
+    for program in status["programs"]:
+        program["held_back_by"] = program["nodes"] if program["name"] == "firewall_r57" else []
+    route.fulfill(json=status)
+
+
+def test_a_large_network_is_drawn_by_families(page, demo):
+    page.route("**/v1/status", repeat_network)
+    page.goto(demo.console)
+    expect(page.locator(".box")).to_have_count(7)
+    expect_states(page, **{"firewall_*": "stalled"})
+    page.locator('rect.mark[data-state="stalled"]', has_text="firewall_r57").click()
+    expect(page.locator("#selection")).to_contain_text("Reads infra_r57, policy_r57.")
+    page.unroute_all(behavior="ignoreErrors")

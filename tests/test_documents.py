@@ -1,0 +1,110 @@
+"""Does what the README, the tutorial and the demo tell a reader to do, and compares what comes of it.
+
+In a document, a block marked `title="NAME"` is a file to write. In a `console` block a line that starts with `$` is a
+command, `^C` stops all that still run, and every other line must be printed after the latest command began.
+Cuts, times and the demo's positions may differ, and `…` stands for anything.
+"""
+
+import os
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from cluster import BINARY, ROOT, wait_for
+
+BLOCK = re.compile(r"^```(.*?)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
+STEP = re.compile(r"^\$ ((?:[^'\n]|'[^']*')*)\n|^(.+)\n", re.MULTILINE)
+STARTS_CLUSTER = re.compile(r"^cutwater (up|demo)\b")
+VARIES = re.compile(r"cut \d+|\d[-\d]+T\S+Z|after [\d.]+ s|infra:\d+")
+GOES_ON = re.compile(r"^cutwater (up|demo|watch)\b(?!.*--count)|python follow")
+
+
+class Reader:
+    """Someone with an empty folder and as many terminals as it takes, whose output all goes to one transcript."""
+
+    def __init__(self, folder, port):
+        self.folder, self.port, self.running, self.start = folder, port, [], 0
+        self.transcript = folder / "transcript"
+        self.transcript.touch()
+
+    def follow(self, document):
+        for marks, text in BLOCK.findall(document):
+            # Other clusters may be running here, and the binary under test is built already.
+            text = text.replace("7400", str(self.port)).replace("7401", str(self.port + 1))
+            text = re.sub(r"cargo run --release --|target/release/cutwater", "cutwater", text)
+            if name := re.search(r'title="(.+)"', marks):
+                (self.folder / name[1]).write_text(text)
+            elif marks == "console":
+                for command, line in STEP.findall(text):
+                    self.type(command) if command else self.interrupt() if line == "^C" else self.see(line)
+
+    def type(self, command):
+        print("$", command)
+        command = STARTS_CLUSTER.sub(rf"\g<0> --port {self.port}", command).replace("~/cutwater", str(ROOT))
+        data = next(self.folder.glob("cutwater-demo-*/data"), "data")
+        environment = {"PATH": f"{BINARY.parent}:{os.environ['PATH']}", "TMPDIR": self.folder, "CUTWATER_DATA": data}
+        self.start = len(self.transcript.read_text())
+        with self.transcript.open("a") as out:
+            streams = {"stdin": subprocess.DEVNULL, "stdout": out, "stderr": out}
+            process = subprocess.Popen(
+                ["bash", "-c", command],
+                cwd=self.folder,
+                env=os.environ | environment,
+                start_new_session=True,
+                **streams,
+            )
+        self.running.append(process)
+        if command.startswith("cutwater demo"):
+            self.see("Ctrl-C …")
+        elif not GOES_ON.search(command):
+            assert (process.wait() != 0) == self.printed().startswith("error: ")
+
+    def printed(self):
+        return self.transcript.read_text()[self.start :]
+
+    def see(self, line):
+        pattern = ".*".join(map(re.escape, VARIES.sub("…", line.strip()).split("…")))
+        print("expecting", line)
+        wait_for(lambda: re.search(rf"^ *{pattern} *$", self.printed(), re.MULTILINE))
+
+    def interrupt(self):
+        for process in reversed(self.running):
+            if process.poll() is None:
+                # Not SIGINT, which is ignored if the tests were started in the background.
+                os.killpg(process.pid, signal.SIGTERM)
+                process.wait()
+
+
+@pytest.mark.parametrize("name", ["README.md", "docs/tutorial.md"])
+def test_a_reader_sees_what_the_document_shows(name, tmp_path, port):
+    reader = Reader(tmp_path, port)
+    try:
+        reader.follow((ROOT / name).read_text())
+        assert reader.running
+    finally:
+        reader.interrupt()
+        print(reader.transcript.read_text())
+
+
+@pytest.mark.parametrize("name", ["README.md", "docs/tutorial.md", "clients/python/README.md"])
+def test_every_link_leads_somewhere(name):
+    for target in re.findall(r"\]\(([^):#]+)[)#]", (ROOT / name).read_text()):
+        assert ((ROOT / name).parent / target).exists()
+
+
+def test_the_demo_s_three_things_work_and_it_leaves_nothing_behind(demo):
+    watch, write, freeze = [line for line in demo.invitation if line.startswith((str(BINARY), "kill "))]
+    reader, pids = Reader(demo.folder, None), [node["pid"] for node in demo.nodes()]
+    try:
+        reader.type(watch.replace(str(BINARY), "cutwater"))
+        reader.see("+ alarms(ci-1, 8080)")
+        reader.type(re.sub(r"sleep \d+", lambda _: write, freeze))
+        reader.see("+ alarms(db-1, 5432)")
+    finally:
+        reader.interrupt()
+    demo.process.send_signal(signal.SIGINT)
+    assert demo.process.wait() == 0
+    assert not any(Path(f"/proc/{pid}").exists() for pid in pids)
+    assert not demo.data.parent.exists()
