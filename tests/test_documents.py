@@ -15,7 +15,7 @@ import pytest
 from cluster import BINARY, ROOT, wait_for
 
 BLOCK = re.compile(r"^```(.*?)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
-STEP = re.compile(r"^\$ ((?:[^'\n]|'[^']*')*)\n|^(.+)\n", re.MULTILINE)
+STEP = re.compile(r"^\$ ((?:\\\n|[^'\n]|'[^']*')*)\n|^(.+)\n", re.MULTILINE)
 STARTS_CLUSTER = re.compile(r"^cutwater (up|demo)\b")
 VARIES = re.compile(r"cut \d+|\d[-\d]+T\S+Z|after [\d.]+ s|infra:\d+")
 GOES_ON = re.compile(r"^cutwater (up|demo|watch)\b(?!.*--count)|python follow")
