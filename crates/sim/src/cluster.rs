@@ -31,6 +31,8 @@ use crate::{
 const WORK: u64 = 20_000;
 /// So small that a disk which is filling up is sometimes noticed in time, and sometimes runs full.
 const RESERVE_BYTES: u64 = 2000;
+/// No node of a run has work for so many steps on end.
+const RESTLESS_STEPS: u32 = 500;
 
 pub(crate) struct Cluster {
     pub(crate) blueprint: Blueprint,
@@ -131,7 +133,11 @@ impl Cluster {
             let ((limit, awaited), mut world) = (self.limit.get(), self.world());
             assert!(world.now() < limit, "all is healed, and yet {awaited}; the last stop: {:?}", world.stops().last());
             let alarm = self.alarm.replace(Duration::MAX).min(limit);
-            while world.step(alarm).is_some() && !std::mem::take(&mut self.mail.borrow_mut().fresh) {}
+            while !std::mem::take(&mut self.mail.borrow_mut().fresh)
+                && let Some(node) = world.step(alarm)
+            {
+                assert!(world.restless_steps(node) < RESTLESS_STEPS, "{} spins", self.layout.node(node).name);
+            }
         }
     }
 }

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use cutwater_log::trust_disk;
 use cutwater_network::{Duty, Producer};
 use cutwater_shell::{
     NodeId,
@@ -225,6 +226,27 @@ impl Storm<'_> {
         cluster.world().heal();
         self.last(rng, LONGEST).await;
         self.mend(&[keeper], false);
+    }
+
+    /// In a healthy cluster, loses one replica for good and restarts another, until the operator trusts that one's disk.
+    /// The disk is honest, so no write may be lost. In the end the lost replica comes back, or an empty one does.
+    pub(crate) async fn force_an_epoch(&self, rng: &mut Rng) {
+        let (cluster, mut replicas) = (self.cluster, self.replicas(rng));
+        rng.shuffle(&mut replicas);
+        let ([lost, trusted, _], epoch) = (replicas, cluster.history().epoch);
+        tracing::info!("{lost:?} is lost, and the disk of {trusted:?} is trusted");
+        cluster.world().cut_power(lost);
+        cluster.world().restart(trusted);
+        cluster.sleep(span(rng, LONGEST)).await;
+        cluster.history().forced_epochs += 1;
+        trust_disk(cluster.world().disk(trusted)).expect("a healthy disk");
+        while cluster.history().epoch == epoch {
+            cluster.sleep(span(rng, LONGEST / 4)).await;
+        }
+        if rng.bool() {
+            cluster.world().disk(lost).wipe();
+        }
+        self.mend(&[lost], false);
     }
 
     fn announce(&self, fault: Fault, nodes: &[NodeId]) {

@@ -7,7 +7,7 @@ use cutwater_gateway::Caption;
 use cutwater_log::{Point, protocol::Transaction};
 use cutwater_network::{Producer, SourceId};
 use cutwater_node::watch::Kind;
-use cutwater_stream::{Cut, Position};
+use cutwater_stream::{Cut, Epoch, Position};
 
 use crate::blueprint::Query;
 
@@ -27,6 +27,10 @@ pub(crate) struct History {
     pub(crate) delays: Vec<Duration>,
     pub(crate) cuts: BTreeMap<Cut, Arc<Point>>,
     pub(crate) floor: Cut,
+    /// The latest epoch, with the first cut that was heard of it.
+    pub(crate) epoch: Option<(Epoch, Cut)>,
+    /// How often the operator has trusted a disk by force.
+    pub(crate) forced_epochs: usize,
     pub(crate) faults: usize,
 }
 
@@ -99,6 +103,11 @@ impl History {
         self.writes.iter().filter(|write| !write.acknowledged.is_empty()).count()
     }
 
+    /// Whether a cut is of an epoch that the operator has ended, so that its cursor and acknowledgements are void.
+    pub(crate) fn is_void(&self, cut: Cut) -> bool {
+        self.forced_epochs > 0 && self.epoch.is_some_and(|(_, first)| cut < first)
+    }
+
     /// The highest position that has been acknowledged at a source.
     pub(crate) fn position(&self, source: SourceId) -> Position {
         let writes = self.writes.iter().filter(|write| write.source == source);
@@ -109,6 +118,7 @@ impl History {
         let events = |kind| self.events.iter().filter(|event| event.kind == kind).count();
         let counts = [
             ("faults", self.faults),
+            ("disks trusted", self.forced_epochs),
             ("writes", self.acknowledged_writes()),
             ("cuts", self.cuts.len()),
             ("snapshots", events(Kind::Snapshot)),

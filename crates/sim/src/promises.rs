@@ -139,7 +139,7 @@ impl Record<'_> {
 
     /// Promise 3. A cursor is good for the retention, and an acknowledged one for ever, though its diffs may be merged.
     fn cursors_last(&self, retention: Duration) {
-        for lapse in &self.history.lapses {
+        for lapse in self.history.lapses.iter().filter(|lapse| !self.history.is_void(lapse.cursor.cut)) {
             assert!(lapse.acknowledged != Some(!lapse.merged), "promise 3: merged or refused wrongly: {lapse:?}");
             let earliest = self.included(&lapse.cursor.point).map(|write| write.first_sent).max().unwrap_or_default();
             assert!(lapse.at - earliest >= retention, "promise 3: history is gone within the retention: {lapse:?}");

@@ -113,6 +113,10 @@ async fn weather(cluster: &Cluster, mut rng: Rng) {
         if storm == storms {
             cluster.sleep_until(end + AFTERMATH).await;
             recover(cluster, &mut rng).await;
+        } else if rng.u8(..6) == 0 {
+            expect(cluster, "a trusted disk starts no epoch");
+            raging.force_an_epoch(&mut rng).await;
+            recover(cluster, &mut rng).await;
         }
     }
     expect(cluster, "a client's request is never answered, or a deleted query's watch never ends");

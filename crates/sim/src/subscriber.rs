@@ -266,7 +266,7 @@ impl<'a> Subscriber<'a> {
                 }
             }
             reply if is_inconclusive(&reply) || code(&reply).is_some_and(|code| expected.contains(&code)) => {}
-            reply if code(&reply) == Some(Code::CursorGone) => {
+            reply if matches!(code(&reply), Some(Code::CursorGone | Code::NotAcked)) => {
                 self.lapse(false);
                 self.holding = None;
             }

@@ -34,6 +34,9 @@ impl Role for Witness {
             if let Some(point) = self.chain.at(self.next) {
                 let known = history.cuts.entry(self.next).or_insert_with(|| point.clone());
                 assert_eq!(known, point, "cut {} names two things", self.next);
+                if history.epoch.map(|(epoch, _)| epoch) < self.chain.epoch() {
+                    history.epoch = self.chain.epoch().map(|epoch| (epoch, self.next));
+                }
             }
             self.next = self.next.next();
         }

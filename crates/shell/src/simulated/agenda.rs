@@ -45,6 +45,8 @@ impl Pace {
 pub(super) enum Happening {
     /// A node handles its events and is polled.
     Step(NodeId),
+    /// A node's deadline comes, unless it has named another since.
+    Alarm(NodeId),
     /// A node that stopped in this life is started again.
     Restart(NodeId, u64),
     /// A job that a node began in this life is done.

@@ -35,6 +35,9 @@ pub(super) struct Machine {
     /// What it has queued in this step, which a crash loses.
     pub(super) outbox: Vec<(Link, Event)>,
     pub(super) next_step: Option<Duration>,
+    pub(super) alarm: Option<Duration>,
+    /// How many times in a row it has asked to be polled at once.
+    pub(super) restless: u32,
     /// While it is paused, what is to happen once it goes on.
     pub(super) paused: Option<Vec<Happening>>,
 }
@@ -50,13 +53,25 @@ impl Machine {
             inbox: VecDeque::new(),
             outbox: Vec::new(),
             next_step: None,
+            alarm: None,
+            restless: 0,
             paused: None,
         }
     }
 
-    /// Has the node take a step soon after `delay`, unless it will before.
-    pub(super) fn wake(&mut self, agenda: &mut Agenda, delay: Duration) {
-        let time = agenda.after(|pace| &pace.step).saturating_add(delay);
+    /// Has the node woken at a deadline of its own clock, in place of any other.
+    pub(super) fn set_alarm(&mut self, agenda: &mut Agenda, deadline: Moment) {
+        let time = self.started.saturating_add(deadline - Moment::START);
+        if time <= agenda.now {
+            self.wake(agenda);
+        } else if self.alarm.replace(time) != Some(time) && deadline != Moment::NEVER {
+            agenda.plan(time, Happening::Alarm(self.id));
+        }
+    }
+
+    /// Has the node take a step soon.
+    pub(super) fn wake(&mut self, agenda: &mut Agenda) {
+        let time = agenda.after(|pace| &pace.step);
         if self.next_step.is_none_or(|planned| time < planned) {
             self.next_step = Some(time);
             agenda.plan(time, Happening::Step(self.id));

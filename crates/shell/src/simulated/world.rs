@@ -108,6 +108,11 @@ impl World {
         self.nodes[node.0].machine.life
     }
 
+    /// For how many steps in a row a node has asked to be polled again at once. A role that spins never stops asking.
+    pub fn restless_steps(&self, node: NodeId) -> u32 {
+        self.nodes[node.0].machine.restless
+    }
+
     /// Each time that a node has stopped of its own accord, with the reason. It is started again a little later.
     pub fn stops(&self) -> &[(NodeId, String)] {
         &self.stops
@@ -176,6 +181,7 @@ impl World {
                         return Some(node);
                     }
                 }
+                Happening::Alarm(node) if self.nodes[node.0].machine.alarm == Some(self.now()) => self.wake(node),
                 Happening::Restart(node, life) if self.deaths(node) == life => self.start(node),
                 Happening::Job(node, life, job) if self.deaths(node) == life => {
                     let machine = &mut self.nodes[node.0].machine;
@@ -197,13 +203,14 @@ impl World {
                         self.wake(node);
                     }
                 }
-                Happening::Step(_) | Happening::Restart(..) | Happening::Job(..) | Happening::Timeout(_) => {}
+                // It has been overtaken by events.
+                _ => {}
             }
         }
     }
 
     pub(super) fn wake(&mut self, node: NodeId) {
-        self.nodes[node.0].machine.wake(&mut self.agenda, Duration::ZERO);
+        self.nodes[node.0].machine.wake(&mut self.agenda);
     }
 
     fn arrive(&mut self, end: EndId) {
@@ -243,6 +250,8 @@ impl World {
             outcome = role.handle(&mut io, link, event);
         }
         let outcome = outcome.and_then(|()| role.poll(&mut io));
+        let at_once = outcome.as_ref().is_ok_and(|&deadline| deadline <= io.now());
+        machine.restless = if at_once { machine.restless + 1 } else { 0 };
         self.conclude(node, outcome);
     }
 
@@ -252,13 +261,8 @@ impl World {
         match outcome {
             _ if machine.disk.lost_power() => self.cut_power(node),
             Ok(deadline) => {
-                let mut io = Surroundings { machine, links: &mut self.links, agenda: &mut self.agenda };
-                io.flush();
-                if deadline != Moment::NEVER {
-                    let delay = deadline - io.now();
-                    machine.wake(&mut self.agenda, delay);
-                }
-                return;
+                Surroundings { machine, links: &mut self.links, agenda: &mut self.agenda }.flush();
+                return machine.set_alarm(&mut self.agenda, deadline);
             }
             Err(stop) => {
                 tracing::info!("stops: {stop}");
