@@ -157,9 +157,17 @@ impl<'a> Subscriber<'a> {
     }
 
     async fn list(&mut self) {
-        let request = Request::List { tenant: self.tenant.into(), after: None };
-        let Some(reply) = attempt(self.cluster, &mut self.rng, request).await else { return };
-        let Reply::Listed { queries, .. } = reply else { panic!("a listing is answered with {reply:?}") };
+        let mut queries: Vec<(String, String)> = Vec::new();
+        loop {
+            let after = queries.last().map(|(name, _)| name.clone());
+            let request = Request::List { tenant: self.tenant.into(), after };
+            let Some(reply) = attempt(self.cluster, &mut self.rng, request).await else { return };
+            let Reply::Listed { queries: page, more } = reply else { panic!("a listing is answered with {reply:?}") };
+            queries.extend(page);
+            if !more {
+                break;
+            }
+        }
         for own in self.names().into_iter().zip(self.queries.iter().map(Query::text)) {
             assert!(queries.contains(&own), "{} is missing from a listing", own.0);
         }
