@@ -7,6 +7,7 @@
 //! The channels need no limits of their own: a connection has one call at a time, and a watch's replies use credit.
 
 use std::{
+    hash::BuildHasher,
     sync::{
         atomic::{AtomicU64, Ordering},
         mpsc::{Receiver, Sender},
@@ -15,16 +16,17 @@ use std::{
 };
 
 use cutwater_shell::{Event, Io, Link, Moment, Role, Stop, process::Waker};
-use foldhash::HashMap;
+use foldhash::{HashMap, fast::RandomState};
 use tokio::sync::{
     mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     oneshot,
 };
 
-use crate::{Gateway, Reply, Request, Ticket};
+use super::lines::Lines;
+use crate::{Gateway, Reply, Request, Ticket, Watch};
 
-/// The role lives as long as the process, and so does every courier.
-const ALIVE: &str = "the gateway's threads end together";
+/// What the opening or the end of a stream counts for in its tenant's turn.
+const NOTICE_WEIGHT: usize = 1 << 10;
 
 /// What a handler wants of the role.
 enum Order {
@@ -36,7 +38,8 @@ enum Order {
 /// Where the replies to a request go.
 enum Recipient {
     Once(oneshot::Sender<Reply>),
-    Stream(UnboundedSender<Reply>),
+    /// With the hash of its tenant.
+    Stream(UnboundedSender<Reply>, u64),
 }
 
 /// An [`Order`] on the role's side.
@@ -70,7 +73,10 @@ impl Served {
         let ((order, orders), (reply, replies)) = (unbounded_channel(), unbounded_channel());
         let next_ticket = AtomicU64::new((self.couriers.len() as u64) << SERIAL_BITS);
         self.couriers.push((reply, Vec::new()));
-        (Courier { orders: order, next_ticket }, carry(orders, replies, self.commands.0.clone(), waker))
+        (
+            Courier { orders: order, next_ticket, hasher: RandomState::default() },
+            carry(orders, replies, self.commands.0.clone(), waker),
+        )
     }
 }
 
@@ -92,7 +98,7 @@ impl Role for Served {
             self.couriers[(ticket.0 >> SERIAL_BITS) as usize].1.push((ticket, reply));
         }
         for (courier, replies) in self.couriers.iter_mut().filter(|(_, replies)| !replies.is_empty()) {
-            courier.send(std::mem::take(replies)).expect(ALIVE);
+            courier.send(std::mem::take(replies)).expect("a courier lives as long as the role");
         }
         Ok(deadline)
     }
@@ -104,22 +110,27 @@ async fn carry(
     commands: Sender<Commands>,
     waker: Waker,
 ) {
-    let (mut recipients, mut taken) = (HashMap::default(), Vec::new());
-    loop {
-        tokio::select! {
-            1.. = orders.recv_many(&mut taken, usize::MAX) => {
-                let batch = taken.drain(..).map(|(ticket, order)| (ticket, note(&mut recipients, ticket, order)));
-                if commands.send(batch.collect()).is_err() {
-                    return;
-                }
-                waker.wake();
-            }
-            Some(batch) = replies.recv() => {
-                batch.into_iter().for_each(|(ticket, reply)| deliver(&mut recipients, ticket, reply));
-            }
-            else => return,
+    let (mut recipients, mut lines) = (HashMap::default(), Lines::new());
+    // Each run takes all that has come, from both sides, or a write's reply would wait behind other tenants' batches.
+    let runs = std::future::poll_fn(|context| {
+        let mut batch = Vec::new();
+        while let Poll::Ready(Some((ticket, order))) = orders.poll_recv(context) {
+            batch.push((ticket, note(&mut recipients, ticket, order)));
         }
-    }
+        if !batch.is_empty() && commands.send(batch).is_ok() {
+            waker.wake();
+        }
+        while let Poll::Ready(batch) = replies.poll_recv(context) {
+            let Some(batch) = batch else { return Poll::Ready(()) };
+            batch.into_iter().for_each(|(ticket, reply)| deliver(&mut recipients, &mut lines, ticket, reply));
+        }
+        lines.serve(|(stream, reply)| drop(stream.send(reply)));
+        if !lines.is_empty() {
+            context.waker().wake_by_ref();
+        }
+        Poll::Pending
+    });
+    tokio::task::unconstrained(runs).await;
 }
 
 fn note(recipients: &mut HashMap<Ticket, Recipient>, ticket: Ticket, order: Order) -> Command {
@@ -137,9 +148,15 @@ fn note(recipients: &mut HashMap<Ticket, Recipient>, ticket: Ticket, order: Orde
 }
 
 /// A recipient that has gone wants no reply, and its cancellation is on the way.
-fn deliver(recipients: &mut HashMap<Ticket, Recipient>, ticket: Ticket, reply: Reply) {
-    if let Some(Recipient::Stream(stream)) = recipients.get(&ticket) {
-        drop(stream.send(reply));
+fn deliver(
+    recipients: &mut HashMap<Ticket, Recipient>,
+    lines: &mut Lines<(UnboundedSender<Reply>, Reply)>,
+    ticket: Ticket,
+    reply: Reply,
+) {
+    if let Some(Recipient::Stream(stream, tenant)) = recipients.get(&ticket) {
+        let weight = if let Reply::Piece(_, piece) = &reply { piece.weight() } else { NOTICE_WEIGHT };
+        lines.join(*tenant, weight, (stream.clone(), reply));
     } else if let Some(Recipient::Once(caller)) = recipients.remove(&ticket) {
         drop(caller.send(reply));
     }
@@ -149,6 +166,7 @@ fn deliver(recipients: &mut HashMap<Ticket, Recipient>, ticket: Ticket, reply: R
 pub(super) struct Courier {
     orders: UnboundedSender<(Ticket, Order)>,
     next_ticket: AtomicU64,
+    hasher: RandomState,
 }
 
 impl Courier {
@@ -162,10 +180,10 @@ impl Courier {
         reply
     }
 
-    /// Makes a request that has many replies.
-    pub(super) fn open(&self, request: Request) -> Feed {
-        let (sender, replies) = unbounded_channel();
-        Feed { claim: self.submit(request, Recipient::Stream(sender)), replies }
+    /// Starts a watch, which has many replies.
+    pub(super) fn open(&self, watch: Watch) -> Feed {
+        let ((sender, replies), tenant) = (unbounded_channel(), self.hasher.hash_one(&watch.tenant));
+        Feed { claim: self.submit(Request::Watch(watch), Recipient::Stream(sender, tenant)), replies }
     }
 
     fn submit(&self, request: Request, recipient: Recipient) -> Claim {

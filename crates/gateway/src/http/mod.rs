@@ -10,6 +10,7 @@ mod courier;
 mod document;
 mod extract;
 mod intake;
+mod lines;
 mod listener;
 mod metrics;
 mod pages;
@@ -47,7 +48,7 @@ use crate::{Code, Gateway, Refusal, Reply, Request, token::Verifier};
 /// There is an HTTP thread for each so many cores.
 const CORES_A_THREAD: usize = 4;
 /// There are no more HTTP threads than this. The more there are, the smaller are their batches.
-const MOST_THREADS: usize = 4;
+const MOST_THREADS: usize = 2;
 
 /// How a gateway meets its clients.
 #[derive(Clone)]

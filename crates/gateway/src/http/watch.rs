@@ -35,7 +35,7 @@ use super::{
     problem::Problem,
     render::{Answer, COMMENT, Events, Positions},
 };
-use crate::{Begin, Code, LEAST_CREDIT, Refusal, Reply, Request, TokenError, Watch};
+use crate::{Begin, Code, LEAST_CREDIT, Refusal, Reply, TokenError, Watch};
 
 const DEFAULT_PROGRESS_MS: u64 = 1000;
 const LEAST_PROGRESS_MS: u64 = 10;
@@ -145,7 +145,7 @@ struct Pieces {
 
 impl Pieces {
     async fn open(desk: &Desk, watch: Watch) -> Result<(Pieces, Positions), Refusal> {
-        let mut feed = desk.courier.open(Request::Watch(watch));
+        let mut feed = desk.courier.open(watch);
         match feed.next().await {
             Reply::Opened(sources) => {
                 Ok((Pieces { feed, taken: 0 }, Positions { network: desk.network.clone(), sources }))

@@ -98,10 +98,14 @@ pub fn token(subject: &str, life: Duration) -> String {
     mint(SECRET, &subject.parse().unwrap(), SystemTime::now() + life).unwrap()
 }
 
-/// Sends a request as a subject, or without a token if that is empty.
+/// Sends a request as a subject, or without a token if that is empty. Like any client, it repeats it after a 503.
 pub fn send(subject: &str, line: &str, body: impl ToString) -> Response {
     let token = (!subject.is_empty()).then(|| token(subject, HOUR));
-    CLUSTER.request(token.as_deref(), line).body(body.to_string()).send().unwrap()
+    let mut answered = None;
+    eventually(|| {
+        answered.insert(CLUSTER.request(token.as_deref(), line).body(body.to_string()).send().unwrap()).status() != 503
+    });
+    answered.unwrap()
 }
 
 /// The status and the body, which must be as the document says. NDJSON comes as an array, and other text as a string.
