@@ -1,8 +1,8 @@
 //! Cursors: the names under which clients know cuts.
 //!
 //! A cut's number means something only within one epoch of one cluster. So a cursor is the number and a MAC over the
-//! number and the epoch: any gateway can tell one that is forged, foreign or from an earlier epoch without asking anyone,
-//! and a cursor that passes names a cut that was really taken.
+//! number and the epoch: any gateway can tell one that is forged, foreign or from an earlier epoch without asking
+//! anyone, and a cursor that passes names a cut that was really taken.
 
 use std::{fmt, str::FromStr};
 

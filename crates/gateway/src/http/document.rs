@@ -17,10 +17,9 @@ use utoipa::{
 use super::problem::{self, Problem};
 use crate::Refusal;
 
-/// A network of incremental Datalog programs: register live queries, and get exact, glitch-free diffs.
 #[derive(OpenApi)]
 #[openapi(
-    info(title = "Cutwater", description = "Write transactions, register Datalog queries, and watch their exact diffs."),
+    info(title = "Cutwater", description = "Write transactions, register Datalog queries, and watch their diffs."),
     tags(
         (name = "sources", description = "With the token of a source"),
         (name = "queries", description = "With the token of a tenant, or of the operator"),
@@ -34,7 +33,7 @@ struct Preamble;
 pub(super) fn preamble() -> openapi::OpenApi {
     let mut preamble = Preamble::openapi();
     let token = HttpBuilder::new().scheme(HttpAuthScheme::Bearer).bearer_format("JWT").description(Some(
-        "Signed HS256 with the cluster's secret. `sub` is `tenant:NAME`, `source:NAME` or `operator`; `exp` is required.",
+        "HS256, by the cluster's secret. `sub` is `tenant:NAME`, `source:NAME` or `operator`; `exp` is required.",
     ));
     preamble.components.get_or_insert_default().add_security_scheme("token", SecurityScheme::Http(token.build()));
     preamble

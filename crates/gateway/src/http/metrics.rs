@@ -122,7 +122,10 @@ pub(super) async fn measure(
 /// cut log cannot be asked.
 #[utoipa::path(
     get, path = "/metrics", tag = "operations",
-    responses((status = OK, description = "Text for Prometheus", content_type = "application/openmetrics-text", body = String)),
+    responses((
+        status = OK, description = "Text for Prometheus",
+        content_type = "application/openmetrics-text", body = String,
+    )),
 )]
 pub(super) async fn read_metrics(State(desk): State<Arc<Desk>>, _: Operator) -> Response {
     let mut cluster = Registry::with_prefix("cutwater");

@@ -1,7 +1,7 @@
 //! Events and answers as JSON, rendered piece by piece.
 //!
-//! An event may have millions of rows, so none is ever held whole: each piece becomes text as it arrives, and all that is
-//! remembered between two pieces is which list of which query is open.
+//! An event may have millions of rows, so none is ever held whole: each piece becomes text as it arrives, and all that
+//! is remembered between two pieces is which list of which query is open.
 //!
 //! In a stream, the text of every piece ends with a line, so that a comment can follow it.
 

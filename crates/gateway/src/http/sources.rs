@@ -32,8 +32,8 @@ pub(super) struct Written {
 
 /// Write a transaction
 ///
-/// Deletes apply first, then inserts. One bad row rejects the whole transaction. After a 503, or no answer, send the same
-/// request again: with `producer` and `seq` it is applied once.
+/// Deletes apply first, then inserts. One bad row rejects the whole transaction. After a 503, or no answer, send the
+/// same request again: with `producer` and `seq` it is applied once.
 #[utoipa::path(
     post, path = "/v1/sources/{source}/transactions", tag = "sources",
     params(("source" = String, Path, description = "The source that the token names")),

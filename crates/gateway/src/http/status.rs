@@ -250,7 +250,7 @@ impl Program {
     }
 }
 
-/// The producers of some relations, and the pace of the worst. A source that is down keeps its position and is never late.
+/// The producers of some relations, and the pace of the worst. A source is never late: if down, it keeps its place.
 fn upstream<'a>(network: &Network, programs: &[Program], outputs: impl Iterator<Item = &'a Output>) -> (Inputs, Pace) {
     let mut inputs = Inputs { input_sources: Vec::new(), input_programs: Vec::new() };
     let mut worst = Pace { lag_ms: Some(0), held_back_by: BTreeSet::new() };

@@ -84,9 +84,9 @@ pub(super) struct WatchParameters {
 
 /// Watch queries
 ///
-/// Each event is one cut, for all the queries together: first a `snapshot`, then a `diff` for each cut at which an answer
-/// changed, and `progress` in between. An `error` has a `code` and a `detail`, and ends the stream. If the stream ends
-/// without one, resume it at any gateway.
+/// Each event is one cut, for all the queries together: first a `snapshot`, then a `diff` for each cut at which an
+/// answer changed, and `progress` in between. An `error` has a `code` and a `detail`, and ends the stream. If the
+/// stream ends without one, resume it at any gateway.
 #[utoipa::path(
     get, path = "/v1/watch", tag = "queries",
     params(
