@@ -21,8 +21,8 @@ use cutwater_stream::Cut;
 /// An entry should end with the row that takes it to this size.
 pub(super) const ENTRY_BYTES: usize = 24 << 10;
 const RESIDENT_BYTES: usize = 8 << 20;
-/// What an entry in memory counts for beyond its rows.
-const OVERHEAD_BYTES: usize = 80;
+/// What an entry in memory counts for beyond its rows: its slot, its buffer's header, and the slack of both.
+const OVERHEAD_BYTES: usize = 192;
 /// A block ends with the entry that takes it to this size. It is small, as a block is read whole for any entry of it.
 const BLOCK_BYTES: usize = 8 << 10;
 /// How much is written before the node attends to anything else.
