@@ -10,14 +10,15 @@ last event that took effect. The table `actions` is an outbox, from which firewa
 
 import argparse
 import json
-import math
 import os
 import sqlite3
 import sys
 
-from cutwater import Client, Error, Event, Refused
+from cutwater import Client, Error, Event, Refused, Unavailable
 
 QUERY = "alarms"
+PATIENCE = 5.0
+"""After so many seconds without the cluster, the agent says so, and goes on trying."""
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS quarantined (vm TEXT, port INTEGER, PRIMARY KEY (vm, port));
 CREATE TABLE IF NOT EXISTS actions (id INTEGER PRIMARY KEY, cut INTEGER, action TEXT, vm TEXT, port INTEGER);
@@ -57,6 +58,8 @@ def run(client: Client, db: sqlite3.Connection) -> None:
     while True:
         try:
             follow(client, db)
+        except Unavailable as error:
+            print(f"still trying: {error}", file=sys.stderr)
         except Refused as refusal:
             if refusal.code != "cursor_gone":
                 raise
@@ -72,7 +75,7 @@ def main() -> None:
     arguments = parser.parse_args()
     token = os.environ.get("CUTWATER_TOKEN") or parser.error("set CUTWATER_TOKEN to what `cutwater token` prints")
     try:
-        with Client(arguments.url, token, patience=math.inf) as client:
+        with Client(arguments.url, token, patience=PATIENCE) as client:
             run(client, sqlite3.connect(arguments.database))
     except (Error, ValueError, sqlite3.Error) as error:
         sys.exit(f"error: {error}")

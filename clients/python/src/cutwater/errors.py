@@ -1,4 +1,4 @@
-"""The two ways in which a call fails."""
+"""The ways in which a call fails."""
 
 from collections.abc import Mapping
 from typing import Any

@@ -13,7 +13,7 @@ from typing import Any
 
 import httpx
 
-from .errors import Refused, Unavailable
+from .errors import Error, Refused, Unavailable
 
 CONNECT_WITHIN = 2.0
 ANSWER_WITHIN = 35.0
@@ -49,6 +49,8 @@ class Gateways:
             try:
                 return _judged(self._http.send(request, stream=stream))
             except (httpx.TransportError, Unavailable) as error:
+                if "CERTIFICATE_VERIFY_FAILED" in str(error):
+                    raise Error(f"{url}: {error}; say with `tls` whom to trust") from error
                 attempts += 1
                 if attempts >= self._count and time.monotonic() - began >= self._patience:
                     raise Unavailable(f"no gateway served the request ({url}: {error}); is the cluster up?") from error
