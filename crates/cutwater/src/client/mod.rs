@@ -211,12 +211,19 @@ impl Client {
             Credential::Secret(secret, subject) => mint(secret, subject, SystemTime::now() + TOKEN_LIFE)
                 .map_err(|error| Error::Unusable(error.to_string()))?,
         };
-        let failed = |error: reqwest::Error| match root_cause(&error) {
+        let failed = |error: reqwest::Error| {
+            match root_cause(&error) {
             _ if error.is_builder() => Error::Unusable("the token has characters that no token has".to_owned()),
+            // This is what `openssl req -x509` makes, unless it is told otherwise.
+            reason if reason.contains("CaUsedAsEndEntity") => Error::Unusable(
+                "the gateways' certificate is marked as an authority's; make it with `-addext basicConstraints=CA:FALSE`"
+                    .to_owned(),
+            ),
             reason if reason.contains("certificate") => {
                 Error::Unusable(format!("{reason}; name the gateways' certificate, or its issuer's, with --ca-cert"))
             }
             reason => self.unavailable(reason),
+        }
         };
         let response = request.bearer_auth(token).send().map_err(failed)?;
         let status = response.status();
