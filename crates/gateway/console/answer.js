@@ -23,7 +23,13 @@ export async function startWatching({ name, text }) {
   stopWatching();
   watching = new AbortController();
   find("#answer-note").textContent = "Waiting for the snapshot…";
-  find("#answer thead").append(html("tr", {}, columnsOf(text).map((column) => html("th", {}, column))));
+  find("#answer thead").append(
+    html(
+      "tr",
+      {},
+      columnsOf(text).map((column) => html("th", {}, column)),
+    ),
+  );
   const rows = new Map();
   try {
     for await (const event of watch(name, watching.signal)) {
@@ -67,7 +73,12 @@ function compare(a, b) {
 function showRows(name, rows) {
   const body = find("#answer tbody");
   const shown = [...rows.values().take(MOST_ROWS_SHOWN)].sort((a, b) => compare(a.row, b.row));
-  const draw = (row) => html("tr", {}, row.map((value) => html("td", {}, String(value))));
+  const draw = (row) =>
+    html(
+      "tr",
+      {},
+      row.map((value) => html("td", {}, String(value))),
+    );
   const lines = new Set(shown.map((entry) => (entry.line ??= draw(entry.row))));
   for (const line of [...body.children]) if (!lines.has(line)) line.remove();
   [...lines].forEach((line, i) => body.children[i] === line || body.insertBefore(line, body.children[i] ?? null));
@@ -79,7 +90,10 @@ function showRows(name, rows) {
 function showChange(event, change) {
   const lines = (kind, sign) => {
     const more = change[kind].length - MOST_ROWS_OF_AN_EVENT;
-    const texts = change[kind].slice(0, MOST_ROWS_OF_AN_EVENT).map(show).concat(more > 0 ? [`… and ${more} more`] : []);
+    const texts = change[kind]
+      .slice(0, MOST_ROWS_OF_AN_EVENT)
+      .map(show)
+      .concat(more > 0 ? [`… and ${more} more`] : []);
     return texts.map((text) => html("div", { class: kind }, `${sign} ${text}`));
   };
   const heading = html("div", { class: "faint" }, `${event.kind} at ${stamp(event)}`);

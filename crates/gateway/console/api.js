@@ -80,7 +80,7 @@ async function* events(path, signal) {
   try {
     const response = await request("GET", path, { signal: AbortSignal.any([signal, over.signal]) });
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-    for (let chunk; !(chunk = await reader.read()).done; ) {
+    for (let chunk; !(chunk = await reader.read()).done;) {
       clearTimeout(timer);
       timer = watchdog();
       const lines = (unfinished + chunk.value).split("\n");

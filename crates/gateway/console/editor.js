@@ -2,7 +2,8 @@
 
 import { find, html } from "./dom.js";
 
-const TOKEN = /(?<comment>\/\/.*)|(?<value>"(?:[^"\\]|\\.)*"?|\d+)|(?<directive>\.[a-z]+\b)|(?<relation>\w+(?=\())|\w+|./gsu;
+const TOKEN =
+  /(?<comment>\/\/.*)|(?<value>"(?:[^"\\]|\\.)*"?|\d+)|(?<directive>\.[a-z]+\b)|(?<relation>\w+(?=\())|\w+|./gsu;
 
 export const rules = () => find("#rules").value;
 
@@ -20,7 +21,11 @@ export function setRules(text) {
 
 /** Underlines the token at each error's line and column, and puts its message at the end of the line. */
 export function markErrors(errors) {
-  const paint = (text, i) => paintLine(text, errors.filter(({ line }) => line === i + 1));
+  const paint = (text, i) =>
+    paintLine(
+      text,
+      errors.filter(({ line }) => line === i + 1),
+    );
   find("#painted").replaceChildren(...rules().split("\n").map(paint));
 }
 

@@ -18,7 +18,11 @@ export function drawGraph(container, parts, choose) {
   const { boxes, edges, width, height } = layOut(parts);
   const drawn = [...edges.map(drawEdge), ...boxes.map((box) => drawBox(box, choose))];
   const viewBox = [-MARGIN, -MARGIN, width + 2 * MARGIN, height + 2 * MARGIN].join(" ");
-  const picture = svg("svg", { viewBox }, drawn.map(({ element }) => element));
+  const picture = svg(
+    "svg",
+    { viewBox },
+    drawn.map(({ element }) => element),
+  );
   Object.assign(picture.style, { maxWidth: `${width * 1.25}px`, minWidth: `${width * SMALLEST_SCALE}px` });
   container.replaceChildren(picture);
   return (now, chosen) => drawn.forEach(({ update }) => update(now, chosen));
@@ -31,8 +35,16 @@ function drawEdge({ links, path }) {
   });
   const element = svg("path", { class: "edge", d: `M${path[0].x + BOX.width},${path[0].y} ${steps.join(" ")}` });
   const update = (now, chosen) => {
-    element.dataset.state = worst(links.map(({ from }) => now.get(from)).filter(isLate).map(({ state }) => state));
-    element.classList.toggle("chosen", links.some(({ from, to }) => chosen.has(from) || chosen.has(to)));
+    element.dataset.state = worst(
+      links
+        .map(({ from }) => now.get(from))
+        .filter(isLate)
+        .map(({ state }) => state),
+    );
+    element.classList.toggle(
+      "chosen",
+      links.some(({ from, to }) => chosen.has(from) || chosen.has(to)),
+    );
   };
   return { element, update };
 }
@@ -65,7 +77,10 @@ function drawBox({ members, label, x, y, height }, choose) {
     const current = ids.map((id) => now.get(id));
     const lags = current.map((part) => part.lag_ms);
     element.dataset.state = worst(current.map(({ state }) => state));
-    element.classList.toggle("chosen", ids.some((id) => chosen.has(id)));
+    element.classList.toggle(
+      "chosen",
+      ids.some((id) => chosen.has(id)),
+    );
     lag.textContent = kind === "source" ? "" : duration(lags.includes(null) ? null : Math.max(...lags));
     marks.forEach((mark) => mark.update(now, chosen));
   };

@@ -54,7 +54,10 @@ function partsOf({ nodes, sources, programs, views }) {
   const named = new Map(nodes.map((node) => [node.name, node]));
   const part = (kind) => (given) => {
     const { name, input_sources = [], input_programs = [], held_back_by = [] } = given;
-    const inputs = [...input_sources.map((name) => `source ${name}`), ...input_programs.map((name) => `program ${name}`)];
+    const inputs = [
+      ...input_sources.map((name) => `source ${name}`),
+      ...input_programs.map((name) => `program ${name}`),
+    ];
     const own = (given.nodes ?? []).map((name) => named.get(name));
     const id = `${kind} ${name}`;
     return [id, { ...given, id, kind, inputs, nodes: own, held_back_by, state: stateOf(kind, own, held_back_by) }];
@@ -70,13 +73,18 @@ function stateOf(kind, nodes, heldBackBy) {
 }
 
 function verdict({ nodes, overloaded }, parts) {
-  const names = (some) => listed(some.map(({ name }) => name), MOST_NAMES);
+  const names = (some) =>
+    listed(
+      some.map(({ name }) => name),
+      MOST_NAMES,
+    );
   const late = parts.filter((part) => part.kind === "view" && isLate(part));
   const ailing = nodes.filter(({ state }) => state === "stalled");
   if (overloaded) return ["stalled", "Writes are being refused, as they come faster than the programs can follow"];
   if (late.length) {
     const culprits = listed([...new Set(late.flatMap((view) => view.held_back_by))], MOST_NAMES);
-    return ["waiting", `${late.length > 1 ? `${late.length} views are` : `The view ${names(late)} is`} held back by ${culprits}`];
+    const views = late.length > 1 ? `${late.length} views are` : `The view ${names(late)} is`;
+    return ["waiting", `${views} held back by ${culprits}`];
   }
   if (ailing.length) return ["degraded", `Not keeping up: ${names(ailing)}`];
   return ["healthy", `All ${nodes.length} nodes keep up`];
@@ -96,19 +104,27 @@ function showNodes({ nodes }, parts, choice) {
   const rest = hidden ? `${hidden} healthy copies of programs are left out. Click on the graph to see them.` : "";
   find("#nodes-title").textContent = choice?.label ?? "Nodes";
   find("#deselect").hidden = !choice;
-  find("#selection").textContent = chosen?.length === 1 ? describe(chosen[0], parts) : chosen ? counted(chosen.length, chosen[0].kind) : rest;
+  find("#selection").textContent = chosen ? describe(chosen, parts) : rest;
   const urgency = ({ state }) => ["stalled", "waiting", "healthy"].indexOf(state);
   find("#nodes").replaceChildren(...shown.sort((a, b) => urgency(a) - urgency(b)).map(drawNode));
 }
 
-function describe({ inputs, relations, columns, held_back_by }, parts) {
+function describe(chosen, parts) {
+  const [{ kind, inputs, relations, columns, held_back_by }] = chosen;
+  if (chosen.length > 1) return `${counted(chosen.length, kind)}. Click on a square to see one.`;
   const signature = (columns) => `(${columns.map(({ name }) => name).join(", ")})`;
   return [
     relations && `Holds ${relations.map(({ name, columns }) => name + signature(columns)).join(", ")}.`,
     columns && `Has the columns ${signature(columns)}.`,
-    inputs.length && `Reads ${listed(inputs.map((id) => parts.get(id).name), 3 * MOST_NAMES)}.`,
+    inputs.length &&
+      `Reads ${listed(
+        inputs.map((id) => parts.get(id).name),
+        3 * MOST_NAMES,
+      )}.`,
     held_back_by.length && `Held back by ${listed(held_back_by, MOST_NAMES)}.`,
-  ].filter(Boolean).join(" ");
+  ]
+    .filter(Boolean)
+    .join(" ");
 }
 
 function drawNode({ name, host, port, state, health, waiting_for, cut, lag_ms }) {

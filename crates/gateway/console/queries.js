@@ -102,5 +102,8 @@ async function remove(name) {
 function offer(verb, reason, action) {
   const name = nameField.value;
   const button = html("button", { type: "button", click: explained(() => action(name)) }, `${verb} ${name}`);
-  find("#query-problem").replaceChildren(`${reason}Its watches will end, and its acknowledged cursor will go. `, button);
+  find("#query-problem").replaceChildren(
+    `${reason}Its watches will end, and its acknowledged cursor will go. `,
+    button,
+  );
 }
