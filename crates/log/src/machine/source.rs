@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 
 use cutwater_rows::{Row, Sign};
 use cutwater_stream::Position;
+use foldhash::fast::RandomState;
+use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
@@ -27,7 +29,7 @@ pub(crate) struct SourceEntry {
 pub(crate) struct Source {
     relations: BTreeMap<usize, RowSet>,
     /// By a hash of the name, so that each takes the same few bytes.
-    producers: BTreeMap<u128, LastWrite>,
+    producers: IndexMap<u128, LastWrite, RandomState>,
     /// How many were left when some were last forgotten.
     survivors: usize,
 }

@@ -20,7 +20,7 @@ pub(crate) struct Marks {
     pub(super) epoch: Epoch,
     /// The latest cut that is known.
     pub(super) upper: Cut,
-    floor: Cut,
+    pub(super) floor: Mark,
     /// Never empty. A cut that is not listed ends where the one before it does.
     moves: VecDeque<Mark>,
 }
@@ -36,7 +36,8 @@ pub(super) struct Anchor {
 impl Marks {
     /// Marks that start at a cut which is not above the floor.
     pub(crate) fn new(epoch: Epoch, cut: Cut, head: Head) -> Self {
-        Marks { epoch, upper: cut, floor: cut, moves: VecDeque::from([Mark { cut, head }]) }
+        let floor = Mark { cut, head };
+        Marks { epoch, upper: cut, floor, moves: VecDeque::from([floor]) }
     }
 
     /// There is a later cut, which ends here.
@@ -49,13 +50,9 @@ impl Marks {
 
     /// Takes note of the floor, unless it is a cut that is yet to be heard of.
     pub(crate) fn raise_floor(&mut self, floor: Cut) {
-        if floor <= self.upper {
-            self.floor = self.floor.max(floor);
+        if self.floor.cut < floor && floor <= self.upper {
+            self.floor = self.at(floor);
         }
-    }
-
-    pub(super) fn floor(&self) -> Mark {
-        self.at(self.floor)
     }
 
     /// Where a stream that has come as far as `published` goes on, if the effects of all entries after the index
@@ -66,25 +63,33 @@ impl Marks {
         }
         let reached = published.filter(|&published| published >= (self.epoch, self.moves[0].cut));
         let onward = reached.map(|(_, cut)| Anchor { mark: self.at(cut), afresh: false });
-        let afresh = Anchor { mark: self.floor(), afresh: true };
+        let afresh = Anchor { mark: self.floor, afresh: true };
         onward.into_iter().chain([afresh]).find(|anchor| anchor.mark.head.end.index >= settled)
     }
 
     /// The later cuts at which the log has moved.
     pub(super) fn after(&self, cut: Cut) -> impl Iterator<Item = Mark> {
-        self.moves.range(self.moves.partition_point(|mark| mark.cut <= cut)..).copied()
+        self.moves.range(self.count_through(cut)..).copied()
     }
 
     /// Forgets what lies below the floor, as far as the stream has passed it.
     pub(super) fn trim(&mut self, published: Option<(Epoch, Cut)>) {
         let needed = published.filter(|&(epoch, _)| epoch == self.epoch && self.moves.len() < MARKS_KEPT);
-        let kept = needed.map_or(self.floor, |(_, cut)| cut.min(self.floor));
+        let kept = needed.map_or(self.floor.cut, |(_, cut)| cut.min(self.floor.cut));
         while self.moves.get(1).is_some_and(|next| next.cut <= kept) {
             self.moves.pop_front();
         }
     }
 
     fn at(&self, cut: Cut) -> Mark {
-        Mark { cut, head: self.moves[self.moves.partition_point(|mark| mark.cut <= cut) - 1].head }
+        Mark { cut, head: self.moves[self.count_through(cut) - 1].head }
+    }
+
+    /// How many moves there are up to a cut. It is nearly always one of the last two, which spares a search.
+    fn count_through(&self, cut: Cut) -> usize {
+        match self.moves.iter().rev().take(2).position(|mark| mark.cut <= cut) {
+            Some(later) => self.moves.len() - later,
+            None => self.moves.partition_point(|mark| mark.cut <= cut),
+        }
     }
 }

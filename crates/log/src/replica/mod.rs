@@ -134,7 +134,7 @@ impl Replica {
         match request {
             Request::Write { transaction, .. } => {
                 let follows = transaction.follows.clone();
-                let floor = self.marks.as_ref().map_or(Position(0), |marks| marks.floor().head.position);
+                let floor = self.marks.as_ref().map_or(Position(0), |marks| marks.floor.head.position);
                 self.requests.write(io, asker, encode_entry(&SourceEntry { transaction, floor }), follows, latest);
             }
             Request::Change(command) => self.requests.write(io, asker, encode_entry(&command), Vec::new(), latest),
@@ -189,7 +189,7 @@ impl Replica {
 
     /// Starts moving the snapshot up to the floor, if that is due, and returns whether it has.
     pub(crate) fn begin_compacting(&mut self, io: &mut dyn Io, network: &Network) -> io::Result<bool> {
-        let Some(head) = self.marks.as_ref().map(|marks| marks.floor().head) else { return Ok(false) };
+        let Some(head) = self.marks.as_ref().map(|marks| marks.floor.head) else { return Ok(false) };
         let Work::Here(applier) = &self.work else { return Ok(false) };
         let is_new = head.end.index > self.considered.max(self.group.store().base().index);
         if is_new && head.end.index <= applier.settled && !self.group.is_lending() && self.group.confirm(head.end) {
@@ -289,7 +289,7 @@ impl Replica {
         self.group.store_mut().shorten_tail(committed)?;
         let Some(marks) = &mut self.marks else { return Ok(()) };
         marks.trim(published);
-        let floor = marks.floor().cut;
+        let floor = marks.floor.cut;
         if published.is_some_and(|(epoch, upper)| epoch == marks.epoch && floor <= upper) {
             outlet.stream_mut(self.log).raise_floor(floor)?;
         }
