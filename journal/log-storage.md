@@ -46,3 +46,7 @@ divided among 64 tables of unequal size, which double at different times.
 | `Tally` | 3.1 s | 3.6 s |
 | one `IndexSet` | 0.5 s | 0.9 s |
 | 64 of unequal size | under 0.1 s | 0.11 s |
+
+## What is still slow
+A transaction near the limit of 64 MiB is applied on another thread, but it is copied, checksummed and archived on the loop.
+With one of about 50 MB each second, single polls took up to 1.1 s, which holds up the server's other logs as well.

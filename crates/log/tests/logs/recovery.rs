@@ -4,7 +4,10 @@ use cutwater_log::{
     protocol::{Reply, Request},
     trust_disk,
 };
-use cutwater_shell::simulated::Pace;
+use cutwater_shell::{
+    NodeId,
+    simulated::{Image, Pace},
+};
 use cutwater_stream::Position;
 
 use crate::{
@@ -21,6 +24,16 @@ fn write_much(cluster: &mut Cluster) {
     for ticket in [(); 40].map(|()| cluster.send_write(SOURCE, 100_000)) {
         cluster.reply(ticket);
     }
+}
+
+/// Cuts off a follower, and writes. Returns the leader, and the other follower with its disk from before the write.
+fn write_at_two_replicas(cluster: &mut Cluster) -> (NodeId, NodeId, Image) {
+    let [leader, witness, absent] = cluster.leader_first(LOG);
+    let backup = cluster.world.disk(witness).image();
+    cluster.world.isolate(&[absent]);
+    cluster.world.run_for(LINKS_CLOSE);
+    cluster.write(SOURCE);
+    (leader, witness, backup)
 }
 
 #[track_caller]
@@ -64,12 +77,7 @@ fn a_follower_returns_empty_while_its_acknowledgements_are_still_under_way() {
 #[test]
 fn a_restarted_replica_makes_no_majority_until_it_has_heard_both_others() {
     let mut cluster = Cluster::small();
-    let [leader, witness, absent] = cluster.leader_first(LOG);
-    let backup = cluster.world.disk(witness).image();
-    cluster.world.isolate(&[absent]);
-    cluster.world.run_for(LINKS_CLOSE);
-    cluster.write(SOURCE);
-
+    let (leader, witness, backup) = write_at_two_replicas(&mut cluster);
     cluster.world.kill(leader);
     cluster.restart_on(witness, Some(backup));
     cluster.world.heal();
@@ -81,12 +89,7 @@ fn a_restarted_replica_makes_no_majority_until_it_has_heard_both_others() {
 #[test]
 fn a_recovering_replica_votes_for_no_log_that_is_worse_than_one_it_has_heard_of() {
     let mut cluster = Cluster::small();
-    let [leader, witness, absent] = cluster.leader_first(LOG);
-    let backup = cluster.world.disk(witness).image();
-    cluster.world.isolate(&[absent]);
-    cluster.world.run_for(LINKS_CLOSE);
-    cluster.write(SOURCE);
-
+    let (leader, witness, backup) = write_at_two_replicas(&mut cluster);
     // The witness hears the leader's report, but takes no entries until it has the other's too.
     cluster.restart_on(witness, Some(backup));
     cluster.world.run_for(SECOND / 2);
