@@ -24,13 +24,13 @@ pub fn announce(
     elsewhere: Vec<String>,
     then: impl FnOnce() + Send + 'static,
 ) -> Result<()> {
+    say(&format!("started {}", counted(nodes, "node")));
     let spinner = ProgressBar::new_spinner().with_style(ProgressStyle::with_template("{spinner} {msg} ({elapsed})")?);
     spinner.set_message("waiting for the logs to elect their leaders");
     // Nothing secret is sent, and the certificate may well be for a name by which only clients know the gateways.
     let http = reqwest::blocking::Client::builder().no_proxy().tls_danger_accept_invalid_certs(true);
     let http = http.timeout(ANSWER_WITHIN).build()?;
     let is_ready = move |url: &String| http.get(format!("{url}/readyz")).send().is_ok_and(|got| got.status() == 200);
-    say(&format!("started {}", counted(nodes, "node")));
     thread::spawn(move || {
         let mut warned = false;
         while !if here.is_empty() { elsewhere.iter().any(&is_ready) } else { here.iter().all(&is_ready) } {
