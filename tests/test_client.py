@@ -10,6 +10,7 @@ from cutwater import ACKED, Change, Client, Refused, Unavailable
 
 ROUTE = {"route": [("acme", "edge", "vault")]}
 DATABASE = frozenset({("db-1", 5432)})
+FIRST_ROWS = {"infra": 1, "policy": 1}
 NOTHING = frozenset()
 
 
@@ -56,7 +57,7 @@ def test_a_write_that_was_given_up_can_be_repeated(demo):
 
 def test_an_event_that_is_cut_off_comes_whole_from_the_next_gateway(demo):
     with relay(demo.gateways[0], until=b"5432") as lossy:
-        watch = Client([lossy, demo.gateways[1]], demo.token("tenant:acme")).watch("alarms")
+        watch = Client([lossy, demo.gateways[1]], demo.token("tenant:acme")).watch("alarms", at_least=FIRST_ROWS)
         assert next(watch).kind == "snapshot"
         position = demo.infra().write(insert=ROUTE)
         diff = next_diff(watch)
@@ -68,7 +69,7 @@ def test_an_event_that_is_cut_off_comes_whole_from_the_next_gateway(demo):
 
 
 def test_a_watch_leaves_a_gateway_that_is_silent(demo):
-    watch = demo.client("tenant:acme").watch("alarms")
+    watch = demo.client("tenant:acme").watch("alarms", at_least=FIRST_ROWS)
     next(watch)
     demo.signal(signal.SIGSTOP, "gateway-0")
     Client(demo.gateways[1], demo.token("source:infra")).producer("infra").write(insert=ROUTE)
@@ -77,10 +78,10 @@ def test_a_watch_leaves_a_gateway_that_is_silent(demo):
 
 def test_a_watch_outlives_its_token_only_if_it_can_get_another(demo):
     tokens = iter([demo.token("tenant:acme", "5s"), demo.token("tenant:acme")])
-    renewed = Client(demo.gateways, lambda: next(tokens)).watch("alarms")
+    renewed = Client(demo.gateways, lambda: next(tokens)).watch("alarms", at_least=FIRST_ROWS)
     next(renewed)
     with pytest.raises(Refused, match="expired"):
-        list(Client(demo.gateways, demo.token("tenant:acme", "5s")).watch("alarms"))
+        list(Client(demo.gateways, demo.token("tenant:acme", "5s")).watch("alarms", at_least=FIRST_ROWS))
     demo.infra().write(insert=ROUTE)
     assert next_diff(renewed).changes["alarms"].insert == DATABASE
 
@@ -112,7 +113,7 @@ def test_refusals_say_why(demo):
         acme.add_query("wrong", ".decl a(x: symbol)\n.output a\na(x) :- exposd(_, x, _).")
     assert refused.value.code == "bad_query"
 
-    watch = acme.watch("alarms")
+    watch = acme.watch("alarms", at_least=FIRST_ROWS)
     next(watch)
     for _ in range(2):
         acme.remove_query("alarms")
