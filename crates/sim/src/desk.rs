@@ -83,7 +83,11 @@ pub(crate) struct Exchange<'a> {
 impl<'a> Exchange<'a> {
     /// Sends a request to any gateway.
     pub(crate) fn open(cluster: &'a Cluster, rng: &mut Rng, request: Request) -> Self {
-        let (gateway, mut mail) = (cluster.gateways[rng.usize(..cluster.gateways.len())], cluster.mail.borrow_mut());
+        Self::at(cluster, cluster.gateways[rng.usize(..cluster.gateways.len())], request)
+    }
+
+    pub(crate) fn at(cluster: &'a Cluster, gateway: NodeId, request: Request) -> Self {
+        let mut mail = cluster.mail.borrow_mut();
         mail.tickets += 1;
         let ticket = Ticket(mail.tickets);
         mail.boxes.insert(ticket, VecDeque::new());

@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use cutwater_log::trust_disk;
+use cutwater_gateway::{Begin, Code, Reply, Request, Watch};
+use cutwater_log::{LogServer, trust_disk};
 use cutwater_network::{Duty, Producer};
 use cutwater_shell::{
     NodeId,
@@ -13,10 +14,17 @@ use cutwater_shell::{
 };
 use fastrand::Rng;
 
-use crate::{cluster::Cluster, history::Outage, scenario::span};
+use crate::{
+    cluster::Cluster,
+    desk::{Exchange, code},
+    history::Outage,
+    scenario::span,
+};
 
 /// The longest that a fault lasts: longer than a link takes to time out, and than most runs' retention.
 const LONGEST: Duration = Duration::from_secs(14);
+/// How often it looks whether an election is over.
+const GLANCE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fault {
@@ -40,10 +48,12 @@ pub(crate) enum Fault {
     Outage,
     /// A replica misses some writes; then, of the two that have them, one loses its disk and the other goes down.
     Amnesia,
+    /// The registry's leader is replaced without knowing it, and one gateway hears only from that one.
+    DeposedLeader,
 }
 
 impl Fault {
-    pub(crate) const ALL: [Fault; 16] = [
+    pub(crate) const ALL: [Fault; 17] = [
         Fault::Kill,
         Fault::PowerCut,
         Fault::PowerCutWithinStep,
@@ -60,6 +70,7 @@ impl Fault {
         Fault::CorruptDisk,
         Fault::Outage,
         Fault::Amnesia,
+        Fault::DeposedLeader,
     ];
 }
 
@@ -87,16 +98,20 @@ impl Storm<'_> {
         let cluster = self.cluster;
         let each =
             |act: &mut dyn FnMut(&mut World, NodeId)| nodes.iter().for_each(|&node| act(&mut cluster.world(), node));
-        if !matches!(fault, Fault::PowerCutOnAcknowledgement | Fault::Outage | Fault::Amnesia) {
+        if !matches!(fault, Fault::PowerCutOnAcknowledgement | Fault::Outage | Fault::Amnesia | Fault::DeposedLeader) {
             self.announce(fault, &nodes);
         }
+        // Half of all partitions are partial, so that some nodes hear both sides.
+        let reach = if rng.bool() { 1.0 } else { 0.5 };
         match fault {
             Fault::Kill => each(&mut World::kill),
             Fault::PowerCut => each(&mut World::cut_power),
             Fault::PowerCutWithinStep => each(&mut |world, node| world.disk(node).lose_power_after(rng.u64(..20))),
             Fault::Pause => each(&mut World::pause),
-            Fault::Partition => self.partition(&nodes, [true, true]),
-            Fault::OneWayPartition => self.partition(&nodes, if rng.bool() { [true, false] } else { [false, true] }),
+            Fault::Partition => self.partition(&nodes, [true, true], reach),
+            Fault::OneWayPartition => {
+                self.partition(&nodes, if rng.bool() { [true, false] } else { [false, true] }, reach)
+            }
             Fault::BrokenLinks => return each(&mut |world, node| world.break_links(node, rng.f32())),
             Fault::ClockJump => {
                 return each(&mut |world, node| world.set_clock_error(node, rng.i64(-1000..1000) << rng.u8(..24)));
@@ -107,6 +122,7 @@ impl Storm<'_> {
             Fault::PowerCutOnAcknowledgement => return self.cut_power_on_acknowledgement(rng).await,
             Fault::Outage => return self.outage(rng).await,
             Fault::Amnesia => return self.amnesia(rng).await,
+            Fault::DeposedLeader => return self.depose_leader(rng).await,
         }
         self.last(rng, LONGEST).await;
         self.mend(&nodes, matches!(fault, Fault::Partition | Fault::OneWayPartition));
@@ -134,11 +150,10 @@ impl Storm<'_> {
         self.cluster.layout.copies(log).try_into().expect("three replicas")
     }
 
-    fn partition(&self, side: &[NodeId], [outward, inward]: [bool; 2]) {
+    /// Cuts a side off from each other node with the chance `reach`.
+    fn partition(&self, side: &[NodeId], [outward, inward]: [bool; 2], reach: f32) {
         let others = self.cluster.nodes().into_iter().filter(|node| !side.contains(node));
         let mut world = self.cluster.world();
-        // Half of all partitions are partial, so that some nodes hear both sides.
-        let reach = if world.rng().bool() { 1.0 } else { 0.5 };
         for other in others {
             if world.rng().f32() < reach {
                 side.iter().filter(|_| outward).for_each(|&node| world.block(node, other));
@@ -226,6 +241,34 @@ impl Storm<'_> {
         cluster.world().heal();
         self.last(rng, LONGEST).await;
         self.mend(&[keeper], false);
+    }
+
+    /// A query that is made at one gateway must be honoured at once by the other, or not answered for.
+    async fn depose_leader(&self, rng: &mut Rng) {
+        let (cluster, replicas) = (self.cluster, self.cluster.layout.copies(Producer::Registry));
+        let leads = |node: &NodeId| {
+            let leading = cluster.world().try_role::<LogServer>(*node).map(LogServer::leading);
+            leading.into_iter().flatten().any(|(log, _)| log == Producer::Registry)
+        };
+        let Some(deposed) = replicas.iter().copied().find(leads) else { return };
+        let (misled, other) = (cluster.gateways[0], cluster.gateways[1]);
+        self.announce(Fault::DeposedLeader, &[deposed, misled]);
+        cluster.world().pause(deposed);
+        self.partition(&[deposed, misled], [true, true], 1.0);
+        while cluster.now() < self.end && !replicas.iter().filter(|&&node| node != deposed).any(leads) {
+            cluster.sleep(GLANCE).await;
+        }
+        let (name, query) = (format!("at-{}", cluster.now().as_nanos()), cluster.blueprint.query(rng, "dee"));
+        let request = Request::register(&cluster.network, query.tenant.into(), name.clone(), query.text());
+        let reply = Exchange::at(cluster, other, request.expect("a sound query")).next(self.end).await;
+        cluster.world().resume(deposed);
+        if let Some(Reply::Registered { .. }) = reply {
+            let watch =
+                Watch { tenant: query.tenant.into(), queries: vec![name], begin: Begin::Acked, progress: GLANCE };
+            let reply = Exchange::at(cluster, misled, Request::Watch(watch)).next(self.end).await;
+            assert_ne!(reply.as_ref().and_then(code), Some(Code::UnknownQuery), "a new query is not honoured");
+        }
+        self.mend(&[deposed], true);
     }
 
     /// In a healthy cluster, loses one replica for good and restarts another, until the operator trusts that one's disk.
