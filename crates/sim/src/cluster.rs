@@ -27,7 +27,7 @@ use crate::{
     witness::Witness,
 };
 
-/// The work that one query may do in one cut: far more than an honest one needs, and little enough to run out of cheaply.
+/// The work that one query may do in one cut: far more than an honest one needs, and yet cheap to use up.
 const WORK: u64 = 20_000;
 /// So small that a disk which is filling up is sometimes noticed in time, and sometimes runs full.
 const RESERVE_BYTES: u64 = 2000;

@@ -1,7 +1,7 @@
 //! What goes wrong in a run, and how it is put right.
 //!
-//! Any number of faults overlap, with one limit. A write is on two disks of three, so only one replica of a log may lose
-//! what it has synced, until all is healed and that one has caught up.
+//! Any number of faults overlap, with one limit. A write is on two disks of three, so only one replica of a log may
+//! lose what it has synced, until all is healed and that one has caught up.
 
 use std::time::Duration;
 
@@ -271,7 +271,7 @@ impl Storm<'_> {
         self.mend(&[deposed], true);
     }
 
-    /// In a healthy cluster, loses one replica for good and restarts another, until the operator trusts that one's disk.
+    /// In a healthy cluster, loses one replica for good and restarts another, whose disk the operator trusts.
     /// The disk is honest, so no write may be lost. In the end the lost replica comes back, or an empty one does.
     pub(crate) async fn force_an_epoch(&self, rng: &mut Rng) {
         let (cluster, mut replicas) = (self.cluster, self.replicas(rng));

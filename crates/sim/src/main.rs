@@ -18,7 +18,7 @@ use tracing_subscriber::EnvFilter;
 /// After this many seeds, and each time again, it says how far it has come.
 const PROGRESS_SEEDS: u64 = 10_000;
 
-/// Simulates a whole cluster under faults, and checks every promise.
+/// Simulates a whole cluster under faults, and checks every promise. Build it with `--profile simulation`.
 #[derive(Parser)]
 struct Arguments {
     /// The first seed.

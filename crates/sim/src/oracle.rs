@@ -1,6 +1,6 @@
 //! What every answer must be: the query evaluated from scratch, through all programs, over prefixes of the logs.
 //!
-//! It goes by the blueprint and the reference evaluator alone, and so shares no wiring and no evaluation with the cluster.
+//! It goes by the blueprint and the reference evaluator alone, so it shares no wiring or evaluation with the cluster.
 //! Its only cleverness is not to evaluate the same rules over the same rows twice.
 
 use std::{collections::BTreeMap, rc::Rc};

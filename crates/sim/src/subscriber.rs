@@ -125,7 +125,7 @@ impl<'a> Subscriber<'a> {
         }
     }
 
-    /// Deletes its queries while it watches them, and makes others: under the same names, if nothing can still happen to those.
+    /// Deletes its queries while it watches them, and makes others: under the same names, if nothing haunts those.
     async fn replace(&mut self) {
         let (begin, mut reusable) = (self.go_on(), !self.haunted);
         let mut stream = self.open(begin);

@@ -132,7 +132,7 @@ impl SimulatedDisk {
         lock(&self.0).next_sync_fails = true;
     }
 
-    /// Cuts the power in the midst of a step, once so many more operations have changed the disk. Its node starts again.
+    /// Cuts the power in the midst of a step, once so many more operations have changed the disk. Its node restarts.
     pub fn lose_power_after(&self, operations: u64) {
         let mut state = lock(&self.0);
         state.power_until = state.operations + operations + 1;

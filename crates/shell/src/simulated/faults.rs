@@ -1,4 +1,4 @@
-//! What can be done to a world's nodes and links. What can be done to a disk is on [`SimulatedDisk`](super::SimulatedDisk).
+//! What can be done to a world's nodes and links. For disks, see [`SimulatedDisk`](super::SimulatedDisk).
 
 use std::time::Duration;
 
@@ -73,7 +73,7 @@ impl World {
         self.links.unblock_all(&mut self.agenda);
     }
 
-    /// Breaks each of a node's links with the given chance. The two ends notice at different times, some only much later.
+    /// Breaks each of a node's links with the given chance. The two ends notice apart, some only much later.
     pub fn break_links(&mut self, node: NodeId, chance: f32) {
         for end in self.links.open_at(node) {
             if self.agenda.rng.f32() < chance {

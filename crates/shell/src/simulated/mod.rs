@@ -1,7 +1,7 @@
 //! A world for roles to run in: links, clocks, disks and threads, all in one thread and all decided by a seed.
 //!
-//! It does whatever the contracts of [`Io`](crate::Io) and [`Disk`](crate::Disk) allow, so a role that works here relies on
-//! nothing else. Time passes only between steps, and jumps to the next thing that happens: a quiet minute costs nothing.
+//! It does whatever the contracts of [`Io`](crate::Io) and [`Disk`](crate::Disk) allow, so a role that works here
+//! relies on nothing else. Time passes only between steps, and jumps to whatever happens next, so waiting is free.
 //!
 //! ```
 //! # use cutwater_shell::{Event, Io, Link, Moment, Role, Service, Stop, simulated::World};

@@ -48,7 +48,7 @@ impl World {
         World { seed, nodes: Vec::new(), links, agenda, stops: Vec::new(), digest: 0 }
     }
 
-    /// Adds a node under the next id, from 0, and starts it. `boot` makes its role at this start and at every later one.
+    /// Adds a node under the next id, from 0, and starts it. `boot` makes its role now and at every later start.
     pub fn add<R: Role + 'static>(
         &mut self,
         name: &str,
