@@ -3,6 +3,7 @@
 use std::{
     io::{self, Write},
     path::PathBuf,
+    time::Duration,
 };
 
 use anyhow::{Result, ensure};
@@ -10,6 +11,9 @@ use clap::value_parser;
 use cutwater_network::{Host, Layout, Network, Placement};
 
 use crate::Listing;
+
+/// Beyond this, the waits that do not grow with the round trip, such as a gateway's for the next cut, would be too short.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(250);
 
 /// Print every node of a network's cluster, as JSON
 #[derive(clap::Args)]
@@ -53,10 +57,14 @@ pub struct Placing {
     /// Gateways [default: by the network and hosts]
     #[arg(long, value_name = "N")]
     gateways: Option<u16>,
+    /// The longest round trip between two hosts, if over 20ms. Nodes wait longer before they pass over a silent one
+    #[arg(long, value_name = "DURATION", default_value = "0ms", value_parser = humantime::parse_duration)]
+    round_trip: Duration,
 }
 
 impl Placing {
     pub fn layout(&self, network: &Network) -> Result<Layout> {
+        ensure!(self.round_trip <= LONGEST_ROUND_TRIP, "--round-trip may be at most {LONGEST_ROUND_TRIP:?}");
         let placement = Placement {
             hosts: self.hosts(),
             port: self.port,
@@ -64,6 +72,7 @@ impl Placing {
             log_servers: self.log_servers.map(usize::from),
             shards: self.shards.map(usize::from),
             gateways: self.gateways.map(usize::from),
+            round_trip: self.round_trip,
         };
         Ok(Layout::plan(network, &placement)?)
     }

@@ -62,7 +62,7 @@ pub(crate) fn recover(
     })?;
     let (mut replicas, mut archives) = (Vec::new(), Vec::new());
     for (log, (members, store, state)) in found {
-        let mut group = Group::new(log, members, me, store, trusted)?;
+        let mut group = Group::new(log, members, me, store, trusted, layout.slack)?;
         archives.extend(group.checkpoint(&mut wal)?);
         replicas.push(Replica::new(log, group, state));
     }

@@ -2,6 +2,8 @@
 //!
 //! Every host works the layout out for itself, from the network and the flags, and all arrive at the same one.
 
+use std::time::Duration;
+
 use cutwater_shell::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +16,8 @@ pub struct Layout {
     pub nodes: Vec<Node>,
     /// Among how many shards the tenants are divided.
     pub shards: u32,
+    /// What is added to each wait after which a silent node is passed over, to allow for the way between hosts.
+    pub slack: Duration,
 }
 
 /// One process.

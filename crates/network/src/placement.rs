@@ -6,7 +6,7 @@
 //! Log servers come first, in the order of placing and of numbering. So where a log lives depends only on the sources,
 //! the hosts and the number of log servers, and every other choice can change without parting a log from its data.
 
-use std::{cmp::Reverse, collections::BTreeSet, str::FromStr};
+use std::{cmp::Reverse, collections::BTreeSet, str::FromStr, time::Duration};
 
 use crate::{Duty, Layout, Network, Node, Producer, Program, ProgramId, Shard, SourceId};
 
@@ -27,6 +27,8 @@ const HOSTS_PER_GATEWAY: usize = 10;
 const SERVER_WEIGHT: usize = 100;
 /// What a node weighs that reads nothing.
 const IDLE_WEIGHT: usize = 2;
+/// A node is waited for this many round trips longer: an election takes two, and so does a first word on a new link.
+const SLACK_ROUND_TRIPS: u32 = 3;
 
 /// The choices that decide a [`Layout`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,13 +45,23 @@ pub struct Placement {
     pub shards: Option<usize>,
     /// How many gateways.
     pub gateways: Option<usize>,
+    /// The longest round trip between two hosts.
+    pub round_trip: Duration,
 }
 
 impl Default for Placement {
     /// One machine, which serves only itself.
     fn default() -> Placement {
         let hosts = vec![Host { name: "127.0.0.1".to_owned(), zone: None }];
-        Placement { hosts, port: 7400, replicas: 2, log_servers: None, shards: None, gateways: None }
+        Placement {
+            hosts,
+            port: 7400,
+            replicas: 2,
+            log_servers: None,
+            shards: None,
+            gateways: None,
+            round_trip: Duration::ZERO,
+        }
     }
 }
 
@@ -103,7 +115,8 @@ impl Layout {
         placer.spread((0..counts.gateways).map(|index| (format!("gateway-{index}"), Duty::Gateway)), SERVER_WEIGHT);
         placer.place_evaluators(counts.shards, placement.replicas);
         placer.place_programs(&network.programs, placement.replicas);
-        Ok(Layout { nodes: placer.finish(placement.port)?, shards: counts.shards })
+        let slack = placement.round_trip.saturating_mul(SLACK_ROUND_TRIPS);
+        Ok(Layout { nodes: placer.finish(placement.port)?, shards: counts.shards, slack })
     }
 }
 

@@ -88,7 +88,7 @@ impl ProgramNode {
 fn inputs(program: &Program, layout: &Layout, me: NodeId) -> Vec<Input> {
     if program.inputs.is_empty() {
         let copies = layout.copies_for(me, Producer::Cuts);
-        return vec![Input { producer: Producer::Cuts, copies, selections: Vec::new() }];
+        return vec![Input { producer: Producer::Cuts, copies, selections: Vec::new(), slack: layout.slack }];
     }
     let wanted = program.inputs.iter().flat_map(|(input, from)| {
         from.iter().map(|output| (output.producer, Selection::all(output.relation, input.0)))

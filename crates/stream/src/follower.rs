@@ -32,6 +32,9 @@ pub(crate) struct Follower {
     selections: Vec<Selection>,
     /// The preferred one first.
     copies: Vec<Copy>,
+    /// `SILENCE` and `GRACE`, each with the layout's slack.
+    silence: Duration,
+    grace: Duration,
     /// The copy that is being read, or that is to be tried next.
     current: usize,
     subscribed: bool,
@@ -66,6 +69,8 @@ impl Follower {
             producer: input.producer,
             selections: input.selections,
             copies: input.copies.into_iter().map(|node| Copy { node, link: None, answer_due: false }).collect(),
+            silence: SILENCE + input.slack,
+            grace: GRACE + input.slack,
             current: 0,
             subscribed: false,
             used: 0,
@@ -99,7 +104,7 @@ impl Follower {
     pub(crate) fn hear_extent(&mut self, now: Moment, copy: usize, extent: Option<Extent>, place: Place) {
         self.copies[copy].answer_due = false;
         let Some(Extent { epoch, since, upper }) = extent.filter(|_| copy != self.current) else { return };
-        let talking = now - self.heard < SILENCE;
+        let talking = now - self.heard < self.silence;
         if talking && place.is_some_and(|place| place < (epoch, since)) {
             // That copy has compacted what comes next, which the current one keeps for as long as it is being read.
             return;
@@ -108,7 +113,7 @@ impl Follower {
         if copy == 0 && flowing && place.is_some() && Some((epoch, upper)) >= place {
             self.rival = Some(Rival { copy, upper: (epoch, Cut(u64::MAX)), deadline: now });
         } else if Some((epoch, upper)) > place && self.rival.is_none() {
-            self.rival = Some(Rival { copy, upper: (epoch, upper), deadline: now + GRACE });
+            self.rival = Some(Rival { copy, upper: (epoch, upper), deadline: now + self.grace });
         }
     }
 
@@ -130,7 +135,7 @@ impl Follower {
     pub(crate) fn resubscribe(&mut self, io: &mut dyn Io, place: Place) -> bool {
         let now = io.now();
         if let Some(rival) = self.rival.take_if(|rival| now >= rival.deadline || place >= Some(rival.upper)) {
-            let still_sending = self.mid_cut.is_some_and(|last| now - last < SILENCE);
+            let still_sending = self.mid_cut.is_some_and(|last| now - last < self.silence);
             if place < Some(rival.upper) && !still_sending && rival.copy != self.current {
                 self.leave(io);
                 self.current = rival.copy;
@@ -173,7 +178,7 @@ impl Follower {
     }
 
     fn next_question(&self) -> Moment {
-        (self.heard.max(self.asked) + SILENCE).min(self.asked + ROUTINE)
+        (self.heard.max(self.asked) + self.silence).min(self.asked + ROUTINE)
     }
 
     fn ask_the_others(&mut self, io: &mut dyn Io) {

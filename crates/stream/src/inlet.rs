@@ -3,6 +3,8 @@
 //! An inlet is a follower for each input and the multiplexer behind them. All that it releases belongs to one epoch. When
 //! that cannot go on, because the epoch has ended or the floor has passed the reader by, the node stops and starts afresh.
 
+use std::time::Duration;
+
 use cutwater_network::{Layout, Producer};
 use cutwater_shell::{Event, Io, Link, Moment, NodeId, Stop, decode};
 
@@ -22,6 +24,8 @@ pub struct Input {
     pub copies: Vec<NodeId>,
     /// What is wanted of it. With none, only its progress comes.
     pub selections: Vec<Selection>,
+    /// How much longer than usual a copy is waited for; see [`Layout::slack`].
+    pub slack: Duration,
 }
 
 impl Input {
@@ -37,6 +41,7 @@ impl Input {
             producer: same[0].0,
             copies: layout.copies_for(reader, same[0].0),
             selections: same.iter().map(|&(_, selection)| selection).collect(),
+            slack: layout.slack,
         };
         wanted.chunk_by(|a, b| a.0 == b.0).map(input).collect()
     }

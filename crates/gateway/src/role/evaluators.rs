@@ -77,7 +77,7 @@ impl Evaluators {
         let evaluator = |shard| {
             let contact = |node| Contact { dialer: Dialer::new(node, Service::Watch), watches: BTreeMap::new() };
             let copies: Vec<_> = layout.evaluators(shard).into_iter().map(contact).collect();
-            let health = Copies::new(copies.len());
+            let health = Copies::new(copies.len(), layout.slack);
             Evaluator { copies, health, unseated: BTreeSet::new(), dealt: me.0, loaded: false }
         };
         let evaluators = nodes.values().map(|&(shard, _)| (shard, evaluator(shard))).collect();

@@ -67,17 +67,20 @@ impl Group {
         me: NodeId,
         mut store: Store,
         trusted: bool,
+        slack: Duration,
     ) -> Result<Self, Stop> {
         let id = members.id(me).expect("a replica is a member");
         if store.vote.term < store.end().term {
             store.vote = Vote { term: store.end().term, candidate: id };
         }
-        let timeout = LEASE_TICKS + STAGGER_TICKS * id as usize;
+        let slack_ticks = slack.div_duration_f32(TICK).ceil() as usize;
+        let lease_ticks = LEASE_TICKS + slack_ticks;
+        let timeout = lease_ticks + (STAGGER_TICKS + slack_ticks) * id as usize;
         let config = Config {
             id,
             applied: store.archived(),
             heartbeat_tick: HEARTBEAT_TICKS,
-            election_tick: LEASE_TICKS,
+            election_tick: lease_ticks,
             // A range of one value makes the library's only random draw a constant.
             min_election_tick: timeout,
             max_election_tick: timeout + 1,
@@ -198,7 +201,7 @@ impl Group {
     /// The link to a server has closed. If that is the leader, it has most likely died, and its lease is cut short.
     pub(crate) fn lose(&mut self, node: NodeId) {
         if self.members.id(node) == Some(self.raft.leader_id) {
-            self.raft.election_elapsed = self.raft.election_elapsed.max(LEASE_TICKS);
+            self.raft.election_elapsed = self.raft.election_elapsed.max(self.raft.election_timeout());
         }
     }
 
@@ -260,7 +263,7 @@ impl Group {
             self.raft.tick();
         } else {
             // Capped, so that replicas that become fit together still stand in their order.
-            self.raft.election_elapsed = (self.raft.election_elapsed + 1).min(LEASE_TICKS);
+            self.raft.election_elapsed = (self.raft.election_elapsed + 1).min(self.raft.election_timeout());
         }
         self.reclaim_leadership();
         self.expire_loan();

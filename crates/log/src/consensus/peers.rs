@@ -191,7 +191,7 @@ mod tests {
         let mut world = World::new(1);
         let [caller, callee] = [0, 1].map(|me| {
             let node = Node { name: String::new(), host: String::new(), port: 0, duty: Duty::Log { logs: Vec::new() } };
-            let layout = Layout { nodes: vec![node; 2], shards: 0 };
+            let layout = Layout { nodes: vec![node; 2], shards: 0, slack: Duration::ZERO };
             world.add("log", move |_| Ok(Server(Peers::new(&layout, NodeId(me)), Vec::new())))
         });
         let [earlier, later] = [(); 2].map(|()| {

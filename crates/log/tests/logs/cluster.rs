@@ -49,7 +49,10 @@ impl Cluster {
         };
         let duties = (0..servers).map(logs).chain([Duty::Program { program: ProgramId(0), copy: 0 }]);
         let node = |duty| Node { name: String::new(), host: String::new(), port: 0, duty };
-        let (network, layout) = (Arc::new(network), Arc::new(Layout { nodes: duties.map(node).collect(), shards: 0 }));
+        let (network, layout) = (
+            Arc::new(network),
+            Arc::new(Layout { nodes: duties.map(node).collect(), shards: 0, slack: Duration::ZERO }),
+        );
 
         let mut world = World::new(seed);
         let add_server = |id| {

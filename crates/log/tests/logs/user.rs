@@ -128,7 +128,12 @@ impl Role for User {
 impl Reader {
     fn new(log: Producer, replica: NodeId) -> Self {
         let selections = (0..cutwater_log::registry::RELATIONS).map(|relation| Selection::all(relation, relation));
-        let inlet = Inlet::new(vec![Input { producer: log, copies: vec![replica], selections: selections.collect() }]);
+        let inlet = Inlet::new(vec![Input {
+            producer: log,
+            copies: vec![replica],
+            selections: selections.collect(),
+            slack: Duration::ZERO,
+        }]);
         Reader { log, replica, inlet, early: None, since: None, cut: None, rows: Rows::default() }
     }
 

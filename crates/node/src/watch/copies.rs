@@ -37,7 +37,12 @@ impl Heartbeat {
 
 /// What a gateway has heard from the copies of one evaluator, which it numbers from 0.
 #[derive(Debug)]
-pub struct Copies(Vec<Option<Pulse>>);
+pub struct Copies {
+    pulses: Vec<Option<Pulse>>,
+    /// `SILENCE` and `GRACE_BEATS`, each with the layout's slack.
+    silence: Duration,
+    grace_beats: usize,
+}
 
 #[derive(Debug)]
 struct Pulse {
@@ -48,41 +53,49 @@ struct Pulse {
 
 impl Copies {
     /// So many copies, none of which has been heard.
-    pub fn new(copies: usize) -> Self {
-        Copies((0..copies).map(|_| None).collect())
+    pub fn new(copies: usize, slack: Duration) -> Self {
+        Copies {
+            pulses: (0..copies).map(|_| None).collect(),
+            silence: SILENCE + slack,
+            grace_beats: GRACE_BEATS + slack.div_duration_f32(HEARTBEAT).ceil() as usize,
+        }
     }
 
     /// A heartbeat has come.
     pub fn hear(&mut self, copy: usize, now: Moment, heartbeat: Heartbeat) {
-        let pulse = self.0[copy].get_or_insert(Pulse { heard: now, beats: Vec::new() });
+        let pulse = self.pulses[copy].get_or_insert(Pulse { heard: now, beats: Vec::new() });
         pulse.heard = now;
         pulse.beats.push(heartbeat);
-        if pulse.beats.len() > GRACE_BEATS + 1 {
+        if pulse.beats.len() > self.grace_beats + 1 {
             pulse.beats.remove(0);
         }
     }
 
     /// The link to a copy has closed.
     pub fn lose(&mut self, copy: usize) {
-        self.0[copy] = None;
+        self.pulses[copy] = None;
     }
 
     /// Whether a copy is dead, paused or cut off, rather than merely behind. A watch that is in the middle of an event
     /// does better to stay at a copy that is not.
     pub fn is_silent(&self, copy: usize) -> bool {
         // Measured against the other copies and not the clock, so that a gateway's own pause accuses nobody.
-        self.0[copy].as_ref().is_none_or(|own| self.0.iter().flatten().any(|other| other.heard - own.heard > SILENCE))
+        self.pulses[copy]
+            .as_ref()
+            .is_none_or(|own| self.pulses.iter().flatten().any(|other| other.heard - own.heard > self.silence))
     }
 
     /// The copy for a watch that is at, or would rather be at, the given one. It changes only with `hear` and `lose`.
     pub fn best(&self, preferred: usize) -> usize {
-        (0..self.0.len()).min_by_key(|&copy| (self.is_silent(copy), self.lag(copy), copy != preferred)).expect("a copy")
+        (0..self.pulses.len())
+            .min_by_key(|&copy| (self.is_silent(copy), self.lag(copy), copy != preferred))
+            .expect("a copy")
     }
 
     /// On how many streams a copy is behind where another was a while ago.
     fn lag(&self, copy: usize) -> usize {
-        let Some(latest) = self.0[copy].as_ref().and_then(|pulse| pulse.beats.last()) else { return usize::MAX };
-        let settled = self.0.iter().flatten().filter(|other| other.beats.len() > GRACE_BEATS);
+        let Some(latest) = self.pulses[copy].as_ref().and_then(|pulse| pulse.beats.last()) else { return usize::MAX };
+        let settled = self.pulses.iter().flatten().filter(|other| other.beats.len() > self.grace_beats);
         settled.map(|other| latest.trails(&other.beats[0])).max().unwrap_or(0)
     }
 }
@@ -92,8 +105,8 @@ mod tests {
     use super::*;
 
     /// The best copy for a watch at copy 0, after each copy has told of these two streams at each of ten beats.
-    fn best(streams: impl Fn(usize, u64) -> Option<[Option<u64>; 2]>) -> usize {
-        let mut copies = Copies::new(2);
+    fn best(slack: Duration, streams: impl Fn(usize, u64) -> Option<[Option<u64>; 2]>) -> usize {
+        let mut copies = Copies::new(2, slack);
         for (beat, copy) in (0..10).flat_map(|beat| [(beat, 0), (beat, 1)]) {
             let Some(cuts) = streams(copy, beat) else { continue };
             let epoch = Some(Epoch { began: 1, nonce: 1 });
@@ -105,14 +118,20 @@ mod tests {
 
     #[test]
     fn a_copy_is_kept_while_it_is_a_little_behind_or_a_view_lags_at_both() {
-        assert_eq!(best(|copy, beat| Some([Some(beat + 2 * copy as u64); 2])), 0);
-        assert_eq!(best(|_, beat| Some([Some(beat), Some(0)])), 0);
+        assert_eq!(best(Duration::ZERO, |copy, beat| Some([Some(beat + 2 * copy as u64); 2])), 0);
+        assert_eq!(best(Duration::ZERO, |_, beat| Some([Some(beat), Some(0)])), 0);
     }
 
     #[test]
     fn a_copy_is_left_when_it_falls_silent_rebuilds_or_lags_alone() {
-        assert_eq!(best(|copy, beat| (copy == 1 || beat < 4).then_some([Some(0); 2])), 1);
-        assert_eq!(best(|copy, beat| Some([(copy == 1).then_some(beat); 2])), 1);
-        assert_eq!(best(|copy, beat| Some([Some(beat), Some(beat * copy as u64)])), 1);
+        assert_eq!(best(Duration::ZERO, |copy, beat| (copy == 1 || beat < 4).then_some([Some(0); 2])), 1);
+        assert_eq!(best(Duration::ZERO, |copy, beat| Some([(copy == 1).then_some(beat); 2])), 1);
+        assert_eq!(best(Duration::ZERO, |copy, beat| Some([Some(beat), Some(beat * copy as u64)])), 1);
+    }
+
+    #[test]
+    fn a_copy_that_is_far_away_may_be_later_by_the_slack() {
+        let late = |copy, beat| Some([Some(beat + 6 * copy as u64); 2]);
+        assert_eq!((best(Duration::ZERO, late), best(3 * HEARTBEAT, late)), (1, 0));
     }
 }

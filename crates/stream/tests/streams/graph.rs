@@ -114,6 +114,7 @@ impl Node {
             producer: input.producer,
             copies: vec![input.copies[copy], input.copies[1 - copy]],
             selections: (0..RELATIONS).map(|relation| Selection::all(relation, index * RELATIONS + relation)).collect(),
+            slack: Duration::ZERO,
         };
         let resume = stream.extent().map(|extent| (extent.epoch, extent.upper));
         let relay = (!inputs.is_empty()).then(|| Relay {
