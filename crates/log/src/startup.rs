@@ -70,7 +70,10 @@ pub(crate) fn recover(
     // The old files must be gone for good before a verdict on them is, and that before anything new is written.
     disk.sync_names()?;
     condemned.values().try_for_each(Folder::pardon)?;
-    disk.remove(TRUST)?;
+    // A word that came during this start is left for the next.
+    if trusted {
+        disk.remove(TRUST)?;
+    }
     disk.sync_names()?;
     Ok((replicas, wal))
 }
