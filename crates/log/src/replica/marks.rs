@@ -21,6 +21,8 @@ pub(crate) struct Marks {
     /// The latest cut that is known.
     pub(super) upper: Cut,
     pub(super) floor: Mark,
+    /// Whether the floor has risen from the first cut. An epoch's first is its floor at once, however young it is.
+    pub(super) has_risen: bool,
     /// Never empty. A cut that is not listed ends where the one before it does.
     moves: VecDeque<Mark>,
 }
@@ -37,7 +39,7 @@ impl Marks {
     /// Marks that start at a cut which is not above the floor.
     pub(crate) fn new(epoch: Epoch, cut: Cut, head: Head) -> Self {
         let floor = Mark { cut, head };
-        Marks { epoch, upper: cut, floor, moves: VecDeque::from([floor]) }
+        Marks { epoch, upper: cut, floor, has_risen: false, moves: VecDeque::from([floor]) }
     }
 
     /// There is a later cut, which ends here.
@@ -51,7 +53,7 @@ impl Marks {
     /// Takes note of the floor, unless it is a cut that is yet to be heard of.
     pub(crate) fn raise_floor(&mut self, floor: Cut) {
         if self.floor.cut < floor && floor <= self.upper {
-            self.floor = self.at(floor);
+            (self.floor, self.has_risen) = (self.at(floor), true);
         }
     }
 

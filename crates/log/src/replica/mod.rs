@@ -189,7 +189,8 @@ impl Replica {
 
     /// Starts moving the snapshot up to the floor, if that is due, and returns whether it has.
     pub(crate) fn begin_compacting(&mut self, io: &mut dyn Io, network: &Network) -> io::Result<bool> {
-        let Some(head) = self.marks.as_ref().map(|marks| marks.floor.head) else { return Ok(false) };
+        let risen = self.marks.as_ref().filter(|marks| marks.has_risen);
+        let Some(head) = risen.map(|marks| marks.floor.head) else { return Ok(false) };
         let Work::Here(applier) = &self.work else { return Ok(false) };
         let is_new = head.end.index > self.considered.max(self.group.store().base().index);
         if is_new && head.end.index <= applier.settled && !self.group.is_lending() && self.group.confirm(head.end) {

@@ -196,6 +196,11 @@ fn a_trusted_disk_starts_a_new_epoch_in_which_a_replica_that_was_given_up_starts
     assert_eq!(cluster.write(SOURCE), Position(2));
     cluster.until(|user| user.chain.epoch() > Some(epoch));
 
+    // The log is kept for the retention all the same, so that its writers can find out what was lost.
+    cluster.world.run_for(5 * SECOND);
+    let read = cluster.ask(Request::Read { source: SOURCE, after: Position(0), limit: 10 });
+    assert!(matches!(&read, Reply::Transactions(log) if log.len() == 2), "{read:?}");
+
     cluster.world.heal();
     cluster.world.resume(gone);
     cluster.settle();
