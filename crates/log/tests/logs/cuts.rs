@@ -54,6 +54,22 @@ fn time_does_not_go_back_with_a_leader_whose_clock_is_behind() {
 }
 
 #[test]
+fn no_cut_is_published_before_it_is_committed() {
+    let mut cluster = Cluster::small();
+    let [_, followers @ ..] = cluster.leader_first(Producer::Cuts);
+    // Just after a cut, so that none is under way, and the leader proposes the next before it can miss its followers.
+    let before = latest(cluster.user());
+    cluster.until(|user| latest(user) > before);
+    let last = latest(cluster.user());
+    followers.iter().for_each(|&follower| cluster.world.pause(follower));
+    cluster.world.run_for(5 * SECOND);
+    assert_eq!(latest(cluster.user()), last);
+
+    followers.iter().for_each(|&follower| cluster.world.resume(follower));
+    cluster.until(|user| latest(user) > last);
+}
+
+#[test]
 fn a_deposed_leader_publishes_no_cut_from_its_own_entries() {
     // The source is on servers 1, 2 and 3, each of which hears the cuts from server 0.
     let (mut cluster, source) = (Cluster::of(1, 4, 2, Settings::default()), SourceId(1));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cutwater_log::{
-    Progress, Report,
+    Progress, Report, Settings,
     protocol::{Overload, Reply, Request},
 };
 use cutwater_network::Producer;
@@ -118,4 +118,17 @@ fn no_write_is_refused_for_a_program_that_is_silent_held_back_or_busy_with_large
     for account in [Box::new(|_| None), held_back, one_large_cut_after_another] {
         assert!(!refuses(&mut Cluster::small(), account));
     }
+}
+
+#[test]
+fn the_floor_rises_while_a_full_disk_refuses_writes() {
+    let mut cluster = Cluster::keeping(5 * SECOND);
+    cluster.write(SOURCE);
+    for server in cluster.servers.clone() {
+        cluster.world.disk(server).limit_free_bytes(Some(Settings::default().reserve_bytes - 1));
+    }
+    cluster.world.run_for(2 * SECOND);
+    let (transaction, full_at) = (cluster.transaction(), cluster.status().cut);
+    assert_eq!(cluster.ask(Request::Write { source: SOURCE, transaction }), Reply::Overloaded(Overload::Disk));
+    cluster.until(|user| user.chain.floor() > full_at);
 }
