@@ -33,11 +33,16 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// A copy of the network, and nothing running.
+    /// A copy of the diamond, and nothing running.
     pub fn prepare() -> Cluster {
+        Cluster::prepare_for("diamond")
+    }
+
+    /// A copy of the network in this folder, and nothing running.
+    pub fn prepare_for(network: &str) -> Cluster {
         let folder = tempfile::tempdir().unwrap();
-        for file in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster/diamond")).unwrap().flatten()
-        {
+        let network = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster").join(network);
+        for file in fs::read_dir(network).unwrap().flatten() {
             fs::copy(file.path(), folder.path().join(file.file_name())).unwrap();
         }
         let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
@@ -57,7 +62,12 @@ impl Cluster {
 
     /// Runs `up`, until it says that the cluster is ready.
     pub fn up(&mut self, flags: &[&str]) {
-        let up = self.up.insert(self.up_command().args(flags).stdout(Stdio::piped()).spawn().unwrap());
+        self.run(self.up_command().args(flags));
+    }
+
+    /// Runs a command that starts a cluster, until it says that the cluster is ready.
+    pub fn run(&mut self, up: &mut Command) {
+        let up = self.up.insert(up.stdout(Stdio::piped()).spawn().unwrap());
         let (mut lines, (ready, is_ready)) = (BufReader::new(up.stdout.take().unwrap()).lines(), mpsc::channel());
         thread::spawn(move || lines.any(|line| line.unwrap().starts_with("ready")).then(|| ready.send(())));
         is_ready.recv_timeout(PATIENCE).expect("`up` says that it is ready");

@@ -4,4 +4,5 @@ mod commands;
 mod diffs;
 mod harness;
 mod model;
+mod promises;
 mod supervision;

@@ -1,0 +1,210 @@
+//! The faults that a trial inflicts, alone or two at once.
+//!
+//! A write is on two disks of three, so one log server at most may lose data until it has caught up. Nothing outside
+//! tells when it has, so all such faults of one trial fall on the same server.
+
+use std::{
+    fs,
+    ops::Range,
+    path::PathBuf,
+    thread,
+    time::{Duration, Instant, SystemTime},
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::{
+    disks::{self, Image},
+    trial::{Load, RETENTION, Trial},
+};
+use crate::harness::wait_for;
+
+/// Longer than an election takes, and than a restarted replica waits for a lease to run out.
+const OUTAGE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Pause,
+    /// Its links close at once, and it stays away.
+    Kill,
+    EmptyDisk,
+    OldDisk,
+    DamagedDisk,
+    FullDisk,
+}
+
+/// A fault that has yet to heal.
+pub struct Wound {
+    fault: Fault,
+    nodes: Vec<String>,
+}
+
+impl Trial {
+    /// The names of the nodes that begin so.
+    pub fn named(&self, prefixes: &[&str]) -> Vec<String> {
+        let names = self.cluster.nodes().into_iter().map(|node| node.name);
+        names.filter(|name| prefixes.iter().any(|prefix| name.starts_with(prefix))).collect()
+    }
+
+    pub fn derived(&self) -> Vec<String> {
+        self.named(&["reach", "far", "query", "gateway"])
+    }
+
+    /// Two faults that overlap, again and again; now and then an outage, or a restart of everything.
+    pub fn rage(&mut self, load: &Load, lasting: Duration) {
+        let (began, mut logs) = (Instant::now(), self.named(&["log"]));
+        self.random.shuffle(&mut logs);
+        while began.elapsed() < lasting {
+            match self.random.u8(..12) {
+                0 => self.restart_all(load),
+                1 => {
+                    let fault = self.random.choice([Fault::Kill, Fault::EmptyDisk, Fault::OldDisk]).unwrap();
+                    self.outage(load, fault, &logs);
+                }
+                _ => {
+                    let first = self.draw(load, &logs[0], &[]);
+                    self.linger(Duration::ZERO..RETENTION / 2);
+                    let second = self.draw(load, &logs[0], &first.nodes);
+                    let mut wounds = [first, second];
+                    self.random.shuffle(&mut wounds);
+                    for wound in wounds {
+                        self.linger(Duration::ZERO..RETENTION);
+                        self.heal(wound);
+                    }
+                }
+            }
+            // The next faults may fall on nodes that are still recovering, but not so often that nothing gets done.
+            if self.random.bool() {
+                load.await_traffic();
+                self.linger(Duration::ZERO..2 * RETENTION);
+            }
+        }
+    }
+
+    /// Replica C misses some writes. Then B goes away, A suffers the fault, and A and C are left to themselves.
+    pub fn outage(&mut self, load: &Load, fault: Fault, logs: &[String]) {
+        let [a, b, c] = [0, 1, 2].map(|index| vec![logs[index].clone()]);
+        load.await_traffic();
+        let (old, c) = (self.images(&a), self.inflict(load, Fault::Pause, c));
+        // A and B may be recovering from earlier faults, so they cannot be relied on to take any.
+        self.linger(RETENTION..2 * RETENTION);
+        let b = self.inflict(load, Fault::Pause, b);
+        let a = self.strike(load, fault, a, old);
+        let began = SystemTime::now();
+        self.heal(a);
+        self.heal(c);
+        thread::sleep(OUTAGE);
+        load.record().outages.push(began..SystemTime::now());
+        self.heal(b);
+    }
+
+    pub fn restart_all(&mut self, load: &Load) {
+        load.record().faults.push((SystemTime::now(), "everything is killed".to_owned()));
+        self.cluster.stop(Signal::KILL);
+        self.up();
+    }
+
+    pub fn inflict(&mut self, load: &Load, fault: Fault, nodes: Vec<String>) -> Wound {
+        let mut old = Vec::new();
+        if fault == Fault::OldDisk {
+            old = self.images(&nodes);
+            self.linger(Duration::ZERO..2 * RETENTION);
+        }
+        self.strike(load, fault, nodes, old)
+    }
+
+    pub fn heal(&mut self, Wound { fault, nodes }: Wound) {
+        for node in &nodes {
+            match fault {
+                Fault::Pause | Fault::Kill => self.send(node, Signal::CONT),
+                Fault::EmptyDisk | Fault::OldDisk | Fault::DamagedDisk => self.cluster.restart(&[node]),
+                Fault::FullDisk => self.small_disks.as_ref().unwrap().free(&self.folder(node)),
+            }
+        }
+    }
+
+    /// Inflicts a fault and heals it at once.
+    pub fn jolt(&mut self, load: &Load, fault: Fault, nodes: Vec<String>) {
+        let wound = self.inflict(load, fault, nodes);
+        self.heal(wound);
+    }
+
+    /// Any fault, on any one node or all copies of something, but for those that are `spared`.
+    fn draw(&mut self, load: &Load, fragile: &str, spared: &[String]) -> Wound {
+        use Fault::*;
+        let full = if self.small_disks.is_some() { &[FullDisk; 3][..] } else { &[] };
+        let fault = self.random.choice([&[Pause, Pause, Kill, Kill, EmptyDisk, OldDisk, DamagedDisk], full].concat());
+        let fault = fault.unwrap();
+        let logs = if matches!(fault, EmptyDisk | OldDisk | DamagedDisk) { fragile } else { "log" };
+        let mut nodes = match self.random.choice([logs, logs, "reach", "far", "query", "query", "gateway", ""]) {
+            Some("") | None => self.derived(),
+            Some(prefix) => self.named(&[prefix]),
+        };
+        nodes.retain(|node| !spared.contains(node));
+        self.random.shuffle(&mut nodes);
+        nodes.truncate(self.random.choice([1, 1, 2, usize::MAX]).unwrap());
+        self.inflict(load, fault, nodes)
+    }
+
+    fn strike(&mut self, load: &Load, fault: Fault, nodes: Vec<String>, mut old: Vec<Image>) -> Wound {
+        load.record().faults.extend((!nodes.is_empty()).then(|| (SystemTime::now(), format!("{fault:?} {nodes:?}"))));
+        for node in nodes.iter().rev() {
+            let folder = self.folder(node);
+            match fault {
+                Fault::FullDisk => self.small_disks.as_ref().unwrap().fill(&folder),
+                Fault::Kill => {
+                    self.cluster.restart(&[node]);
+                    self.freeze(node);
+                }
+                _ => self.freeze(node),
+            }
+            match fault {
+                Fault::EmptyDisk => disks::restore(&folder, &Image::new()),
+                Fault::OldDisk => disks::restore(&folder, &old.pop().unwrap()),
+                Fault::DamagedDisk => {
+                    let mut image = disks::image(&folder);
+                    disks::damage(&mut image, &mut self.random);
+                    disks::restore(&folder, &image);
+                }
+                Fault::Pause | Fault::Kill | Fault::FullDisk => {}
+            }
+        }
+        Wound { fault, nodes }
+    }
+
+    fn images(&self, nodes: &[String]) -> Vec<Image> {
+        let image = |node: &String| {
+            self.freeze(node);
+            let image = disks::image(&self.folder(node));
+            self.send(node, Signal::CONT);
+            image
+        };
+        nodes.iter().map(image).collect()
+    }
+
+    /// Returns once every thread of the node stands still.
+    fn freeze(&self, node: &str) {
+        wait_for("a node to stop", || {
+            let pid = self.cluster.node(node).pid?;
+            kill_process(Pid::from_raw(pid as i32)?, Signal::STOP).ok()?;
+            let mut threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
+            let is_stopped =
+                |it: fs::DirEntry| fs::read_to_string(it.path().join("stat")).is_ok_and(|it| it.contains(") T "));
+            threads.all(is_stopped).then_some(())
+        });
+    }
+
+    fn send(&self, node: &str, signal: Signal) {
+        self.cluster.signal(&[node], signal);
+    }
+
+    fn folder(&self, node: &str) -> PathBuf {
+        let folder = self.cluster.node(node).dir.unwrap();
+        fs::create_dir_all(&folder).unwrap();
+        folder
+    }
+
+    fn linger(&mut self, span: Range<Duration>) {
+        thread::sleep(span.start + (span.end - span.start).mul_f64(self.random.f64()));
+    }
+}

@@ -1,0 +1,161 @@
+//! The promises of the interface, checked from outside: clients record what they send and get back while nodes fail
+//! under load, and the record is held to each promise. `docs/guarantees.md` lists them.
+//!
+//! ```text
+//!   writers, readers ─▶ caller ─▶ a cluster of `estate/` ◀── faults
+//!                          └─▶ record ─▶ judge ◀── truth
+//! ```
+//!
+//! A seed picks the traffic and the faults, but not the timing, so a failure leaves its record behind. The long form is
+//! chosen by naming seeds, as in `CUTWATER_SEEDS=100..108`: it tries each for minutes, and must be allowed to mount.
+
+mod caller;
+mod disks;
+mod faults;
+mod judge;
+mod readers;
+mod record;
+mod trial;
+mod truth;
+mod writers;
+
+use std::{env, ops::Range, thread, time::Duration};
+
+use cutwater::{Listing, client::EventKind};
+use reqwest::Method;
+use serde_json::json;
+
+use self::{
+    disks::SmallDisks,
+    faults::Fault,
+    readers::Reader,
+    trial::{Load, Trial},
+    truth::{Question, TENANTS},
+};
+use crate::harness::{printed, wait_for};
+
+const SHORT_RAGE: Duration = Duration::from_secs(15);
+const LONG_RAGE: Duration = Duration::from_secs(150);
+/// In the long form, this many clusters are on trial at once.
+const SIDE_BY_SIDE: usize = 8;
+
+/// The seeds of the long form, if that was asked for.
+fn long_form() -> Option<Range<u64>> {
+    let seeds = env::var("CUTWATER_SEEDS").ok()?;
+    let range = seeds.split_once("..").and_then(|(first, end)| Some(first.parse().ok()?..end.parse().ok()?));
+    Some(range.expect("CUTWATER_SEEDS is a range, such as 100..108"))
+}
+
+#[test]
+fn every_promise_holds_under_two_faults_at_once() {
+    let Some(seeds) = long_form() else { return Trial::start(1).under_load(|it, load| it.rage(load, SHORT_RAGE)) };
+    let try_seed = |seed: u64| {
+        let mut trial = Trial::prepare(seed);
+        if seed % 4 == 2 {
+            trial.flags.extend(["--replicas", "1"]);
+        }
+        if seed % 2 == 1 {
+            let plan = printed(trial.cluster.command(&["plan", "network.toml"]).args(&trial.flags));
+            let nodes = serde_json::from_str::<Vec<Listing>>(&plan).unwrap().into_iter();
+            let folders = nodes.map(|node| trial.cluster.path("data/nodes").join(node.name));
+            trial.small_disks = Some(SmallDisks::mount(folders.collect()));
+        }
+        trial.up();
+        trial.under_load(|trial, load| trial.rage(load, LONG_RAGE));
+    };
+    for seeds in Vec::from_iter(seeds).chunks(SIDE_BY_SIDE) {
+        thread::scope(|scope| seeds.iter().for_each(|&seed| drop(scope.spawn(move || try_seed(seed)))));
+    }
+}
+
+#[test]
+fn a_replica_that_returns_makes_no_majority_until_it_has_heard_both_others() {
+    let all = [Fault::OldDisk, Fault::EmptyDisk, Fault::DamagedDisk, Fault::Kill];
+    Trial::start(2).under_load(|trial, load| {
+        let mut logs = trial.named(&["log"]);
+        for &fault in if long_form().is_some() { &all[..] } else { &all[..1] } {
+            trial.outage(load, fault, &logs);
+            logs.swap(1, 2);
+        }
+    });
+}
+
+#[test]
+fn an_acknowledged_cursor_outlives_the_retention_and_every_derived_disk() {
+    Trial::start(3).under_load(|trial, load| {
+        let questions = Question::open_to(TENANTS[0]);
+        let mut sleeper = Reader::new(trial.caller(load, TENANTS[0]), "sleeper", questions);
+        wait_for("an acknowledgement", || {
+            sleeper.catch_up();
+            sleeper.acknowledge();
+            sleeper.cursor.clone()
+        });
+        trial.await_floor(load);
+        trial.jolt(load, Fault::EmptyDisk, [trial.derived(), trial.named(&["log-0"])].concat());
+        for _ in 0..2 {
+            let first = wait_for("an event", || sleeper.roll_back(3).into_iter().next());
+            assert!(first.merged && first.kind == EventKind::Diff, "{first:?}");
+            trial.restart_all(load);
+        }
+    });
+}
+
+#[test]
+fn a_runaway_is_ended_and_stays_so_through_faults_while_a_large_query_goes_on() {
+    const RUNAWAY: &str = ".decl n(x: number)\n.output n\nn(0).\nn(x + 1) :- n(x).\n";
+    // With its side and its count, the square of the long form is just under ten million derived rows.
+    let side = if long_form().is_some() { 3161 } else { 300 };
+    let large = format!(
+        ".decl side(a: number)\nside(a) :- a = range(0, {side}).\n.decl square(a: number, b: number)\n\
+         square(a, b) :- side(a), side(b).\n.decl size(n: number)\n.output size\nsize(n) :- n = count : {{ square(_, _) }}.\n"
+    );
+    Trial::start(4).under_load(|trial, load| {
+        let (mut greedy, mut whale) = (trial.caller(load, "greedy"), trial.caller(load, "whale"));
+        greedy.insist(Method::PUT, "queries/runaway", RUNAWAY);
+        whale.insist(Method::PUT, "queries/large", &large);
+        for fault in [Fault::Kill, Fault::EmptyDisk] {
+            trial.jolt(load, fault, trial.named(&["query"]));
+            let ended = wait_for("the runaway to end", || greedy.call(Method::GET, "queries/runaway/answer", ""));
+            assert_eq!((ended.status, &ended.json()["code"]), (409, &json!("query_failed")));
+            let answer = wait_for("the large query", || whale.call(Method::GET, "queries/large/answer", ""));
+            assert_eq!(answer.json()["rows"], json!([[side * side]]), "{answer:?}");
+        }
+    });
+}
+
+#[test]
+fn trusting_a_disk_ends_an_outage_and_voids_every_cursor_but_loses_no_write() {
+    let mut trial = Trial::start(5);
+    trial.under_load(|_, _| {});
+    let quiet = Load::new(&trial.cluster);
+    let mut reader = Reader::new(trial.caller(&quiet, TENANTS[0]), "before", &[Question::Far]);
+    let cursor = wait_for("an acknowledgement", || {
+        reader.catch_up();
+        reader.acknowledge();
+        reader.cursor.clone()
+    });
+
+    let lost = trial.inflict(&quiet, Fault::Pause, trial.named(&["log-2"]));
+    trial.jolt(&quiet, Fault::Kill, trial.named(&["log-1"]));
+    printed(&mut trial.cluster.command(&["trust-disk", "log-1", "--data", "data", "--yes"]));
+    trial.under_load(|_, _| {
+        // An acknowledgement that is void is either a cursor that is gone, or none at all.
+        for (start, statuses) in [(&*cursor.id, &[410][..]), ("acked", &[409, 410])] {
+            let parameters = format!("{}&after={start}", reader.watched());
+            let refusal = wait_for("a refusal", || match reader.caller.watch(&parameters) {
+                Ok(mut events) => events.next().map(|event| panic!("{start} still gives {event:?}")),
+                Err(refusal) => refusal,
+            });
+            assert!(statuses.contains(&refusal.status), "{refusal:?}");
+        }
+        let acknowledgement = reader.acknowledgement(&cursor);
+        assert_eq!(reader.caller.insist(Method::POST, "acks", &acknowledgement).status, 410);
+    });
+
+    // The replica that was given up turns out not to be gone, and knows nothing of all this.
+    trial.under_load(|trial, load| {
+        trial.heal(lost);
+        load.await_traffic();
+        trial.jolt(load, Fault::Kill, trial.named(&["log-0"]));
+    });
+}

@@ -1,0 +1,231 @@
+//! A cluster on trial: clients of every kind keep it busy and record all, while a test breaks it. Then it is judged.
+
+use std::{
+    fs::{self, File},
+    mem,
+    path::Path,
+    sync::{Mutex, MutexGuard, OnceLock, PoisonError},
+    thread::{self, Scope, ScopedJoinHandle},
+    time::{Duration, Instant},
+};
+
+use cutwater::client::{EventKind, Positions};
+use fastrand::Rng;
+use reqwest::{Method, blocking};
+
+use super::{
+    caller::Caller,
+    disks::SmallDisks,
+    judge::judge,
+    readers::{Habit, Reader, come_and_go},
+    record::{Record, Write},
+    truth::{OPERATOR, Question, TENANTS},
+    writers::{jot, produce, read_back},
+};
+use crate::harness::{Cluster, PATIENCE, wait_for};
+
+/// So short that the floor races every resume and acknowledgement.
+pub const RETENTION: Duration = Duration::from_secs(2);
+/// A live stream carries something at least every 5 s.
+const LONGEST_SILENCE: Duration = Duration::from_secs(7);
+const WRITERS_PER_SOURCE: usize = 2;
+/// Where `up` and the nodes write their log.
+const LOG: &str = "up.log";
+
+pub struct Trial {
+    /// Dropped first, so that the cluster's folder can go.
+    pub small_disks: Option<SmallDisks>,
+    pub cluster: Cluster,
+    pub random: Rng,
+    pub flags: Vec<&'static str>,
+    /// Those of earlier loads.
+    writes: Vec<Write>,
+    seed: u64,
+}
+
+/// What the clients share.
+pub struct Load {
+    pub http: blocking::Client,
+    pub gateways: Vec<String>,
+    pub secret: Vec<u8>,
+    record: Mutex<Record>,
+    acknowledged: Mutex<Positions>,
+    /// When the last fault was healed, and the clients began to finish.
+    ended: OnceLock<Instant>,
+}
+
+impl Trial {
+    pub fn prepare(seed: u64) -> Trial {
+        let (cluster, flags) = (Cluster::prepare_for("estate"), vec!["--gateways", "3", "--shards", "2"]);
+        Trial { cluster, random: Rng::with_seed(seed), small_disks: None, flags, writes: Vec::new(), seed }
+    }
+
+    pub fn start(seed: u64) -> Trial {
+        let mut trial = Trial::prepare(seed);
+        trial.up();
+        trial
+    }
+
+    pub fn up(&mut self) {
+        let mut up = self.cluster.up_command();
+        let log = File::options().create(true).append(true).open(self.cluster.path(LOG)).unwrap();
+        up.args(&self.flags).arg("--retention").arg(humantime::format_duration(RETENTION).to_string()).stderr(log);
+        self.cluster.run(&mut up);
+    }
+
+    /// Runs the clients beside `faults`, which must leave the cluster able to work, and judges their record.
+    pub fn under_load(&mut self, faults: impl FnOnce(&mut Trial, &Load)) {
+        let load = Load::new(&self.cluster);
+        mem::take(&mut self.writes).into_iter().for_each(|write| load.wrote(write));
+        let all_finished = thread::scope(|scope| {
+            let (ending, clients) = (Ending(&load), start_clients(scope, &load, self.random.fork()));
+            load.await_traffic();
+            faults(self, &load);
+            load.await_traffic();
+            self.await_floor(&load);
+            drop(ending);
+            clients.into_iter().filter_map(|client| client.join().err()).count() == 0
+        });
+        if all_finished {
+            let mut last = Reader::new(self.caller(&load, OPERATOR), "last", Question::open_to(OPERATOR));
+            last.catch_up();
+        }
+        let record = mem::take(&mut *load.record());
+        self.give_verdict(&record, all_finished);
+        self.writes = record.writes;
+    }
+
+    pub fn caller<'a>(&mut self, load: &'a Load, subject: &'static str) -> Caller<'a> {
+        Caller::new(load, subject, self.random.fork())
+    }
+
+    /// Waits until the floor has passed the present. If a fault could stop it for good, disks would fill unnoticed.
+    pub fn await_floor(&mut self, load: &Load) {
+        let mut reader = Reader::new(self.caller(load, TENANTS[2]), "floor", &[Question::Notes]);
+        reader.catch_up();
+        let (began, resume) = (Instant::now(), format!("{}&after={}", reader.watched(), reader.cursor.unwrap().id));
+        while !reader.caller.watch(&resume).is_err_and(|refusal| refusal.is_some_and(|it| it.status == 410)) {
+            if began.elapsed() > PATIENCE {
+                let status = self.caller(load, OPERATOR).insist(Method::GET, "status", "").body;
+                return reader.caller.complain(&format!("the floor no longer rises: {status}"));
+            }
+            reader.caller.rest(RETENTION / 4);
+        }
+    }
+
+    fn give_verdict(&self, record: &Record, all_finished: bool) {
+        let (seed, log) = (self.seed, fs::read_to_string(self.cluster.path(LOG)).unwrap());
+        let verdict = match log.find("panicked") {
+            Some(at) => Err(format!("a node {}", log[at..].lines().take(2).collect::<String>())),
+            None if all_finished => judge(record),
+            None => Err(format!("a client gave up, with these complaints so far: {:?}", record.complaints)),
+        };
+        if let Err(broken) = verdict {
+            let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("record-{seed}.txt"));
+            fs::write(&path, format!("{log}\n{record:#?}")).unwrap();
+            panic!("seed {seed}: {broken}\nThe nodes' log and the record are in {}", path.display());
+        }
+        let events = Vec::from_iter(record.streams.iter().flat_map(|stream| &stream.events).map(|(_, event)| event));
+        let diffs = events.iter().filter(|event| event.kind == EventKind::Diff).count();
+        let merged = events.iter().filter(|event| event.merged).count();
+        let gone = record.streams.iter().filter(|stream| stream.gone.is_some()).count();
+        let (faults, writes, streams) = (record.faults.len(), record.writes.len(), record.streams.len());
+        assert!(diffs > 0, "a record without a diff shows nothing");
+        println!("seed {seed}: {faults} faults, {writes} writes, {streams} streams and answers, {diffs} diffs");
+        println!("  {merged} merged diffs, {gone} cursors gone, {:?}", record.tallies);
+    }
+}
+
+/// Ends a load, even if the test has failed.
+struct Ending<'a>(&'a Load);
+
+impl Drop for Ending<'_> {
+    fn drop(&mut self) {
+        self.0.ended.get_or_init(Instant::now);
+    }
+}
+
+fn start_clients<'a>(scope: &'a Scope<'a, '_>, load: &'a Load, mut random: Rng) -> Vec<ScopedJoinHandle<'a, ()>> {
+    let mut clients = Vec::new();
+    let mut start = |subject, live: Box<dyn FnOnce(Caller<'a>, String) + Send>| {
+        let (name, caller) = (format!("c{:x}", random.u32(..)), Caller::new(load, subject, random.fork()));
+        clients.push(scope.spawn(move || live(caller, name)));
+    };
+    for _ in 0..WRITERS_PER_SOURCE {
+        start("cloud", Box::new(produce));
+        start("policy", Box::new(produce));
+        start("notes", Box::new(jot));
+    }
+    start(OPERATOR, Box::new(|caller, _| read_back(caller)));
+    for subject in [TENANTS[0], TENANTS[1], OPERATOR] {
+        start(subject, Box::new(come_and_go));
+        use Habit::*;
+        for habit in [Steady, Flaky, Straggling, Acknowledging, Sleeping, Polling] {
+            let subscribe = move |mut caller: Caller, name: String| {
+                let mut questions = Question::open_to(subject).to_vec();
+                caller.random.shuffle(&mut questions);
+                if !matches!(habit, Steady | Polling) {
+                    questions.truncate(caller.random.usize(1..=3));
+                }
+                Reader::new(caller, &name, &questions).live(habit);
+            };
+            start(subject, Box::new(subscribe));
+        }
+    }
+    clients
+}
+
+impl Load {
+    pub fn new(cluster: &Cluster) -> Load {
+        Load {
+            http: blocking::Client::builder().no_proxy().tls_certs_only(None).timeout(LONGEST_SILENCE).build().unwrap(),
+            gateways: cluster.nodes().into_iter().filter_map(|node| node.url).collect(),
+            secret: fs::read(cluster.path("data/secret")).unwrap().trim_ascii().to_vec(),
+            record: Mutex::default(),
+            acknowledged: Mutex::new(["cloud", "policy", "notes"].map(|source| (source.to_owned(), 0)).into()),
+            ended: OnceLock::new(),
+        }
+    }
+
+    pub fn record(&self) -> MutexGuard<'_, Record> {
+        self.record.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn tally(&self, what: &'static str) {
+        *self.record().tallies.entry(what).or_default() += 1;
+    }
+
+    pub fn wrote(&self, write: Write) {
+        let mut acknowledged = self.acknowledged.lock().unwrap();
+        acknowledged.entry(write.source.to_owned()).and_modify(|at| *at = write.position.unwrap_or(0).max(*at));
+        self.record().writes.push(write);
+    }
+
+    /// The highest position that each source has acknowledged.
+    pub fn acknowledged(&self) -> Positions {
+        self.acknowledged.lock().unwrap().clone()
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.ended.get().is_none()
+    }
+
+    /// While faults last anything may take any time. After the last one it may not.
+    pub fn mind_patience(&self, what: &str) {
+        assert!(self.ended.get().is_none_or(|ended| ended.elapsed() < PATIENCE), "gave up waiting for {what}");
+    }
+
+    /// Waits until every log takes writes, and a new query sees them.
+    pub fn await_traffic(&self) {
+        let before = self.acknowledged();
+        let has_moved = || self.acknowledged().iter().all(|(source, &at)| at > before[source]);
+        wait_for("every source to take a write", || has_moved().then_some(()));
+        let mut caller = Caller::new(self, TENANTS[2], Rng::with_seed(before["cloud"]));
+        let path = format!("queries/far/answer?at_least=cloud:{}", before["cloud"] + 1);
+        wait_for("an answer", || {
+            caller.pick_gateway();
+            caller.call(Method::PUT, "queries/far", &Question::Far.text())?;
+            caller.call(Method::GET, &path, "")
+        });
+    }
+}
