@@ -35,15 +35,15 @@ const CHECKPOINT: Duration = Duration::from_secs(30);
 pub struct Settings {
     /// For how long history is kept.
     pub retention: Duration,
-    /// The least time between two cuts.
-    pub pace: Duration,
+    /// The least time between two cuts. If not given, it follows from the size of the network.
+    pub pace: Option<Duration>,
     /// Writes are refused once the disk has less room than this, beyond what new snapshots need. It lets the floor rise.
     pub reserve_bytes: u64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Settings { retention: Duration::from_secs(600), pace: Duration::from_millis(20), reserve_bytes: 256 << 20 }
+        Settings { retention: Duration::from_secs(600), pace: None, reserve_bytes: 256 << 20 }
     }
 }
 

@@ -59,6 +59,13 @@ pub enum Duty {
     Gateway,
 }
 
+impl Duty {
+    /// Whether it is a copy other than the first, for which no tenant waits while all is well.
+    pub fn is_spare(&self) -> bool {
+        matches!(self, Duty::Program { copy: 1.., .. } | Duty::Query { copy: 1.., .. })
+    }
+}
+
 /// Whose queries an evaluator has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Shard {

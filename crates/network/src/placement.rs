@@ -13,7 +13,7 @@ use crate::{Duty, Layout, Network, Node, Producer, Program, ProgramId, Shard, So
 /// A log has this many replicas.
 const LOG_REPLICAS: usize = 3;
 /// One set of log servers, which share a loop and an fsync, takes about this many sources.
-const SOURCES_PER_LOG_SET: usize = 20;
+const SOURCES_PER_LOG_SET: usize = 64;
 /// A network of at most this many sources and programs is tiny.
 const TINY: usize = 8;
 /// A network of at most this many sources and programs is small.
@@ -137,7 +137,7 @@ impl Counts {
         let (shards, gateways) = match sources + network.programs.len() {
             size if size <= TINY => (1, 2),
             size if size <= SMALL => (2, 2),
-            _ => (4, 4),
+            _ => (3, 2),
         };
         let shards = placement.shards.unwrap_or(shards.max(hosts / HOSTS_PER_SHARD));
         let gateways =

@@ -41,7 +41,8 @@ fn sizes(sources: usize, placement: Placement) -> (usize, u32, usize) {
 fn servers_grow_with_the_network_and_with_the_hosts() {
     assert_eq!(sizes(1, Placement::default()), (3, 1, 2));
     assert_eq!(sizes(9, Placement::default()), (3, 2, 2));
-    assert_eq!(sizes(60, Placement::default()), (12, 4, 4));
+    assert_eq!(sizes(60, Placement::default()), (3, 3, 2));
+    assert_eq!(sizes(100, Placement::default()), (9, 3, 2));
     assert_eq!(sizes(1, on(3, 1)), (3, 1, 3));
     assert_eq!(sizes(60, on(100, 3)), (21, 6, 10));
     let chosen = Placement { log_servers: Some(6), shards: Some(5), gateways: Some(1), ..Placement::default() };
@@ -98,7 +99,7 @@ fn programs_with_a_large_fan_in_keep_away_from_one_another_and_from_servers() {
 
 #[test]
 fn other_choices_and_further_hosts_leave_the_logs_where_they_are() {
-    let network = network(25);
+    let network = network(70);
     let [before, after] =
         [on(9, 1), Placement { replicas: 3, shards: Some(7), gateways: Some(5), port: 9, ..on(12, 1) }]
             .map(|placement| Layout::plan(&network, &placement).unwrap());

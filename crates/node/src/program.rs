@@ -87,8 +87,7 @@ impl ProgramNode {
 /// A program without inputs still has to move from cut to cut, and follows the cut log for that.
 fn inputs(program: &Program, layout: &Layout, me: NodeId) -> Vec<Input> {
     if program.inputs.is_empty() {
-        let copies = layout.copies_for(me, Producer::Cuts);
-        return vec![Input { producer: Producer::Cuts, copies, selections: Vec::new(), slack: layout.slack }];
+        return vec![Input::new(layout, me, Producer::Cuts, Vec::new())];
     }
     let wanted = program.inputs.iter().flat_map(|(input, from)| {
         from.iter().map(|output| (output.producer, Selection::all(output.relation, input.0)))
@@ -115,6 +114,9 @@ impl Role for ProgramNode {
             counters: vec![("undefined_expressions_total".to_owned(), self.evaluator.undefined())],
         };
         let deadline = self.outlet.poll(io)?.min(self.reporter.poll(io, report)).min(self.inlet.poll(io));
+        if let Some(link) = self.inlet.awaited().filter(|_| self.outlet.is_caught_up()) {
+            io.expect(link);
+        }
         Ok(if behind { Moment::START } else { deadline })
     }
 }

@@ -94,6 +94,10 @@ pub trait Io {
     /// Sends what is queued now, and not only after `poll`. For a role that is about to be busy.
     fn flush(&mut self);
 
+    /// A hint for the next wait: there is nothing to do until this link speaks, so other events may come a little late.
+    /// Being woken costs more than most messages do.
+    fn expect(&mut self, _link: Link) {}
+
     /// Runs slow work on another thread, and then polls the role. See [`Job`](crate::Job).
     fn spawn(&mut self, work: Box<dyn FnOnce() + Send>);
 }

@@ -11,13 +11,15 @@ use cutwater_shell::{Io, Link, Moment, NodeId, Service};
 
 use crate::{
     Cut, Epoch, Extent, Input, Selection,
-    frame::{CREDIT_BYTES, Request},
+    frame::{BATCH_CUTS, BATCH_WAIT, CREDIT_BYTES, Request},
 };
 
 /// After this long without a frame, and again each time that it passes, the other copies are asked.
 const SILENCE: Duration = Duration::from_millis(200);
-/// They are asked this often in any case, which finds a copy that talks but lags, and a way back to the preferred one.
+/// They are asked this often in any case, which finds a copy that talks but lags.
 const ROUTINE: Duration = Duration::from_secs(3);
+/// And this often while the copy being read is not the preferred one, to find the way back.
+const AWAY: Duration = Duration::from_millis(500);
 /// How much later than at another copy a cut may come.
 const GRACE: Duration = Duration::from_millis(150);
 /// The wait before trying again once every copy has hung up, which doubles up to `LONGEST_RETRY`.
@@ -30,6 +32,7 @@ pub(crate) type Place = Option<(Epoch, Cut)>;
 pub(crate) struct Follower {
     producer: Producer,
     selections: Vec<Selection>,
+    spare: bool,
     /// The preferred one first.
     copies: Vec<Copy>,
     /// `SILENCE` and `GRACE`, each with the layout's slack.
@@ -45,6 +48,8 @@ pub(crate) struct Follower {
     /// When rows last came of a cut that is still unfinished.
     mid_cut: Option<Moment>,
     asked: Moment,
+    /// How far the reader had come when it asked. By the time of an answer it is often further.
+    asked_at: Place,
     rival: Option<Rival>,
     retry_at: Moment,
     hang_ups: u32,
@@ -68,6 +73,7 @@ impl Follower {
         Follower {
             producer: input.producer,
             selections: input.selections,
+            spare: input.spare,
             copies: input.copies.into_iter().map(|node| Copy { node, link: None, answer_due: false }).collect(),
             silence: SILENCE + input.slack,
             grace: GRACE + input.slack,
@@ -77,6 +83,7 @@ impl Follower {
             heard: Moment::START,
             mid_cut: None,
             asked: Moment::START,
+            asked_at: None,
             rival: None,
             retry_at: Moment::START,
             hang_ups: 0,
@@ -90,6 +97,16 @@ impl Follower {
     /// The copy at the other end of a link, if the link is one of this follower's.
     pub(crate) fn copy_on(&self, link: Link) -> Option<usize> {
         self.copies.iter().position(|copy| copy.link == Some(link))
+    }
+
+    /// The link on which the stream comes.
+    pub(crate) fn subscription(&self) -> Option<Link> {
+        self.copies[self.current].link.filter(|_| self.subscribed)
+    }
+
+    /// Whether it is within a cut, or its copy has fallen silent.
+    pub(crate) fn is_unsettled(&self) -> bool {
+        self.mid_cut.is_some() || self.asked >= self.heard + self.silence
     }
 
     /// A frame of the subscription has come.
@@ -110,10 +127,13 @@ impl Follower {
             return;
         }
         let flowing = talking && self.mid_cut.is_none();
-        if copy == 0 && flowing && place.is_some() && Some((epoch, upper)) >= place {
+        // A spare's way is a batch behind the first copies' when all is well.
+        let (cuts_behind, wait) = if self.spare { (BATCH_CUTS, BATCH_WAIT) } else { Default::default() };
+        if copy == 0 && flowing && self.asked_at.is_some() && Some((epoch, Cut(upper.0 + cuts_behind))) >= self.asked_at
+        {
             self.rival = Some(Rival { copy, upper: (epoch, Cut(u64::MAX)), deadline: now });
         } else if Some((epoch, upper)) > place && self.rival.is_none() {
-            self.rival = Some(Rival { copy, upper: (epoch, upper), deadline: now + self.grace });
+            self.rival = Some(Rival { copy, upper: (epoch, upper), deadline: now + self.grace + wait });
         }
     }
 
@@ -144,17 +164,24 @@ impl Follower {
         if self.subscribed || now < self.retry_at {
             return false;
         }
+        // Batches are made once, at the logs, and pass down the spare copies of programs as they are.
+        let in_batches = self.spare && !matches!(self.producer, Producer::Program(_));
         let link = self.link(io, self.current);
         io.send(
             link,
-            &Request::Subscribe { producer: self.producer, selections: self.selections.clone(), after: place },
+            &Request::Subscribe {
+                producer: self.producer,
+                selections: self.selections.clone(),
+                after: place,
+                in_batches,
+            },
         );
         (self.subscribed, self.used, self.heard, self.mid_cut) = (true, 0, now, None);
         true
     }
 
     /// Gives credit if more is `wanted`, asks the other copies if that is due, and says when to be polled again.
-    pub(crate) fn poll(&mut self, io: &mut dyn Io, wanted: bool) -> Moment {
+    pub(crate) fn poll(&mut self, io: &mut dyn Io, place: Place, wanted: bool) -> Moment {
         let now = io.now();
         if !self.subscribed {
             return self.retry_at;
@@ -172,17 +199,17 @@ impl Follower {
             return Moment::NEVER;
         }
         if now >= self.next_question() {
-            self.ask_the_others(io);
+            self.ask_the_others(io, place);
         }
         self.next_question().min(self.rival.as_ref().map_or(Moment::NEVER, |rival| rival.deadline))
     }
 
     fn next_question(&self) -> Moment {
-        (self.heard.max(self.asked) + self.silence).min(self.asked + ROUTINE)
+        (self.heard.max(self.asked) + self.silence).min(self.asked + if self.current == 0 { ROUTINE } else { AWAY })
     }
 
-    fn ask_the_others(&mut self, io: &mut dyn Io) {
-        self.asked = io.now();
+    fn ask_the_others(&mut self, io: &mut dyn Io, place: Place) {
+        (self.asked, self.asked_at) = (io.now(), place);
         for copy in 0..self.copies.len() {
             if copy != self.current && !std::mem::replace(&mut self.copies[copy].answer_due, true) {
                 let link = self.link(io, copy);

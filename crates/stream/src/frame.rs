@@ -3,6 +3,8 @@
 //! A link carries at most one subscription. Its chunks come in the order of their cuts, and a cut is whole once progress
 //! has reached it or a later cut has begun. Silence means nothing.
 
+use std::time::Duration;
+
 use cutwater_network::{Producer, Shard};
 use cutwater_rows::{Changes, Value};
 use serde::{Deserialize, Serialize};
@@ -13,6 +15,9 @@ use crate::{Cut, Epoch};
 pub(crate) const CHUNK_BYTES: usize = 64 << 10;
 /// How much a producer may send before the reader has asked for more.
 pub(crate) const CREDIT_BYTES: usize = 512 << 10;
+/// Batches end at the same cuts at every producer, so that a fan-in gets them from all of its inputs together.
+pub(crate) const BATCH_CUTS: u64 = 16;
+pub(crate) const BATCH_WAIT: Duration = Duration::from_millis(120);
 /// What a frame counts for beyond its rows: about what it takes to hold one.
 const FRAME_BYTES: usize = 96;
 
@@ -20,7 +25,8 @@ const FRAME_BYTES: usize = 96;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     /// Send these parts of a stream: the cuts after the given one, or else the snapshot and all that follows.
-    Subscribe { producer: Producer, selections: Vec<Selection>, after: Option<(Epoch, Cut)> },
+    /// If `in_batches`, new cuts wait for a multiple of [`BATCH_CUTS`], but no longer than [`BATCH_WAIT`].
+    Subscribe { producer: Producer, selections: Vec<Selection>, after: Option<(Epoch, Cut)>, in_batches: bool },
     /// Send this many bytes more.
     Credit(usize),
     /// Say how far a stream has come.

@@ -26,9 +26,17 @@ pub struct Input {
     pub selections: Vec<Selection>,
     /// How much longer than usual a copy is waited for; see [`Layout::slack`].
     pub slack: Duration,
+    /// Whether the reader is a spare copy, which would rather have its cuts several at a time than at once.
+    pub spare: bool,
 }
 
 impl Input {
+    /// The input that brings `reader` these selections of a stream.
+    pub fn new(layout: &Layout, reader: NodeId, producer: Producer, selections: Vec<Selection>) -> Input {
+        let (copies, spare) = (layout.copies_for(reader, producer), layout.node(reader).duty.is_spare());
+        Input { producer, copies, selections, spare, slack: layout.slack }
+    }
+
     /// The inputs that bring `reader` these selections: one for each producer among them.
     pub fn gather(
         layout: &Layout,
@@ -37,11 +45,8 @@ impl Input {
     ) -> Vec<Input> {
         let mut wanted: Vec<_> = wanted.into_iter().collect();
         wanted.sort_by_key(|&(producer, _)| producer);
-        let input = |same: &[(Producer, Selection)]| Input {
-            producer: same[0].0,
-            copies: layout.copies_for(reader, same[0].0),
-            selections: same.iter().map(|&(_, selection)| selection).collect(),
-            slack: layout.slack,
+        let input = |same: &[(Producer, Selection)]| {
+            Input::new(layout, reader, same[0].0, same.iter().map(|&(_, selection)| selection).collect())
         };
         wanted.chunk_by(|a, b| a.0 == b.0).map(input).collect()
     }
@@ -54,6 +59,8 @@ pub struct Inlet {
     resume: Place,
     epoch: Option<Epoch>,
     floor: Cut,
+    /// The input that came last for the last cut, as it probably will for the next.
+    latest: usize,
 }
 
 impl Inlet {
@@ -67,7 +74,7 @@ impl Inlet {
         assert!(!inputs.is_empty(), "an inlet needs an input to learn of cuts");
         let multiplexer = Multiplexer::new(inputs.len(), Cut(0));
         let followers = inputs.into_iter().map(Follower::new).collect();
-        Inlet { followers, multiplexer, resume, epoch: None, floor: Cut(0) }
+        Inlet { followers, multiplexer, resume, epoch: None, floor: Cut(0), latest: 0 }
     }
 
     /// The epoch of all that it releases. It is known by the first release.
@@ -141,9 +148,19 @@ impl Inlet {
             if self.followers[input].resubscribe(io, place) {
                 self.multiplexer.rewind(input);
             }
-            deadline = deadline.min(self.followers[input].poll(io, self.multiplexer.wants(input)));
+            deadline = deadline.min(self.followers[input].poll(io, place, self.multiplexer.wants(input)));
         }
         deadline
+    }
+
+    /// A link that must speak before anything more can be released, unless an input is busy with a large cut.
+    pub fn awaited(&mut self) -> Option<Link> {
+        if self.followers.iter().any(Follower::is_unsettled) {
+            return None;
+        }
+        let mut inputs = (self.latest..self.followers.len()).chain(0..self.latest);
+        self.latest = inputs.find(|&input| self.multiplexer.waits_for(input))?;
+        self.followers[self.latest].subscription()
     }
 
     /// Whether a snapshot of this epoch can be used. One of an earlier epoch comes from a copy that has yet to notice.

@@ -91,6 +91,11 @@ impl Multiplexer {
         }
     }
 
+    /// Whether the next cut waits for an input.
+    pub(crate) fn waits_for(&self, input: usize) -> bool {
+        matches!(self.state, State::Flowing { upper } if self.arms[input].upper == Some(upper))
+    }
+
     /// Whether more of an input should be asked for.
     pub(crate) fn wants(&self, input: usize) -> bool {
         let arm = &self.arms[input];

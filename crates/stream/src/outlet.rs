@@ -10,7 +10,7 @@ use cutwater_shell::{Event, Io, Link, Moment, Stop, decode};
 
 use crate::{
     Cut, Epoch, Selection, Stream,
-    frame::{CREDIT_BYTES, Chunk, Frame, Request},
+    frame::{BATCH_CUTS, BATCH_WAIT, CREDIT_BYTES, Chunk, Frame, Request},
     stream::{Content, Page},
 };
 
@@ -31,12 +31,22 @@ struct Offer {
     readers: BTreeMap<Link, Reader>,
     /// Whether a reader may have something to be sent.
     stirred: bool,
+    batch: Batch,
+}
+
+/// The cuts that wait to be sent to the readers that take them in batches.
+struct Batch {
+    after: Cut,
+    due: Moment,
 }
 
 struct Reader {
     selections: Vec<Selection>,
     /// The last cut that the reader has whole.
     has: Option<(Epoch, Cut)>,
+    in_batches: bool,
+    /// Whether its last turn took it to the end of the stream.
+    caught_up: bool,
     next: Next,
     credit: isize,
     served: Moment,
@@ -54,7 +64,8 @@ enum Next {
 impl Outlet {
     /// Serves a stream from now on.
     pub fn offer(&mut self, producer: Producer, stream: Stream) {
-        self.offers.insert(producer, Offer { stream, readers: BTreeMap::new(), stirred: false });
+        let batch = Batch { after: Cut(0), due: Moment::NEVER };
+        self.offers.insert(producer, Offer { stream, readers: BTreeMap::new(), stirred: false, batch });
     }
 
     /// A stream that is on offer.
@@ -78,10 +89,18 @@ impl Outlet {
             return Ok(());
         };
         match decode(&message)? {
-            Request::Subscribe { producer, selections, after } => {
+            Request::Subscribe { producer, selections, after, in_batches } => {
                 let offer = self.offers.get_mut(&producer).ok_or_else(|| Stop::new("asked for another's stream"))?;
                 let credit = CREDIT_BYTES as isize;
-                let reader = Reader { selections, has: after, next: Next::Undecided, credit, served: io.now() };
+                let reader = Reader {
+                    selections,
+                    has: after,
+                    in_batches,
+                    caught_up: false,
+                    next: Next::Undecided,
+                    credit,
+                    served: io.now(),
+                };
                 offer.readers.insert(link, reader);
                 offer.stirred = true;
                 self.subscriptions.insert(link, producer);
@@ -99,16 +118,27 @@ impl Outlet {
         Ok(())
     }
 
+    /// Whether every reader has all that there is, and so needs nothing until there is more.
+    pub fn is_caught_up(&self) -> bool {
+        self.offers.values().flat_map(|offer| offer.readers.values()).all(|reader| reader.caught_up)
+    }
+
     /// Serves the readers, and compacts.
     pub fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
         let (now, mut deadline) = (io.now(), Moment::NEVER);
-        for Offer { stream, readers, stirred } in self.offers.values_mut() {
-            if std::mem::take(stirred)
+        for Offer { stream, readers, stirred, batch } in self.offers.values_mut() {
+            if (std::mem::take(stirred) || now >= batch.due)
                 && let Some(content) = stream.content()
             {
+                let batch_is_due = batch.end_at(content.extent.upper, now);
                 for (&link, reader) in readers.iter_mut() {
-                    *stirred |= reader.serve(io, link, content)?;
+                    if batch_is_due || !(reader.in_batches && reader.caught_up) {
+                        *stirred |= reader.serve(io, link, content)?;
+                    }
                 }
+            }
+            if readers.values().any(|reader| reader.in_batches) {
+                deadline = deadline.min(batch.due);
             }
             let below = |reader: &Reader, cut| reader.has.is_none_or(|(_, has)| has < cut);
             let needed = |cut| readers.values().any(|reader| below(reader, cut) && now - reader.served < PATIENCE);
@@ -118,10 +148,24 @@ impl Outlet {
     }
 }
 
+impl Batch {
+    /// Starts the next batch after `upper` if this one is due, and returns whether it was.
+    fn end_at(&mut self, upper: Cut, now: Moment) -> bool {
+        let is_due = now >= self.due || upper.0 / BATCH_CUTS != self.after.0 / BATCH_CUTS;
+        if is_due {
+            *self = Batch { after: upper, due: Moment::NEVER };
+        } else if upper != self.after {
+            self.due = self.due.min(now + BATCH_WAIT);
+        }
+        is_due
+    }
+}
+
 impl Reader {
     /// Takes one turn, and returns whether there is more that could be sent at once.
     fn serve(&mut self, io: &mut dyn Io, link: Link, content: &Content) -> Result<bool, Stop> {
         let extent = content.extent;
+        self.caught_up = false;
         for _ in 0..BLOCKS_PER_TURN {
             if self.credit <= 0 {
                 return Ok(false);
@@ -147,6 +191,7 @@ impl Reader {
                         self.send_block(io, link, content, &chunks[chunk..], Some(upper));
                         if is_tail {
                             self.next = Next::Deltas { run, block, chunk: chunks.len() };
+                            self.caught_up = true;
                             return Ok(false);
                         }
                         Next::Deltas { run, block: block + 1, chunk: 0 }

@@ -1,7 +1,7 @@
 //! A gateway's links to the query evaluators, and which watch is subscribed where.
 //!
-//! Watches are dealt to the copies of their evaluator in turn, and stay until `Copies` names a better one. Only then
-//! are a copy's watches looked at, so a heartbeat costs the same however many there are.
+//! Watches are at the first copy of their evaluator, which has each cut soonest, unless `Copies` names a better one. Only
+//! when that changes are a copy's watches looked at, so a heartbeat costs the same however many there are.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -55,8 +55,6 @@ struct Evaluator {
     health: Copies,
     /// The watches that found no copy to subscribe at.
     unseated: BTreeSet<Ticket>,
-    /// How many watches have been dealt.
-    dealt: usize,
     /// Whether a copy has ever said that it has loaded the registry.
     loaded: bool,
 }
@@ -68,7 +66,7 @@ struct Contact {
 }
 
 impl Evaluators {
-    pub(super) fn new(layout: &Layout, me: NodeId) -> Self {
+    pub(super) fn new(layout: &Layout) -> Self {
         let place = |(node, duty): (usize, &Duty)| match *duty {
             Duty::Query { shard, copy } => Some((NodeId(node), (shard, copy))),
             _ => None,
@@ -78,7 +76,7 @@ impl Evaluators {
             let contact = |node| Contact { dialer: Dialer::new(node, Service::Watch), watches: BTreeMap::new() };
             let copies: Vec<_> = layout.evaluators(shard).into_iter().map(contact).collect();
             let health = Copies::new(copies.len(), layout.slack);
-            Evaluator { copies, health, unseated: BTreeSet::new(), dealt: me.0, loaded: false }
+            Evaluator { copies, health, unseated: BTreeSet::new(), loaded: false }
         };
         let evaluators = nodes.values().map(|&(shard, _)| (shard, evaluator(shard))).collect();
         Evaluators { shards: layout.shards, evaluators, nodes, next_id: 0 }
@@ -94,8 +92,7 @@ impl Evaluators {
         let id = WatchId(self.next_id);
         self.next_id += 1;
         let evaluator = self.of(&subscription.tenant);
-        evaluator.dealt += 1;
-        let best = evaluator.health.best(evaluator.dealt % evaluator.copies.len());
+        let best = evaluator.health.best();
         let copy = &mut evaluator.copies[best];
         let Some(link) = copy.dialer.link().filter(|_| !evaluator.health.is_silent(best)) else {
             evaluator.unseated.insert(ticket);
@@ -160,7 +157,8 @@ impl Evaluator {
     fn misplaced(&mut self) -> Vec<(Ticket, Urge)> {
         let unseated = std::mem::take(&mut self.unseated);
         let mut moves: Vec<_> = unseated.into_iter().map(|ticket| (ticket, Urge::Lost)).collect();
-        for (index, copy) in self.copies.iter().enumerate().filter(|&(index, _)| self.health.best(index) != index) {
+        let best = self.health.best();
+        for (index, copy) in self.copies.iter().enumerate().filter(|&(index, _)| index != best) {
             let urge = if self.health.is_silent(index) { Urge::Lost } else { Urge::Behind };
             moves.extend(copy.watches.values().map(|&ticket| (ticket, urge)));
         }

@@ -71,7 +71,7 @@ impl Gateway {
     ) -> Result<Gateway, Stop> {
         let cuts = Cuts::new(Chain::new(&network, &layout, me), secret);
         Ok(Gateway {
-            watches: Watches::new(&layout, me),
+            watches: Watches::new(&layout),
             early_acks: BTreeMap::new(),
             reporter: Reporter::new(&layout),
             found_all: false,

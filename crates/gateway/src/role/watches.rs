@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use cutwater_log::protocol;
 use cutwater_network::{Layout, Producer, SourceId};
-use cutwater_shell::{Event, Io, Link, Moment, NodeId, Stop};
+use cutwater_shell::{Event, Io, Link, Moment, Stop};
 use cutwater_stream::Cut;
 
 use super::{
@@ -46,9 +46,9 @@ fn quota(watch: &Watch) -> (String, bool) {
 }
 
 impl Watches {
-    pub(super) fn new(layout: &Layout, me: NodeId) -> Self {
+    pub(super) fn new(layout: &Layout) -> Self {
         Watches {
-            evaluators: Evaluators::new(layout, me),
+            evaluators: Evaluators::new(layout),
             watches: BTreeMap::new(),
             counts: BTreeMap::new(),
             due: Vec::new(),

@@ -45,16 +45,18 @@ fn watches_leave_a_dead_paused_or_unreachable_copy_within_a_second_and_miss_noth
 }
 
 #[test]
-fn watches_spread_over_the_copies_and_one_that_loses_its_copy_within_an_event_is_interrupted() {
+fn a_watch_that_loses_its_copy_within_an_event_is_interrupted_and_one_between_events_goes_on() {
     let mut cluster = Cluster::start();
     cluster.register("ann", MANY);
-    let watches = [cluster.follow("ann"), cluster.follow("ann")];
+    let [within, between] = [cluster.follow("ann"), cluster.follow("ann")];
     cluster.insert("ann", 0..40);
-    watches.iter().for_each(|&ticket| assert!(matches!(cluster.next(ticket), Reply::Piece(..))));
+    assert!(matches!(cluster.next(within), Reply::Piece(..)));
+    assert!(cluster.event(between).is_ok());
     let victim = cluster.evaluators()[0];
     cluster.world.kill(victim);
-    let ends = watches.map(|ticket| cluster.event(ticket));
-    assert!(ends.contains(&Err(Reply::Interrupted)) && ends.iter().any(Result::is_ok), "{ends:?}");
+    assert_eq!(cluster.event(within), Err(Reply::Interrupted));
+    cluster.insert("ann", 40..41);
+    assert!(cluster.event(between).is_ok());
 }
 
 #[test]

@@ -56,7 +56,7 @@ impl Cutter {
             observed: vec![(Head::default(), None); 1 + network.sources.len()],
             health: Health::new(layout),
             floor: None,
-            pace: Pace::new(settings.pace),
+            pace: Pace::new(settings.pace, network),
             proposed: End::default(),
         }
     }

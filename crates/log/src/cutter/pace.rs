@@ -1,13 +1,21 @@
 //! When to take the next cut: the one knob that trades latency for CPU.
 //!
-//! It depends on the cut log alone, and so never waits for a program.
+//! A cut costs about the same whatever it holds: a message on every link of the network. So the pace follows the size of
+//! the network, and the cuts take about the same CPU in any large one. It never waits for a program.
 
 use std::time::Duration;
 
+use cutwater_network::Network;
 use cutwater_shell::Moment;
 
 /// The time between two cuts while nothing moves. It leaves slack within the second that subscribers are promised.
 const IDLE: Duration = Duration::from_millis(800);
+
+/// What each relation that a program or a view reads adds to the time between two cuts.
+const PER_INPUT: Duration = Duration::from_micros(13);
+/// Cuts that came faster would save less than a write takes to commit.
+const FASTEST: Duration = Duration::from_millis(5);
+const SLOWEST: Duration = Duration::from_millis(200);
 
 pub(super) struct Pace {
     /// The least time between two cuts.
@@ -16,8 +24,11 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    pub(super) fn new(interval: Duration) -> Self {
-        Pace { interval, last: None }
+    /// The pace that the operator has chosen, or else the one that suits the network.
+    pub(super) fn new(chosen: Option<Duration>, network: &Network) -> Self {
+        let unions = network.programs.iter().flat_map(|program| &program.inputs).map(|(_, from)| from);
+        let inputs: usize = unions.chain(network.views.iter().map(|view| &view.from)).map(Vec::len).sum();
+        Pace { interval: chosen.unwrap_or((PER_INPUT * inputs as u32).clamp(FASTEST, SLOWEST)), last: None }
     }
 
     /// When the next cut is due, given whether any log has moved since the last.

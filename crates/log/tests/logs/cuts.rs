@@ -23,7 +23,7 @@ fn time(user: &User) -> u64 {
 
 #[test]
 fn cuts_come_every_second_when_idle_at_once_for_a_write_and_never_faster_than_the_pace() {
-    let mut cluster = Cluster::of(1, 3, 1, Settings { pace: SECOND / 10, ..Settings::default() });
+    let mut cluster = Cluster::of(1, 3, 1, Settings { pace: Some(SECOND / 10), ..Settings::default() });
     let mut cuts_in_ten_seconds = |writes: u32| {
         let first = latest(cluster.user());
         for _ in 0..writes {

@@ -133,6 +133,7 @@ impl Reader {
             copies: vec![replica],
             selections: selections.collect(),
             slack: Duration::ZERO,
+            spare: false,
         }]);
         Reader { log, replica, inlet, early: None, since: None, cut: None, rows: Rows::default() }
     }

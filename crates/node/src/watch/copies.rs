@@ -85,11 +85,9 @@ impl Copies {
             .is_none_or(|own| self.pulses.iter().flatten().any(|other| other.heard - own.heard > self.silence))
     }
 
-    /// The copy for a watch that is at, or would rather be at, the given one. It changes only with `hear` and `lose`.
-    pub fn best(&self, preferred: usize) -> usize {
-        (0..self.pulses.len())
-            .min_by_key(|&copy| (self.is_silent(copy), self.lag(copy), copy != preferred))
-            .expect("a copy")
+    /// The first of the copies that are least behind. It changes only with `hear` and `lose`.
+    pub fn best(&self) -> usize {
+        (0..self.pulses.len()).min_by_key(|&copy| (self.is_silent(copy), self.lag(copy), copy)).expect("a copy")
     }
 
     /// On how many streams a copy is behind where another was a while ago.
@@ -104,7 +102,7 @@ impl Copies {
 mod tests {
     use super::*;
 
-    /// The best copy for a watch at copy 0, after each copy has told of these two streams at each of ten beats.
+    /// The best copy, after each copy has told of these two streams at each of ten beats.
     fn best(slack: Duration, streams: impl Fn(usize, u64) -> Option<[Option<u64>; 2]>) -> usize {
         let mut copies = Copies::new(2, slack);
         for (beat, copy) in (0..10).flat_map(|beat| [(beat, 0), (beat, 1)]) {
@@ -113,7 +111,7 @@ mod tests {
             let heartbeat = Heartbeat { epoch, streams: cuts.iter().map(|cut| cut.map(Cut)).collect() };
             copies.hear(copy, Moment::START + HEARTBEAT * beat as u32, heartbeat);
         }
-        copies.best(0)
+        copies.best()
     }
 
     #[test]

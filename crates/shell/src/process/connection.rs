@@ -2,10 +2,14 @@
 //!
 //! Until the other end has proven itself, nothing of the role's is sent, and only a few bytes of its are held.
 
-use std::io::{self, ErrorKind};
+use std::{
+    io::{self, ErrorKind},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use mio::{Interest, Registry, Token};
+use rustix::event::{PollFd, PollFlags, Timespec};
 
 use super::{
     handshake::{self, Credentials, Handshake, Step},
@@ -56,6 +60,17 @@ impl Connection {
 
     pub(super) fn unsent(&self) -> usize {
         self.outgoing.len() - self.sent + self.handshake.as_ref().map_or(0, |(_, waiting)| waiting.len())
+    }
+
+    /// Whether there is something to write, and the socket has no room for it.
+    pub(super) fn is_blocked(&self) -> bool {
+        self.blocked
+    }
+
+    /// Sleeps until this socket has something to read, or the timeout has passed, or a signal comes.
+    pub(super) fn await_input(&self, timeout: Duration) {
+        let timeout = Timespec::try_from(timeout).expect("a short timeout");
+        _ = rustix::event::poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Some(&timeout));
     }
 
     /// Whether a write is to be tried, and is not merely waiting for room.

@@ -50,6 +50,8 @@ pub(super) struct Links {
     writable: Vec<u64>,
     events: VecDeque<(Link, Event)>,
     buffer: Box<[u8]>,
+    /// How many bytes came in the last turn.
+    received: usize,
 }
 
 impl Links {
@@ -76,6 +78,7 @@ impl Links {
             writable: Vec::new(),
             events: VecDeque::new(),
             buffer: vec![0; READ_BYTES].into(),
+            received: 0,
         };
         Ok((links, waker))
     }
@@ -130,6 +133,18 @@ impl Links {
         self.writable.clear();
     }
 
+    /// Whether a large transfer is under way, or an event is waiting. Neither should be put off to save a wake-up.
+    pub(super) fn is_pressed(&self) -> bool {
+        self.received >= READ_BYTES || !self.events.is_empty() || self.connections.values().any(Connection::is_blocked)
+    }
+
+    /// Sleeps until one link has something to read, and is deaf to the others meanwhile.
+    pub(super) fn await_link(&self, link: Link, timeout: Duration) {
+        if let Some(connection) = self.connections.get(&link.serial).filter(|_| self.strangers.is_empty()) {
+            connection.await_input(timeout);
+        }
+    }
+
     /// Waits until something happens or the timeout has passed, and reads what has come.
     pub(super) fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
         let at_once = (!self.events.is_empty() || !self.readable.is_empty()).then_some(Duration::ZERO);
@@ -153,6 +168,7 @@ impl Links {
         if self.accept_within.is_some() {
             self.accept_within = self.accept();
         }
+        self.received = 0;
         let mut readable = std::mem::take(&mut self.readable);
         readable.sort_unstable_by_key(|&(serial, hung_up)| (serial, !hung_up));
         readable.dedup_by_key(|&mut (serial, _)| serial);
@@ -188,6 +204,7 @@ impl Links {
             let deliver = |link, message| self.events.push_back((link, Event::Received(message)));
             let read = connection.read(&mut self.buffer, &self.credentials, deliver);
             self.writable.extend(connection.can_write().then_some(serial));
+            self.received += read.as_ref().unwrap_or(&0);
             match read {
                 // A short read has emptied the socket. Only its end would go unannounced.
                 Ok(length) if length == 0 || length < READ_BYTES && !hung_up => return false,

@@ -2,12 +2,16 @@
 //!
 //! One thread waits for its sockets, hands the role whatever has come, polls it, and sends what it queued. So all that
 //! is sent on a link in one turn costs one system call, and a node that falls behind works in larger, cheaper turns.
+//!
+//! Being woken costs more than most messages do, to the waker too. So a process that is woken very often rests between
+//! its turns, and one whose role [expects](Io::expect) a link sleeps through what comes on the others.
 
 mod connection;
 mod folder;
 mod handshake;
 mod links;
 mod socket;
+mod throttle;
 mod workers;
 
 use std::{
@@ -17,12 +21,15 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    time::{Instant, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 pub use self::{folder::Folder, socket::listening_address};
-use self::{links::Links, workers::Workers};
+use self::{links::Links, throttle::Throttle, workers::Workers};
 use crate::{Disk, Io, Link, Moment, NodeId, Role, Service, Stop};
+
+/// The longest that other events are put off for a link that is expected.
+const EXPECTATION: Duration = Duration::from_millis(150);
 
 /// What a process needs to know of its cluster.
 pub struct Config {
@@ -49,6 +56,8 @@ pub struct Process {
     random: fastrand::Rng,
     started: Instant,
     now: Moment,
+    throttle: Throttle,
+    expected: Option<Link>,
 }
 
 /// Has a process poll its role, from any thread.
@@ -84,6 +93,8 @@ impl Process {
             random,
             started: Instant::now(),
             now: Moment::START,
+            throttle: Throttle::default(),
+            expected: None,
         })
     }
 
@@ -105,12 +116,27 @@ impl Process {
         self.waker.rearm();
         let deadline = role.poll(self)?;
         self.flush();
+        self.rest(deadline);
         self.links.wait((deadline < Moment::NEVER).then(|| deadline - self.now))?;
         self.read_clock();
         while let Some((link, event)) = self.links.next_event() {
             role.handle(self, link, event)?;
         }
         Ok(())
+    }
+
+    /// Lets events gather for a while, but not beyond the deadline.
+    fn rest(&mut self, deadline: Moment) {
+        let (owed, left) = (self.throttle.rest(), deadline - self.now);
+        let expected = self.expected.take();
+        if left.is_zero() || expected.is_none() && owed.is_zero() || self.links.is_pressed() {
+            return;
+        }
+        match expected {
+            Some(link) => self.links.await_link(link, left.min(EXPECTATION)),
+            None => std::thread::sleep(left.min(owed)),
+        }
+        self.read_clock();
     }
 
     fn read_clock(&mut self) {
@@ -154,6 +180,10 @@ impl Io for Process {
     fn flush(&mut self) {
         self.links.flush();
         self.read_clock();
+    }
+
+    fn expect(&mut self, link: Link) {
+        self.expected = Some(link);
     }
 
     fn spawn(&mut self, work: Box<dyn FnOnce() + Send>) {

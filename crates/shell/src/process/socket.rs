@@ -8,7 +8,7 @@ use std::{
     collections::BTreeMap,
     io::{self, ErrorKind, Read, Write},
     net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs},
-    os::{linux::net::SocketAddrExt, unix},
+    os::{fd::AsFd, linux::net::SocketAddrExt, unix},
     sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant},
@@ -30,7 +30,7 @@ const BACKLOG: i32 = 4096;
 const LOOKUP_LASTS: Duration = Duration::from_secs(5);
 
 /// A connection that never blocks.
-pub(super) trait Socket: Read + Write + Source + Send {}
+pub(super) trait Socket: Read + Write + Source + AsFd + Send {}
 
 impl Socket for TcpStream {}
 impl Socket for UnixStream {}
