@@ -72,6 +72,9 @@ impl Folder {
     /// Counts a member that comes (1) or goes (-1).
     #[inline]
     pub fn add(&mut self, groups: &mut Table, id: RowId, value: i64, change: i64, symbols: &Symbols) {
+        if !groups.is_touched(id) {
+            groups.notes_mut(id).copy_within(NEW_VALUE..SUM, OLD_VALUE);
+        }
         groups.add(id, change);
         groups.touch(id);
         match self.fold {
@@ -85,23 +88,24 @@ impl Folder {
         }
     }
 
-    /// Works out the new value of each group that was touched. Once in a step, after all its members are counted.
-    pub fn finish(&mut self, groups: &mut Table) {
-        for at in 0..groups.touched().len() {
-            let id = groups.touched()[at];
-            let bound = |last| prefix(groups.words(id), last).collect::<Box<_>>();
-            let value = match self.fold {
-                _ if groups.flags(id) & NEW == 0 => None,
-                Fold::Count => Some(groups.count(id)),
-                Fold::Sum(_) => sum(groups, id).try_into().ok(),
-                Fold::Min(_) => self.ordered.range(bound(0)..).next().map(|(_, &(value, _))| value),
-                Fold::Max(_) => self.ordered.range(..bound(1)).next_back().map(|(_, &(value, _))| value),
-            };
-            let [low, high] = split_words(value.unwrap_or(0));
-            let notes = groups.notes_mut(id);
-            notes.copy_within(NEW_VALUE..SUM, OLD_VALUE);
-            notes[NEW_VALUE..SUM].copy_from_slice(&[low, high, value.is_some().into()]);
-        }
+    /// Works out the new value of each group that was touched, after all its members are counted.
+    pub fn finish(&self, groups: &mut Table) {
+        (0..groups.touched().len()).for_each(|at| self.settle(groups, groups.touched()[at]));
+    }
+
+    /// Works out the new value of one group.
+    #[inline]
+    pub fn settle(&self, groups: &mut Table, id: RowId) {
+        let bound = |last| prefix(groups.words(id), last).collect::<Box<_>>();
+        let value = match self.fold {
+            _ if groups.flags(id) & NEW == 0 => None,
+            Fold::Count => Some(groups.count(id)),
+            Fold::Sum(_) => sum(groups, id).try_into().ok(),
+            Fold::Min(_) => self.ordered.range(bound(0)..).next().map(|(_, &(value, _))| value),
+            Fold::Max(_) => self.ordered.range(..bound(1)).next_back().map(|(_, &(value, _))| value),
+        };
+        let [low, high] = split_words(value.unwrap_or(0));
+        groups.notes_mut(id)[NEW_VALUE..SUM].copy_from_slice(&[low, high, value.is_some().into()]);
     }
 
     fn add_in_order(&mut self, group: &[u32], value: i64, change: i64, symbols: &Symbols) {

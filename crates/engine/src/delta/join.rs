@@ -246,7 +246,7 @@ impl Join<'_, '_> {
             Op::Read { path, key, trigger } => {
                 let key = gather(&self.scratch.registers, self.code.numbers(key));
                 let reader = self.reader.as_mut().expect("only a query reads views");
-                reader.record(path, key, trigger, self.pass.change, &self.context.symbols, self.meter)?;
+                reader.record(path, key, trigger, self.pass.change, &mut self.context.symbols, self.meter)?;
                 true
             }
             Op::Same { a, b, equal } => {

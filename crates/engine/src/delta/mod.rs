@@ -11,16 +11,19 @@
 //! - `split`, `order` and `planner` turn a plan into the `code` that `join` runs.
 //! - `derived` runs the strata in turn, and `ranks` keeps a cycle from supporting itself.
 //! - `program` feeds that from a program's inputs. `tenant` feeds it from `views`, through `reads`, within a `budget`.
+//! - A `public` view is held once for all tenants, and each has an `excerpt` of it among its views.
 
 mod budget;
 mod code;
 mod codec;
 mod derived;
+mod excerpt;
 mod fold;
 mod join;
 mod order;
 mod planner;
 mod program;
+mod public;
 mod query;
 mod ranks;
 mod reads;
@@ -34,4 +37,5 @@ mod words;
 
 pub use budget::{Budget, OverBudget, Usage};
 pub use program::DeltaRules;
+pub use public::PublicView;
 pub use tenant::{Outcome, Tenant};

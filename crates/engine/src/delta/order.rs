@@ -13,6 +13,8 @@ use super::budget::{Meter, Metered};
 /// How many rows to expect of an atom that shares no variable with those before it: the fewest last.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Origin {
+    /// A public view. A tenant copies whatever of it is searched, so it comes after all that could narrow the search.
+    Public,
     Input,
     Derived,
     Recursive,
@@ -29,6 +31,7 @@ enum Merit {
     },
     Range,
     Tied {
+        is_own: bool,
         known: usize,
         unknown: Reverse<usize>,
     },
@@ -113,7 +116,10 @@ impl Known {
         match literal {
             Literal::Present(_) | Literal::Absent(_) if unknown == 0 => Some(Merit::Lookup),
             Literal::Present(atom) if known == 0 => Some(Merit::Untied { origin: origin(atom.relation), constants }),
-            Literal::Present(_) => Some(Merit::Tied { known: known + constants, unknown: Reverse(unknown) }),
+            Literal::Present(atom) => {
+                let is_own = origin(atom.relation) != Origin::Public;
+                Some(Merit::Tied { is_own, known: known + constants, unknown: Reverse(unknown) })
+            }
             Literal::Absent(_) => None,
             Literal::Aggregate(_) => (unknown == 0).then_some(Merit::Aggregate),
             Literal::Let(variable, value) => self.equation(&Expression::Variable(*variable), value, work),

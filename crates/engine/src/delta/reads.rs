@@ -6,6 +6,8 @@
 //!
 //! Only a key's hash is kept. A collision costs a join that finds nothing.
 
+use std::collections::BTreeSet;
+
 use cutwater_rows::Type;
 
 use super::{
@@ -68,6 +70,21 @@ impl Default for Reads {
 impl Reads {
     pub fn bytes(&self) -> usize {
         self.0.bytes()
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.present()
+    }
+
+    /// Whether a key with this hash is read along a path, or was when the running query began its step.
+    pub fn has(&self, path: PathId, hash: u32) -> bool {
+        self.0.first(BY_KEY, &[path, hash], &[0, 1]).is_some()
+    }
+
+    /// The hashes of the keys that are read along a path. Only between steps.
+    pub fn hashes(&self, path: PathId) -> BTreeSet<u32> {
+        let reads = self.0.ids().map(|read| self.0.words(read)).filter(|words| words[PATH as usize] == path);
+        reads.map(|words| words[HASH as usize]).collect()
     }
 
     /// Finds the readers of the views' changes. Its work is at most in proportion to those changes and to the reads.
@@ -133,7 +150,7 @@ impl<'a> Hits<'a> {
 
 /// One query's access to the views, during one run.
 pub(super) struct Reader<'a> {
-    pub views: &'a Views,
+    pub views: &'a mut Views,
     pub hits: Hits<'a>,
     pub seat: Seat,
     pub reads: &'a mut Reads,
@@ -149,11 +166,14 @@ impl Reader<'_> {
         key: impl Iterator<Item = u32>,
         trigger: u32,
         change: i64,
-        symbols: &Symbols,
+        symbols: &mut Symbols,
         meter: &mut Meter,
     ) -> Metered {
         let (hash, bytes) = self.views.path(path).hash(key, symbols);
         meter.spend(COUNT_WORK + bytes / BYTES_PER_WORK)?;
+        if change > 0 && self.views.is_public(path) && !self.reads.has(path, hash) {
+            self.views.fetch(path, hash, symbols, meter)?;
+        }
         if self.batch.push([path, hash, self.seat, trigger].into_iter(), change) { self.flush(meter) } else { Ok(()) }
     }
 

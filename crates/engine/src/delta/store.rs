@@ -14,7 +14,7 @@ use super::{
     table::{NEW, Table},
     words::{Batch, gather, join_words},
 };
-use crate::symbols::Symbols;
+use crate::{slots::RowId, symbols::Symbols};
 
 /// A table's place in its store.
 pub(super) type TableId = u32;
@@ -89,11 +89,28 @@ impl Store {
         let ids = [summary.shape.source as usize, summary.table as usize];
         let [source, table] = self.tables.get_disjoint_mut(ids).expect("a summary is not its own source");
         match uncounted {
-            Uncounted::Changes if source.touched().is_empty() => Ok(()),
-            Uncounted::Changes => summary.count(source.changes(), source, table, symbols, meter),
+            Uncounted::Changes if source.touched().is_empty() => return Ok(()),
+            Uncounted::Changes => summary.count(source.changes(), source, table, symbols, meter)?,
             Uncounted::All => {
                 let rows = source.ids().filter(|&id| source.flags(id) & NEW != 0).map(|id| (id, 1));
-                summary.count(rows, source, table, symbols, meter)
+                summary.count(rows, source, table, symbols, meter)?;
+            }
+        }
+        summary.folder.iter().for_each(|folder| folder.finish(table));
+        Ok(())
+    }
+
+    /// Counts rows that a table has gained since its summaries were brought up to date in this step.
+    pub fn extend_summaries(&mut self, of: TableId, rows: &[RowId], symbols: &Symbols) {
+        for summary in self.summaries.iter_mut().filter(|summary| summary.shape.source == of) {
+            let ids = [of as usize, summary.table as usize];
+            let [source, table] = self.tables.get_disjoint_mut(ids).expect("a summary is not its own source");
+            let counted =
+                summary.count(rows.iter().map(|&id| (id, 1)), source, table, symbols, &mut Meter::unlimited());
+            assert!(counted.is_ok(), "an unlimited meter ran out");
+            let Some(folder) = &summary.folder else { continue };
+            for &id in rows {
+                folder.settle(table, table.find(source.words(id), &summary.offsets).expect("a group for each row"));
             }
         }
     }
@@ -175,7 +192,6 @@ impl Summary {
             }
             meter.grow(self.size(table) - before)?;
         }
-        self.folder.iter_mut().for_each(|folder| folder.finish(table));
         Ok(())
     }
 }

@@ -13,16 +13,16 @@ use cutwater_rows::{Changes, Type, Value};
 
 use super::{
     budget::{Budget, COUNT_WORK, Limit, Meter, Metered, OverBudget, Size, Usage},
-    codec,
     derived::Run,
     join::{Context, Scratch},
+    public::PublicView,
     query::{Query, Registration},
     reads::{Reader, Reads, Routes, Seat},
     split::split,
     store::Uncounted,
     sweep::Sweeper,
     table::Table,
-    views::{MAX_INDEXES, Views},
+    views::{self, MAX_INDEXES, Views},
     words::Batch,
 };
 
@@ -93,9 +93,20 @@ impl Tenant {
         let Some((_, first)) = changes.iter().next() else { return };
         let kind = |value| if matches!(value, Value::Number(_)) { Type::Number } else { Type::Symbol };
         let table = self.views.table(view, || first.values().map(kind).collect());
-        let table = &mut self.views.store.tables[table as usize];
-        let columns: Vec<_> = (0..table.kinds().len()).collect();
-        codec::decode(changes, &columns, table, &mut self.context.symbols, Table::add_all);
+        views::add(&mut self.views.store.tables[table as usize], changes, &mut self.context.symbols, |_| {});
+    }
+
+    /// Has a view be a public one, of which the tenant copies only what its queries search for. This comes before any
+    /// query of that view, and takes the place of [`Tenant::change`].
+    pub fn share(&mut self, view: usize, public: &PublicView) {
+        self.views.share(view, public);
+    }
+
+    /// Stages the changes of the public views up to an edition. This takes time in proportion to those changes or to
+    /// the tenant's size, whichever is less, and is not metered.
+    pub fn advance_public(&mut self, edition: u64) {
+        self.assert_finished();
+        self.views.advance(edition, &self.reads, &mut self.context.symbols);
     }
 
     /// Adds a query with the next commit, in place of any that has its number. `views[i]` is the view of the plan's
@@ -162,8 +173,7 @@ impl Tenant {
             commit.waiting = commit.routes.insert(routes.map_err(|_| Interrupted)?).seats();
         }
         self.run_waiting(commit)?;
-        self.views.store.commit();
-        self.measure_views();
+        self.commit_views();
         while let Some((id, registration)) = self.added.pop_first() {
             let compiled = self.attempt(commit, id, |tenant, _, meter| {
                 Query::new(id, &registration, &mut tenant.views, &mut tenant.context.symbols, meter)
@@ -172,6 +182,8 @@ impl Tenant {
             let query = compiled.inspect_err(|_| _ = self.added.insert(id, registration))?;
             commit.waiting.extend(query.map(|query| self.seat(query)));
             self.run_waiting(commit)?;
+            // It may have fetched rows of public views.
+            self.commit_views();
         }
         // An emptied map keeps a node, which would outweigh a small tenant.
         self.added.clear();
@@ -232,7 +244,8 @@ impl Tenant {
     /// Brings one query up to date, and ends its step.
     fn run(&mut self, query: &mut Query, seat: Seat, commit: &mut Commit, meter: &mut Meter) -> Metered {
         let hits = commit.routes.as_ref().map(|routes| routes.to(seat)).unwrap_or_default();
-        let mut reader = Reader { views: &self.views, hits, seat, reads: &mut self.reads, batch: &mut commit.reads };
+        let mut reader =
+            Reader { views: &mut self.views, hits, seat, reads: &mut self.reads, batch: &mut commit.reads };
         let run = Run { context: &mut self.context, scratch: &mut commit.scratch, meter, reader: Some(&mut reader) };
         query.derived.run(query.uncounted, run)?;
         reader.finish(meter)?;
@@ -308,6 +321,11 @@ impl Tenant {
         self.views.release(query.leases);
         self.queries_size = self.queries_size - query.size;
         self.answer_bytes -= query.answer_bytes;
+        self.measure_views();
+    }
+
+    fn commit_views(&mut self) {
+        self.views.store.commit();
         self.measure_views();
     }
 

@@ -2,16 +2,23 @@
 //!
 //! A query leases what it needs of these. The last one to give a lease back frees the summary or the index.
 
-use std::hash::BuildHasher;
+use std::{collections::BTreeMap, hash::BuildHasher};
 
-use cutwater_rows::Type;
+use cutwater_rows::{Changes, Type};
 
 use super::{
-    budget::{COUNT_WORK, Limit, Meter, Metered},
+    budget::{COUNT_WORK, Limit, Meter, Metered, Size},
+    codec,
+    excerpt::Excerpt,
+    public::{Columns, PublicView},
+    reads::Reads,
     store::{Shape, Store, TableId, Uncounted},
     table::{IndexId, Table},
 };
-use crate::{slots::hash_from, symbols::Symbols};
+use crate::{
+    slots::{RowId, hash_from},
+    symbols::Symbols,
+};
 
 /// How many indexes one table may have. Five columns can need no more.
 pub(super) const MAX_INDEXES: usize = 30;
@@ -30,6 +37,8 @@ pub(super) struct Path {
     is_symbol: Box<[bool]>,
     index: Option<IndexId>,
     leases: u32,
+    /// If it is read and leads to a public view or a summary of one: that view's number, and its columns in the key.
+    public: Option<(usize, Columns)>,
 }
 
 impl Path {
@@ -43,10 +52,15 @@ impl Path {
                 return word.into();
             }
             bytes += symbols.text(word).len();
-            foldhash::fast::FixedState::default().hash_one(symbols.text(word))
+            hash_text(symbols.text(word))
         });
         (hash_from(1, values), bytes)
     }
+}
+
+#[inline]
+pub(super) fn hash_text(text: &[u8]) -> u64 {
+    foldhash::fast::FixedState::default().hash_one(text)
 }
 
 /// What one query needs of the views. A summary is leased as the path with no key into it.
@@ -59,6 +73,8 @@ pub(super) struct Views {
     /// The number of each view that has a table, in order.
     numbers: Vec<(usize, TableId)>,
     paths: Vec<Option<Path>>,
+    /// By the number of their view.
+    excerpts: BTreeMap<usize, Excerpt>,
 }
 
 impl Views {
@@ -82,7 +98,50 @@ impl Views {
             self.numbers.insert(at, (view, self.store.add_table(Table::new(kinds(), 0))));
             at
         });
-        self.numbers[at].1
+        let table = self.numbers[at].1;
+        self.excerpts.entry(view).and_modify(|excerpt| excerpt.table = Some(table));
+        table
+    }
+
+    /// Has the table of a view, which has none yet, hold an excerpt of a public one.
+    pub fn share(&mut self, view: usize, public: &PublicView) {
+        self.excerpts.entry(view).or_insert_with(|| Excerpt::new(public.clone()));
+    }
+
+    pub fn is_shared(&self, view: usize) -> bool {
+        self.excerpts.contains_key(&view)
+    }
+
+    /// Stages what an edition of the public views changes of their excerpts. Only between steps.
+    pub fn advance(&mut self, edition: u64, reads: &Reads, symbols: &mut Symbols) {
+        for (&view, excerpt) in &mut self.excerpts {
+            let paths = (0..).zip(&self.paths).filter_map(|(id, path)| Some((id, path.as_ref()?.public.as_ref()?)));
+            let paths: Vec<_> = paths.filter(|(_, (of, _))| *of == view).map(|(id, (_, key))| (id, key)).collect();
+            let changes = excerpt.advance(edition, &paths, reads);
+            if let Some(table) = excerpt.table.filter(|_| !changes.is_empty()) {
+                add(&mut self.store.tables[table as usize], &changes, symbols, |_| {});
+            }
+        }
+    }
+
+    /// Whether a path leads to an excerpt, so that a key has to be fetched before its first search.
+    #[inline]
+    pub fn is_public(&self, path: PathId) -> bool {
+        self.path(path).public.is_some()
+    }
+
+    /// Copies the rows of a public view that a search for a key with this hash could find.
+    pub fn fetch(&mut self, path: PathId, hash: u32, symbols: &mut Symbols, meter: &mut Meter) -> Metered {
+        let (view, columns) = self.path(path).public.clone().expect("a path into a public view");
+        let excerpt = self.excerpts.get_mut(&view).expect("a shared view");
+        let (changes, table) = (excerpt.fetch(&columns, hash, meter)?, excerpt.table.expect("a view with a path"));
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let (mut rows, before) = (Vec::new(), self.store.summary_bytes());
+        add(&mut self.store.tables[table as usize], &changes, symbols, |row| rows.push(row));
+        self.store.extend_summaries(table, &rows, symbols);
+        meter.grow(Size::of_bytes((self.store.summary_bytes() - before).max(0) as usize))
     }
 
     /// The table of a summary, which is up to date. Only between steps.
@@ -122,6 +181,10 @@ impl Views {
             leases.0.push(id);
         }
         let index = path.index;
+        if is_read && path.public.is_none() {
+            let public = self.public_key(table, offsets, meter)?;
+            self.paths[id as usize].as_mut().expect("a path in use").public = public;
+        }
         meter.spend(self.paths.len())?;
         Ok((id, index))
     }
@@ -145,6 +208,19 @@ impl Views {
         leases.0.iter().any(|&path| self.path(path).table == table)
     }
 
+    /// If a table is an excerpt or a summary of one: its view, and that view's index by the words at these offsets.
+    fn public_key(&self, id: TableId, offsets: &[u32], meter: &mut Meter) -> Metered<Option<(usize, Columns)>> {
+        let shape = self.store.summaries.iter().find(|summary| summary.table == id).map(|summary| &summary.shape);
+        let source = Some(shape.map_or(id, |shape| shape.source));
+        let Some((&view, excerpt)) = self.excerpts.iter().find(|(_, excerpt)| excerpt.table == source) else {
+            return Ok(None);
+        };
+        let table = &self.store.tables[id as usize];
+        let starting_at = |&offset: &u32| (0..table.kinds().len()).find(|&at| table.offsets(at).start == offset);
+        let columns = offsets.iter().filter_map(starting_at).map(|at| shape.map_or(at, |shape| shape.columns[at]));
+        Ok(Some((view, excerpt.view.index(&columns.collect::<Vec<_>>(), meter)?)))
+    }
+
     fn add_path(&mut self, id: TableId, offsets: &[u32], meter: &mut Meter) -> Metered<PathId> {
         let indexes = self.paths().filter(|(_, path)| path.table == id && path.index.is_some()).count();
         let table = &mut self.store.tables[id as usize];
@@ -163,8 +239,26 @@ impl Views {
             self.paths.push(None);
             self.paths.len() - 1
         });
-        self.paths[free] =
-            Some(Path { table: id, offsets: offsets.into(), is_read: false, is_symbol, index, leases: 0 });
+        self.paths[free] = Some(Path {
+            table: id,
+            offsets: offsets.into(),
+            is_read: false,
+            is_symbol,
+            index,
+            leases: 0,
+            public: None,
+        });
         Ok(free as PathId)
     }
+}
+
+/// Counts changes in a view's table, and tells `counted` of the row of each.
+pub(super) fn add(table: &mut Table, changes: &Changes, symbols: &mut Symbols, mut counted: impl FnMut(RowId)) {
+    let columns: Vec<_> = (0..table.kinds().len()).collect();
+    codec::decode(changes, &columns, table, symbols, |table, batch| {
+        table.drain(batch, |table, row, change| {
+            table.add(row, change);
+            counted(row);
+        });
+    });
 }

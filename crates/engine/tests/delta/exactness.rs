@@ -9,10 +9,10 @@ use cutwater_engine::{Dataflow, DeltaRules, Evaluator};
 
 use super::*;
 
-const STEPS: usize = 120;
+pub(super) const STEPS: usize = 120;
 const NODES: usize = 150;
 
-const QUERIES: [(&str, &str); 8] = [
+pub(super) const QUERIES: [(&str, &str); 8] = [
     ("a: symbol, b: symbol", "answer(a, b) :- link(a, b). answer(a, c) :- answer(a, b), link(b, c)."),
     ("a: symbol, b: symbol", "answer(b, a) :- link(a, b). answer(a, c) :- answer(a, b), answer(b, c), score(b, 0)."),
     ("a: symbol", "answer(a) :- score(a, _). answer(c) :- answer(a), link(a, b), link(b, c), !score(b, 1)."),
@@ -24,7 +24,7 @@ const QUERIES: [(&str, &str); 8] = [
 ];
 
 /// A few changes as a rule, and now and then very many. Names are used for a while, and then never again.
-fn churn(rows: &mut BTreeSet<String>, step: usize, view: usize, random: &mut fastrand::Rng) -> Changes {
+pub(super) fn churn(rows: &mut BTreeSet<String>, step: usize, view: usize, random: &mut fastrand::Rng) -> Changes {
     let (goes, comes) = match random.u8(..16) {
         0 => (0.9, 0),
         1 | 2 => (0.1, NODES),

@@ -1,24 +1,21 @@
 //! What has come of the streams, and has yet to be applied for some tenant.
 //!
-//! Each tenant has a queue for each view that names it. A public view has one queue for all, in which each reader keeps
-//! its own place. What all have passed is folded into the view's base, from which a new reader starts.
+//! Each tenant has a queue for each view that names it. A public view is held once for all, with an edition for each
+//! cut that some tenant has yet to pass.
 //!
 //! A queue holds only whole cuts, and all of them up to its view's upper.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
 
+use cutwater_engine::PublicView;
 use cutwater_network::ViewId;
-use cutwater_rows::{Changes, Tally};
 use cutwater_shell::{Disk, Io, Job};
 use cutwater_stream::Cut;
 
 use super::{spool::Spool, tenant::TenantId};
 
-/// A base is folded anew once what follows it is this part of its size.
-const WORTH_FOLDING: usize = 4;
-
-/// A view, with the tenant whose rows are meant unless it is public.
-pub(super) type Key = (Option<TenantId>, ViewId);
+/// A view, with the tenant whose rows are meant.
+pub(super) type Key = (TenantId, ViewId);
 
 pub(super) struct Backlog {
     pub(super) spool: Spool<Key>,
@@ -26,21 +23,15 @@ pub(super) struct Backlog {
     pub(super) registry: Cut,
     /// The last cut taken of each view that is followed; `None` until its snapshot.
     pub(super) views: BTreeMap<ViewId, Option<Cut>>,
-    publics: BTreeMap<ViewId, Public>,
+    pub(super) publics: BTreeMap<ViewId, Public>,
+    forgetting: Option<Job<()>>,
 }
 
 #[derive(Default)]
-struct Public {
-    base: Base,
-    folding: Option<Job<io::Result<Base>>>,
-}
-
-/// The rows of a public view at some cut.
-#[derive(Clone, Default)]
-pub(super) struct Base {
-    pub(super) rows: Changes,
-    /// The first cut that is not in them.
-    pub(super) next: Cut,
+pub(super) struct Public {
+    pub(super) rows: PublicView,
+    /// The cuts that changed it, each with the size of its changes.
+    pub(super) changed: BTreeMap<Cut, usize>,
 }
 
 impl Backlog {
@@ -50,6 +41,7 @@ impl Backlog {
             registry: Cut(0),
             views: BTreeMap::new(),
             publics: BTreeMap::new(),
+            forgetting: None,
         }
     }
 
@@ -69,31 +61,33 @@ impl Backlog {
         self.views.iter().map(|(&view, &upper)| (upper, Some(view))).fold((Some(self.registry), None), Ord::min)
     }
 
-    /// Where a new reader starts, if the view is public.
-    pub(super) fn base(&self, view: ViewId) -> Option<Base> {
-        self.publics.get(&view).map(|public| public.base.clone())
+    /// The first cut, from this one on, at which a view has anything for a tenant.
+    pub(super) fn next_cut(&self, key @ (_, view): Key, from: Cut) -> io::Result<Option<Cut>> {
+        match self.publics.get(&view) {
+            Some(public) => Ok(public.changed.range(from..).next().map(|(&cut, _)| cut)),
+            None => self.spool.next_cut(key, from),
+        }
     }
 
-    /// Folds and drops what public views hold up to a cut that every tenant has passed.
-    pub(super) fn fold(&mut self, io: &mut dyn Io, passed: Cut) -> io::Result<()> {
-        for (&view, Public { base, folding }) in &mut self.publics {
-            if let Some(folded) = folding.as_mut().and_then(Job::finished) {
-                (*base, *folding) = (folded?, None);
-            }
-            let Some(through) = self.views[&view].map(|upper| upper.min(passed)) else { continue };
-            // A reader that started from an earlier base may not have passed this one.
-            self.spool.drop_through((None, view), through.min(base.next.previous()));
-            let newer = self.spool.extract((None, view), base.next, through);
-            if folding.is_none() && newer.size() * WORTH_FOLDING > base.rows.size() {
-                let older = base.rows.clone();
-                *folding = Some(Job::start(io, move || {
-                    let mut rows = Tally::default();
-                    rows.add_all(&older);
-                    newer.drain(|changes| rows.add_all(changes))?;
-                    Ok(Base { rows: rows.to_changes(), next: through.next() })
-                }));
-            }
+    /// Lets go of what public views hold for the cuts before one that every tenant has reached.
+    pub(super) fn forget(&mut self, io: &mut dyn Io, passed: Cut) {
+        if self.forgetting.as_mut().is_some_and(|job| job.finished().is_none()) {
+            return;
         }
-        Ok(())
+        let mut views = Vec::new();
+        for Public { rows, changed } in self.publics.values_mut() {
+            views.extend((changed.extract_if(..=passed, |_, _| true).count() > 0).then(|| rows.clone()));
+        }
+        let is_due = !views.is_empty();
+        let forget = move || views.iter().for_each(|view| view.forget_before(passed.0));
+        self.forgetting = is_due.then(|| Job::start(io, forget));
+    }
+}
+
+impl Public {
+    /// The cuts among these that changed it, each with the size of its changes.
+    pub(super) fn changes(&self, cuts: RangeInclusive<Cut>) -> impl Iterator<Item = (Cut, usize)> {
+        let within = self.changed.range(*cuts.start()..).take_while(move |(cut, _)| cuts.contains(cut));
+        within.map(|(&cut, &size)| (cut, size))
     }
 }

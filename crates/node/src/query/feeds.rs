@@ -7,6 +7,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
+use cutwater_engine::PublicView;
 use cutwater_log::registry;
 use cutwater_network::{Audience, Layout, Network, Producer, Shard, ViewId};
 use cutwater_rows::{Changes, ChangesBuilder, Value};
@@ -43,13 +44,20 @@ struct ViewFeed {
     /// The cut at which its snapshot is needed, until that has come.
     awaited: Option<Cut>,
     /// A large delta that is being divided.
-    dividing: Option<Job<(Cut, Vec<Share>)>>,
+    dividing: Option<Job<(Cut, Sorted)>>,
 }
 
-/// What one delta of a view holds for one tenant, or for all.
+/// What has been made of one delta of a view.
+pub(super) enum Sorted {
+    /// It has been divided among its owners.
+    Shares(Vec<Share>),
+    /// It has this size, and is now an edition of its public view.
+    Published(usize),
+}
+
+/// What one delta of a view holds for one tenant.
 pub(super) struct Share {
-    /// `None` for a public view.
-    pub(super) tenant: Option<Box<[u8]>>,
+    pub(super) tenant: Box<[u8]>,
     pub(super) changes: Vec<Changes>,
     /// Inserts less deletes.
     pub(super) growth: i64,
@@ -186,9 +194,9 @@ impl Feed {
 impl ViewFeed {
     fn take(&mut self, io: &mut dyn Io, epoch: Epoch, owner: Owner, tenants: &mut Tenants) -> Result<(), Stop> {
         if let Some(job) = &mut self.dividing {
-            let Some((cut, shares)) = job.finished() else { return Ok(()) };
+            let Some((cut, sorted)) = job.finished() else { return Ok(()) };
             self.dividing = None;
-            tenants.take_view(self.view, cut, shares);
+            tenants.take_view(self.view, cut, sorted);
         }
         for delta in self.feed.release_round() {
             let cut = delta.cut;
@@ -197,10 +205,11 @@ impl ViewFeed {
                     "a view is of another epoch than the registry, or the floor has passed its start",
                 ));
             }
+            let public = tenants.backlog.publics.get(&self.view).map(|public| public.rows.clone());
             if size(&delta) > ROUND_BYTES {
-                self.dividing = Some(Job::start(io, move || (cut, divide(delta, owner))));
+                self.dividing = Some(Job::start(io, move || (cut, sort(delta, owner, public))));
             } else {
-                tenants.take_view(self.view, cut, divide(delta, owner));
+                tenants.take_view(self.view, cut, sort(delta, owner, public));
             }
         }
         Ok(())
@@ -211,6 +220,12 @@ fn size(delta: &Delta) -> usize {
     delta.changes.iter().map(|(_, changes)| changes.size()).sum()
 }
 
+fn sort(delta: Delta, owner: Owner, public: Option<PublicView>) -> Sorted {
+    let Some(public) = public else { return Sorted::Shares(divide(delta, owner)) };
+    public.publish(delta.cut.0, delta.changes.iter().map(|(_, changes)| changes));
+    Sorted::Published(size(&delta))
+}
+
 /// Gives each row to its owner. The shares are in the order of their first rows, and hold nothing of the delta's
 /// buffers.
 fn divide(delta: Delta, owner: Owner) -> Vec<Share> {
@@ -219,16 +234,16 @@ fn divide(delta: Delta, owner: Owner) -> Vec<Share> {
     for (sign, row) in delta.changes.iter().flat_map(|(_, changes)| changes.iter()) {
         let tenant = match owner {
             Owner::NamedIn(column) => match row.values().nth(column) {
-                Some(Value::Symbol(tenant)) => Some(tenant),
+                Some(Value::Symbol(tenant)) => tenant,
                 _ => panic!("a row of a view names no tenant"),
             },
-            Owner::Everyone => None,
-            Owner::Operator => Some(Shard::OPERATOR.as_bytes()),
+            Owner::Operator => Shard::OPERATOR.as_bytes(),
+            Owner::Everyone => unreachable!("a public view is not divided"),
         };
         let place = match last {
             Some((same, place)) if same == tenant => place,
             _ => *places.entry(tenant).or_insert_with(|| {
-                let share = Share { tenant: tenant.map(Box::from), changes: Vec::new(), growth: 0 };
+                let share = Share { tenant: tenant.into(), changes: Vec::new(), growth: 0 };
                 shares.push((share, ChangesBuilder::default()));
                 shares.len() - 1
             }),

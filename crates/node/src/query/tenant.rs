@@ -84,8 +84,6 @@ struct Input {
     next: Cut,
     /// The last cut that the running turn has.
     taken: Option<Cut>,
-    /// What a public view held before `next`, until that has been applied.
-    base: Changes,
     /// The queries that read it, by the cut at which they start.
     readers: BTreeSet<(Cut, Position)>,
 }
@@ -149,12 +147,9 @@ impl Tenant {
     }
 
     /// Keeps up with a view from now on.
-    pub(super) fn follow(&mut self, view: ViewId, backlog: &Backlog) {
-        self.inputs.entry(view).or_insert_with(|| {
-            let base = backlog.base(view);
-            let (queue, base) = ((base.is_none().then_some(self.id), view), base.unwrap_or_default());
-            Input { queue, next: base.next, taken: None, base: base.rows, readers: BTreeSet::new() }
-        });
+    pub(super) fn follow(&mut self, view: ViewId) {
+        let (queue, next) = ((self.id, view), Cut(0));
+        self.inputs.entry(view).or_insert_with(|| Input { queue, next, taken: None, readers: BTreeSet::new() });
     }
 
     /// Adds a query that starts at a cut which the tenant has not reached.
@@ -181,7 +176,7 @@ impl Tenant {
     pub(super) fn catch_up(&mut self, backlog: &Backlog) -> io::Result<Option<Cut>> {
         let mut pending = self.unstarted.keys().next().map(|&(cut, _)| cut);
         for input in self.inputs.values() {
-            pending = pending.into_iter().chain(backlog.spool.next_cut(input.queue, input.next)?).min();
+            pending = pending.into_iter().chain(backlog.next_cut(input.queue, input.next)?).min();
         }
         let (limit, _) = self.limit(backlog);
         self.cut = self.cut.max(pending.map_or(limit, |pending| pending.previous().min(limit)));
@@ -233,15 +228,13 @@ impl Tenant {
         for input in self.inputs.values_mut() {
             let Some(applied) = input.taken.take().map(|taken| taken.min(done.reached)) else { continue };
             input.next = input.next.max(applied.next());
-            if let (Some(_), _) = input.queue {
-                backlog.spool.drop_through(input.queue, applied);
-            }
+            backlog.spool.drop_through(input.queue, applied);
         }
         while let Some(started) = self.unstarted.first_entry().filter(|start| start.key().0 <= done.reached) {
             started.remove();
         }
         self.cut = self.cut.max(done.reached);
-        done.compiled.into_iter().for_each(|(query, compiled)| self.prepare(query, compiled, backlog, news));
+        done.compiled.into_iter().for_each(|(query, compiled)| self.prepare(query, compiled, news));
     }
 
     /// The last cut that may be applied, and the view that sets it, unless the registry does.
@@ -254,10 +247,10 @@ impl Tenant {
         views.chain(uncompiled).fold((backlog.registry, None), Ord::min)
     }
 
-    fn prepare(&mut self, id: Position, compiled: Compiled, backlog: &Backlog, news: &mut Vec<News>) {
+    fn prepare(&mut self, id: Position, compiled: Compiled, news: &mut Vec<News>) {
         let Some(cut) = self.live(id).map(|query| query.registered) else { return };
         for &view in &compiled.views {
-            self.follow(view, backlog);
+            self.follow(view);
             self.inputs.entry(view).and_modify(|input| _ = input.readers.insert((cut, id)));
             news.push(News::Reads(view, cut));
         }
@@ -274,8 +267,14 @@ impl Tenant {
         let starts = self.unstarted.iter().take_while(|((cut, _), _)| *cut <= work.through);
         work.starts = starts.map(|(&(cut, query), compiled)| (cut, query, compiled.clone())).collect();
         for (&view, input) in &mut self.inputs {
-            work.bases.extend((!input.base.is_empty()).then(|| (view, std::mem::take(&mut input.base))));
             input.taken = backlog.upper(view).map(|upper| upper.min(work.through));
+            if let Some(public) = backlog.publics.get(&view) {
+                work.publics.push((view, public.rows.clone()));
+                for (cut, size) in public.changes(input.next..=work.through) {
+                    *work.public_cuts.entry(cut).or_default() += size;
+                }
+                continue;
+            }
             let changes = input.taken.map(|taken| backlog.spool.extract(input.queue, input.next, taken));
             work.changes.extend(changes.filter(|changes| changes.size() > 0).map(|changes| (view, changes)));
         }

@@ -22,7 +22,7 @@ use cutwater_stream::{Cut, Delta, Epoch, Position};
 use super::{
     aside::Aside,
     backlog::Backlog,
-    feeds::Share,
+    feeds::{Share, Sorted},
     news::{Asker, News, Wish},
     spool::Spool,
     tenant::{History, Query, Step, Tenant, TenantId},
@@ -146,14 +146,20 @@ impl Tenants {
     }
 
     /// Takes a view's next delta.
-    pub(super) fn take_view(&mut self, view: ViewId, cut: Cut, shares: Vec<Share>) {
-        for Share { tenant, changes, growth } in shares {
-            let owner = tenant.map(|name| self.admit(&name));
-            changes.into_iter().for_each(|changes| self.backlog.spool.push((owner, view), cut, changes));
-            if let Some(seat) = owner.and_then(|id| self.seats.get_mut(&id)) {
-                seat.tenant.rows += growth;
-                seat.tenant.follow(view, &self.backlog);
-            } else {
+    pub(super) fn take_view(&mut self, view: ViewId, cut: Cut, sorted: Sorted) {
+        match sorted {
+            Sorted::Shares(shares) => {
+                for Share { tenant, changes, growth } in shares {
+                    let owner = self.admit(&tenant);
+                    changes.into_iter().for_each(|changes| self.backlog.spool.push((owner, view), cut, changes));
+                    let tenant = &mut self.seats.get_mut(&owner).expect("just admitted").tenant;
+                    tenant.rows += growth;
+                    tenant.follow(view);
+                }
+            }
+            Sorted::Published(0) => {}
+            Sorted::Published(size) => {
+                self.backlog.publics.get_mut(&view).expect("a public view").changed.insert(cut, size);
                 self.audiences[&view].clone().into_iter().for_each(|id| _ = self.stir(id));
             }
         }
@@ -216,7 +222,7 @@ impl Tenants {
             let pending = tenant.catch_up(&self.backlog)?;
             passed = passed.min(tenant.cut).min(pending.map_or(passed, Cut::previous));
         }
-        self.backlog.fold(io, passed)?;
+        self.backlog.forget(io, passed);
         let sum = |count: fn(&Tenant) -> u64| self.seats.values().map(|seat| count(&seat.tenant)).sum::<u64>();
         let counters = vec![
             ("tenants", self.seats.len() as u64),

@@ -13,7 +13,7 @@ use std::{
 };
 
 use cutwater_datalog::Plan;
-use cutwater_engine::{Outcome, Tenant as Engine};
+use cutwater_engine::{Outcome, PublicView, Tenant as Engine};
 use cutwater_network::{Network, ViewId};
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Tally};
 use cutwater_stream::{Cut, Position};
@@ -55,7 +55,9 @@ pub(super) struct Work {
     pub(super) texts: Vec<(Position, Text)>,
     pub(super) recollections: Vec<Recollection>,
     pub(super) removed: Vec<Position>,
-    pub(super) bases: Vec<(ViewId, Changes)>,
+    pub(super) publics: Vec<(ViewId, PublicView)>,
+    /// The cuts that change any of those, each with the size of its changes.
+    pub(super) public_cuts: BTreeMap<Cut, usize>,
     pub(super) changes: Vec<(ViewId, Extract)>,
     /// In the order of their cuts.
     pub(super) starts: VecDeque<(Cut, Position, Arc<Compiled>)>,
@@ -118,8 +120,8 @@ impl Turn {
 
     /// Runs the turn if that takes only a moment. Returns whether it is over.
     pub(super) fn try_here(&mut self) -> io::Result<bool> {
-        let Work { texts, starts, removed, bases, changes, recalled_bytes, .. } = &self.work;
-        let read = bases.iter().map(|(_, rows)| rows.size()).chain(changes.iter().map(|(_, rows)| rows.size()));
+        let Work { texts, starts, removed, public_cuts, changes, recalled_bytes, .. } = &self.work;
+        let read = public_cuts.values().copied().chain(changes.iter().map(|(_, rows)| rows.size()));
         let (bytes, usage) = (recalled_bytes + read.sum::<usize>(), self.engine.usage());
         let is_light = texts.is_empty() && starts.len() + removed.len() <= LIGHT_QUERIES && bytes <= LIGHT_BYTES;
         Ok(is_light && usage.rows + usage.view_rows <= LIGHT_ROWS && self.run(LIGHT_FUEL, LIGHT_FUEL / 2)?)
@@ -181,7 +183,7 @@ impl Turn {
             return Ok(self.staged);
         }
         let Turn { engine, work, .. } = self;
-        let mut next = (!work.removed.is_empty() || !work.bases.is_empty()).then_some(Cut(0));
+        let mut next = if work.removed.is_empty() { work.public_cuts.keys().next().copied() } else { Some(Cut(0)) };
         for (_, changes) in &mut work.changes {
             next = next.into_iter().chain(changes.peek()?).min();
         }
@@ -191,7 +193,9 @@ impl Turn {
         let Some(cut) = next.map(|next| next.max(work.cut.min(work.through))) else { return Ok(None) };
 
         work.removed.drain(..).for_each(|query| engine.remove(query.0));
-        work.bases.drain(..).for_each(|(view, rows)| engine.change(view.0, &rows));
+        work.publics.drain(..).for_each(|(view, rows)| engine.share(view.0, &rows));
+        work.public_cuts.extract_if(..=cut, |_, _| true).for_each(drop);
+        engine.advance_public(cut.0);
         for (view, changes) in &mut work.changes {
             changes.drain_through(cut, |changes| engine.change(view.0, changes))?;
         }

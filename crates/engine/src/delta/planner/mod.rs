@@ -175,7 +175,17 @@ impl Planner<'_, '_> {
 
     fn rule(&mut self, rule: &plan::Rule, stratum: &[RelationId]) -> Metered {
         let plan = self.plan;
+        let public: Vec<_> = match &self.inputs {
+            Inputs::Fed(_) => Vec::new(),
+            Inputs::Viewed { views, of_inputs, .. } => plan
+                .inputs()
+                .zip(*of_inputs)
+                .filter(|&(_, &view)| views.is_shared(view))
+                .map(|((id, _), _)| id)
+                .collect(),
+        };
         let origin = |relation: RelationId| match plan.relations[relation.0].input {
+            true if public.contains(&relation) => Origin::Public,
             true => Origin::Input,
             false if stratum.contains(&relation) => Origin::Recursive,
             false => Origin::Derived,

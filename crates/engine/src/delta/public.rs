@@ -1,0 +1,170 @@
+//! A view that many tenants read, held once for them all.
+//!
+//! Tenants move at their own pace, so it can be read as it was at any *edition* that has not been forgotten. A tenant
+//! copies from it only the rows that its queries search for (see `excerpt`), and finds them by the hash of a key.
+//!
+//! An edition never changes once it is published, so what a reader finds does not depend on when it looks.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    ops::Bound::{Excluded, Included},
+    sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard},
+};
+
+use cutwater_rows::{Changes, Row, Value};
+use smallvec::SmallVec;
+
+use super::{
+    budget::{COUNT_WORK, Meter, Metered},
+    views::hash_text,
+    words::split_words,
+};
+use crate::slots::hash_from;
+
+/// How many rows are written before readers get the lock again.
+const ROWS_PER_LOCK: usize = 1024;
+
+/// An encoded row, which is stored once however many hold it.
+pub(super) type SharedRow = Arc<[u8]>;
+/// The columns of a key. The index on them lasts for as long as a reader holds this.
+pub(super) type Columns = Arc<[usize]>;
+
+/// A view that any number of tenants read, on any threads. A clone is the same view.
+#[derive(Clone, Default)]
+pub struct PublicView(Arc<RwLock<Editions>>);
+
+#[derive(Default)]
+pub(super) struct Editions {
+    rows: HashMap<SharedRow, Life>,
+    /// Each row under the hash of its key.
+    indexes: BTreeMap<Columns, BTreeSet<(u32, SharedRow)>>,
+    /// By edition, the rows that may have come or gone with it.
+    changed: BTreeMap<u64, Vec<SharedRow>>,
+    /// The changes up to this edition are no longer listed.
+    forgotten: u64,
+    latest: u64,
+}
+
+#[derive(Default)]
+struct Life {
+    /// Inserts less deletes.
+    count: i64,
+    /// The editions with which the row came or went, in order.
+    flips: SmallVec<[u64; 2]>,
+}
+
+impl PublicView {
+    /// Adds an edition, with a number above all earlier ones. Its rows are counted, as a view is a union of sets.
+    pub fn publish<'a>(&self, edition: u64, changes: impl Iterator<Item = &'a Changes>) {
+        let mut changes = changes.flat_map(Changes::iter).peekable();
+        while changes.peek().is_some() {
+            let mut editions = self.write();
+            changes.by_ref().take(ROWS_PER_LOCK).for_each(|(sign, row)| editions.count(edition, row, sign.count()));
+        }
+        self.write().latest = edition;
+    }
+
+    /// Frees what only the editions before this one need. Nobody may read those any more.
+    pub fn forget_before(&self, edition: u64) {
+        while self.write().forget_some(edition) {}
+        self.write().indexes.retain(|columns, _| Arc::strong_count(columns) > 1);
+    }
+
+    /// Makes sure of an index on some columns.
+    pub(super) fn index(&self, columns: &[usize], meter: &mut Meter) -> Metered<Columns> {
+        let known = |editions: &Editions| editions.indexes.get_key_value(columns).map(|(columns, _)| columns.clone());
+        if let Some(columns) = known(&self.read()) {
+            return Ok(columns);
+        }
+        let mut editions = self.write();
+        if let Some(columns) = known(&editions) {
+            return Ok(columns);
+        }
+        meter.spend(COUNT_WORK * editions.rows.len())?;
+        let index = editions.rows.keys().map(|row| (hash_key(row, columns), row.clone())).collect();
+        let columns = Columns::from(columns);
+        editions.indexes.insert(columns.clone(), index);
+        Ok(columns)
+    }
+
+    pub(super) fn read(&self) -> RwLockReadGuard<'_, Editions> {
+        self.0.read().expect("a panic ends the process")
+    }
+
+    fn write(&self) -> RwLockWriteGuard<'_, Editions> {
+        self.0.write().expect("a panic ends the process")
+    }
+}
+
+impl Editions {
+    pub fn latest(&self) -> u64 {
+        self.latest
+    }
+
+    /// Whether an edition has a row.
+    pub fn has(&self, edition: u64, row: &[u8]) -> bool {
+        self.rows.get(row).is_some_and(|life| {
+            let later = life.flips.len() - life.flips.partition_point(|&flip| flip <= edition);
+            (life.count > 0) == later.is_multiple_of(2)
+        })
+    }
+
+    /// The rows of an edition whose key has this hash.
+    pub fn find(&self, edition: u64, columns: &Columns, hash: u32) -> impl Iterator<Item = &SharedRow> {
+        let same = self.indexes[columns].range((hash, SharedRow::default())..).take_while(move |entry| entry.0 == hash);
+        same.map(|(_, row)| row).filter(move |row| self.has(edition, row))
+    }
+
+    /// Lists of the rows that may differ between two editions, unless those have been forgotten.
+    pub fn between(&self, from: u64, to: u64) -> Option<impl Iterator<Item = &Vec<SharedRow>> + Clone> {
+        (from >= self.forgotten).then(|| self.changed.range((Excluded(from), Included(to))).map(|(_, rows)| rows))
+    }
+
+    fn count(&mut self, edition: u64, row: Row<'_>, change: i64) {
+        let row = self.rows.get_key_value(row.as_bytes()).map(|(row, _)| row.clone()).unwrap_or_else(|| {
+            let row = SharedRow::from(row.as_bytes());
+            for (columns, index) in &mut self.indexes {
+                index.insert((hash_key(&row, columns), row.clone()));
+            }
+            row
+        });
+        let life = self.rows.entry(row.clone()).or_default();
+        life.count += change;
+        if (life.count > 0) != (life.count - change > 0) {
+            life.flips.push(edition);
+            self.changed.entry(edition).or_default().push(row);
+        }
+    }
+
+    /// Returns whether there may be more to forget.
+    fn forget_some(&mut self, edition: u64) -> bool {
+        let through = edition.min(self.latest);
+        let Some(mut oldest) = self.changed.first_entry().filter(|oldest| *oldest.key() <= through) else {
+            return false;
+        };
+        self.forgotten = *oldest.key();
+        let rest = oldest.get().len().saturating_sub(ROWS_PER_LOCK);
+        for row in if rest == 0 { oldest.remove() } else { oldest.get_mut().split_off(rest) } {
+            // Each listing of a row stands for one flip, and these are the oldest.
+            let life = self.rows.get_mut(&row).expect("a row is held while it is listed");
+            life.flips.remove(0);
+            if life.count == 0 && life.flips.is_empty() {
+                self.rows.remove(&row);
+                for (columns, index) in &mut self.indexes {
+                    index.remove(&(hash_key(&row, columns), row.clone()));
+                }
+            }
+        }
+        true
+    }
+}
+
+/// What [`Path::hash`](super::views::Path::hash) gives for these columns of a row.
+pub(super) fn hash_key(row: &[u8], columns: &[usize]) -> u32 {
+    let values: SmallVec<[Value; 8]> = Row::from_bytes(row).values().collect();
+    let parts = columns.iter().flat_map(|&column| match values[column] {
+        Value::Symbol(text) => [Some(hash_text(text)), None],
+        Value::Number(number) => split_words(number).map(|word| Some(word.into())),
+    });
+    hash_from(1, parts.flatten())
+}
