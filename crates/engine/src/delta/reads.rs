@@ -171,10 +171,13 @@ impl Reader<'_> {
     ) -> Metered {
         let (hash, bytes) = self.views.path(path).hash(key, symbols);
         meter.spend(COUNT_WORK + bytes / BYTES_PER_WORK)?;
-        if change > 0 && self.views.is_public(path) && !self.reads.has(path, hash) {
+        let is_first = change > 0 && self.views.is_public(path) && !self.reads.has(path, hash);
+        if is_first {
             self.views.fetch(path, hash, symbols, meter)?;
         }
-        if self.batch.push([path, hash, self.seat, trigger].into_iter(), change) { self.flush(meter) } else { Ok(()) }
+        // A read that has fetched is counted at once, or the next search for its key would fetch again.
+        let is_full = self.batch.push([path, hash, self.seat, trigger].into_iter(), change);
+        if is_full || is_first { self.flush(meter) } else { Ok(()) }
     }
 
     /// Ends a run that has succeeded.
