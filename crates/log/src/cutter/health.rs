@@ -12,8 +12,9 @@ use crate::{Report, protocol::NodeStatus};
 
 /// A node is silent once its last report is this old.
 const FRESH: Duration = Duration::from_secs(4);
-/// A copy is overwhelmed once it has come to a later cut so many times in a row, each time with more lag, and its lag has
-/// reached `LAG_LIMIT`. One large cut, however long it takes, counts once.
+/// A copy is overwhelmed once it has come to a later cut so many times with more lag than ever since it last kept up,
+/// and its lag has reached `LAG_LIMIT`. One large cut, however long it takes, counts once. Only some of the lag need be
+/// its own: on a machine that is short of CPU, each hop adds a little, and often waits for the one before.
 const GROWING_REPORTS: u32 = 4;
 const LAG_LIMIT: Duration = Duration::from_secs(3);
 /// It stays so until its lag is down to this.
@@ -33,10 +34,14 @@ struct Heard {
 
 #[derive(Clone, Copy, Default)]
 struct Strain {
-    /// The last cut that it was seen to come to, and its lag then.
+    /// The last cut that it was seen to come to, and when.
     cut: Cut,
-    lag: Duration,
+    advanced: Option<Moment>,
+    /// The most lag with which it has come to a cut.
+    peak: Duration,
     growing: u32,
+    /// Whether it has been seen behind an input.
+    is_own: bool,
     overwhelmed: bool,
 }
 
@@ -56,9 +61,12 @@ impl Health {
 
     /// Takes a report from a node that lags by so much.
     pub(super) fn hear(&mut self, now: Moment, node: NodeId, report: Report, lag: Duration) {
-        let before = self.fresh(now, node).map(|heard| heard.strain).unwrap_or_default();
+        let before = self.nodes[node.0].as_ref().map(|heard| heard.strain).unwrap_or_default();
         let strain = match report.progress {
-            Some(progress) if report.waiting_for.is_none() && lag > LAG_CLEARED => before.after(progress.cut, lag),
+            Some(progress) if lag > LAG_CLEARED => {
+                let is_own = before.is_own || report.waiting_for.is_none();
+                Strain { is_own, ..before }.after(now, progress.cut, lag)
+            }
             _ => Strain::default(),
         };
         self.nodes[node.0] = Some(Heard { report, at: now, lag, strain });
@@ -76,10 +84,10 @@ impl Health {
         self.units.iter().all(|unit| least(unit) >= Some(floor))
     }
 
-    /// Whether the best copy of some unit is overwhelmed. One that is silent, or waits for an input, never is.
+    /// Whether the best copy of some unit is overwhelmed. One that is silent, or held up by a silent input, never is.
     pub(super) fn is_lagging(&self, now: Moment) -> bool {
         let best = |unit| self.live(now, unit).max_by_key(|heard| heard.report.progress.map(|progress| progress.cut));
-        self.units.iter().any(|unit| best(unit).is_some_and(|heard| heard.strain.overwhelmed))
+        self.units.iter().any(|unit| best(unit).is_some_and(|heard| heard.is_overwhelmed(now)))
     }
 
     pub(super) fn statuses(&self, now: Moment) -> Vec<Option<NodeStatus>> {
@@ -97,24 +105,30 @@ impl Health {
 }
 
 impl Heard {
+    fn is_overwhelmed(&self, now: Moment) -> bool {
+        let advances = self.strain.advanced.is_some_and(|advanced| now - advanced < FRESH);
+        self.strain.overwhelmed && (advances || self.report.waiting_for.is_none())
+    }
+
     fn needs(&self, epoch: Epoch) -> Option<Cut> {
         self.report.progress.filter(|progress| progress.epoch == epoch).map(|progress| progress.needs)
     }
 }
 
 impl Strain {
-    fn after(self, cut: Cut, lag: Duration) -> Strain {
+    fn after(self, now: Moment, cut: Cut, lag: Duration) -> Strain {
         if cut == self.cut {
             return self;
         }
-        let growing = if lag > self.lag { self.growing + 1 } else { 0 };
-        Strain { cut, lag, growing, overwhelmed: self.overwhelmed || growing > GROWING_REPORTS && lag >= LAG_LIMIT }
+        let growing = self.growing + u32::from(lag > self.peak);
+        let overwhelmed = self.overwhelmed || self.is_own && growing > GROWING_REPORTS && lag >= LAG_LIMIT;
+        Strain { cut, advanced: Some(now), peak: lag.max(self.peak), growing, overwhelmed, ..self }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use cutwater_network::{Node, ProgramId};
+    use cutwater_network::{Node, Producer, ProgramId};
 
     use super::*;
     use crate::Progress;
@@ -156,5 +170,29 @@ mod tests {
             }
         }
         assert!(health.is_lagging(now));
+    }
+
+    /// Whether writes are refused after a copy has told of these cuts and lags, waiting but at cut 3.
+    fn refuses_after(reports: impl IntoIterator<Item = (u64, u64)>) -> bool {
+        let (mut health, mut now) = (two_copies(), Moment::START);
+        for (cut, lag) in reports {
+            now = now + Duration::from_secs(1);
+            let report = Report { waiting_for: (cut != 3).then_some(Producer::Program(ProgramId(1))), ..at(cut) };
+            health.hear(now, NodeId(0), report, Duration::from_secs(lag));
+        }
+        health.is_lagging(now)
+    }
+
+    #[test]
+    fn lag_that_grows_by_fits_and_hop_by_hop_refuses_writes_until_an_input_stops() {
+        let growing = || (1..).zip([2, 3, 2, 4, 3, 5, 4, 6]);
+        assert!(refuses_after(growing()));
+        assert!(!refuses_after(growing().chain((7..12).map(|lag| (8, lag)))));
+    }
+
+    #[test]
+    fn catching_up_after_an_input_has_stopped_refuses_no_write() {
+        let stopped = (2..30).map(|lag| (1, lag));
+        assert!(!refuses_after(stopped.chain((2..).zip([30, 25, 26, 20, 21, 15, 16, 10, 11]))));
     }
 }
