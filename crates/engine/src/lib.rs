@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::{
     dataflow::Dataflow,
-    delta::{Budget, DeltaRules, Outcome, OverBudget, PublicView, Tenant, Usage},
+    delta::{Budget, DeltaRules, Interest, Outcome, OverBudget, PublicView, Tenant, Usage},
 };
 
 /// Changes to some relations, which take effect together. A relation may be listed any number of times.

@@ -18,6 +18,17 @@ use super::{
     views::PathId,
 };
 
+/// A tenant has begun or ceased to read a key of a public view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Interest {
+    /// The view's number.
+    pub view: usize,
+    /// The hash of the key, as [`PublicView::publish`] tells it.
+    pub key: u32,
+    /// Whether it has begun.
+    pub begins: bool,
+}
+
 pub(super) struct Excerpt {
     pub view: PublicView,
     /// Once a query has read the view.
@@ -25,11 +36,13 @@ pub(super) struct Excerpt {
     /// That of the tenant's next or present commit.
     edition: u64,
     held: BTreeSet<SharedRow>,
+    /// The hashes of the keys that are read, and of some that were.
+    pub keys: BTreeSet<u32>,
 }
 
 impl Excerpt {
     pub fn new(view: PublicView) -> Excerpt {
-        Excerpt { view, table: None, edition: 0, held: BTreeSet::new() }
+        Excerpt { view, table: None, edition: 0, held: BTreeSet::new(), keys: BTreeSet::new() }
     }
 
     /// Takes the rows whose key has this hash. Returns those that the table lacks.

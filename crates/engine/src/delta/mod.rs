@@ -36,6 +36,7 @@ mod views;
 mod words;
 
 pub use budget::{Budget, OverBudget, Usage};
+pub use excerpt::Interest;
 pub use program::DeltaRules;
 pub use public::PublicView;
 pub use tenant::{Outcome, Tenant};

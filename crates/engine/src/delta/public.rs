@@ -55,13 +55,22 @@ struct Life {
 
 impl PublicView {
     /// Adds an edition, with a number above all earlier ones. Its rows are counted, as a view is a union of sets.
-    pub fn publish<'a>(&self, edition: u64, changes: impl Iterator<Item = &'a Changes>) {
-        let mut changes = changes.flat_map(Changes::iter).peekable();
+    ///
+    /// Returns the keys that it changes. Of the [`Interest`](super::Interest)s that began before the call,
+    /// it concerns only those in one of these.
+    pub fn publish<'a>(&self, edition: u64, changes: impl Iterator<Item = &'a Changes>) -> Vec<u32> {
+        let (mut changes, mut keys) = (changes.flat_map(Changes::iter).peekable(), Vec::new());
         while changes.peek().is_some() {
             let mut editions = self.write();
-            changes.by_ref().take(ROWS_PER_LOCK).for_each(|(sign, row)| editions.count(edition, row, sign.count()));
+            for (sign, row) in changes.by_ref().take(ROWS_PER_LOCK) {
+                editions.count(edition, row, sign.count());
+                keys.extend(editions.indexes.keys().map(|columns| hash_key(row.as_bytes(), columns)));
+            }
         }
         self.write().latest = edition;
+        keys.sort_unstable();
+        keys.dedup();
+        keys
     }
 
     /// Frees what only the editions before this one need. Nobody may read those any more.

@@ -14,6 +14,7 @@ use cutwater_rows::{Changes, Type, Value};
 use super::{
     budget::{Budget, COUNT_WORK, Limit, Meter, Metered, OverBudget, Size, Usage},
     derived::Run,
+    excerpt::Interest,
     join::{Context, Scratch},
     public::PublicView,
     query::{Query, Registration},
@@ -109,6 +110,12 @@ impl Tenant {
         self.views.advance(edition, &self.reads, &mut self.context.symbols);
     }
 
+    /// How its interest in the keys of public views has changed since the last call, in order. An edition that changes
+    /// no key of interest changes no answer, and needs no commit.
+    pub fn take_interests(&mut self) -> Vec<Interest> {
+        std::mem::take(&mut self.views.interests)
+    }
+
     /// Adds a query with the next commit, in place of any that has its number. `views[i]` is the view of the plan's
     /// i-th input. Its first outcome is its whole answer; if that is empty, it has no outcome.
     pub fn add(&mut self, query: u64, plan: &Plan, views: &[usize]) {
@@ -135,6 +142,7 @@ impl Tenant {
             return None;
         }
         self.sweep();
+        self.views.lose_interest(&self.reads);
         commit.outcomes.sort_by_key(|&(query, _)| query);
         Some(commit.outcomes)
     }

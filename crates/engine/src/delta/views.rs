@@ -9,7 +9,7 @@ use cutwater_rows::{Changes, Type};
 use super::{
     budget::{COUNT_WORK, Limit, Meter, Metered, Size},
     codec,
-    excerpt::Excerpt,
+    excerpt::{Excerpt, Interest},
     public::{Columns, PublicView},
     reads::Reads,
     store::{Shape, Store, TableId, Uncounted},
@@ -75,6 +75,8 @@ pub(super) struct Views {
     paths: Vec<Option<Path>>,
     /// By the number of their view.
     excerpts: BTreeMap<usize, Excerpt>,
+    /// Those that have not been taken.
+    pub interests: Vec<Interest>,
 }
 
 impl Views {
@@ -115,12 +117,19 @@ impl Views {
     /// Stages what an edition of the public views changes of their excerpts. Only between steps.
     pub fn advance(&mut self, edition: u64, reads: &Reads, symbols: &mut Symbols) {
         for (&view, excerpt) in &mut self.excerpts {
-            let paths = (0..).zip(&self.paths).filter_map(|(id, path)| Some((id, path.as_ref()?.public.as_ref()?)));
-            let paths: Vec<_> = paths.filter(|(_, (of, _))| *of == view).map(|(id, (_, key))| (id, key)).collect();
-            let changes = excerpt.advance(edition, &paths, reads);
+            let changes = excerpt.advance(edition, &paths_into(&self.paths, view), reads);
             if let Some(table) = excerpt.table.filter(|_| !changes.is_empty()) {
                 add(&mut self.store.tables[table as usize], &changes, symbols, |_| {});
             }
+        }
+    }
+
+    /// Gives up the interest in keys that are no longer read, once they are most. Only between steps.
+    pub fn lose_interest(&mut self, reads: &Reads) {
+        for (&view, excerpt) in self.excerpts.iter_mut().filter(|(_, excerpt)| excerpt.keys.len() > 2 * reads.len()) {
+            let paths = paths_into(&self.paths, view);
+            let unread = excerpt.keys.extract_if(.., |&key| paths.iter().all(|&(path, _)| !reads.has(path, key)));
+            self.interests.extend(unread.map(|key| Interest { view, key, begins: false }));
         }
     }
 
@@ -135,6 +144,9 @@ impl Views {
         let (view, columns) = self.path(path).public.clone().expect("a path into a public view");
         let excerpt = self.excerpts.get_mut(&view).expect("a shared view");
         let (changes, table) = (excerpt.fetch(&columns, hash, meter)?, excerpt.table.expect("a view with a path"));
+        excerpt.keys.insert(hash);
+        // Told even of a key that was of interest before: without its index, editions have not named it since.
+        self.interests.push(Interest { view, key: hash, begins: true });
         if changes.is_empty() {
             return Ok(());
         }
@@ -250,6 +262,12 @@ impl Views {
         });
         Ok(free as PathId)
     }
+}
+
+/// The paths along which a public view is read, each with its key.
+fn paths_into(paths: &[Option<Path>], view: usize) -> Vec<(PathId, &Columns)> {
+    let public = (0..).zip(paths).filter_map(|(id, path)| Some((id, path.as_ref()?.public.as_ref()?)));
+    public.filter(|(_, (of, _))| *of == view).map(|(id, (_, key))| (id, key)).collect()
 }
 
 /// Counts changes in a view's table, and tells `counted` of the row of each.

@@ -7,7 +7,7 @@ mod public;
 mod queries;
 
 use cutwater_datalog::{Plan, compile_query, plan::Column};
-use cutwater_engine::{Budget, Outcome, PublicView, Tenant};
+use cutwater_engine::{Budget, Interest, Outcome, PublicView, Tenant};
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Type, Value};
 
 /// The views of every tenant here, by number.

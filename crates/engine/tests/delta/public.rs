@@ -37,6 +37,20 @@ fn a_tenant_holds_only_the_rows_that_it_searches_for() {
 }
 
 #[test]
+fn a_tenant_is_interested_in_the_keys_that_it_reads_for_as_long_as_it_does() {
+    let (scores, mut tenant) = (PublicView::default(), Tenant::new(Budget::default()));
+    tenant.share(SCORE, &scores);
+    add(&mut tenant, 0, "n: number", r#"answer(n) :- score("a", n)."#);
+    commit(&mut tenant);
+    let [interest] = tenant.take_interests()[..] else { panic!("one key is read") };
+    assert_eq!(scores.publish(1, [changes(["+a,1"])].iter()), [interest.key]);
+    assert_ne!(scores.publish(2, [changes(["+b,1"])].iter()), [interest.key]);
+    tenant.remove(0);
+    commit(&mut tenant);
+    assert_eq!(tenant.take_interests(), [Interest { begins: false, ..interest }]);
+}
+
+#[test]
 fn an_excerpt_answers_as_a_whole_copy_does_while_queries_come_and_go() {
     for seed in 0..12 {
         let shared: &[usize] = [&[LINK][..], &[SCORE], &[LINK, SCORE]][seed as usize % 3];
@@ -45,7 +59,9 @@ fn an_excerpt_answers_as_a_whole_copy_does_while_queries_come_and_go() {
         let publics = [PublicView::default(), PublicView::default()];
         let steps = Vec::from_iter((1..STEPS).map(|step| {
             let changes = [LINK, SCORE].map(|view| churn(&mut rows[view], step, view, &mut random));
-            [LINK, SCORE].into_iter().for_each(|view| publics[view].publish(step as u64, changes[view..=view].iter()));
+            [LINK, SCORE]
+                .into_iter()
+                .for_each(|view| _ = publics[view].publish(step as u64, changes[view..=view].iter()));
             changes
         }));
         let [mut whole, mut partial] = [(); 2].map(|_| Tenant::new(Budget::default()));

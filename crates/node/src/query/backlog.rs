@@ -1,11 +1,15 @@
 //! What has come of the streams, and has yet to be applied for some tenant.
 //!
 //! Each tenant has a queue for each view that names it. A public view is held once for all, with an edition for each
-//! cut that some tenant has yet to pass.
+//! cut that some tenant has yet to pass, and a change of it stirs only the tenants that read a changed key.
 //!
 //! A queue holds only whole cuts, and all of them up to its view's upper.
 
-use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 
 use cutwater_engine::PublicView;
 use cutwater_network::ViewId;
@@ -31,7 +35,9 @@ pub(super) struct Backlog {
 pub(super) struct Public {
     pub(super) rows: PublicView,
     /// The cuts that changed it, each with the size of its changes.
-    pub(super) changed: BTreeMap<Cut, usize>,
+    changed: BTreeMap<Cut, usize>,
+    /// The keys that each tenant reads.
+    pub(super) interests: BTreeSet<(u32, TenantId)>,
 }
 
 impl Backlog {
@@ -61,21 +67,13 @@ impl Backlog {
         self.views.iter().map(|(&view, &upper)| (upper, Some(view))).fold((Some(self.registry), None), Ord::min)
     }
 
-    /// The first cut, from this one on, at which a view has anything for a tenant.
-    pub(super) fn next_cut(&self, key @ (_, view): Key, from: Cut) -> io::Result<Option<Cut>> {
-        match self.publics.get(&view) {
-            Some(public) => Ok(public.changed.range(from..).next().map(|(&cut, _)| cut)),
-            None => self.spool.next_cut(key, from),
-        }
-    }
-
     /// Lets go of what public views hold for the cuts before one that every tenant has reached.
     pub(super) fn forget(&mut self, io: &mut dyn Io, passed: Cut) {
         if self.forgetting.as_mut().is_some_and(|job| job.finished().is_none()) {
             return;
         }
         let mut views = Vec::new();
-        for Public { rows, changed } in self.publics.values_mut() {
+        for Public { rows, changed, .. } in self.publics.values_mut() {
             views.extend((changed.extract_if(..=passed, |_, _| true).count() > 0).then(|| rows.clone()));
         }
         let is_due = !views.is_empty();
@@ -85,6 +83,14 @@ impl Backlog {
 }
 
 impl Public {
+    /// Takes note of a cut that changed these keys, or else any. Returns the tenants that it concerns.
+    pub(super) fn note(&mut self, cut: Cut, size: usize, keys: Option<&[u32]>) -> BTreeSet<TenantId> {
+        self.changed.extend((size > 0).then_some((cut, size)));
+        let Some(keys) = keys else { return self.interests.iter().map(|&(_, tenant)| tenant).collect() };
+        let readers = |&key| self.interests.range((key, TenantId(0))..=(key, TenantId(u64::MAX)));
+        keys.iter().flat_map(readers).map(|&(_, tenant)| tenant).collect()
+    }
+
     /// The cuts among these that changed it, each with the size of its changes.
     pub(super) fn changes(&self, cuts: RangeInclusive<Cut>) -> impl Iterator<Item = (Cut, usize)> {
         let within = self.changed.range(*cuts.start()..).take_while(move |(cut, _)| cuts.contains(cut));

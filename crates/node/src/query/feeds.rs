@@ -51,8 +51,8 @@ struct ViewFeed {
 pub(super) enum Sorted {
     /// It has been divided among its owners.
     Shares(Vec<Share>),
-    /// It has this size, and is now an edition of its public view.
-    Published(usize),
+    /// It is now an edition of its public view, and has changed these keys, if that is known.
+    Published { size: usize, keys: Option<Vec<u32>> },
 }
 
 /// What one delta of a view holds for one tenant.
@@ -108,7 +108,7 @@ impl Feeds {
         let wanted = from.map(|from| (from.producer, Selection { relation: from.relation, label: 0, tenants: shard }));
         let inlet = Inlet::resuming(Input::gather(&self.layout, self.me, wanted), Some((epoch, cut)));
         self.views.push(ViewFeed { view, feed: Feed::new(inlet), awaited: Some(cut), dividing: None });
-        tenants.expect_view(view, matches!(owner, Owner::Everyone));
+        tenants.backlog.expect(view, matches!(owner, Owner::Everyone));
     }
 
     /// Takes an event on a link of `Service::Stream`.
@@ -222,8 +222,10 @@ fn size(delta: &Delta) -> usize {
 
 fn sort(delta: Delta, owner: Owner, public: Option<PublicView>) -> Sorted {
     let Some(public) = public else { return Sorted::Shares(divide(delta, owner)) };
-    public.publish(delta.cut.0, delta.changes.iter().map(|(_, changes)| changes));
-    Sorted::Published(size(&delta))
+    let keys = public.publish(delta.cut.0, delta.changes.iter().map(|(_, changes)| changes));
+    // A large delta is published aside, while tenants may begin to read by columns that its keys leave out.
+    let size = size(&delta);
+    Sorted::Published { size, keys: (size <= ROUND_BYTES).then_some(keys) }
 }
 
 /// Gives each row to its owner. The shares are in the order of their first rows, and hold nothing of the delta's

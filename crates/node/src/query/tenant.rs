@@ -14,7 +14,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use cutwater_engine::{Budget, Tenant as Engine, Usage};
+use cutwater_engine::{Budget, Interest, Tenant as Engine, Usage};
 use cutwater_log::registry::About;
 use cutwater_network::ViewId;
 use cutwater_rows::{Changes, ChangesBuilder, Sign};
@@ -52,6 +52,8 @@ pub(super) struct Tenant {
     pub(super) rows: i64,
     pub(super) queries: BTreeMap<Position, Query>,
     pub(super) wishes: BTreeMap<(Cut, Asker), Wish>,
+    /// The cuts, yet to be applied, at which a public view may have changed something that it reads.
+    pub(super) public_cuts: BTreeSet<Cut>,
     inputs: BTreeMap<ViewId, Input>,
     uncompiled: BTreeMap<(Cut, Position), Text>,
     unstarted: BTreeMap<(Cut, Position), Arc<Compiled>>,
@@ -129,6 +131,7 @@ impl Tenant {
             rows: 0,
             queries: BTreeMap::new(),
             wishes: BTreeMap::new(),
+            public_cuts: BTreeSet::new(),
             inputs: BTreeMap::new(),
             uncompiled: BTreeMap::new(),
             unstarted: BTreeMap::new(),
@@ -139,11 +142,6 @@ impl Tenant {
     /// A query, unless it has been deleted or given up.
     pub(super) fn live(&self, query: Position) -> Option<&Query> {
         self.queries.get(&query).filter(|query| query.failure.is_none())
-    }
-
-    /// Whether it keeps up with a view.
-    pub(super) fn follows(&self, view: ViewId) -> bool {
-        self.inputs.contains_key(&view)
     }
 
     /// Keeps up with a view from now on.
@@ -174,9 +172,10 @@ impl Tenant {
 
     /// Moves the cut over all that changed nothing for this tenant. Returns the first cut at which something did.
     pub(super) fn catch_up(&mut self, backlog: &Backlog) -> io::Result<Option<Cut>> {
-        let mut pending = self.unstarted.keys().next().map(|&(cut, _)| cut);
+        let mut pending =
+            self.unstarted.keys().next().map(|(cut, _)| cut).into_iter().chain(self.public_cuts.first()).min().copied();
         for input in self.inputs.values() {
-            pending = pending.into_iter().chain(backlog.next_cut(input.queue, input.next)?).min();
+            pending = pending.into_iter().chain(backlog.spool.next_cut(input.queue, input.next)?).min();
         }
         let (limit, _) = self.limit(backlog);
         self.cut = self.cut.max(pending.map_or(limit, |pending| pending.previous().min(limit)));
@@ -206,7 +205,8 @@ impl Tenant {
 
     /// Takes the engine back, and publishes all that a turn has done at once.
     pub(super) fn finish(&mut self, turn: Turn, backlog: &mut Backlog, history: &mut History, news: &mut Vec<News>) {
-        let Turn { engine, done, .. } = turn;
+        let Turn { mut engine, done, .. } = turn;
+        self.take_interests(engine.take_interests(), done.reached, backlog);
         (self.usage, self.engine) = (engine.usage(), Some(engine));
         for (query, reason) in done.failures {
             if self.live(query).is_some() && self.end(query, Some(&reason), history) {
@@ -235,6 +235,23 @@ impl Tenant {
         }
         self.cut = self.cut.max(done.reached);
         done.compiled.into_iter().for_each(|(query, compiled)| self.prepare(query, compiled, news));
+    }
+
+    /// Ends a turn for the public views. Cuts that came before an interest began have not been held against it.
+    fn take_interests(&mut self, interests: Vec<Interest>, reached: Cut, backlog: &mut Backlog) {
+        let mut widened = BTreeSet::new();
+        for Interest { view, key, begins } in interests {
+            let public = backlog.publics.get_mut(&ViewId(view)).expect("a public view");
+            if begins {
+                public.interests.insert((key, self.id));
+                widened.insert(ViewId(view));
+            } else {
+                public.interests.remove(&(key, self.id));
+            }
+        }
+        self.public_cuts.extract_if(..=reached, |_| true).for_each(drop);
+        let later = widened.iter().flat_map(|view| backlog.publics[view].changes(reached.next()..=Cut(u64::MAX)));
+        self.public_cuts.extend(later.map(|(cut, _)| cut));
     }
 
     /// The last cut that may be applied, and the view that sets it, unless the registry does.
@@ -269,8 +286,9 @@ impl Tenant {
         for (&view, input) in &mut self.inputs {
             input.taken = backlog.upper(view).map(|upper| upper.min(work.through));
             if let Some(public) = backlog.publics.get(&view) {
+                // Any of these cuts may matter, as the ones before it may change which keys are read.
                 work.publics.push((view, public.rows.clone()));
-                for (cut, size) in public.changes(input.next..=work.through) {
+                for (cut, size) in public.changes(self.cut.next()..=work.through) {
                     *work.public_cuts.entry(cut).or_default() += size;
                 }
                 continue;

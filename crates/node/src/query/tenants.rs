@@ -42,8 +42,6 @@ pub(super) struct Tenants {
     ids: HashMap<Box<[u8]>, TenantId>,
     seats: BTreeMap<TenantId, Seat>,
     next_id: u64,
-    /// The tenants that keep up with each public view.
-    audiences: BTreeMap<ViewId, BTreeSet<TenantId>>,
     stirred: VecDeque<TenantId>,
     /// How many of them belong to the present round.
     round: usize,
@@ -79,7 +77,6 @@ impl Tenants {
             ids: HashMap::new(),
             seats: BTreeMap::new(),
             next_id: 0,
-            audiences: BTreeMap::new(),
             stirred: VecDeque::new(),
             round: 0,
             waiting: BTreeSet::new(),
@@ -139,12 +136,6 @@ impl Tenants {
         self.aside.tenants().any(|id| self.seats[&id].tenant.cut < cut)
     }
 
-    /// A view is followed from now on.
-    pub(super) fn expect_view(&mut self, view: ViewId, public: bool) {
-        self.backlog.expect(view, public);
-        self.audiences.extend(public.then(|| (view, BTreeSet::new())));
-    }
-
     /// Takes a view's next delta.
     pub(super) fn take_view(&mut self, view: ViewId, cut: Cut, sorted: Sorted) {
         match sorted {
@@ -157,10 +148,10 @@ impl Tenants {
                     tenant.follow(view);
                 }
             }
-            Sorted::Published(0) => {}
-            Sorted::Published(size) => {
-                self.backlog.publics.get_mut(&view).expect("a public view").changed.insert(cut, size);
-                self.audiences[&view].clone().into_iter().for_each(|id| _ = self.stir(id));
+            Sorted::Published { size, keys } => {
+                for id in self.backlog.publics.get_mut(&view).expect("a public view").note(cut, size, keys.as_deref()) {
+                    self.stir(id).expect("a tenant loses its interests before it leaves").public_cuts.insert(cut);
+                }
             }
         }
         self.backlog.views.insert(view, Some(cut));
@@ -255,7 +246,6 @@ impl Tenants {
                 self.undefined += seat.tenant.usage.undefined;
                 self.ids.remove(seat.tenant.name.as_bytes());
                 self.seats.remove(&id);
-                self.audiences.values_mut().for_each(|audience| _ = audience.remove(&id));
             }
         }
         Ok(())
@@ -263,11 +253,7 @@ impl Tenants {
 
     fn finish(&mut self, id: TenantId, turn: Turn) {
         let tenant = &mut self.seats.get_mut(&id).expect("a tenant does not leave during its turn").tenant;
-        let has_compiled = !turn.done.compiled.is_empty();
         tenant.finish(turn, &mut self.backlog, &mut self.history, &mut self.news);
-        for (_, audience) in self.audiences.iter_mut().filter(|&(&view, _)| has_compiled && tenant.follows(view)) {
-            audience.insert(id);
-        }
         self.stir(id);
     }
 
