@@ -38,8 +38,12 @@ def taking(record, binary):
         while not done.wait(INTERVAL):
             with suppress(OSError, HTTPException):
                 if urls := [node["url"] for node in nodes(record) if "url" in node]:
-                    token = token or subprocess.check_output(
-                        [binary, "token", "operator", "--secret-file", record / "data/secret"], text=True).strip()
+                    token = (
+                        token
+                        or subprocess.check_output(
+                            [binary, "token", "operator", "--secret-file", record / "data/secret"], text=True
+                        ).strip()
+                    )
                     turn += 1
                     taken.append(read(urls[turn % len(urls)], token))
 

@@ -41,13 +41,33 @@ OF_SITE = {
 OF_AREA = {
     "scoring": {"verdict": "verdict"},
     "compliance": {"ships": "source", "listens": "source", "copyleft": "licensing"},
-    "crosscheck": {"verdict": "verdict", "reachable": "threat", "degraded": "impact", "listens": "source", "muted": "source"},
+    "crosscheck": {
+        "verdict": "verdict",
+        "reachable": "threat",
+        "degraded": "impact",
+        "listens": "source",
+        "muted": "source",
+    },
 }
-AREA_VIEWS = {"service": "source", "ships": "source", "relies": "mesh", "serving": "health", "vulnerable": "bill",
-              "degraded": "impact", "reachable": "threat", "verdict": "verdict", "obliged": "compliance"}
-WORLD_VIEWS = {"listens": ("a*.listens", 'tenant_column = "tenant"'), "score": ("scoring_*.score", 'tenant_column = "tenant"'),
-               "glitch": ("crosscheck_*.glitch", 'tenant_column = "tenant"'), "risk": ("taint_*.risk", "public = true"),
-               "advisory": ("index*.advisory", "public = true"), "spread": ("triage_*.spread", "# the operator's alone")}
+AREA_VIEWS = {
+    "service": "source",
+    "ships": "source",
+    "relies": "mesh",
+    "serving": "health",
+    "vulnerable": "bill",
+    "degraded": "impact",
+    "reachable": "threat",
+    "verdict": "verdict",
+    "obliged": "compliance",
+}
+WORLD_VIEWS = {
+    "listens": ("a*.listens", 'tenant_column = "tenant"'),
+    "score": ("scoring_*.score", 'tenant_column = "tenant"'),
+    "glitch": ("crosscheck_*.glitch", 'tenant_column = "tenant"'),
+    "risk": ("taint_*.risk", "public = true"),
+    "advisory": ("index*.advisory", "public = true"),
+    "spread": ("triage_*.spread", "# the operator's alone"),
+}
 
 
 class World:
@@ -103,8 +123,10 @@ class Index(Source):
     def __init__(self, rng, name, size):
         super().__init__(name)
         self.core = f"{name}/core"
-        layers = [[f"{name}/p{depth}-{i:x}" for i in range(max(2, round(size * share)))]
-                  for depth, share in enumerate([0.02, 0.08, 0.3, 0.6])]
+        layers = [
+            [f"{name}/p{depth}-{i:x}" for i in range(max(2, round(size * share)))]
+            for depth, share in enumerate([0.02, 0.08, 0.3, 0.6])
+        ]
         self.add("package", self.core, "mit")
         for pkg in layers[0][::2]:
             self.add("depends", pkg, self.core)
@@ -140,7 +162,7 @@ class Stack:
         for tier, svc in enumerate(self.services):
             site.add("service", tenant, svc, tier)
             if tier:
-                site.add("calls", rng.choice(self.services[max(0, tier - 2):tier]), svc, flips=True)
+                site.add("calls", rng.choice(self.services[max(0, tier - 2) : tier]), svc, flips=True)
             site.allow("calls", svc, rng.choice(self.services))
             site.allow("listens", tenant, svc, rng.choice([22, 8080, 9090]))
             site.allow("muted", svc)
@@ -182,34 +204,50 @@ def query_text(columns, *rules):
 
 def canary(rng, a):
     """Empty at every consistent cut: it compares views of different depth, the public one among them."""
-    return query_text("svc: symbol", *rng.sample([
-        "answer(s) :- glitch(_, s).",
-        f"answer(s) :- vulnerable_{a}(_, s, p, n), !risk(p, n).",
-        f"answer(s) :- vulnerable_{a}(_, s, p, _), !ships_{a}(_, s, p).",
-        f'answer(s) :- verdict_{a}(_, s, "isolate"), !degraded_{a}(_, s, _).',
-        f"answer(d) :- reachable_{a}(_, d, _, _), !listens(_, d, _)."], 2))
+    return query_text(
+        "svc: symbol",
+        *rng.sample(
+            [
+                "answer(s) :- glitch(_, s).",
+                f"answer(s) :- vulnerable_{a}(_, s, p, n), !risk(p, n).",
+                f"answer(s) :- vulnerable_{a}(_, s, p, _), !ships_{a}(_, s, p).",
+                f'answer(s) :- verdict_{a}(_, s, "isolate"), !degraded_{a}(_, s, _).',
+                f"answer(d) :- reachable_{a}(_, d, _, _), !listens(_, d, _).",
+            ],
+            2,
+        ),
+    )
 
 
 def risk_query(rng, a):
     """What most tenants ask first: their own packages, looked up in the public view."""
-    return query_text("svc: symbol, pkg: symbol, severity: number",
-                      f"answer(s, p, n) :- ships_{a}(_, s, p), risk(p, n), n >= {rng.randint(4, 9)}.")
+    return query_text(
+        "svc: symbol, pkg: symbol, severity: number",
+        f"answer(s, p, n) :- ships_{a}(_, s, p), risk(p, n), n >= {rng.randint(4, 9)}.",
+    )
 
 
 def stock_query(rng, stack):
     a, svc, pkg = stack.area, rng.choice(stack.services), rng.choice(stack.packages)
-    return query_text(*rng.choice([
-        ("severity: number", f'answer(n) :- risk("{pkg}", n).'),
-        ("id: symbol, pkg: symbol", f'answer(id, p) :- ships_{a}(_, "{svc}", p), advisory(id, p, _).'),
-        ("worst: number", f'answer(w) :- w = max n : {{ ships_{a}(_, "{svc}", p), risk(p, n) }}.'),
-        ("action: symbol, services: number", f"answer(x, n) :- score(_, x, n), n >= {rng.randint(1, 3)}."),
-        ("cause: symbol", f'answer(c) :- degraded_{a}(_, "{svc}", c).'),
-        ("pods: number", f'answer(n) :- serving_{a}(_, "{svc}", n).'),
-        ("svc: symbol, port: number", f"answer(s, p) :- listens(_, s, p), p != 443, p < {rng.choice([1024, 9000, 65536])}."),
-        ("svc: symbol, pkg: symbol", f"answer(s, p) :- obliged_{a}(_, s, p)."),
-        ("door: symbol, pkg: symbol", f'answer(d, p) :- reachable_{a}(_, d, "{svc}", p).'),
-        ("svc: symbol", f'answer(s) :- relies_{a}(_, "{svc}", s), relies_{a}(_, s, "{svc}").'),
-    ]))
+    return query_text(
+        *rng.choice(
+            [
+                ("severity: number", f'answer(n) :- risk("{pkg}", n).'),
+                ("id: symbol, pkg: symbol", f'answer(id, p) :- ships_{a}(_, "{svc}", p), advisory(id, p, _).'),
+                ("worst: number", f'answer(w) :- w = max n : {{ ships_{a}(_, "{svc}", p), risk(p, n) }}.'),
+                ("action: symbol, services: number", f"answer(x, n) :- score(_, x, n), n >= {rng.randint(1, 3)}."),
+                ("cause: symbol", f'answer(c) :- degraded_{a}(_, "{svc}", c).'),
+                ("pods: number", f'answer(n) :- serving_{a}(_, "{svc}", n).'),
+                (
+                    "svc: symbol, port: number",
+                    f"answer(s, p) :- listens(_, s, p), p != 443, p < {rng.choice([1024, 9000, 65536])}.",
+                ),
+                ("svc: symbol, pkg: symbol", f"answer(s, p) :- obliged_{a}(_, s, p)."),
+                ("door: symbol, pkg: symbol", f'answer(d, p) :- reachable_{a}(_, d, "{svc}", p).'),
+                ("svc: symbol", f'answer(s) :- relies_{a}(_, "{svc}", s), relies_{a}(_, s, "{svc}").'),
+            ]
+        )
+    )
 
 
 def own_query(rng, stack):
@@ -217,31 +255,57 @@ def own_query(rng, stack):
     a, svc = stack.area, rng.choice(stack.services)
 
     def test():
-        return rng.choice([f'verdict_{a}(_, s, "{rng.choice(["patch", "isolate", "repair"])}")', f"!degraded_{a}(_, s, _)",
-                           f"serving_{a}(_, s, k), k {rng.choice('<>')} {rng.randint(1, 3)}", f"!vulnerable_{a}(_, s, _, _)",
-                           f"ships_{a}(_, s, p), risk(p, r), r > {rng.randint(0, 8)}", f"service_{a}(_, s, t), t % 2 = 0"])
+        return rng.choice(
+            [
+                f'verdict_{a}(_, s, "{rng.choice(["patch", "isolate", "repair"])}")',
+                f"!degraded_{a}(_, s, _)",
+                f"serving_{a}(_, s, k), k {rng.choice('<>')} {rng.randint(1, 3)}",
+                f"!vulnerable_{a}(_, s, _, _)",
+                f"ships_{a}(_, s, p), risk(p, r), r > {rng.randint(0, 8)}",
+                f"service_{a}(_, s, t), t % 2 = 0",
+            ]
+        )
 
     def step(this, last):
-        return rng.choice([
-            [f"{this}(s) :- {last}(s), {test()}."],
-            [f"{this}(s) :- {last}(s), ({test()} ; {test()})."],
-            [f"{this}(s) :- {last}(s).", f"{this}(s) :- {last}(c), relies_{a}(_, s, c)."],
-            [f"{this}(s) :- {last}(s), n = count : {{ relies_{a}(_, s, _) }}, n {rng.choice('<>')} {rng.randint(1, 3)}."],
-            [f".decl {this}_kin(a: symbol, b: symbol)", f"{this}_kin(s, c) :- {last}(s), relies_{a}(_, s, c).",
-             f"{this}_kin(c, s) :- {this}_kin(s, c).", f"{this}_kin(x, z) :- {this}_kin(x, y), {this}_kin(y, z).",
-             f"{this}(s) :- {this}_kin(s, _)."],
-        ])
+        return rng.choice(
+            [
+                [f"{this}(s) :- {last}(s), {test()}."],
+                [f"{this}(s) :- {last}(s), ({test()} ; {test()})."],
+                [f"{this}(s) :- {last}(s).", f"{this}(s) :- {last}(c), relies_{a}(_, s, c)."],
+                [
+                    f"{this}(s) :- {last}(s), n = count : {{ relies_{a}(_, s, _) }}, n {rng.choice('<>')} {rng.randint(1, 3)}."
+                ],
+                [
+                    f".decl {this}_kin(a: symbol, b: symbol)",
+                    f"{this}_kin(s, c) :- {last}(s), relies_{a}(_, s, c).",
+                    f"{this}_kin(c, s) :- {this}_kin(s, c).",
+                    f"{this}_kin(x, z) :- {this}_kin(x, y), {this}_kin(y, z).",
+                    f"{this}(s) :- {this}_kin(s, _).",
+                ],
+            ]
+        )
 
     steps = rng.randint(1, 3)
     rules = [f".decl set{i}(svc: symbol)" for i in range(steps + 1)]
-    rules.append(rng.choice([f'set0(s) :- relies_{a}(_, "{stack.services[0]}", s).', f'set0(s) :- relies_{a}(_, s, "{svc}").',
-                             f'set0(s) :- ships_{a}(_, s, "{rng.choice(stack.packages)}").']))
+    rules.append(
+        rng.choice(
+            [
+                f'set0(s) :- relies_{a}(_, "{stack.services[0]}", s).',
+                f'set0(s) :- relies_{a}(_, s, "{svc}").',
+                f'set0(s) :- ships_{a}(_, s, "{rng.choice(stack.packages)}").',
+            ]
+        )
+    )
     for i in range(steps):
         rules += step(f"set{i + 1}", f"set{i}")
-    return query_text(*rng.choice([
-        ("svc: symbol", *rules, f"answer(s) :- set{steps}(s)."),
-        ("pods: number", *rules, f"answer(n) :- n = sum k : {{ set{steps}(s), serving_{a}(_, s, k) }}."),
-    ]))
+    return query_text(
+        *rng.choice(
+            [
+                ("svc: symbol", *rules, f"answer(s) :- set{steps}(s)."),
+                ("pods: number", *rules, f"answer(n) :- n = sum k : {{ set{steps}(s), serving_{a}(_, s, k) }}."),
+            ]
+        )
+    )
 
 
 def chosen_query(rng, stack):
@@ -253,21 +317,35 @@ def tenants_queries(rng, stacks, total):
     for stack in rng.choices(list(itertools.chain(*stacks.values())), k=max(0, total - 2 * len(stacks))):
         chosen[stack.tenant].append(chosen_query(rng, stack))
     for tenant, (first, *_) in stacks.items():
-        own = [{"name": "risks", "text": risk_query(rng, first.area) if rng.random() < 0.8 else chosen_query(rng, first)},
-               {"name": "canary", "always_empty": True, "text": canary(rng, first.area)},
-               *({"name": f"q{i}", "text": text} for i, text in enumerate(chosen[tenant]))]
+        own = [
+            {"name": "risks", "text": risk_query(rng, first.area) if rng.random() < 0.8 else chosen_query(rng, first)},
+            {"name": "canary", "always_empty": True, "text": canary(rng, first.area)},
+            *({"name": f"q{i}", "text": text} for i, text in enumerate(chosen[tenant])),
+        ]
         yield from ({"tenant": tenant, "watch": f"w{i * 2 // 3}", **query} for i, query in enumerate(own))
 
 
 def operators_queries(world):
     """They have no tenant, and see every tenant's rows."""
     yield {"name": "canary", "always_empty": True, "text": query_text("svc: symbol", "answer(s) :- glitch(_, s).")}
-    yield {"name": "widest", "text": query_text("pkg: symbol, n: number", "answer(p, n) :- spread(p, s, n), s >= 7, n >= 5.")}
-    yield {"name": "totals", "watch": "totals", "text": query_text(
-        "action: symbol, services: number", "answer(x, total) :- score(_, x, _), total = sum n : { score(_, x, n) }.")}
+    yield {
+        "name": "widest",
+        "text": query_text("pkg: symbol, n: number", "answer(p, n) :- spread(p, s, n), s >= 7, n >= 5."),
+    }
+    yield {
+        "name": "totals",
+        "watch": "totals",
+        "text": query_text(
+            "action: symbol, services: number",
+            "answer(x, total) :- score(_, x, _), total = sum n : { score(_, x, n) }.",
+        ),
+    }
     for a in world.index_of:
-        yield {"name": f"isolated_{a}", "watch": a, "text": query_text(
-            "tenant: symbol, svc: symbol", f'answer(t, s) :- verdict_{a}(t, s, "isolate").')}
+        yield {
+            "name": f"isolated_{a}",
+            "watch": a,
+            "text": query_text("tenant: symbol, svc: symbol", f'answer(t, s) :- verdict_{a}(t, s, "isolate").'),
+        }
 
 
 def passing_queries(rng, stacks, count, seconds):
@@ -275,8 +353,13 @@ def passing_queries(rng, stacks, count, seconds):
     for i, stack in enumerate(rng.choices(list(itertools.chain(*stacks.values())), k=count)):
         at_ms = rng.randrange(int(seconds * 900))
         until_ms = at_ms + rng.randint(2000, 10_000)
-        yield {"tenant": stack.tenant, "name": f"passing{i}", "text": chosen_query(rng, stack), "at_ms": at_ms,
-               **({"until_ms": until_ms} if until_ms < seconds * 1000 else {})}
+        yield {
+            "tenant": stack.tenant,
+            "name": f"passing{i}",
+            "text": chosen_query(rng, stack),
+            "at_ms": at_ms,
+            **({"until_ms": until_ms} if until_ms < seconds * 1000 else {}),
+        }
 
 
 def line(changes, **fields):
@@ -290,7 +373,10 @@ def traffic(rng, source, rate, lanes, seconds):
     rows = {relation: list(rows) for relation, rows in source.flippable.items()}
     relations, weights = list(rows), list(itertools.accumulate(source.WEIGHTS[relation] for relation in rows))
     flipped, now = [deque() for _ in range(lanes)], 0.0
-    while rows and (now := now + rng.expovariate(rate * (1 + (now % BURST_EVERY >= BURST_EVERY - BURST_SECONDS)))) < seconds:
+    while (
+        rows
+        and (now := now + rng.expovariate(rate * (1 + (now % BURST_EVERY >= BURST_EVERY - BURST_SECONDS)))) < seconds
+    ):
         candidates = rows[rng.choices(relations, cum_weights=weights)[0]]
         number = rng.randrange(len(candidates))
         row, lane = candidates[number], number % lanes
@@ -313,8 +399,12 @@ def storm(index, seconds):
 
 def write_source(out, source, timed):
     facts = [("insert", row) for row in source.facts]
-    (out / "load" / f"{source.name}.jsonl").write_text("".join(line(facts[i:i + 2000]) for i in range(0, len(facts), 2000)))
-    (out / "run" / f"{source.name}.jsonl").write_text("".join(text for _, text in sorted(timed, key=lambda pair: pair[0])))
+    (out / "load" / f"{source.name}.jsonl").write_text(
+        "".join(line(facts[i : i + 2000]) for i in range(0, len(facts), 2000))
+    )
+    (out / "run" / f"{source.name}.jsonl").write_text(
+        "".join(text for _, text in sorted(timed, key=lambda pair: pair[0]))
+    )
 
 
 def main():
@@ -323,7 +413,9 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--scale", type=float, default=1.0)
     parser.add_argument("--seconds", type=float, default=60.0)
-    parser.add_argument("--storm", action="store_true", help="publish and retract an advisory against what most packages need")
+    parser.add_argument(
+        "--storm", action="store_true", help="publish and retract an advisory against what most packages need"
+    )
     args = parser.parse_args()
 
     rng, world, scale = random.Random(args.seed), World(args.scale), args.scale
@@ -333,8 +425,11 @@ def main():
 
     shutil.copytree(RULES, args.out / "rules", dirs_exist_ok=True, copy_function=shutil.copyfile)
     (args.out / "network.toml").write_text("\n".join(world.network()).lstrip() + "\n")
-    queries = [*tenants_queries(rng, stacks, round(30_000 * scale)), *operators_queries(world),
-               *passing_queries(rng, stacks, math.ceil(PASSING_PER_SECOND * scale * args.seconds), args.seconds)]
+    queries = [
+        *tenants_queries(rng, stacks, round(30_000 * scale)),
+        *operators_queries(world),
+        *passing_queries(rng, stacks, math.ceil(PASSING_PER_SECOND * scale * args.seconds), args.seconds),
+    ]
     (args.out / "queries.jsonl").write_text("".join(json.dumps(query) + "\n" for query in queries))
 
     shares = dict.fromkeys(sites, (1 - HOT_SHARE - INDEX_SHARE) / (len(sites) - 1)) | {world.sites[0]: HOT_SHARE}
@@ -342,7 +437,9 @@ def main():
     for folder in ("load", "run"):
         (args.out / folder).mkdir(exist_ok=True)
     for name, source in (indexes | sites).items():
-        timed = [*traffic(rng, source, RATE * scale * shares[name], math.ceil(LANES * scale * shares[name]), args.seconds)]
+        timed = [
+            *traffic(rng, source, RATE * scale * shares[name], math.ceil(LANES * scale * shares[name]), args.seconds)
+        ]
         if args.storm and name in indexes:
             timed += storm(source, args.seconds)
         write_source(args.out, source, timed)
