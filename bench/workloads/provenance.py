@@ -273,7 +273,8 @@ def own_query(rng, stack):
                 [f"{this}(s) :- {last}(s), ({test()} ; {test()})."],
                 [f"{this}(s) :- {last}(s).", f"{this}(s) :- {last}(c), relies_{a}(_, s, c)."],
                 [
-                    f"{this}(s) :- {last}(s), n = count : {{ relies_{a}(_, s, _) }}, n {rng.choice('<>')} {rng.randint(1, 3)}."
+                    f"{this}(s) :- {last}(s), n = count : {{ relies_{a}(_, s, _) }}, "
+                    f"n {rng.choice('<>')} {rng.randint(1, 3)}."
                 ],
                 [
                     f".decl {this}_kin(a: symbol, b: symbol)",
