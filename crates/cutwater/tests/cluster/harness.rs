@@ -111,8 +111,8 @@ impl Cluster {
 
     pub fn signal(&self, names: &[&str], signal: Signal) {
         for name in names {
-            let pid = wait_for("the node to run", || self.node(name).pid);
-            kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+            // The process that is listed may have just ended by itself.
+            wait_for("the node to run", || kill_process(Pid::from_raw(self.node(name).pid? as i32)?, signal).ok());
         }
     }
 

@@ -84,7 +84,7 @@ impl<'a> Caller<'a> {
         let response = self.request(method.clone(), path).body(body.to_owned()).timeout(wait).send();
         let reply = self.reply(response.ok());
         self.doubts += usize::from(reply.is_none() && !reads);
-        if reply.as_ref().is_some_and(|it| it.status < 300) && !(reads && path.starts_with("sources")) {
+        if reply.as_ref().is_some_and(|it| it.status < 300) && (!reads || path.starts_with("queries")) {
             self.load.record().agreements.push((sent..SystemTime::now(), format!("{method} {path} {body}")));
         }
         reply

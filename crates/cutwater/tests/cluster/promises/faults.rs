@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
 use super::{
     disks::{self, Image},
@@ -185,8 +185,8 @@ impl Trial {
     /// Returns once every thread of the node stands still.
     fn freeze(&self, node: &str) {
         wait_for("a node to stop", || {
+            self.send(node, Signal::STOP);
             let pid = self.cluster.node(node).pid?;
-            kill_process(Pid::from_raw(pid as i32)?, Signal::STOP).ok()?;
             let mut threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
             let is_stopped =
                 |it: fs::DirEntry| fs::read_to_string(it.path().join("stat")).is_ok_and(|it| it.contains(") T "));

@@ -30,7 +30,7 @@ use self::{
     faults::Fault,
     readers::Reader,
     trial::{Load, Trial},
-    truth::{Question, TENANTS},
+    truth::{OPERATOR, Question, TENANTS},
 };
 use crate::harness::{printed, wait_for};
 
@@ -120,6 +120,13 @@ fn a_runaway_is_ended_and_stays_so_through_faults_while_a_large_query_goes_on() 
             let answer = wait_for("the large query", || whale.call(Method::GET, "queries/large/answer", ""));
             assert_eq!(answer.json()["rows"], json!([[side * side]]), "{answer:?}");
         }
+        let mut operator = trial.caller(load, OPERATOR);
+        wait_for("the metrics to show that the square was really derived", || {
+            let metrics = operator.call(Method::GET, "../metrics", "")?.body;
+            let rows = metrics.lines().filter(|line| line.starts_with("cutwater_derived_rows{"));
+            rows.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok())
+                .find(|&it| it >= f64::from(side * side))
+        });
     });
 }
 
