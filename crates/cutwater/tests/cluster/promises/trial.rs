@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     mem,
+    panic::{self, AssertUnwindSafe},
     path::Path,
     sync::{Mutex, MutexGuard, OnceLock, PoisonError},
     thread::{self, Scope, ScopedJoinHandle},
@@ -78,13 +79,16 @@ impl Trial {
         let load = Load::new(&self.cluster);
         mem::take(&mut self.writes).into_iter().for_each(|write| load.wrote(write));
         let all_finished = thread::scope(|scope| {
-            let (ending, clients) = (Ending(&load), start_clients(scope, &load, self.random.fork()));
-            load.await_traffic();
-            faults(self, &load);
-            load.await_traffic();
-            self.await_floor(&load);
-            drop(ending);
-            clients.into_iter().filter_map(|client| client.join().err()).count() == 0
+            let clients = start_clients(scope, &load, self.random.fork());
+            // Whoever gives up, the record is to be left behind.
+            let tried = panic::catch_unwind(AssertUnwindSafe(|| {
+                load.await_traffic();
+                faults(self, &load);
+                load.await_traffic();
+                self.await_floor(&load);
+            }));
+            load.ended.get_or_init(Instant::now);
+            clients.into_iter().map(ScopedJoinHandle::join).chain([tried]).filter(Result::is_err).count() == 0
         });
         if all_finished {
             let mut last = Reader::new(self.caller(&load, OPERATOR), "last", Question::open_to(OPERATOR));
@@ -118,7 +122,7 @@ impl Trial {
         let verdict = match log.find("panicked") {
             Some(at) => Err(format!("a node {}", log[at..].lines().take(2).collect::<String>())),
             None if all_finished => judge(record),
-            None => Err(format!("a client gave up, with these complaints so far: {:?}", record.complaints)),
+            None => Err(format!("the test or a client gave up, with these complaints: {:?}", record.complaints)),
         };
         if let Err(broken) = verdict {
             let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("record-{seed}.txt"));
@@ -133,15 +137,6 @@ impl Trial {
         assert!(diffs > 0, "a record without a diff shows nothing");
         println!("seed {seed}: {faults} faults, {writes} writes, {streams} streams and answers, {diffs} diffs");
         println!("  {merged} merged diffs, {gone} cursors gone, {:?}", record.tallies);
-    }
-}
-
-/// Ends a load, even if the test has failed.
-struct Ending<'a>(&'a Load);
-
-impl Drop for Ending<'_> {
-    fn drop(&mut self) {
-        self.0.ended.get_or_init(Instant::now);
     }
 }
 
