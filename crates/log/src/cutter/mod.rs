@@ -56,7 +56,7 @@ impl Cutter {
             observed: vec![(Head::default(), None); 1 + network.sources.len()],
             health: Health::new(layout),
             floor: None,
-            pace: Pace::new(settings.pace),
+            pace: Pace::new(settings.pace, network),
             proposed: End::default(),
         }
     }
@@ -99,9 +99,8 @@ impl Cutter {
         if !leads || replica.head().end < self.proposed || !replica.group.takes_proposals() {
             return deadline;
         }
-        let moved = self.observed.iter().zip(&cuts.heads).filter(|((observed, _), known)| observed > known);
-        let waiting = moved.map(|((observed, _), known)| observed.position.0.saturating_sub(known.position.0));
-        let due = self.pace.due(waiting.reduce(|a, b| a + b));
+        let moved = self.observed.iter().zip(&cuts.heads).any(|((observed, _), known)| observed > known);
+        let due = self.pace.due(moved);
         if io.now() < due {
             return deadline.min(due);
         }

@@ -1,32 +1,39 @@
 //! When to take the next cut: the one knob that trades latency for CPU.
 //!
-//! The busier the sources are, the longer a cut waits: 5 ms for one transaction, and 30 ms at 9,000 a second. It never
-//! waits for a program.
+//! A cut costs about the same whatever it holds: a message on every link of the network. So the pace follows the size of
+//! the network, and the cuts take about the same CPU in any large one. It never waits for a program.
 
 use std::time::Duration;
 
+use cutwater_network::Network;
 use cutwater_shell::Moment;
 
 /// The time between two cuts while nothing moves. It leaves slack within the second that subscribers are promised.
 const IDLE: Duration = Duration::from_millis(800);
-/// The least time between two cuts is this, times the cube root of the number of transactions that wait.
-const FOR_ONE: Duration = Duration::from_micros(4600);
+
+/// What each relation that a program or a view reads adds to the time between two cuts.
+const PER_INPUT: Duration = Duration::from_micros(13);
+/// Cuts that came faster would save less than a write takes to commit.
+const FASTEST: Duration = Duration::from_millis(5);
+const SLOWEST: Duration = Duration::from_millis(200);
 
 pub(super) struct Pace {
-    /// The least time between two cuts, if the operator has fixed it.
-    chosen: Option<Duration>,
+    /// The least time between two cuts.
+    interval: Duration,
     last: Option<Moment>,
 }
 
 impl Pace {
-    pub(super) fn new(chosen: Option<Duration>) -> Self {
-        Pace { chosen, last: None }
+    /// The pace that the operator has chosen, or else the one that suits the network.
+    pub(super) fn new(chosen: Option<Duration>, network: &Network) -> Self {
+        let unions = network.programs.iter().flat_map(|program| &program.inputs).map(|(_, from)| from);
+        let inputs: usize = unions.chain(network.views.iter().map(|view| &view.from)).map(Vec::len).sum();
+        Pace { interval: chosen.unwrap_or((PER_INPUT * inputs as u32).clamp(FASTEST, SLOWEST)), last: None }
     }
 
-    /// When the next cut is due, given by how many transactions the logs have moved since the last, if at all.
-    pub(super) fn due(&self, moved: Option<u64>) -> Moment {
-        let interval = |waiting: u64| self.chosen.unwrap_or(FOR_ONE.mul_f64((waiting.max(1) as f64).cbrt()));
-        self.last.map_or(Moment::START, |last| last + moved.map_or(IDLE, interval).min(IDLE))
+    /// When the next cut is due, given whether any log has moved since the last.
+    pub(super) fn due(&self, moved: bool) -> Moment {
+        self.last.map_or(Moment::START, |last| last + if moved { self.interval.min(IDLE) } else { IDLE })
     }
 
     /// A cut has been taken.
