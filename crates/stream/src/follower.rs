@@ -126,11 +126,11 @@ impl Follower {
             // That copy has compacted what comes next, which the current one keeps for as long as it is being read.
             return;
         }
-        let flowing = talking && self.mid_cut.is_none();
-        // A spare's way is a batch behind the first copies' when all is well.
-        let (cuts_behind, wait) = if self.spare { (BATCH_CUTS, BATCH_WAIT) } else { Default::default() };
-        if copy == 0 && flowing && self.asked_at.is_some() && Some((epoch, Cut(upper.0 + cuts_behind))) >= self.asked_at
-        {
+        // A spare's way is a batch behind the first copies' while cuts flow.
+        let (cuts_behind, wait) =
+            if self.spare { (u64::from(talking) * BATCH_CUTS, BATCH_WAIT) } else { Default::default() };
+        let keeps_up = self.asked_at.is_some_and(|asked_at| (epoch, Cut(upper.0 + cuts_behind)) >= asked_at);
+        if copy == 0 && keeps_up && self.mid_cut.is_none() {
             self.rival = Some(Rival { copy, upper: (epoch, Cut(u64::MAX)), deadline: now });
         } else if Some((epoch, upper)) > place && self.rival.is_none() {
             self.rival = Some(Rival { copy, upper: (epoch, upper), deadline: now + self.grace + wait });

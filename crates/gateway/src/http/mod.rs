@@ -32,7 +32,7 @@ use axum::{Router, http::Method, middleware};
 use cutwater_network::{Layout, Network};
 use cutwater_shell::{
     NodeId, Stop,
-    process::{Process, listening_address},
+    process::{Process, Throttle, listening_address},
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -48,7 +48,7 @@ use crate::{Code, Gateway, Refusal, Reply, Request, token::Verifier};
 /// There is an HTTP thread for each so many cores.
 const CORES_A_THREAD: usize = 4;
 /// There are no more HTTP threads than this. The more there are, the smaller are their batches.
-const MOST_THREADS: usize = 2;
+const MOST_THREADS: usize = 3;
 
 /// How a gateway meets its clients.
 #[derive(Clone)]
@@ -91,7 +91,9 @@ fn start(
     let (intake, metrics) = (Arc::new(Intake::new()), Arc::new(Metrics::new()));
     let mut threads = Vec::new();
     for index in 0..thread::available_parallelism()?.get().div_ceil(CORES_A_THREAD).min(MOST_THREADS) {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let throttle = Mutex::new(Throttle::default());
+        let rest = move || thread::sleep(throttle.lock().expect("no panic under the lock").rest());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().on_thread_park(rest).build()?;
         let (courier, carrying) = served.hire(process.waker());
         let (network, layout, intake, metrics) = (network.clone(), layout.clone(), intake.clone(), metrics.clone());
         let desk = Desk { network, layout, intake, metrics, verifier: Mutex::new(verifier.clone()), courier };

@@ -24,6 +24,8 @@ use crate::{Event, Link, NodeId, Service};
 const MAX_STRANGERS: usize = 4096;
 const STRANGER_PATIENCE: Duration = Duration::from_secs(20);
 const READ_BYTES: usize = 64 << 10;
+/// A turn that moves this much is worth its wake-up.
+const BULK_BYTES: usize = 128 << 10;
 const READS_PER_TURN: usize = 16;
 const ACCEPTS_PER_TURN: usize = 128;
 const EVENTS_PER_TURN: usize = 1024;
@@ -50,8 +52,8 @@ pub(super) struct Links {
     writable: Vec<u64>,
     events: VecDeque<(Link, Event)>,
     buffer: Box<[u8]>,
-    /// How many bytes came in the last turn.
-    received: usize,
+    /// How many bytes came and were queued in the last turn.
+    moved: usize,
 }
 
 impl Links {
@@ -78,7 +80,7 @@ impl Links {
             writable: Vec::new(),
             events: VecDeque::new(),
             buffer: vec![0; READ_BYTES].into(),
-            received: 0,
+            moved: 0,
         };
         Ok((links, waker))
     }
@@ -104,6 +106,7 @@ impl Links {
         let Some(connection) = self.connections.get_mut(&link.serial) else { return };
         let listed = connection.can_write();
         connection.queue(message);
+        self.moved += message.len();
         if !listed && connection.can_write() {
             self.writable.push(link.serial);
         }
@@ -133,9 +136,14 @@ impl Links {
         self.writable.clear();
     }
 
-    /// Whether a large transfer is under way, or an event is waiting. Neither should be put off to save a wake-up.
+    /// Whether the last turn was part of a large transfer.
+    pub(super) fn is_in_bulk(&self) -> bool {
+        self.moved >= BULK_BYTES
+    }
+
+    /// Whether an event or a write is waiting, which should not be put off to save a wake-up.
     pub(super) fn is_pressed(&self) -> bool {
-        self.received >= READ_BYTES || !self.events.is_empty() || self.connections.values().any(Connection::is_blocked)
+        !self.events.is_empty() || self.connections.values().any(Connection::is_blocked)
     }
 
     /// Sleeps until one link has something to read, and is deaf to the others meanwhile.
@@ -168,7 +176,7 @@ impl Links {
         if self.accept_within.is_some() {
             self.accept_within = self.accept();
         }
-        self.received = 0;
+        self.moved = 0;
         let mut readable = std::mem::take(&mut self.readable);
         readable.sort_unstable_by_key(|&(serial, hung_up)| (serial, !hung_up));
         readable.dedup_by_key(|&mut (serial, _)| serial);
@@ -204,7 +212,7 @@ impl Links {
             let deliver = |link, message| self.events.push_back((link, Event::Received(message)));
             let read = connection.read(&mut self.buffer, &self.credentials, deliver);
             self.writable.extend(connection.can_write().then_some(serial));
-            self.received += read.as_ref().unwrap_or(&0);
+            self.moved += read.as_ref().unwrap_or(&0);
             match read {
                 // A short read has emptied the socket. Only its end would go unannounced.
                 Ok(length) if length == 0 || length < READ_BYTES && !hung_up => return false,

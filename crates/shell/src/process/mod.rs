@@ -24,8 +24,8 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-pub use self::{folder::Folder, socket::listening_address};
-use self::{links::Links, throttle::Throttle, workers::Workers};
+pub use self::{folder::Folder, socket::listening_address, throttle::Throttle};
+use self::{links::Links, workers::Workers};
 use crate::{Disk, Io, Link, Moment, NodeId, Role, Service, Stop};
 
 /// The longest that other events are put off for a link that is expected.
@@ -127,6 +127,11 @@ impl Process {
 
     /// Lets events gather for a while, but not beyond the deadline.
     fn rest(&mut self, deadline: Moment) {
+        if self.links.is_in_bulk() {
+            self.throttle = Throttle::default();
+            self.expected = None;
+            return;
+        }
         let (owed, left) = (self.throttle.rest(), deadline - self.now);
         let expected = self.expected.take();
         if left.is_zero() || expected.is_none() && owed.is_zero() || self.links.is_pressed() {
