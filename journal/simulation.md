@@ -31,8 +31,15 @@ in proportion, so `crates/sim/cramped` shrinks every limit on bytes in a copy of
 | seed 37 | A registration that was sent again after a change of leader answered `200` for the query that it had just made. It is now sent once, and the outcome is `503`. |
 | seed 165 | Merged diffs that cancelled out were left out, so a subscriber could not tell that it had missed any. The empty merged diff is now sent. |
 | the tests of streams | A reader below the floor left the copy that was keeping its cuts for the preferred one, which had compacted them, and had to start afresh. |
+| seeds 28729, 31337, 34603, 51971 | After a disk was trusted, a gateway that had just started took its cuts from the replica that had been given up, and so lived in the old epoch for a moment. It answered `410` to good cursors of the new one. A cursor that fails its MAC is now gone only once the cut log's leader, backed by a majority, names the gateway's epoch; otherwise the answer is `503`. |
+| seed 29808 | A quiet watch had moved past its client's acknowledged cursor, by progress that the gateway kept back. When the floor overtook it, the stream ended with `cursor_gone`, though that cursor was good. An open watch is now interrupted instead, and the client's next request is judged by the client's own cursor. |
 
-Both seeds were among the first 200. None of the three gave a wrong row or lost a write.
+The first two seeds were among the first 200. None of these bugs gave a wrong row or lost a write.
+
+Putting the epoch into the cursor in the clear would have spared the call to the leader. But a gateway could then not tell
+a later epoch from another cluster with the same secret, whose cursors must get `410`. That call shifts each run from its
+first refused cursor on, so the four seeds prove little by passing now. Each of the last two bugs has a test in
+`crates/gateway` that fails without its fix.
 
 ## What it was shown to catch
 `crates/sim/planted/run`, with the first seed to fail. Seeds shift with every change to the code.

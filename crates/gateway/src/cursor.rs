@@ -1,8 +1,8 @@
 //! Cursors: the names under which clients know cuts.
 //!
 //! A cut's number means something only within one epoch of one cluster. So a cursor is the number and a MAC over the
-//! number and the epoch: any gateway can tell one that is forged, foreign or from an earlier epoch without asking
-//! anyone, and a cursor that passes names a cut that was really taken.
+//! number and the epoch: a cursor that passes names a cut that was really taken, and any gateway can tell so without
+//! asking anyone. One that does not is forged, foreign or of another epoch, which may be later than the gateway's own.
 
 use std::{fmt, str::FromStr};
 
@@ -57,11 +57,9 @@ impl CursorKey {
         Cursor { cut, mac: u64::from_le_bytes(*digest.first_chunk().expect("a digest is longer than a word")) }
     }
 
-    pub(crate) fn check(&self, epoch: Epoch, cursor: Cursor) -> Result<Cut, Refusal> {
-        if self.name(epoch, cursor.cut) != cursor {
-            return Err(Code::CursorGone.because("the cursor is of another cluster or epoch; start from a snapshot"));
-        }
-        Ok(cursor.cut)
+    /// The cut that a cursor names, if it is of this cluster and epoch.
+    pub(crate) fn check(&self, epoch: Epoch, cursor: Cursor) -> Option<Cut> {
+        (self.name(epoch, cursor.cut) == cursor).then_some(cursor.cut)
     }
 }
 
@@ -73,15 +71,15 @@ mod tests {
     fn a_cursor_is_good_only_for_its_own_cut_epoch_and_secret() {
         let (key, epoch) = (CursorKey::new(b"secret"), Epoch { began: 1, nonce: 2 });
         let text = key.name(epoch, Cut(42)).to_string();
-        let check = |key: &CursorKey, epoch, text: &str| key.check(epoch, text.parse()?);
-        assert_eq!(check(&key, epoch, &text), Ok(Cut(42)));
+        let check = |key: &CursorKey, epoch, text: &str| key.check(epoch, text.parse().unwrap());
+        assert_eq!(check(&key, epoch, &text), Some(Cut(42)));
         for refused in [
             check(&key, epoch, &text.replacen("42", "43", 1)),
             check(&key, Epoch { nonce: 3, ..epoch }, &text),
             check(&CursorKey::new(b"another"), epoch, &text),
         ] {
-            assert_eq!(refused.unwrap_err().code, Code::CursorGone);
+            assert_eq!(refused, None);
         }
-        assert_eq!(check(&key, epoch, "42").unwrap_err().code, Code::BadCursor);
+        assert_eq!("42".parse::<Cursor>().unwrap_err().code, Code::BadCursor);
     }
 }

@@ -55,6 +55,8 @@ pub enum Request {
     },
     /// Asks what the cut log knows of the cluster: [`Reply::Status`].
     Status,
+    /// Asks for the epoch, which is no earlier than that of any cut that anyone had heard of before: [`Reply::Epoch`].
+    Epoch,
 }
 
 impl Request {
@@ -63,7 +65,7 @@ impl Request {
         match self {
             Request::Write { source, .. } | Request::Read { source, .. } => Producer::Source(*source),
             Request::Change(_) | Request::Lookup { .. } | Request::List { .. } => Producer::Registry,
-            Request::Status => Producer::Cuts,
+            Request::Status | Request::Epoch => Producer::Cuts,
         }
     }
 
@@ -217,6 +219,8 @@ pub enum Reply {
     },
     /// The state of the cluster.
     Status(Box<Status>),
+    /// The present epoch.
+    Epoch(Epoch),
     /// This attempt was refused. Try again later.
     Overloaded(Overload),
     /// No answer came. The request may or may not take effect.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cutwater_log::protocol::{self, FOLLOWS_PATIENCE, QUERIES_PER_TENANT, Transaction};
+use cutwater_stream::Epoch;
 
 use super::{Reply, Ticket};
 use crate::{Code, Refusal};
@@ -26,6 +27,8 @@ pub(super) enum Purpose {
     Registry,
     /// The reply is for a watch, and not for its client.
     Lookup,
+    /// A cursor is not of this epoch, the gateway's. It is gone, unless the gateway follows a replica that is behind.
+    Doubt(Epoch),
 }
 
 pub(super) fn patience(transaction: &Transaction) -> Duration {
@@ -61,6 +64,10 @@ pub(super) fn refusal(purpose: Purpose, reply: protocol::Reply) -> Refusal {
         protocol::Reply::Gone => {
             Code::CursorGone.because("the cursor is older than the retention, or than one of the queries")
         }
+        protocol::Reply::Epoch(present) if purpose == Purpose::Doubt(present) => {
+            Code::CursorGone.because("the cursor is of another cluster or epoch; start from a snapshot")
+        }
+        protocol::Reply::Epoch(_) => new_epoch(),
         protocol::Reply::TimedOut => {
             Code::NotReached.because(format!("the positions in `follows` were not reached within {FOLLOWS_PATIENCE:?}"))
         }
@@ -72,6 +79,10 @@ pub(super) fn refusal(purpose: Purpose, reply: protocol::Reply) -> Refusal {
         protocol::Reply::Unknown => Code::Unavailable.because("the log did not answer; send the same request again"),
         other => panic!("{other:?} is no reply to a gateway's call for {purpose:?}"),
     }
+}
+
+pub(super) fn new_epoch() -> Refusal {
+    Code::Unavailable.because("a new epoch has begun; send the request again")
 }
 
 pub(super) fn unknown_query(name: &str) -> Refusal {

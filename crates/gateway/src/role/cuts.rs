@@ -9,7 +9,7 @@ use cutwater_log::{Chain, Point};
 use cutwater_shell::Moment;
 use cutwater_stream::{Cut, Epoch};
 
-use crate::{Cursor, Refusal, cursor::CursorKey};
+use crate::{Cursor, cursor::CursorKey};
 
 /// A healthy cluster takes a cut every second, so a gateway that has heard none for this long is cut off or useless.
 const SILENCE: Duration = Duration::from_secs(3);
@@ -66,8 +66,8 @@ impl Cuts {
         Some(cut) <= self.chain.latest()
     }
 
-    /// The cut that a cursor names. It was really taken, though the chain may have yet to hear of it.
-    pub(super) fn named_by(&self, cursor: Cursor) -> Result<Cut, Refusal> {
+    /// The cut that a cursor of this epoch names. It was really taken, though the chain may have yet to hear of it.
+    pub(super) fn named_by(&self, cursor: Cursor) -> Option<Cut> {
         self.key.check(self.epoch(), cursor)
     }
 

@@ -129,10 +129,14 @@ impl Gateway {
             Request::List { tenant, after } => {
                 cluster.call(io, ticket, Purpose::Registry, protocol::Request::List { tenant, after });
             }
-            Request::Acknowledge { tenant, queries, cursor } => {
-                self.early_acks.insert((cluster.cuts.named_by(cursor)?, ticket), (tenant, queries));
-            }
-            Request::Watch(watch) => self.watches.open(io, cluster, ticket, watch)?,
+            Request::Acknowledge { tenant, queries, cursor } => match cluster.cuts.named_by(cursor) {
+                Some(cut) => _ = self.early_acks.insert((cut, ticket), (tenant, queries)),
+                None => cluster.doubt(io, ticket),
+            },
+            Request::Watch(watch) => match watch.begin.start(&cluster.cuts) {
+                Some(start) => self.watches.open(io, cluster, ticket, watch, start)?,
+                None => cluster.doubt(io, ticket),
+            },
             Request::Status => cluster.call(io, ticket, Purpose::Registry, protocol::Request::Status),
         }
         Ok(())
@@ -217,6 +221,11 @@ impl Cluster {
 
     fn change(&mut self, io: &mut dyn Io, ticket: Ticket, command: Command) {
         self.call(io, ticket, Purpose::Registry, protocol::Request::Change(command));
+    }
+
+    /// Refuses a cursor that is not of this gateway's epoch. Only the cut log can say whether that is for good.
+    fn doubt(&mut self, io: &mut dyn Io, ticket: Ticket) {
+        self.call(io, ticket, Purpose::Doubt(self.cuts.epoch()), protocol::Request::Epoch);
     }
 
     fn can_reach(&mut self, source: SourceId) -> bool {

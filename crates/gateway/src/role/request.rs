@@ -5,10 +5,10 @@ use std::{sync::Arc, time::Duration};
 use cutwater_datalog::Diagnostics;
 use cutwater_log::protocol::{Status, Transaction};
 use cutwater_network::{Network, Shard, SourceId, ViewId};
-use cutwater_node::watch::Piece;
+use cutwater_node::watch::{Piece, Start};
 use cutwater_stream::Position;
 
-use super::Caption;
+use super::{Caption, cuts::Cuts};
 use crate::{Cursor, Refusal};
 
 /// A client's name for a request, which its replies carry. It is never used twice.
@@ -117,6 +117,17 @@ pub enum Begin {
     After(Cursor),
     /// With the diffs after the cursor that all the queries have acknowledged.
     Acked,
+}
+
+impl Begin {
+    /// Where an evaluator is to start, as far as is known before the lookup; `None` for a cursor of another epoch.
+    pub(super) fn start(&self, cuts: &Cuts) -> Option<Start> {
+        match *self {
+            Begin::Snapshot { .. } | Begin::Acked => Some(Start::Snapshot),
+            Begin::Answer { .. } => Some(Start::Answer),
+            Begin::After(cursor) => cuts.named_by(cursor).map(Start::After),
+        }
+    }
 }
 
 /// What comes of a [`Request`].

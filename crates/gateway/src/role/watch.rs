@@ -8,7 +8,7 @@
 //! No piece goes to the client before its cut is in the chain, and none goes twice. A watch that has passed on part of
 //! an event cannot change copy, as the copies need not agree on the order of its rows: it is interrupted instead.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{cmp::Ordering, collections::VecDeque, time::Duration};
 
 use cutwater_log::protocol::{self, Query};
 use cutwater_network::{Producer, SourceId};
@@ -18,7 +18,7 @@ use cutwater_stream::{Cut, Position};
 
 use super::{
     Begin, Cluster, Reply, Ticket, Watch,
-    calls::{self, Purpose, unknown_query},
+    calls::{self, Purpose, new_epoch, unknown_query},
     evaluators::{Evaluators, Seat, Urge},
 };
 use crate::{Code, Refusal};
@@ -89,12 +89,7 @@ pub(super) struct Watching {
 }
 
 impl Watching {
-    pub(super) fn new(around: &mut Around, ticket: Ticket, wanted: Watch, window: usize) -> Result<Self, Refusal> {
-        let start = match wanted.begin {
-            Begin::Snapshot { .. } | Begin::Acked => Start::Snapshot,
-            Begin::Answer { .. } => Start::Answer,
-            Begin::After(cursor) => Start::After(around.cluster.cuts.named_by(cursor)?),
-        };
+    pub(super) fn new(around: &mut Around, ticket: Ticket, wanted: Watch, start: Start, window: usize) -> Self {
         let watching = Watching {
             ticket,
             wanted,
@@ -110,7 +105,7 @@ impl Watching {
             last_event: around.io.now(),
         };
         watching.look_up(around);
-        Ok(watching)
+        watching
     }
 
     pub(super) fn looked_up(&mut self, around: &mut Around, reply: protocol::Reply) -> Result<(), Refusal> {
@@ -204,10 +199,11 @@ impl Watching {
             let Some((epoch, cut)) = same else {
                 return Err(Code::NotAcked.because("the queries do not all have one and the same acknowledged cursor"));
             };
-            if epoch != cluster.cuts.epoch() {
-                return Err(gone("the acknowledged cursor is of another epoch"));
-            }
-            self.start = Start::After(cut);
+            self.start = match epoch.cmp(&cluster.cuts.epoch()) {
+                Ordering::Less => return Err(gone("the acknowledged cursor is of an earlier epoch")),
+                Ordering::Equal => Start::After(cut),
+                Ordering::Greater => return Err(new_epoch()),
+            };
         }
         self.ids = queries.iter().map(|query| query.id.position()).collect();
         let views = queries.iter().flat_map(|query| &query.views);
@@ -307,8 +303,11 @@ impl Watching {
             Ending::Younger(query) => {
                 Err(gone(&format!("the cursor is older than the query `{}`", self.wanted.queries[query])))
             }
+            // Its cut may be past the client's cursor, by progress that was kept back. If that cursor is
+            // acknowledged, it is still good: that is for the client's next request to find.
+            Ending::Gone if self.opened => Err(Code::Unavailable.because("the watch has fallen below the floor")),
             Ending::Gone if matches!(self.start, Start::After(_)) => Err(gone("what comes next is no longer kept")),
-            Ending::Gone => Err(Code::Unavailable.because("a new epoch has begun; send the request again")),
+            Ending::Gone => Err(new_epoch()),
             Ending::Stalled => self.relocate(around, Urge::Lost),
             // A client that is told of a failure must find it when it reads the query, at any gateway.
             Ending::Failed(..) => {

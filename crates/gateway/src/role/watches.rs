@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use cutwater_log::protocol;
 use cutwater_network::{Layout, Producer, SourceId};
+use cutwater_node::watch::Start;
 use cutwater_shell::{Event, Io, Link, Moment, Stop};
 use cutwater_stream::Cut;
 
@@ -68,6 +69,7 @@ impl Watches {
         cluster: &mut Cluster,
         ticket: Ticket,
         watch: Watch,
+        start: Start,
     ) -> Result<(), Refusal> {
         let quota = quota(&watch);
         let nth = self.counts.get(&quota).unwrap_or(&0) + 1;
@@ -77,7 +79,7 @@ impl Watches {
         }
         let window = (TENANT_CREDIT / nth).clamp(LEAST_CREDIT, MOST_CREDIT);
         let around = &mut Around { io, cluster, evaluators: &mut self.evaluators };
-        self.watches.insert(ticket, Box::new(Watching::new(around, ticket, watch, window)?));
+        self.watches.insert(ticket, Box::new(Watching::new(around, ticket, watch, start, window)));
         self.counts.insert(quota, nth);
         Ok(())
     }

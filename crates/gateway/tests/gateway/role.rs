@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use cutwater_gateway::{Begin, Code, Reply, Request, STREAMS_PER_TENANT};
+use cutwater_gateway::{Begin, Code, Cursor, Reply, Request, STREAMS_PER_TENANT, Ticket};
+use cutwater_log::trust_disk;
 use cutwater_network::Producer;
 use cutwater_node::watch::Kind;
 use cutwater_shell::{NodeId, simulated::World};
@@ -23,6 +24,20 @@ fn code(reply: Reply) -> Code {
 
 fn snapshot() -> Begin {
     Begin::Snapshot { at_least: Vec::new() }
+}
+
+fn acknowledge(cursor: Cursor) -> Request {
+    Request::Acknowledge { tenant: "ann".into(), queries: vec!["q".into()], cursor }
+}
+
+/// A watch that has had its snapshot, with the snapshot's cursor, which is acknowledged.
+fn follow_and_acknowledge(cluster: &mut Cluster) -> (Ticket, Cursor) {
+    let ticket = cluster.submit(watch("ann", snapshot()));
+    assert_eq!(cluster.next(ticket), Reply::Opened(vec![NORTH]));
+    let Reply::Piece(caption, _) = cluster.next(ticket) else { panic!("no snapshot") };
+    let cursor = caption.cursor.parse().unwrap();
+    assert_eq!(cluster.call(acknowledge(cursor)), Reply::Done);
+    (ticket, cursor)
 }
 
 #[test]
@@ -51,12 +66,12 @@ fn a_watch_that_loses_its_copy_within_an_event_is_interrupted_and_one_between_ev
     let [within, between] = [cluster.follow("ann"), cluster.follow("ann")];
     cluster.insert("ann", 0..40);
     assert!(matches!(cluster.next(within), Reply::Piece(..)));
-    assert!(cluster.event(between).is_ok());
+    assert_eq!(cluster.event(between), Ok((Kind::Diff, 400_000)));
     let victim = cluster.evaluators()[0];
     cluster.world.kill(victim);
     assert_eq!(cluster.event(within), Err(Reply::Interrupted));
     cluster.insert("ann", 40..41);
-    assert!(cluster.event(between).is_ok());
+    assert_eq!(cluster.event(between), Ok((Kind::Diff, 10_000)));
 }
 
 #[test]
@@ -71,6 +86,54 @@ fn a_quiet_watch_can_change_copy_long_after_its_last_event() {
     }
     cluster.insert("ann", 0..1);
     assert_eq!(cluster.event(ticket), Ok((Kind::Diff, 1)));
+}
+
+#[test]
+fn a_quiet_watch_that_the_floor_overtakes_does_not_cost_its_client_an_acknowledged_cursor() {
+    let mut cluster = Cluster::start();
+    cluster.register("ann", ITEMS);
+    let (ticket, cursor) = follow_and_acknowledge(&mut cluster);
+    // The watch moves past the cursor, by progress that its client is not told of.
+    cluster.world.run_for(RETENTION);
+    cluster.evaluators().into_iter().for_each(|copy| cluster.world.block(copy, cluster.gateway));
+    cluster.insert("ann", 0..1);
+    cluster.world.run_for(RETENTION + Duration::from_secs(3));
+    cluster.evaluators().into_iter().for_each(|copy| cluster.world.restart(copy));
+    cluster.world.heal();
+    assert_eq!(cluster.next(ticket), Reply::Interrupted);
+    let ticket = cluster.submit(watch("ann", Begin::After(cursor)));
+    assert_eq!(cluster.next(ticket), Reply::Opened(vec![NORTH]));
+    assert_eq!(cluster.event(ticket), Ok((Kind::Merged, 1)));
+}
+
+#[test]
+fn a_gateway_that_hears_only_of_an_ended_epoch_calls_no_cursor_of_the_new_one_gone() {
+    let mut cluster = Cluster::start();
+    cluster.register("ann", ITEMS);
+    let (_, old) = follow_and_acknowledge(&mut cluster);
+    let [lost, trusted, third] = cluster.layout.copies(Producer::Cuts).try_into().unwrap();
+    cluster.world.pause(lost);
+    trust_disk(cluster.world.disk(trusted)).unwrap();
+    cluster.world.run_for(4 * RETENTION);
+    let (_, new) = follow_and_acknowledge(&mut cluster);
+
+    // The gateway starts afresh, and the first to tell it of cuts is the replica that was given up.
+    cluster.world.kill(cluster.gateway);
+    for current in [trusted, third] {
+        cluster.world.block(current, lost);
+        cluster.world.block(current, cluster.gateway);
+    }
+    cluster.world.resume(lost);
+    cluster.world.start(cluster.gateway);
+    cluster.await_cuts();
+    for ticket in [watch("ann", Begin::After(new)), acknowledge(new)].map(|request| cluster.submit(request)) {
+        assert_eq!(code(cluster.next(ticket)), Code::Unavailable);
+    }
+
+    cluster.world.heal();
+    cluster.world.run_for(4 * RETENTION);
+    assert_eq!(cluster.call(watch("ann", Begin::After(new))), Reply::Opened(vec![NORTH]));
+    assert_eq!(code(cluster.call(watch("ann", Begin::After(old)))), Code::CursorGone);
 }
 
 #[test]

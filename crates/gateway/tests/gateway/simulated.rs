@@ -78,6 +78,13 @@ impl Cluster {
         self.world.run_until(|world| world.role::<Kept>(self.gateway).gateway.is_ready() == ready);
     }
 
+    /// Waits until the gateway hears cuts, whether or not it has found the logs' leaders.
+    pub fn await_cuts(&mut self) {
+        while matches!(self.call(Request::Ready), Reply::Refused(refusal) if refusal.detail.contains("no cuts")) {
+            self.world.run_for(Duration::from_millis(100));
+        }
+    }
+
     /// The copies of the tenants' evaluator.
     pub fn evaluators(&self) -> Vec<NodeId> {
         self.layout.evaluators(Shard::of(b"anyone", self.layout.shards))

@@ -305,6 +305,7 @@ impl Replica {
                     registry.lookup(&tenant, &names)
                 }
                 (Request::List { tenant, after }, Some(Machine::Registry(registry))) => registry.list(&tenant, after),
+                (Request::Epoch, Some(Machine::Cuts(cuts))) => cuts.epoch.map_or(Reply::Unknown, Reply::Epoch),
                 (request, _) => panic!("{:?} cannot answer {request:?}", self.log),
             };
             asker.reply(io, reply);
