@@ -91,8 +91,8 @@ fn a_backlog_waits_on_disk_and_leaves_nothing_there() {
     assert_eq!(stage.world.disk(COPIES[0]).used_bytes(), 0);
 }
 
-#[test]
-fn a_damaged_backlog_is_rebuilt_and_never_applied() {
+/// Damages the file of a backlog, checks that the answer is right all the same, and says how often the copy died.
+fn deaths_by_damage(damage: impl FnOnce(&dyn Disk, &str)) -> u64 {
     let mut stage = Stage::new(5);
     let query = stage.register("ann", "links(_, x), tags(_, x)");
     stage.cut().hold(TAGS);
@@ -100,16 +100,33 @@ fn a_damaged_backlog_is_rebuilt_and_never_applied() {
         stage.write(LINKS, &bulk('+', "ann", round)).cut();
     }
     let disk = stage.settle().world.disk(COPIES[0]);
-    let file = disk.open(&disk.list().unwrap()[0]).unwrap();
-    let mut bytes = file.read(0, file.size() as usize).unwrap().to_vec();
-    bytes[file.size() as usize / 2] ^= 1;
-    file.truncate(0).and_then(|()| file.append(&bytes)).unwrap();
+    damage(disk, &disk.list().unwrap()[0]);
     stage.write(LINKS, "+ann:x").write(TAGS, "+ann:x").cut().release(TAGS).settle();
-    assert_eq!(stage.world.deaths(COPIES[0]), 1);
 
     let watch = stage.watch("ann", &[query], Start::After(Cut(2)));
     stage.expect(watch, &["accepted", "diff 15 +0:x"]);
     assert_eq!(stage.world.disk(COPIES[0]).used_bytes(), 0);
+    stage.world.deaths(COPIES[0])
+}
+
+#[test]
+fn a_damaged_backlog_is_rebuilt_and_never_applied() {
+    let damages: [fn(&mut Vec<u8>, usize); 3] =
+        [|bytes, at| bytes[at] ^= 1, |bytes, at| bytes[at..].fill(0), Vec::truncate];
+    for damage in damages {
+        let deaths = deaths_by_damage(|disk, name| {
+            let file = disk.open(name).unwrap();
+            let mut bytes = file.read(0, file.size() as usize).unwrap().to_vec();
+            damage(&mut bytes, file.size() as usize / 2);
+            file.truncate(0).and_then(|()| file.append(&bytes)).unwrap();
+        });
+        assert_eq!(deaths, 1);
+    }
+}
+
+#[test]
+fn a_backlog_whose_file_is_unlinked_changes_no_answer() {
+    assert!(deaths_by_damage(|disk, name| disk.remove(name).unwrap()) <= 1);
 }
 
 #[test]
