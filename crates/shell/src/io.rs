@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Disk, Moment};
 
+const SMALL_MESSAGE_BYTES: usize = 1024;
+
 /// A node's index in the cluster's layout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub usize);
@@ -105,7 +107,11 @@ pub trait Io {
 impl dyn Io + '_ {
     /// Encodes and queues a message.
     pub fn send(&mut self, link: Link, message: &impl Serialize) {
-        self.send_bytes(link, &postcard::to_stdvec(message).expect("every message can be encoded"));
+        // Most messages are small, and spare the allocator.
+        match postcard::to_slice(message, &mut [0; SMALL_MESSAGE_BYTES]) {
+            Ok(bytes) => self.send_bytes(link, bytes),
+            Err(_) => self.send_bytes(link, &postcard::to_stdvec(message).expect("every message can be encoded")),
+        }
     }
 }
 

@@ -32,7 +32,7 @@ use axum::{Router, http::Method, middleware};
 use cutwater_network::{Layout, Network};
 use cutwater_shell::{
     NodeId, Stop,
-    process::{Process, Throttle, listening_address},
+    process::{Process, listening_address},
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -91,9 +91,7 @@ fn start(
     let (intake, metrics) = (Arc::new(Intake::new()), Arc::new(Metrics::new()));
     let mut threads = Vec::new();
     for index in 0..thread::available_parallelism()?.get().div_ceil(CORES_A_THREAD).min(MOST_THREADS) {
-        let throttle = Mutex::new(Throttle::default());
-        let rest = move || thread::sleep(throttle.lock().expect("no panic under the lock").rest());
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().on_thread_park(rest).build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (courier, carrying) = served.hire(process.waker());
         let (network, layout, intake, metrics) = (network.clone(), layout.clone(), intake.clone(), metrics.clone());
         let desk = Desk { network, layout, intake, metrics, verifier: Mutex::new(verifier.clone()), courier };

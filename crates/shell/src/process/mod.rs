@@ -24,8 +24,8 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-pub use self::{folder::Folder, socket::listening_address, throttle::Throttle};
-use self::{links::Links, workers::Workers};
+pub use self::{folder::Folder, socket::listening_address};
+use self::{links::Links, throttle::Throttle, workers::Workers};
 use crate::{Disk, Io, Link, Moment, NodeId, Role, Service, Stop};
 
 /// The longest that other events are put off for a link that is expected.

@@ -6,20 +6,20 @@
 use std::time::{Duration, Instant};
 
 /// The least time between two turns, in the long run.
-const TURN: Duration = Duration::from_millis(2);
+const TURN: Duration = Duration::from_millis(1);
 /// How many turns may come faster than that, so that a short exchange is not slowed.
 const BURST: u32 = 8;
 
 /// Counts the turns of one thread.
 #[derive(Debug, Default)]
-pub struct Throttle {
+pub(super) struct Throttle {
     /// By when the turns so far would have been taken, at one in each `TURN`.
     paid_until: Option<Instant>,
 }
 
 impl Throttle {
     /// A turn has ended. Returns for how long to rest before waiting for the next.
-    pub fn rest(&mut self) -> Duration {
+    pub(super) fn rest(&mut self) -> Duration {
         let now = Instant::now();
         let ahead = self.paid_until.map_or(Duration::ZERO, |until| until.saturating_duration_since(now));
         let ahead = ahead.min(TURN * BURST) + TURN;
