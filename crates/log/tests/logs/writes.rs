@@ -91,10 +91,12 @@ fn what_is_acknowledged_survives_the_loss_of_all_power_at_that_instant() {
     }
 }
 
+const LEADER_FAULTS: [fn(&mut World, NodeId); 3] =
+    [World::kill, World::pause, |world, leader| world.isolate(&[leader])];
+
 #[test]
 fn a_leader_that_is_killed_paused_or_cut_off_delays_no_write_by_four_seconds() {
-    let faults: [fn(&mut World, NodeId); 3] = [World::kill, World::pause, |world, leader| world.isolate(&[leader])];
-    for fault in faults {
+    for fault in LEADER_FAULTS {
         let mut cluster = Cluster::small();
         cluster.write(SOURCE);
         let ([leader, ..], began) = (cluster.leader_first(LOG), cluster.world.now());
@@ -103,6 +105,17 @@ fn a_leader_that_is_killed_paused_or_cut_off_delays_no_write_by_four_seconds() {
         let unrepeatable = cluster.send(Request::Write { source: SOURCE, transaction });
         assert_eq!(cluster.write(SOURCE), Position(2));
         assert_eq!(cluster.reply(unrepeatable), Reply::Unknown);
+        assert!(cluster.world.now() - began < 4 * SECOND);
+    }
+}
+
+#[test]
+fn a_client_that_first_writes_as_its_leader_fails_waits_under_four_seconds_too() {
+    for fault in LEADER_FAULTS {
+        let mut cluster = Cluster::small();
+        let ([leader, ..], began) = (cluster.leader_first(LOG), cluster.world.now());
+        fault(&mut cluster.world, leader);
+        assert_eq!(cluster.write(SOURCE), Position(1));
         assert!(cluster.world.now() - began < 4 * SECOND);
     }
 }

@@ -147,13 +147,14 @@ fn trusting_a_disk_ends_an_outage_and_voids_every_cursor_but_loses_no_write() {
     printed(&mut trial.cluster.command(&["trust-disk", "log-1", "--data", "data", "--yes"]));
     trial.under_load(|_, _| {
         // An acknowledgement that is void is either a cursor that is gone, or none at all.
-        for (start, statuses) in [(&*cursor.id, &[410][..]), ("acked", &[409, 410])] {
+        let (gone, none) = ((410, Some("cursor_gone")), (409, Some("not_acked")));
+        for (start, refusals) in [(&*cursor.id, &[gone][..]), ("acked", &[gone, none])] {
             let parameters = format!("{}&after={start}", reader.watched());
             let refusal = wait_for("a refusal", || match reader.caller.watch(&parameters) {
                 Ok(mut events) => events.next().map(|event| panic!("{start} still gives {event:?}")),
                 Err(refusal) => refusal,
             });
-            assert!(statuses.contains(&refusal.status), "{refusal:?}");
+            assert!(refusals.contains(&(refusal.status, refusal.json()["code"].as_str())), "{refusal:?}");
         }
         let acknowledgement = reader.acknowledgement(&cursor);
         assert_eq!(reader.caller.insist(Method::POST, "acks", &acknowledgement).status, 410);
