@@ -13,6 +13,7 @@ mod order;
 mod packed;
 mod placement;
 mod report;
+mod teams;
 mod wiring;
 
 pub use definition::{Definition, LoadError};

@@ -1,14 +1,18 @@
 //! Decides how many nodes a network gets, and on which host each runs.
 //!
 //! Nodes are placed one at a time, the heaviest first, each on the host that has the least to do among those that keep
-//! it apart from its siblings: first on other hosts, then in other zones.
+//! it apart from its siblings: first on other hosts, then in other zones. Small programs that read one another are
+//! placed as one; see `teams`.
 //!
 //! Log servers come first, in the order of placing and of numbering. So where a log lives depends only on the sources,
 //! the hosts and the number of log servers, and every other choice can change without parting a log from its data.
 
-use std::{cmp::Reverse, collections::BTreeSet, str::FromStr, time::Duration};
+use std::{collections::BTreeSet, str::FromStr, time::Duration};
 
-use crate::{Duty, Layout, Network, Node, Producer, Program, ProgramId, Shard, SourceId};
+use crate::{
+    Duty, Layout, Network, Node, Producer, Program, ProgramId, Shard, SourceId,
+    teams::{self, IDLE_WEIGHT},
+};
 
 /// A log has this many replicas.
 const LOG_REPLICAS: usize = 3;
@@ -25,8 +29,8 @@ const HOSTS_PER_GATEWAY: usize = 10;
 /// What a log server, a gateway or a shard's evaluator weighs, where a program weighs 1 for each stream that it reads.
 /// Every write passes through these, so they get a host to themselves where hosts are many.
 const SERVER_WEIGHT: usize = 100;
-/// What a node weighs that reads nothing.
-const IDLE_WEIGHT: usize = 2;
+/// The most that a team of programs may weigh. Larger ones would save few more packets, and load the hosts unevenly.
+const TEAM_WEIGHT: usize = 32;
 /// A node is waited for this many round trips longer: an election takes two, and so does a first word on a new link.
 const SLACK_ROUND_TRIPS: u32 = 3;
 
@@ -196,17 +200,17 @@ impl Placer<'_> {
 
     /// Where there are hosts enough, no two programs' first copies share one.
     fn place_programs(&mut self, programs: &[Program], replicas: usize) {
-        let weights: Vec<usize> = programs.iter().map(weight).collect();
-        let mut heaviest_first: Vec<usize> = (0..programs.len()).collect();
-        heaviest_first.sort_by_key(|&program| Reverse(weights[program]));
+        let host_each = self.hosts.len() >= programs.len();
+        let share = programs.iter().map(teams::weight).sum::<usize>() * replicas / self.hosts.len();
+        let teams = teams::form(programs, if host_each { 0 } else { share.min(TEAM_WEIGHT) });
         let mut taken = vec![false; self.hosts.len()];
         let mut copies = vec![Vec::new(); programs.len()];
         for copy in 0..replicas {
-            let alone = copy == 0 && self.hosts.len() >= programs.len();
-            for &program in &heaviest_first {
-                let host = self.choose(&copies[program], weights[program], |host| !(alone && taken[host]));
+            let alone = copy == 0 && host_each;
+            for team in &teams {
+                let host = self.choose(&copies[team.programs[0]], team.weight, |host| !(alone && taken[host]));
                 taken[host] = true;
-                copies[program].push(host);
+                team.programs.iter().for_each(|&program| copies[program].push(host));
             }
         }
         for (id, (Program { name, .. }, hosts)) in programs.iter().zip(copies).enumerate() {
@@ -258,10 +262,4 @@ impl Placer<'_> {
         nodes.sort_by_key(|(id, _)| *id);
         Ok(nodes.into_iter().map(|(_, node)| node).collect())
     }
-}
-
-/// Nothing is known yet of a program's rows, but it pays for every cut of every stream that it reads.
-fn weight(program: &Program) -> usize {
-    let streams = program.inputs.iter().flat_map(|(_, outputs)| outputs).map(|output| output.producer);
-    IDLE_WEIGHT + streams.collect::<BTreeSet<_>>().len()
 }

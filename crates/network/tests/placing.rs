@@ -98,6 +98,16 @@ fn programs_with_a_large_fan_in_keep_away_from_one_another_and_from_servers() {
 }
 
 #[test]
+fn small_programs_that_read_one_another_share_a_host() {
+    let layout = Layout::plan(&network(25), &on(12, 3)).unwrap();
+    let host = |name: String| &layout.nodes.iter().find(|node| node.name == name).unwrap().host;
+    for (source, copy) in (0..25).flat_map(|source| [(source, 0), (source, 1)]) {
+        let chain: BTreeSet<_> = (0..5).map(|hop| host(format!("p{source}_{hop}-{copy}"))).collect();
+        assert_eq!(chain.len(), 1);
+    }
+}
+
+#[test]
 fn other_choices_and_further_hosts_leave_the_logs_where_they_are() {
     let network = network(70);
     let [before, after] =
