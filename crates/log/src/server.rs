@@ -50,6 +50,7 @@ impl Default for Settings {
 /// The role of a node with `Duty::Log`.
 pub struct LogServer {
     network: Arc<Network>,
+    layout: Arc<Layout>,
     settings: Settings,
     /// In the order of their logs, so the cut log's is first if there is one.
     replicas: Vec<Replica>,
@@ -92,8 +93,9 @@ impl LogServer {
             outlet,
             cutter: holds_cuts.then(|| Cutter::new(io, &network, &layout, &settings)),
             reporter: Reporter::new(&layout),
-            timeline: Timeline::new(network.clone(), layout, me),
+            timeline: Timeline::new(network.clone(), layout.clone(), me),
             network,
+            layout,
             clients: BTreeMap::new(),
             compacting: 0,
             disk_is_full: false,
@@ -181,6 +183,9 @@ impl LogServer {
         } else if let (Request::Write { .. }, Some(overload)) = (&request, self.overload(&self.replicas[at])) {
             asker.reply(io, Reply::Overloaded(overload));
         } else {
+            if let Request::Write { .. } = request {
+                self.replicas[at].group.count_write(|replica| self.layout.are_near(replica, asker.link.peer));
+            }
             self.replicas[at].take(io, asker, request, self.timeline.latest());
         }
         Ok(())

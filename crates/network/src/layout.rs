@@ -27,6 +27,8 @@ pub struct Node {
     pub name: String,
     /// The name or address of its machine.
     pub host: String,
+    /// Its machine's zone, if one was given.
+    pub zone: Option<String>,
     /// Where it listens: for HTTP if it is a gateway, and otherwise for other nodes.
     pub port: u16,
     /// What it does.
@@ -109,6 +111,11 @@ impl Layout {
         &self.nodes[id.0]
     }
 
+    /// Whether two nodes are in the same zone. Without zones, all are.
+    pub fn are_near(&self, a: NodeId, b: NodeId) -> bool {
+        self.node(a).zone == self.node(b).zone
+    }
+
     /// The nodes that offer a stream: a log's three replicas, or a program's copies in order.
     pub fn copies(&self, producer: Producer) -> Vec<NodeId> {
         self.with_duty(|duty| match duty {
@@ -126,14 +133,19 @@ impl Layout {
     /// The copies of a stream, in the order in which `reader` would rather read them.
     ///
     /// A copy reads the same copy of each program, so that one slow node delays only one of the ways to a tenant.
-    /// Other readers spread over the copies.
+    /// Other readers spread over the copies, and take one in their own zone if there is one.
     pub fn copies_for(&self, reader: NodeId, producer: Producer) -> Vec<NodeId> {
         let mut copies = self.copies(producer);
-        let first = match (&self.node(reader).duty, producer) {
-            (Duty::Program { copy, .. } | Duty::Query { copy, .. }, Producer::Program(_)) => *copy,
-            _ => copies.iter().position(|&copy| copy == reader).unwrap_or(reader.0),
-        } % copies.len();
-        copies.rotate_left(first);
+        let count = copies.len();
+        if let (Duty::Program { copy, .. } | Duty::Query { copy, .. }, Producer::Program(_)) =
+            (&self.node(reader).duty, producer)
+        {
+            copies.rotate_left(copy % count);
+        } else {
+            let first = copies.iter().position(|&copy| copy == reader).unwrap_or(reader.0 % count);
+            copies.rotate_left(first);
+            copies.sort_by_key(|&copy| !self.are_near(reader, copy));
+        }
         copies
     }
 

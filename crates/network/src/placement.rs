@@ -255,9 +255,9 @@ impl Placer<'_> {
         gateways_first.sort_by_key(|(_, (_, duty, _))| *duty != Duty::Gateway);
         let mut nodes = Vec::new();
         for (id, (name, duty, index)) in gateways_first {
-            let host = self.hosts[index].name.clone();
+            let Host { name: host, zone } = self.hosts[index].clone();
             let port = free[index].next().ok_or_else(|| PlacementError::OutOfPorts(host.clone()))?;
-            nodes.push((id, Node { name, host, port, duty }));
+            nodes.push((id, Node { name, host, zone, port, duty }));
         }
         nodes.sort_by_key(|(id, _)| *id);
         Ok(nodes.into_iter().map(|(_, node)| node).collect())

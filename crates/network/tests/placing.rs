@@ -8,6 +8,7 @@ use std::{
 use cutwater_network::{
     Definition, Duty, Host, Layout, Network, Packed, Placement, PlacementError, Producer, ProgramId, Shard, SourceId,
 };
+use cutwater_shell::NodeId;
 
 /// Each source has a chain of five programs. Two more, with awkward names, read the ends of all the chains.
 fn network(sources: usize) -> Network {
@@ -104,6 +105,14 @@ fn small_programs_that_read_one_another_share_a_host() {
     for (source, copy) in (0..25).flat_map(|source| [(source, 0), (source, 1)]) {
         let chain: BTreeSet<_> = (0..5).map(|hop| host(format!("p{source}_{hop}-{copy}"))).collect();
         assert_eq!(chain.len(), 1);
+    }
+}
+
+#[test]
+fn a_node_reads_a_log_in_its_own_zone() {
+    let layout = Layout::plan(&network(3), &on(9, 3)).unwrap();
+    for reader in (0..layout.nodes.len()).map(NodeId) {
+        assert!(layout.are_near(reader, layout.copies_for(reader, Producer::Source(SourceId(1)))[0]));
     }
 }
 

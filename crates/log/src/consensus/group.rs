@@ -16,6 +16,7 @@ use raft::{
 
 use super::{
     Members, Note, Peers, Talk, generation,
+    preference::Preference,
     raft_store::RaftStore,
     recovery::{Recovery, next_generation},
     transfer::{Transfer, offered_index},
@@ -56,6 +57,7 @@ pub(crate) struct Group {
     loan: u32,
     /// The commit index in the leader's latest append.
     leader_commit: u64,
+    preference: Preference,
     ticks_kept_up: u32,
 }
 
@@ -105,6 +107,7 @@ impl Group {
             transfer: None,
             loan: 0,
             leader_commit: 0,
+            preference: Preference::new(Members::FIRST),
             ticks_kept_up: 0,
         })
     }
@@ -147,6 +150,11 @@ impl Group {
             self.raft.raft_log.commit_to(end.index);
         }
         held
+    }
+
+    /// A write has come from the zone of the replicas for which `is_near` holds.
+    pub(crate) fn count_write(&mut self, is_near: impl Fn(NodeId) -> bool) {
+        self.preference.count(|id| is_near(self.members.node(id)));
     }
 
     /// Whether [`Group::propose`] may be called: it leads, and is not handing over.
@@ -231,6 +239,7 @@ impl Group {
                     self.take_term(term);
                 }
             }
+            Talk::Prefer(id) => self.preference = Preference::new(id),
             Talk::Fetch { index, piece } => {
                 if let Some(snapshot) = self.store().snapshot().filter(|_| self.store().base().index == index) {
                     self.say(peers, from, Talk::Piece { index, piece: snapshot.piece(piece)? });
@@ -256,7 +265,7 @@ impl Group {
             self.take_term(next_generation(self.raft.term));
         }
         if self.is_recovering() {
-            Members::IDS.into_iter().filter(|&id| id != self.raft.id).for_each(|id| self.say(peers, id, Talk::Ask));
+            self.tell_both(peers, &Talk::Ask);
         }
         if self.fit || self.leads().is_some() {
             self.pass_over_committed();
@@ -264,6 +273,9 @@ impl Group {
         } else {
             // Capped, so that replicas that become fit together still stand in their order.
             self.raft.election_elapsed = (self.raft.election_elapsed + 1).min(self.raft.election_timeout());
+        }
+        if let Some(id) = self.leads().and_then(|_| self.preference.tick()) {
+            self.tell_both(peers, &Talk::Prefer(id));
         }
         self.reclaim_leadership();
         self.expire_loan();
@@ -391,7 +403,7 @@ impl Group {
         let following = self.raft.state == StateRole::Follower && self.raft.leader_id != INVALID_ID;
         let keeping_up = following && self.fit && self.raft.raft_log.last_index() >= self.leader_commit;
         self.ticks_kept_up = if keeping_up { (self.ticks_kept_up + 1) % PROBATION_TICKS } else { 0 };
-        if keeping_up && self.ticks_kept_up == 0 && self.raft.id == Members::PREFERRED {
+        if keeping_up && self.ticks_kept_up == 0 && self.raft.id == self.preference.id {
             self.step(self.local(MessageType::MsgTransferLeader));
         }
     }
@@ -436,6 +448,10 @@ impl Group {
             self.loan = LOAN_TICKS;
         }
         self.say(peers, message.to, Talk::Raft(message.write_to_bytes().expect("every message can be encoded").into()));
+    }
+
+    fn tell_both(&self, peers: &mut Peers, talk: &Talk) {
+        Members::IDS.into_iter().filter(|&id| id != self.raft.id).for_each(|id| self.say(peers, id, talk.clone()));
     }
 
     fn say(&self, peers: &mut Peers, to: u64, talk: Talk) {

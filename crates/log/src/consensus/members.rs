@@ -11,7 +11,7 @@ pub(crate) struct Members([NodeId; 3]);
 
 impl Members {
     pub(super) const IDS: [u64; 3] = [1, 2, 3];
-    pub(super) const PREFERRED: u64 = 1;
+    pub(super) const FIRST: u64 = 1;
 
     /// The members of every log. Each goes to the replica that leads fewest, and a server's logs pass to different heirs.
     pub(crate) fn of_all(layout: &Layout) -> Result<BTreeMap<Producer, Members>, Stop> {

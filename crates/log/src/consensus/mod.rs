@@ -6,6 +6,7 @@
 mod group;
 mod members;
 mod peers;
+mod preference;
 mod raft_store;
 mod recovery;
 mod transfer;

@@ -42,6 +42,8 @@ pub(crate) enum Talk {
         term: u64,
         end: End,
     },
+    /// From the leader: this replica should lead.
+    Prefer(u64),
     /// Send a piece of the snapshot at this index.
     Fetch {
         index: u64,
@@ -190,7 +192,13 @@ mod tests {
     fn nothing_is_heard_of_an_earlier_life_once_a_later_one_has_said_hello() {
         let mut world = World::new(1);
         let [caller, callee] = [0, 1].map(|me| {
-            let node = Node { name: String::new(), host: String::new(), port: 0, duty: Duty::Log { logs: Vec::new() } };
+            let node = Node {
+                name: String::new(),
+                host: String::new(),
+                zone: None,
+                port: 0,
+                duty: Duty::Log { logs: Vec::new() },
+            };
             let layout = Layout { nodes: vec![node; 2], shards: 0, slack: Duration::ZERO };
             world.add("log", move |_| Ok(Server(Peers::new(&layout, NodeId(me)), Vec::new())))
         });

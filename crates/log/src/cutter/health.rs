@@ -137,7 +137,7 @@ mod tests {
 
     fn two_copies() -> Health {
         let duty = |copy| Duty::Program { program: ProgramId(0), copy };
-        let node = |copy| Node { name: String::new(), host: String::new(), port: 0, duty: duty(copy) };
+        let node = |copy| Node { name: String::new(), host: String::new(), zone: None, port: 0, duty: duty(copy) };
         Health::new(&Layout { nodes: vec![node(0), node(1)], shards: 0, slack: Duration::ZERO })
     }
 

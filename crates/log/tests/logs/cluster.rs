@@ -40,6 +40,17 @@ impl Cluster {
 
     /// The first three servers hold the cut log and the registry, and source `n` is on the three from server `n` on.
     pub fn of(seed: u64, servers: usize, sources: usize, settings: Settings) -> Cluster {
+        Cluster::zoned(seed, servers, sources, settings, |_| None)
+    }
+
+    /// The same, with a zone for each server and then for the user.
+    pub fn zoned(
+        seed: u64,
+        servers: usize,
+        sources: usize,
+        settings: Settings,
+        zone: impl Fn(usize) -> Option<String>,
+    ) -> Cluster {
         let source = |id| Source { name: format!("s{id}"), relations: Arc::new([]) };
         let network = Network { sources: (0..sources).map(source).collect(), programs: Vec::new(), views: Vec::new() };
         let logs = |server: usize| {
@@ -48,10 +59,10 @@ impl Cluster {
             Duty::Log { logs: built_in.chain(held.map(|id| Producer::Source(SourceId(id)))).collect() }
         };
         let duties = (0..servers).map(logs).chain([Duty::Program { program: ProgramId(0), copy: 0 }]);
-        let node = |duty| Node { name: String::new(), host: String::new(), port: 0, duty };
+        let node = |(id, duty)| Node { name: String::new(), host: String::new(), zone: zone(id), port: 0, duty };
         let (network, layout) = (
             Arc::new(network),
-            Arc::new(Layout { nodes: duties.map(node).collect(), shards: 0, slack: Duration::ZERO }),
+            Arc::new(Layout { nodes: duties.enumerate().map(node).collect(), shards: 0, slack: Duration::ZERO }),
         );
 
         let mut world = World::new(seed);

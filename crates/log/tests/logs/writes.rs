@@ -162,3 +162,21 @@ fn any_replicas_full_disk_refuses_writes_until_there_is_room_again() {
         cluster.write(SOURCE);
     }
 }
+
+#[test]
+fn a_source_comes_to_be_led_from_the_zone_of_its_writers_and_stays_there() {
+    for near in 0..3 {
+        let zone = |node: usize| Some(if node < 3 { node } else { near }.to_string());
+        let mut cluster = Cluster::zoned(1, 3, 1, Settings::default(), zone);
+        let server = cluster.servers[near];
+        let term =
+            |cluster: &Cluster| cluster.world.role::<LogServer>(server).leading().into_iter().find(|led| led.0 == LOG);
+        let began = cluster.world.now();
+        while cluster.world.now() - began < 5 * SECOND {
+            cluster.write(SOURCE);
+        }
+        let led = term(&cluster).expect("the leader has moved");
+        cluster.world.run_for(20 * SECOND);
+        assert_eq!(term(&cluster), Some(led));
+    }
+}

@@ -92,7 +92,8 @@ impl Stage {
         let tenants = |copy| Duty::Query { shard: Shard::Tenants { index: 0, of: 1 }, copy };
         let logs = Duty::Log { logs: STREAMS.into_iter().chain([Producer::Cuts]).collect() };
         let duties = [logs, tenants(0), tenants(1), Duty::Query { shard: Shard::Operator, copy: 0 }, Duty::Gateway];
-        let nodes = duties.map(|duty| Node { name: String::new(), host: String::new(), port: 0, duty }).into();
+        let nodes =
+            duties.map(|duty| Node { name: String::new(), host: String::new(), zone: None, port: 0, duty }).into();
         let layout = Arc::new(Layout { nodes, shards: 1, slack: Duration::ZERO });
 
         let mut world = World::new(seed);
