@@ -22,6 +22,9 @@ const ROUTINE: Duration = Duration::from_secs(3);
 const AWAY: Duration = Duration::from_millis(500);
 /// How much later than at another copy a cut may come.
 const GRACE: Duration = Duration::from_millis(150);
+/// It doubles with each move that brought no cut, this many times at most. A copy may say nothing for long while it sifts
+/// a large cut for this reader, and every move has the sifting begin again.
+const GRACE_DOUBLINGS: u32 = 10;
 /// The wait before trying again once every copy has hung up, which doubles up to `LONGEST_RETRY`.
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const LONGEST_RETRY: Duration = Duration::from_millis(500);
@@ -51,6 +54,8 @@ pub(crate) struct Follower {
     /// How far the reader had come when it asked. By the time of an answer it is often further.
     asked_at: Place,
     rival: Option<Rival>,
+    /// How far the reader had come when it last moved, and how often it has moved there.
+    moves: (Place, u32),
     retry_at: Moment,
     hang_ups: u32,
 }
@@ -85,6 +90,7 @@ impl Follower {
             asked: Moment::START,
             asked_at: None,
             rival: None,
+            moves: (None, 0),
             retry_at: Moment::START,
             hang_ups: 0,
         }
@@ -133,7 +139,8 @@ impl Follower {
         if copy == 0 && keeps_up && self.mid_cut.is_none() {
             self.rival = Some(Rival { copy, upper: (epoch, Cut(u64::MAX)), deadline: now });
         } else if Some((epoch, upper)) > place && self.rival.is_none() {
-            self.rival = Some(Rival { copy, upper: (epoch, upper), deadline: now + self.grace + wait });
+            let grace = self.grace * (1 << self.moves_at(place).min(GRACE_DOUBLINGS));
+            self.rival = Some(Rival { copy, upper: (epoch, upper), deadline: now + grace + wait });
         }
     }
 
@@ -159,6 +166,7 @@ impl Follower {
             if place < Some(rival.upper) && !still_sending && rival.copy != self.current {
                 self.leave(io);
                 self.current = rival.copy;
+                self.moves = (place, self.moves_at(place) + 1);
             }
         }
         if self.subscribed || now < self.retry_at {
@@ -218,6 +226,10 @@ impl Follower {
         }
     }
 
+    fn moves_at(&self, place: Place) -> u32 {
+        if self.moves.0 == place { self.moves.1 } else { 0 }
+    }
+
     fn leave(&mut self, io: &mut dyn Io) {
         let copy = &mut self.copies[self.current];
         copy.link.take().into_iter().for_each(|link| io.close(link));
@@ -227,5 +239,45 @@ impl Follower {
     fn link(&mut self, io: &mut dyn Io, copy: usize) -> Link {
         let Copy { node, link, .. } = &mut self.copies[copy];
         *link.get_or_insert_with(|| io.connect(*node, Service::Stream))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_shell::{Event, Role, Stop, simulated::World};
+
+    use super::*;
+
+    struct Mute;
+
+    impl Role for Mute {
+        fn handle(&mut self, _: &mut dyn Io, _: Link, _: Event) -> Result<(), Stop> {
+            Ok(())
+        }
+
+        fn poll(&mut self, _: &mut dyn Io) -> Result<Moment, Stop> {
+            Ok(Moment::NEVER)
+        }
+    }
+
+    #[test]
+    fn copies_that_both_take_long_over_a_cut_are_in_the_end_given_the_time() {
+        const SIFTING: Duration = Duration::from_secs(5);
+        let mut world = World::new(0);
+        let [reader, copies @ ..] = ["reader", "first", "second"].map(|name| world.add(name, |_| Ok(Mute)));
+        let (producer, copies, epoch) = (Producer::Cuts, copies.into(), Epoch { began: 1, nonce: 1 });
+        let input = Input { producer, copies, selections: Vec::new(), spare: false, slack: Duration::ZERO };
+        let (place, extent) = (Some((epoch, Cut(1))), Some(Extent { epoch, since: Cut(0), upper: Cut(2) }));
+        let (mut follower, began) = (Follower::new(input), world.now());
+        let mut subscribed = began;
+        while world.now() - subscribed < SIFTING {
+            assert!(world.now() - began < 5 * SIFTING, "it keeps changing copies");
+            world.run_for(SILENCE);
+            let moved = world.with(reader, |_: &mut Mute, io| {
+                (0..2).for_each(|copy| follower.hear_extent(io.now(), copy, extent, place));
+                follower.resubscribe(io, place)
+            });
+            subscribed = if moved { world.now() } else { subscribed };
+        }
     }
 }
