@@ -27,8 +27,9 @@ const REPLAY_THREADS: usize = 4;
 const TASKS_PER_TURN: usize = 4;
 /// How often the disk is looked at.
 const INSPECTION: Duration = Duration::from_secs(1);
-/// The longest time between two checkpoints. With a short retention they come at each step of the floor.
-const CHECKPOINT: Duration = Duration::from_secs(30);
+/// The longest time between two checkpoints. With a short retention they come at each step of the floor. A checkpoint
+/// syncs all that was archived since the last, and writes wait behind that, so many small ones are better than a few.
+const CHECKPOINT: Duration = Duration::from_secs(3);
 
 /// How a log server is to run. All servers of a cluster should agree.
 #[derive(Clone, Copy, Debug)]
