@@ -17,6 +17,11 @@ change from one start to the next, and hosts can be added at the end once each l
 layout, and refuses flags under which a log server would hold other logs, come to this host or leave it.
 
 **Guesses that remain.** A program weighs 2, and 1 for each stream that it reads, since a frame costs about the same whatever its
-size (../shared/spikes/cut_cost); a server weighs 100. There is a set of log servers for 20 sources or 16 hosts, a shard for 16
-hosts and a gateway for 10. None of these has been measured on many machines, so `--log-servers`, `--shards` and `--gateways`
+size (../shared/spikes/cut_cost); a server weighs 100. There is a set of log servers for 64 sources or 16 hosts, a shard for 16
+hosts and a gateway for 10. On [many machines](../docs/many-machines.md) the gateways were the first to run short; `--log-servers`, `--shards` and `--gateways`
 override the counts.
+
+**Teams.** On twelve hosts of two cores, the nodes used 6 cores and moving their packets most of the other 15. So small programs that
+read one another now share a host, up to a weight of 32, and talk through Unix sockets. In the reference workload that makes a
+region's six programs one team, with nine streams inside it. The gain was not measured alone: the run with teams also had other counts
+of servers. In it the twelve hosts used 17 cores and not 21, and were still too few.
