@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use cutwater_rows::{Changes, ChangesBuilder, Row, Sign};
 
 use super::{
-    budget::{BYTES_PER_WORK, COUNT_WORK, Meter, Metered},
+    budget::{COUNT_WORK, Meter, Metered},
     public::{Columns, Editions, PublicView, SharedRow, hash_key},
     reads::Reads,
     store::TableId,
@@ -46,10 +46,12 @@ impl Excerpt {
     }
 
     /// Takes the rows whose key has this hash. Returns those that the table lacks.
+    ///
+    /// A query pays for each row but not for its size, as with any other view: that is not the tenant's doing.
     pub fn fetch(&mut self, columns: &Columns, hash: u32, meter: &mut Meter) -> Metered<Changes> {
         let (editions, mut found) = (self.view.read(), Vec::new());
         for row in editions.find(self.edition, columns, hash) {
-            meter.spend(COUNT_WORK + row.len() / BYTES_PER_WORK)?;
+            meter.spend(COUNT_WORK)?;
             found.push(row.clone());
         }
         drop(editions);
