@@ -31,4 +31,5 @@ an eighth busy at 402, so more machines do nothing for programs: 800 copies cann
 - **The slowest machine sets the p99,** since a cut is as late as its latest write. From 102 to 402 hosts the p99 at scale 1 went from 149 to
   424 ms, with gateways and log servers on hosts that lost up to half their CPU to neighbours. With 280 such hosts, one always will.
 
-So the busiest source would limit 1,000 machines, at a scale for which 300 have gateways enough. The sifting for shards would limit their storms.
+On machines as unequal as these that comes first: 387 of them missed 2 s at scale 3, which 102 carried. The cure would be for
+leaders and writers to leave a slow host. On equal machines the busiest source would be the limit, at a scale for which 300 have gateways enough. The sifting for shards would limit their storms.
