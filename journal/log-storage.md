@@ -50,3 +50,9 @@ divided among 64 tables of unequal size, which double at different times.
 ## What is still slow
 A transaction near the limit of 64 MiB is applied on another thread, but it is copied, checksummed and archived on the loop.
 With one of about 50 MB each second, single polls took up to 1.1 s, which holds up the server's other logs as well.
+
+## Checkpoints, again
+At the full load, most of the slowest 1% of diffs were waiting for an acknowledgement, and those came in clumps 30 s apart, of up to 120 ms.
+All three replicas had started together, so all synced 30 s of archives at the same moment, and the write-ahead log's fsync waited behind
+that. Checkpoints now come every 3 s (e08cca6). In the next run, of 20 s, the longest acknowledgement took 46 ms. Staggering the replicas
+instead was not tried; it would do nothing where they share a disk.

@@ -33,12 +33,13 @@ in proportion, so `crates/sim/cramped` shrinks every limit on bytes in a copy of
 | the tests of streams | A reader below the floor left the copy that was keeping its cuts for the preferred one, which had compacted them, and had to start afresh. |
 | seeds 28729, 31337, 34603, 51971 | After a disk was trusted, a gateway that had just started took its cuts from the replica that had been given up, and so lived in the old epoch for a moment. It answered `410` to good cursors of the new one. A cursor that fails its MAC is now gone only once the cut log's leader, backed by a majority, names the gateway's epoch; otherwise the answer is `503`. |
 | seed 29808 | A quiet watch had moved past its client's acknowledged cursor, by progress that the gateway kept back. When the floor overtook it, the stream ended with `cursor_gone`, though that cursor was good. An open watch is now interrupted instead, and the client's next request is judged by the client's own cursor. |
+| seeds 2433, 3900, 14794 | Since public views are shared, a query was charged for the bytes of every public row that it searched for, again for each way of searching. Honest queries over long symbols were given up. It now pays by the row (7cbd7a6). |
 
 The first two seeds were among the first 200. None of these bugs gave a wrong row or lost a write.
 
 Putting the epoch into the cursor in the clear would have spared the call to the leader. But a gateway could then not tell
 a later epoch from another cluster with the same secret, whose cursors must get `410`. That call shifts each run from its
-first refused cursor on, so the four seeds prove little by passing now. Each of the last two bugs has a test in
+first refused cursor on, so the four seeds prove little by passing now. That bug and the next each have a test in
 `crates/gateway` that fails without its fix.
 
 ## What it was shown to catch
