@@ -10,7 +10,6 @@ mod source;
 
 pub(crate) use cuts::{CutEntry, Cuts, head_of};
 pub(crate) use effects::Effects;
-pub(crate) use source::SourceEntry;
 
 use cutwater_network::{Network, Producer};
 use cutwater_stream::Position;
@@ -58,7 +57,7 @@ impl State {
         effects.begin_entry(end.index);
         match &mut self.machine {
             _ if data.is_empty() => Reply::Done,
-            Machine::Source(source) => source.apply(decode_entry(data), &mut self.head.position, effects),
+            Machine::Source(source) => source.apply(&decode_entry(data), &mut self.head.position, effects),
             Machine::Registry(registry) => registry.apply(decode_entry(data), &mut self.head.position, effects),
             Machine::Cuts(cuts) => cuts.apply(decode_entry(data), end, effects),
         }

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, io};
 use cutwater_stream::Position;
 
 use crate::{
-    machine::{Head, SourceEntry, decode_entry},
+    machine::{Head, decode_entry},
     protocol::{PAGE_BYTES, Reply},
     storage::Store,
 };
@@ -48,7 +48,7 @@ impl History {
         let start = self.gaps[gap].end.index + (after.0 - self.gaps[gap].position.0);
         let run = store.read(start, self.head.end.index, PAGE_BYTES)?;
         let written = run.iter().filter(|(end, _)| self.gaps.binary_search_by_key(end, |gap| gap.end).is_err());
-        let transactions = written.take(limit).map(|(_, data)| decode_entry::<SourceEntry>(data).transaction);
+        let transactions = written.take(limit).map(|(_, data)| decode_entry(data));
         Ok(Reply::Transactions(transactions.collect()))
     }
 }

@@ -23,7 +23,7 @@ use std::io;
 
 use cutwater_network::{Network, Producer};
 use cutwater_shell::{Io, Job, Stop};
-use cutwater_stream::{Cut, Epoch, Outlet, Position};
+use cutwater_stream::{Cut, Epoch, Outlet};
 
 use self::{
     applier::{Applier, Outcome, Publication, Task},
@@ -35,7 +35,7 @@ use self::{
 use crate::{
     Point,
     consensus::{Group, generation},
-    machine::{Head, Machine, SourceEntry, State, encode_entry},
+    machine::{Head, Machine, State, encode_entry},
     protocol::{Reply, Request},
 };
 
@@ -133,9 +133,7 @@ impl Replica {
     pub(crate) fn take(&mut self, io: &mut dyn Io, asker: Asker, request: Request, latest: Option<&Point>) {
         match request {
             Request::Write { transaction, .. } => {
-                let follows = transaction.follows.clone();
-                let floor = self.marks.as_ref().map_or(Position(0), |marks| marks.floor.head.position);
-                self.requests.write(io, asker, encode_entry(&SourceEntry { transaction, floor }), follows, latest);
+                self.requests.write(io, asker, encode_entry(&transaction), transaction.follows, latest);
             }
             Request::Change(command) => self.requests.write(io, asker, encode_entry(&command), Vec::new(), latest),
             read => self.requests.read(io, asker, read),
