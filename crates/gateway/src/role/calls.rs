@@ -27,6 +27,10 @@ pub(super) enum Purpose {
     Registry,
     /// The reply is for a watch, and not for its client.
     Lookup,
+    /// An acknowledgement in this epoch, the gateway's. Once it is durable, the epoch has yet to be confirmed.
+    Acknowledge(Epoch),
+    /// An acknowledgement is durable, and counts if this is still the present epoch.
+    Confirm(Epoch),
     /// A cursor is not of this epoch, the gateway's. It is gone, unless the gateway follows a replica that is behind.
     Doubt(Epoch),
 }
@@ -38,6 +42,9 @@ pub(super) fn patience(transaction: &Transaction) -> Duration {
 }
 
 pub(super) fn interpret(purpose: Purpose, reply: protocol::Reply) -> Reply {
+    if let Purpose::Confirm(epoch) = purpose {
+        return confirm(epoch, reply).map_or_else(Reply::Refused, |()| Reply::Done);
+    }
     match reply {
         protocol::Reply::Done => Reply::Done,
         protocol::Reply::Written(position) => Reply::Written(position),
@@ -48,6 +55,11 @@ pub(super) fn interpret(purpose: Purpose, reply: protocol::Reply) -> Reply {
         protocol::Reply::Status(status) => Reply::Status(status),
         refused => Reply::Refused(refusal(purpose, refused)),
     }
+}
+
+/// Whether the cut log has answered with the gateway's own epoch. A gateway may follow a replica that is behind.
+pub(super) fn confirm(own: Epoch, reply: protocol::Reply) -> Result<(), Refusal> {
+    if reply == protocol::Reply::Epoch(own) { Ok(()) } else { Err(refusal(Purpose::Confirm(own), reply)) }
 }
 
 pub(super) fn refusal(purpose: Purpose, reply: protocol::Reply) -> Refusal {

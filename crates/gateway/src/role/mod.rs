@@ -3,7 +3,8 @@
 //! Most requests are one call to one log's leader, whose state machine decides the outcome; so every gateway gives the
 //! same answer, and none has anything to catch up with. Watches are the rest.
 //!
-//! A request that is not cancelled always gets a reply. A gateway that hears no cuts has no watches.
+//! A request that is not cancelled always gets a reply. A gateway that hears no cuts has no watches. No watch opens and
+//! no acknowledgement is answered until, after the registry's reply, the cut log has confirmed the gateway's epoch.
 
 mod agenda;
 mod calls;
@@ -149,7 +150,8 @@ impl Gateway {
         while let Some(ack) = self.early_acks.first_entry().filter(|ack| cluster.cuts.has_reached(ack.key().0)) {
             let (((cut, ticket), (tenant, names)), epoch) = (ack.remove_entry(), cluster.cuts.epoch());
             let registry = cluster.cuts.chain.at(cut).map_or(Position(0), |point| point.registry());
-            cluster.change(io, ticket, Command::Acknowledge { tenant, names, epoch, cut, registry });
+            let command = Command::Acknowledge { tenant, names, epoch, cut, registry };
+            cluster.call(io, ticket, Purpose::Acknowledge(epoch), protocol::Request::Change(command));
         }
     }
 
@@ -195,19 +197,24 @@ impl Role for Gateway {
             self.find_all();
         }
         self.send_acks(io);
-        // Watches make lookups, and lookups move watches on.
+        // Watches make calls, and replies move watches on or lead to further calls.
         loop {
             let next = next.min(self.watches.poll(io, &mut self.cluster)).min(self.cluster.logs.poll(io));
-            let mut looked_up = false;
+            let mut stirred = false;
             while let Some((Call { ticket, purpose }, reply)) = self.cluster.logs.take_reply() {
-                if purpose == Purpose::Lookup {
-                    self.watches.looked_up(io, &mut self.cluster, ticket, reply);
-                    looked_up = true;
-                } else {
-                    self.cluster.replies.push((ticket, calls::interpret(purpose, reply)));
+                match purpose {
+                    Purpose::Lookup => self.watches.looked_up(io, &mut self.cluster, ticket, reply),
+                    Purpose::Acknowledge(epoch) if reply == protocol::Reply::Done => {
+                        self.cluster.call(io, ticket, Purpose::Confirm(epoch), protocol::Request::Epoch);
+                    }
+                    _ => {
+                        self.cluster.replies.push((ticket, calls::interpret(purpose, reply)));
+                        continue;
+                    }
                 }
+                stirred = true;
             }
-            if !looked_up {
+            if !stirred {
                 return Ok(next);
             }
         }

@@ -1,14 +1,14 @@
 //! One watch, from its lookup to its last event.
 //!
 //! ```text
-//!   Finding ──▶ Found ──▶ Subscribed ──▶ Failing
-//!                 ▲───────────┘ to another copy, after the last whole event
+//!   Finding ──▶ Confirming ──▶ Found ──▶ Subscribed ──▶ Failing
+//!                                ▲───────────┘ to another copy, after the last whole event
 //! ```
 //!
 //! No piece goes to the client before its cut is in the chain, and none goes twice. A watch that has passed on part of
 //! an event cannot change copy, as the copies need not agree on the order of its rows: it is interrupted instead.
 
-use std::{cmp::Ordering, collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use cutwater_log::protocol::{self, Query};
 use cutwater_network::{Producer, SourceId};
@@ -58,6 +58,8 @@ pub(super) type Over = Option<Refusal>;
 enum Stage {
     /// Its lookup is with the registry.
     Finding,
+    /// It asks the cut log whether the gateway's epoch is still the present one, and so that of these queries.
+    Confirming(Vec<Query>),
     /// It waits for the chain to reach its queries and its `at_least`.
     Found,
     /// Without a seat, it has waited since then for a copy to answer.
@@ -109,12 +111,21 @@ impl Watching {
     }
 
     pub(super) fn looked_up(&mut self, around: &mut Around, reply: protocol::Reply) -> Result<(), Refusal> {
+        if let Stage::Confirming(queries) = &mut self.stage {
+            let queries = std::mem::take(queries);
+            calls::confirm(around.cluster.cuts.epoch(), reply)?;
+            return self.adopt(around.cluster, &queries);
+        }
         let queries = match reply {
             protocol::Reply::Found(found) => Ok(self.check(found)?),
             refused => Err(calls::refusal(Purpose::Lookup, refused)),
         };
-        let Stage::Failing { look_at, .. } = &mut self.stage else { return self.adopt(around.cluster, &queries?) };
-        *look_at = around.io.now() + LOOK_AGAIN;
+        if let Stage::Failing { look_at, .. } = &mut self.stage {
+            *look_at = around.io.now() + LOOK_AGAIN;
+        } else {
+            self.stage = Stage::Confirming(queries?);
+            around.cluster.call(around.io, self.ticket, Purpose::Lookup, protocol::Request::Epoch);
+        }
         Ok(())
     }
 
@@ -199,11 +210,10 @@ impl Watching {
             let Some((epoch, cut)) = same else {
                 return Err(Code::NotAcked.because("the queries do not all have one and the same acknowledged cursor"));
             };
-            self.start = match epoch.cmp(&cluster.cuts.epoch()) {
-                Ordering::Less => return Err(gone("the acknowledged cursor is of an earlier epoch")),
-                Ordering::Equal => Start::After(cut),
-                Ordering::Greater => return Err(new_epoch()),
-            };
+            if epoch != cluster.cuts.epoch() {
+                return Err(gone("the acknowledged cursor is of an earlier epoch"));
+            }
+            self.start = Start::After(cut);
         }
         self.ids = queries.iter().map(|query| query.id.position()).collect();
         let views = queries.iter().flat_map(|query| &query.views);

@@ -137,6 +137,37 @@ fn a_gateway_that_hears_only_of_an_ended_epoch_calls_no_cursor_of_the_new_one_go
 }
 
 #[test]
+fn a_gateway_in_an_ended_epoch_serves_nothing_of_it_though_the_registry_answers() {
+    let mut cluster = Cluster::start();
+    cluster.register("ann", ITEMS);
+    let (_, old) = follow_and_acknowledge(&mut cluster);
+    let [lost, trusted, third] = cluster.layout.copies(Producer::Cuts).try_into().unwrap();
+    let [stale, fresh] = cluster.evaluators().try_into().unwrap();
+    cluster.world.isolate(&[lost, stale]);
+    trust_disk(cluster.world.disk(trusted)).unwrap();
+    cluster.world.restart(trusted);
+    cluster.world.run_for(4 * RETENTION);
+    follow_and_acknowledge(&mut cluster);
+
+    // All that the new gateway hears of cuts comes from the replica and the evaluator that were left behind.
+    [cluster.gateway, fresh].into_iter().for_each(|node| cluster.world.kill(node));
+    cluster.world.heal();
+    for (current, behind) in [trusted, third].into_iter().flat_map(|current| [(current, lost), (current, stale)]) {
+        cluster.world.block(current, behind);
+    }
+    cluster.world.start(cluster.gateway);
+    cluster.hear_cuts_only_from(lost);
+    cluster.await_cuts();
+    let begins = [Begin::After(old), Begin::Acked, snapshot(), Begin::Answer { at_least: Vec::new() }];
+    let requests = begins.into_iter().map(|begin| watch("ann", begin)).chain([acknowledge(old)]);
+    let tickets: Vec<_> = requests.map(|request| cluster.submit(request)).collect();
+    let replies: Vec<_> = tickets.into_iter().map(|ticket| cluster.next(ticket)).collect();
+    let is_put_off = |reply: &Reply| matches!(reply, Reply::Refused(refusal) if refusal.detail.contains("a new epoch"));
+    assert!(replies.iter().all(is_put_off), "{replies:?}");
+    assert!(replies.into_iter().all(|reply| code(reply) == Code::Unavailable));
+}
+
+#[test]
 fn a_slow_reader_holds_little_and_delays_no_other() {
     let mut cluster = Cluster::start();
     cluster.register("ann", MANY);

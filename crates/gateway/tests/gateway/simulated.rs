@@ -12,7 +12,7 @@ use cutwater_log::{LogServer, Settings, protocol::Transaction};
 use cutwater_network::{Duty, Layout, Network, Shard, SourceId};
 use cutwater_node::{Budget, QueryEvaluator, watch::Kind};
 use cutwater_rows::{ChangesBuilder, Sign};
-use cutwater_shell::{Event, Io, Link, Moment, NodeId, Role, Stop, simulated::World};
+use cutwater_shell::{Event, Io, Link, Moment, NodeId, Role, Service, Stop, simulated::World};
 
 use crate::{SECRET, plan};
 
@@ -25,11 +25,14 @@ const ROWS: u64 = 500_000;
 struct Kept {
     gateway: Gateway,
     replies: BTreeMap<Ticket, VecDeque<Reply>>,
+    /// If given, what any other node says of cuts is lost.
+    cuts_from: Option<NodeId>,
 }
 
 impl Role for Kept {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Stop> {
-        self.gateway.handle(io, link, event)
+        let is_lost = link.service == Service::Stream && self.cuts_from.is_some_and(|node| node != link.peer);
+        if is_lost { Ok(()) } else { self.gateway.handle(io, link, event) }
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
@@ -63,7 +66,7 @@ impl Cluster {
                     world.add(name, move |io| QueryEvaluator::new(io, network.clone(), layout.clone(), me, budget));
                 }
                 _ => {
-                    let keep = |gateway| Kept { gateway, replies: BTreeMap::new() };
+                    let keep = |gateway| Kept { gateway, replies: BTreeMap::new(), cuts_from: None };
                     gateway = world
                         .add(name, move |io| Gateway::new(io, network.clone(), layout.clone(), me, SECRET).map(keep));
                 }
@@ -83,6 +86,11 @@ impl Cluster {
         while matches!(self.call(Request::Ready), Reply::Refused(refusal) if refusal.detail.contains("no cuts")) {
             self.world.run_for(Duration::from_millis(100));
         }
+    }
+
+    /// Until it starts again, the gateway hears the other log servers on everything but cuts.
+    pub fn hear_cuts_only_from(&mut self, server: NodeId) {
+        self.world.with(self.gateway, |kept: &mut Kept, _| kept.cuts_from = Some(server));
     }
 
     /// The copies of the tenants' evaluator.
