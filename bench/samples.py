@@ -1,6 +1,7 @@
 """Samples /metrics of the cluster that the audit is running, into samples.jsonl beside the audit's record."""
 
 import json
+import math
 import re
 import subprocess
 import threading
@@ -10,6 +11,8 @@ from contextlib import contextmanager, suppress
 from http.client import HTTPException
 
 INTERVAL = 0.5
+#: A node counts as caught up once its lag is within this many seconds.
+CAUGHT_UP = 1
 OF_CLUSTER, OF_NODES = ["cut", "overloaded"], ["node_cut", "node_lag_seconds", "busy_tenants"]
 METRIC = re.compile(r'^cutwater_(\w+)(?:\{node="([^"]+)".*\})? (\S+)$', re.MULTILINE)
 
@@ -61,3 +64,17 @@ def taking(record, binary):
 def load(record):
     path = record / "samples.jsonl"
     return [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []
+
+
+def refill(taken, node, since):
+    """The seconds from a node's restart until it is a full copy."""
+    later = [sample for sample in taken if sample["time"] >= since]
+    # Only a node in its new life can have reached a cut that was taken after the restart.
+    full = (
+        sample["time"]
+        for sample in later
+        if sample["node_cut"].get(node, 0) > later[0]["cut"]
+        and sample["node_lag_seconds"][node] <= CAUGHT_UP
+        and not sample["busy_tenants"].get(node)
+    )
+    return next(full, math.inf) - since
