@@ -210,8 +210,9 @@ impl LogServer {
         if io.now() >= self.next_inspection {
             self.inspect_disk(io)?;
         }
+        let at_ease = !self.replicas.iter().any(|replica| replica.group.is_refilling() || replica.is_replaying());
         for replica in &mut self.replicas {
-            replica.group.tick(!replica.is_replaying(), &mut self.peers);
+            replica.group.tick(!replica.is_replaying(), at_ease, &mut self.peers);
             replica.review(io, self.timeline.latest());
         }
         let (cuts, others) = self.replicas.split_at(usize::from(self.cutter.is_some()));

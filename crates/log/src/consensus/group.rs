@@ -59,6 +59,8 @@ pub(crate) struct Group {
     leader_commit: u64,
     preference: Preference,
     ticks_kept_up: u32,
+    /// The layout's slack.
+    slack_ticks: usize,
 }
 
 impl Group {
@@ -109,6 +111,7 @@ impl Group {
             leader_commit: 0,
             preference: Preference::new(Members::FIRST),
             ticks_kept_up: 0,
+            slack_ticks,
         })
     }
 
@@ -136,6 +139,11 @@ impl Group {
 
     pub(crate) fn is_recovering(&self) -> bool {
         self.recovery.is_some()
+    }
+
+    /// Whether it knows what it lacks, and is being sent that.
+    pub(crate) fn is_refilling(&self) -> bool {
+        self.recovery.as_ref().is_some_and(|recovery| recovery.goal().is_some())
     }
 
     /// Whether another replica is fetching the snapshot, or has just done so and needs the entries after it.
@@ -209,7 +217,7 @@ impl Group {
     /// The link to a server has closed. If that is the leader, it has most likely died, and its lease is cut short.
     pub(crate) fn lose(&mut self, node: NodeId) {
         if self.members.id(node) == Some(self.raft.leader_id) {
-            self.raft.election_elapsed = self.raft.election_elapsed.max(self.raft.election_timeout());
+            self.succeed();
         }
     }
 
@@ -257,8 +265,9 @@ impl Group {
         Ok(())
     }
 
-    /// Lets one [`TICK`] pass. A replica stands for election only if it has recovered and is `fit`.
-    pub(crate) fn tick(&mut self, fit: bool, peers: &mut Peers) {
+    /// Lets one [`TICK`] pass. A replica stands for election only if it has recovered and is `fit`, and asks to take
+    /// over from a leader only if its server has had no other log to catch up with for a while, and so is `at_ease`.
+    pub(crate) fn tick(&mut self, fit: bool, at_ease: bool, peers: &mut Peers) {
         self.fit = fit && !self.is_recovering();
         if self.recovery.as_mut().is_some_and(Recovery::tick) {
             tracing::warn!("{:?}: trusting this disk, as told", self.log);
@@ -270,6 +279,11 @@ impl Group {
         if self.fit || self.leads().is_some() {
             self.pass_over_committed();
             self.raft.tick();
+            // By now the other follower's lease has run out too, even if it ticks or hears a little later.
+            if self.is_following() && self.raft.election_elapsed == self.raft.election_timeout() + self.slack_ticks + 1
+            {
+                self.succeed();
+            }
         } else {
             // Capped, so that replicas that become fit together still stand in their order.
             self.raft.election_elapsed = (self.raft.election_elapsed + 1).min(self.raft.election_timeout());
@@ -277,7 +291,7 @@ impl Group {
         if let Some(id) = self.leads().and_then(|_| self.preference.tick()) {
             self.tell_both(peers, &Talk::Prefer(id));
         }
-        self.reclaim_leadership();
+        self.reclaim_leadership(at_ease);
         self.expire_loan();
     }
 
@@ -398,10 +412,26 @@ impl Group {
         }
     }
 
+    fn is_following(&self) -> bool {
+        self.raft.state == StateRole::Follower && self.raft.leader_id != INVALID_ID
+    }
+
+    /// Gives up on the leader. Its first heir stands now, and again at the next tick in case the other follower had yet
+    /// to notice. The second stands a stagger after that, unless it has voted by then.
+    fn succeed(&mut self) {
+        let first = Members::IDS.into_iter().find(|&id| id != self.raft.leader_id) == Some(self.raft.id);
+        let ticks = 1 + if first { 0 } else { STAGGER_TICKS + self.slack_ticks };
+        let soon = self.raft.election_timeout().max(self.raft.randomized_election_timeout() - ticks);
+        self.raft.election_elapsed = self.raft.election_elapsed.max(soon);
+        if first && self.fit {
+            self.step(self.local(MessageType::MsgHup));
+        }
+    }
+
     /// Brings leadership back to the preferred replica, which spreads the logs evenly again after a failure.
-    fn reclaim_leadership(&mut self) {
-        let following = self.raft.state == StateRole::Follower && self.raft.leader_id != INVALID_ID;
-        let keeping_up = following && self.fit && self.raft.raft_log.last_index() >= self.leader_commit;
+    fn reclaim_leadership(&mut self, at_ease: bool) {
+        let able = at_ease && self.fit && self.is_following();
+        let keeping_up = able && self.raft.raft_log.last_index() >= self.leader_commit;
         self.ticks_kept_up = if keeping_up { (self.ticks_kept_up + 1) % PROBATION_TICKS } else { 0 };
         if keeping_up && self.ticks_kept_up == 0 && self.raft.id == self.preference.id {
             self.step(self.local(MessageType::MsgTransferLeader));

@@ -1,9 +1,11 @@
 //! The recovery rule, guard by guard, and the way out of it.
 
 use cutwater_log::{
+    LogServer,
     protocol::{Reply, Request},
     trust_disk,
 };
+use cutwater_network::Producer;
 use cutwater_shell::{
     NodeId,
     simulated::{Image, Pace},
@@ -136,6 +138,19 @@ fn a_recovering_replica_lets_its_leaders_lease_run_out() {
     let paused = cluster.world.now();
     cluster.write(SOURCE);
     assert!(cluster.world.now() - paused < 4 * SECOND);
+}
+
+#[test]
+fn a_server_takes_back_no_log_while_it_is_being_refilled_with_another() {
+    let mut cluster = Cluster::small();
+    (0..8).for_each(|_| write_much(&mut cluster));
+    let server = cluster.leader(Producer::Cuts).unwrap();
+    cluster.world.kill(server);
+    cluster.world.run_for(3 * SECOND);
+    cluster.world.set_pace(Pace { message: SECOND / 8..SECOND / 7, ..Pace::CALM });
+    cluster.restart_on(server, None);
+    cluster.world.run_until(|world| !world.role::<LogServer>(server).leading().is_empty());
+    assert!(Cluster::has_recovered(&cluster.world, server));
 }
 
 #[test]

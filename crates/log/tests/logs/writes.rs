@@ -110,6 +110,18 @@ fn a_leader_that_is_killed_paused_or_cut_off_delays_no_write_by_four_seconds() {
 }
 
 #[test]
+fn an_heir_stands_as_soon_as_its_leader_has_hung_up_or_the_lease_is_over() {
+    for (fault, limit) in [(World::kill as fn(&mut World, NodeId), SECOND / 5), (World::pause, SECOND * 5 / 4)] {
+        let mut cluster = Cluster::small();
+        cluster.write(SOURCE);
+        let ([leader, ..], began) = (cluster.leader_first(LOG), cluster.world.now());
+        fault(&mut cluster.world, leader);
+        assert_eq!(cluster.write(SOURCE), Position(2));
+        assert!(cluster.world.now() - began < limit, "{:?}", cluster.world.now() - began);
+    }
+}
+
+#[test]
 fn a_client_that_first_writes_as_its_leader_fails_waits_under_four_seconds_too() {
     for fault in LEADER_FAULTS {
         let mut cluster = Cluster::small();
