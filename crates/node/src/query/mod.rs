@@ -104,12 +104,13 @@ impl QueryEvaluator {
 
     fn heartbeat(&self) -> Heartbeat {
         // Having taken the snapshots is of no use to a gateway while tenants are still working through them.
-        let Some((epoch, _)) = self.feeds.start().filter(|&(_, start)| !self.tenants.is_busy_before(start)) else {
+        let (busy, backlog) = (self.tenants.slowest_busy(), &self.tenants.backlog);
+        let Some((epoch, _)) = self.feeds.start().filter(|&(_, start)| busy.is_none_or(|cut| cut >= start)) else {
             return Heartbeat::default();
         };
-        let backlog = &self.tenants.backlog;
         let views = (0..self.views).map(|view| backlog.upper(ViewId(view)));
-        Heartbeat { epoch: Some(epoch), streams: std::iter::once(Some(backlog.registry)).chain(views).collect() }
+        let streams = std::iter::once(Some(backlog.registry)).chain(views).collect();
+        Heartbeat { epoch: Some(epoch), streams, tenants: busy.unwrap_or(backlog.registry) }
     }
 
     /// The evaluator's lag is that of its streams. One busy tenant holds the floor, but must not have writes refused.

@@ -131,9 +131,9 @@ impl Tenants {
         !self.stirred.is_empty()
     }
 
-    /// Whether a tenant that has not reached a cut is in the middle of a turn.
-    pub(super) fn is_busy_before(&self, cut: Cut) -> bool {
-        self.aside.tenants().any(|id| self.seats[&id].tenant.cut < cut)
+    /// The least cut of the tenants that are in the middle of a turn.
+    pub(super) fn slowest_busy(&self) -> Option<Cut> {
+        self.aside.tenants().map(|id| self.seats[&id].tenant.cut).min()
     }
 
     /// Takes a view's next delta.

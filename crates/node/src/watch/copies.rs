@@ -3,7 +3,8 @@
 //! A quiet watch says nothing about its copy: the tenant may be busy with a large change, or held back by a view, and
 //! then it is so at every copy. So a heartbeat tells how far the copy has taken each *stream*, and a copy is left only
 //! for one that is demonstrably better: one that talks while it is silent, or that had cuts which it still lacks a
-//! while later.
+//! while later. The way back is stricter: a copy that has restarted has its streams long before its largest tenants
+//! have been through them, so watches go back only once those are as far as at the copy that they are at.
 
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ pub struct Heartbeat {
     pub epoch: Option<Epoch>,
     /// The last cut that it has taken of the registry and then of each view; `None` for one that it has not loaded.
     pub streams: Vec<Option<Cut>>,
+    /// The least cut of the tenants that are busy, or else the registry's.
+    pub tenants: Cut,
 }
 
 impl Heartbeat {
@@ -39,6 +42,7 @@ impl Heartbeat {
 #[derive(Debug)]
 pub struct Copies {
     pulses: Vec<Option<Pulse>>,
+    best: usize,
     /// `SILENCE` and `GRACE_BEATS`, each with the layout's slack.
     silence: Duration,
     grace_beats: usize,
@@ -56,6 +60,7 @@ impl Copies {
     pub fn new(copies: usize, slack: Duration) -> Self {
         Copies {
             pulses: (0..copies).map(|_| None).collect(),
+            best: 0,
             silence: SILENCE + slack,
             grace_beats: GRACE_BEATS + slack.div_duration_f32(HEARTBEAT).ceil() as usize,
         }
@@ -69,11 +74,13 @@ impl Copies {
         if pulse.beats.len() > self.grace_beats + 1 {
             pulse.beats.remove(0);
         }
+        self.choose();
     }
 
     /// The link to a copy has closed.
     pub fn lose(&mut self, copy: usize) {
         self.pulses[copy] = None;
+        self.choose();
     }
 
     /// Whether a copy is dead, paused or cut off, rather than merely behind. A watch that is in the middle of an event
@@ -87,14 +94,23 @@ impl Copies {
 
     /// The first of the copies that are least behind. It changes only with `hear` and `lose`.
     pub fn best(&self) -> usize {
-        (0..self.pulses.len()).min_by_key(|&copy| (self.is_silent(copy), self.lag(copy), copy)).expect("a copy")
+        self.best
     }
 
-    /// On how many streams a copy is behind where another was a while ago.
-    fn lag(&self, copy: usize) -> usize {
+    fn choose(&mut self) {
+        let rank = |&copy: &usize| {
+            let streams = self.lag(copy, Heartbeat::trails);
+            let tenants = self.lag(copy, |own, other| usize::from(copy != self.best && own.tenants < other.tenants));
+            (self.is_silent(copy), streams, tenants, copy)
+        };
+        self.best = (0..self.pulses.len()).min_by_key(rank).expect("a copy");
+    }
+
+    /// By how much a copy `trails` where any was a while ago.
+    fn lag(&self, copy: usize, trails: impl Fn(&Heartbeat, &Heartbeat) -> usize) -> usize {
         let Some(latest) = self.pulses[copy].as_ref().and_then(|pulse| pulse.beats.last()) else { return usize::MAX };
         let settled = self.pulses.iter().flatten().filter(|other| other.beats.len() > self.grace_beats);
-        settled.map(|other| latest.trails(&other.beats[0])).max().unwrap_or(0)
+        settled.map(|other| trails(latest, &other.beats[0])).max().unwrap_or(0)
     }
 }
 
@@ -108,7 +124,8 @@ mod tests {
         for (beat, copy) in (0..10).flat_map(|beat| [(beat, 0), (beat, 1)]) {
             let Some(cuts) = streams(copy, beat) else { continue };
             let epoch = Some(Epoch { began: 1, nonce: 1 });
-            let heartbeat = Heartbeat { epoch, streams: cuts.iter().map(|cut| cut.map(Cut)).collect() };
+            let streams = cuts.iter().map(|cut| cut.map(Cut)).collect();
+            let heartbeat = Heartbeat { epoch, streams, tenants: Cut(0) };
             copies.hear(copy, Moment::START + HEARTBEAT * beat as u32, heartbeat);
         }
         copies.best()
@@ -125,6 +142,24 @@ mod tests {
         assert_eq!(best(Duration::ZERO, |copy, beat| (copy == 1 || beat < 4).then_some([Some(0); 2])), 1);
         assert_eq!(best(Duration::ZERO, |copy, beat| Some([(copy == 1).then_some(beat); 2])), 1);
         assert_eq!(best(Duration::ZERO, |copy, beat| Some([Some(beat), Some(beat * copy as u64)])), 1);
+    }
+
+    #[test]
+    fn a_busy_tenant_is_no_reason_to_leave_a_copy_but_one_not_to_go_back() {
+        let (mut copies, mut beats) = (Copies::new(2, Duration::ZERO), 0..);
+        let mut best_after = |copies: &mut Copies, is_busy: bool| {
+            for (beat, copy) in beats.by_ref().take(10).flat_map(|beat| [(beat, 0), (beat, 1)]) {
+                let (epoch, cut) = (Some(Epoch { began: 1, nonce: 1 }), Cut(u64::from(beat)));
+                let tenants = if copy == 0 && is_busy { Cut(0) } else { cut };
+                let heartbeat = Heartbeat { epoch, streams: vec![Some(cut)], tenants };
+                copies.hear(copy, Moment::START + HEARTBEAT * beat, heartbeat);
+            }
+            copies.best()
+        };
+        assert_eq!(best_after(&mut copies, true), 0);
+        copies.lose(0);
+        assert_eq!(best_after(&mut copies, true), 1);
+        assert_eq!(best_after(&mut copies, false), 0);
     }
 
     #[test]
