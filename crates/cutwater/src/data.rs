@@ -24,7 +24,7 @@ use cutwater_network::{Definition, Duty, Layout, Network, Packed};
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
 
-use crate::{Listing, listing::url};
+use crate::Listing;
 
 const LOCK: &str = "up.lock";
 const RECORD: &str = "cluster.json";
@@ -61,7 +61,7 @@ impl Record {
     pub fn gateways(&self) -> Vec<Url> {
         let mut gateways: Vec<_> = self.layout.nodes.iter().filter(|node| node.duty == Duty::Gateway).collect();
         gateways.sort_by_key(|node| node.host != self.host);
-        gateways.into_iter().filter_map(|node| url(node, self.tls).parse().ok()).collect()
+        gateways.into_iter().filter_map(|node| node.url(self.tls).parse().ok()).collect()
     }
 }
 

@@ -1,6 +1,6 @@
 //! A node as `plan` prints it and as `nodes.json` holds it.
 
-use std::{net::Ipv6Addr, path::PathBuf};
+use std::path::PathBuf;
 
 use cutwater_network::{Duty, Network, Node, Producer};
 use serde::{Deserialize, Serialize};
@@ -54,7 +54,7 @@ impl Listing {
             dir: None,
             sources,
             program,
-            url: (node.duty == Duty::Gateway).then(|| url(node, tls)),
+            url: (node.duty == Duty::Gateway).then(|| node.url(tls)),
         }
     }
 
@@ -62,14 +62,5 @@ impl Listing {
     pub(crate) fn to_json<'a>(listings: impl IntoIterator<Item = &'a Listing>) -> String {
         let line = |listing| serde_json::to_string(listing).expect("a data folder's path is UTF-8");
         format!("[{}]\n", listings.into_iter().map(line).collect::<Vec<_>>().join(",\n "))
-    }
-}
-
-/// Where a gateway serves HTTP.
-pub fn url(Node { host, port, .. }: &Node, tls: bool) -> String {
-    let scheme = if tls { "https" } else { "http" };
-    match host.parse::<Ipv6Addr>() {
-        Ok(_) => format!("{scheme}://[{host}]:{port}"),
-        Err(_) => format!("{scheme}://{host}:{port}"),
     }
 }

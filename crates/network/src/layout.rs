@@ -2,7 +2,7 @@
 //!
 //! Every host works the layout out for itself, from the network and the flags, and all arrive at the same one.
 
-use std::time::Duration;
+use std::{net::Ipv6Addr, time::Duration};
 
 use cutwater_shell::NodeId;
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,19 @@ pub struct Node {
     pub port: u16,
     /// What it does.
     pub duty: Duty,
+}
+
+impl Node {
+    /// Its host and port, as a URL has them.
+    pub fn authority(&self) -> String {
+        let Node { host, port, .. } = self;
+        if host.parse::<Ipv6Addr>().is_ok() { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+    }
+
+    /// Where it serves HTTP, if it is a gateway.
+    pub fn url(&self, tls: bool) -> String {
+        format!("{}://{}", if tls { "https" } else { "http" }, self.authority())
+    }
 }
 
 /// What a node does.

@@ -18,6 +18,7 @@ use reqwest::{
     Certificate, Method, StatusCode, Url,
     blocking::{self, RequestBuilder, Response},
     header::CONTENT_TYPE,
+    redirect::Policy,
 };
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -91,6 +92,7 @@ impl Client {
         }
         let http = |timeout| {
             let builder = blocking::Client::builder().no_proxy().connect_timeout(CONNECT_WITHIN).timeout(timeout);
+            let builder = builder.redirect(Policy::none());
             // The system's certificates are slow to load, and a small machine may have none.
             let needs_system_roots = root.is_none() && gateways.iter().any(|url| url.scheme() == "https");
             let builder = if needs_system_roots { builder } else { builder.tls_certs_only(root.clone()) };
@@ -229,6 +231,10 @@ impl Client {
         let status = response.status();
         if status.is_success() {
             return Ok(response);
+        }
+        if status == StatusCode::TEMPORARY_REDIRECT {
+            // The token goes only to gateways that were named. Each redirects a connection once, so this ends.
+            return Err(self.unavailable("it is far from here".to_owned()));
         }
         let problem = parse::<Problem>(response.bytes().map_err(failed)?);
         if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT {

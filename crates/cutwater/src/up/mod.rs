@@ -17,7 +17,6 @@ use self::supervisor::Supervisor;
 use crate::{
     Listing,
     data::{Data, Record, read_secret},
-    listing::url,
     node::{Briefing, Settings},
     plan::Placing,
 };
@@ -73,7 +72,7 @@ impl Up {
         let listings = here.iter().map(|node| Listing::new(node, &network, tls)).collect();
         let supervisor = Supervisor::start(data, listings, &briefing)?;
         let gateways = |nodes: &[&Node]| -> Vec<String> {
-            nodes.iter().filter(|node| node.duty == Duty::Gateway).map(|node| url(node, tls)).collect()
+            nodes.iter().filter(|node| node.duty == Duty::Gateway).map(|node| node.url(tls)).collect()
         };
         readiness::announce(began, here.len(), gateways(&here), gateways(&elsewhere), once_ready)?;
         supervisor.run()

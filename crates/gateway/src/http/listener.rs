@@ -3,9 +3,9 @@
 //! A connection stays on one thread for life. Whatever a client sends or withholds costs one connection, for a
 //! bounded time and a bounded buffer.
 
-use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, os::fd::AsRawFd, path::PathBuf, sync::Arc, time::Duration};
 
-use axum::Router;
+use axum::{Extension, Router, middleware::AddExtension};
 use hyper::server::conn::http1;
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
@@ -25,6 +25,9 @@ use tokio_rustls::{
         pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
     },
 };
+use tower_layer::Layer;
+
+use super::tour::Visit;
 
 /// How many connections may wait to be accepted: all the clients of a gateway that died come at once.
 const BACKLOG: u32 = 65_535;
@@ -38,6 +41,9 @@ const LINGER: Duration = Duration::from_secs(5);
 const BUFFER_BYTES: usize = 128 << 10;
 /// The pause after a failure to accept, which is as a rule for want of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// What answers the requests of one connection.
+type Service = AddExtension<Router, Arc<Visit>>;
 
 /// The files with which a gateway serves HTTPS, and no plain HTTP.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -94,24 +100,25 @@ pub(super) async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, thre
 
 async fn open(socket: std::net::TcpStream, tls: Option<TlsAcceptor>, router: Router) -> io::Result<()> {
     socket.set_nodelay(true)?;
+    let service = Extension(Visit::new(socket.as_raw_fd())).layer(router);
     let socket = TcpStream::from_std(socket)?;
     // Boxed, so that a plain connection's task is not as large as one with TLS.
     match tls {
-        Some(tls) => Box::pin(converse_securely(socket, tls, router)).await,
-        None => converse(socket, router).await,
+        Some(tls) => Box::pin(converse_securely(socket, tls, service)).await,
+        None => converse(socket, service).await,
     }
 }
 
-async fn converse_securely(socket: TcpStream, tls: TlsAcceptor, router: Router) -> io::Result<()> {
-    converse(timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??, router).await
+async fn converse_securely(socket: TcpStream, tls: TlsAcceptor, service: Service) -> io::Result<()> {
+    converse(timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??, service).await
 }
 
-async fn converse(mut socket: impl AsyncRead + AsyncWrite + Unpin, router: Router) -> io::Result<()> {
+async fn converse(mut socket: impl AsyncRead + AsyncWrite + Unpin, service: Service) -> io::Result<()> {
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEAD_TIMEOUT)
         .max_buf_size(BUFFER_BYTES)
-        .serve_connection(TokioIo::new(&mut socket), TowerToHyperService::new(router))
+        .serve_connection(TokioIo::new(&mut socket), TowerToHyperService::new(service))
         .await
         .map_err(io::Error::other)?;
     // Closing on unread bytes resets the connection, and a client that is still sending would never see its refusal.

@@ -19,6 +19,7 @@ mod queries;
 mod render;
 mod sources;
 mod status;
+mod tour;
 mod transaction;
 mod watch;
 
@@ -41,6 +42,7 @@ use self::{
     intake::Intake,
     metrics::Metrics,
     problem::Problem,
+    tour::Guide,
 };
 pub use self::{document::openapi, listener::Tls};
 use crate::{Code, Gateway, Refusal, Reply, Request, token::Verifier};
@@ -68,6 +70,7 @@ struct Desk {
     /// Only this thread takes the lock.
     verifier: Mutex<Verifier>,
     courier: Courier,
+    guide: Guide,
 }
 
 /// Runs a gateway on its port, until it cannot go on.
@@ -94,7 +97,8 @@ fn start(
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (courier, carrying) = served.hire(process.waker());
         let (network, layout, intake, metrics) = (network.clone(), layout.clone(), intake.clone(), metrics.clone());
-        let desk = Desk { network, layout, intake, metrics, verifier: Mutex::new(verifier.clone()), courier };
+        let (verifier, guide) = (Mutex::new(verifier.clone()), Guide::new(&layout, me, tls.is_some()));
+        let desk = Desk { network, layout, intake, metrics, verifier, courier, guide };
         threads.push((runtime.handle().clone(), router(desk)));
         // As a task, the courier takes its turn behind the handlers that are ready.
         let run = move || drop(runtime.block_on(runtime.spawn(carrying)));

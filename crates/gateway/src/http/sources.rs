@@ -2,7 +2,12 @@
 
 use std::sync::Arc;
 
-use axum::{Json, body::Body, extract::State, response::Response};
+use axum::{
+    Json,
+    body::Body,
+    extract::State,
+    response::{IntoResponse, Response},
+};
 use cutwater_network::SourceId;
 use cutwater_stream::Position;
 use serde::{Deserialize, Serialize};
@@ -13,6 +18,7 @@ use super::{
     extract::{Parameters, Segment, source_named},
     pages::Pages,
     problem::Problem,
+    tour::Tourist,
     transaction,
 };
 use crate::{Code, Refusal, Reply, Request, Subject, token::Grant};
@@ -38,16 +44,23 @@ pub(super) struct Written {
     post, path = "/v1/sources/{source}/transactions", tag = "sources",
     params(("source" = String, Path, description = "The source that the token names")),
     request_body = document::Transaction,
-    responses((status = OK, description = "The transaction is durable", body = Written)),
+    responses(
+        (status = OK, description = "The transaction is durable", body = Written),
+        (status = TEMPORARY_REDIRECT, description = "Nothing changed. Send it to `Location`, and later writes to that gateway too"),
+    ),
 )]
 pub(super) async fn write_transaction(
     State(desk): State<Arc<Desk>>,
     grant: Grant,
     Segment(name): Segment,
+    tourist: Tourist,
     body: Body,
-) -> Result<Json<Written>, Problem> {
+) -> Result<Response, Problem> {
     let source = own_source(&desk, &grant.subject, &name)?;
     let (body, _share) = desk.intake.read(body, BODY_BYTES).await?;
+    if let Some(redirect) = tourist.onward(&desk, source) {
+        return Ok(redirect.into_response());
+    }
     let transaction = if body.len() <= INLINE_BYTES {
         // A small body is part of the connection's buffer, which can be used again only once it is let go.
         transaction::parse(&desk.network, source, &{ body })?
@@ -56,7 +69,7 @@ pub(super) async fn write_transaction(
         desk.intake.work(&name, move || transaction::parse(&network, source, &body)).await?
     };
     match desk.courier.call(Request::Write { source, transaction }).await {
-        Reply::Written(Position(position)) => Ok(Json(Written { position })),
+        Reply::Written(Position(position)) => Ok(Json(Written { position }).into_response()),
         other => Err(other.into_refusal().into()),
     }
 }
