@@ -8,6 +8,11 @@ use std::ops::{Add, Sub};
 pub(super) const BYTES_PER_WORK: usize = 32;
 /// The work of counting a row in a table, which is a search and often an insertion.
 pub(super) const COUNT_WORK: usize = 3;
+/// How many times [`Budget::work`] it may take to evaluate a running query afresh. That is tried whenever the query has
+/// done as much work again, so it cannot grow far beyond this unnoticed.
+const AFRESH_BUDGETS: u64 = 4;
+/// The same after a restart: more than a query can come to between two of those trials.
+const RESTORED_BUDGETS: u64 = 3 * AFRESH_BUDGETS;
 
 /// The limits of one tenant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,7 +22,8 @@ pub struct Budget {
     /// The memory of its queries, of what they need of the views beyond their rows, and of its symbols. The encoded
     /// size of all its answers has the same limit.
     pub bytes: u64,
-    /// The work of one query in one commit. A unit is about one lookup, or one row visited.
+    /// The work of one query in one commit. A unit is about one lookup, or one row visited. Over many commits a query
+    /// may grow until evaluating it afresh takes four times as much.
     pub work: u64,
 }
 
@@ -25,6 +31,44 @@ impl Default for Budget {
     /// Ten million derived rows, with room for the relations that planning adds.
     fn default() -> Budget {
         Budget { rows: 12_000_000, bytes: 1 << 30, work: 500_000_000 }
+    }
+}
+
+/// The work that a query has done, which sets how much it may do when it is evaluated afresh.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Effort {
+    /// It has run before a restart, and not since.
+    Forgotten,
+    /// The work of its last evaluation from scratch, and that of all commits since.
+    Known { afresh: u64, since: u64 },
+}
+
+impl Effort {
+    /// That of a new query.
+    pub const NONE: Effort = Effort::Known { afresh: 0, since: 0 };
+
+    /// Whether it is time to find out whether the query can still be evaluated afresh.
+    pub fn is_due_for_trial(self, budget: Budget) -> bool {
+        matches!(self, Effort::Known { since, .. } if since / AFRESH_BUDGETS > budget.work)
+    }
+
+    /// The work that the query may do in its next run.
+    pub fn allowance(self, budget: Budget, from_scratch: bool) -> u64 {
+        match self {
+            Effort::Forgotten => budget.work.saturating_mul(RESTORED_BUDGETS),
+            Effort::Known { afresh, since } if from_scratch => {
+                budget.work.saturating_add(afresh + since).min(budget.work.saturating_mul(AFRESH_BUDGETS))
+            }
+            Effort::Known { .. } => budget.work,
+        }
+    }
+
+    /// Takes note of a run that has ended well.
+    pub fn note(&mut self, work: u64, from_scratch: bool) {
+        match self {
+            Effort::Known { since, .. } if !from_scratch => *since += work,
+            _ => *self = Effort::Known { afresh: work, since: 0 },
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use cutwater_datalog::Plan;
 use cutwater_rows::{Changes, ChangesBuilder};
 
 use super::{
-    budget::{BYTES_PER_WORK, Meter, Metered, Size},
+    budget::{BYTES_PER_WORK, Effort, Meter, Metered, Size},
     codec,
     derived::Derived,
     planner::{self, Inputs},
@@ -19,6 +19,7 @@ pub(super) struct Registration {
     pub plan: Plan,
     /// The view of each input.
     pub views: Box<[usize]>,
+    pub effort: Effort,
 }
 
 pub(super) struct Query {
@@ -26,6 +27,7 @@ pub(super) struct Query {
     pub derived: Derived,
     pub leases: Leases,
     pub uncounted: Uncounted,
+    pub effort: Effort,
     /// What it had when it was last measured.
     pub size: Size,
     /// The size of the encoded answer.
@@ -42,11 +44,11 @@ impl Query {
         symbols: &mut Symbols,
         meter: &mut Meter,
     ) -> Metered<Query> {
-        let (Registration { plan, views: of_inputs }, mut leases) = (registration, Leases::default());
+        let (Registration { plan, views: of_inputs, effort }, mut leases) = (registration, Leases::default());
         let (answer, _) = plan.outputs().next().expect("a query has an output");
         let (uncounted, size, answer) = (Uncounted::All, Size::default(), answer.0 as TableId);
         match planner::compile(plan, Inputs::Viewed { views, of_inputs, leases: &mut leases }, symbols, meter) {
-            Ok(derived) => Ok(Query { id, derived, leases, uncounted, size, answer_bytes: 0, answer }),
+            Ok(derived) => Ok(Query { id, derived, leases, uncounted, effort: *effort, size, answer_bytes: 0, answer }),
             Err(limit) => {
                 views.release(leases);
                 Err(limit)

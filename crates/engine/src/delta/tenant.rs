@@ -12,7 +12,7 @@ use cutwater_datalog::{Plan, value::MAX_CAT_BYTES};
 use cutwater_rows::{Changes, Type, Value};
 
 use super::{
-    budget::{Budget, COUNT_WORK, Limit, Meter, Metered, OverBudget, Size, Usage},
+    budget::{Budget, COUNT_WORK, Effort, Limit, Meter, Metered, OverBudget, Size, Usage},
     derived::Run,
     excerpt::Interest,
     join::{Context, Scratch},
@@ -120,7 +120,13 @@ impl Tenant {
     /// i-th input. Its first outcome is its whole answer; if that is empty, it has no outcome.
     pub fn add(&mut self, query: u64, plan: &Plan, views: &[usize]) {
         self.remove(query);
-        self.added.insert(query, Registration { plan: split(plan), views: views.into() });
+        self.added.insert(query, Registration { plan: split(plan), views: views.into(), effort: Effort::NONE });
+    }
+
+    /// The same for a query that ran before a restart. It may do at once the work that it then did over many commits.
+    pub fn restore(&mut self, query: u64, plan: &Plan, views: &[usize]) {
+        self.add(query, plan, views);
+        self.added.entry(query).and_modify(|added| added.effort = Effort::Forgotten);
     }
 
     /// Removes a query, if there is one, with the next commit.
@@ -183,7 +189,7 @@ impl Tenant {
         self.run_waiting(commit)?;
         self.commit_views();
         while let Some((id, registration)) = self.added.pop_first() {
-            let compiled = self.attempt(commit, id, |tenant, _, meter| {
+            let compiled = self.attempt(commit, id, self.budget.work, |tenant, _, meter| {
                 Query::new(id, &registration, &mut tenant.views, &mut tenant.context.symbols, meter)
             });
             self.measure_views();
@@ -232,11 +238,17 @@ impl Tenant {
     fn run_waiting(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
         while let Some(&seat) = commit.waiting.last() {
             let mut query = self.seats[seat as usize].take().expect("a query in each waiting seat");
-            let ran =
-                self.attempt(commit, query.id, |tenant, commit, meter| tenant.run(&mut query, seat, commit, meter));
-            if ran.is_err() {
-                query.restart();
-                self.reads.forget(seat);
+            if query.effort.is_due_for_trial(self.budget) {
+                self.restart(&mut query, seat);
+            }
+            let (from_scratch, before) = (matches!(query.uncounted, Uncounted::All), self.work);
+            let allowance = query.effort.allowance(self.budget, from_scratch);
+            let ran = self.attempt(commit, query.id, allowance, |tenant, commit, meter| {
+                tenant.run(&mut query, seat, commit, meter)
+            });
+            match ran {
+                Ok(_) => query.effort.note(self.work - before, from_scratch),
+                Err(Interrupted) => self.restart(&mut query, seat),
             }
             self.queries_size = self.queries_size + query.measure();
             self.seats[seat as usize] = Some(query);
@@ -247,6 +259,13 @@ impl Tenant {
             commit.waiting.pop();
         }
         Ok(())
+    }
+
+    /// Has a query's next run start from scratch. Its rows no longer count, so that there is room to derive them again.
+    fn restart(&mut self, query: &mut Query, seat: Seat) {
+        query.restart();
+        self.reads.forget(seat);
+        self.queries_size = self.queries_size + query.measure();
     }
 
     /// Brings one query up to date, and ends its step.
@@ -273,9 +292,10 @@ impl Tenant {
         &mut self,
         commit: &mut Commit,
         query: u64,
+        allowance: u64,
         task: impl FnOnce(&mut Tenant, &mut Commit, &mut Meter) -> Metered<T>,
     ) -> Result<Option<T>, Interrupted> {
-        let allowed = at_most_plenty(self.budget.work) >> commit.failures.min(MAX_HALVINGS);
+        let allowed = at_most_plenty(allowance) >> commit.failures.min(MAX_HALVINGS);
         let work = allowed.min(commit.fuel);
         let mut meter = Meter { work, room: self.room() };
         let result = task(self, commit, &mut meter);

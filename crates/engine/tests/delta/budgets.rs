@@ -69,6 +69,34 @@ fn a_crowd_of_runaways_takes_little_more_work_than_two() {
     assert!(tenant.usage().work < 3 * SMALL.work);
 }
 
+/// Each row of `step` costs a tenth of the small budget of work, or so.
+const COSTLY: &str = "answer(a) :- step(a, b), x = range(b, 25000), x * (x + a) = b.";
+
+#[test]
+fn a_query_that_grows_slowly_can_be_restored_until_it_is_ended_without_any_restart() {
+    let mut tenant = tenant_with(SMALL, "a: number", COSTLY);
+    let grows = |row: &usize| write(&mut tenant, STEP, [format!("+{row},0")]) == [format!("0: +{row}")];
+    let rows = (0..1000).take_while(grows).count();
+    assert!(rows < 1000);
+
+    let mut restarted = Tenant::new(SMALL);
+    restarted.restore(0, &plan(&format!(".decl answer(a: number)\n.output answer\n{COSTLY}")), &[STEP]);
+    write(&mut restarted, STEP, (0..rows).map(|row| format!("+{row},0")));
+    assert_eq!(restarted.answer(0).iter().count(), rows);
+    assert!(restarted.usage().work > 3 * SMALL.work);
+}
+
+#[test]
+fn trials_from_scratch_change_no_diff_of_a_query_at_the_limit_of_rows() {
+    let mut tenant = tenant_with(SMALL, "a: number", &format!("{COSTLY} answer(-n) :- n = range(1, 9990)."));
+    write(&mut tenant, STEP, ["+0,0"]);
+    for row in 0..100 {
+        let diff = write(&mut tenant, STEP, [format!("+{},0", row + 1), format!("-{row},0")]);
+        assert_eq!(diff, [format!("0: +{} -{row}", row + 1)]);
+    }
+    assert!(tenant.usage().work > 10 * SMALL.work);
+}
+
 #[test]
 fn a_long_life_at_the_limit_of_rows_fails_nothing() {
     let mut tenant = tenant_with(SMALL, "a: number, b: number", "answer(a, b) :- step(a, b).");

@@ -170,7 +170,7 @@ impl Tenants {
                         (Sign::Delete, Fact::Seal(_) | Fact::Query { about: About::Saved(..), .. }) => {}
                         (_, Fact::Query { about: About::Acked(other, _), .. }) if other != epoch => {}
                         (_, Fact::Query { tenant, id, about }) => {
-                            self.learn(tenant, id.position(), cut.max(start), sign, about);
+                            self.learn(tenant, id.position(), (cut, start), sign, about);
                         }
                     }
                 }
@@ -257,14 +257,14 @@ impl Tenants {
         self.stir(id);
     }
 
-    fn learn(&mut self, name: &str, id: Position, cut: Cut, sign: Sign, about: About<'_>) {
+    fn learn(&mut self, name: &str, id: Position, (cut, start): (Cut, Cut), sign: Sign, about: About<'_>) {
         let tenant = self.admit(name.as_bytes());
         let tenant = &mut self.seats.get_mut(&tenant).expect("just admitted").tenant;
         let ended = match (sign, about, tenant.queries.get_mut(&id)) {
             (Sign::Insert, About::Registered { text, .. }, _) => {
-                let text =
-                    Text { rules: text.into(), network: self.network.clone(), is_operator: name == Shard::OPERATOR };
-                return tenant.register(id, cut, text);
+                let (network, is_operator) = (self.network.clone(), name == Shard::OPERATOR);
+                let text = Text { rules: text.into(), network, is_operator, is_restored: cut <= start };
+                return tenant.register(id, cut.max(start), text);
             }
             (Sign::Delete, About::Registered { .. }, _) => tenant.end(id, None, &mut self.history),
             (Sign::Insert, About::Failed(reason), _) => tenant.end(id, Some(reason), &mut self.history),

@@ -86,11 +86,14 @@ pub(super) struct Text {
     pub(super) rules: Arc<str>,
     pub(super) network: Arc<Network>,
     pub(super) is_operator: bool,
+    /// Whether it is no younger than the cut at which the evaluator started, and so may have grown for a long time.
+    pub(super) is_restored: bool,
 }
 
 /// A query that is ready to start.
 pub(super) struct Compiled {
     plan: Plan,
+    is_restored: bool,
     /// The view of each of the plan's inputs.
     pub(super) views: Vec<ViewId>,
 }
@@ -201,7 +204,8 @@ impl Turn {
         }
         while let Some((_, query, compiled)) = work.starts.pop_front_if(|start| start.0 <= cut) {
             let views: Vec<_> = compiled.views.iter().map(|view| view.0).collect();
-            engine.add(query.0, &compiled.plan, &views);
+            let start = if compiled.is_restored { Engine::restore } else { Engine::add };
+            start(engine, query.0, &compiled.plan, &views);
             self.starting.insert(query);
         }
         self.staged = Some(cut);
@@ -252,6 +256,6 @@ impl Text {
     fn compile(&self) -> Result<Compiled, String> {
         let (plan, views) = (self.network.compile_query(&self.rules, self.is_operator))
             .map_err(|errors| format!("the query does not compile: {errors}"))?;
-        Ok(Compiled { plan, views })
+        Ok(Compiled { plan, views, is_restored: self.is_restored })
     }
 }

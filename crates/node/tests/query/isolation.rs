@@ -185,6 +185,40 @@ fn long_turns_do_not_keep_a_new_query_from_starting() {
 }
 
 #[test]
+fn no_number_of_runaways_keeps_another_tenant_waiting() {
+    const ENDLESS: &str = "links(_, x), i = range(0, 2000000000), i * i < strlen(x) - 9";
+    let mut stage = Stage::with_budget(10, Budget { work: 3_000_000, ..Budget::default() });
+    (0..48).for_each(|tenant| _ = stage.register(&format!("t{tenant}"), ENDLESS));
+    stage.cut().settle();
+    for (pace, tenants) in [(SLOW_JOBS, 0..32), (Pace::CALM, 32..48)] {
+        stage.world.set_pace(pace);
+        tenants.for_each(|tenant| _ = stage.write(LINKS, &format!("+t{tenant}:x")));
+        stage.cut().settle();
+    }
+    let query = stage.register("ann", "links(_, x)");
+    let watch = stage.write(LINKS, "+ann:x").cut().watch("ann", &[query], Start::Answer);
+    stage.expect(watch, &["accepted", "snapshot 5 +0:x"]);
+    assert_eq!(stage.counter(COPIES[0], "busy_tenants"), 48);
+    stage.world.run_for(SLOW_JOBS.job.end);
+    assert_eq!(stage.counter(COPIES[0], "given_up_queries_total"), 48);
+}
+
+#[test]
+fn a_query_that_grew_slowly_past_the_work_of_one_cut_outlives_a_restart() {
+    let mut stage = Stage::with_budget(11, Budget { work: 200_000, ..Budget::default() });
+    // Each link costs a good part of the budget, and more than a light turn has.
+    let query = stage.register("ann", "links(_, x), i = range(strlen(x), 15000), i * i = 1");
+    for link in ["a", "b", "c", "d", "e", "f", "g", "h"] {
+        stage.write(LINKS, &format!("+ann:{link}")).cut().settle();
+    }
+    stage.raise_floor(Cut(9)).settle().restart(COPIES[0]);
+    for copy in COPIES {
+        let watch = stage.subscribe(copy, stage.subscription("ann", &[query], Start::Answer));
+        stage.expect(watch, &["accepted", "snapshot 10 +0:a +0:b +0:c +0:d +0:e +0:f +0:g +0:h"]);
+    }
+}
+
+#[test]
 fn tenants_queries_and_watches_that_come_and_go_leave_nothing_behind() {
     let mut stage = Stage::new(7);
     stage.write(NOTES, "+all:n");
