@@ -15,6 +15,11 @@ events, to have both copies sort their rows so that one can go on where the othe
 two make every storm pay for a rare failure. The interface says that an event cut off never happened, so the stream ends,
 without an `error`, and the client resumes. A watch within an event stays with a copy that is merely behind.
 
+At first it left one that had been silent for 400 ms, as a watch between events does. But a large event is just when an
+evaluator is busy, so a storm could end healthy streams. Within an event it now waits 10 s more. A copy that dies or is cut off
+closes its link and is left as soon as before; the price is that a *paused* one holds those watches for that long. No bound at
+all would hold them for ever, as the stream's comments keep its client waiting.
+
 ## Quiet watches
 A client may ask for progress once in ten minutes. Its last event can then be older than the floor, and the other copy
 would refuse to go on after it: a healthy stream would end with "cursor gone" because an evaluator restarted. So the

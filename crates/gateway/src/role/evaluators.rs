@@ -36,9 +36,9 @@ pub(super) enum News {
 /// How badly a watch needs to move.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Urge {
-    /// Its copy is behind, so it moves unless it is within an event.
+    /// Its copy is behind or silent, so it moves unless it is within an event.
     Behind,
-    /// Its copy is silent or gone.
+    /// Its copy is gone, or has been silent for too long.
     Lost,
 }
 
@@ -159,7 +159,7 @@ impl Evaluator {
         let mut moves: Vec<_> = unseated.into_iter().map(|ticket| (ticket, Urge::Lost)).collect();
         let best = self.health.best();
         for (index, copy) in self.copies.iter().enumerate().filter(|&(index, _)| index != best) {
-            let urge = if self.health.is_silent(index) { Urge::Lost } else { Urge::Behind };
+            let urge = if self.health.is_lost(index) { Urge::Lost } else { Urge::Behind };
             moves.extend(copy.watches.values().map(|&ticket| (ticket, urge)));
         }
         moves

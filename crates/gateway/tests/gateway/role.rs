@@ -75,6 +75,26 @@ fn a_watch_that_loses_its_copy_within_an_event_is_interrupted_and_one_between_ev
 }
 
 #[test]
+fn a_watch_within_an_event_waits_for_a_busy_copy_but_not_for_ever() {
+    let mut cluster = Cluster::start();
+    cluster.register("ann", MANY);
+    let (ticket, busy) = (cluster.follow("ann"), cluster.evaluators()[0]);
+    let fall_silent_within_an_event = |cluster: &mut Cluster, items| {
+        cluster.insert("ann", items);
+        assert!(matches!(cluster.next(ticket), Reply::Piece(..)));
+        cluster.world.pause(busy);
+        cluster.world.run_for(Duration::from_secs(5));
+    };
+    fall_silent_within_an_event(&mut cluster, 0..24);
+    cluster.world.resume(busy);
+    assert!(matches!(cluster.event(ticket), Ok((Kind::Diff, _))));
+
+    cluster.world.run_for(Duration::from_secs(3));
+    fall_silent_within_an_event(&mut cluster, 24..48);
+    assert_eq!(cluster.event(ticket), Err(Reply::Interrupted));
+}
+
+#[test]
 fn a_quiet_watch_can_change_copy_long_after_its_last_event() {
     let mut cluster = Cluster::start();
     cluster.register("ann", ITEMS);

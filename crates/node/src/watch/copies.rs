@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
 /// A copy is silent once another has been heard this much later than it.
 const SILENCE: Duration = Duration::from_millis(400);
+/// A silent copy is lost after this long. Until then it may only be busy; one that has died has closed its link.
+const LOSS: Duration = Duration::from_secs(10);
 /// How many of its own heartbeats later than at another copy a cut may come.
 const GRACE_BEATS: usize = 4;
 
@@ -83,18 +85,25 @@ impl Copies {
         self.choose();
     }
 
-    /// Whether a copy is dead, paused or cut off, rather than merely behind. A watch that is in the middle of an event
-    /// does better to stay at a copy that is not.
+    /// Whether a copy is busy, paused, cut off or dead, rather than merely behind. Leaving it between events costs nothing.
     pub fn is_silent(&self, copy: usize) -> bool {
-        // Measured against the other copies and not the clock, so that a gateway's own pause accuses nobody.
-        self.pulses[copy]
-            .as_ref()
-            .is_none_or(|own| self.pulses.iter().flatten().any(|other| other.heard - own.heard > self.silence))
+        self.is_unheard_for(copy, self.silence)
+    }
+
+    /// Whether a copy is not worth waiting for even within an event, when leaving it costs the client its stream.
+    pub fn is_lost(&self, copy: usize) -> bool {
+        self.is_unheard_for(copy, self.silence + LOSS)
     }
 
     /// The first of the copies that are least behind. It changes only with `hear` and `lose`.
     pub fn best(&self) -> usize {
         self.best
+    }
+
+    /// Measured against the other copies and not the clock, so that a gateway's own pause accuses nobody.
+    fn is_unheard_for(&self, copy: usize, time: Duration) -> bool {
+        let own = self.pulses[copy].as_ref();
+        own.is_none_or(|own| self.pulses.iter().flatten().any(|other| other.heard - own.heard > time))
     }
 
     fn choose(&mut self) {
