@@ -37,6 +37,18 @@ One tenant with the default budget (12 million rows, 1 GiB, 500 million units of
 | a product of 10 million rows | its answer, for 60 million units | 2.8 | 614 |
 | 10,000 small recursive queries | their answers, for 2.7 million units | 0.2 | 27 |
 
+## A query that has grown slowly
+After a restart a query is evaluated from scratch. One that had grown to more than 500 million units of work then failed,
+although no single cut had cost that much, and the failure was logged for both copies. Nor did it need a restart:
+a small tenant's query that runs out of fuel starts from scratch too.
+
+With no limit after a restart, a tenant could grow a query for days and then hold the floor for hours. A larger limit alone
+only moves the line, and leaves the verdict to the next fault. So the running evaluator finds out for itself. Whenever a query
+has done four budgets of work, it is evaluated afresh, and fails if that takes more than four. It cannot then cost more than
+nine, and a restart allows twelve. The trials at most double a heavy query's work, and one that has never done two billion
+units has none. A new query, and any single cut, still has one budget.
+
 ## What is left open
-A query is evaluated from scratch after a restart. One that grew slowly to more than 500 million units of work then fails,
-although no single cut ever cost that much.
+That reckoning takes a query's work from scratch to be no more than that of the commits that grew it. The two use different
+orders of joins, so for some rules it may be more than the third that is spare. And a runaway that was never judged, because
+it came just before a new epoch, gets the twelve budgets: by the table above, up to 90 s.

@@ -23,6 +23,11 @@ lagging view is deleted.
 The first version ran at most eight turns aside. Eight runaways of different tenants would then have kept every new query
 from compiling, so a turn stops counting towards the eight after 250 ms, up to 32 in all.
 
+That only moved the line: 32 runaways did the same. More threads would move it again, at up to a gigabyte for each runaway.
+A ration of fuel for every turn would tell runaways from the rest, but would make each storm start a query twice. So the
+ration (2 million units, and more for a large tenant) applies only while all 32 places are taken. A runaway then costs those
+behind it a ration and not its whole budget. An honest turn that needs more than a ration still waits in line with the runaways.
+
 Taking more of the streams only when no tenant has work would let one busy tenant stop everybody. Taking them without regard
 to the tenants would hide overload in the backlog, where the cut log cannot see it. So they are taken between rounds.
 

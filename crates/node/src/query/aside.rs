@@ -1,8 +1,9 @@
 //! The turns that run on threads of their own, and those that wait for one.
 //!
 //! A storm that reaches every tenant must not start a thread for each, so only a few turns run at once. But a runaway
-//! keeps its thread for many seconds, and a few of them must not keep a new query waiting. So a turn that has proven
-//! long no longer counts among the few. A tenant has at most one turn here.
+//! keeps its thread for many seconds, and must not keep a new query waiting. So a turn that has proven long no longer
+//! counts among the few. And once long turns have all the threads that they may have, the others still run, on a ration
+//! of fuel: only one that uses it up waits for them. A tenant has at most one turn here.
 
 use std::{collections::VecDeque, io, time::Duration};
 
@@ -10,22 +11,34 @@ use cutwater_shell::{Io, Job, Moment};
 
 use super::{tenant::TenantId, turn::Turn};
 
-/// How many turns run at once that are younger than `LONG`, and how many in all.
+/// How many turns run at once that are younger than `LONG`.
 const FRESH_TURNS: usize = 8;
-const TURNS: usize = 32;
 const LONG: Duration = Duration::from_millis(250);
+/// How many turns run at once with all the fuel that they want, and how many more with a ration.
+const UNRATIONED_TURNS: usize = 32;
+const RATIONED_TURNS: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Aside {
-    /// Each with the moment at which it started.
-    running: Vec<(TenantId, Moment, Job<io::Result<Turn>>)>,
+    running: Vec<Running>,
     in_line: VecDeque<(TenantId, Turn)>,
+    /// Those for which a ration was not enough.
+    hungry: VecDeque<(TenantId, Turn)>,
+}
+
+struct Running {
+    tenant: TenantId,
+    started: Moment,
+    is_rationed: bool,
+    /// The turn, and whether it is over.
+    job: Job<io::Result<(Turn, bool)>>,
 }
 
 impl Aside {
     /// Whose turns they are.
     pub(super) fn tenants(&self) -> impl Iterator<Item = TenantId> {
-        self.running.iter().map(|running| running.0).chain(self.in_line.iter().map(|waiting| waiting.0))
+        let waiting = self.in_line.iter().chain(&self.hungry).map(|waiting| waiting.0);
+        self.running.iter().map(|running| running.tenant).chain(waiting)
     }
 
     /// Puts a turn at the end of the line.
@@ -35,19 +48,36 @@ impl Aside {
 
     /// Starts the turns for which there is room. The node wakes for each heartbeat, so this needs no deadline.
     pub(super) fn start(&mut self, io: &mut dyn Io) {
-        let now = io.now();
-        while let Some((tenant, turn)) = self.in_line.pop_front_if(|_| {
-            self.running.len() < TURNS
-                && self.running.iter().filter(|running| now - running.1 < LONG).count() < FRESH_TURNS
-        }) {
-            self.running.push((tenant, now, Job::start(io, move || turn.run_aside())));
+        let started = io.now();
+        while let Some((is_rationed, (tenant, mut turn))) = self.next(started) {
+            let job = Job::start(io, move || turn.run_aside(is_rationed).map(|is_over| (turn, is_over)));
+            self.running.push(Running { tenant, started, is_rationed, job });
         }
     }
 
     /// A turn that is over.
-    pub(super) fn take_finished(&mut self) -> Option<(TenantId, io::Result<Turn>)> {
-        let (index, turn) =
-            self.running.iter_mut().enumerate().find_map(|(index, (.., job))| Some((index, job.finished()?)))?;
-        Some((self.running.remove(index).0, turn))
+    pub(super) fn take_finished(&mut self) -> io::Result<Option<(TenantId, Turn)>> {
+        let finished = |(index, running): (usize, &mut Running)| Some((index, running.job.finished()?));
+        while let Some((index, ran)) = self.running.iter_mut().enumerate().find_map(finished) {
+            let (tenant, (turn, is_over)) = (self.running.remove(index).tenant, ran?);
+            if is_over {
+                return Ok(Some((tenant, turn)));
+            }
+            self.hungry.push_back((tenant, turn));
+        }
+        Ok(None)
+    }
+
+    /// The next turn for which there is room, and whether it gets only a ration.
+    fn next(&mut self, now: Moment) -> Option<(bool, (TenantId, Turn))> {
+        let rationed = self.running.iter().filter(|running| running.is_rationed).count();
+        let must_ration = self.running.len() - rationed >= UNRATIONED_TURNS;
+        if let Some(hungry) = self.hungry.pop_front_if(|_| !must_ration) {
+            return Some((false, hungry));
+        }
+        // Beside rationed turns the others do not count, or a stream of runaways could keep all the fresh places.
+        let is_fresh = |running: &&Running| now - running.started < LONG && (running.is_rationed || !must_ration);
+        let has_room = self.running.iter().filter(is_fresh).count() < FRESH_TURNS && rationed < RATIONED_TURNS;
+        Some((must_ration, self.in_line.pop_front_if(|_| has_room)?))
     }
 }

@@ -191,8 +191,8 @@ impl Tenants {
 
     /// Goes on with the round, or begins the next.
     pub(super) fn poll(&mut self, io: &mut dyn Io) -> io::Result<()> {
-        while let Some((id, turn)) = self.aside.take_finished() {
-            self.finish(id, turn?);
+        while let Some((id, turn)) = self.aside.take_finished()? {
+            self.finish(id, turn);
         }
         if self.round == 0 {
             self.round = self.stirred.len();

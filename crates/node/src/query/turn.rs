@@ -34,6 +34,9 @@ const LIGHT_FUEL: u64 = 50_000;
 /// A turn aside applies no further cut once it has done this much work, or made this many bytes of diffs.
 const ASIDE_WORK: u64 = 2_000_000;
 const DIFF_BYTES: usize = 1 << 20;
+/// A ration is this much fuel, and so much more for each row that the tenant has and each byte that the turn reads.
+const RATION_FUEL: u64 = 2_000_000;
+const RATION_FUEL_PER_ITEM: u64 = 8;
 
 pub(super) struct Turn {
     pub(super) engine: Box<Engine>,
@@ -123,16 +126,23 @@ impl Turn {
 
     /// Runs the turn if that takes only a moment. Returns whether it is over.
     pub(super) fn try_here(&mut self) -> io::Result<bool> {
-        let Work { texts, starts, removed, public_cuts, changes, recalled_bytes, .. } = &self.work;
-        let read = public_cuts.values().copied().chain(changes.iter().map(|(_, rows)| rows.size()));
-        let (bytes, usage) = (recalled_bytes + read.sum::<usize>(), self.engine.usage());
+        let (Work { texts, starts, removed, .. }, (rows, bytes)) = (&self.work, self.size());
         let is_light = texts.is_empty() && starts.len() + removed.len() <= LIGHT_QUERIES && bytes <= LIGHT_BYTES;
-        Ok(is_light && usage.rows + usage.view_rows <= LIGHT_ROWS && self.run(LIGHT_FUEL, LIGHT_FUEL / 2)?)
+        Ok(is_light && rows <= LIGHT_ROWS && self.run(LIGHT_FUEL, LIGHT_FUEL / 2)?)
     }
 
-    /// Runs the turn, or the rest of it, however long that takes.
-    pub(super) fn run_aside(mut self) -> io::Result<Self> {
-        self.run(u64::MAX, ASIDE_WORK).map(|_| self)
+    /// Runs the turn, or the rest of it: on a ration, or however long that takes. Returns whether it is over.
+    pub(super) fn run_aside(&mut self, is_rationed: bool) -> io::Result<bool> {
+        let (rows, bytes) = self.size();
+        let ration = RATION_FUEL + RATION_FUEL_PER_ITEM * (rows + bytes as u64);
+        self.run(if is_rationed { ration } else { u64::MAX }, ASIDE_WORK)
+    }
+
+    /// The rows that the tenant has, and the bytes that the turn reads.
+    fn size(&self) -> (u64, usize) {
+        let (Work { public_cuts, changes, recalled_bytes, .. }, usage) = (&self.work, self.engine.usage());
+        let read = public_cuts.values().copied().chain(changes.iter().map(|(_, rows)| rows.size()));
+        (usage.rows + usage.view_rows, recalled_bytes + read.sum::<usize>())
     }
 
     /// Returns false if a commit needed more than `fuel`. Applies no further cut after `enough` work.
