@@ -61,6 +61,8 @@ pub enum Code {
     TooManyQueries,
     /// The tenant has as many streams at this gateway as it may have.
     TooManyStreams,
+    /// The tenant has more requests waiting at this gateway than it may have.
+    TooManyRequests,
     /// The positions in `follows` or `at_least` were not reached in time.
     NotReached,
     /// The cluster cannot answer now. The outcome is unknown: send the same request again.

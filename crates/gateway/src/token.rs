@@ -22,7 +22,7 @@ const REMEMBERED_TOKENS: usize = 1 << 14;
 const LONGEST_LIFE: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 /// Whom a token stands for.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Subject {
     /// `tenant:NAME`: has queries, which see its own rows and the public ones.
     Tenant(Arc<str>),

@@ -24,8 +24,10 @@ impl FromRequestParts<Arc<Desk>> for Grant {
         let (_, token) = (value.split_at_checked(SCHEME.len()))
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME))
             .ok_or_else(|| Code::BadToken.because("send a token, as `Authorization: Bearer TOKEN`"))?;
-        let mut verifier = desk.verifier.lock().expect("no panic is survived");
-        Ok(verifier.verify(token.trim_ascii_start(), SystemTime::now()).map_err(Refusal::from)?)
+        let verifier = || desk.verifier.lock().expect("no panic is survived");
+        let grant = verifier().verify(token.trim_ascii_start(), SystemTime::now()).map_err(Refusal::from)?;
+        desk.pacer.admit(&grant.subject).await?;
+        Ok(grant)
     }
 }
 

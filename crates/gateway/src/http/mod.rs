@@ -13,6 +13,7 @@ mod intake;
 mod lines;
 mod listener;
 mod metrics;
+mod pacer;
 mod pages;
 mod problem;
 mod queries;
@@ -41,6 +42,7 @@ use self::{
     courier::{Courier, Served},
     intake::Intake,
     metrics::Metrics,
+    pacer::Pacer,
     problem::Problem,
     tour::Guide,
 };
@@ -67,6 +69,7 @@ struct Desk {
     layout: Arc<Layout>,
     intake: Arc<Intake>,
     metrics: Arc<Metrics>,
+    pacer: Arc<Pacer>,
     /// Only this thread takes the lock.
     verifier: Mutex<Verifier>,
     courier: Courier,
@@ -91,14 +94,14 @@ fn start(
     let tls = options.tls.as_ref().map(Tls::acceptor).transpose().map_err(Stop::new)?;
     let verifier = Verifier::new(&options.secret).map_err(Stop::new)?;
     let mut served = Served::new(Gateway::new(process, network.clone(), layout.clone(), me, &options.secret)?);
-    let (intake, metrics) = (Arc::new(Intake::new()), Arc::new(Metrics::new()));
+    let (intake, metrics, pacer) = (Arc::new(Intake::new()), Arc::new(Metrics::new()), Arc::<Pacer>::default());
     let mut threads = Vec::new();
     for index in 0..thread::available_parallelism()?.get().div_ceil(CORES_A_THREAD).min(MOST_THREADS) {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (courier, carrying) = served.hire(process.waker());
         let (network, layout, intake, metrics) = (network.clone(), layout.clone(), intake.clone(), metrics.clone());
         let (verifier, guide) = (Mutex::new(verifier.clone()), Guide::new(&layout, me, tls.is_some()));
-        let desk = Desk { network, layout, intake, metrics, verifier, courier, guide };
+        let desk = Desk { network, layout, intake, metrics, pacer: pacer.clone(), verifier, courier, guide };
         threads.push((runtime.handle().clone(), router(desk)));
         // As a task, the courier takes its turn behind the handlers that are ready.
         let run = move || drop(runtime.block_on(runtime.spawn(carrying)));

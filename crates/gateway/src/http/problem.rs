@@ -63,7 +63,7 @@ fn status(code: Code) -> StatusCode {
         Code::SeqConflict | Code::QueryConflict | Code::QueryFailed | Code::NotAcked => StatusCode::CONFLICT,
         Code::CursorGone | Code::LogGone => StatusCode::GONE,
         Code::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-        Code::TooManyQueries | Code::TooManyStreams => StatusCode::TOO_MANY_REQUESTS,
+        Code::TooManyQueries | Code::TooManyStreams | Code::TooManyRequests => StatusCode::TOO_MANY_REQUESTS,
         Code::NotReached | Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
     }
 }
