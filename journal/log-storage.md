@@ -47,9 +47,24 @@ divided among 64 tables of unequal size, which double at different times.
 | one `IndexSet` | 0.5 s | 0.9 s |
 | 64 of unequal size | under 0.1 s | 0.11 s |
 
-## What is still slow
-A transaction near the limit of 64 MiB is applied on another thread, but it is copied, checksummed and archived on the loop.
-With one of about 50 MB each second, single polls took up to 1.1 s, which holds up the server's other logs as well.
+## A large transaction goes in slices
+A transaction near the limit of 64 MiB was applied on another thread, but copied, checksummed and archived on the loop. With one
+of about 50 MB each second, single polls took up to 1.1 s, which held up the server's other logs as well. A profile of the loop
+had no one culprit: half was copying, mostly into fresh pages, spread over the link, Raft's encoding, the write-ahead log and a
+checkpoint that restated the entry; a quarter, which overlaps with that, was the archive.
+
+Sparing some copies would have left the rest, and the other logs would still wait behind 50 MB on each link and in the fsync. So an
+entry above 128 KiB goes through Raft in slices, 16 at a time, and takes effect with a last entry that closes them.
+
+| six writes of 46 MiB, beside small ones to another source (single runs in turn, at a load of about 30) | whole | sliced |
+|---|---|---|
+| the longest small write | 386 ms | 103 ms |
+| the time that small writes of over 50 ms took, together | 3.9 s | 0.7 s |
+| CPU time of the three loops | 13.7 s | 7.2 s |
+| a large write | 1.6 to 2.1 s | 1.2 to 1.5 s |
+
+The price is a round of replication for each 2 MiB, so a gateway now allows a write a second for each MiB, and not for each two.
+Still done in one piece, on a loop: the way from the gateway to the leader, appending the cut to the stream, and reading the log back.
 
 ## Checkpoints, again
 At the full load, most of the slowest 1% of diffs were waiting for an acknowledgement, and those came in clumps 30 s apart, of up to 120 ms.

@@ -217,7 +217,7 @@ impl LogServer {
         }
         let (cuts, others) = self.replicas.split_at(usize::from(self.cutter.is_some()));
         let mut gossip = Gossip {
-            heads: others.iter().map(|replica| (replica.log, replica.head(), replica.is_established())).collect(),
+            heads: others.iter().map(|replica| (replica.log, replica.whole, replica.is_established())).collect(),
             leads_cuts: cuts.iter().any(|replica| replica.serves().is_some()),
             disk_is_full: self.disk_is_full,
         };
@@ -243,7 +243,7 @@ impl LogServer {
         let mut threads = self.replicas.iter().filter(|replica| replica.uses_a_thread()).count();
         let (mut unfinished, mut leadership_moved) = (false, false);
         for replica in &mut self.replicas {
-            let (head, served) = (replica.head(), replica.serves());
+            let (head, served) = (replica.whole, replica.serves());
             replica.submit(io);
             replica.group.drive(&mut self.wal, &mut self.peers)?;
             let used = usize::from(replica.uses_a_thread());
@@ -255,10 +255,10 @@ impl LogServer {
             threads = threads - used + uses;
             unfinished |= more || uses < used;
             leadership_moved |= replica.serves() != served;
-            if replica.head() != head && replica.log != Producer::Cuts && replica.serves().is_some() {
-                self.cutter.iter_mut().for_each(|cutter| cutter.observe(io.now(), replica.log, replica.head(), false));
+            if replica.whole != head && replica.log != Producer::Cuts && replica.serves().is_some() {
+                self.cutter.iter_mut().for_each(|cutter| cutter.observe(io.now(), replica.log, replica.whole, false));
                 for (&peer, _) in self.gossip.iter().filter(|(_, gossip)| gossip.leads_cuts) {
-                    self.peers.send(peer, &Note::Moved(replica.log, replica.head()));
+                    self.peers.send(peer, &Note::Moved(replica.log, replica.whole));
                 }
             }
         }

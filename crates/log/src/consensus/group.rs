@@ -137,6 +137,11 @@ impl Group {
         self.raft.raft_log.committed
     }
 
+    /// How many entries it has beyond those that are known to be committed.
+    pub(crate) fn uncommitted(&self) -> u64 {
+        self.raft.raft_log.last_index() - self.committed()
+    }
+
     pub(crate) fn is_recovering(&self) -> bool {
         self.recovery.is_some()
     }

@@ -6,6 +6,7 @@ mod cuts;
 mod effects;
 mod registry;
 mod rows;
+pub(crate) mod slices;
 mod source;
 
 pub(crate) use cuts::{CutEntry, Cuts, head_of};
@@ -15,6 +16,7 @@ use cutwater_network::{Network, Producer};
 use cutwater_stream::Position;
 use serde::{Deserialize, Serialize};
 
+use self::slices::Part;
 use crate::{protocol::Reply, storage::End};
 
 /// How far a log has come. An entry that changes nothing, such as a repeated write, takes an index but no position.
@@ -29,6 +31,9 @@ pub(crate) struct Head {
 pub(crate) struct State {
     pub(crate) head: Head,
     pub(crate) machine: Machine,
+    /// What has come so far of an entry that is sliced.
+    #[serde(skip)]
+    pub(crate) unclosed: Vec<u8>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,7 +52,7 @@ impl State {
             Producer::Cuts => Machine::Cuts(Cuts::new(1 + network.sources.len())),
             Producer::Program(_) => panic!("a program has no log"),
         };
-        State { head: Head::default(), machine }
+        State { head: Head::default(), machine, unclosed: Vec::new() }
     }
 
     /// Applies the next entry.
@@ -55,6 +60,16 @@ impl State {
         assert_eq!(end.index, self.head.end.index + 1, "entries are applied in order");
         self.head.end = end;
         effects.begin_entry(end.index);
+        let mut slices = std::mem::take(&mut self.unclosed);
+        let data = match Part::of(data) {
+            Part::Whole(data) => data,
+            Part::Closing(_) => &slices,
+            Part::Slice(slice) => {
+                slices.extend_from_slice(slice);
+                self.unclosed = slices;
+                return Reply::Done;
+            }
+        };
         match &mut self.machine {
             _ if data.is_empty() => Reply::Done,
             Machine::Source(source) => source.apply(&decode_entry(data), &mut self.head.position, effects),

@@ -39,6 +39,8 @@ pub(super) struct Publication {
 pub(super) struct Outcome {
     /// For each entry, the log's head after it, and the reply.
     pub(super) replies: Vec<(Head, Reply)>,
+    /// The last of those heads that is not within a sliced entry.
+    pub(super) whole: Option<Head>,
     /// The cuts that the entries made, if this is the cut log.
     pub(super) taken: Vec<(Epoch, Mark)>,
     pub(super) snapshot: Option<(Epoch, Delta)>,
@@ -55,6 +57,7 @@ impl Applier {
         for (end, data) in task.run.iter() {
             let reply = self.state.apply(end, data, &mut self.effects);
             outcome.replies.push((self.state.head, reply));
+            outcome.whole = self.state.unclosed.is_empty().then_some(self.state.head).or(outcome.whole);
             outcome.taken.extend(self.latest_cut().filter(|(_, mark)| mark.head.end == end));
         }
         self.settled = self.settled.max(task.passed.min(self.state.head.end.index));

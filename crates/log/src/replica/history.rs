@@ -1,15 +1,15 @@
 //! Reads a source's transactions back by position.
 //!
-//! A position is an index less the entries that took none: a new leader's first, a retry, a conflict. Those are few, so
-//! they are what is remembered.
+//! A position is an index less the entries that took none: a new leader's first, a retry, a conflict, a slice. Those are
+//! few, so they are what is remembered.
 
 use std::{collections::VecDeque, io};
 
 use cutwater_stream::Position;
 
 use crate::{
-    machine::{Head, decode_entry},
-    protocol::{PAGE_BYTES, Reply},
+    machine::{Head, decode_entry, slices::Part},
+    protocol::{PAGE_BYTES, Reply, Transaction},
     storage::Store,
 };
 
@@ -48,7 +48,15 @@ impl History {
         let start = self.gaps[gap].end.index + (after.0 - self.gaps[gap].position.0);
         let run = store.read(start, self.head.end.index, PAGE_BYTES)?;
         let written = run.iter().filter(|(end, _)| self.gaps.binary_search_by_key(end, |gap| gap.end).is_err());
-        let transactions = written.take(limit).map(|(_, data)| decode_entry(data));
-        Ok(Reply::Transactions(transactions.collect()))
+        let transactions = written.take(limit).map(|(end, data)| transaction(store, end.index, data));
+        transactions.collect::<Result<_, _>>().map(Reply::Transactions)
     }
+}
+
+/// The transaction that the entry at an index holds, or closes.
+fn transaction(store: &Store, index: u64, data: &[u8]) -> io::Result<Transaction> {
+    let Part::Closing(slices) = Part::of(data) else { return Ok(decode_entry(data)) };
+    let run = store.read(index - 1 - slices, index - 1, usize::MAX)?;
+    let slices = run.iter().map(|(_, data)| if let Part::Slice(slice) = Part::of(data) { slice } else { &[] });
+    Ok(decode_entry(&slices.collect::<Vec<_>>().concat()))
 }

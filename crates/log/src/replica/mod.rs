@@ -55,6 +55,8 @@ pub(crate) struct Replica {
     marks: Option<Marks>,
     work: Work,
     history: History,
+    /// The last entry that has been applied and is no slice. It is the furthest that a cut may name.
+    pub(crate) whole: Head,
     requests: Requests,
     /// The commit index as of when there was last nothing to do; `None` if there may be something.
     rested: Option<u64>,
@@ -79,6 +81,7 @@ impl Replica {
             marks: None,
             work: Work::Leaving,
             history: History::new(state.head),
+            whole: state.head,
             requests: Requests::default(),
             rested: None,
             compaction: None,
@@ -214,6 +217,7 @@ impl Replica {
     }
 
     fn start_from(&mut self, state: State) {
+        self.whole = state.head;
         let applier = Box::new(Applier::new(state));
         if let Some((epoch, mark)) = applier.latest_cut() {
             self.marks = Some(Marks::new(epoch, mark.cut, mark.head));
@@ -252,10 +256,12 @@ impl Replica {
             Some(Publication { begin: None, .. }) => run.weight() + applier.effects.weight(),
             Some(Publication { begin: Some(_), .. }) => usize::MAX,
         };
-        Ok(Some((Task { run, passed, publication }, weight)))
+        let closed = if run.entries.is_empty() { 0 } else { applier.state.unclosed.len() };
+        Ok(Some((Task { run, passed, publication }, weight.saturating_add(closed))))
     }
 
     fn conclude(&mut self, io: &mut dyn Io, outlet: &mut Outlet, outcome: Outcome) -> Result<(), Stop> {
+        self.whole = outcome.whole.unwrap_or(self.whole);
         for (head, reply) in outcome.replies {
             self.history.extend(head);
             self.requests.applied(io, head.end, reply);

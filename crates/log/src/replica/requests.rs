@@ -14,6 +14,7 @@ use cutwater_stream::Position;
 use crate::{
     Point,
     consensus::Group,
+    machine::slices::{self, SLICE_BYTES},
     protocol::{FOLLOWS_PATIENCE, Overload, Reply, Request},
     storage::End,
     wire::Notice,
@@ -23,6 +24,8 @@ use crate::{
 const IN_FLIGHT_BYTES: usize = 128 << 20;
 /// What a request counts for beyond its entry.
 const REQUEST_BYTES: usize = 512;
+/// No slice is proposed while so many entries are uncommitted. That is the most that another log's entry waits behind.
+const SLICES_IN_FLIGHT: u64 = 16;
 
 /// Where a reply goes.
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +51,8 @@ pub(super) struct Requests {
     bytes: usize,
     following: Vec<Following>,
     queued: Vec<(Asker, Bytes)>,
+    /// How many slices of the first of those have been proposed.
+    sliced: usize,
     /// By index and term, each with the size of its entry.
     proposed: BTreeMap<(u64, u64), (Asker, usize)>,
     applied_term: u64,
@@ -121,12 +126,7 @@ impl Requests {
             self.term = group.leads();
             self.resign(io);
         }
-        if !self.queued.is_empty() && group.takes_proposals() {
-            let first = group.propose(self.queued.iter().map(|(_, entry)| entry.clone()));
-            for (index, (asker, entry)) in (first.index..).zip(self.queued.drain(..)) {
-                self.proposed.insert((index, first.term), (asker, entry.len()));
-            }
-        }
+        while !self.queued.is_empty() && group.takes_proposals() && self.propose(group) {}
         if self.reads.back().is_some_and(|read| read.round == self.round) && group.begin_read(self.round) {
             self.round += 1;
         }
@@ -162,6 +162,25 @@ impl Requests {
         }
     }
 
+    /// Proposes the small entries at the front of the queue, or else more of a large one. Returns false if that must wait.
+    fn propose(&mut self, group: &mut Group) -> bool {
+        let small = self.queued.iter().take_while(|(_, entry)| entry.len() <= SLICE_BYTES).count();
+        let (first, count) = if small > 0 {
+            (group.propose(self.queued[..small].iter().map(|(_, entry)| entry.clone())), small)
+        } else if group.uncommitted() >= SLICES_IN_FLIGHT {
+            return false;
+        } else if let Some(slice) = slices::slice(&self.queued[0].1, self.sliced) {
+            self.sliced += 1;
+            (group.propose([slice].into_iter()), 0)
+        } else {
+            (group.propose([slices::closing(std::mem::take(&mut self.sliced))].into_iter()), 1)
+        };
+        for (index, (asker, entry)) in (first.index..).zip(self.queued.drain(..count)) {
+            self.proposed.insert((index, first.term), (asker, entry.len()));
+        }
+        true
+    }
+
     fn admit(&mut self, io: &mut dyn Io, asker: Asker, size: usize) -> bool {
         let room = self.bytes < IN_FLIGHT_BYTES;
         if room {
@@ -172,7 +191,7 @@ impl Requests {
         room
     }
 
-    /// What has been proposed stays: the next leader may yet commit it.
+    /// What has been proposed stays: the next leader may yet commit it. Slices that were not closed come to nothing.
     fn resign(&mut self, io: &mut dyn Io) {
         let following = self.following.drain(..).map(|write| (write.asker, write.entry));
         let writes = following.chain(self.queued.drain(..)).map(|(asker, entry)| (asker, entry.len()));
@@ -181,5 +200,6 @@ impl Requests {
             asker.turn_away(io);
         }
         self.confirmed.clear();
+        self.sliced = 0;
     }
 }

@@ -4,6 +4,7 @@ use cutwater_log::{
     LogServer, Settings,
     protocol::{Overload, Reply, Request, Transaction},
 };
+use cutwater_network::SourceId;
 use cutwater_rows::Value;
 use cutwater_shell::{
     NodeId,
@@ -107,6 +108,63 @@ fn a_leader_that_is_killed_paused_or_cut_off_delays_no_write_by_four_seconds() {
         assert_eq!(cluster.reply(unrepeatable), Reply::Unknown);
         assert!(cluster.world.now() - began < 4 * SECOND);
     }
+}
+
+/// Sends a large write that is safe to repeat, and waits until the leader has begun to store it.
+fn begin_large_write(cluster: &mut Cluster, mebibytes: i64) -> (u64, Transaction) {
+    let mut transaction = Transaction { stamp: stamp("large", 1), ..cluster.transaction() };
+    transaction.inserts.extend((0..mebibytes).map(|row| (1, ballast(row, 1 << 20))));
+    let [leader, ..] = cluster.leader_first(LOG);
+    let ticket = cluster.send(Request::Write { source: SOURCE, transaction: transaction.clone() });
+    cluster.world.run_until(|world| world.disk(leader).used_bytes() > 1 << 20);
+    (ticket, transaction)
+}
+
+#[test]
+fn another_sources_write_waits_behind_only_a_little_of_a_large_one() {
+    let mut cluster = Cluster::of(1, 3, 2, Settings::default());
+    cluster.write(SourceId(1));
+    let (large, transaction) = begin_large_write(&mut cluster, 12);
+    assert!(cluster.servers.iter().all(|&server| cluster.world.disk(server).used_bytes() < 4 << 20));
+    let behind = cluster.send_write(SOURCE, 0);
+    cluster.write(SourceId(1));
+    assert!(!cluster.user().replies.contains_key(&large));
+    assert_eq!([large, behind].map(|ticket| cluster.reply(ticket)), [1, 2].map(|at| Reply::Written(Position(at))));
+    assert!(read(&mut cluster, 0, 1) == [transaction]);
+    cluster.settle();
+}
+
+#[test]
+fn a_large_write_whose_leader_fails_half_way_is_applied_once_and_whole() {
+    for fault in LEADER_FAULTS {
+        let mut cluster = Cluster::keeping(2 * SECOND);
+        let ([leader, follower, _], (large, _)) = (cluster.leader_first(LOG), begin_large_write(&mut cluster, 12));
+        cluster.world.run_until(|world| world.disk(follower).used_bytes() > 4 << 20);
+        fault(&mut cluster.world, leader);
+        assert_eq!(cluster.reply(large), Reply::Written(Position(1)));
+
+        // The old leader catches up, and all start again from what the floor has left.
+        cluster.world.heal();
+        cluster.world.restart(leader);
+        cluster.world.run_for(10 * SECOND);
+        cluster.servers.iter().for_each(|&server| cluster.world.restart(server));
+        assert_eq!(cluster.write(SOURCE), Position(2));
+        cluster.settle();
+        assert_eq!(cluster.user().readers[0].rows.of(1).filter(|row| row.as_bytes().len() > 1 << 20).count(), 12);
+    }
+}
+
+#[test]
+fn no_snapshot_ends_within_a_large_write_however_long_that_takes() {
+    let mut cluster = Cluster::keeping(SECOND);
+    cluster.world.set_pace(Pace { job: SECOND / 2..SECOND * 3 / 5, ..Pace::CALM });
+    let ((large, _), began) = (begin_large_write(&mut cluster, 32), cluster.status().cut);
+    assert_eq!(cluster.reply(large), Reply::Written(Position(1)));
+    assert!(cluster.status().floor > began);
+    cluster.world.set_pace(Pace::CALM);
+    cluster.servers.iter().for_each(|&server| cluster.world.restart(server));
+    assert_eq!(cluster.write(SOURCE), Position(2));
+    cluster.settle();
 }
 
 #[test]
