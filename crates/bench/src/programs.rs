@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use cutwater_engine::{Engine, Evaluator};
 use cutwater_network::{Network, Output, Producer, Program, ProgramId};
+use cutwater_rows::ChangesBuilder;
 use serde_json::{Map, Value};
 
 use crate::{
@@ -49,11 +50,13 @@ impl<'a> Programs<'a> {
             let (results, seconds) = timed(|| evaluator.step(vec![transaction]));
 
             let producer = Producer::Program(ProgramId(id));
+            let mut outputs = BTreeMap::<_, ChangesBuilder>::new();
             for (relation, changes) in results.into_iter().flatten() {
                 let output = Output { producer, relation: relation.0 };
                 *self.rows.entry(output).or_default() += changes.iter().map(|(sign, _)| sign.count()).sum::<i64>();
-                assert!(delta.insert(output, changes).is_none(), "an evaluator lists an output once");
+                outputs.entry(output).or_default().append(&changes);
             }
+            delta.extend(outputs.into_iter().map(|(output, mut changes)| (output, changes.finish())));
             let started = read().filter_map(|(_, from)| finished.get(&from.producer).copied()).fold(0.0, f64::max);
             finished.insert(producer, started + seconds);
             self.total.charge(cut, seconds);

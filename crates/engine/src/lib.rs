@@ -38,17 +38,48 @@ impl Engine {
     }
 }
 
-/// Keeps the outputs of one plan up to date.
+/// What goes into an evaluator, and what comes out: transactions, a part at a time.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Part {
+    /// Some changes of one relation.
+    Rows(RelationId, Changes),
+    /// The rows since the last end are a whole transaction.
+    End,
+}
+
+/// Keeps the outputs of one plan up to date: for each transaction that is pushed, one can be pulled.
+///
+/// Inputs are counted, so that an input can be the union of several sets: a row is present while it has been inserted
+/// more often than deleted. Within a transaction only the net effect matters, and no count ends below zero.
+///
+/// Outputs are exact: no row is listed twice, inserted while present or deleted while absent, and no list is empty.
+/// What holds over empty inputs, such as a fact or a count of 0, is part of the first transaction's result.
 pub trait Evaluator {
-    /// Applies each transaction in turn, and returns what each did to the outputs.
-    ///
-    /// Inputs are counted, so that an input can be the union of several sets: a row is present while it has been
-    /// inserted more often than deleted. Within a transaction only the net effect matters, and no count ends below zero.
-    ///
-    /// Outputs are exact: no row is listed twice, inserted while present or deleted while absent, and no list is empty.
-    /// What holds over empty inputs, such as a fact or a count of 0, is part of the first transaction's result.
-    fn step(&mut self, transactions: Vec<Transaction>) -> Vec<Transaction>;
+    /// Queues some input. No rule sees a row before the end of its transaction.
+    fn push(&mut self, part: Part);
+
+    /// Takes back the rows that were pushed since the last end.
+    fn withdraw(&mut self);
+
+    /// Works until there is some output. `None` means that all is done that can be without more input.
+    fn pull(&mut self) -> Option<Part>;
 
     /// How many rule instances have derived nothing because an expression had no value.
     fn undefined(&self) -> u64;
+
+    /// Applies each transaction in turn, and returns what each did to the outputs.
+    fn step(&mut self, transactions: Vec<Transaction>) -> Vec<Transaction> {
+        for transaction in transactions {
+            transaction.into_iter().for_each(|(input, changes)| self.push(Part::Rows(input, changes)));
+            self.push(Part::End);
+        }
+        let (mut results, mut result) = (Vec::new(), Vec::new());
+        while let Some(part) = self.pull() {
+            match part {
+                Part::Rows(output, changes) => result.push((output, changes)),
+                Part::End => results.push(std::mem::take(&mut result)),
+            }
+        }
+        results
+    }
 }

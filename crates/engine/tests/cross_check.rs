@@ -16,7 +16,7 @@ use cutwater_datalog::{
     random::{Case, Change},
     reference::{Database, Reference, Rows, owned},
 };
-use cutwater_engine::{Budget, Dataflow, DeltaRules, Evaluator, Outcome, Tenant, Transaction};
+use cutwater_engine::{Budget, Dataflow, DeltaRules, Evaluator, Outcome, Part, Tenant, Transaction};
 use cutwater_rows::{Changes, ChangesBuilder, Sign};
 use fastrand::Rng;
 
@@ -25,7 +25,7 @@ const BATCHES: usize = 12;
 
 #[test]
 fn the_dataflow_evaluator_agrees_with_the_reference() {
-    check_programs(|plan, overlap| {
+    check_programs(|plan, overlap, _| {
         let overlapping: Vec<_> = plan.inputs().filter(|_| overlap).map(|(input, _)| input).collect();
         Dataflow::new(plan, &overlapping)
     });
@@ -33,7 +33,7 @@ fn the_dataflow_evaluator_agrees_with_the_reference() {
 
 #[test]
 fn the_delta_rule_evaluator_agrees_with_the_reference() {
-    check_programs(|plan, _| DeltaRules::new(plan));
+    check_programs(|plan, _, rng| DeltaRules::with_pieces(plan, 1 << rng.usize(..10)));
 }
 
 /// Each derived relation is the answer of a query. Queries come and go, and commits run out of fuel.
@@ -77,10 +77,10 @@ fn a_tenants_queries_agree_with_the_reference() {
 }
 
 /// Steps take one batch or several. For some programs the inputs overlap, so that a row may be counted twice.
-fn check_programs<E: Evaluator>(start: impl Fn(&Plan, bool) -> E) {
+fn check_programs<E: Evaluator>(start: impl Fn(&Plan, bool, &mut Rng) -> E) {
     for_each_story(|story, rng| {
         let (plan, overlap) = (compile(&[story.case.program()]).unwrap(), rng.usize(..4) == 0);
-        let mut evaluator = start(&plan, overlap);
+        let mut evaluator = start(&plan, overlap, rng);
         let mut outputs: Database = plan.outputs().map(|(_, output)| (output.name.clone(), Rows::new())).collect();
         let (mut batches, mut doubled) = (&story.batches[..], Vec::new());
         while let Some(step) = batches.split_off(..rng.usize(1..4).min(batches.len())).filter(|it| !it.is_empty()) {
@@ -91,11 +91,18 @@ fn check_programs<E: Evaluator>(start: impl Fn(&Plan, bool) -> E) {
                 }
                 transaction(&plan, &batch)
             });
-            let results = evaluator.step(transactions.collect());
+            let transactions: Vec<_> = transactions.collect();
+            let other = transaction(&plan, &story.batches[rng.usize(..BATCHES)].0);
+            let results = step_with_false_starts(&mut evaluator, transactions, &other, rng);
             assert_eq!(results.len(), step.len());
             for (result, (_, expected)) in results.iter().zip(step) {
+                let mut lists = BTreeMap::<_, ChangesBuilder>::new();
                 for (output, changes) in result {
-                    apply(changes, outputs.get_mut(&plan.relations[output.0].name).expect("an output"));
+                    assert!(!changes.is_empty(), "an empty list");
+                    lists.entry(&plan.relations[output.0].name).or_default().append(changes);
+                }
+                for (name, mut list) in lists {
+                    apply(&list.finish(), outputs.get_mut(name).expect("an output"));
                 }
                 for (name, rows) in &outputs {
                     assert_eq!(rows, &expected[name], "the sum of the changes of {name}");
@@ -103,6 +110,28 @@ fn check_programs<E: Evaluator>(start: impl Fn(&Plan, bool) -> E) {
             }
         }
     });
+}
+
+/// Pushes and pulls in any order. Before some transactions, the rows of another are pushed and withdrawn.
+fn step_with_false_starts(
+    evaluator: &mut impl Evaluator,
+    transactions: Vec<Transaction>,
+    other: &Transaction,
+    rng: &mut Rng,
+) -> Vec<Transaction> {
+    let mut parts = Vec::new();
+    for transaction in transactions {
+        for (rows, is_true) in [(if rng.usize(..3) == 0 { &other[..] } else { &[] }, false), (&transaction, true)] {
+            for (input, changes) in rows {
+                evaluator.push(Part::Rows(*input, changes.clone()));
+                parts.extend((0..rng.usize(..4)).filter_map(|_| evaluator.pull()));
+            }
+            if is_true { evaluator.push(Part::End) } else { evaluator.withdraw() }
+        }
+    }
+    parts.extend(std::iter::from_fn(|| evaluator.pull()));
+    let rows = |part: &Part| if let Part::Rows(output, rows) = part { Some((*output, rows.clone())) } else { None };
+    parts.split_inclusive(|part| *part == Part::End).map(|result| result.iter().filter_map(rows).collect()).collect()
 }
 
 /// Inserts some rows a second time, and takes back those of the batch before. The sets stay the same.

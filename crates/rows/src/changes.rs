@@ -73,6 +73,27 @@ impl Changes {
         std::iter::from_fn(move || (!rest.is_empty()).then(|| take_entry(&mut rest)))
     }
 
+    /// The entries whose rows are wanted. If that is all of them, nothing is copied.
+    #[inline]
+    pub fn filter<'a>(&'a self, mut is_wanted: impl FnMut(Row<'a>) -> bool) -> Changes {
+        // The entries from `run` on are wanted, and have yet to be copied.
+        let (mut wanted, mut run, mut rest) = (Vec::new(), &self.0[..], &self.0[..]);
+        while !rest.is_empty() {
+            let length = run.len() - rest.len();
+            if !is_wanted(take_entry(&mut rest).1) {
+                if length > 0 {
+                    wanted.extend_from_slice(&run[..length]);
+                }
+                run = rest;
+            }
+        }
+        if run.len() == self.size() {
+            return self.clone();
+        }
+        wanted.extend_from_slice(run);
+        Changes(wanted.into())
+    }
+
     /// Takes entries off the front until they come to at least `size` bytes, or none is left. Nothing is copied.
     pub fn split_front(&mut self, size: usize) -> Changes {
         if self.size() <= size {

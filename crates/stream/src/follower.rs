@@ -230,7 +230,8 @@ impl Follower {
         if self.moves.0 == place { self.moves.1 } else { 0 }
     }
 
-    fn leave(&mut self, io: &mut dyn Io) {
+    /// Ends the subscription. The next one starts after whatever place the reader then has.
+    pub(crate) fn leave(&mut self, io: &mut dyn Io) {
         let copy = &mut self.copies[self.current];
         copy.link.take().into_iter().for_each(|link| io.close(link));
         (copy.answer_due, self.subscribed, self.retry_at) = (false, false, Moment::START);

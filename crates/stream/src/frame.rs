@@ -116,8 +116,13 @@ impl Selection {
         let changes = match self.tenants {
             None => chunk.changes.clone(),
             Some((column, shard)) => {
-                let held = |value| matches!(value, Value::Symbol(tenant) if shard.holds(tenant));
-                chunk.changes.iter().filter(|(_, row)| row.values().nth(column).is_some_and(held)).collect()
+                // The rows of a large chunk tend to be one tenant's.
+                let mut last = None;
+                chunk.changes.filter(|row| {
+                    let Some(Value::Symbol(tenant)) = row.values().nth(column) else { return false };
+                    let known = last.filter(|&(same, _)| same == tenant);
+                    last.insert(known.unwrap_or_else(|| (tenant, shard.holds(tenant)))).1
+                })
             }
         };
         (!changes.is_empty()).then_some(Chunk { cut: chunk.cut, relation: self.label, changes })

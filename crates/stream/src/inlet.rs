@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use cutwater_network::{Layout, Producer};
+use cutwater_rows::Changes;
 use cutwater_shell::{Event, Io, Link, Moment, NodeId, Stop, decode};
 
 use crate::{
@@ -52,6 +53,17 @@ impl Input {
     }
 }
 
+/// What an inlet has for a reader that begins with a large cut before all of it has come.
+#[derive(Clone, Debug)]
+pub enum Arrival {
+    /// Some rows of the next cut, under their selection's label.
+    Rows(usize, Changes),
+    /// The rows since the last cut do not count, and will come again.
+    Withdrawn,
+    /// A cut, with the rest of its rows.
+    Cut(Delta),
+}
+
 /// Follows some streams, and releases each cut once all of them have reached it.
 pub struct Inlet {
     followers: Vec<Follower>,
@@ -61,6 +73,8 @@ pub struct Inlet {
     floor: Cut,
     /// The input that came last for the last cut, as it probably will for the next.
     latest: usize,
+    /// Whether the reader has yet to hear that its rows of the next cut do not count.
+    withdrawn: bool,
 }
 
 impl Inlet {
@@ -74,7 +88,7 @@ impl Inlet {
         assert!(!inputs.is_empty(), "an inlet needs an input to learn of cuts");
         let multiplexer = Multiplexer::new(inputs.len(), Cut(0));
         let followers = inputs.into_iter().map(Follower::new).collect();
-        Inlet { followers, multiplexer, resume, epoch: None, floor: Cut(0), latest: 0 }
+        Inlet { followers, multiplexer, resume, epoch: None, floor: Cut(0), latest: 0, withdrawn: false }
     }
 
     /// The epoch of all that it releases. It is known by the first release.
@@ -140,12 +154,27 @@ impl Inlet {
         self.multiplexer.release()
     }
 
+    /// In place of [`Inlet::release`]: the same deltas, but the rows of a large one as they come.
+    pub fn release_early(&mut self) -> Option<Arrival> {
+        if std::mem::take(&mut self.withdrawn) {
+            return Some(Arrival::Withdrawn);
+        }
+        let whole = self.release().map(Arrival::Cut);
+        whole.or_else(|| self.multiplexer.lend().map(|chunk| Arrival::Rows(chunk.relation, chunk.changes)))
+    }
+
     /// Keeps the subscriptions going. Call it after releasing.
     pub fn poll(&mut self, io: &mut dyn Io) -> Moment {
         let mut deadline = Moment::NEVER;
         for input in 0..self.followers.len() {
             let place = self.place(input);
             if self.followers[input].resubscribe(io, place) {
+                for lender in self.multiplexer.recall(input) {
+                    (self.withdrawn, deadline) = (true, Moment::START);
+                    if lender != input {
+                        self.followers[lender].leave(io);
+                    }
+                }
                 self.multiplexer.rewind(input);
             }
             deadline = deadline.min(self.followers[input].poll(io, place, self.multiplexer.wants(input)));

@@ -22,6 +22,6 @@ mod stream;
 
 pub use cut::{Cut, Delta, Epoch, Position};
 pub use frame::{Extent, Selection};
-pub use inlet::{Inlet, Input};
+pub use inlet::{Arrival, Inlet, Input};
 pub use outlet::Outlet;
 pub use stream::Stream;

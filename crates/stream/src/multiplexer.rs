@@ -6,12 +6,18 @@
 //! The inputs' snapshots may be of different cuts. The first release is a snapshot of them all at the latest of those,
 //! with the deltas up to there folded in. After it, cuts are released once each, in order. More of an input is wanted only
 //! while less than `WINDOW_BYTES` of it is held, or while the next cut waits for it.
+//!
+//! A reader may borrow the rows of a large cut while they are still coming. If an input then has to send that cut anew,
+//! the reader takes back all that it has borrowed, and every input that lent it any sends the cut anew as well.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use cutwater_rows::Tally;
 
-use crate::{Cut, Delta, frame::Chunk};
+use crate::{
+    Cut, Delta,
+    frame::{CHUNK_BYTES, Chunk},
+};
 
 const WINDOW_BYTES: usize = 256 << 10;
 
@@ -35,6 +41,8 @@ struct Arm {
     since: Cut,
     chunks: VecDeque<Chunk>,
     bytes: usize,
+    /// Whether the reader has borrowed some of its rows of the next cut.
+    has_lent: bool,
     /// While loading, the net effect of the chunks up to the start, by relation.
     folded: BTreeMap<usize, Tally>,
 }
@@ -91,6 +99,31 @@ impl Multiplexer {
         }
     }
 
+    /// A chunk of the next cut, which its release will then lack. Only an input that holds much lends any.
+    pub(crate) fn lend(&mut self) -> Option<Chunk> {
+        let State::Flowing { upper } = self.state else { return None };
+        // One chunk stays, so that the cut is not taken for one without rows.
+        let can_lend =
+            |arm: &Arm| arm.bytes >= CHUNK_BYTES && arm.chunks.get(1).is_some_and(|it| it.cut == upper.next());
+        let arm = self.arms.iter_mut().find(|arm| can_lend(arm))?;
+        arm.has_lent = true;
+        arm.take_through(upper.next())
+    }
+
+    /// If an input that is rewound has lent rows of its unfinished cut, forgets all that has come from any that has
+    /// lent rows, and returns those inputs.
+    pub(crate) fn recall(&mut self, input: usize) -> Vec<usize> {
+        if !(self.arms[input].has_lent && self.waits_for(input)) {
+            return Vec::new();
+        }
+        let lenders: Vec<_> = (0..self.arms.len()).filter(|&input| self.arms[input].has_lent).collect();
+        let upper = self.arms[input].upper;
+        lenders
+            .iter()
+            .for_each(|&input| self.arms[input] = Arm { upper, since: self.arms[input].since, ..Arm::default() });
+        lenders
+    }
+
     /// Whether the next cut waits for an input.
     pub(crate) fn waits_for(&self, input: usize) -> bool {
         matches!(self.state, State::Flowing { upper } if self.arms[input].upper == Some(upper))
@@ -110,6 +143,7 @@ impl Multiplexer {
             State::Flowing { upper } => {
                 let reached = self.reached().filter(|&reached| reached > upper)?;
                 let cut = self.arms.iter().filter_map(|arm| Some(arm.chunks.front()?.cut)).fold(reached, Cut::min);
+                self.arms.iter_mut().for_each(|arm| arm.has_lent = false);
                 let chunks = self.arms.iter_mut().flat_map(|arm| std::iter::from_fn(|| arm.take_through(cut)));
                 Delta { cut, changes: chunks.map(|chunk| (chunk.relation, chunk.changes)).collect() }
             }

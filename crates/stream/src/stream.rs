@@ -22,6 +22,8 @@ use crate::{
 
 /// A segment is closed at this size, and whenever the floor rises.
 const SEGMENT_BYTES: u64 = 64 << 20;
+/// So many blocks of an unfinished cut stay in memory, for the readers that keep up with it.
+const RECENT_BLOCKS: usize = 64;
 /// A snapshot is written anew only to save more than this part of its size.
 const WORTH_COMPACTING: usize = 16;
 /// Every node hears of a new floor at once. Each waits up to this long, so that they don't all compact at once.
@@ -44,7 +46,11 @@ pub(crate) struct Content {
     segments: VecDeque<u64>,
     /// The last segment, unless it has been closed.
     open_segment: Option<Arc<dyn File>>,
+    /// The chunks of the last blocks, while these are of an unfinished cut.
+    recent: VecDeque<Vec<Chunk>>,
     tail: Tail,
+    /// Whether it holds nothing of a cut after `upper`.
+    is_whole: bool,
     compaction: Compaction,
 }
 
@@ -98,24 +104,37 @@ impl Stream {
 
     /// Adds the exact changes of a cut, which may be none. The cuts between the last one and this changed nothing.
     pub fn append(&mut self, delta: Delta) -> Result<(), Stop> {
+        self.add(delta, true)
+    }
+
+    /// Adds some of the changes of a cut, which readers get at once. [`Stream::append`] adds the last of them.
+    pub fn extend(&mut self, delta: Delta) -> Result<(), Stop> {
+        self.add(delta, false)
+    }
+
+    fn add(&mut self, delta: Delta, ends: bool) -> Result<(), Stop> {
         let content = self.content.as_mut().expect("a stream begins with a snapshot");
-        let cut = delta.cut;
-        assert!(cut > content.extent.upper, "cut {cut} appended after cut {}", content.extent.upper);
+        let (cut, upper) = (delta.cut, content.extent.upper);
+        assert!(cut > upper && (content.is_whole || cut == upper.next()), "cut {cut} appended after cut {upper}");
         let mut chunks = chunks_of(delta).peekable();
         while let Some(chunk) = chunks.next() {
             content.tail.bytes += chunk.weight();
             content.tail.chunks.push(chunk);
             if content.tail.bytes >= BLOCK_BYTES {
-                content.write_tail(&self.files, cut, chunks.peek().is_none())?;
+                content.write_tail(&self.files, cut, ends && chunks.peek().is_none())?;
             }
         }
-        content.extent.upper = cut;
+        (content.extent.upper, content.is_whole) = (if ends { cut } else { cut.previous() }, ends);
+        if ends {
+            content.recent.clear();
+        }
         Ok(())
     }
 
-    /// Takes note of the floor, passes it on to the readers, and in time compacts what lies below it.
+    /// Takes note of the floor, passes it on to the readers, and in time compacts what lies below it. Only between cuts.
     pub fn raise_floor(&mut self, floor: Cut) -> Result<(), Stop> {
         let Some(content) = self.content.as_mut().filter(|content| floor > content.floor) else { return Ok(()) };
+        assert!(content.is_whole, "a segment would end within a cut");
         content.floor = floor;
         if content.tail.after < content.extent.upper {
             content.write_tail(&self.files, content.extent.upper, true)?;
@@ -174,7 +193,9 @@ impl Content {
             blocks,
             segments: firsts,
             open_segment: None,
+            recent: VecDeque::new(),
             tail: Tail { number, after: upper, chunks: Vec::new(), bytes: 0 },
+            is_whole: true,
             compaction: Compaction::Idle,
         }
     }
@@ -196,7 +217,11 @@ impl Content {
         }
         let Some(index) = (self.blocks.len() as u64).checked_sub(self.tail.number - number) else { return Ok(None) };
         let block = &self.blocks[index as usize];
-        Ok(Some(Page { chunks: Cow::Owned(block.read()?), upper: block.label.upper(), is_tail: false }))
+        let chunks = match self.recent.iter().nth_back((self.tail.number - number - 1) as usize) {
+            Some(chunks) => Cow::Borrowed(&chunks[..]),
+            None => Cow::Owned(block.read()?),
+        };
+        Ok(Some(Page { chunks, upper: block.label.upper(), is_tail: false }))
     }
 
     fn write_tail(&mut self, files: &Files, through: Cut, whole: bool) -> io::Result<()> {
@@ -210,7 +235,9 @@ impl Content {
         };
         let label = Label { epoch: self.extent.epoch, run: self.run, number, after, through, whole };
         self.blocks.push_back(Block::write(&file, label, &self.tail.chunks)?);
-        self.tail = Tail { number: number + 1, after: label.upper(), chunks: Vec::new(), bytes: 0 };
+        let next = Tail { number: number + 1, after: label.upper(), chunks: Vec::new(), bytes: 0 };
+        self.recent.push_back(std::mem::replace(&mut self.tail, next).chunks);
+        self.recent.drain(..self.recent.len().saturating_sub(if whole { 0 } else { RECENT_BLOCKS }));
         self.open_segment = (!whole || file.size() < SEGMENT_BYTES).then_some(file);
         Ok(())
     }
@@ -256,7 +283,7 @@ fn fold(files: &Files, name: (Epoch, u64, Cut), snapshot: &[Block], deltas: &[Bl
     let mut failure = Ok(());
     let old = snapshot.iter().map_while(|block| block.read().map_err(|error| failure = Err(error)).ok()).flatten();
     let kept = old.map(|Chunk { relation, changes, .. }| match net.get(&relation) {
-        Some(net) => Chunk { cut, relation, changes: changes.iter().filter(|&(_, row)| net.count(row) == 0).collect() },
+        Some(net) => Chunk { cut, relation, changes: changes.filter(|row| net.count(row) == 0) },
         None => Chunk { cut, relation, changes },
     });
     let added = net.iter().flat_map(|(&relation, net)| {

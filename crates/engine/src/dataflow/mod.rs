@@ -24,7 +24,7 @@ mod tests;
 mod tuple;
 mod wiring;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use cutwater_datalog::{Plan, plan::RelationId};
 use timely::{WorkerConfig, communication::Allocator, worker::Worker};
@@ -35,7 +35,7 @@ use self::{
     ports::{Input, Output},
     tuple::{Half, Narrow, Time, Wide},
 };
-use crate::{Evaluator, Transaction};
+use crate::{Evaluator, Part, Transaction};
 
 /// How many transactions are in flight at once. More are taken in several goes, as the work for a row in a loop grows
 /// with the square of the number that change it.
@@ -45,6 +45,10 @@ const MAX_TRANSACTIONS_IN_FLIGHT: usize = 64;
 pub struct Dataflow {
     running: Box<dyn Running>,
     context: SharedContext,
+    /// What has been pushed and not run: whole transactions, and the start of the next.
+    transactions: Vec<Transaction>,
+    unfinished: Transaction,
+    results: VecDeque<Part>,
 }
 
 impl Dataflow {
@@ -58,20 +62,33 @@ impl Dataflow {
             5..=8 => start::<Narrow<8>>(&circuit, &context),
             _ => start::<Wide>(&circuit, &context),
         };
-        Dataflow { running, context }
+        Dataflow { running, context, transactions: Vec::new(), unfinished: Vec::new(), results: VecDeque::new() }
     }
 }
 
 impl Evaluator for Dataflow {
-    fn step(&mut self, transactions: Vec<Transaction>) -> Vec<Transaction> {
-        let mut results = vec![Transaction::new(); transactions.len()];
-        for (given, results) in
-            transactions.chunks(MAX_TRANSACTIONS_IN_FLIGHT).zip(results.chunks_mut(MAX_TRANSACTIONS_IN_FLIGHT))
-        {
-            self.running.step(given, results, &self.context);
-            self.context.borrow_mut().dictionary.sweep();
+    fn push(&mut self, part: Part) {
+        match part {
+            Part::Rows(input, changes) => self.unfinished.push((input, changes)),
+            Part::End => self.transactions.push(std::mem::take(&mut self.unfinished)),
         }
-        results
+    }
+
+    fn withdraw(&mut self) {
+        self.unfinished.clear();
+    }
+
+    fn pull(&mut self) -> Option<Part> {
+        for given in std::mem::take(&mut self.transactions).chunks(MAX_TRANSACTIONS_IN_FLIGHT) {
+            let mut results = vec![Transaction::new(); given.len()];
+            self.running.step(given, &mut results, &self.context);
+            self.context.borrow_mut().dictionary.sweep();
+            for result in results {
+                self.results.extend(result.into_iter().map(|(output, changes)| Part::Rows(output, changes)));
+                self.results.push_back(Part::End);
+            }
+        }
+        self.results.pop_front()
     }
 
     fn undefined(&self) -> u64 {

@@ -3,13 +3,15 @@
 //! A stratum first loses the derivations that the changes below it take away, and then gains those that they bring.
 //! In a recursive one, each of the two is followed by rounds, until no more rows fall or come.
 
+use std::ops::Range;
+
 use super::{
     budget::{Meter, Metered},
-    code::{Code, Keeping, Rule, Source, Span, Stratum},
-    join::{Context, Join, Pass, Scratch},
+    code::{Code, Keeping, Rule, Source, Span, Stratum, Trigger},
+    join::{Context, Join, Pass, Postponed, Scratch},
     ranks,
     reads::Reader,
-    store::{Store, Uncounted, size_of_table},
+    store::{Store, TableId, Uncounted, size_of_table},
     table::NEW,
 };
 use crate::slots::RowId;
@@ -38,24 +40,42 @@ impl Derived {
     }
 
     /// Derives what follows from the inputs: from all their rows, when nothing has been derived, or from their changes.
+    /// The changes of outputs that are not kept are left for [`Derived::resume`].
     pub fn run(&mut self, uncounted: Uncounted, run: Run) -> Metered {
+        run.scratch.due.resize(run.scratch.due.len().max(self.store.tables.len()), Vec::new());
+        run.meter.spend(self.code.triggers.len())?;
+        self.with_join(run, |join, rounds| {
+            join.code.strata.iter().try_for_each(|stratum| {
+                for summary in stratum.summaries.range() {
+                    join.store.refresh(summary, uncounted, &join.context.symbols, join.meter)?;
+                }
+                join.keeping = stratum.keeping;
+                Rules { join, stratum, rounds }.run(uncounted)
+            })
+        })
+    }
+
+    /// Runs the next postponed join from this many more of its rows. Returns the output that it derives.
+    pub fn resume(&mut self, seeds: usize, run: Run) -> Metered<TableId> {
+        let Postponed { head, pass, trigger, seeded } = run.scratch.postponed.pop().expect("a postponed join");
+        self.with_join(run, |join, _| {
+            (join.head, join.pass, join.keeping) = (head, pass, Keeping::Nothing);
+            if from_touched(join, &join.code.triggers[trigger], seeded..seeded + seeds)? {
+                join.scratch.postponed.push(Postponed { head, pass, trigger, seeded: seeded + seeds });
+            }
+            join.flush().map(|()| head)
+        })
+    }
+
+    fn with_join<T>(&mut self, run: Run, work: impl FnOnce(&mut Join, &mut i64) -> T) -> T {
         let Derived { code, store, rounds } = self;
         let Run { context, scratch, meter, reader } = run;
-        scratch.due.resize(scratch.due.len().max(store.tables.len()), Vec::new());
-        meter.spend(code.triggers.len())?;
         // No step writes to a constant's register, so the registers are lent, and not copied.
         scratch.registers = std::mem::take(&mut code.registers);
         let (pass, head, keeping) = (Pass::FROM_SCRATCH, 0, Keeping::Counts);
-        let mut join = Join { code, store, context, scratch, meter, reader, pass, head, keeping };
-        let ran = code.strata.iter().try_for_each(|stratum| {
-            for summary in stratum.summaries.range() {
-                join.store.refresh(summary, uncounted, &join.context.symbols, join.meter)?;
-            }
-            join.keeping = stratum.keeping;
-            Rules { join: &mut join, stratum, rounds }.run(uncounted)
-        });
+        let done = work(&mut Join { code, store, context, scratch, meter, reader, pass, head, keeping }, rounds);
         code.registers = std::mem::take(&mut scratch.registers);
-        ran
+        done
     }
 }
 
@@ -167,16 +187,27 @@ fn from_below(join: &mut Join, rule: &Rule) -> Metered {
             (Source::View(_), Some(reader)) => {
                 reader.hits.of(number).try_for_each(|rows| join.seed_all(trigger, rows))?
             }
-            (Source::Own(table) | Source::View(table), _) => {
-                // No rule of this stratum adds to the list, so it can be lent.
-                let touched = std::mem::take(join.store.tables[table as usize].touched_mut());
-                let seeded = join.seed_all(trigger, &touched);
-                *join.store.tables[table as usize].touched_mut() = touched;
-                seeded?;
+            (Source::Own(table), _) if join.keeping == Keeping::Nothing => {
+                if !join.store.tables[table as usize].touched().is_empty() {
+                    let (head, pass) = (join.head, join.pass);
+                    join.scratch.postponed.push(Postponed { head, pass, trigger: number, seeded: 0 });
+                }
             }
+            _ => _ = from_touched(join, trigger, 0..usize::MAX)?,
         }
     }
     Ok(())
+}
+
+/// Joins from those touched rows of a trigger's table that are at these places. Returns whether there are later ones.
+fn from_touched(join: &mut Join, trigger: &Trigger, places: Range<usize>) -> Metered<bool> {
+    let (Source::Own(table) | Source::View(table)) = trigger.source;
+    // No rule of this stratum adds to the list, so it can be lent.
+    let touched = std::mem::take(join.store.tables[table as usize].touched_mut());
+    let seeded = join.seed_all(trigger, &touched[places.start..places.end.min(touched.len())]);
+    let has_more = places.end < touched.len();
+    *join.store.tables[table as usize].touched_mut() = touched;
+    seeded.map(|()| has_more)
 }
 
 /// Joins from the rows that fall or come in this round.

@@ -81,9 +81,20 @@ pub(super) struct Scratch {
     pub due: Vec<Vec<RowId>>,
     /// By table, the changes of the outputs that are not kept.
     pub outputs: Vec<ChangesBuilder>,
+    /// The joins for those outputs that have yet to run.
+    pub postponed: Vec<Postponed>,
     choices: Vec<Choice>,
     derived: Batch,
     text: Vec<u8>,
+}
+
+/// A join from the touched rows of a table, whose derivations no rule reads.
+pub(super) struct Postponed {
+    pub head: TableId,
+    pub pass: Pass,
+    pub trigger: usize,
+    /// How many of those rows it has had.
+    pub seeded: usize,
 }
 
 /// A step that may hold in more ways than have been tried.

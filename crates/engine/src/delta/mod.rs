@@ -10,7 +10,7 @@
 //! - `words`, `table` and `codec` hold rows, and `store` adds the projections and aggregates of tables.
 //! - `split`, `order` and `planner` turn a plan into the `code` that `join` runs.
 //! - `derived` runs the strata in turn, and `ranks` keeps a cycle from supporting itself.
-//! - `program` feeds that from a program's inputs. `tenant` feeds it from `views`, through `reads`, within a `budget`.
+//! - `program` runs that on what each `feed` brings. `tenant` runs it on `views`, through `reads`, within a `budget`.
 //! - A `public` view is held once for all tenants, and each has an `excerpt` of it among its views.
 
 mod budget;
@@ -18,6 +18,7 @@ mod code;
 mod codec;
 mod derived;
 mod excerpt;
+mod feed;
 mod fold;
 mod join;
 mod order;

@@ -54,8 +54,9 @@ fn programs_and_queries_agree_with_the_dataflow_through_storms() {
             let of_input = |name: &str| changes[usize::from(name == "score")].clone();
             let transaction: Vec<_> = plan.inputs().map(|(id, input)| (id, of_input(&input.name))).collect();
             let step_of = |evaluator: &mut dyn Evaluator| {
-                let outputs = evaluator.step(vec![transaction.clone()]).remove(0);
-                Vec::from_iter(outputs.iter().map(|(_, changes)| format!("0: {}", written(changes))))
+                let pieces = evaluator.step(vec![transaction.clone()]).remove(0);
+                let changes: Changes = pieces.iter().flat_map(|(_, changes)| changes.iter()).collect();
+                Vec::from_iter((!pieces.is_empty()).then(|| format!("0: {}", written(&changes))))
             };
             let expected = step_of(&mut dataflow);
             assert_eq!(step_of(&mut program), expected, "step {step} of {rules}");

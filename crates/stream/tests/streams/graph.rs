@@ -5,8 +5,9 @@
 use std::time::Duration;
 
 use cutwater_network::{Producer, ProgramId};
+use cutwater_rows::Changes;
 use cutwater_shell::{Event, Io, Link, Moment, NodeId, Role, Stop, simulated::World};
-use cutwater_stream::{Cut, Delta, Epoch, Extent, Inlet, Input, Outlet, Selection, Stream};
+use cutwater_stream::{Arrival, Cut, Delta, Epoch, Extent, Inlet, Input, Outlet, Selection, Stream};
 
 use crate::truth::{self, RELATIONS, Rows, Shared, Truth};
 
@@ -40,6 +41,8 @@ struct Relay {
     inlet: Inlet,
     inputs: Vec<(Vertex, Rows)>,
     released: Option<Cut>,
+    /// The rows that it has of the next cut, if it takes those early.
+    early: Option<Vec<(usize, Changes)>>,
 }
 
 impl Graph {
@@ -122,6 +125,7 @@ impl Node {
             inlet: Inlet::resuming(inputs.iter().enumerate().map(input).collect(), resume),
             inputs: inputs.iter().map(|input| (input.clone(), Rows::new())).collect(),
             released: None,
+            early: (!io.random().is_multiple_of(3)).then(Vec::new),
         });
         let mut outlet = Outlet::default();
         outlet.offer(me.producer, stream);
@@ -138,7 +142,12 @@ impl Node {
         let stream = self.outlet.stream_mut(self.me.producer);
         match stream.extent() {
             Some(extent) if (extent.epoch, extent.upper) == (epoch, cut) => Ok(()),
-            Some(extent) if !snapshot => stream.append(truth::difference(cut, &rows(extent.upper), &rows(cut))),
+            Some(extent) if !snapshot => {
+                let Delta { mut changes, .. } = truth::difference(cut, &rows(extent.upper), &rows(cut));
+                let rest = changes.split_off(cut.0 as usize % (RELATIONS + 1));
+                stream.extend(Delta { cut, changes })?;
+                stream.append(Delta { cut, changes: rest })
+            }
             _ => stream.begin(io, epoch, truth::difference(cut, &Rows::new(), &rows(cut))),
         }
     }
@@ -153,6 +162,19 @@ impl Node {
 }
 
 impl Relay {
+    fn release(&mut self) -> Option<Delta> {
+        let Some(early) = &mut self.early else { return self.inlet.release() };
+        loop {
+            match self.inlet.release_early()? {
+                Arrival::Rows(label, changes) => early.push((label, changes)),
+                Arrival::Withdrawn => early.clear(),
+                Arrival::Cut(Delta { cut, changes }) => {
+                    return Some(Delta { cut, changes: early.drain(..).chain(changes).collect() });
+                }
+            }
+        }
+    }
+
     /// Every input is at exactly the released cut, and did not change at a cut that was passed over.
     fn check(&mut self, truth: &Truth, delta: &Delta) {
         let epoch = self.inlet.epoch().unwrap();
@@ -182,7 +204,7 @@ impl Role for Node {
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
-        while let Some((delta, relay)) = self.relay.as_mut().and_then(|relay| Some((relay.inlet.release()?, relay))) {
+        while let Some((delta, relay)) = self.relay.as_mut().and_then(|relay| Some((relay.release()?, relay))) {
             let (epoch, first) = (relay.inlet.epoch().unwrap(), relay.released.is_none());
             relay.check(&self.truth.borrow(), &delta);
             self.write(io, epoch, delta.cut, first)?;

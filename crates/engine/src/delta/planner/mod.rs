@@ -18,6 +18,7 @@ use super::{
     budget::{Meter, Metered, Size},
     code::{Code, Keeping, Register, Rule, Source, Span, Stratum},
     derived::Derived,
+    feed::Feed,
     order::{self, Known, Origin},
     ranks,
     store::{Shape, Store, TableId},
@@ -25,15 +26,6 @@ use super::{
     views::{Leases, Views},
 };
 use crate::symbols::Symbols;
-
-/// A table that counts some columns of a program's input.
-pub(super) struct Feed {
-    pub input: RelationId,
-    pub columns: Box<[usize]>,
-    pub table: TableId,
-    /// Whether the table is recursive.
-    pub ranked: bool,
-}
 
 /// Where a plan's inputs come from.
 pub(super) enum Inputs<'a> {
@@ -129,7 +121,7 @@ impl Planner<'_, '_> {
                 // The input needs no table of its own: each of its rows counts as a derivation of the head.
                 (Some((input, columns)), Inputs::Fed(feeds)) => {
                     let table = rule.head.relation.0 as TableId;
-                    feeds.push(Feed { input, columns, table, ranked: stratum.recursive });
+                    feeds.push(Feed::new(input, columns, table, stratum.recursive));
                     is_fed = true;
                 }
                 _ => self.rule(rule, &stratum.relations)?,
@@ -273,7 +265,7 @@ impl Planner<'_, '_> {
                 let known = added.find(|feed| feed.input == relation && *feed.columns == *columns);
                 Source::Own(known.map(|feed| feed.table).unwrap_or_else(|| {
                     let table = self.store.add_table(Table::new(kinds(), 0));
-                    feeds.push(Feed { input: relation, columns: columns.into(), table, ranked: false });
+                    feeds.push(Feed::new(relation, columns.into(), table, false));
                     table
                 }))
             }

@@ -1,0 +1,69 @@
+//! How a program's input reaches its tables.
+//!
+//! A large transaction is counted while it is still arriving, and its sender may fail before the end. So a feed
+//! remembers the row of each change, in a tenth of the room that the change took, and can count the opposite.
+
+use cutwater_datalog::plan::RelationId;
+use cutwater_rows::Changes;
+
+use super::{
+    codec, ranks,
+    store::{Store, TableId},
+    table::Table,
+    words::BATCH_ROWS,
+};
+use crate::{slots::RowId, symbols::Symbols};
+
+/// A table that counts some columns of a program's input.
+pub(super) struct Feed {
+    pub input: RelationId,
+    pub columns: Box<[usize]>,
+    pub table: TableId,
+    /// Whether the table is recursive.
+    ranked: bool,
+    /// The rows that the unfinished transaction has deleted, and those that it has inserted.
+    counted: [Vec<RowId>; 2],
+}
+
+impl Feed {
+    pub fn new(input: RelationId, columns: Box<[usize]>, table: TableId, ranked: bool) -> Feed {
+        Feed { input, columns, table, ranked, counted: Default::default() }
+    }
+
+    /// Counts some changes of the input. `due` has, by table, the recursive rows that are due to fall.
+    pub fn count(&mut self, changes: &Changes, store: &mut Store, due: &mut [Vec<RowId>], symbols: &mut Symbols) {
+        let (table, due) = (&mut store.tables[self.table as usize], &mut due[self.table as usize]);
+        codec::decode(changes, &self.columns, table, symbols, |table, batch| {
+            table.drain(batch, |table, id, change| {
+                self.counted[usize::from(change > 0)].push(id);
+                count(table, id, change, self.ranked, due);
+            });
+        });
+    }
+
+    /// Takes back all that was counted of the unfinished transaction.
+    pub fn withdraw(&mut self, store: &mut Store, due: &mut [Vec<RowId>]) {
+        let (table, due) = (&mut store.tables[self.table as usize], &mut due[self.table as usize]);
+        for (rows, opposite) in std::mem::take(&mut self.counted).into_iter().zip([1, -1]) {
+            rows.into_iter().for_each(|id| count(table, id, opposite, self.ranked, due));
+        }
+    }
+
+    /// The transaction is whole.
+    pub fn finish(&mut self, store: &mut Store) {
+        for rows in &mut self.counted {
+            rows.clear();
+            rows.shrink_to(BATCH_ROWS);
+        }
+        store.tables[self.table as usize].order_touched();
+    }
+}
+
+#[inline(always)]
+fn count(table: &mut Table, id: RowId, change: i64, ranked: bool, due: &mut Vec<RowId>) {
+    if !ranked {
+        table.add(id, change);
+    } else if ranks::count_fed(table, id, change) {
+        due.push(id);
+    }
+}
