@@ -55,7 +55,9 @@ pub fn play(network: &Network, queries: &[Query], cuts: Vec<ViewDelta>, schedule
         cost.charge(cut, seconds);
         for (id, outcome) in outcomes {
             match outcome {
-                Outcome::Changed(changes) => rows += changes.iter().map(|(sign, _)| sign.count()).sum::<i64>(),
+                Outcome::Changed(lists) => {
+                    rows += lists.iter().flat_map(Changes::iter).map(|(sign, _)| sign.count()).sum::<i64>()
+                }
                 Outcome::Failed(reason) => bail!("the query on line {} was ended: {reason}", id + 1),
             }
         }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::{
     dataflow::Dataflow,
-    delta::{Budget, DeltaRules, Interest, Outcome, OverBudget, PublicView, Tenant, Usage},
+    delta::{Budget, DeltaRules, Grain, Interest, Outcome, OverBudget, PIECE_BYTES, PublicView, Tenant, Usage},
 };
 
 /// Changes to some relations, which take effect together. A relation may be listed any number of times.
@@ -66,6 +66,9 @@ pub trait Evaluator {
 
     /// How many rule instances have derived nothing because an expression had no value.
     fn undefined(&self) -> u64;
+
+    /// The same evaluator, as one that can move to another thread, if it can.
+    fn into_movable(self: Box<Self>) -> Result<Box<dyn Evaluator + Send>, Box<dyn Evaluator>>;
 
     /// Applies each transaction in turn, and returns what each did to the outputs.
     fn step(&mut self, transactions: Vec<Transaction>) -> Vec<Transaction> {

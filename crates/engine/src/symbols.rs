@@ -70,10 +70,22 @@ impl Symbols {
 
     /// Interns several texts, sooner than one by one.
     pub fn intern_all(&mut self, texts: &[&[u8]]) -> SmallVec<[u32; BATCH_TEXTS]> {
-        let mut words: SmallVec<_> = texts.iter().map(|text| self.hash(text)).collect();
-        self.words.warm(&words, |word| self.text(word).len() as u32);
+        let mut words = self.warm(texts);
         for (text, hash_then_word) in texts.iter().zip(&mut words) {
             *hash_then_word = self.intern_hashed(text, *hash_then_word);
+        }
+        words
+    }
+
+    /// The words of several texts. Those that have none get what `unknown` says.
+    pub fn find_all<'a>(
+        &self,
+        texts: &[&'a [u8]],
+        mut unknown: impl FnMut(&'a [u8]) -> u32,
+    ) -> SmallVec<[u32; BATCH_TEXTS]> {
+        let mut words = self.warm(texts);
+        for (text, hash_then_word) in texts.iter().zip(&mut words) {
+            *hash_then_word = self.find(text, *hash_then_word).unwrap_or_else(|| unknown(text));
         }
         words
     }
@@ -119,7 +131,20 @@ impl Symbols {
 
     #[inline]
     fn intern_hashed(&mut self, text: &[u8], hash: u32) -> u32 {
-        self.words.find(hash, |word| same_text(self.text(word), text)).unwrap_or_else(|| self.add(text, hash))
+        self.find(text, hash).unwrap_or_else(|| self.add(text, hash))
+    }
+
+    #[inline]
+    fn find(&self, text: &[u8], hash: u32) -> Option<u32> {
+        self.words.find(hash, |word| same_text(self.text(word), text))
+    }
+
+    /// Hashes texts, and brings what a search for them will read into the cache.
+    #[inline]
+    fn warm(&self, texts: &[&[u8]]) -> SmallVec<[u32; BATCH_TEXTS]> {
+        let hashes: SmallVec<_> = texts.iter().map(|text| self.hash(text)).collect();
+        self.words.warm(&hashes, |word| self.text(word).len() as u32);
+        hashes
     }
 
     fn add(&mut self, text: &[u8], hash: u32) -> u32 {

@@ -16,7 +16,7 @@ use cutwater_datalog::{
     random::{Case, Change},
     reference::{Database, Reference, Rows, owned},
 };
-use cutwater_engine::{Budget, Dataflow, DeltaRules, Evaluator, Outcome, Part, Tenant, Transaction};
+use cutwater_engine::{Budget, Dataflow, DeltaRules, Evaluator, Grain, Outcome, Part, Tenant, Transaction};
 use cutwater_rows::{Changes, ChangesBuilder, Sign};
 use fastrand::Rng;
 
@@ -33,7 +33,7 @@ fn the_dataflow_evaluator_agrees_with_the_reference() {
 
 #[test]
 fn the_delta_rule_evaluator_agrees_with_the_reference() {
-    check_programs(|plan, _, rng| DeltaRules::with_pieces(plan, 1 << rng.usize(..10)));
+    check_programs(|plan, _, rng| DeltaRules::with_grain(plan, grain(rng)));
 }
 
 /// Each derived relation is the answer of a query. Queries come and go, and commits run out of fuel.
@@ -42,7 +42,8 @@ fn a_tenants_queries_agree_with_the_reference() {
     for_each_story(|story, rng| {
         let Case { inputs: views, derived, .. } = &story.case;
         let view = |name: &str| views.iter().position(|view| view.name == name);
-        let (mut tenant, mut answers) = (Tenant::new(Budget::default()), BTreeMap::<u64, Rows>::new());
+        let (mut tenant, mut answers) =
+            (Tenant::with_grain(Budget::default(), grain(rng)), BTreeMap::<u64, Rows>::new());
         for (batch, expected) in &story.batches {
             for (name, changes) in encode(batch) {
                 tenant.change(view(name).unwrap(), &changes);
@@ -60,7 +61,8 @@ fn a_tenants_queries_agree_with_the_reference() {
             }
             let fuel = if rng.usize(..4) == 0 { rng.u64(..400) } else { u64::MAX };
             for (query, outcome) in tenant.commit(fuel).or_else(|| tenant.commit(u64::MAX)).unwrap() {
-                let Outcome::Changed(changes) = outcome else { panic!("{outcome:?}") };
+                let Outcome::Changed(lists) = outcome else { panic!("{outcome:?}") };
+                let changes = lists.iter().flat_map(Changes::iter).collect();
                 apply(&changes, answers.get_mut(&query).expect("a registered query"));
             }
             for (&query, rows) in &answers {
@@ -74,6 +76,11 @@ fn a_tenants_queries_agree_with_the_reference() {
             }
         }
     });
+}
+
+/// Often so fine that a few rows are a large task.
+fn grain(rng: &mut Rng) -> Grain {
+    Grain { work: 1 << rng.usize(..10), threads: 1 }
 }
 
 /// Steps take one batch or several. For some programs the inputs overlap, so that a row may be counted twice.

@@ -94,6 +94,10 @@ impl Evaluator for Dataflow {
     fn undefined(&self) -> u64 {
         self.context.borrow().undefined
     }
+
+    fn into_movable(self: Box<Self>) -> Result<Box<dyn Evaluator + Send>, Box<dyn Evaluator>> {
+        Err(self)
+    }
 }
 
 /// A dataflow of any type of tuple.

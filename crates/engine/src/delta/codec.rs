@@ -1,13 +1,29 @@
 //! Between encoded rows and the words of tables.
 
+use std::ops::Range;
+
 use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Type, Value};
 use smallvec::{SmallVec, smallvec};
 
 use super::{
+    lanes::{Grain, Lanes},
     table::Table,
     words::{BATCH_ROWS, Batch, join_words, split_words, width},
 };
 use crate::symbols::{BATCH_TEXTS, Symbols, same_text};
+
+/// A piece of a result ends with the row that takes it to this size.
+pub const PIECE_BYTES: usize = 24 << 10;
+/// A list that is longer than a turn's bytes divided by this is split, so that lanes can share it.
+const LISTS_PER_TURN: usize = 4;
+
+/// Reads some columns of changes as the rows of a table.
+struct Parser<'a> {
+    wanted: SmallVec<[Option<Wanted>; 8]>,
+    symbol_offsets: SmallVec<[u32; 8]>,
+    width: usize,
+    texts: Vec<&'a [u8]>,
+}
 
 /// A column of the changes that the table has.
 #[derive(Clone, Copy)]
@@ -20,34 +36,104 @@ struct Wanted {
 
 /// Turns each change into a row of a table, which has these of its columns, and has `count` drain them into it.
 pub(super) fn decode(
-    changes: &Changes,
+    lists: &[Changes],
     columns: &[usize],
     table: &mut Table,
-    symbols: &mut Symbols,
+    (symbols, grain): (&mut Symbols, Grain),
     mut count: impl FnMut(&mut Table, &mut Batch),
 ) {
-    let mut wanted: SmallVec<[Option<Wanted>; 8]> = smallvec![None; columns.iter().max().map_or(0, |last| last + 1)];
-    for (at, &column) in columns.iter().enumerate() {
-        wanted[column] = Some(Wanted { offset: table.offsets(at).start as usize, latest: None });
+    if lists.iter().map(Changes::size).sum::<usize>() > grain.bytes() {
+        return decode_in_lanes(lists, columns, table, (symbols, grain), &mut count);
     }
-    let (symbol_offsets, width) = (table.symbol_offsets(), table.width());
-    let (mut changes, mut batch, mut texts) =
-        (changes.iter().peekable(), Batch::default(), Vec::with_capacity(BATCH_TEXTS));
-    while changes.peek().is_some() {
-        for (sign, row) in changes.by_ref().take(BATCH_ROWS) {
+    let (mut parser, mut batch) = (Parser::new(columns, table), Batch::default());
+    for changes in lists {
+        let mut changes = changes.iter();
+        while parser.parse(&mut changes, &mut batch, |texts| symbols.intern_all(texts)) {
+            count(table, &mut batch);
+        }
+    }
+}
+
+/// Lanes cannot intern. They number the texts that have no word from the symbols' bound on, for their caller to replace.
+fn decode_in_lanes(
+    lists: &[Changes],
+    columns: &[usize],
+    table: &mut Table,
+    (symbols, grain): (&mut Symbols, Grain),
+    count: &mut dyn FnMut(&mut Table, &mut Batch),
+) {
+    let longest = grain.bytes().div_ceil(LISTS_PER_TURN);
+    let split = |mut list: Changes| std::iter::from_fn(move || (!list.is_empty()).then(|| list.split_front(longest)));
+    let lists = Vec::from_iter(lists.iter().cloned().flat_map(split));
+    let mut lanes = Lanes::large(lists.len());
+    while !lanes.is_empty() {
+        let bound = symbols.bound() as u32;
+        let parsed = lanes.turn(grain, |lane| {
+            let (mut parser, mut batch, mut unknown) = (Parser::new(columns, table), Batch::default(), Vec::new());
+            let mut number = |text| {
+                unknown.push(text);
+                bound + unknown.len() as u32 - 1
+            };
+            let mut bytes = 0;
+            while let Some(list) = (bytes < grain.bytes()).then(|| lane.next()).flatten() {
+                let mut changes = lists[list].iter();
+                while parser.parse(&mut changes, &mut batch, |texts| symbols.find_all(texts, &mut number)) {}
+                bytes += lists[list].size();
+            }
+            table.locate(&mut batch);
+            (batch, unknown)
+        });
+        for (mut batch, unknown) in parsed {
+            let words = Vec::from_iter(unknown.chunks(BATCH_TEXTS).flat_map(|texts| symbols.intern_all(texts)));
+            if !words.is_empty() {
+                let replace = |word: u32| word.checked_sub(bound).map_or(word, |number| words[number as usize]);
+                replace_symbols(&mut batch.words, &table.symbol_offsets(), table.width(), replace);
+            }
+            count(table, &mut batch);
+        }
+    }
+}
+
+impl<'a> Parser<'a> {
+    fn new(columns: &[usize], table: &Table) -> Self {
+        let mut wanted = smallvec![None; columns.iter().max().map_or(0, |last| last + 1)];
+        for (at, &column) in columns.iter().enumerate() {
+            wanted[column] = Some(Wanted { offset: table.offsets(at).start as usize, latest: None });
+        }
+        let texts = Vec::with_capacity(BATCH_TEXTS);
+        Parser { wanted, symbol_offsets: table.symbol_offsets(), width: table.width(), texts }
+    }
+
+    /// Adds the next [`BATCH_ROWS`] changes to a batch. Returns whether there was any.
+    #[inline]
+    fn parse(
+        &mut self,
+        changes: &mut impl Iterator<Item = (Sign, Row<'a>)>,
+        batch: &mut Batch,
+        words_of: impl FnOnce(&[&'a [u8]]) -> SmallVec<[u32; BATCH_TEXTS]>,
+    ) -> bool {
+        let Parser { wanted, symbol_offsets, width, texts } = self;
+        let (rows, first) = (batch.numbers.len(), batch.words.len());
+        batch.words.resize(first + BATCH_ROWS * *width, 0);
+        for (sign, row) in changes.take(BATCH_ROWS) {
+            read(row, wanted, &mut batch.words[batch.numbers.len() * *width..], texts);
             batch.numbers.push(sign.count());
-            let start = batch.words.len();
-            batch.words.extend(std::iter::repeat_n(0, width));
-            read(row, &mut wanted, &mut batch.words[start..], &mut texts);
         }
-        let interned = symbols.intern_all(&texts);
-        for &offset in &symbol_offsets {
-            let places = batch.words[offset as usize..].iter_mut().step_by(width);
-            places.for_each(|word| *word = interned[*word as usize]);
+        batch.words.truncate(batch.numbers.len() * *width);
+        if !texts.is_empty() {
+            let words = words_of(texts);
+            replace_symbols(&mut batch.words[first..], symbol_offsets, *width, |place| words[place as usize]);
+            wanted.iter_mut().flatten().for_each(|wanted| wanted.latest = None);
+            texts.clear();
         }
-        count(table, &mut batch);
-        wanted.iter_mut().flatten().for_each(|wanted| wanted.latest = None);
-        texts.clear();
+        batch.numbers.len() > rows
+    }
+}
+
+#[inline]
+fn replace_symbols(rows: &mut [u32], offsets: &[u32], width: usize, replace: impl Fn(u32) -> u32) {
+    for &offset in offsets {
+        rows[offset as usize..].iter_mut().step_by(width).for_each(|word| *word = replace(*word));
     }
 }
 
@@ -88,4 +174,57 @@ pub(super) fn encode(out: &mut ChangesBuilder, change: i64, kinds: &[Type], mut 
         value
     });
     out.push_values(if change > 0 { Sign::Insert } else { Sign::Delete }, values);
+}
+
+/// Encoded changes, in lists of about [`PIECE_BYTES`]. So a large result is never copied to make room for more.
+#[derive(Default)]
+pub(super) struct Pieces {
+    pub full: Vec<Changes>,
+    /// How many rows, and bytes, have ever been added.
+    pub rows: usize,
+    pub bytes: usize,
+    last: ChangesBuilder,
+}
+
+impl Pieces {
+    /// Adds every row of a batch, for a table, as one that comes (1) or goes (-1).
+    pub fn add_batch(&mut self, batch: &mut Batch, change: i64, table: &Table, symbols: &Symbols) {
+        (0..batch.numbers.len()).for_each(|at| self.add(change, table, batch.row(at, table.width()), symbols));
+        batch.clear();
+    }
+
+    /// Takes a lane's turn over the touched rows of a table, and adds those whose change is `wanted`.
+    pub fn add_touched(
+        &mut self,
+        table: &Table,
+        lane: &mut Range<usize>,
+        wanted: impl Fn(i64) -> bool,
+        (symbols, grain): (&Symbols, Grain),
+    ) {
+        let enough = self.bytes + grain.bytes();
+        for id in lane.take(grain.work).map(|place| table.touched()[place]) {
+            if wanted(table.change(id)) {
+                self.add(table.change(id), table, table.words(id), symbols);
+            }
+            if self.bytes >= enough {
+                return;
+            }
+        }
+    }
+
+    /// All that it holds. No list is empty.
+    pub fn finish(&mut self) -> Vec<Changes> {
+        self.full.extend((!self.last.is_empty()).then(|| self.last.finish()));
+        std::mem::take(&mut self.full)
+    }
+
+    #[inline]
+    fn add(&mut self, change: i64, table: &Table, words: &[u32], symbols: &Symbols) {
+        let before = self.last.size();
+        encode(&mut self.last, change, table.kinds(), words, symbols);
+        (self.rows, self.bytes) = (self.rows + 1, self.bytes + self.last.size() - before);
+        if self.last.size() >= PIECE_BYTES {
+            self.full.push(self.last.finish());
+        }
+    }
 }

@@ -3,16 +3,16 @@
 //! A stratum first loses the derivations that the changes below it take away, and then gains those that they bring.
 //! In a recursive one, each of the two is followed by rounds, until no more rows fall or come.
 
-use std::ops::Range;
-
 use super::{
     budget::{Meter, Metered},
     code::{Code, Keeping, Rule, Source, Span, Stratum, Trigger},
     join::{Context, Join, Pass, Postponed, Scratch},
+    lanes::Lanes,
     ranks,
     reads::Reader,
+    spread::Access,
     store::{Store, TableId, Uncounted, size_of_table},
-    table::NEW,
+    table::{self, NEW},
 };
 use crate::slots::RowId;
 
@@ -55,15 +55,15 @@ impl Derived {
         })
     }
 
-    /// Runs the next postponed join from this many more of its rows. Returns the output that it derives.
-    pub fn resume(&mut self, seeds: usize, run: Run) -> Metered<TableId> {
-        let Postponed { head, pass, trigger, seeded } = run.scratch.postponed.pop().expect("a postponed join");
+    /// Goes on with a postponed join for a turn. Returns the output that it derives.
+    pub fn resume(&mut self, run: Run) -> Metered<TableId> {
+        let mut postponed = run.scratch.postponed.pop().expect("a postponed join");
         self.with_join(run, |join, _| {
-            (join.head, join.pass, join.keeping) = (head, pass, Keeping::Nothing);
-            if from_touched(join, &join.code.triggers[trigger], seeded..seeded + seeds)? {
-                join.scratch.postponed.push(Postponed { head, pass, trigger, seeded: seeded + seeds });
-            }
-            join.flush().map(|()| head)
+            (join.head, join.pass, join.keeping) = (postponed.head, postponed.pass, Keeping::Nothing);
+            let trigger = &join.code.triggers[postponed.trigger];
+            with_touched(join, trigger, |join, rows| join.turn(trigger, rows, &mut postponed.lanes))?;
+            join.scratch.postponed.extend((!postponed.lanes.is_empty()).then_some(postponed));
+            join.flush().map(|()| join.head)
         })
     }
 
@@ -73,7 +73,9 @@ impl Derived {
         // No step writes to a constant's register, so the registers are lent, and not copied.
         scratch.registers = std::mem::take(&mut code.registers);
         let (pass, head, keeping) = (Pass::FROM_SCRATCH, 0, Keeping::Counts);
-        let done = work(&mut Join { code, store, context, scratch, meter, reader, pass, head, keeping }, rounds);
+        let (store, lent_views) = (Access::Write(store), &[][..]);
+        let mut join = Join { code, store, context, scratch, meter, reader, lent_views, pass, head, keeping };
+        let done = work(&mut join, rounds);
         code.registers = std::mem::take(&mut scratch.registers);
         done
     }
@@ -147,7 +149,7 @@ impl<'a> Rules<'_, 'a, '_> {
                 let (table, rows) = (&mut self.join.store.tables[id], &mut frontier[id]);
                 rows.clear();
                 std::mem::swap(rows, &mut self.join.scratch.due[id]);
-                rows.sort_unstable();
+                table::sort(rows, table.bound());
                 let before = size_of_table(table);
                 if rising {
                     ranks::raise(table, rows, *self.rounds)
@@ -188,26 +190,23 @@ fn from_below(join: &mut Join, rule: &Rule) -> Metered {
                 reader.hits.of(number).try_for_each(|rows| join.seed_all(trigger, rows))?
             }
             (Source::Own(table), _) if join.keeping == Keeping::Nothing => {
-                if !join.store.tables[table as usize].touched().is_empty() {
-                    let (head, pass) = (join.head, join.pass);
-                    join.scratch.postponed.push(Postponed { head, pass, trigger: number, seeded: 0 });
-                }
+                let lanes = Lanes::new(join.store.tables[table as usize].touched().len());
+                let postponed = Postponed { head: join.head, pass: join.pass, trigger: number, lanes };
+                join.scratch.postponed.extend((!postponed.lanes.is_empty()).then_some(postponed));
             }
-            _ => _ = from_touched(join, trigger, 0..usize::MAX)?,
+            _ => with_touched(join, trigger, |join, rows| join.seed_all(trigger, rows))?,
         }
     }
     Ok(())
 }
 
-/// Joins from those touched rows of a trigger's table that are at these places. Returns whether there are later ones.
-fn from_touched(join: &mut Join, trigger: &Trigger, places: Range<usize>) -> Metered<bool> {
+/// Lends out the touched rows of a trigger's table. No rule that reads them from below adds to them.
+fn with_touched(join: &mut Join, trigger: &Trigger, work: impl FnOnce(&mut Join, &[RowId]) -> Metered) -> Metered {
     let (Source::Own(table) | Source::View(table)) = trigger.source;
-    // No rule of this stratum adds to the list, so it can be lent.
     let touched = std::mem::take(join.store.tables[table as usize].touched_mut());
-    let seeded = join.seed_all(trigger, &touched[places.start..places.end.min(touched.len())]);
-    let has_more = places.end < touched.len();
+    let done = work(join, &touched);
     *join.store.tables[table as usize].touched_mut() = touched;
-    seeded.map(|()| has_more)
+    done
 }
 
 /// Joins from the rows that fall or come in this round.

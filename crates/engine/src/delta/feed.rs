@@ -7,12 +7,14 @@ use cutwater_datalog::plan::RelationId;
 use cutwater_rows::Changes;
 
 use super::{
-    codec, ranks,
+    codec,
+    join::Context,
+    ranks,
     store::{Store, TableId},
     table::Table,
     words::BATCH_ROWS,
 };
-use crate::{slots::RowId, symbols::Symbols};
+use crate::slots::RowId;
 
 /// A table that counts some columns of a program's input.
 pub(super) struct Feed {
@@ -31,9 +33,9 @@ impl Feed {
     }
 
     /// Counts some changes of the input. `due` has, by table, the recursive rows that are due to fall.
-    pub fn count(&mut self, changes: &Changes, store: &mut Store, due: &mut [Vec<RowId>], symbols: &mut Symbols) {
+    pub fn count(&mut self, lists: &[Changes], store: &mut Store, due: &mut [Vec<RowId>], context: &mut Context) {
         let (table, due) = (&mut store.tables[self.table as usize], &mut due[self.table as usize]);
-        codec::decode(changes, &self.columns, table, symbols, |table, batch| {
+        codec::decode(lists, &self.columns, table, (&mut context.symbols, context.grain), |table, batch| {
             table.drain(batch, |table, id, change| {
                 self.counted[usize::from(change > 0)].push(id);
                 count(table, id, change, self.ranked, due);

@@ -4,17 +4,23 @@
 //! derivations can be counted while the search goes on, a batch at a time, and never pile up. A row that this adds
 //! to a table under search is not yet present, so the search passes over it.
 
+use std::ops::Range;
+
 use cutwater_datalog::{
     plan::{Functor, Test},
     value::{Patterns, Steps},
 };
-use cutwater_rows::{ChangesBuilder, Type, Value};
+use cutwater_rows::{Type, Value};
 
 use super::{
     budget::{BYTES_PER_WORK, COUNT_WORK, Limit, Meter, Metered, Size},
     code::{Bounds, Code, Keeping, Op, Operand, Pattern, Register, Role, Search, Seed, Source, Trigger},
-    codec, fold, ranks,
+    codec::{self, Pieces},
+    fold,
+    lanes::{Grain, Lanes},
+    ranks,
     reads::Reader,
+    spread::Access,
     store::{Store, TableId, size_of_table},
     table::{FRONTIER, IndexId, NEW, OLD, Table},
     words::{BATCH_ROWS, Batch, gather, join_words, split_words, width},
@@ -71,6 +77,7 @@ pub(super) struct Context {
     pub symbols: Symbols,
     pub patterns: Patterns,
     pub undefined: u64,
+    pub grain: Grain,
 }
 
 /// Buffers that last from one join to the next, so that they are allocated once.
@@ -80,11 +87,12 @@ pub(super) struct Scratch {
     /// By table, the recursive rows that are due to come or fall in the next round.
     pub due: Vec<Vec<RowId>>,
     /// By table, the changes of the outputs that are not kept.
-    pub outputs: Vec<ChangesBuilder>,
+    pub outputs: Vec<Pieces>,
     /// The joins for those outputs that have yet to run.
     pub postponed: Vec<Postponed>,
+    /// The derivations that have yet to be counted.
+    pub derived: Batch,
     choices: Vec<Choice>,
-    derived: Batch,
     text: Vec<u8>,
 }
 
@@ -93,8 +101,7 @@ pub(super) struct Postponed {
     pub head: TableId,
     pub pass: Pass,
     pub trigger: usize,
-    /// How many of those rows it has had.
-    pub seeded: usize,
+    pub lanes: Lanes,
 }
 
 /// A step that may hold in more ways than have been tried.
@@ -114,22 +121,25 @@ enum Rest {
 /// Everything that the joins of one rule work on.
 pub(super) struct Join<'a, 'r> {
     pub code: &'a Code,
-    pub store: &'a mut Store,
+    pub store: Access<'a>,
     pub context: &'a mut Context,
     pub scratch: &'a mut Scratch,
     pub meter: &'a mut Meter,
     /// A query's views, and the record of its reads.
     pub reader: Option<&'a mut Reader<'r>>,
+    /// In a lane, which has no reader, the tables of the views.
+    pub lent_views: &'a [Table],
     pub pass: Pass,
     pub head: TableId,
     pub keeping: Keeping,
 }
 
 #[inline]
-fn table<'a>(source: Source, store: &'a Store, reader: &'a Option<&mut Reader>) -> &'a Table {
+fn table<'a>(source: Source, store: &'a Store, reader: &'a Option<&mut Reader>, lent: &'a [Table]) -> &'a Table {
     match (source, reader) {
         (Source::View(table), Some(reader)) => &reader.views.tables()[table as usize],
-        (Source::Own(table) | Source::View(table), _) => &store.tables[table as usize],
+        (Source::View(table), None) => &lent[table as usize],
+        (Source::Own(table), _) => &store.tables[table as usize],
     }
 }
 
@@ -143,13 +153,18 @@ fn fits(pattern: Pattern, words: &[u32], code: &Code, registers: &mut [u32]) -> 
 }
 
 impl Join<'_, '_> {
-    /// Finds the derivations that some rows gain or lose through one atom.
-    pub fn seed_all(&mut self, trigger: &Trigger, rows: &[RowId]) -> Metered {
-        for rows in rows.chunks(BATCH_ROWS) {
-            table(trigger.source, self.store, &self.reader).warm(rows);
+    /// Takes a lane's turn: finds the derivations that some of these rows gain or lose through one atom.
+    pub fn seed_some(&mut self, trigger: &Trigger, rows: &[RowId], lane: &mut Range<usize>) -> Metered {
+        let (first, enough) = (lane.start, self.meter.work - self.context.grain.work as i64);
+        for rows in rows[first..lane.end].chunks(BATCH_ROWS) {
+            table(trigger.source, &self.store, &self.reader, self.lent_views).warm(rows);
             for &id in rows {
+                lane.start += 1;
                 if let Some(rank) = self.seed(trigger, id)? {
                     self.search(trigger.start, rank)?;
+                }
+                if self.meter.work <= enough {
+                    return Ok(());
                 }
             }
         }
@@ -165,7 +180,7 @@ impl Join<'_, '_> {
     #[inline(always)]
     fn seed(&mut self, trigger: &Trigger, id: RowId) -> Metered<Option<i64>> {
         self.meter.spend(1)?;
-        let table = table(trigger.source, self.store, &self.reader);
+        let table = table(trigger.source, &self.store, &self.reader, self.lent_views);
         let changed = match trigger.seed {
             Seed::Present => trigger.recursive || table.change(id) == self.pass.change,
             Seed::Absent => table.change(id) == -self.pass.change,
@@ -195,14 +210,12 @@ impl Join<'_, '_> {
         }
     }
 
-    /// Counts the derivations that were found. Due at the end of a rule.
+    /// Counts the derivations that were found. Due at the end of a rule. A lane leaves that to its caller.
     pub fn flush(&mut self) -> Metered {
         let Scratch { derived, due, outputs, .. } = self.scratch;
-        if derived.is_empty() {
-            return Ok(());
-        }
+        let (Access::Write(store), false) = (&mut self.store, derived.is_empty()) else { return Ok(()) };
         let (head, change) = (self.head as usize, self.pass.change);
-        let table = &mut self.store.tables[head];
+        let table = &mut store.tables[head];
         let before = size_of_table(table);
         match self.keeping {
             Keeping::Counts => table.drain(derived, |table, id, _| table.add(id, change)),
@@ -211,12 +224,7 @@ impl Join<'_, '_> {
                     due[head].push(id);
                 }
             }),
-            Keeping::Nothing => {
-                for (words, _) in derived.rows(table.width()) {
-                    codec::encode(&mut outputs[head], change, table.kinds(), words, &self.context.symbols);
-                }
-                derived.clear();
-            }
+            Keeping::Nothing => outputs[head].add_batch(derived, change, table, &self.context.symbols),
         }
         self.meter.grow(size_of_table(table) - before)
     }
@@ -302,7 +310,10 @@ impl Join<'_, '_> {
                     }
                 }
                 Rest::Rows { search, index, pattern, row } => {
-                    let (table, sight) = (table(search.source, self.store, &self.reader), self.pass.sight(search.role));
+                    let (table, sight) = (
+                        table(search.source, &self.store, &self.reader, self.lent_views),
+                        self.pass.sight(search.role),
+                    );
                     while let Some(id) = *row {
                         self.meter.work -= 1;
                         *row = index.map_or((id + 1 < table.bound()).then_some(id + 1), |index| table.next(index, id));
@@ -319,7 +330,7 @@ impl Join<'_, '_> {
 
     #[inline]
     fn key(&self, search: Search) -> (&Table, &[Register]) {
-        (table(search.source, self.store, &self.reader), self.code.numbers(search.key))
+        (table(search.source, &self.store, &self.reader, self.lent_views), self.code.numbers(search.key))
     }
 
     #[inline(never)]
@@ -338,7 +349,7 @@ impl Join<'_, '_> {
 
     #[inline(never)]
     fn test(&mut self, test: Test, a: Operand, b: Register) -> Metered<bool> {
-        let Context { symbols, patterns, undefined } = self.context;
+        let Context { symbols, patterns, undefined, .. } = self.context;
         let [a, b] = [a.register, b].map(|at| codec::value(a.kind, &self.scratch.registers[at as usize..], symbols));
         let bytes = match test {
             Test::Matches | Test::NotMatches => (1 + length(a)) * (BYTES_PER_WORK + length(b)),

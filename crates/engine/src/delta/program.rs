@@ -7,23 +7,22 @@
 use std::collections::VecDeque;
 
 use cutwater_datalog::{Plan, plan::RelationId};
+use cutwater_rows::Changes;
+use smallvec::{SmallVec, smallvec};
 
 use super::{
     budget::Meter,
-    codec,
+    codec::Pieces,
     derived::{Derived, Run},
     feed::Feed,
     join::{Context, Scratch},
+    lanes::{Grain, Lanes},
     planner::{self, Inputs},
     split::split,
     store::Uncounted,
     sweep::Sweeper,
-    words::BATCH_ROWS,
 };
 use crate::{Evaluator, Part};
-
-/// A piece of a result ends soon after this size, so that as a rule it is one chunk of a stream.
-const PIECE_BYTES: usize = 56 << 10;
 
 /// Keeps the outputs of a program up to date. The order of their rows depends on the whole history of the inputs.
 pub struct DeltaRules {
@@ -34,32 +33,29 @@ pub struct DeltaRules {
     context: Context,
     scratch: Scratch,
     sweeper: Sweeper,
-    piece_bytes: usize,
-    /// What has been pushed, and not yet counted.
+    /// What has been pushed and not yet counted, and what has been made and not yet pulled.
     input: VecDeque<Part>,
+    result: VecDeque<Part>,
     stage: Stage,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Counting,
-    /// The result goes on at this output, and at this place among its touched rows.
-    Yielding {
-        output: usize,
-        row: usize,
-    },
+    Deriving,
+    /// The result goes on at this place among the outputs, and with these of its touched rows.
+    Encoding(usize, Lanes),
     Committing,
 }
 
 impl DeltaRules {
     /// An evaluator whose inputs are empty.
     pub fn new(plan: &Plan) -> DeltaRules {
-        DeltaRules::with_pieces(plan, PIECE_BYTES)
+        DeltaRules::with_grain(plan, Grain::default())
     }
 
-    /// The same, with results in pieces of about this size, which is at least 1.
-    pub fn with_pieces(plan: &Plan, piece_bytes: usize) -> DeltaRules {
-        let (mut context, mut feeds) = (Context::default(), Vec::new());
+    /// The same, dividing its large tasks in this way.
+    pub fn with_grain(plan: &Plan, grain: Grain) -> DeltaRules {
+        let (mut context, mut feeds) = (Context { grain, ..Context::default() }, Vec::new());
         let plan = &split(plan);
         let derived = planner::compile(plan, Inputs::Fed(&mut feeds), &mut context.symbols, &mut Meter::unlimited());
         let (derived, mut scratch) = (derived.expect("a program has no limits"), Scratch::default());
@@ -73,55 +69,67 @@ impl DeltaRules {
             context,
             scratch,
             sweeper: Sweeper::default(),
-            piece_bytes,
             input: VecDeque::new(),
+            result: VecDeque::new(),
             stage: Stage::Counting,
         }
     }
 
-    fn take(&mut self, part: Part) {
-        let DeltaRules { derived, feeds, uncounted, context, scratch, .. } = self;
-        if let Part::Rows(input, changes) = part {
-            for feed in feeds.iter_mut().filter(|feed| feed.input == input) {
-                feed.count(&changes, &mut derived.store, &mut scratch.due, &mut context.symbols);
-            }
-            return;
+    /// Counts the next rows of the input, as far as they are of one relation.
+    fn count(&mut self, input: RelationId, first: Changes) {
+        let mut lists: SmallVec<[_; 4]> = smallvec![first];
+        let is_same = |part: &mut Part| matches!(part, Part::Rows(other, _) if *other == input);
+        while let Some(Part::Rows(_, changes)) = self.input.pop_front_if(is_same) {
+            lists.push(changes);
         }
+        for feed in self.feeds.iter_mut().filter(|feed| feed.input == input) {
+            feed.count(&lists, &mut self.derived.store, &mut self.scratch.due, &mut self.context);
+        }
+    }
+
+    fn run(&mut self) -> Stage {
+        let DeltaRules { derived, feeds, uncounted, context, scratch, .. } = self;
         feeds.iter_mut().for_each(|feed| feed.finish(&mut derived.store));
         let run = Run { context, scratch, meter: &mut Meter::unlimited(), reader: None };
         derived.run(std::mem::replace(uncounted, Uncounted::Changes), run).expect("a program has no limits");
-        self.stage = Stage::Yielding { output: 0, row: 0 };
+        Stage::Deriving
     }
 
-    /// The next piece of the result, if the rules that were put off fill one.
-    fn derive_piece(&mut self) -> Option<Part> {
-        let DeltaRules { derived, context, scratch, piece_bytes, .. } = self;
-        while !scratch.postponed.is_empty() {
-            let run = Run { context, scratch, meter: &mut Meter::unlimited(), reader: None };
-            let output = derived.resume(BATCH_ROWS.min(*piece_bytes), run).expect("a program has no limits") as usize;
-            if scratch.outputs[output].size() >= *piece_bytes {
-                return Some(Part::Rows(RelationId(output), scratch.outputs[output].finish()));
-            }
+    /// Takes a turn of the joins that were postponed.
+    fn derive(&mut self) -> Stage {
+        let DeltaRules { derived, context, scratch, result, .. } = self;
+        if scratch.postponed.is_empty() {
+            return self.encode_from(0);
         }
-        None
+        let run = Run { context, scratch, meter: &mut Meter::unlimited(), reader: None };
+        let output = RelationId(derived.resume(run).expect("a program has no limits") as usize);
+        result.extend(scratch.outputs[output.0].full.drain(..).map(|piece| Part::Rows(output, piece)));
+        Stage::Deriving
     }
 
-    /// The next piece of an output, from this place among its touched rows on.
-    fn encode_piece(&mut self, output: usize, mut row: usize) -> Option<Part> {
-        let Some(&relation) = self.outputs.get(output) else {
-            self.stage = Stage::Committing;
-            return Some(Part::End);
+    fn encode_from(&mut self, place: usize) -> Stage {
+        let Some(output) = self.outputs.get(place) else {
+            self.result.push_back(Part::End);
+            return Stage::Committing;
         };
-        let (table, out) = (&self.derived.store.tables[relation.0], &mut self.scratch.outputs[relation.0]);
-        while let Some(&id) = table.touched().get(row).filter(|_| out.size() < self.piece_bytes) {
-            if table.change(id) != 0 {
-                codec::encode(out, table.change(id), table.kinds(), table.words(id), &self.context.symbols);
-            }
-            row += 1;
+        Stage::Encoding(place, Lanes::new(self.derived.store.tables[output.0].touched().len()))
+    }
+
+    /// Takes a turn of encoding an output.
+    fn encode(&mut self, place: usize, mut lanes: Lanes) -> Stage {
+        let output = self.outputs[place];
+        if lanes.is_empty() {
+            self.result.extend(self.scratch.outputs[output.0].finish().into_iter().map(|it| Part::Rows(output, it)));
+            return self.encode_from(place + 1);
         }
-        let (output, row) = if row < table.touched().len() { (output, row) } else { (output + 1, 0) };
-        self.stage = Stage::Yielding { output, row };
-        (!out.is_empty()).then(|| Part::Rows(relation, out.finish()))
+        let (table, Context { symbols, grain, .. }) = (&self.derived.store.tables[output.0], &self.context);
+        let encoded = lanes.turn(*grain, |lane| {
+            let mut pieces = Pieces::default();
+            pieces.add_touched(table, lane, |change| change != 0, (symbols, *grain));
+            pieces.finish()
+        });
+        self.result.extend(encoded.into_iter().flatten().map(|piece| Part::Rows(output, piece)));
+        Stage::Encoding(place, lanes)
     }
 
     fn commit(&mut self) {
@@ -129,7 +137,6 @@ impl DeltaRules {
         scratch.due.fill(Vec::new());
         store.commit();
         sweeper.sweep(&mut context.symbols, store.size().bytes as usize, store.tables.iter(), code.symbols.iter());
-        self.stage = Stage::Counting;
     }
 }
 
@@ -147,17 +154,22 @@ impl Evaluator for DeltaRules {
     }
 
     fn pull(&mut self) -> Option<Part> {
-        loop {
-            match self.stage {
-                Stage::Counting => self.input.pop_front().map(|part| self.take(part))?,
-                Stage::Yielding { output, row } => {
-                    if let Some(part) = self.derive_piece().or_else(|| self.encode_piece(output, row)) {
-                        return Some(part);
-                    }
-                }
+        while self.result.is_empty() {
+            match std::mem::replace(&mut self.stage, Stage::Counting) {
+                Stage::Counting => match self.input.pop_front()? {
+                    Part::Rows(input, changes) => self.count(input, changes),
+                    Part::End => self.stage = self.run(),
+                },
+                Stage::Deriving => self.stage = self.derive(),
+                Stage::Encoding(place, lanes) => self.stage = self.encode(place, lanes),
                 Stage::Committing => self.commit(),
             }
         }
+        self.result.pop_front()
+    }
+
+    fn into_movable(self: Box<Self>) -> Result<Box<dyn Evaluator + Send>, Box<dyn Evaluator>> {
+        Ok(self)
     }
 
     fn undefined(&self) -> u64 {

@@ -5,8 +5,10 @@ use cutwater_rows::{Changes, ChangesBuilder};
 
 use super::{
     budget::{BYTES_PER_WORK, Effort, Meter, Metered, Size},
-    codec,
+    codec::{self, Pieces},
     derived::Derived,
+    join::Context,
+    lanes::Lanes,
     planner::{self, Inputs},
     store::{TableId, Uncounted},
     table::{OLD, Table},
@@ -66,19 +68,26 @@ impl Query {
     }
 
     /// The changes of the answer in this step, and by how many bytes they grow it. That is taken from the meter's room.
-    pub fn changes(&self, symbols: &Symbols, meter: &mut Meter) -> Metered<(Changes, i64)> {
-        let (table, mut out, mut growth) = (self.answer_table(), ChangesBuilder::default(), 0);
+    pub fn changes(&self, context: &Context, meter: &mut Meter) -> Metered<(Vec<Changes>, i64)> {
+        let (table, mut lists, mut growth) = (self.answer_table(), Vec::new(), 0);
+        let (symbols, grain) = (&context.symbols, context.grain);
         for sign in [-1, 1] {
-            for (row, _) in table.changes().filter(|&(_, change)| change == sign) {
-                let before = out.size();
-                codec::encode(&mut out, sign, table.kinds(), table.words(row), symbols);
-                let bytes = out.size() - before;
-                growth += sign * bytes as i64;
-                meter.spend(1 + bytes / BYTES_PER_WORK)?;
-                meter.grow(Size { rows: 0, bytes: sign * bytes as i64 })?;
+            let mut lanes = Lanes::new(table.touched().len());
+            while !lanes.is_empty() {
+                let encode = |lane: &mut _| {
+                    let mut pieces = Pieces::default();
+                    pieces.add_touched(table, lane, |change| change == sign, (symbols, grain));
+                    pieces
+                };
+                for mut pieces in lanes.turn(grain, encode) {
+                    growth += sign * pieces.bytes as i64;
+                    meter.spend(pieces.rows + pieces.bytes / BYTES_PER_WORK)?;
+                    meter.grow(Size { rows: 0, bytes: sign * pieces.bytes as i64 })?;
+                    lists.append(&mut pieces.finish());
+                }
             }
         }
-        Ok((out.finish(), growth))
+        Ok((lists, growth))
     }
 
     /// Gives up a run that was stopped half way. The next one starts from scratch, and ends in the same changes.

@@ -16,6 +16,7 @@ use super::{
     derived::Run,
     excerpt::Interest,
     join::{Context, Scratch},
+    lanes::Grain,
     public::PublicView,
     query::{Query, Registration},
     reads::{Reader, Reads, Routes, Seat},
@@ -34,8 +35,9 @@ const MAX_HALVINGS: u32 = 10;
 /// What a commit did to a query.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// Its answer changed. The order of the rows depends on the tenant's whole history.
-    Changed(Changes),
+    /// Its answer changed. Each list has rows of one sign, and about [`PIECE_BYTES`](super::PIECE_BYTES) at most. The
+    /// deletes come first. Otherwise the order of the rows depends on the tenant's whole history.
+    Changed(Vec<Changes>),
     /// It was ended and removed.
     Failed(OverBudget),
 }
@@ -84,17 +86,28 @@ struct Interrupted;
 impl Tenant {
     /// A tenant with empty views and no queries.
     pub fn new(budget: Budget) -> Tenant {
-        Tenant { budget, ..Tenant::default() }
+        Tenant::with_grain(budget, Grain::default())
+    }
+
+    /// The same, dividing its large tasks in this way.
+    pub fn with_grain(budget: Budget, grain: Grain) -> Tenant {
+        Tenant { budget, context: Context { grain, ..Context::default() }, ..Tenant::default() }
     }
 
     /// Stages changes of a view, which has any number that the caller likes. Its rows are counted, as the inputs of
-    /// [`Evaluator::step`](crate::Evaluator::step) are. This takes time in proportion to the changes, and is not metered.
+    /// an [`Evaluator`](crate::Evaluator) are. This takes time in proportion to the changes, and is not metered.
     pub fn change(&mut self, view: usize, changes: &Changes) {
+        self.change_all(view, std::slice::from_ref(changes));
+    }
+
+    /// The same with several lists, which is sooner done if they come to megabytes.
+    pub fn change_all(&mut self, view: usize, lists: &[Changes]) {
         self.assert_finished();
-        let Some((_, first)) = changes.iter().next() else { return };
+        let Some((_, first)) = lists.iter().flat_map(Changes::iter).next() else { return };
         let kind = |value| if matches!(value, Value::Number(_)) { Type::Number } else { Type::Symbol };
         let table = self.views.table(view, || first.values().map(kind).collect());
-        views::add(&mut self.views.store.tables[table as usize], changes, &mut self.context.symbols, |_| {});
+        let Context { symbols, grain, .. } = &mut self.context;
+        views::add(&mut self.views.store.tables[table as usize], lists, (symbols, *grain), |_| {});
     }
 
     /// Has a view be a public one, of which the tenant copies only what its queries search for. This comes before any
@@ -278,7 +291,7 @@ impl Tenant {
         reader.finish(meter)?;
 
         meter.room.bytes = at_most_plenty(self.budget.bytes) - self.answer_bytes;
-        let (changes, growth) = query.changes(&self.context.symbols, meter)?;
+        let (changes, growth) = query.changes(&self.context, meter)?;
         query.answer_bytes += growth;
         self.answer_bytes += growth;
         query.derived.store.commit();

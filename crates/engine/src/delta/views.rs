@@ -10,6 +10,7 @@ use super::{
     budget::{COUNT_WORK, Limit, Meter, Metered, Size},
     codec,
     excerpt::{Excerpt, Interest},
+    lanes::Grain,
     public::{Columns, PublicView},
     reads::Reads,
     store::{Shape, Store, TableId, Uncounted},
@@ -119,7 +120,7 @@ impl Views {
         for (&view, excerpt) in &mut self.excerpts {
             let changes = excerpt.advance(edition, &paths_into(&self.paths, view), reads);
             if let Some(table) = excerpt.table.filter(|_| !changes.is_empty()) {
-                add(&mut self.store.tables[table as usize], &changes, symbols, |_| {});
+                add(&mut self.store.tables[table as usize], &[changes], (symbols, Grain::default()), |_| {});
             }
         }
     }
@@ -151,7 +152,7 @@ impl Views {
             return Ok(());
         }
         let (mut rows, before) = (Vec::new(), self.store.summary_bytes());
-        add(&mut self.store.tables[table as usize], &changes, symbols, |row| rows.push(row));
+        add(&mut self.store.tables[table as usize], &[changes], (symbols, Grain::default()), |row| rows.push(row));
         self.store.extend_summaries(table, &rows, symbols);
         meter.grow(Size::of_bytes((self.store.summary_bytes() - before).max(0) as usize))
     }
@@ -271,9 +272,14 @@ fn paths_into(paths: &[Option<Path>], view: usize) -> Vec<(PathId, &Columns)> {
 }
 
 /// Counts changes in a view's table, and tells `counted` of the row of each.
-pub(super) fn add(table: &mut Table, changes: &Changes, symbols: &mut Symbols, mut counted: impl FnMut(RowId)) {
+pub(super) fn add(
+    table: &mut Table,
+    lists: &[Changes],
+    context: (&mut Symbols, Grain),
+    mut counted: impl FnMut(RowId),
+) {
     let columns: Vec<_> = (0..table.kinds().len()).collect();
-    codec::decode(changes, &columns, table, symbols, |table, batch| {
+    codec::decode(lists, &columns, table, context, |table, batch| {
         table.drain(batch, |table, row, change| {
             table.add(row, change);
             counted(row);

@@ -1,6 +1,10 @@
 //! Rows as 32-bit words: one for a symbol, and two for a number.
 
+use std::ops::Range;
+
 use cutwater_rows::Type;
+
+use crate::slots::RowId;
 
 /// How many rows are looked up together, so that their cache misses overlap.
 pub(super) const BATCH_ROWS: usize = 64;
@@ -35,16 +39,22 @@ pub(super) fn gather<'a>(words: &'a [u32], offsets: &'a [u32]) -> impl Iterator<
 pub(super) struct Batch {
     pub words: Vec<u32>,
     pub numbers: Vec<i64>,
+    /// For each [`BATCH_ROWS`] of them that have been looked up beforehand and all found, where they are.
+    pub located: Vec<Option<[RowId; BATCH_ROWS]>>,
 }
 
 impl Default for Batch {
     fn default() -> Batch {
-        Batch { words: Vec::with_capacity(4 * BATCH_ROWS), numbers: Vec::with_capacity(BATCH_ROWS) }
+        Batch {
+            words: Vec::with_capacity(4 * BATCH_ROWS),
+            numbers: Vec::with_capacity(BATCH_ROWS),
+            located: Vec::new(),
+        }
     }
 }
 
 impl Batch {
-    /// Adds a row. Returns whether the batch is full, and must be drained.
+    /// Adds a row. Returns whether that has filled the batch, which should then be drained.
     #[inline(always)]
     pub fn push(&mut self, words: impl Iterator<Item = u32>, number: i64) -> bool {
         for word in words {
@@ -58,15 +68,23 @@ impl Batch {
         self.numbers.is_empty()
     }
 
-    /// Each row, given their width, with its number.
+    /// The places of the rows, [`BATCH_ROWS`] at a time.
     #[inline(always)]
-    pub fn rows(&self, width: usize) -> impl Iterator<Item = (&[u32], i64)> {
-        self.numbers.iter().enumerate().map(move |(at, &number)| (&self.words[at * width..][..width], number))
+    pub fn groups(&self) -> impl Iterator<Item = Range<usize>> + use<> {
+        let length = self.numbers.len();
+        (0..length).step_by(BATCH_ROWS).map(move |start| start..length.min(start + BATCH_ROWS))
+    }
+
+    /// The words of a row, given their width.
+    #[inline(always)]
+    pub fn row(&self, at: usize, width: usize) -> &[u32] {
+        &self.words[at * width..][..width]
     }
 
     pub fn clear(&mut self) {
         self.words.clear();
         self.numbers.clear();
+        self.located.clear();
     }
 }
 

@@ -5,12 +5,14 @@
 use std::collections::BTreeSet;
 
 use cutwater_datalog::{File, compile};
-use cutwater_engine::{Dataflow, DeltaRules, Evaluator};
+use cutwater_engine::{Dataflow, DeltaRules, Evaluator, Grain};
 
 use super::*;
 
 pub(super) const STEPS: usize = 120;
 const NODES: usize = 150;
+/// With this, the larger steps take several turns, on threads.
+const FINE: Grain = Grain { work: 400, threads: 3 };
 
 pub(super) const QUERIES: [(&str, &str); 8] = [
     ("a: symbol, b: symbol", "answer(a, b) :- link(a, b). answer(a, c) :- answer(a, b), link(b, c)."),
@@ -48,6 +50,10 @@ fn programs_and_queries_agree_with_the_dataflow_through_storms() {
         let plan = compile(&[File::new("graph.dl", text)]).unwrap();
         let (mut dataflow, mut program) = (Dataflow::new(&plan, &[]), DeltaRules::new(&plan));
         let mut tenant = tenant_with(Budget::default(), columns, rules);
+        let (mut spread, mut spread_tenant) =
+            (DeltaRules::with_grain(&plan, FINE), Tenant::with_grain(Budget::default(), FINE));
+        add(&mut spread_tenant, 0, columns, rules);
+        commit(&mut spread_tenant);
         let (mut rows, mut random) = ([BTreeSet::new(), BTreeSet::new()], fastrand::Rng::with_seed(seed));
         for step in 0..STEPS {
             let changes = [LINK, SCORE].map(|view| churn(&mut rows[view], step, view, &mut random));
@@ -61,10 +67,14 @@ fn programs_and_queries_agree_with_the_dataflow_through_storms() {
             let expected = step_of(&mut dataflow);
             assert_eq!(step_of(&mut program), expected, "step {step} of {rules}");
 
-            [LINK, SCORE].into_iter().for_each(|view| tenant.change(view, &changes[view]));
-            let fuels = [random.u64(..5000), random.u64(..5000), u64::MAX];
-            let outcomes = fuels.into_iter().find_map(|fuel| tenant.commit(fuel)).unwrap();
-            assert_eq!(told(outcomes), expected, "step {step} of {rules}");
+            assert_eq!(step_of(&mut spread), expected, "step {step} of {rules}, in lanes");
+
+            for tenant in [&mut tenant, &mut spread_tenant] {
+                [LINK, SCORE].into_iter().for_each(|view| tenant.change(view, &changes[view]));
+                let fuels = [random.u64(..5000), random.u64(..5000), u64::MAX];
+                let outcomes = fuels.into_iter().find_map(|fuel| tenant.commit(fuel)).unwrap();
+                assert_eq!(told(outcomes), expected, "step {step} of {rules}");
+            }
         }
     }
 }

@@ -67,7 +67,7 @@ fn written(changes: &Changes) -> String {
 /// Each outcome as `query: rows` or `query: reason`.
 fn told(outcomes: Vec<(u64, Outcome)>) -> Vec<String> {
     let tell = |(query, outcome)| match outcome {
-        Outcome::Changed(changes) => format!("{query}: {}", written(&changes)),
+        Outcome::Changed(lists) => format!("{query}: {}", written(&lists.iter().flat_map(Changes::iter).collect())),
         Outcome::Failed(reason) => format!("{query}: {reason:?}"),
     };
     outcomes.into_iter().map(tell).collect()

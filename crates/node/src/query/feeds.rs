@@ -7,10 +7,10 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use cutwater_engine::PublicView;
+use cutwater_engine::{PublicView, symbols::same_text};
 use cutwater_log::registry;
 use cutwater_network::{Audience, Layout, Network, Producer, Shard, ViewId};
-use cutwater_rows::{Changes, ChangesBuilder, Value};
+use cutwater_rows::{Changes, ChangesBuilder, Row, Value};
 use cutwater_shell::{Event, Io, Job, Link, Moment, NodeId, Stop};
 use cutwater_stream::{Cut, Delta, Epoch, Inlet, Input, Selection};
 
@@ -19,6 +19,8 @@ use super::{spool::ENTRY_BYTES, tenants::Tenants};
 /// How much of one stream is taken before the tenants have their turn: this many deltas, or this many bytes of them.
 const ROUND_DELTAS: usize = 32;
 const ROUND_BYTES: usize = 256 << 10;
+/// A list of this size goes into the backlog as it is, if it is all one tenant's.
+const LONGEST_ENTRY_BYTES: usize = 4 * ENTRY_BYTES;
 
 pub(super) struct Feeds {
     network: Arc<Network>,
@@ -228,39 +230,63 @@ fn sort(delta: Delta, owner: Owner, public: Option<PublicView>) -> Sorted {
     Sorted::Published { size, keys: (size <= ROUND_BYTES).then_some(keys) }
 }
 
-/// Gives each row to its owner. The shares are in the order of their first rows, and hold nothing of the delta's
-/// buffers.
+/// Gives each row to its owner. The shares are in the order of their first rows. Of the delta's buffers they hold only
+/// those that are large and wholly theirs.
 fn divide(delta: Delta, owner: Owner) -> Vec<Share> {
     let (mut shares, mut places) = (Vec::<(Share, ChangesBuilder)>::new(), HashMap::new());
     let mut last = None;
-    for (sign, row) in delta.changes.iter().flat_map(|(_, changes)| changes.iter()) {
-        let tenant = match owner {
+    let mut place_of = |tenant, shares: &mut Vec<_>| match last {
+        Some((same, place)) if same_text(same, tenant) => place,
+        _ => {
+            let place = *places.entry(tenant).or_insert_with(|| {
+                let share = Share { tenant: tenant.into(), changes: Vec::new(), growth: 0 };
+                shares.push((share, ChangesBuilder::default()));
+                shares.len() - 1
+            });
+            last.insert((tenant, place)).1
+        }
+    };
+    for (_, changes) in &delta.changes {
+        if let Some((tenant, growth)) = (changes.size() >= ENTRY_BYTES).then(|| owner.of_all(changes)).flatten() {
+            let place = place_of(tenant, &mut shares);
+            shares[place].0.changes.push(changes.clone());
+            shares[place].0.growth += growth;
+            continue;
+        }
+        for (sign, row) in changes.iter() {
+            let place = place_of(owner.of(row), &mut shares);
+            let (share, rest) = &mut shares[place];
+            if rest.size() >= ENTRY_BYTES {
+                share.changes.push(rest.finish());
+            }
+            rest.push(sign, row);
+            share.growth += sign.count();
+        }
+    }
+    let finish = |(mut share, mut rest): (Share, ChangesBuilder)| {
+        share.changes.extend((!rest.is_empty()).then(|| rest.finish()));
+        share
+    };
+    shares.into_iter().map(finish).collect()
+}
+
+impl Owner {
+    #[inline]
+    fn of(self, row: Row<'_>) -> &[u8] {
+        match self {
             Owner::NamedIn(column) => match row.values().nth(column) {
                 Some(Value::Symbol(tenant)) => tenant,
                 _ => panic!("a row of a view names no tenant"),
             },
             Owner::Operator => Shard::OPERATOR.as_bytes(),
             Owner::Everyone => unreachable!("a public view is not divided"),
-        };
-        let place = match last {
-            Some((same, place)) if same == tenant => place,
-            _ => *places.entry(tenant).or_insert_with(|| {
-                let share = Share { tenant: tenant.into(), changes: Vec::new(), growth: 0 };
-                shares.push((share, ChangesBuilder::default()));
-                shares.len() - 1
-            }),
-        };
-        last = Some((tenant, place));
-        let (share, rest) = &mut shares[place];
-        if rest.size() >= ENTRY_BYTES {
-            share.changes.push(rest.finish());
         }
-        rest.push(sign, row);
-        share.growth += sign.count();
     }
-    let finish = |(mut share, mut rest): (Share, ChangesBuilder)| {
-        share.changes.push(rest.finish());
-        share
-    };
-    shares.into_iter().map(finish).collect()
+
+    /// If a list can be one entry of one tenant: that tenant, and its inserts less its deletes.
+    fn of_all(self, changes: &Changes) -> Option<(&[u8], i64)> {
+        let tenant = self.of(changes.iter().next().filter(|_| changes.size() <= LONGEST_ENTRY_BYTES)?.1);
+        let growth = changes.iter().map(|(sign, row)| same_text(self.of(row), tenant).then_some(sign.count()));
+        Some((tenant, growth.sum::<Option<_>>()?))
+    }
 }

@@ -19,7 +19,7 @@ use cutwater_shell::{Disk, File, record};
 use cutwater_stream::Cut;
 
 /// An entry should end with the row that takes it to this size.
-pub(super) const ENTRY_BYTES: usize = 24 << 10;
+pub(super) const ENTRY_BYTES: usize = cutwater_engine::PIECE_BYTES;
 const RESIDENT_BYTES: usize = 8 << 20;
 /// What an entry in memory counts for beyond its rows: its slot, its buffer's header, and the slack of both.
 const OVERHEAD_BYTES: usize = 192;

@@ -15,12 +15,12 @@ use std::{
 use cutwater_datalog::Plan;
 use cutwater_engine::{Outcome, PublicView, Tenant as Engine};
 use cutwater_network::{Network, ViewId};
-use cutwater_rows::{Changes, ChangesBuilder, Sign, Tally};
+use cutwater_rows::{Changes, Sign, Tally};
 use cutwater_stream::{Cut, Position};
 
 use super::{
     news::{Asker, Part, Recalled},
-    spool::{ENTRY_BYTES, Extract},
+    spool::Extract,
 };
 
 /// A turn is light if it reads no more than this many bytes, for a tenant of no more than `LIGHT_ROWS`. A query that
@@ -34,6 +34,8 @@ const LIGHT_FUEL: u64 = 50_000;
 /// A turn aside applies no further cut once it has done this much work, or made this many bytes of diffs.
 const ASIDE_WORK: u64 = 2_000_000;
 const DIFF_BYTES: usize = 1 << 20;
+/// How many entries of the backlog the engine is given at a time: enough to share among threads.
+const STAGED_ENTRIES: usize = 120;
 /// A ration is this much fuel, and so much more for each row that the tenant has and each byte that the turn reads.
 const RATION_FUEL: u64 = 2_000_000;
 const RATION_FUEL_PER_ITEM: u64 = 8;
@@ -210,7 +212,14 @@ impl Turn {
         work.public_cuts.extract_if(..=cut, |_, _| true).for_each(drop);
         engine.advance_public(cut.0);
         for (view, changes) in &mut work.changes {
-            changes.drain_through(cut, |changes| engine.change(view.0, changes))?;
+            let mut lists = Vec::new();
+            changes.drain_through(cut, |changes| {
+                lists.push(changes.clone());
+                if lists.len() == STAGED_ENTRIES {
+                    engine.change_all(view.0, &std::mem::take(&mut lists));
+                }
+            })?;
+            engine.change_all(view.0, &lists);
         }
         while let Some((_, query, compiled)) = work.starts.pop_front_if(|start| start.0 <= cut) {
             let views: Vec<_> = compiled.views.iter().map(|view| view.0).collect();
@@ -230,11 +239,11 @@ impl Turn {
                     continue;
                 }
                 Outcome::Changed(answer) if self.starting.contains(&query) => {
-                    Diff { query, cut, entries: Vec::new(), growth: answer.size() as isize }
+                    Diff { entries: Vec::new(), ..Diff::new(query, cut, answer) }
                 }
-                Outcome::Changed(changes) => {
-                    self.done.diff_bytes += changes.size();
-                    Diff::new(query, cut, &changes)
+                Outcome::Changed(entries) => {
+                    self.done.diff_bytes += entries.iter().map(Changes::size).sum::<usize>();
+                    Diff::new(query, cut, entries)
                 }
             };
             self.done.diffs.push(diff);
@@ -245,19 +254,12 @@ impl Turn {
 }
 
 impl Diff {
-    fn new(query: Position, cut: Cut, changes: &Changes) -> Self {
-        let (mut diff, mut entry) = (Diff { query, cut, entries: Vec::new(), growth: 0 }, ChangesBuilder::default());
-        for wanted in [Sign::Insert, Sign::Delete] {
-            let mut rows = changes.iter().filter(|&(sign, _)| sign == wanted).peekable();
-            while let Some((sign, row)) = rows.next() {
-                entry.push(sign, row);
-                if entry.size() >= ENTRY_BYTES || rows.peek().is_none() {
-                    diff.growth += sign.count() as isize * entry.size() as isize;
-                    diff.entries.push(entry.finish());
-                }
-            }
-        }
-        diff
+    fn new(query: Position, cut: Cut, mut entries: Vec<Changes>) -> Self {
+        let sign = |entry: &Changes| entry.iter().next().expect("no list of an outcome is empty").0;
+        let growth = entries.iter().map(|entry| sign(entry).count() as isize * entry.size() as isize).sum();
+        let deletes = entries.partition_point(|entry| sign(entry) == Sign::Delete);
+        entries.rotate_left(deletes);
+        Diff { query, cut, entries, growth }
     }
 }
 

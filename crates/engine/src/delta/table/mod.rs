@@ -6,6 +6,7 @@
 //! Until [`Table::commit`], ids are stable and no row is removed: one that goes only loses its [`NEW`] flag. The order
 //! of ids, of changes and of chains depends on the history of the table, and never on a hash.
 
+mod batches;
 mod index;
 
 use cutwater_rows::Type;
@@ -13,7 +14,7 @@ use smallvec::SmallVec;
 
 use self::index::Index;
 pub(super) use self::index::IndexId;
-use super::words::{BATCH_ROWS, Batch, join_words, same, split_words, unrolled, width};
+use super::words::{BATCH_ROWS, join_words, same, split_words, unrolled, width};
 use crate::slots::{RowId, Slots, hash};
 
 /// The row was present when the step began.
@@ -32,10 +33,15 @@ const FLAG_BITS: u32 = 8;
 const STATE_WORDS: usize = 2;
 const NO_ROW: RowId = RowId::MAX;
 
-/// Touched rows are put in order if they are more than a batch, and more than the records divided by this.
+/// Rows are dense if they are more than a batch, and more than the records divided by this.
 const ORDER_SHARE: usize = 16;
 /// A table is rebuilt once its records number twice its rows and this many more.
 const SLACK_ROWS: usize = 64;
+
+/// Records of this many words reserve room for so many times more. That costs nothing until it is used, while each move
+/// to a larger array is paid for in page faults.
+const LARGE_WORDS: usize = 1 << 18;
+const LARGE_GROWTH: usize = 7;
 
 /// Counted rows, and the indexes on them.
 pub(super) struct Table {
@@ -176,36 +182,6 @@ impl Table {
         std::hint::black_box(rows.iter().fold(0, |all, &id| all ^ self.peek(id)));
     }
 
-    /// Empties a batch into the table: finds each row, or makes it with a count of 0, and hands it to `apply`.
-    #[inline]
-    pub fn drain(&mut self, batch: &mut Batch, mut apply: impl FnMut(&mut Table, RowId, i64)) {
-        let mut hashes = [0; BATCH_ROWS];
-        let hashes = &mut hashes[..batch.numbers.len()];
-        unrolled(
-            self.width(),
-            #[inline(always)]
-            |width| {
-                for (hashed, (words, _)) in hashes.iter_mut().zip(batch.rows(width)) {
-                    *hashed = hash(words.iter().copied());
-                }
-                self.rows.warm(hashes, |id| self.peek(id));
-                for (&hash, (words, number)) in hashes.iter().zip(batch.rows(width)) {
-                    let id = match self.rows.find(hash, |id| same(width, |at| self.word(id, at), |at| words[at])) {
-                        Some(id) => id,
-                        None => self.insert(hash, words),
-                    };
-                    apply(self, id, number);
-                }
-            },
-        );
-        batch.clear();
-    }
-
-    /// Adds each number of a batch to its row's count.
-    pub fn add_all(&mut self, batch: &mut Batch) {
-        self.drain(batch, Table::add);
-    }
-
     /// Adds to a row's count. The row is present while that is above zero.
     #[inline]
     pub fn add(&mut self, id: RowId, count: i64) {
@@ -255,11 +231,8 @@ impl Table {
 
     /// If a good share of the rows are touched, lists them in the order of their records, which is the fastest to read.
     pub fn order_touched(&mut self) {
-        if self.touched.len() > BATCH_ROWS.max(self.bound as usize / ORDER_SHARE) && !self.touched.is_sorted() {
-            let mut touched = std::mem::take(&mut self.touched);
-            touched.clear();
-            touched.extend((0..self.bound).filter(|&id| self.is_touched(id)));
-            self.touched = touched;
+        if is_dense(&self.touched, self.bound) {
+            sort(&mut self.touched, self.bound);
         }
     }
 
@@ -349,6 +322,9 @@ impl Table {
     fn add_vacant(&mut self) {
         let first = self.bound;
         self.bound = first.checked_add((first / 8).clamp(1, BATCH_ROWS as u32)).expect("fewer than 2^32 rows");
+        if self.start(self.bound) > self.records.capacity() && self.records.len() >= LARGE_WORDS {
+            self.records.reserve_exact(LARGE_GROWTH * self.records.len());
+        }
         self.records.resize(self.start(self.bound), 0);
         (first..self.bound).rev().for_each(|id| self.vacate(id));
     }
@@ -401,4 +377,23 @@ impl Table {
     fn start(&self, id: RowId) -> usize {
         id as usize * self.stride as usize
     }
+}
+
+/// Sorts ids that are below a bound. Repetitions may be dropped.
+pub(super) fn sort(rows: &mut Vec<RowId>, bound: RowId) {
+    if !is_dense(rows, bound) {
+        return rows.sort_unstable();
+    }
+    let mut listed = vec![0u64; bound.div_ceil(u64::BITS) as usize];
+    rows.drain(..).for_each(|id| listed[(id / u64::BITS) as usize] |= 1 << (id % u64::BITS));
+    for (first, mut bits) in (0..).step_by(u64::BITS as usize).zip(listed) {
+        while bits != 0 {
+            rows.push(first + bits.trailing_zeros());
+            bits &= bits - 1;
+        }
+    }
+}
+
+fn is_dense(rows: &[RowId], bound: RowId) -> bool {
+    rows.len() > BATCH_ROWS.max(bound as usize / ORDER_SHARE)
 }

@@ -6,28 +6,32 @@
 //! Each cut is one transaction, and its result is appended under the same cut. A large one is counted while it is still
 //! coming, and its result is sent while the rest is still being made. So the hops of a storm overlap.
 
-use std::{collections::VecDeque, sync::Arc};
+mod runner;
 
-use cutwater_datalog::plan::RelationId;
-use cutwater_engine::{Engine, Evaluator, Part};
+use std::sync::Arc;
+
+use cutwater_engine::{Engine, Part};
 use cutwater_log::{Progress, Report, Reporter};
 use cutwater_network::{Duty, Layout, Network, Producer, Program};
+use cutwater_rows::Changes;
 use cutwater_shell::{Event, Io, Link, Moment, NodeId, Role, Service, Stop};
-use cutwater_stream::{Arrival, Cut, Delta, Inlet, Input, Outlet, Selection, Stream};
+use cutwater_stream::{Cut, Delta, Inlet, Input, Outlet, Selection, Stream};
 
-/// A step takes in, and puts out, rows of about this size at most. Readers are served between steps.
+use self::runner::Runner;
+
+/// How much of a result is written before its readers are served.
 const STEP_BYTES: usize = 256 << 10;
 
 /// The role of a program's copy.
 pub struct ProgramNode {
     producer: Producer,
     inlet: Inlet,
-    evaluator: Box<dyn Evaluator>,
+    runner: Runner,
     outlet: Outlet,
     reporter: Reporter,
-    /// The cuts that the evaluator has had, and whose results are not yet whole.
-    due: VecDeque<Cut>,
-    /// The last cut whose result is.
+    /// What the stream has yet to get of the next result.
+    result: Vec<(usize, Changes)>,
+    /// The last cut whose result it has whole.
     cut: Option<Cut>,
 }
 
@@ -49,57 +53,32 @@ impl ProgramNode {
         Ok(ProgramNode {
             producer,
             inlet: Inlet::resuming(inputs(program, &layout, me), resume),
-            evaluator: engine.start(&program.plan, &program.unions()),
+            runner: Runner::new(engine.start(&program.plan, &program.unions())),
             outlet,
             reporter: Reporter::new(&layout),
-            due: VecDeque::new(),
+            result: Vec::new(),
             cut: None,
         })
     }
 
-    /// Hands the evaluator some of what has come, and returns whether that may have left any.
-    fn feed(&mut self) -> bool {
+    /// Writes some of the evaluator's results to the stream.
+    fn write(&mut self, io: &mut dyn Io) -> Result<(), Stop> {
         let mut bytes = 0;
-        while bytes < STEP_BYTES {
-            let (rows, cut) = match self.inlet.release_early() {
-                None => return false,
-                Some(Arrival::Withdrawn) => {
-                    self.evaluator.withdraw();
-                    continue;
-                }
-                Some(Arrival::Rows(input, changes)) => (vec![(input, changes)], None),
-                Some(Arrival::Cut(Delta { cut, changes })) => (changes, Some(cut)),
-            };
-            for (input, changes) in rows {
+        while let Some((cut, part)) = self.runner.pop() {
+            if let Part::Rows(output, changes) = part {
                 bytes += changes.size();
-                self.evaluator.push(Part::Rows(RelationId(input), changes));
-            }
-            if let Some(cut) = cut {
-                self.evaluator.push(Part::End);
-                self.due.push_back(cut);
-            }
-        }
-        true
-    }
-
-    /// Writes some results of the cuts that are due to the stream, and returns whether that has left any.
-    fn evaluate(&mut self, io: &mut dyn Io) -> Result<bool, Stop> {
-        let (mut changes, mut bytes) = (Vec::new(), 0);
-        while let Some(&cut) = self.due.front() {
-            // A snapshot is written whole.
-            if bytes >= STEP_BYTES && self.cut.is_some() {
-                self.outlet.stream_mut(self.producer).extend(Delta { cut, changes })?;
-                return Ok(true);
-            }
-            if let Part::Rows(output, rows) = self.evaluator.pull().expect("a result for each cut") {
-                bytes += rows.size();
-                changes.push((output.0, rows));
+                self.result.push((output.0, changes));
             } else {
-                self.due.pop_front();
-                self.publish(io, Delta { cut, changes: std::mem::take(&mut changes) })?;
+                let changes = std::mem::take(&mut self.result);
+                self.publish(io, Delta { cut, changes })?;
+            }
+            // A snapshot is written whole.
+            if bytes >= STEP_BYTES && self.cut.is_some() && !self.result.is_empty() {
+                let changes = std::mem::take(&mut self.result);
+                return self.outlet.stream_mut(self.producer).extend(Delta { cut, changes });
             }
         }
-        Ok(false)
+        Ok(())
     }
 
     fn publish(&mut self, io: &mut dyn Io, delta: Delta) -> Result<(), Stop> {
@@ -138,22 +117,26 @@ impl Role for ProgramNode {
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
-        let is_busy = !self.due.is_empty() || self.feed();
-        let behind = self.evaluate(io)? || is_busy;
+        while let Some(arrival) = self.runner.has_room().then(|| self.inlet.release_early()).flatten() {
+            self.runner.push(arrival);
+        }
+        let is_full = !self.runner.has_room();
+        self.runner.run(io);
+        self.write(io)?;
+        let behind = is_full || self.runner.is_behind();
         let report = || Report {
             progress: self.inlet.epoch().zip(self.cut).map(|(epoch, cut)| Progress { epoch, cut, needs: cut }),
             waiting_for: (!behind).then(|| self.inlet.slowest()),
-            counters: vec![("undefined_expressions_total".to_owned(), self.evaluator.undefined())],
+            counters: vec![("undefined_expressions_total".to_owned(), self.runner.undefined)],
         };
         let deadline = self.outlet.poll(io)?.min(self.reporter.poll(io, report)).min(self.inlet.poll(io));
-        if let Some(link) = self.inlet.awaited().filter(|_| self.outlet.is_caught_up()) {
+        if let Some(link) = self.inlet.awaited().filter(|_| self.outlet.is_caught_up() && self.runner.is_here()) {
             io.expect(link);
         }
-        if self.due.is_empty() {
-            // Nobody need wait while the evaluator tidies up after the last cut, and counts what it has of the next.
+        if !behind {
             io.flush();
-            assert_eq!(self.evaluator.pull(), None, "a result without a cut");
+            self.runner.tidy();
         }
-        Ok(if behind { Moment::START } else { deadline })
+        Ok(if self.runner.has_more() || is_full && self.runner.has_room() { Moment::START } else { deadline })
     }
 }

@@ -1,0 +1,137 @@
+//! Spreads a large join over lanes.
+//!
+//! Counting a derivation changes nothing that a search of the same pass can see. So lanes can search side by side, look
+//! up or encode the rows that they derive, and leave only the counting to their caller.
+//!
+//! A join is charged the same work as without lanes. One that makes or reads texts, or records reads, is not spread.
+
+use std::ops::{Deref, DerefMut, Range};
+
+use cutwater_rows::{Changes, Type};
+
+use super::{
+    budget::{Meter, Metered},
+    code::{Keeping, Op, Trigger},
+    codec::Pieces,
+    join::{Context, Join, Scratch},
+    lanes::Lanes,
+    store::Store,
+    words::Batch,
+};
+use crate::slots::RowId;
+
+/// A turn ends between two rows. A lane gives up one that takes this many times a turn's work, as it must hold all that
+/// it derives. Its caller need not.
+const OVERRUN: usize = 8;
+
+/// The tables, as a join has them. A lane only reads.
+pub(super) enum Access<'a> {
+    Write(&'a mut Store),
+    Read(&'a Store),
+}
+
+impl Deref for Access<'_> {
+    type Target = Store;
+
+    #[inline(always)]
+    fn deref(&self) -> &Store {
+        match self {
+            Access::Write(store) => store,
+            Access::Read(store) => store,
+        }
+    }
+}
+
+impl DerefMut for Access<'_> {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut Store {
+        let Access::Write(store) = self else { unreachable!("a lane only reads") };
+        store
+    }
+}
+
+/// What has come of a lane's turn.
+enum Found {
+    /// Derivations to count or, if they are not kept, their encoding.
+    Derived { batch: Batch, encoded: Vec<Changes>, work: usize, undefined: u64 },
+    /// Nothing: the rows at these places are the caller's to do.
+    GivenUp(Range<usize>),
+}
+
+impl Join<'_, '_> {
+    /// Finds the derivations that some rows gain or lose through one atom.
+    pub fn seed_all(&mut self, trigger: &Trigger, rows: &[RowId]) -> Metered {
+        let mut lanes = Lanes::new(rows.len());
+        while !lanes.is_empty() {
+            self.turn(trigger, rows, &mut lanes)?;
+        }
+        Ok(())
+    }
+
+    /// Goes on with that for a turn.
+    pub fn turn(&mut self, trigger: &Trigger, rows: &[RowId], lanes: &mut Lanes) -> Metered {
+        if lanes.is_large() && self.only_reads(trigger) {
+            self.turn_in_lanes(trigger, rows, lanes)
+        } else {
+            lanes.turn_here(|lane| self.seed_some(trigger, rows, lane))
+        }
+    }
+
+    fn only_reads(&self, trigger: &Trigger) -> bool {
+        let mut line = self.code.ops[trigger.start as usize..].iter().take_while(|op| !matches!(op, Op::Derive(_)));
+        line.all(|op| match op {
+            Op::Read { .. } | Op::Apply { .. } => false,
+            Op::Test { a, .. } => a.kind == Type::Number,
+            _ => true,
+        })
+    }
+
+    #[inline(never)]
+    fn turn_in_lanes(&mut self, trigger: &Trigger, rows: &[RowId], lanes: &mut Lanes) -> Metered {
+        for found in self.search_in_lanes(trigger, rows, lanes) {
+            self.flush()?;
+            match found {
+                Found::Derived { batch, encoded, work, undefined } => {
+                    self.meter.spend(work)?;
+                    self.context.undefined += undefined;
+                    self.scratch.derived = batch;
+                    if self.keeping == Keeping::Nothing {
+                        self.scratch.outputs[self.head as usize].full.extend(encoded);
+                    }
+                }
+                Found::GivenUp(mut places) => {
+                    while !places.is_empty() {
+                        self.seed_some(trigger, rows, &mut places)?;
+                    }
+                }
+            }
+        }
+        self.flush()
+    }
+
+    fn search_in_lanes(&self, trigger: &Trigger, rows: &[RowId], lanes: &mut Lanes) -> Vec<Found> {
+        let &Join { code, pass, head, keeping, .. } = self;
+        let (store, registers) = (&*self.store, &self.scratch.registers);
+        let (symbols, grain) = (&self.context.symbols, self.context.grain);
+        let lent_views = self.reader.as_ref().map_or(&[][..], |reader| reader.views.tables());
+        let search = |lane: &mut Range<usize>| {
+            let (first, allowed) = (lane.start, (OVERRUN * grain.work) as i64);
+            let (context, scratch) = (&mut Context { grain, ..Context::default() }, &mut Scratch::default());
+            scratch.registers.clone_from(registers);
+            let (table, meter) = (&store.tables[head as usize], &mut Meter { work: allowed, ..Meter::unlimited() });
+            let store = Access::Read(store);
+            let mut join = Join { code, store, context, scratch, meter, reader: None, lent_views, pass, head, keeping };
+            if join.seed_some(trigger, rows, lane).is_err() {
+                return Found::GivenUp(first..lane.start);
+            }
+            let (mut batch, mut pieces) = (std::mem::take(&mut scratch.derived), Pieces::default());
+            match keeping {
+                Keeping::Nothing => pieces.add_batch(&mut batch, pass.change, table, symbols),
+                Keeping::Counts | Keeping::Ranks => table.locate(&mut batch),
+            }
+            let (work, undefined) = ((allowed - meter.work) as usize, context.undefined);
+            Found::Derived { batch, encoded: pieces.finish(), work, undefined }
+        };
+        lanes.turn(grain, search).into_vec()
+    }
+}

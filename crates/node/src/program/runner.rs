@@ -1,0 +1,161 @@
+//! Runs a program's evaluator: in place while its steps are small, and on another thread while they are large.
+//!
+//! Receiving and serving a large cut take about as long as evaluating it. So the node's own thread does those, while the
+//! evaluator works through what came before, or makes what is to go next.
+//!
+//! About `ASIDE_BYTES` at most wait on either side of the evaluator, besides what it has in hand.
+
+use std::collections::VecDeque;
+
+use cutwater_datalog::plan::RelationId;
+use cutwater_engine::{Evaluator, Part};
+use cutwater_shell::{Io, Job};
+use cutwater_stream::{Arrival, Cut, Delta};
+
+/// In place, the evaluator takes in and puts out rows of about this size at a time.
+const HERE_BYTES: usize = 256 << 10;
+/// On another thread, of this size.
+const ASIDE_BYTES: usize = 3 << 20;
+/// What a cut counts for beyond its rows, so that a backlog of small ones is taken a part at a time too.
+const CUT_BYTES: usize = 1 << 10;
+
+pub(super) struct Runner {
+    /// `None` while it is aside.
+    evaluator: Option<Box<dyn Evaluator>>,
+    aside: Option<Job<(Box<dyn Evaluator + Send>, Pulled)>>,
+    input: Vec<Arrival>,
+    input_bytes: usize,
+    /// How many cuts the evaluator has had, whose results it has not finished.
+    owed: usize,
+    /// The cuts that have come, and whose results have not been taken whole.
+    cuts: VecDeque<Cut>,
+    output: VecDeque<Part>,
+    output_bytes: usize,
+    /// As of when the evaluator was last here.
+    pub(super) undefined: u64,
+}
+
+/// Some output, and its size.
+type Pulled = (Vec<Part>, usize);
+
+impl Runner {
+    pub(super) fn new(evaluator: Box<dyn Evaluator>) -> Self {
+        let (aside, input, input_bytes, owed, cuts, output, output_bytes, undefined) = Default::default();
+        Runner { evaluator: Some(evaluator), aside, input, input_bytes, owed, cuts, output, output_bytes, undefined }
+    }
+
+    /// Whether it takes more input.
+    pub(super) fn has_room(&self) -> bool {
+        self.input_bytes < ASIDE_BYTES
+    }
+
+    pub(super) fn push(&mut self, arrival: Arrival) {
+        self.input_bytes += match &arrival {
+            Arrival::Rows(_, changes) => changes.size(),
+            Arrival::Withdrawn => 0,
+            Arrival::Cut(Delta { cut, changes }) => {
+                self.cuts.push_back(*cut);
+                CUT_BYTES + changes.iter().map(|(_, changes)| changes.size()).sum::<usize>()
+            }
+        };
+        self.input.push(arrival);
+    }
+
+    /// Has the evaluator go on, unless it is aside or its output has no room.
+    pub(super) fn run(&mut self, io: &mut dyn Io) {
+        if let Some((evaluator, pulled)) = self.aside.as_mut().and_then(Job::finished) {
+            self.aside = None;
+            self.welcome(evaluator, pulled);
+        }
+        let Some(mut evaluator) = self.evaluator.take_if(|_| self.output_bytes < ASIDE_BYTES) else { return };
+        let is_large = self.owed > 0 || self.input_bytes >= HERE_BYTES;
+        if self.owed == 0 {
+            self.hand_over(&mut *evaluator);
+        }
+        let owed = self.owed;
+        match if is_large { evaluator.into_movable() } else { Err(evaluator) } {
+            Ok(mut evaluator) => {
+                self.aside = Some(Job::start(io, move || {
+                    let pulled = pull(&mut *evaluator, owed, ASIDE_BYTES);
+                    (evaluator, pulled)
+                }));
+            }
+            Err(mut evaluator) => {
+                let pulled = pull(&mut *evaluator, owed, HERE_BYTES);
+                self.welcome(evaluator, pulled);
+            }
+        }
+    }
+
+    /// The next part of a result, with its cut.
+    pub(super) fn pop(&mut self) -> Option<(Cut, Part)> {
+        let (part, cut) = (self.output.pop_front()?, self.cuts[0]);
+        match &part {
+            Part::Rows(_, changes) => self.output_bytes -= changes.size(),
+            Part::End => _ = self.cuts.pop_front(),
+        }
+        Some((cut, part))
+    }
+
+    /// Whether the evaluator is not aside, so that no other thread will wake the node.
+    pub(super) fn is_here(&self) -> bool {
+        self.evaluator.is_some()
+    }
+
+    /// Whether some cut has come whose result has not been taken.
+    pub(super) fn is_behind(&self) -> bool {
+        !self.cuts.is_empty()
+    }
+
+    /// Whether there is something to do without waiting for the other thread.
+    pub(super) fn has_more(&self) -> bool {
+        !self.output.is_empty() || self.is_here() && (self.owed > 0 || !self.input.is_empty())
+    }
+
+    /// Has the evaluator do what no reader waits for, such as freeing the rows that the last cut deleted.
+    pub(super) fn tidy(&mut self) {
+        if let Some(evaluator) = self.evaluator.as_mut().filter(|_| self.cuts.is_empty()) {
+            pull(&mut **evaluator, 0, HERE_BYTES);
+        }
+    }
+
+    fn hand_over(&mut self, evaluator: &mut dyn Evaluator) {
+        self.input_bytes = 0;
+        for arrival in self.input.drain(..) {
+            match arrival {
+                Arrival::Rows(input, changes) => evaluator.push(Part::Rows(RelationId(input), changes)),
+                Arrival::Withdrawn => evaluator.withdraw(),
+                Arrival::Cut(Delta { changes, .. }) => {
+                    changes.into_iter().for_each(|(input, rows)| evaluator.push(Part::Rows(RelationId(input), rows)));
+                    evaluator.push(Part::End);
+                    self.owed += 1;
+                }
+            }
+        }
+    }
+
+    fn welcome(&mut self, evaluator: Box<dyn Evaluator>, (parts, bytes): Pulled) {
+        self.owed -= parts.iter().filter(|&part| *part == Part::End).count();
+        self.output.extend(parts);
+        self.output_bytes += bytes;
+        self.undefined = evaluator.undefined();
+        self.evaluator = Some(evaluator);
+    }
+}
+
+/// Pulls until the results that are owed are whole, or come to this size. With none owed, does all else that is due.
+fn pull(evaluator: &mut dyn Evaluator, mut owed: usize, limit: usize) -> Pulled {
+    let (mut parts, mut bytes) = (Vec::new(), 0);
+    if owed == 0 {
+        assert_eq!(evaluator.pull(), None, "a result without a cut");
+    }
+    while owed > 0 && bytes < limit {
+        let part = evaluator.pull().expect("a result for each cut");
+        match &part {
+            Part::Rows(_, changes) => bytes += changes.size(),
+            Part::End => owed -= 1,
+        }
+        parts.push(part);
+    }
+    (parts, bytes)
+}
