@@ -25,6 +25,33 @@ fn a_runaway_fails_alone_and_is_freed() {
     assert_eq!(end_of(&symbols.replace(r#""b""#, "x")), "1: Symbol(1048576)");
 }
 
+/// No clock could draw the line between two budgets that are one step apart.
+#[test]
+fn a_budget_of_work_is_exact_to_the_step() {
+    let run = |work| {
+        let rules = "answer(1) :- step(_, n), x = range(0, n), x * x < 0.";
+        let mut tenant = tenant_with(Budget { work, ..SMALL }, "n: number", rules);
+        write(&mut tenant, STEP, ["+0,10000"])
+    };
+    let needed = Vec::from_iter(0..SMALL.work).partition_point(|&work| work < 10_000 || !run(work).is_empty()) as u64;
+    for _ in 0..20 {
+        assert_eq!(run(needed), NOTHING);
+        assert_eq!(run(needed - 1), [format!("0: Work({})", needed - 1)]);
+    }
+}
+
+/// How much fuel a commit is first tried with depends on how the cuts fall into turns, and so on time.
+#[test]
+fn running_out_of_fuel_fails_no_query_whose_every_cut_is_within_the_budget() {
+    let mut tenant = tenant_with(SMALL, "n: number", "answer(1) :- step(_, n), x = range(0, n), x * x < 0.");
+    for round in 1..70 {
+        tenant.change(STEP, &changes([format!("+{round},{}", 500 * round)]));
+        let outcomes = [50_000, u64::MAX].into_iter().find_map(|fuel| tenant.commit(fuel));
+        assert_eq!(told(outcomes.unwrap()), NOTHING);
+    }
+    assert!(tenant.usage().work > 2 * SMALL.work);
+}
+
 #[test]
 fn an_answer_counts_as_it_will_be_sent() {
     let mut tenant = tenant_with(SMALL, "a: symbol, n: number", "answer(a, n) :- link(a, _), n = range(0, 1000).");

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cutwater_gateway::{Begin, Code, Cursor, Reply, Request, STREAMS_PER_TENANT, Ticket};
 use cutwater_log::trust_disk;
-use cutwater_network::Producer;
+use cutwater_network::{Duty, Producer};
 use cutwater_node::watch::Kind;
 use cutwater_shell::{NodeId, simulated::World};
 use cutwater_stream::Position;
@@ -124,6 +124,48 @@ fn a_quiet_watch_that_the_floor_overtakes_does_not_cost_its_client_an_acknowledg
     let ticket = cluster.submit(watch("ann", Begin::After(cursor)));
     assert_eq!(cluster.next(ticket), Reply::Opened(vec![NORTH]));
     assert_eq!(cluster.event(ticket), Ok((Kind::Merged, 1)));
+}
+
+#[test]
+fn a_query_that_is_made_or_deleted_at_one_gateway_is_honoured_at_once_by_another() {
+    let mut cluster = Cluster::with_gateways(2);
+    let first = cluster.layout.nodes.iter().position(|node| node.duty == Duty::Gateway).unwrap();
+    let (reading, writing) = (cluster.gateway, NodeId(first));
+    cluster.gateway = writing;
+    cluster.await_readiness(true);
+    for _ in 0..20 {
+        cluster.register("ann", ITEMS);
+        cluster.gateway = reading;
+        cluster.follow("ann");
+        cluster.gateway = writing;
+        assert_eq!(cluster.call(Request::Delete { tenant: "ann".into(), name: "q".into() }), Reply::Done);
+        cluster.gateway = reading;
+        assert_eq!(code(cluster.call(watch("ann", snapshot()))), Code::UnknownQuery);
+        cluster.gateway = writing;
+    }
+}
+
+#[test]
+fn a_cursor_of_an_ended_epoch_is_gone_though_the_new_one_has_a_cut_of_that_number() {
+    let mut cluster = Cluster::start();
+    cluster.register("ann", ITEMS);
+    let logs = cluster.layout.copies(Producer::Cuts);
+    let backups: Vec<_> = logs.iter().map(|&log| cluster.world.disk(log).image()).collect();
+    cluster.world.run_for(RETENTION);
+    let (_, cursor) = follow_and_acknowledge(&mut cluster);
+
+    for (&log, backup) in logs.iter().zip(backups) {
+        cluster.world.kill(log);
+        cluster.world.disk(log).restore(backup);
+    }
+    trust_disk(cluster.world.disk(logs[0])).unwrap();
+    logs.iter().for_each(|&log| cluster.world.start(log));
+    cluster.world.run_until(|world| world.deaths(cluster.gateway) > 0 && world.is_running(cluster.gateway));
+    cluster.await_readiness(true);
+    cluster.world.run_for(RETENTION);
+    for request in [watch("ann", Begin::After(cursor)), acknowledge(cursor)] {
+        assert_eq!(code(cluster.call(request)), Code::CursorGone);
+    }
 }
 
 #[test]

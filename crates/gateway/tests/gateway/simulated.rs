@@ -52,7 +52,14 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start() -> Cluster {
-        let (network, layout) = plan();
+        Cluster::with_gateways(1)
+    }
+
+    /// The test is the client of the last of them, until it changes `gateway`.
+    pub fn with_gateways(gateways: usize) -> Cluster {
+        let (network, mut layout) = plan();
+        let first = layout.nodes.iter().find(|node| node.duty == Duty::Gateway).unwrap().clone();
+        layout.nodes.extend(vec![first; gateways - 1]);
         let (layout, mut world, mut gateway) = (Arc::new(layout), World::new(1), NodeId(0));
         for (me, node) in layout.nodes.iter().enumerate().map(|(index, node)| (NodeId(index), node)) {
             let (name, network, layout) = (&node.name, network.clone(), layout.clone());

@@ -37,12 +37,16 @@ fn refuses(cluster: &mut Cluster, account: Account) -> bool {
 
 #[test]
 fn the_floor_is_one_retention_old_by_the_monotonic_clock_whatever_the_calendar_does() {
-    let mut cluster = Cluster::keeping(RETENTION);
-    cluster.world.run_for(RETENTION);
-    let (cut, taken) = (cluster.status().cut, cluster.world.now());
-    cluster.servers.iter().for_each(|&server| cluster.world.set_clock_error(server, 86_400_000));
-    cluster.until(|user| user.chain.floor() > cut);
-    assert!((RETENTION..RETENTION * 3 / 2).contains(&(cluster.world.now() - taken)));
+    // Only a jump some time after a cut makes that cut look older than it is.
+    for (delay, jump) in [(Duration::ZERO, 86_400_000), (5 * SECOND, 86_400_000), (5 * SECOND, -86_400_000)] {
+        let mut cluster = Cluster::keeping(RETENTION);
+        cluster.world.run_for(RETENTION);
+        let (cut, taken) = (cluster.status().cut, cluster.world.now());
+        cluster.world.run_for(delay);
+        cluster.servers.iter().for_each(|&server| cluster.world.set_clock_error(server, jump));
+        cluster.until(|user| user.chain.floor() > cut);
+        assert!((RETENTION..RETENTION * 3 / 2).contains(&(cluster.world.now() - taken)));
+    }
 }
 
 #[test]
@@ -108,6 +112,15 @@ fn writes_are_refused_while_a_running_programs_lag_keeps_growing() {
     assert!(refuses(&mut cluster, program(None, |latest| Cut(latest.0 / 2))));
     cluster.with_user(|user| user.account = program(None, |latest| latest));
     cluster.world.run_for(3 * SECOND);
+    cluster.write(SOURCE);
+}
+
+#[test]
+fn writes_are_taken_again_once_an_overwhelmed_program_falls_silent() {
+    let mut cluster = Cluster::small();
+    assert!(refuses(&mut cluster, program(None, |latest| Cut(latest.0 / 2))));
+    cluster.with_user(|user| user.account = Box::new(|_| None));
+    cluster.world.run_for(6 * SECOND);
     cluster.write(SOURCE);
 }
 

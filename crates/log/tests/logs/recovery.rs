@@ -5,7 +5,7 @@ use cutwater_log::{
     protocol::{Reply, Request},
     trust_disk,
 };
-use cutwater_network::Producer;
+use cutwater_network::{Producer, SourceId};
 use cutwater_shell::{
     NodeId,
     simulated::{Image, Pace},
@@ -220,4 +220,17 @@ fn a_trusted_disk_starts_a_new_epoch_in_which_a_replica_that_was_given_up_starts
     cluster.world.resume(gone);
     cluster.settle();
     assert!(cluster.user().readers.iter().all(|reader| reader.log != LOG || reader.rows.of(MARKS).len() == 2));
+}
+
+#[test]
+fn a_trusted_disk_that_holds_only_sources_starts_a_new_epoch_too() {
+    // The source is on servers 3, 4 and 5, and the cut log on the other three.
+    let (mut cluster, source) = (Cluster::of(1, 6, 4, Default::default()), SourceId(3));
+    cluster.write(source);
+    cluster.settle();
+    let epoch = cluster.status().epoch;
+    cluster.world.kill(NodeId(5));
+    trust_disk(cluster.world.disk(NodeId(3))).unwrap();
+    cluster.until(|user| user.chain.epoch() > Some(epoch));
+    assert_eq!(cluster.write(source), Position(2));
 }

@@ -5,6 +5,7 @@ use cutwater_log::{
     registry::{About, Fact, RELATIONS},
 };
 use cutwater_network::{Producer, ViewId};
+use cutwater_shell::simulated::Pace;
 use cutwater_stream::{Cut, Position};
 
 use crate::{
@@ -115,6 +116,18 @@ fn a_leader_that_has_been_deposed_unawares_answers_no_lookup() {
     cluster.world.run_for(5 * SECOND);
     cluster.world.heal();
     assert!(matches!(cluster.reply(ticket), Reply::Found(found) if found[0].is_some()));
+}
+
+#[test]
+fn a_leader_that_is_still_replaying_answers_no_lookup() {
+    let mut cluster = Cluster::small();
+    for number in 0..12 {
+        cluster.ask(register(&format!("large{number}"), &"x".repeat(1 << 20)));
+    }
+    create(&mut cluster, "last");
+    cluster.world.set_pace(Pace { job: SECOND / 2..SECOND, ..Pace::CALM });
+    cluster.servers.iter().for_each(|&server| cluster.world.restart(server));
+    assert!(lookup(&mut cluster, TENANT, "last").is_some());
 }
 
 #[test]

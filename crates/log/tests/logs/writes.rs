@@ -233,6 +233,38 @@ fn any_replicas_full_disk_refuses_writes_until_there_is_room_again() {
     }
 }
 
+/// Sends so many writes of 8 MiB that follow a position which never comes, and gives their replies.
+fn flood(cluster: &mut Cluster, writes: usize) -> Vec<Reply> {
+    let (bulk, follows) = (ballast(0, 8 << 20), vec![(SOURCE, Position(u64::MAX))]);
+    let send = |_| {
+        let transaction =
+            Transaction { deletes: vec![(1, bulk.clone())], follows: follows.clone(), ..cluster.transaction() };
+        cluster.send(Request::Write { source: SOURCE, transaction })
+    };
+    let tickets: Vec<_> = (0..writes).map(send).collect();
+    tickets.into_iter().map(|ticket| cluster.reply(ticket)).collect()
+}
+
+#[test]
+fn a_log_with_too_much_in_flight_refuses_writes_until_that_is_answered() {
+    let mut cluster = Cluster::small();
+    let expected = [vec![Reply::TimedOut; 16], vec![Reply::Overloaded(Overload::InFlight)]];
+    assert_eq!(flood(&mut cluster, 17), expected.concat());
+    assert_eq!(cluster.write(SOURCE), Position(1));
+}
+
+#[test]
+fn a_client_with_too_much_unanswered_refuses_more_until_that_is_given_up() {
+    let mut cluster = Cluster::small();
+    cluster.world.isolate(&[cluster.user]);
+    for _ in 0..2 {
+        let expected = [vec![Reply::Unknown; 31], vec![Reply::Overloaded(Overload::InFlight)]];
+        assert_eq!(flood(&mut cluster, 32), expected.concat());
+    }
+    cluster.world.heal();
+    assert_eq!(cluster.write(SOURCE), Position(1));
+}
+
 #[test]
 fn a_source_comes_to_be_led_from_the_zone_of_its_writers_and_stays_there() {
     for near in 0..3 {

@@ -48,6 +48,18 @@ fn a_runaway_moves_aside_and_fails_ahead_of_any_progress() {
 }
 
 #[test]
+fn no_query_is_given_up_for_the_time_that_it_takes() {
+    const HOUR: Duration = Duration::from_secs(3600);
+    let mut stage = Stage::new(10);
+    let query = stage.register("ann", "links(_, x), n = range(0, 200000 * strlen(x)), n * n = 1");
+    let watch = stage.cut().watch("ann", &[query], Start::After(Cut(2)));
+    stage.settle().world.set_pace(Pace { job: HOUR..HOUR + Duration::from_secs(1), ..Pace::CALM });
+    stage.write(LINKS, "+ann:x").cut().expect(watch, &["accepted"]);
+    stage.world.run_for(HOUR);
+    stage.expect(watch, &["diff 3 +0:x"]);
+}
+
+#[test]
 fn a_replay_skips_a_query_whose_failure_was_logged() {
     let mut stage = Stage::new(2);
     let [runaway, sound] = [RUNAWAY, "links(_, x)"].map(|body| stage.register("ann", body));
@@ -95,6 +107,10 @@ fn a_backlog_waits_on_disk_and_leaves_nothing_there() {
 fn deaths_by_damage(damage: impl FnOnce(&dyn Disk, &str)) -> u64 {
     let mut stage = Stage::new(5);
     let query = stage.register("ann", "links(_, x), tags(_, x)");
+    // That query reads none of the bulk. This one changes with any row of it that is lost, repeated or altered.
+    let sum =
+        "n = sum to_number(substr(y, strlen(y) - 1000, 1000)) + 1 : { links(_, y), y != \"x\" }, x = to_string(n)";
+    let sum = stage.register("ann", sum);
     stage.cut().hold(TAGS);
     for round in 0..12 {
         stage.write(LINKS, &bulk('+', "ann", round)).cut();
@@ -105,14 +121,20 @@ fn deaths_by_damage(damage: impl FnOnce(&dyn Disk, &str)) -> u64 {
 
     let watch = stage.watch("ann", &[query], Start::After(Cut(2)));
     stage.expect(watch, &["accepted", "diff 15 +0:x"]);
+    let watch = stage.watch("ann", &[sum], Start::Answer);
+    stage.expect(watch, &["accepted", &format!("snapshot 15 +0:{}", 12 * (1..=1000).sum::<u32>())]);
     assert_eq!(stage.world.disk(COPIES[0]).used_bytes(), 0);
     stage.world.deaths(COPIES[0])
 }
 
 #[test]
 fn a_damaged_backlog_is_rebuilt_and_never_applied() {
-    let damages: [fn(&mut Vec<u8>, usize); 3] =
-        [|bytes, at| bytes[at] ^= 1, |bytes, at| bytes[at..].fill(0), Vec::truncate];
+    let damages: [fn(&mut Vec<u8>, usize); 4] = [
+        |bytes, at| bytes[at] ^= 1,
+        |bytes, at| bytes[at..][..100_000].fill(0),
+        |bytes, at| bytes[at..].fill(0),
+        Vec::truncate,
+    ];
     for damage in damages {
         let deaths = deaths_by_damage(|disk, name| {
             let file = disk.open(name).unwrap();
@@ -126,7 +148,8 @@ fn a_damaged_backlog_is_rebuilt_and_never_applied() {
 
 #[test]
 fn a_backlog_whose_file_is_unlinked_changes_no_answer() {
-    assert!(deaths_by_damage(|disk, name| disk.remove(name).unwrap()) <= 1);
+    // The copy has the file open, so it has nothing to rebuild.
+    assert_eq!(deaths_by_damage(|disk, name| disk.remove(name).unwrap()), 0);
 }
 
 #[test]

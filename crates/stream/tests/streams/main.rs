@@ -63,6 +63,16 @@ fn the_backlog_of_the_short_arm_stays_at_its_producer() {
 }
 
 #[test]
+fn a_batch_whose_readers_have_left_keeps_no_producer_awake() {
+    let (mut graph, [_, source, _]) = pair(0);
+    let (spare, cut) = (graph.streams[1].copies[1], graph.cut([1]));
+    graph.catch_up(&[source]);
+    assert!(reached(&graph.world, spare).unwrap().1 < cut);
+    graph.world.kill(spare);
+    assert!(!graph.world.try_run_until(Duration::from_secs(1), |world| world.restless_steps(source) > 10));
+}
+
+#[test]
 fn compaction_frees_the_disk_and_a_new_reader_starts_at_the_floor() {
     let (mut graph, [source, _, reader]) = pair(0);
     graph.cut(BULK);
@@ -118,6 +128,20 @@ fn a_reader_that_the_floor_has_passed_starts_afresh() {
     graph.world.resume(reader);
     graph.settle();
     assert_eq!((graph.world.deaths(reader), since(&graph.world, reader)), (1, Some(floor)));
+}
+
+#[test]
+fn a_reader_that_was_away_when_the_epoch_ended_gets_no_cut_of_the_new_one_after_its_own() {
+    let (mut graph, [source, other, reader]) = pair(0);
+    (0..10).for_each(|row| _ = graph.cut([row]));
+    graph.settle();
+    graph.world.pause(reader);
+    [source, other].into_iter().for_each(|node| graph.world.restart(node));
+    graph.truth.borrow_mut().new_epoch();
+    (20..30).for_each(|row| _ = graph.cut([row]));
+    graph.catch_up(&[source, other]);
+    graph.world.resume(reader);
+    graph.settle();
 }
 
 #[test]

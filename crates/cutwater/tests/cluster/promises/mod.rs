@@ -151,13 +151,14 @@ fn trusting_a_disk_ends_an_outage_and_voids_every_cursor_but_loses_no_write() {
         for (start, refusals) in [(&*cursor.id, &[gone][..]), ("acked", &[gone, none])] {
             let parameters = format!("{}&after={start}", reader.watched());
             let refusal = wait_for("a refusal", || match reader.caller.watch(&parameters) {
-                Ok(mut events) => events.next().map(|event| panic!("{start} still gives {event:?}")),
+                Ok(mut events) => panic!("{start} is still accepted, and gives {:?}", events.next()),
                 Err(refusal) => refusal,
             });
             assert!(refusals.contains(&(refusal.status, refusal.json()["code"].as_str())), "{refusal:?}");
         }
         let acknowledgement = reader.acknowledgement(&cursor);
-        assert_eq!(reader.caller.insist(Method::POST, "acks", &acknowledgement).status, 410);
+        let refusal = reader.caller.insist(Method::POST, "acks", &acknowledgement);
+        assert_eq!((refusal.status, refusal.json()["code"].as_str()), gone);
     });
 
     // The replica that was given up turns out not to be gone, and knows nothing of all this.
