@@ -43,7 +43,7 @@ first refused cursor on, so the four seeds prove little by passing now. That bug
 `crates/gateway` that fails without its fix.
 
 ## What it was shown to catch
-`crates/sim/planted/run`, with the first seed to fail. Seeds shift with every change to the code.
+`BY=simulation planted/run`, with the first seed to fail. Seeds shift with every change to the code.
 
 | planted bug | seed | caught by |
 |---|---|---|
