@@ -23,12 +23,16 @@ const TINY: usize = 8;
 /// A network of at most this many sources and programs is small.
 const SMALL: usize = 200;
 /// A large cluster gets a set of log servers, a shard of tenants, and a gateway for this many hosts each.
-const HOSTS_PER_LOG_SET: usize = 16;
+const HOSTS_PER_LOG_SET: usize = 15;
 const HOSTS_PER_SHARD: usize = 16;
 const HOSTS_PER_GATEWAY: usize = 10;
-/// What a log server, a gateway or a shard's evaluator weighs, where a program weighs 1 for each stream that it reads.
-/// Every write passes through these, so they get a host to themselves where hosts are many.
-const SERVER_WEIGHT: usize = 100;
+/// Until there are this many gateways, there are twice as many for the hosts, as they are the first to run short.
+const FIRST_GATEWAYS: usize = 18;
+/// What a log server or a gateway weighs, where a program weighs 1 for each stream that it reads. That is twice their
+/// share of the CPU: programs that lack it take their cuts in batches, but producers that must wait fall ever further behind.
+const SERVER_WEIGHT: usize = 800;
+/// What a copy of a shard's evaluator weighs.
+const EVALUATOR_WEIGHT: usize = 200;
 /// The most that a team of programs may weigh. Larger ones would save few more packets, and load the hosts unevenly.
 const TEAM_WEIGHT: usize = 32;
 /// A node is waited for this many round trips longer: an election takes two, and so does a first word on a new link.
@@ -144,8 +148,8 @@ impl Counts {
             _ => (3, 2),
         };
         let shards = placement.shards.unwrap_or(shards.max(hosts / HOSTS_PER_SHARD));
-        let gateways =
-            placement.gateways.unwrap_or(gateways.max(hosts.min(3)).max(zones).max(hosts / HOSTS_PER_GATEWAY));
+        let for_hosts = (2 * hosts / HOSTS_PER_GATEWAY).min(FIRST_GATEWAYS).max(hosts / HOSTS_PER_GATEWAY);
+        let gateways = placement.gateways.unwrap_or(gateways.max(hosts.min(3)).max(zones).max(for_hosts));
         let needed = [(hosts, "host"), (placement.replicas, "replica"), (shards, "shard"), (gateways, "gateway")];
         if let Some((_, what)) = needed.into_iter().find(|&(count, _)| count == 0) {
             return Err(PlacementError::NoneOf(what));
@@ -189,7 +193,8 @@ impl Placer<'_> {
     }
 
     fn place_evaluators(&mut self, shards: u32, replicas: usize) {
-        let tenants = (0..shards).map(|index| (index.to_string(), Shard::Tenants { index, of: shards }, SERVER_WEIGHT));
+        let tenants =
+            (0..shards).map(|index| (index.to_string(), Shard::Tenants { index, of: shards }, EVALUATOR_WEIGHT));
         for (name, shard, weight) in tenants.chain([("operator".to_owned(), Shard::Operator, IDLE_WEIGHT)]) {
             self.spread(
                 (0..replicas).map(|copy| (format!("query-{name}-{copy}"), Duty::Query { shard, copy })),

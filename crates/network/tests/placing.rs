@@ -45,7 +45,9 @@ fn servers_grow_with_the_network_and_with_the_hosts() {
     assert_eq!(sizes(60, Placement::default()), (3, 3, 2));
     assert_eq!(sizes(100, Placement::default()), (9, 3, 2));
     assert_eq!(sizes(1, on(3, 1)), (3, 1, 3));
-    assert_eq!(sizes(60, on(100, 3)), (21, 6, 10));
+    assert_eq!(sizes(60, on(30, 3)), (9, 3, 6));
+    assert_eq!(sizes(60, on(100, 3)), (21, 6, 18));
+    assert_eq!(sizes(60, on(400, 3)), (81, 25, 40));
     let chosen = Placement { log_servers: Some(6), shards: Some(5), gateways: Some(1), ..Placement::default() };
     assert_eq!(sizes(9, chosen), (6, 5, 1));
 }
@@ -96,6 +98,14 @@ fn programs_with_a_large_fan_in_keep_away_from_one_another_and_from_servers() {
     let is_light = |name: &str| name.starts_with("query-operator") || name.contains('_');
     let heavy: Vec<_> = layout.nodes.iter().filter(|node| !is_light(&node.name)).map(|node| &node.host).collect();
     assert_eq!(heavy.iter().collect::<BTreeSet<_>>().len(), heavy.len());
+}
+
+#[test]
+fn on_a_dozen_hosts_hundreds_of_programs_leave_log_servers_and_gateways_to_themselves() {
+    let layout = Layout::plan(&network(60), &on(12, 3)).unwrap();
+    for server in layout.nodes.iter().filter(|node| matches!(node.duty, Duty::Log { .. } | Duty::Gateway)) {
+        assert_eq!(layout.nodes.iter().filter(|node| node.host == server.host).count(), 1, "{}", server.name);
+    }
 }
 
 #[test]
