@@ -1,19 +1,29 @@
 //! A [`Disk`] on a real file system.
+//!
+//! Most of what a cluster writes is never synced. Left alone, the kernel lets gigabytes of it gather and then writes them
+//! at once, and for seconds every fsync of the logs waits behind that. So a file that grows is written behind, in pieces.
 
 use std::{
     fs,
     io::{self, ErrorKind},
+    num::NonZero,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering},
     },
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
+use rustix::fs::{Advice, fadvise};
 
 use crate::{Disk, File};
+
+/// How much of a file is sent to the disk at a time, and how often at most. So a storm is not slowed down by it.
+const PIECE_BYTES: u64 = 512 << 10;
+const PIECE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A node's folder.
 pub struct Folder(PathBuf);
@@ -21,6 +31,20 @@ pub struct Folder(PathBuf);
 struct OpenFile {
     file: fs::File,
     size: AtomicU64,
+    /// How much of it is on the disk or on its way there, and since when.
+    sent: Mutex<(u64, Instant)>,
+}
+
+impl OpenFile {
+    /// Starts the next piece on its way, if one is due. It waits for nothing and promises nothing.
+    fn write_behind(&self) {
+        let (sent, since) = &mut *self.sent.lock().expect("no panic under the lock");
+        if self.size() >= *sent + PIECE_BYTES && since.elapsed() >= PIECE_INTERVAL {
+            // Linux starts to write the dirty pages of the range, and drops only those that were clean.
+            fadvise(&self.file, *sent, NonZero::new(PIECE_BYTES), Advice::DontNeed).ok();
+            (*sent, *since) = (*sent + PIECE_BYTES, Instant::now());
+        }
+    }
 }
 
 impl Folder {
@@ -41,7 +65,8 @@ impl Disk for Folder {
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let file = fs::File::options().read(true).write(true).create(true).truncate(false).open(self.0.join(name))?;
-        Ok(Arc::new(OpenFile { size: file.metadata()?.len().into(), file }))
+        let size = file.metadata()?.len();
+        Ok(Arc::new(OpenFile { file, size: size.into(), sent: Mutex::new((size, Instant::now())) }))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -79,6 +104,7 @@ impl File for OpenFile {
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
         self.file.write_all_at(bytes, self.size())?;
         self.size.fetch_add(bytes.len() as u64, Ordering::Release);
+        self.write_behind();
         Ok(())
     }
 
@@ -95,6 +121,7 @@ impl File for OpenFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+        *self.sent.lock().expect("no panic under the lock") = (self.size(), Instant::now());
         self.file.sync_data()
     }
 }
