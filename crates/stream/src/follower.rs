@@ -244,12 +244,12 @@ impl Follower {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use cutwater_shell::{Event, Role, Stop, simulated::World};
 
     use super::*;
 
-    struct Mute;
+    pub(crate) struct Mute;
 
     impl Role for Mute {
         fn handle(&mut self, _: &mut dyn Io, _: Link, _: Event) -> Result<(), Stop> {

@@ -1,7 +1,8 @@
 //! The serving end: sends each reader what it has yet to get of a stream, as far as its credit goes.
 //!
 //! A reader that keeps up is served from the tail in memory, and one that does not from disk, a few blocks at a turn. All
-//! that is kept for a reader is its place, so a slow one costs the producer nothing and delays nobody.
+//! that is kept for a reader is its place, so a slow one costs the producer nothing and delays nobody. Hundreds that
+//! are behind at once, as after a restart of all, take turns from poll to poll, so that a log server still answers writes.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -11,11 +12,14 @@ use cutwater_shell::{Event, Io, Link, Moment, Stop, decode};
 use crate::{
     Cut, Epoch, Selection, Stream,
     frame::{BATCH_CUTS, BATCH_WAIT, CREDIT_BYTES, Chunk, Frame, Request},
+    segment::BLOCK_BYTES,
     stream::{Content, Page},
 };
 
 /// How many blocks one reader is served before the node attends to anything else.
 const BLOCKS_PER_TURN: usize = 16;
+/// And about how much all the readers that are behind are served together.
+const BEHIND_BYTES: isize = 1 << 20;
 /// Compaction waits for a reader below the floor while that reader is served at least this often.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -24,6 +28,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub struct Outlet {
     offers: BTreeMap<Producer, Offer>,
     subscriptions: BTreeMap<Link, Producer>,
+    /// The first reader that is behind for which the last poll had nothing left.
+    next_behind: Option<(Producer, Link)>,
 }
 
 struct Offer {
@@ -126,14 +132,25 @@ impl Outlet {
     /// Serves the readers, and compacts.
     pub fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
         let (now, mut deadline) = (io.now(), Moment::NEVER);
-        for Offer { stream, readers, stirred, batch } in self.offers.values_mut() {
+        let (first, mut left) = (self.next_behind.take(), BEHIND_BYTES);
+        for (&producer, Offer { stream, readers, stirred, batch }) in &mut self.offers {
             if (std::mem::take(stirred) || now >= batch.due)
                 && let Some(content) = stream.content()
             {
                 let batch_is_due = batch.end_at(content.extent.upper, now);
                 for (&link, reader) in readers.iter_mut() {
-                    if batch_is_due || !(reader.in_batches && reader.caught_up) {
-                        *stirred |= reader.serve(io, link, content)?;
+                    let (place, credit) = (Some((producer, link)), reader.credit);
+                    if reader.caught_up {
+                        *stirred |= (batch_is_due || !reader.in_batches) && reader.serve(io, link, content)?;
+                    } else if credit > 0 && place >= first && left > 0 {
+                        let has_more = reader.serve(io, link, content)?;
+                        // A turn that has sent little of its blocks has still read them all.
+                        left -=
+                            if has_more { (BLOCKS_PER_TURN * BLOCK_BYTES) as isize } else { credit - reader.credit };
+                        *stirred |= has_more;
+                    } else if credit > 0 {
+                        self.next_behind = self.next_behind.or(place.filter(|_| left <= 0));
+                        *stirred = true;
                     }
                 }
             }
@@ -230,5 +247,41 @@ impl Reader {
         self.credit -= frame.weight() as isize;
         self.served = io.now();
         io.send(link, &frame);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_rows::{ChangesBuilder, Sign, Value};
+    use cutwater_shell::{Service, simulated::World};
+
+    use super::*;
+    use crate::{Delta, follower::tests::Mute};
+
+    #[test]
+    fn many_readers_that_are_behind_are_served_in_turn_and_not_in_one_poll() {
+        const READERS: usize = 50;
+        let mut world = World::new(0);
+        let [producer, reader] = ["producer", "reader"].map(|name| world.add(name, |_| Ok(Mute)));
+        world.with(producer, |_: &mut Mute, io| {
+            let (mut outlet, mut rows) = (Outlet::default(), ChangesBuilder::default());
+            (0..200_000).for_each(|row| rows.push_values(Sign::Insert, [Value::Number(row << 32)]));
+            let mut stream = Stream::recover(io.disk(), "stream").unwrap();
+            let snapshot = Delta { cut: Cut(1), changes: vec![(0, rows.finish())] };
+            stream.begin(io, Epoch { began: 1, nonce: 1 }, snapshot).unwrap();
+            outlet.offer(Producer::Cuts, stream);
+            let selections = vec![Selection::all(0, 0)];
+            let request = Request::Subscribe { producer: Producer::Cuts, selections, after: None, in_batches: false };
+            for _ in 0..READERS {
+                let link = io.connect(reader, Service::Stream);
+                outlet.handle(io, link, Event::Received(postcard::to_allocvec(&request).unwrap().into())).unwrap();
+            }
+            let served =
+                |outlet: &Outlet| outlet.offers[&Producer::Cuts].readers.values().filter(|r| r.credit <= 0).count();
+            outlet.poll(io).unwrap();
+            assert!((1..READERS / 10).contains(&served(&outlet)));
+            assert!((0..READERS).any(|_| outlet.poll(io).unwrap() == Moment::NEVER));
+            assert_eq!(served(&outlet), READERS);
+        });
     }
 }
