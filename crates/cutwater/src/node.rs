@@ -15,7 +15,7 @@ use cutwater_shell::{
     NodeId, Role,
     process::{Config, Process},
 };
-use rustix::process::{Signal, nice, set_parent_process_death_signal};
+use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
 use crate::{data::Data, logging::Logging};
@@ -103,7 +103,6 @@ impl RunNode {
         let (network, layout) = (Arc::new(network), Arc::new(layout));
         let me = NodeId(layout.nodes.iter().position(|node| node.name == self.name).context("there is no such node")?);
         let duty = layout.node(me).duty.clone();
-        nice(niceness(&duty)).context("cannot lower its priority")?;
         let mut process = Process::new(Config {
             me,
             addresses: layout.nodes.iter().map(|node| (node.host.clone(), node.port)).collect(),
@@ -126,16 +125,5 @@ impl RunNode {
         // To drop a role or its process might be to wait for their threads.
         mem::forget((role, process));
         Err(stop.into())
-    }
-}
-
-/// How far a node gives way when processors are short, as when all is rebuilt at once. Writes come first, then the first
-/// copies, then the spares. A step is about a quarter of the share, so none of them starves.
-fn niceness(duty: &Duty) -> i32 {
-    const STEP: i32 = 6;
-    match duty {
-        Duty::Log { .. } | Duty::Gateway => 0,
-        derived if derived.is_spare() => 2 * STEP,
-        _ => STEP,
     }
 }
