@@ -19,7 +19,7 @@ use crate::{
 /// How many blocks one reader is served before the node attends to anything else.
 const BLOCKS_PER_TURN: usize = 16;
 /// And about how much all the readers that are behind are served together.
-const BEHIND_BYTES: isize = 1 << 20;
+const BEHIND_BYTES: isize = 4 << 20;
 /// Compaction waits for a reader below the floor while that reader is served at least this often.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -260,7 +260,7 @@ mod tests {
 
     #[test]
     fn many_readers_that_are_behind_are_served_in_turn_and_not_in_one_poll() {
-        const READERS: usize = 50;
+        const READERS: usize = 200;
         let mut world = World::new(0);
         let [producer, reader] = ["producer", "reader"].map(|name| world.add(name, |_| Ok(Mute)));
         world.with(producer, |_: &mut Mute, io| {
