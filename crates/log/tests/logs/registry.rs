@@ -121,11 +121,12 @@ fn a_leader_that_has_been_deposed_unawares_answers_no_lookup() {
 #[test]
 fn a_leader_that_is_still_replaying_answers_no_lookup() {
     let mut cluster = Cluster::small();
-    for number in 0..12 {
+    // Each takes a job to replay, and together they take far longer than an election.
+    for number in 0..40 {
         cluster.ask(register(&format!("large{number}"), &"x".repeat(1 << 20)));
     }
     create(&mut cluster, "last");
-    cluster.world.set_pace(Pace { job: SECOND / 2..SECOND, ..Pace::CALM });
+    cluster.world.set_pace(Pace { job: SECOND / 6..SECOND / 5, ..Pace::CALM });
     cluster.servers.iter().for_each(|&server| cluster.world.restart(server));
     assert!(lookup(&mut cluster, TENANT, "last").is_some());
 }
