@@ -5,7 +5,7 @@
 //!
 //! The evaluator starts at one cut: the registry's first or the floor, whichever is later. Every view can be had there.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use cutwater_engine::{PublicView, symbols::same_text};
 use cutwater_log::registry;
@@ -13,6 +13,7 @@ use cutwater_network::{Audience, Layout, Network, Producer, Shard, ViewId};
 use cutwater_rows::{Changes, ChangesBuilder, Row, Value};
 use cutwater_shell::{Event, Io, Job, Link, Moment, NodeId, Stop};
 use cutwater_stream::{Cut, Delta, Epoch, Inlet, Input, Selection};
+use foldhash::HashMap;
 
 use super::{spool::ENTRY_BYTES, tenants::Tenants};
 
@@ -29,6 +30,8 @@ pub(super) struct Feeds {
     shard: Shard,
     registry: Feed,
     views: Vec<ViewFeed>,
+    /// The place among the feeds of the one for which each node spoke last. Few nodes speak for more than one.
+    speakers: HashMap<NodeId, usize>,
     start: Option<(Epoch, Cut)>,
 }
 
@@ -77,7 +80,7 @@ impl Feeds {
     pub(super) fn new(network: Arc<Network>, layout: Arc<Layout>, me: NodeId, shard: Shard) -> Self {
         let wanted = registry::selections(shard, 0).map(|selection| (Producer::Registry, selection));
         let registry = Feed::new(Inlet::new(Input::gather(&layout, me, wanted)));
-        Feeds { network, layout, me, shard, registry, views: Vec::new(), start: None }
+        Feeds { network, layout, me, shard, registry, views: Vec::new(), speakers: HashMap::default(), start: None }
     }
 
     /// The epoch, and the cut at which the evaluator started, once the registry has been loaded.
@@ -115,7 +118,11 @@ impl Feeds {
 
     /// Takes an event on a link of `Service::Stream`.
     pub(super) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Stop> {
-        let Some(feed) = self.feeds().find(|feed| feed.inlet.owns(link)) else { return Ok(()) };
+        let likely = self.speakers.get(&link.peer).copied();
+        let mut places = likely.into_iter().chain(0..=self.views.len());
+        let Some(place) = places.find(|&place| self.feed(place).inlet.owns(link)) else { return Ok(()) };
+        self.speakers.insert(link.peer, place);
+        let feed = self.feed(place);
         (feed.stirred, feed.due) = (true, Moment::START);
         feed.inlet.handle(io, link, event)
     }
@@ -137,7 +144,8 @@ impl Feeds {
     /// Keeps the subscriptions going.
     pub(super) fn poll(&mut self, io: &mut dyn Io) -> Moment {
         let mut deadline = Moment::NEVER;
-        for feed in self.feeds() {
+        for place in 0..=self.views.len() {
+            let feed = self.feed(place);
             if feed.due <= io.now() {
                 feed.due = feed.inlet.poll(io);
             }
@@ -170,8 +178,9 @@ impl Feeds {
         }
     }
 
-    fn feeds(&mut self) -> impl Iterator<Item = &mut Feed> {
-        std::iter::once(&mut self.registry).chain(self.views.iter_mut().map(|open| &mut open.feed))
+    /// The registry's feed comes first, and then the views'.
+    fn feed(&mut self, place: usize) -> &mut Feed {
+        place.checked_sub(1).map_or(&mut self.registry, |view| &mut self.views[view].feed)
     }
 }
 
@@ -233,7 +242,7 @@ fn sort(delta: Delta, owner: Owner, public: Option<PublicView>) -> Sorted {
 /// Gives each row to its owner. The shares are in the order of their first rows. Of the delta's buffers they hold only
 /// those that are large and wholly theirs.
 fn divide(delta: Delta, owner: Owner) -> Vec<Share> {
-    let (mut shares, mut places) = (Vec::<(Share, ChangesBuilder)>::new(), HashMap::new());
+    let (mut shares, mut places) = (Vec::<(Share, ChangesBuilder)>::new(), HashMap::default());
     let mut last = None;
     let mut place_of = |tenant, shares: &mut Vec<_>| match last {
         Some((same, place)) if same_text(same, tenant) => place,

@@ -114,15 +114,15 @@ impl QueryEvaluator {
     }
 
     /// The evaluator's lag is that of its streams. One busy tenant holds the floor, but must not have writes refused.
-    fn report(&mut self, io: &mut dyn Io) -> Result<Report, Stop> {
-        let survey = self.tenants.survey(io)?;
+    fn report(&mut self, io: &mut dyn Io) -> Report {
+        let survey = self.tenants.survey(io);
         let (taken, stream) = self.tenants.backlog.slowest();
         let progress = |((epoch, _), cut)| Progress { epoch, cut, needs: survey.slowest.unwrap_or(cut).min(cut) };
         let progress = self.feeds.start().zip(taken).map(progress);
         let own = [("watches", self.watches.len() as u64), ("given_up_queries_total", self.registrar.given_up)];
         let counters = survey.counters.into_iter().chain(own);
         let counters = counters.map(|(name, value)| (name.to_owned(), value)).collect();
-        Ok(Report { progress, waiting_for: self.feeds.waiting_for(stream), counters })
+        Report { progress, waiting_for: self.feeds.waiting_for(stream), counters }
     }
 }
 
@@ -154,7 +154,7 @@ impl Role for QueryEvaluator {
             self.watches.beat(io, self.heartbeat());
         }
         if io.now() >= self.next_report {
-            let report = self.report(io)?;
+            let report = self.report(io);
             self.next_report = self.reporter.poll(io, || report);
         }
         let is_spilling = self.tenants.backlog.spool.spill()? | self.tenants.history.spill()?;

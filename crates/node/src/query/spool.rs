@@ -7,9 +7,9 @@
 //! Once [`Spool::spill`] has caught up, at most `RESIDENT_BYTES` are in memory, besides a few words for each block.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::VecDeque,
+    hash::Hash,
     io,
-    ops::Bound::{Excluded, Unbounded},
     sync::{Arc, Weak},
 };
 
@@ -17,6 +17,8 @@ use bytes::{Buf, BufMut, Bytes};
 use cutwater_rows::Changes;
 use cutwater_shell::{Disk, File, record};
 use cutwater_stream::Cut;
+use foldhash::fast::RandomState;
+use indexmap::IndexMap;
 
 /// An entry should end with the row that takes it to this size.
 pub(super) const ENTRY_BYTES: usize = cutwater_engine::PIECE_BYTES;
@@ -61,16 +63,18 @@ pub(super) struct Spool<K> {
     /// What the names of its files start with.
     name: &'static str,
     /// None is empty.
-    queues: BTreeMap<K, Queue>,
+    queues: IndexMap<K, Queue, RandomState>,
     resident: usize,
-    /// The queue that was spilled last. They take turns, so that each has had time to gather a worthwhile block.
-    spilled: Option<K>,
+    /// The place of the queue to spill next. They take turns, so that each has had time to gather a worthwhile block.
+    spilling: usize,
     open: Weak<Segment>,
     segments: u64,
 }
 
 #[derive(Default)]
 struct Queue {
+    /// The place of the last entry. Most readers have had that, and need not look further.
+    last: Option<Mark>,
     blocks: VecDeque<Block>,
     tail: VecDeque<Entry>,
     resident: usize,
@@ -99,25 +103,26 @@ impl Drop for Segment {
     }
 }
 
-impl<K: Copy + Ord> Spool<K> {
+impl<K: Copy + Hash + Eq> Spool<K> {
     pub(super) fn new(disk: Arc<dyn Disk>, name: &'static str) -> Self {
-        Spool { disk, name, queues: BTreeMap::new(), resident: 0, spilled: None, open: Weak::new(), segments: 0 }
+        Spool { disk, name, queues: IndexMap::default(), resident: 0, spilling: 0, open: Weak::new(), segments: 0 }
     }
 
     /// Adds an entry, of the queue's last cut or a later one.
     pub(super) fn push(&mut self, key: K, cut: Cut, rows: Changes) {
         let queue = self.queues.entry(key).or_default();
-        let last = queue.tail.back().map(|entry| entry.0).or(queue.blocks.back().map(|block| block.last));
+        let last = queue.last;
         assert!(last.is_none_or(|last| last.cut <= cut), "rows of cut {cut} after those of a later one");
         let mark = last.filter(|last| last.cut == cut).map_or(Mark::start(cut), Mark::next);
         queue.resident += weight(&rows);
         self.resident += weight(&rows);
         queue.tail.push_back((mark, rows));
+        queue.last = Some(mark);
     }
 
     /// The first entry at or after a place.
     pub(super) fn next(&self, key: K, from: Mark) -> io::Result<Option<Entry>> {
-        let Some(queue) = self.queues.get(&key) else { return Ok(None) };
+        let Some(queue) = self.reaching(key, from) else { return Ok(None) };
         match queue.blocks_from(from).next() {
             Some(block) => Ok(block.read()?.find(|entry| entry.0 >= from)),
             None => Ok(queue.tail_from(from).next().cloned()),
@@ -127,10 +132,12 @@ impl<K: Copy + Ord> Spool<K> {
     /// The first cut from `from` on that has an entry.
     pub(super) fn next_cut(&self, key: K, from: Cut) -> io::Result<Option<Cut>> {
         let from = Mark::start(from);
-        match self.queues.get(&key).and_then(|queue| queue.blocks_from(from).next()) {
-            Some(block) if block.first >= from.cut => Ok(Some(block.first)),
-            _ => Ok(self.next(key, from)?.map(|entry| entry.0.cut)),
-        }
+        let Some(queue) = self.reaching(key, from) else { return Ok(None) };
+        Ok(match queue.blocks_from(from).next() {
+            Some(block) if block.first >= from.cut => Some(block.first),
+            Some(block) => block.read()?.find(|entry| entry.0 >= from).map(|entry| entry.0.cut),
+            None => queue.tail_from(from).next().map(|entry| entry.0.cut),
+        })
     }
 
     /// The cut with which the entries from `from` on come to about this size, if they do.
@@ -169,14 +176,14 @@ impl<K: Copy + Ord> Spool<K> {
             lost = Some(mark.cut);
         }
         if queue.blocks.is_empty() && queue.tail.is_empty() {
-            self.queues.remove(&key);
+            self.queues.swap_remove(&key);
         }
         lost
     }
 
     /// Drops a whole queue.
     pub(super) fn remove(&mut self, key: K) {
-        self.resident -= self.queues.remove(&key).map_or(0, |queue| queue.resident);
+        self.resident -= self.queues.swap_remove(&key).map_or(0, |queue| queue.resident);
     }
 
     /// If too much is in memory, moves some of it to disk. Returns whether there is more to move.
@@ -186,20 +193,24 @@ impl<K: Copy + Ord> Spool<K> {
         }
         let (segment, mut out) = (self.open_segment()?, Vec::new());
         let worthwhile = self.resident / self.queues.len();
-        let after = self.spilled.take().map_or(Unbounded, Excluded);
-        for (&key, queue) in self.queues.range_mut((after, Unbounded)).filter(|(_, queue)| queue.resident >= worthwhile)
-        {
+        let queues = self.queues.values_mut().enumerate().skip(std::mem::take(&mut self.spilling));
+        for (place, queue) in queues.filter(|(_, queue)| queue.resident >= worthwhile) {
             while !queue.tail.is_empty() && out.len() < SPILL_BYTES {
                 self.resident -= queue.write_block(&segment, &mut out);
             }
             queue.tail.shrink_to(2 * queue.tail.len());
             if out.len() >= SPILL_BYTES {
-                self.spilled = Some(key);
+                self.spilling = place + 1;
                 break;
             }
         }
         segment.file.append(&out)?;
         Ok(self.resident > RESIDENT_BYTES)
+    }
+
+    /// A queue, if it has an entry at or after a place.
+    fn reaching(&self, key: K, from: Mark) -> Option<&Queue> {
+        self.queues.get(&key).filter(|queue| queue.last >= Some(from))
     }
 
     fn open_segment(&mut self) -> io::Result<Arc<Segment>> {
@@ -224,7 +235,12 @@ impl Queue {
     }
 
     fn tail_from(&self, from: Mark) -> impl Iterator<Item = &Entry> {
-        self.tail.range(self.tail.partition_point(|entry| entry.0 < from)..)
+        // As a rule only the newest entry is wanted, and a search would pass through cold memory.
+        let start = match self.tail.iter().rev().take(2).position(|entry| entry.0 < from) {
+            Some(wanted) => self.tail.len() - wanted,
+            None => self.tail.partition_point(|entry| entry.0 < from),
+        };
+        self.tail.range(start..)
     }
 
     /// Moves the oldest entries of the tail into `out`, which is to be appended to the segment. Returns the memory

@@ -22,6 +22,7 @@ use cutwater_stream::{Cut, Position};
 
 use super::{
     backlog::{Backlog, Key},
+    feeds::Share,
     news::{Asker, News, Wish},
     spool::Spool,
     turn::{Compiled, Done, Recollection, Text, Turn, Work},
@@ -36,7 +37,7 @@ const RECALL_BYTES: usize = 64 << 20;
 pub(super) type History = Spool<Position>;
 
 /// Never used twice in one life of an evaluator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct TenantId(pub(super) u64);
 
 pub(super) struct Tenant {
@@ -49,7 +50,7 @@ pub(super) struct Tenant {
     /// The answers are those at this cut, and the history is complete up to it.
     pub(super) cut: Cut,
     /// How many rows of views name it, the backlog included.
-    pub(super) rows: i64,
+    rows: i64,
     pub(super) queries: BTreeMap<Position, Query>,
     pub(super) wishes: BTreeMap<(Cut, Asker), Wish>,
     /// The cuts, yet to be applied, at which a public view may have changed something that it reads.
@@ -82,12 +83,22 @@ pub(super) struct Query {
 /// A view, as one tenant has it.
 struct Input {
     queue: Key,
-    /// The first cut that has not been applied.
-    next: Cut,
+    /// The first cut in the queue that has not been applied.
+    pending: Option<Cut>,
     /// The last cut that the running turn has.
     taken: Option<Cut>,
     /// The queries that read it, by the cut at which they start.
     readers: BTreeSet<(Cut, Position)>,
+}
+
+/// What lies ahead of a tenant's cut.
+pub(super) struct Outlook {
+    /// The first cut that changes something for it.
+    pub(super) pending: Option<Cut>,
+    /// The last cut that may be applied.
+    limit: Cut,
+    /// The view that sets the limit, unless the registry does.
+    slowest: Option<ViewId>,
 }
 
 /// What a tenant can do next.
@@ -144,10 +155,12 @@ impl Tenant {
         self.queries.get(&query).filter(|query| query.failure.is_none())
     }
 
-    /// Keeps up with a view from now on.
-    pub(super) fn follow(&mut self, view: ViewId) {
-        let (queue, next) = ((self.id, view), Cut(0));
-        self.inputs.entry(view).or_insert_with(|| Input { queue, next, taken: None, readers: BTreeSet::new() });
+    /// Queues its share of a view's next cut.
+    pub(super) fn receive(&mut self, view: ViewId, cut: Cut, share: Share, backlog: &mut Backlog) {
+        self.rows += share.growth;
+        let input = self.input(view);
+        input.pending.get_or_insert(cut);
+        share.changes.into_iter().for_each(|changes| backlog.spool.push(input.queue, cut, changes));
     }
 
     /// Adds a query that starts at a cut which the tenant has not reached.
@@ -170,41 +183,43 @@ impl Tenant {
         earlier.is_none()
     }
 
-    /// Moves the cut over all that changed nothing for this tenant. Returns the first cut at which something did.
-    pub(super) fn catch_up(&mut self, backlog: &Backlog) -> io::Result<Option<Cut>> {
-        let mut pending =
-            self.unstarted.keys().next().map(|(cut, _)| cut).into_iter().chain(self.public_cuts.first()).min().copied();
-        for input in self.inputs.values() {
-            pending = pending.into_iter().chain(backlog.spool.next_cut(input.queue, input.next)?).min();
-        }
-        let (limit, _) = self.limit(backlog);
+    /// Moves the cut over all that changed nothing for this tenant.
+    pub(super) fn catch_up(&mut self, backlog: &Backlog) -> Outlook {
+        let own = [self.unstarted.keys().next().map(|&(cut, _)| cut), self.public_cuts.first().copied()];
+        let pending = self.inputs.values().map(|input| input.pending).chain(own).flatten().min();
+        let (limit, slowest) = self.limit(backlog);
         self.cut = self.cut.max(pending.map_or(limit, |pending| pending.previous().min(limit)));
-        Ok(pending)
+        Outlook { pending, limit, slowest }
     }
 
     /// Decides what to do next, and tells those who only waited for a cut.
-    pub(super) fn step(&mut self, backlog: &Backlog, history: &History, news: &mut Vec<News>) -> io::Result<Step> {
+    pub(super) fn step(&mut self, backlog: &Backlog, history: &History, news: &mut Vec<News>) -> Step {
         if self.engine.is_none() {
-            return Ok(Step::Rest);
+            return Step::Rest;
         }
-        let pending = self.catch_up(backlog)?;
-        let (limit, slowest) = self.limit(backlog);
+        let Outlook { pending, limit, slowest } = self.catch_up(backlog);
         let (mut work, mut done) = (Work { cut: self.cut, ..Work::default() }, Done::default());
         self.take_wishes(history, &mut work, &mut done, news);
         let has_chores = !(work.recollections.is_empty() && self.uncompiled.is_empty() && self.removed.is_empty());
         if has_chores || pending.is_some_and(|pending| pending <= limit) {
             self.take_cuts(backlog, limit, &mut work);
-            return Ok(Step::Turn(Box::new(Turn::new(self.engine.take().expect("checked above"), work, done))));
+            return Step::Turn(Box::new(Turn::new(self.engine.take().expect("checked above"), work, done)));
         }
-        Ok(match pending.into_iter().chain(self.wishes.keys().next().map(|&(cut, _)| cut)).min() {
+        match pending.into_iter().chain(self.wishes.keys().next().map(|&(cut, _)| cut)).min() {
             Some(cut) => Step::Wait(slowest, cut),
             None if self.rows == 0 && self.queries.is_empty() => Step::Leave,
             None => Step::Rest,
-        })
+        }
     }
 
     /// Takes the engine back, and publishes all that a turn has done at once.
-    pub(super) fn finish(&mut self, turn: Turn, backlog: &mut Backlog, history: &mut History, news: &mut Vec<News>) {
+    pub(super) fn finish(
+        &mut self,
+        turn: Turn,
+        backlog: &mut Backlog,
+        history: &mut History,
+        news: &mut Vec<News>,
+    ) -> io::Result<()> {
         let Turn { mut engine, done, .. } = turn;
         self.take_interests(engine.take_interests(), done.reached, backlog);
         (self.usage, self.engine) = (engine.usage(), Some(engine));
@@ -227,14 +242,23 @@ impl Tenant {
         }
         for input in self.inputs.values_mut() {
             let Some(applied) = input.taken.take().map(|taken| taken.min(done.reached)) else { continue };
-            input.next = input.next.max(applied.next());
-            backlog.spool.drop_through(input.queue, applied);
+            if input.pending.is_some_and(|pending| pending <= applied) {
+                backlog.spool.drop_through(input.queue, applied);
+                input.pending = backlog.spool.next_cut(input.queue, applied.next())?;
+            }
         }
         while let Some(started) = self.unstarted.first_entry().filter(|start| start.key().0 <= done.reached) {
             started.remove();
         }
         self.cut = self.cut.max(done.reached);
         done.compiled.into_iter().for_each(|(query, compiled)| self.prepare(query, compiled, news));
+        Ok(())
+    }
+
+    /// A view, which it keeps up with from now on.
+    fn input(&mut self, view: ViewId) -> &mut Input {
+        let (queue, readers) = ((self.id, view), BTreeSet::new());
+        self.inputs.entry(view).or_insert(Input { queue, pending: None, taken: None, readers })
     }
 
     /// Ends a turn for the public views. Cuts that came before an interest began have not been held against it.
@@ -256,19 +280,23 @@ impl Tenant {
 
     /// The last cut that may be applied, and the view that sets it, unless the registry does.
     fn limit(&self, backlog: &Backlog) -> (Cut, Option<ViewId>) {
-        let views = self.inputs.iter().filter_map(|(&view, input)| {
-            let &(first, _) = input.readers.first()?;
-            Some((backlog.upper(view).unwrap_or_default().max(first.previous()), Some(view)))
-        });
-        let uncompiled = self.uncompiled.keys().next().map(|(cut, _)| (cut.previous(), None));
-        views.chain(uncompiled).fold((backlog.registry, None), Ord::min)
+        let uncompiled = self.uncompiled.keys().next().map(|(cut, _)| cut.previous());
+        let mut limit = (uncompiled.map_or(backlog.registry, |cut| cut.min(backlog.registry)), None);
+        for (&view, input) in &self.inputs {
+            let upper = backlog.upper(view).unwrap_or_default();
+            if upper < limit.0
+                && let Some((first, _)) = input.readers.first()
+            {
+                limit = limit.min((upper.max(first.previous()), Some(view)));
+            }
+        }
+        limit
     }
 
     fn prepare(&mut self, id: Position, compiled: Compiled, news: &mut Vec<News>) {
         let Some(cut) = self.live(id).map(|query| query.registered) else { return };
         for &view in &compiled.views {
-            self.follow(view);
-            self.inputs.entry(view).and_modify(|input| _ = input.readers.insert((cut, id)));
+            self.input(view).readers.insert((cut, id));
             news.push(News::Reads(view, cut));
         }
         self.uncompiled.remove(&(cut, id));
@@ -276,8 +304,8 @@ impl Tenant {
     }
 
     fn take_cuts(&mut self, backlog: &Backlog, limit: Cut, work: &mut Work) {
-        let horizons =
-            self.inputs.values().filter_map(|input| backlog.spool.horizon(input.queue, input.next, TURN_BYTES));
+        let horizon = |input: &Input| backlog.spool.horizon(input.queue, input.pending?, TURN_BYTES);
+        let horizons = self.inputs.values().filter_map(horizon);
         work.through = horizons.fold(limit, Cut::min);
         work.texts = self.uncompiled.iter().map(|(&(_, query), text)| (query, text.clone())).collect();
         work.removed = std::mem::take(&mut self.removed);
@@ -293,8 +321,9 @@ impl Tenant {
                 }
                 continue;
             }
-            let changes = input.taken.map(|taken| backlog.spool.extract(input.queue, input.next, taken));
-            work.changes.extend(changes.filter(|changes| changes.size() > 0).map(|changes| (view, changes)));
+            if let Some((pending, taken)) = input.pending.zip(input.taken).filter(|(pending, taken)| pending <= taken) {
+                work.changes.push((view, backlog.spool.extract(input.queue, pending, taken)));
+            }
         }
     }
 

@@ -7,7 +7,7 @@
 //! that is overloaded thus falls behind its streams, where that shows, while a single busy tenant falls behind alone.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    collections::{BTreeSet, VecDeque},
     io,
     sync::Arc,
 };
@@ -18,11 +18,13 @@ use cutwater_network::{Network, Shard, ViewId};
 use cutwater_rows::Sign;
 use cutwater_shell::Io;
 use cutwater_stream::{Cut, Delta, Epoch, Position};
+use foldhash::{HashMap, fast::RandomState};
+use indexmap::IndexMap;
 
 use super::{
     aside::Aside,
     backlog::Backlog,
-    feeds::{Share, Sorted},
+    feeds::Sorted,
     news::{Asker, News, Wish},
     spool::Spool,
     tenant::{History, Query, Step, Tenant, TenantId},
@@ -40,7 +42,7 @@ pub(super) struct Tenants {
     /// What has happened since it was last taken.
     pub(super) news: Vec<News>,
     ids: HashMap<Box<[u8]>, TenantId>,
-    seats: BTreeMap<TenantId, Seat>,
+    seats: IndexMap<TenantId, Seat, RandomState>,
     next_id: u64,
     stirred: VecDeque<TenantId>,
     /// How many of them belong to the present round.
@@ -74,8 +76,8 @@ impl Tenants {
             backlog: Backlog::new(io.disk()),
             history: Spool::new(io.disk(), "history"),
             news: Vec::new(),
-            ids: HashMap::new(),
-            seats: BTreeMap::new(),
+            ids: HashMap::default(),
+            seats: IndexMap::default(),
             next_id: 0,
             stirred: VecDeque::new(),
             round: 0,
@@ -102,9 +104,10 @@ impl Tenants {
     }
 
     /// The cut of a tenant that has a query.
-    pub(super) fn cut(&mut self, id: TenantId) -> io::Result<Cut> {
+    pub(super) fn cut(&mut self, id: TenantId) -> Cut {
         let tenant = &mut self.seats.get_mut(&id).expect("a tenant with a query").tenant;
-        tenant.catch_up(&self.backlog).map(|_| tenant.cut)
+        tenant.catch_up(&self.backlog);
+        tenant.cut
     }
 
     /// Asks for something once a tenant has reached a cut.
@@ -140,12 +143,14 @@ impl Tenants {
     pub(super) fn take_view(&mut self, view: ViewId, cut: Cut, sorted: Sorted) {
         match sorted {
             Sorted::Shares(shares) => {
-                for Share { tenant, changes, growth } in shares {
-                    let owner = self.admit(&tenant);
-                    changes.into_iter().for_each(|changes| self.backlog.spool.push((owner, view), cut, changes));
-                    let tenant = &mut self.seats.get_mut(&owner).expect("just admitted").tenant;
-                    tenant.rows += growth;
-                    tenant.follow(view);
+                for share in shares {
+                    let owner = self.admit(&share.tenant);
+                    let Seat { tenant, waits_for, .. } = self.seats.get_mut(&owner).expect("just admitted");
+                    tenant.receive(view, cut, share, &mut self.backlog);
+                    // Rows at or beyond the cut that it waits for let it do nothing sooner.
+                    if waits_for.is_none_or(|(_, awaited)| cut < awaited) {
+                        self.stir(owner);
+                    }
                 }
             }
             Sorted::Published { size, keys } => {
@@ -192,7 +197,7 @@ impl Tenants {
     /// Goes on with the round, or begins the next.
     pub(super) fn poll(&mut self, io: &mut dyn Io) -> io::Result<()> {
         while let Some((id, turn)) = self.aside.take_finished()? {
-            self.finish(id, turn);
+            self.finish(id, turn)?;
         }
         if self.round == 0 {
             self.round = self.stirred.len();
@@ -207,10 +212,10 @@ impl Tenants {
     }
 
     /// Looks at every tenant, and lets go of what all have passed of the public views. Once a second is enough.
-    pub(super) fn survey(&mut self, io: &mut dyn Io) -> io::Result<Survey> {
+    pub(super) fn survey(&mut self, io: &mut dyn Io) -> Survey {
         let mut passed = self.backlog.registry;
         for Seat { tenant, .. } in self.seats.values_mut() {
-            let pending = tenant.catch_up(&self.backlog)?;
+            let pending = tenant.catch_up(&self.backlog).pending;
             passed = passed.min(tenant.cut).min(pending.map_or(passed, Cut::previous));
         }
         self.backlog.forget(io, passed);
@@ -223,7 +228,7 @@ impl Tenants {
             ("derived_rows", sum(|tenant| tenant.usage.rows)),
             ("undefined_expressions_total", self.undefined + sum(|tenant| tenant.usage.undefined)),
         ];
-        Ok(Survey { slowest: self.seats.values().map(|seat| seat.tenant.cut).min(), counters })
+        Survey { slowest: self.seats.values().map(|seat| seat.tenant.cut).min(), counters }
     }
 
     fn step(&mut self, id: TenantId) -> io::Result<()> {
@@ -232,9 +237,9 @@ impl Tenants {
         if let Some((stream, cut)) = seat.waits_for.take() {
             self.waiting.remove(&(stream, cut, id));
         }
-        match seat.tenant.step(&self.backlog, &self.history, &mut self.news)? {
+        match seat.tenant.step(&self.backlog, &self.history, &mut self.news) {
             Step::Turn(mut turn) => match turn.try_here()? {
-                true => self.finish(id, *turn),
+                true => self.finish(id, *turn)?,
                 false => self.aside.push(id, *turn),
             },
             Step::Wait(stream, cut) => {
@@ -245,20 +250,22 @@ impl Tenants {
             Step::Leave => {
                 self.undefined += seat.tenant.usage.undefined;
                 self.ids.remove(seat.tenant.name.as_bytes());
-                self.seats.remove(&id);
+                self.seats.swap_remove(&id);
             }
         }
         Ok(())
     }
 
-    fn finish(&mut self, id: TenantId, turn: Turn) {
+    fn finish(&mut self, id: TenantId, turn: Turn) -> io::Result<()> {
         let tenant = &mut self.seats.get_mut(&id).expect("a tenant does not leave during its turn").tenant;
-        tenant.finish(turn, &mut self.backlog, &mut self.history, &mut self.news);
+        tenant.finish(turn, &mut self.backlog, &mut self.history, &mut self.news)?;
         self.stir(id);
+        Ok(())
     }
 
     fn learn(&mut self, name: &str, id: Position, (cut, start): (Cut, Cut), sign: Sign, about: About<'_>) {
         let tenant = self.admit(name.as_bytes());
+        self.stir(tenant);
         let tenant = &mut self.seats.get_mut(&tenant).expect("just admitted").tenant;
         let ended = match (sign, about, tenant.queries.get_mut(&id)) {
             (Sign::Insert, About::Registered { text, .. }, _) => {
@@ -281,18 +288,16 @@ impl Tenants {
         self.news.push(News::Sealed(unsaved.filter(|&(_, _, acked)| acked < seal).collect()));
     }
 
-    /// Finds or makes a tenant, and stirs it.
+    /// Finds or makes a tenant.
     fn admit(&mut self, name: &[u8]) -> TenantId {
-        let id = self.ids.get(name).copied().unwrap_or_else(|| {
+        self.ids.get(name).copied().unwrap_or_else(|| {
             let id = TenantId(self.next_id);
             let tenant = Tenant::new(id, str::from_utf8(name).expect("a symbol is text").into(), self.budget);
             self.next_id += 1;
             self.ids.insert(name.into(), id);
             self.seats.insert(id, Seat { tenant, is_stirred: false, waits_for: None });
             id
-        });
-        self.stir(id);
-        id
+        })
     }
 
     fn stir(&mut self, id: TenantId) -> Option<&mut Tenant> {

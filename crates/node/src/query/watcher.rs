@@ -22,6 +22,8 @@ pub(super) struct Watcher {
     pub(super) tenant: TenantId,
     pub(super) queries: Arc<[Position]>,
     pub(super) credit: isize,
+    /// Whether it is known to have sent every diff that the history holds.
+    pub(super) is_current: bool,
     /// The subscriber has the answers at this cut.
     cut: Cut,
     not_before: Cut,
@@ -69,7 +71,7 @@ impl Watcher {
     /// Judges a subscription of this epoch, once the registry has been read as far as the gateway knew it.
     pub(super) fn judge(wanted: &Subscription, start: Cut, now: Moment, tenants: &mut Tenants) -> io::Result<Verdict> {
         let Some(tenant) = tenants.find(&wanted.tenant) else { return Ok(Verdict::Refuse(Ending::Deleted(0))) };
-        let reached = tenants.cut(tenant)?;
+        let reached = tenants.cut(tenant);
         let queries = match live(tenants, tenant, &wanted.queries) {
             Ok(queries) => queries,
             Err(ending) => return Ok(Verdict::Refuse(ending)),
@@ -78,6 +80,7 @@ impl Watcher {
             tenant,
             queries: wanted.queries.as_slice().into(),
             credit: wanted.credit as isize,
+            is_current: false,
             cut: Cut(0),
             not_before: wanted.not_before,
             progress: wanted.progress,
@@ -136,16 +139,22 @@ impl Watcher {
             State::Recalled { kind, cut, ref mut runs, .. } => {
                 Piece { cut, kind, runs: split_front(runs), last: runs.is_empty() }
             }
+            State::Following if self.is_current && now < self.last_event + self.progress => {
+                return Ok(Next::ProgressAt(self.last_event + self.progress));
+            }
+            State::Following if self.is_current => {
+                match (tenants.cut(self.tenant), self.cut.next().max(self.not_before)) {
+                    (cut, needed) if cut < needed => return Ok(Next::ProgressFrom(needed)),
+                    (cut, _) => Piece { cut, kind: Kind::Progress, runs: Vec::new(), last: true },
+                }
+            }
             State::Following if self.is_outrun(tenants) => return Ok(Next::Ended(Ending::Gone)),
             State::Following => match self.next_diff(tenants)? {
                 Some(cut) => self.read_diff(0, Mark::start(cut), tenants)?,
-                None if now < self.last_event + self.progress => {
-                    return Ok(Next::ProgressAt(self.last_event + self.progress));
+                None => {
+                    self.is_current = true;
+                    return self.next(now, tenants);
                 }
-                None => match (tenants.cut(self.tenant)?, self.cut.next().max(self.not_before)) {
-                    (cut, needed) if cut < needed => return Ok(Next::ProgressFrom(needed)),
-                    (cut, _) => Piece { cut, kind: Kind::Progress, runs: Vec::new(), last: true },
-                },
             },
             State::Diff { query, mark } => match self.is_outrun(tenants) {
                 true => return Ok(Next::Ended(Ending::Stalled)),

@@ -14,6 +14,7 @@ use std::{
 use cutwater_engine::Budget;
 use cutwater_shell::{Event, Io, Link, Moment, Stop, decode};
 use cutwater_stream::{Cut, Epoch, Position};
+use foldhash::HashMap;
 
 use super::{
     news::{Asker, Recalled, WatchKey, Wish},
@@ -39,7 +40,7 @@ pub(super) struct Watches {
     /// The subscriptions that have not been judged, with the cut of the registry that each waits for.
     applications: BTreeMap<WatchKey, (Cut, Subscription)>,
     hearings: BTreeSet<(Cut, WatchKey)>,
-    watches: BTreeMap<WatchKey, Watch>,
+    watches: HashMap<WatchKey, Watch>,
     subscribers: BTreeSet<(Position, WatchKey)>,
     timers: BTreeSet<(Moment, WatchKey)>,
     /// The watches that hold more than a piece in memory, and since when.
@@ -52,7 +53,7 @@ pub(super) struct Watches {
 struct Gateway {
     link: Link,
     order: VecDeque<TenantId>,
-    stirred: BTreeMap<TenantId, VecDeque<WatchId>>,
+    stirred: HashMap<TenantId, VecDeque<WatchId>>,
 }
 
 struct Watch {
@@ -77,9 +78,8 @@ impl Watches {
     /// Takes an event on a link of `Service::Watch`.
     pub(super) fn handle(&mut self, link: Link, event: Event, tenants: &mut Tenants) -> Result<(), Stop> {
         let Event::Received(message) = event else {
-            let all = (link.serial, WatchId(0))..=(link.serial, WatchId(u64::MAX));
-            let applied = self.applications.range(all.clone()).map(|(&key, _)| key);
-            let keys: Vec<_> = applied.chain(self.watches.range(all).map(|(&key, _)| key)).collect();
+            let keys = self.applications.keys().chain(self.watches.keys()).copied();
+            let keys: BTreeSet<_> = keys.filter(|&(serial, _)| serial == link.serial).collect();
             keys.into_iter().for_each(|key| self.remove(key, tenants));
             self.gateways.remove(&link.serial);
             return Ok(());
@@ -113,7 +113,10 @@ impl Watches {
 
     /// A query's history has grown.
     pub(super) fn changed(&mut self, query: Position) {
-        self.subscribers_of(query).into_iter().for_each(|key| self.stir(key));
+        for key in self.subscribers_of(query) {
+            self.watches.entry(key).and_modify(|watch| watch.watcher.is_current = false);
+            self.stir(key);
+        }
     }
 
     /// A query has been deleted or given up.
@@ -296,7 +299,7 @@ impl Watch {
 
 impl Gateway {
     fn new(link: Link) -> Self {
-        Gateway { link, order: VecDeque::new(), stirred: BTreeMap::new() }
+        Gateway { link, order: VecDeque::new(), stirred: HashMap::default() }
     }
 
     fn push(&mut self, tenant: TenantId, id: WatchId) {
