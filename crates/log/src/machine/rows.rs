@@ -1,38 +1,45 @@
 //! A set of rows that can be part of a snapshot.
 //!
 //! A hash table that doubles holds up every write to its source, at all three replicas at once. So the rows are divided
-//! among parts of unequal size, which double at different times. Their order depends on the changes alone.
+//! among parts of unequal size, which double at different times.
 
 use cutwater_rows::{Changes, Row, Sign};
-use foldhash::fast::RandomState;
-use indexmap::IndexSet;
+use foldhash::HashSet;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Part `n` holds `2n + 1` of every `PARTS * PARTS` rows.
 const PARTS: usize = 64;
+/// A row up to this size lies in its table, and costs no allocation and no cache miss of its own.
+const INLINE_BYTES: usize = 40;
 
 /// It has no parts until its first change.
 #[derive(Default)]
-pub(super) struct RowSet(Vec<IndexSet<Box<[u8]>, RandomState>>);
+pub(super) struct RowSet(Vec<HashSet<SmallVec<[u8; INLINE_BYTES]>>>);
 
 impl RowSet {
     /// Inserts or deletes a row, and returns whether that changed the set.
     pub(super) fn change(&mut self, sign: Sign, row: Row<'_>) -> bool {
-        self.0.resize_with(PARTS, IndexSet::default);
+        self.0.resize_with(PARTS, HashSet::default);
         let part = &mut self.0[(xxh3_64(row.as_bytes()) as usize % (PARTS * PARTS)).isqrt()];
         match sign {
-            Sign::Insert => part.insert(row.as_bytes().into()),
-            Sign::Delete => part.swap_remove(row.as_bytes()),
+            Sign::Insert => part.insert(SmallVec::from_slice(row.as_bytes())),
+            Sign::Delete => part.remove(row.as_bytes()),
         }
     }
 
     pub(super) fn len(&self) -> usize {
-        self.0.iter().map(IndexSet::len).sum()
+        self.0.iter().map(HashSet::len).sum()
     }
 
+    /// The rows, in an order that depends on them alone.
     pub(super) fn iter(&self) -> impl Iterator<Item = Row<'_>> {
-        self.0.iter().flatten().map(|row| Row::from_bytes(row))
+        self.0.iter().flat_map(|part| {
+            let mut rows: Vec<_> = part.iter().map(|row| Row::from_bytes(row)).collect();
+            rows.sort_unstable();
+            rows
+        })
     }
 }
 
