@@ -206,14 +206,15 @@ impl Follower {
         if self.copies.len() == 1 {
             return Moment::NEVER;
         }
-        if now >= self.next_question() {
+        if now >= self.end_of_silence().min(self.asked + if self.current == 0 { ROUTINE } else { AWAY }) {
             self.ask_the_others(io, place);
         }
-        self.next_question().min(self.rival.as_ref().map_or(Moment::NEVER, |rival| rival.deadline))
+        // Only silence is worth being woken for. The other questions can wait for a frame.
+        self.end_of_silence().min(self.rival.as_ref().map_or(Moment::NEVER, |rival| rival.deadline))
     }
 
-    fn next_question(&self) -> Moment {
-        (self.heard.max(self.asked) + self.silence).min(self.asked + if self.current == 0 { ROUTINE } else { AWAY })
+    fn end_of_silence(&self) -> Moment {
+        self.heard.max(self.asked) + self.silence
     }
 
     fn ask_the_others(&mut self, io: &mut dyn Io, place: Place) {

@@ -8,7 +8,7 @@
 
 mod runner;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use cutwater_engine::{Engine, Part};
 use cutwater_log::{Progress, Report, Reporter};
@@ -21,6 +21,8 @@ use self::runner::Runner;
 
 /// How much of a result is written before its readers are served.
 const STEP_BYTES: usize = 256 << 10;
+/// A report waits this long for the node to be woken by something else.
+const REPORT_LEEWAY: Duration = Duration::from_millis(250);
 
 /// The role of a program's copy.
 pub struct ProgramNode {
@@ -129,7 +131,8 @@ impl Role for ProgramNode {
             waiting_for: (!behind).then(|| self.inlet.slowest()),
             counters: vec![("undefined_expressions_total".to_owned(), self.runner.undefined)],
         };
-        let deadline = self.outlet.poll(io)?.min(self.reporter.poll(io, report)).min(self.inlet.poll(io));
+        let deadline =
+            self.outlet.poll(io)?.min(self.reporter.poll(io, report) + REPORT_LEEWAY).min(self.inlet.poll(io));
         if let Some(link) = self.inlet.awaited().filter(|_| self.outlet.is_caught_up() && self.runner.is_here()) {
             io.expect(link);
         }

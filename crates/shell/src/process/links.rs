@@ -4,7 +4,7 @@
 //! time, and each connection gets a bounded share of a turn, so no input on the port stalls the node.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     io::{self, ErrorKind},
     time::{Duration, Instant},
 };
@@ -50,6 +50,8 @@ pub(super) struct Links {
     /// Connections with something to read, and whether their peer has hung up.
     readable: Vec<(u64, bool)>,
     writable: Vec<u64>,
+    /// Connections whose socket was full at the last write.
+    blocked: BTreeSet<u64>,
     events: VecDeque<(Link, Event)>,
     buffer: Box<[u8]>,
     /// How many bytes came and were queued in the last turn.
@@ -78,6 +80,7 @@ impl Links {
             strangers: VecDeque::new(),
             readable: Vec::new(),
             writable: Vec::new(),
+            blocked: BTreeSet::new(),
             events: VecDeque::new(),
             buffer: vec![0; READ_BYTES].into(),
             moved: 0,
@@ -129,11 +132,13 @@ impl Links {
         for index in 0..self.writable.len() {
             let serial = self.writable[index];
             let Some(connection) = self.connections.get_mut(&serial) else { continue };
-            if let Err(error) = connection.write(self.poll.registry()) {
-                self.fail(serial, &error);
+            match connection.write(self.poll.registry()) {
+                Ok(()) => self.blocked.extend(connection.is_blocked().then_some(serial)),
+                Err(error) => self.fail(serial, &error),
             }
         }
         self.writable.clear();
+        self.blocked.retain(|serial| self.connections.get(serial).is_some_and(Connection::is_blocked));
     }
 
     /// Whether the last turn was part of a large transfer.
@@ -143,7 +148,7 @@ impl Links {
 
     /// Whether an event or a write is waiting, which should not be put off to save a wake-up.
     pub(super) fn is_pressed(&self) -> bool {
-        !self.events.is_empty() || self.connections.values().any(Connection::is_blocked)
+        !self.events.is_empty() || !self.blocked.is_empty()
     }
 
     /// Sleeps until one link has something to read, and is deaf to the others meanwhile.
