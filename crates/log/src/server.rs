@@ -13,6 +13,7 @@ use crate::{
     Report, Reporter,
     consensus::{Gossip, Heard, Note, Peers, TICK},
     cutter::{Cutter, STEPS},
+    machine::Machine,
     protocol::{Overload, Reply, Request},
     replica::{Asker, Replica},
     startup,
@@ -269,6 +270,14 @@ impl LogServer {
         Ok(unfinished)
     }
 
+    /// Whether its replica of the cut log has a cut that has yet to reach its other logs.
+    fn is_cutting(&self) -> bool {
+        let cuts = &self.replicas[0];
+        let Some(Machine::Cuts(taken)) = cuts.machine() else { return false };
+        cuts.group.store().end() > cuts.head().end
+            || self.timeline.progress().is_some_and(|heard| heard.cut < taken.cut)
+    }
+
     /// Compacts one log at a time, each in turn, since a compaction holds a second copy of its log's rows.
     fn compact(&mut self, io: &mut dyn Io, ticked: bool) -> Result<(), Stop> {
         let was_running = self.replicas[self.compacting].is_compacting();
@@ -348,6 +357,9 @@ impl Role for LogServer {
         self.compact(io, ticked)?;
         self.checkpoint(io.now())?;
         self.wal.flush(io);
+        if self.is_cutting() {
+            io.hurry();
+        }
         Ok(deadline.min(self.peers.flush(io)).min(self.outlet.poll(io)?).min(self.report(io)))
     }
 }

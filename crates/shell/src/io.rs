@@ -100,6 +100,9 @@ pub trait Io {
     /// Being woken costs more than most messages do.
     fn expect(&mut self, _link: Link) {}
 
+    /// A hint for the next wait: many are waiting for what comes next, so it is worth being woken at once.
+    fn hurry(&mut self) {}
+
     /// Runs slow work on another thread, and then polls the role. See [`Job`](crate::Job).
     fn spawn(&mut self, work: Box<dyn FnOnce() + Send>);
 }

@@ -57,7 +57,13 @@ pub struct Process {
     started: Instant,
     now: Moment,
     throttle: Throttle,
-    expected: Option<Link>,
+    hint: Option<Hint>,
+}
+
+/// What the role has said of its next wait.
+enum Hint {
+    Expect(Link),
+    Hurry,
 }
 
 /// Has a process poll its role, from any thread.
@@ -94,7 +100,7 @@ impl Process {
             started: Instant::now(),
             now: Moment::START,
             throttle: Throttle::default(),
-            expected: None,
+            hint: None,
         })
     }
 
@@ -127,19 +133,19 @@ impl Process {
 
     /// Lets events gather for a while, but not beyond the deadline.
     fn rest(&mut self, deadline: Moment) {
+        let hint = self.hint.take();
         if self.links.is_in_bulk() {
             self.throttle = Throttle::default();
-            self.expected = None;
             return;
         }
-        let (owed, left) = (self.throttle.rest(), deadline - self.now);
-        let expected = self.expected.take();
-        if left.is_zero() || expected.is_none() && owed.is_zero() || self.links.is_pressed() {
+        let (owed, left) = (self.throttle.rest(self.now), deadline - self.now);
+        if left.is_zero() || self.links.is_pressed() {
             return;
         }
-        match expected {
-            Some(link) => self.links.await_link(link, left.min(EXPECTATION)),
-            None => std::thread::sleep(left.min(owed)),
+        match hint {
+            Some(Hint::Expect(link)) => self.links.await_link(link, left.min(EXPECTATION)),
+            None if !owed.is_zero() => std::thread::sleep(left.min(owed)),
+            None | Some(Hint::Hurry) => return,
         }
         self.read_clock();
     }
@@ -188,7 +194,11 @@ impl Io for Process {
     }
 
     fn expect(&mut self, link: Link) {
-        self.expected = Some(link);
+        self.hint = Some(Hint::Expect(link));
+    }
+
+    fn hurry(&mut self) {
+        self.hint = Some(Hint::Hurry);
     }
 
     fn spawn(&mut self, work: Box<dyn FnOnce() + Send>) {

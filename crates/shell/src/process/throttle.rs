@@ -3,7 +3,9 @@
 //! A wake-up costs the waker an interrupt and the sleeper its caches, which is more than most messages cost. A thread that
 //! rests for a moment instead takes all that came meanwhile in one turn. One that is seldom woken never rests.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use crate::Moment;
 
 /// The least time between two turns, in the long run.
 const TURN: Duration = Duration::from_millis(1);
@@ -14,14 +16,13 @@ const BURST: u32 = 8;
 #[derive(Debug, Default)]
 pub(super) struct Throttle {
     /// By when the turns so far would have been taken, at one in each `TURN`.
-    paid_until: Option<Instant>,
+    paid_until: Option<Moment>,
 }
 
 impl Throttle {
     /// A turn has ended. Returns for how long to rest before waiting for the next.
-    pub(super) fn rest(&mut self) -> Duration {
-        let now = Instant::now();
-        let ahead = self.paid_until.map_or(Duration::ZERO, |until| until.saturating_duration_since(now));
+    pub(super) fn rest(&mut self, now: Moment) -> Duration {
+        let ahead = self.paid_until.map_or(Duration::ZERO, |until| until - now);
         let ahead = ahead.min(TURN * BURST) + TURN;
         self.paid_until = Some(now + ahead);
         ahead.saturating_sub(TURN * BURST)
