@@ -9,6 +9,7 @@
 mod connection;
 mod folder;
 mod handshake;
+mod huddle;
 mod links;
 mod socket;
 mod throttle;
@@ -24,8 +25,8 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-pub use self::{folder::Folder, socket::listening_address};
-use self::{links::Links, throttle::Throttle, workers::Workers};
+pub use self::{folder::Folder, huddle::Crowd, socket::listening_address};
+use self::{huddle::Huddle, links::Links, throttle::Throttle, workers::Workers};
 use crate::{Disk, Io, Link, Moment, NodeId, Role, Service, Stop};
 
 /// The longest that other events are put off for a link that is expected.
@@ -58,6 +59,7 @@ pub struct Process {
     now: Moment,
     throttle: Throttle,
     hint: Option<Hint>,
+    huddle: Option<Huddle>,
 }
 
 /// What the role has said of its next wait.
@@ -101,12 +103,18 @@ impl Process {
             now: Moment::START,
             throttle: Throttle::default(),
             hint: None,
+            huddle: None,
         })
     }
 
     /// A handle for threads that have something for the role.
     pub fn waker(&self) -> Waker {
         self.waker.clone()
+    }
+
+    /// Keeps this thread close to the others of a crowd while it has little to do.
+    pub fn huddle(&mut self, crowd: Crowd) {
+        self.huddle = Huddle::join(crowd);
     }
 
     /// Drives a role until it stops.
@@ -120,11 +128,17 @@ impl Process {
 
     fn turn(&mut self, role: &mut dyn Role) -> Result<(), Stop> {
         self.waker.rearm();
-        let deadline = role.poll(self)?;
+        let (began, deadline) = (self.now, role.poll(self)?);
         self.flush();
+        if let Some(huddle) = &mut self.huddle {
+            huddle.note_turn(began, self.now);
+        }
         self.rest(deadline);
         self.links.wait((deadline < Moment::NEVER).then(|| deadline - self.now))?;
         self.read_clock();
+        if let Some(huddle) = self.huddle.as_mut().filter(|_| self.links.is_in_bulk()) {
+            huddle.roam(self.now);
+        }
         while let Some((link, event)) = self.links.next_event() {
             role.handle(self, link, event)?;
         }
@@ -202,6 +216,10 @@ impl Io for Process {
     }
 
     fn spawn(&mut self, work: Box<dyn FnOnce() + Send>) {
+        // A new thread may run where its parent may.
+        if let Some(huddle) = &mut self.huddle {
+            huddle.roam(self.now);
+        }
         let waker = self.waker();
         self.workers.run(Box::new(move || {
             work();
