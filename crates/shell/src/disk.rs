@@ -36,6 +36,12 @@ pub trait File: Send + Sync {
     /// Writes at the end. After an error, any prefix of the bytes may have been written.
     fn append(&self, bytes: &[u8]) -> io::Result<()>;
 
+    /// A hint that the file will be synced after each of many small appends, the next of this length. It may then be
+    /// padded with zeros, which only a later life sees.
+    fn prepare_for(&self, _length: usize) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Exactly `length` bytes from `offset` on.
     fn read(&self, offset: u64, length: usize) -> io::Result<Bytes>;
 

@@ -25,7 +25,10 @@ pub(crate) use wal::{Ticket, Wal};
 use std::{io, sync::Arc};
 
 use bytes::Bytes;
-use cutwater_shell::{Disk, File, record::Scan};
+use cutwater_shell::{
+    Disk, File,
+    record::{Damage, Scan},
+};
 
 /// The files of one log.
 #[derive(Clone)]
@@ -72,9 +75,12 @@ impl Folder {
     }
 }
 
-/// The next payload of a scan; `None` at the file's end or at damage.
+/// The next payload of a scan; `None` at the file's end, at its padding or at damage.
 fn next_sound(scan: &mut Scan<'_>, name: &str) -> io::Result<Option<Bytes>> {
+    let is_padding =
+        |error: &io::Error| error.get_ref().and_then(|why| why.downcast_ref()) == Some(&Damage::Version(0));
     match scan.next_payload() {
+        Err(error) if is_padding(&error) => Ok(None),
         Err(error) if error.kind() == io::ErrorKind::InvalidData => {
             tracing::warn!("{name} is of no use beyond byte {}: {error}", scan.offset());
             Ok(None)

@@ -153,6 +153,7 @@ impl Wal {
             if file.size() == 0 {
                 disk.sync_names()?;
             }
+            file.prepare_for(batch.len())?;
             file.append(&batch)?;
             file.sync().map(|()| ticket)
         }));

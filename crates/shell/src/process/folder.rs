@@ -24,6 +24,8 @@ use crate::{Disk, File};
 /// How much of a file is sent to the disk at a time, and how often at most. So a storm is not slowed down by it.
 const PIECE_BYTES: u64 = 512 << 10;
 const PIECE_INTERVAL: Duration = Duration::from_millis(100);
+/// How far ahead a file is padded.
+const PADDING_BYTES: usize = 128 << 10;
 
 /// A node's folder.
 pub struct Folder(PathBuf);
@@ -31,6 +33,8 @@ pub struct Folder(PathBuf);
 struct OpenFile {
     file: fs::File,
     size: AtomicU64,
+    /// Where the zeros end that have been written beyond its size.
+    padded_to: AtomicU64,
     /// How much of it is on the disk or on its way there, and since when.
     sent: Mutex<(u64, Instant)>,
 }
@@ -66,7 +70,12 @@ impl Disk for Folder {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let file = fs::File::options().read(true).write(true).create(true).truncate(false).open(self.0.join(name))?;
         let size = file.metadata()?.len();
-        Ok(Arc::new(OpenFile { file, size: size.into(), sent: Mutex::new((size, Instant::now())) }))
+        Ok(Arc::new(OpenFile {
+            file,
+            size: size.into(),
+            padded_to: size.into(),
+            sent: Mutex::new((size, Instant::now())),
+        }))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -105,6 +114,16 @@ impl File for OpenFile {
         self.file.write_all_at(bytes, self.size())?;
         self.size.fetch_add(bytes.len() as u64, Ordering::Release);
         self.write_behind();
+        Ok(())
+    }
+
+    /// A sync takes half as long if it need not record that the file has grown.
+    fn prepare_for(&self, length: usize) -> io::Result<()> {
+        let end = self.size() + length as u64;
+        if end > self.padded_to.load(Ordering::Relaxed) {
+            self.file.write_all_at(&[0; PADDING_BYTES], end)?;
+            self.padded_to.store(end + PADDING_BYTES as u64, Ordering::Relaxed);
+        }
         Ok(())
     }
 
