@@ -1,7 +1,8 @@
 //! The log server: a replica of each of many logs, on one loop, with one write-ahead log and one link to each peer.
 //!
-//! Events only step the groups and queue requests. Each poll then proposes, writes, applies and sends all that has
-//! gathered, so the busier a server is, the larger its batches. Nothing slow happens on the loop.
+//! Events only step the groups and queue requests. Each poll then proposes, writes and sends all that has gathered, so
+//! the busier a server is, the larger its batches. While those are under way it applies what has been committed. Nothing slow
+//! happens on the loop.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -239,15 +240,31 @@ impl LogServer {
         Ok(())
     }
 
-    /// Gives each replica its turn, and returns whether one has more to do.
-    fn run_replicas(&mut self, io: &mut dyn Io) -> Result<bool, Stop> {
-        let mut threads = self.replicas.iter().filter(|replica| replica.uses_a_thread()).count();
-        let (mut unfinished, mut leadership_moved) = (false, false);
+    /// Proposes what has gathered, and starts it on its way to the disk and the peers.
+    fn replicate(&mut self, io: &mut dyn Io) -> Result<(), Stop> {
+        let mut leadership_moved = false;
         for replica in &mut self.replicas {
-            let (head, served) = (replica.whole, replica.serves());
+            let served = replica.serves();
             replica.submit(io);
             replica.group.drive(&mut self.wal, &mut self.peers)?;
-            let used = usize::from(replica.uses_a_thread());
+            leadership_moved |= replica.serves() != served;
+        }
+        if leadership_moved {
+            let notice = Notice::Leading(self.leading());
+            self.clients.keys().for_each(|&link| io.send(link, &notice));
+        }
+        self.wal.flush(io);
+        self.peers.flush(io);
+        io.flush();
+        Ok(())
+    }
+
+    /// Lets each replica apply, answer and publish, and returns whether one has more to do.
+    fn apply(&mut self, io: &mut dyn Io) -> Result<bool, Stop> {
+        let mut threads = self.replicas.iter().filter(|replica| replica.uses_a_thread()).count();
+        let mut unfinished = false;
+        for replica in &mut self.replicas {
+            let (head, used) = (replica.whole, usize::from(replica.uses_a_thread()));
             let mut more = true;
             for _ in 0..TASKS_PER_TURN {
                 more = more && replica.advance(io, &mut self.outlet, threads - used < REPLAY_THREADS)?;
@@ -255,17 +272,12 @@ impl LogServer {
             let uses = usize::from(replica.uses_a_thread());
             threads = threads - used + uses;
             unfinished |= more || uses < used;
-            leadership_moved |= replica.serves() != served;
             if replica.whole != head && replica.log != Producer::Cuts && replica.serves().is_some() {
                 self.cutter.iter_mut().for_each(|cutter| cutter.observe(io.now(), replica.log, replica.whole, false));
                 for (&peer, _) in self.gossip.iter().filter(|(_, gossip)| gossip.leads_cuts) {
                     self.peers.send(peer, &Note::Moved(replica.log, replica.whole));
                 }
             }
-        }
-        if leadership_moved {
-            let notice = Notice::Leading(self.leading());
-            self.clients.keys().for_each(|&link| io.send(link, &notice));
         }
         Ok(unfinished)
     }
@@ -347,7 +359,8 @@ impl Role for LogServer {
             self.tick(io)?;
         }
         let mut deadline = self.next_tick.min(self.timeline.poll(io, &mut self.replicas));
-        if self.run_replicas(io)? {
+        self.replicate(io)?;
+        if self.apply(io)? {
             deadline = Moment::START;
         }
         if let Some(cutter) = &mut self.cutter {
