@@ -37,6 +37,8 @@ pub struct DeltaRules {
     input: VecDeque<Part>,
     result: VecDeque<Part>,
     stage: Stage,
+    /// Whether the rules have run since rows were last counted. Most cuts bring none, and then touch no table.
+    is_settled: bool,
 }
 
 enum Stage {
@@ -72,12 +74,14 @@ impl DeltaRules {
             input: VecDeque::new(),
             result: VecDeque::new(),
             stage: Stage::Counting,
+            is_settled: false,
         }
     }
 
     /// Counts the next rows of the input, as far as they are of one relation.
     fn count(&mut self, input: RelationId, first: Changes) {
         let mut lists: SmallVec<[_; 4]> = smallvec![first];
+        self.is_settled = false;
         let is_same = |part: &mut Part| matches!(part, Part::Rows(other, _) if *other == input);
         while let Some(Part::Rows(_, changes)) = self.input.pop_front_if(is_same) {
             lists.push(changes);
@@ -92,6 +96,7 @@ impl DeltaRules {
         feeds.iter_mut().for_each(|feed| feed.finish(&mut derived.store));
         let run = Run { context, scratch, meter: &mut Meter::unlimited(), reader: None };
         derived.run(std::mem::replace(uncounted, Uncounted::Changes), run).expect("a program has no limits");
+        self.is_settled = true;
         Stage::Deriving
     }
 
@@ -158,6 +163,7 @@ impl Evaluator for DeltaRules {
             match std::mem::replace(&mut self.stage, Stage::Counting) {
                 Stage::Counting => match self.input.pop_front()? {
                     Part::Rows(input, changes) => self.count(input, changes),
+                    Part::End if self.is_settled => return Some(Part::End),
                     Part::End => self.stage = self.run(),
                 },
                 Stage::Deriving => self.stage = self.derive(),
