@@ -1,0 +1,40 @@
+# What failures cost at the full load
+
+**How it was measured.** `bench/faults`, at scale 1. The audit draws its victims at random, and of 813 nodes most are spares
+or nearly idle, so `bench/record --aim` takes the busiest first copy instead. Every figure here is of a single run, on a machine
+that other clusters and compilers kept at a load of 50 to 120. The oracle judged none of these runs.
+
+**A producer's backlog multiplies every outage.** It has one write in flight, so it works off a backlog only as fast as writes are
+acknowledged. The busiest of the reference workload's falls behind once that takes about 30 ms. So 8 s without a majority
+are followed by 9 to 13 s of catching up, and 5 s of slow fsyncs by diffs that are 4 s late. Three of the four changes below are
+therefore about acknowledgements.
+
+| what was seen | the cause | the change | afterwards |
+|---|---|---|---|
+| a killed leader: writes waited about 0.5 s, diffs up to 0.87 s | heirs waited their turn, even after the link had closed | the first heir stands at once, and again a tick later (d80be9f) | 0.16 s and 0.55 s |
+| a wiped log server: 6 s later, diffs up to 2.6 s | it took back its small logs while it still replayed the large ones | it takes back none until it has caught up with all (d80be9f) | 0.52 s |
+| in a holdback of 240 s, 6 s in which all diffs were up to 3.9 s late | the kernel wrote out 9 GB of unsynced files at once, ours among them, and fsyncs waited | files are written behind, 512 KiB at a time (56a4f67) | of 6.8 GB on disk, 1.0 to 1.2 GB are dirty, and that no longer grows |
+| every derived disk lost: acknowledgements took over 1 s, and a tenth of the writes got through | each poll of a log server served all of its hundreds of readers | readers that are behind share a budget (9066c06, bac25c9) | below |
+
+A fifth change came from reading and not from a figure. A restarted evaluator has its streams before its largest tenants have been
+through them, and gateways went back to it on the streams alone (7352cd9).
+
+## Writes during a rebuild
+
+| every derived disk lost | history | acknowledgements meanwhile, median | recovered after |
+|---|---|---|---|
+| as it was | 380 s | 0.5 to 1.6 s | 37 s |
+| programs 6 nicer than logs, spares 12 (e60a449, removed in 6f1593c) | 141 s | 0.7 to 1.2 s | 27 s |
+| 1 MiB a poll for readers that are behind | 141 s | 55 to 83 ms, at the full rate | 31 s |
+| 4 MiB a poll | | | |
+
+The first guess was that 800 rebuilding programs starve the log servers of processors. Priorities changed nothing that could be
+seen, and would have made the cluster give way to any other work on its host. The log servers' turns were simply long. With 1 MiB
+the programs took 24 s and not about 10, which at a longer history would have eaten into the 90 s allowed.
+
+## Left alone
+- **The lease of 1 s.** A paused leader costs 1.6 s where 4 are allowed, and a shorter lease would sooner take a busy one for dead.
+- **A rebuild grows with the history,** as evaluators replay every cut since the floor, at 20 to 25 times its own pace. A
+  full retention of 10 minutes has not been timed.
+- **Bulk is not written behind:** a file gets one piece in 100 ms, so a load, a storm or a rebuild still leaves its pages dirty.
+- Spikes of 0.3 to 0.4 s come at the same seconds of every long run of a workload. They match the stalls of the audit's own clients.
