@@ -19,7 +19,7 @@ use crate::{
 /// How many blocks one reader is served before the node attends to anything else.
 const BLOCKS_PER_TURN: usize = 16;
 /// And about how much all the readers that are behind are served together.
-const BEHIND_BYTES: isize = 4 << 20;
+const BEHIND_BYTES: isize = 16 << 20;
 /// Compaction waits for a reader below the floor while that reader is served at least this often.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -260,7 +260,7 @@ mod tests {
 
     #[test]
     fn many_readers_that_are_behind_are_served_in_turn_and_not_in_one_poll() {
-        const READERS: usize = 200;
+        const READERS: usize = 100;
         let mut world = World::new(0);
         let [producer, reader] = ["producer", "reader"].map(|name| world.add(name, |_| Ok(Mute)));
         world.with(producer, |_: &mut Mute, io| {
@@ -279,7 +279,7 @@ mod tests {
             let served =
                 |outlet: &Outlet| outlet.offers[&Producer::Cuts].readers.values().filter(|r| r.credit <= 0).count();
             outlet.poll(io).unwrap();
-            assert!((1..READERS / 10).contains(&served(&outlet)));
+            assert!((1..READERS / 2).contains(&served(&outlet)));
             assert!((0..READERS).any(|_| outlet.poll(io).unwrap() == Moment::NEVER));
             assert_eq!(served(&outlet), READERS);
         });
