@@ -117,11 +117,15 @@ impl Selection {
             None => chunk.changes.clone(),
             Some((column, shard)) => {
                 // The rows of a large chunk tend to be one tenant's.
-                let mut last = None;
+                let mut last_tenant = None;
+                let mut is_held = false;
                 chunk.changes.filter(|row| {
                     let Some(Value::Symbol(tenant)) = row.values().nth(column) else { return false };
-                    let known = last.filter(|&(same, _)| same == tenant);
-                    last.insert(known.unwrap_or_else(|| (tenant, shard.holds(tenant)))).1
+                    if last_tenant != Some(tenant) {
+                        last_tenant = Some(tenant);
+                        is_held = shard.holds(tenant);
+                    }
+                    is_held
                 })
             }
         };

@@ -3,7 +3,7 @@
 //! An inlet is a follower for each input and the multiplexer behind them. All that it releases belongs to one epoch. When
 //! that cannot go on, because the epoch has ended or the floor has passed the reader by, the node stops and starts afresh.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_network::{Layout, Producer};
 use cutwater_rows::Changes;
@@ -34,7 +34,8 @@ pub struct Input {
 impl Input {
     /// The input that brings `reader` these selections of a stream.
     pub fn new(layout: &Layout, reader: NodeId, producer: Producer, selections: Vec<Selection>) -> Input {
-        let (copies, spare) = (layout.copies_for(reader, producer), layout.node(reader).duty.is_spare());
+        let copies = layout.copies_for(reader, producer);
+        let spare = layout.node(reader).duty.is_spare();
         Input { producer, copies, selections, spare, slack: layout.slack }
     }
 
@@ -44,12 +45,11 @@ impl Input {
         reader: NodeId,
         wanted: impl IntoIterator<Item = (Producer, Selection)>,
     ) -> Vec<Input> {
-        let mut wanted: Vec<_> = wanted.into_iter().collect();
-        wanted.sort_by_key(|&(producer, _)| producer);
-        let input = |same: &[(Producer, Selection)]| {
-            Input::new(layout, reader, same[0].0, same.iter().map(|&(_, selection)| selection).collect())
-        };
-        wanted.chunk_by(|a, b| a.0 == b.0).map(input).collect()
+        let mut by_producer = BTreeMap::<Producer, Vec<Selection>>::new();
+        for (producer, selection) in wanted {
+            by_producer.entry(producer).or_default().push(selection);
+        }
+        by_producer.into_iter().map(|(producer, selections)| Input::new(layout, reader, producer, selections)).collect()
     }
 }
 
@@ -120,7 +120,8 @@ impl Inlet {
             return Ok(());
         };
         let frame: Frame = decode(&message)?;
-        let (weight, mid_cut) = (frame.weight(), !matches!(frame, Frame::Progress { .. }));
+        let weight = frame.weight();
+        let mid_cut = !matches!(frame, Frame::Progress { .. });
         match frame {
             Frame::Extent(extent) => {
                 let place = self.place(input);
@@ -159,8 +160,10 @@ impl Inlet {
         if std::mem::take(&mut self.withdrawn) {
             return Some(Arrival::Withdrawn);
         }
-        let whole = self.release().map(Arrival::Cut);
-        whole.or_else(|| self.multiplexer.lend().map(|chunk| Arrival::Rows(chunk.relation, chunk.changes)))
+        if let Some(delta) = self.release() {
+            return Some(Arrival::Cut(delta));
+        }
+        self.multiplexer.lend().map(|chunk| Arrival::Rows(chunk.relation, chunk.changes))
     }
 
     /// Keeps the subscriptions going. Call it after releasing.
@@ -170,7 +173,8 @@ impl Inlet {
             let place = self.place(input);
             if self.followers[input].resubscribe(io, place) {
                 for lender in self.multiplexer.recall(input) {
-                    (self.withdrawn, deadline) = (true, Moment::START);
+                    self.withdrawn = true;
+                    deadline = Moment::START;
                     if lender != input {
                         self.followers[lender].leave(io);
                     }
@@ -211,6 +215,7 @@ impl Inlet {
         self.epoch.zip(self.multiplexer.upper(input))
     }
 
+    /// The input that a link belongs to, and which of its copies is at the other end.
     fn find(&self, link: Link) -> Option<(usize, usize)> {
         self.followers.iter().enumerate().find_map(|(input, follower)| Some((input, follower.copy_on(link)?)))
     }

@@ -118,9 +118,9 @@ impl Multiplexer {
         }
         let lenders: Vec<_> = (0..self.arms.len()).filter(|&input| self.arms[input].has_lent).collect();
         let upper = self.arms[input].upper;
-        lenders
-            .iter()
-            .for_each(|&input| self.arms[input] = Arm { upper, since: self.arms[input].since, ..Arm::default() });
+        for &lender in &lenders {
+            self.arms[lender] = Arm { upper, since: self.arms[lender].since, ..Arm::default() };
+        }
         lenders
     }
 
@@ -133,7 +133,8 @@ impl Multiplexer {
     pub(crate) fn wants(&self, input: usize) -> bool {
         let arm = &self.arms[input];
         let holds_no_whole_cut = arm.chunks.front().is_none_or(|chunk| Some(chunk.cut) > arm.upper);
-        arm.bytes < WINDOW_BYTES || holds_no_whole_cut && (arm.upper.is_none() || arm.upper == self.reached())
+        let is_last = || arm.upper.is_none() || arm.upper == self.reached();
+        arm.bytes < WINDOW_BYTES || (holds_no_whole_cut && is_last())
     }
 
     /// The next cut that has rows, or else the last cut that every input has reached, without rows.
@@ -143,15 +144,21 @@ impl Multiplexer {
             State::Flowing { upper } => {
                 let reached = self.reached().filter(|&reached| reached > upper)?;
                 let cut = self.arms.iter().filter_map(|arm| Some(arm.chunks.front()?.cut)).fold(reached, Cut::min);
-                self.arms.iter_mut().for_each(|arm| arm.has_lent = false);
-                let chunks = self.arms.iter_mut().flat_map(|arm| std::iter::from_fn(|| arm.take_through(cut)));
-                Delta { cut, changes: chunks.map(|chunk| (chunk.relation, chunk.changes)).collect() }
+                let mut changes = Vec::new();
+                for arm in &mut self.arms {
+                    arm.has_lent = false;
+                    while let Some(chunk) = arm.take_through(cut) {
+                        changes.push((chunk.relation, chunk.changes));
+                    }
+                }
+                Delta { cut, changes }
             }
         };
         self.state = State::Flowing { upper: delta.cut };
         Some(delta)
     }
 
+    /// Folds in what has come up to `start`, and gives the snapshot there once every input has reached it.
     fn load(&mut self, start: Cut) -> Option<Delta> {
         for arm in &mut self.arms {
             // Only whole cuts are folded, as an unfinished one may yet be rewound.
@@ -159,7 +166,9 @@ impl Multiplexer {
                 arm.folded.entry(chunk.relation).or_default().add_all(&chunk.changes);
             }
         }
-        self.reached().filter(|&reached| reached >= start)?;
+        if self.reached() < Some(start) {
+            return None;
+        }
         let folded = self.arms.iter_mut().flat_map(|arm| std::mem::take(&mut arm.folded));
         let changes = folded.filter(|(_, rows)| !rows.is_empty()).map(|(relation, rows)| (relation, rows.to_changes()));
         Some(Delta { cut: start, changes: changes.collect() })

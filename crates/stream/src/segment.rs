@@ -40,6 +40,14 @@ impl Label {
     }
 }
 
+/// Which snapshot is meant: that of one run of a stream, at one cut.
+#[derive(Clone, Copy)]
+pub(crate) struct SnapshotId {
+    pub(crate) epoch: Epoch,
+    pub(crate) run: u64,
+    pub(crate) cut: Cut,
+}
+
 /// What has been found sound of a stream's files.
 pub(crate) struct Recovered {
     pub(crate) snapshot: Vec<Block>,
@@ -95,12 +103,13 @@ impl Files {
     /// Writes a snapshot under a name of its own, where it counts for nothing until [`Files::adopt_snapshot`].
     pub(crate) fn draft_snapshot(
         &self,
-        (epoch, run, cut): (Epoch, u64, Cut),
+        SnapshotId { epoch, run, cut }: SnapshotId,
         chunks: impl Iterator<Item = Chunk>,
     ) -> io::Result<Vec<Block>> {
         self.disk.remove(&self.draft(run))?;
         let file = self.disk.open(&self.draft(run))?;
-        let (mut blocks, mut chunks) = (Vec::new(), chunks.peekable());
+        let mut chunks = chunks.peekable();
+        let mut blocks = Vec::new();
         loop {
             let chunk = chunks.next();
             let whole = chunks.peek().is_none();
@@ -146,14 +155,13 @@ impl Files {
             blocks.truncate(blocks.iter().take_while(follows).count());
             while blocks.pop_if(|block| !block.label.whole).is_some() {}
             let named_rightly = blocks.first().is_some_and(|first| name == self.segment(first.label.number));
-            match blocks.last().filter(|last| named_rightly && last.label.through > start.after) {
-                Some(last) => last.file.truncate(last.offset + last.length as u64)?,
-                None => {
-                    self.disk.remove(&name)?;
-                    continue;
+            match blocks.last() {
+                Some(last) if named_rightly && last.label.through > start.after => {
+                    last.file.truncate(last.offset + last.length as u64)?;
+                    segments.push(blocks);
                 }
+                _ => self.disk.remove(&name)?,
             }
-            segments.push(blocks);
         }
         Ok(Some(Recovered { snapshot, segments }))
     }

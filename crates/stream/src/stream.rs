@@ -17,7 +17,7 @@ use cutwater_shell::{Disk, File, Io, Job, Moment, Stop};
 use crate::{
     Cut, Delta, Epoch, Extent,
     frame::Chunk,
-    segment::{BLOCK_BYTES, Block, Files, Label, Recovered},
+    segment::{BLOCK_BYTES, Block, Files, Label, Recovered, SnapshotId},
 };
 
 /// A segment is closed at this size, and whenever the floor rises.
@@ -95,9 +95,9 @@ impl Stream {
     /// Discards all that it holds, and begins with a snapshot, which must not be above the floor.
     pub fn begin(&mut self, io: &mut dyn Io, epoch: Epoch, snapshot: Delta) -> Result<(), Stop> {
         self.files.remove_all()?;
-        let (run, cut) = (io.random(), snapshot.cut);
-        let blocks = self.files.draft_snapshot((epoch, run, cut), chunks_of(snapshot))?;
-        self.files.adopt_snapshot(run)?;
+        let id = SnapshotId { epoch, run: io.random(), cut: snapshot.cut };
+        let blocks = self.files.draft_snapshot(id, chunks_of(snapshot))?;
+        self.files.adopt_snapshot(id.run)?;
         self.content = Some(Content::new(Recovered { snapshot: blocks, segments: Vec::new() }));
         Ok(())
     }
@@ -124,9 +124,12 @@ impl Stream {
                 content.write_tail(&self.files, cut, ends && chunks.peek().is_none())?;
             }
         }
-        (content.extent.upper, content.is_whole) = (if ends { cut } else { cut.previous() }, ends);
+        content.is_whole = ends;
         if ends {
+            content.extent.upper = cut;
             content.recent.clear();
+        } else {
+            content.extent.upper = cut.previous();
         }
         Ok(())
     }
@@ -236,21 +239,27 @@ impl Content {
         let label = Label { epoch: self.extent.epoch, run: self.run, number, after, through, whole };
         self.blocks.push_back(Block::write(&file, label, &self.tail.chunks)?);
         let next = Tail { number: number + 1, after: label.upper(), chunks: Vec::new(), bytes: 0 };
-        self.recent.push_back(std::mem::replace(&mut self.tail, next).chunks);
-        self.recent.drain(..self.recent.len().saturating_sub(if whole { 0 } else { RECENT_BLOCKS }));
+        let written = std::mem::replace(&mut self.tail, next);
+        self.recent.push_back(written.chunks);
+        if whole {
+            self.recent.clear();
+        } else if self.recent.len() > RECENT_BLOCKS {
+            self.recent.pop_front();
+        }
         self.open_segment = (!whole || file.size() < SEGMENT_BYTES).then_some(file);
         Ok(())
     }
 
     fn start_compacting(&self, io: &mut dyn Io, files: &Files) -> Compaction {
-        let (since, cut) = (self.extent.since, self.floor.min(self.tail.after));
+        let cut = self.floor.min(self.tail.after);
         let below: Vec<_> = self.blocks.iter().take_while(|block| block.label.after < cut).cloned().collect();
         let size = |blocks: &[Block]| blocks.iter().map(|block| block.length).sum::<usize>();
-        if cut <= since || size(&below) * WORTH_COMPACTING < size(&self.snapshot) {
+        if cut <= self.extent.since || size(&below) * WORTH_COMPACTING < size(&self.snapshot) {
             return Compaction::Idle;
         }
-        let (files, snapshot, name) = (files.clone(), self.snapshot.clone(), (self.extent.epoch, self.run, cut));
-        Compaction::Running(Job::start(io, move || fold(&files, name, &snapshot, &below)))
+        let id = SnapshotId { epoch: self.extent.epoch, run: self.run, cut };
+        let (files, snapshot) = (files.clone(), self.snapshot.clone());
+        Compaction::Running(Job::start(io, move || fold(&files, id, &snapshot, &below)))
     }
 
     fn adopt(&mut self, files: &Files, snapshot: Vec<Block>) -> io::Result<()> {
@@ -272,8 +281,9 @@ impl Content {
 }
 
 /// Drafts the snapshot at a later cut. Only the deltas' net effect is held in memory, and the old snapshot streams past it.
-fn fold(files: &Files, name: (Epoch, u64, Cut), snapshot: &[Block], deltas: &[Block]) -> io::Result<Vec<Block>> {
-    let (since, cut) = (snapshot[0].label.after, name.2);
+fn fold(files: &Files, id: SnapshotId, snapshot: &[Block], deltas: &[Block]) -> io::Result<Vec<Block>> {
+    let since = snapshot[0].label.after;
+    let cut = id.cut;
     let mut net = BTreeMap::<usize, Tally>::new();
     for block in deltas {
         for chunk in block.read()?.iter().filter(|chunk| since < chunk.cut && chunk.cut <= cut) {
@@ -290,7 +300,7 @@ fn fold(files: &Files, name: (Epoch, u64, Cut), snapshot: &[Block], deltas: &[Bl
         let rows = net.iter().filter(|&(_, count)| count > 0).map(|(row, _)| (cutwater_rows::Sign::Insert, row));
         Chunk::split(cut, relation, rows.collect())
     });
-    let blocks = files.draft_snapshot(name, repack(kept.chain(added)))?;
+    let blocks = files.draft_snapshot(id, repack(kept.chain(added)))?;
     failure.map(|()| blocks)
 }
 
