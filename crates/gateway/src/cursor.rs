@@ -52,7 +52,9 @@ impl CursorKey {
 
     pub(crate) fn name(&self, epoch: Epoch, cut: Cut) -> Cursor {
         let mut mac = self.0.clone();
-        [epoch.began, epoch.nonce, cut.0].iter().for_each(|word| mac.update(&word.to_le_bytes()));
+        for word in [epoch.began, epoch.nonce, cut.0].iter() {
+            mac.update(&word.to_le_bytes());
+        }
         let digest = mac.finalize().into_bytes();
         Cursor { cut, mac: u64::from_le_bytes(*digest.first_chunk().expect("a digest is longer than a word")) }
     }

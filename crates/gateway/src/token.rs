@@ -106,7 +106,9 @@ impl Verifier {
     pub(crate) fn new(secret: &[u8]) -> Result<Self, TokenError> {
         let key = DecodingKey::from_secret(secret).map_err(|_| TokenError::EmptySecret)?;
         let mut validation = Validation::new(Algorithm::HS256);
-        (validation.validate_exp, validation.validate_nbf, validation.leeway) = (false, true, 0);
+        validation.validate_exp = false;
+        validation.validate_nbf = true;
+        validation.leeway = 0;
         Ok(Verifier { key, validation, remembered: HashMap::default() })
     }
 

@@ -91,9 +91,12 @@ impl<T> Client<T> {
         let size = postcard::experimental::serialized_size(&request).expect("every request can be encoded");
         let weight = REQUEST_BYTES + size;
         if self.pending_bytes + weight > PENDING_BYTES {
-            return self.replies.push_back((tag, Reply::Overloaded(Overload::InFlight)));
+            self.replies.push_back((tag, Reply::Overloaded(Overload::InFlight)));
+            return;
         }
-        let (id, deadline, leader) = (self.next_id, io.now() + patience, self.leader(request.log()));
+        let id = self.next_id;
+        let deadline = io.now() + patience;
+        let leader = self.leader(request.log());
         let mut pending = Pending { tag, request, weight, deadline, sent_to: None };
         pending.send(io, id, leader);
         self.next_id += 1;

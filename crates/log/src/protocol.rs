@@ -74,7 +74,7 @@ impl Request {
         match self {
             Request::Write { transaction, .. } => transaction.stamp.is_some(),
             // The second would answer that the query is there already, or is not there: that nothing has changed.
-            Request::Change(Command::Register { .. } | Command::Delete { .. }) => false,
+            Request::Change(Command::Register(_) | Command::Delete { .. }) => false,
             _ => true,
         }
     }
@@ -113,20 +113,24 @@ impl QueryId {
     }
 }
 
+/// A query, as its tenant makes it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    /// Whose.
+    pub tenant: String,
+    /// Its name.
+    pub name: String,
+    /// Its rules, which have been checked.
+    pub text: String,
+    /// The views that it reads.
+    pub views: Vec<ViewId>,
+}
+
 /// A transaction on the registry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     /// Makes a query: [`Reply::Created`], [`Reply::Same`], [`Reply::Conflict`] or [`Reply::TooMany`].
-    Register {
-        /// Whose.
-        tenant: String,
-        /// Its name.
-        name: String,
-        /// Its rules, which have been checked.
-        text: String,
-        /// The views that it reads.
-        views: Vec<ViewId>,
-    },
+    Register(Registration),
     /// Deletes a query: [`Reply::Done`] or [`Reply::NoSuchQuery`].
     Delete {
         /// Whose.

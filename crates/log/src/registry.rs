@@ -71,7 +71,8 @@ impl<'a> Fact<'a> {
         if relation == SEAL {
             return Fact::Seal(Cut(columns.number()));
         }
-        let (tenant, id) = (columns.text(), QueryId(columns.number()));
+        let tenant = columns.text();
+        let id = QueryId(columns.number());
         let about = match relation {
             QUERY => About::Registered { name: columns.text(), text: columns.text() },
             ACKED => About::Acked(Epoch { began: columns.number(), nonce: columns.number() }, Cut(columns.number())),

@@ -54,8 +54,10 @@ impl Reporter {
 
     /// Takes an event on a link of `Service::Report` that this node dialed.
     pub fn handle(&mut self, link: Link, event: &Event) {
-        if let Event::Closed = event {
-            self.replicas.iter_mut().filter(|replica| replica.link() == Some(link)).for_each(Dialer::hung_up);
+        if let Event::Closed = event
+            && let Some(replica) = self.replicas.iter_mut().find(|replica| replica.link() == Some(link))
+        {
+            replica.hung_up();
         }
     }
 

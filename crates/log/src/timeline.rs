@@ -50,15 +50,20 @@ impl Timeline {
 
     /// How much older than the latest cut the first is that a node has yet to reach.
     pub(crate) fn lag(&self, progress: Progress) -> Duration {
-        let oldest = self.chain.first_where(|_| true).filter(|_| self.chain.epoch() == Some(progress.epoch));
+        if self.chain.epoch() != Some(progress.epoch) {
+            return Duration::ZERO;
+        }
+        let oldest = self.chain.first_where(|_| true);
         let next = oldest.and_then(|oldest| self.chain.at(progress.cut.next().max(oldest)));
-        Duration::from_millis(next.zip(self.latest()).map_or(0, |(next, latest)| latest.time - next.time))
+        let (Some(next), Some(latest)) = (next, self.latest()) else { return Duration::ZERO };
+        Duration::from_millis(latest.time - next.time)
     }
 
     /// Takes an event on a link of `Service::Stream` that this node dialed.
     pub(crate) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) {
         if !self.chain.owns(link) {
-            return io.close(link);
+            io.close(link);
+            return;
         }
         if !self.links.contains(&link) {
             self.links.retain(|&link| self.chain.owns(link));
@@ -66,14 +71,17 @@ impl Timeline {
         }
         if let Err(reason) = self.chain.handle(io, link, event) {
             tracing::info!("following the cut log anew: {reason}");
-            self.links.iter().for_each(|&link| io.close(link));
+            for &link in self.links.iter() {
+                io.close(link);
+            }
             *self = Timeline::new(self.network.clone(), self.layout.clone(), self.me);
         }
     }
 
     /// Passes on the cuts that have come, and lets go the writes that waited for them.
     pub(crate) fn poll(&mut self, io: &mut dyn Io, replicas: &mut [Replica]) -> Moment {
-        let (before, Timeline { network, chain, heads, lagging, .. }) = (self.chain.latest(), &mut *self);
+        let before = self.chain.latest();
+        let Timeline { network, chain, heads, lagging, .. } = self;
         let deadline = chain.poll_with(io, |epoch, delta| {
             let is_first = heads.is_empty();
             heads.resize(1 + network.sources.len(), Head::default());
@@ -99,7 +107,9 @@ impl Timeline {
         });
         if self.chain.latest() != before {
             for replica in replicas.iter_mut().filter(|replica| replica.log != Producer::Cuts) {
-                replica.marks_mut().iter_mut().for_each(|marks| marks.raise_floor(self.chain.floor()));
+                if let Some(marks) = replica.marks_mut() {
+                    marks.raise_floor(self.chain.floor());
+                }
                 replica.review(io, self.latest());
             }
         }

@@ -52,9 +52,17 @@ enum Command {
 /// The gateway as a process runs it, with the HTTP threads as its clients.
 pub(super) struct Served {
     gateway: Gateway,
-    commands: (Sender<Commands>, Receiver<Commands>),
-    /// For each courier, where to send its replies, and those of this turn.
-    couriers: Vec<(UnboundedSender<Replies>, Replies)>,
+    commands: Receiver<Commands>,
+    /// The other end of `commands`, of which each courier gets a clone.
+    sender: Sender<Commands>,
+    /// One for each courier.
+    outboxes: Vec<Outbox>,
+}
+
+struct Outbox {
+    courier: UnboundedSender<Replies>,
+    /// The replies of this turn.
+    replies: Replies,
 }
 
 type Commands = Vec<(Ticket, Command)>;
@@ -65,18 +73,18 @@ const SERIAL_BITS: u32 = 56;
 
 impl Served {
     pub(super) fn new(gateway: Gateway) -> Self {
-        Served { gateway, commands: std::sync::mpsc::channel(), couriers: Vec::new() }
+        let (sender, commands) = std::sync::mpsc::channel();
+        Served { gateway, commands, sender, outboxes: Vec::new() }
     }
 
     /// A courier for one more thread, and the task to run there.
     pub(super) fn hire(&mut self, waker: Waker) -> (Courier, impl Future<Output = ()> + use<>) {
-        let ((order, orders), (reply, replies)) = (unbounded_channel(), unbounded_channel());
-        let next_ticket = AtomicU64::new((self.couriers.len() as u64) << SERIAL_BITS);
-        self.couriers.push((reply, Vec::new()));
-        (
-            Courier { orders: order, next_ticket, hasher: RandomState::default() },
-            carry(orders, replies, self.commands.0.clone(), waker),
-        )
+        let (order_sender, orders) = unbounded_channel();
+        let (reply_sender, replies) = unbounded_channel();
+        let next_ticket = AtomicU64::new((self.outboxes.len() as u64) << SERIAL_BITS);
+        self.outboxes.push(Outbox { courier: reply_sender, replies: Vec::new() });
+        let courier = Courier { orders: order_sender, next_ticket, hasher: RandomState::default() };
+        (courier, carry(orders, replies, self.sender.clone(), waker))
     }
 }
 
@@ -86,7 +94,7 @@ impl Role for Served {
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
-        for (ticket, command) in self.commands.1.try_iter().flatten() {
+        for (ticket, command) in self.commands.try_iter().flatten() {
             match command {
                 Command::Submit(request) => self.gateway.submit(io, ticket, request),
                 Command::Credit(weight) => self.gateway.credit(io, ticket, weight),
@@ -95,15 +103,16 @@ impl Role for Served {
         }
         let deadline = self.gateway.poll(io)?;
         for (ticket, reply) in self.gateway.replies() {
-            self.couriers[(ticket.0 >> SERIAL_BITS) as usize].1.push((ticket, reply));
+            self.outboxes[(ticket.0 >> SERIAL_BITS) as usize].replies.push((ticket, reply));
         }
-        for (courier, replies) in self.couriers.iter_mut().filter(|(_, replies)| !replies.is_empty()) {
+        for Outbox { courier, replies } in self.outboxes.iter_mut().filter(|outbox| !outbox.replies.is_empty()) {
             courier.send(std::mem::take(replies)).expect("a courier lives as long as the role");
         }
         Ok(deadline)
     }
 }
 
+/// A courier's task: takes its thread's orders to the role, and hands out the role's replies.
 async fn carry(
     mut orders: UnboundedReceiver<(Ticket, Order)>,
     mut replies: UnboundedReceiver<Replies>,
@@ -122,7 +131,9 @@ async fn carry(
         }
         while let Poll::Ready(batch) = replies.poll_recv(context) {
             let Some(batch) = batch else { return Poll::Ready(()) };
-            batch.into_iter().for_each(|(ticket, reply)| deliver(&mut recipients, &mut lines, ticket, reply));
+            for (ticket, reply) in batch {
+                deliver(&mut recipients, &mut lines, ticket, reply);
+            }
         }
         lines.serve(|(stream, reply)| drop(stream.send(reply)));
         if !lines.is_empty() {
@@ -182,7 +193,8 @@ impl Courier {
 
     /// Starts a watch, which has many replies.
     pub(super) fn open(&self, watch: Watch) -> Feed {
-        let ((sender, replies), tenant) = (unbounded_channel(), self.hasher.hash_one(&watch.tenant));
+        let (sender, replies) = unbounded_channel();
+        let tenant = self.hasher.hash_one(&watch.tenant);
         Feed { claim: self.submit(Request::Watch(watch), Recipient::Stream(sender, tenant)), replies }
     }
 

@@ -88,7 +88,10 @@ impl Intake {
         let place = self.places[self.hasher.hash_one(client) as usize % PLACES].clone().lock_owned().await;
         let worker = self.workers.clone().acquire_owned().await;
         // The work goes on if its client hangs up, so it takes both along.
-        let held = move || (work(), place, worker).0;
+        let held = move || {
+            let _held = (place, worker);
+            work()
+        };
         tokio::task::spawn_blocking(held).await.expect("no panic is survived")
     }
 }

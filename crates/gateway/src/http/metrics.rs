@@ -85,7 +85,9 @@ impl EncodeLabelSet for Outcome {
 impl Metrics {
     pub(super) fn new() -> Self {
         let histogram: fn() -> Histogram = || Histogram::new(BUCKETS);
-        let (requests, diffs, streams) = (Family::new_with_constructor(histogram), histogram(), Gauge::default());
+        let requests = Family::new_with_constructor(histogram);
+        let diffs = histogram();
+        let streams = Gauge::default();
         let mut registry = Registry::with_prefix("cutwater");
         let help = "The time from the head of a request to the head of its response";
         registry.register_with_unit("http_request_duration", help, Unit::Seconds, requests.clone());
@@ -107,7 +109,8 @@ pub(super) async fn measure(
     request: Request,
     next: Next,
 ) -> Response {
-    let (method, began) = (request.method().clone(), Instant::now());
+    let method = request.method().clone();
+    let began = Instant::now();
     let response = next.run(request).await;
     if response.status() != axum::http::StatusCode::METHOD_NOT_ALLOWED {
         let outcome = Outcome { method, route, code: response.status().as_u16() };

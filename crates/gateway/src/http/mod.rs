@@ -94,14 +94,23 @@ fn start(
     let tls = options.tls.as_ref().map(Tls::acceptor).transpose().map_err(Stop::new)?;
     let verifier = Verifier::new(&options.secret).map_err(Stop::new)?;
     let mut served = Served::new(Gateway::new(process, network.clone(), layout.clone(), me, &options.secret)?);
-    let (intake, metrics, pacer) = (Arc::new(Intake::new()), Arc::new(Metrics::new()), Arc::<Pacer>::default());
+    let intake = Arc::new(Intake::new());
+    let metrics = Arc::new(Metrics::new());
+    let pacer = Arc::<Pacer>::default();
     let mut threads = Vec::new();
     for index in 0..thread::available_parallelism()?.get().div_ceil(CORES_A_THREAD).min(MOST_THREADS) {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (courier, carrying) = served.hire(process.waker());
-        let (network, layout, intake, metrics) = (network.clone(), layout.clone(), intake.clone(), metrics.clone());
-        let (verifier, guide) = (Mutex::new(verifier.clone()), Guide::new(&layout, me, tls.is_some()));
-        let desk = Desk { network, layout, intake, metrics, pacer: pacer.clone(), verifier, courier, guide };
+        let desk = Desk {
+            network: network.clone(),
+            layout: layout.clone(),
+            intake: intake.clone(),
+            metrics: metrics.clone(),
+            pacer: pacer.clone(),
+            verifier: Mutex::new(verifier.clone()),
+            courier,
+            guide: Guide::new(&layout, me, tls.is_some()),
+        };
         threads.push((runtime.handle().clone(), router(desk)));
         // As a task, the courier takes its turn behind the handlers that are ready.
         let run = move || drop(runtime.block_on(runtime.spawn(carrying)));

@@ -36,7 +36,8 @@ pub(super) async fn register_query(
     Segment(name): Segment,
     body: Body,
 ) -> Result<StatusCode, Problem> {
-    let (name, body) = (query_name(&name)?, desk.intake.read_small(body).await?);
+    let name = query_name(&name)?;
+    let body = desk.intake.read_small(body).await?;
     let (network, owner) = (desk.network.clone(), tenant.clone());
     let request = desk.intake.work(&tenant, move || Request::register(&network, owner, name, text(&body)?)).await?;
     match desk.courier.call(request).await {
@@ -47,7 +48,8 @@ pub(super) async fn register_query(
 
 fn text(body: &[u8]) -> Result<String, Diagnostics> {
     std::str::from_utf8(body).map(String::from).map_err(|error| {
-        let (file, at) = (File::new("query", String::from_utf8_lossy(body)), error.valid_up_to());
+        let file = File::new("query", String::from_utf8_lossy(body));
+        let at = error.valid_up_to();
         Diagnostic::new(&file, at..at + char::REPLACEMENT_CHARACTER.len_utf8(), "this is not UTF-8").into()
     })
 }
@@ -100,13 +102,20 @@ impl Pages for Listing {
             Reply::Listed { queries, more } => (queries, more),
             other => return Err(other.into_refusal()),
         };
-        let mut out = Vec::from_iter(self.after.is_none().then_some(b'['));
+        let mut out = Vec::new();
+        if self.after.is_none() {
+            out.push(b'[');
+        }
         for (name, text) in queries {
-            out.extend(self.after.is_some().then_some(b','));
+            if self.after.is_some() {
+                out.push(b',');
+            }
             put_json(&mut out, &Query { name: &name, text: &text });
             self.after = Some(name);
         }
-        out.extend((!more).then_some(b']'));
+        if !more {
+            out.push(b']');
+        }
         Ok((out, more.then_some(self)))
     }
 }

@@ -113,7 +113,8 @@ impl Events {
     /// Writes what comes between the last row and one of this query and sign.
     fn enter(&mut self, out: &mut Vec<u8>, query: usize, sign: Sign) {
         if self.list == Some((query, sign)) {
-            return out.push(b',');
+            out.push(b',');
+            return;
         }
         if self.list != Some((query, Sign::Insert)) {
             if self.leave(out) {

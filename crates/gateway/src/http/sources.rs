@@ -62,8 +62,10 @@ pub(super) async fn write_transaction(
         return Ok(redirect.into_response());
     }
     let transaction = if body.len() <= INLINE_BYTES {
+        let transaction = transaction::parse(&desk.network, source, &body)?;
         // A small body is part of the connection's buffer, which can be used again only once it is let go.
-        transaction::parse(&desk.network, source, &{ body })?
+        drop(body);
+        transaction
     } else {
         let network = desk.network.clone();
         desk.intake.work(&name, move || transaction::parse(&network, source, &body)).await?

@@ -96,7 +96,8 @@ impl FromRequestParts<Arc<Desk>> for Tourist {
 impl Tourist {
     /// Where the write is to go instead, if anywhere.
     pub(super) fn onward(self, desk: &Arc<Desk>, source: SourceId) -> Option<Redirect> {
-        let (visit, guide) = (self.0?, &desk.guide);
+        let visit = self.0?;
+        let guide = &desk.guide;
         let tried = visit.tried.load(Relaxed);
         // Without even the hope of another zone, there is no need to ask who is well.
         guide.zones.next(guide.me, source, tried, |_| true)?;
@@ -179,7 +180,8 @@ impl Zones {
         tried: u32,
         is_well: impl Fn(NodeId) -> bool,
     ) -> Option<(Vec<NodeId>, u32)> {
-        let (count, here) = (self.0.len(), self.0.iter().position(|zone| zone.contains(&me))?);
+        let count = self.0.len();
+        let here = self.0.iter().position(|zone| zone.contains(&me))?;
         let tried = tried | 1 << here;
         let well = |zone: usize| self.0[zone].iter().copied().filter(|&gateway| is_well(gateway));
         let order = (0..count).map(|step| (source.0 + step) % count);

@@ -170,7 +170,8 @@ impl<'de> Visitor<'de> for Follows<'_> {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Self::Value, A::Error> {
-        let (mut follows, find) = (Vec::new(), |name: &str| source_named(self.0, name));
+        let mut follows = Vec::new();
+        let find = |name: &str| source_named(self.0, name);
         while let Some(source) = members.next_key_seed(Seed(Name("there is no source", find)))? {
             add_member(&mut follows, source, members.next_value()?)?;
         }
@@ -196,7 +197,8 @@ impl<'de> Visitor<'de> for Relations<'_> {
 
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Self::Value, A::Error> {
         let Relations { relations, sign } = self;
-        let (mut changes, find) = (Vec::new(), |name: &str| relations.iter().position(|known| known.name == name));
+        let mut changes = Vec::new();
+        let find = |name: &str| relations.iter().position(|known| known.name == name);
         while let Some(index) = members.next_key_seed(Seed(Name("this source has no relation", find)))? {
             add_member(&mut changes, index, members.next_value_seed(Seed(Rows(&relations[index], sign)))?)?;
         }

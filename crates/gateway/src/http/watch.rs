@@ -112,12 +112,12 @@ pub(super) async fn watch_queries(
     let at_least = at_least(&desk.network, parameters.at_least.as_deref())?;
     // A browser that reconnects repeats the address, and adds the header: so the header is the later of the two.
     let last_event = headers.get("last-event-id").filter(|id| !id.is_empty());
-    let begin =
-        match last_event.map(|id| String::from_utf8_lossy(id.as_bytes())).as_deref().or(parameters.after.as_deref()) {
-            None => Begin::Snapshot { at_least },
-            Some("acked") => Begin::Acked,
-            Some(cursor) => Begin::After(cursor.parse()?),
-        };
+    let last_event = last_event.map(|id| String::from_utf8_lossy(id.as_bytes()));
+    let begin = match last_event.as_deref().or(parameters.after.as_deref()) {
+        None => Begin::Snapshot { at_least },
+        Some("acked") => Begin::Acked,
+        Some(cursor) => Begin::After(cursor.parse()?),
+    };
     drop(headers);
     let watch = Watch { tenant, queries: queries.clone(), begin, progress: Duration::from_millis(progress_ms) };
     let (pieces, positions) = Pieces::open(&desk, watch).await?;

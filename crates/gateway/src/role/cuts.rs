@@ -75,7 +75,8 @@ impl Cuts {
     pub(super) fn caption(&mut self, cut: Cut) -> Option<Arc<Caption>> {
         let place = cut.0 as usize % CAPTIONS;
         if self.captions[place].as_ref().is_none_or(|caption| caption.cut != cut) {
-            let (point, cursor) = (self.chain.at(cut)?.clone(), self.key.name(self.epoch(), cut).to_string());
+            let point = self.chain.at(cut)?.clone();
+            let cursor = self.key.name(self.epoch(), cut).to_string();
             self.captions[place] = Some(Arc::new(Caption { cut, cursor, time: format_time(point.time), point }));
         }
         self.captions[place].clone()

@@ -67,18 +67,14 @@ struct Contact {
 
 impl Evaluators {
     pub(super) fn new(layout: &Layout) -> Self {
-        let place = |(node, duty): (usize, &Duty)| match *duty {
-            Duty::Query { shard, copy } => Some((NodeId(node), (shard, copy))),
-            _ => None,
-        };
-        let nodes: BTreeMap<_, _> = layout.nodes.iter().map(|node| &node.duty).enumerate().filter_map(place).collect();
-        let evaluator = |shard| {
-            let contact = |node| Contact { dialer: Dialer::new(node, Service::Watch), watches: BTreeMap::new() };
-            let copies: Vec<_> = layout.evaluators(shard).into_iter().map(contact).collect();
-            let health = Copies::new(copies.len(), layout.slack);
-            Evaluator { copies, health, unseated: BTreeSet::new(), loaded: false }
-        };
-        let evaluators = nodes.values().map(|&(shard, _)| (shard, evaluator(shard))).collect();
+        let mut nodes = BTreeMap::new();
+        let mut evaluators = BTreeMap::new();
+        for (id, node) in layout.nodes.iter().enumerate() {
+            if let Duty::Query { shard, copy } = node.duty {
+                nodes.insert(NodeId(id), (shard, copy));
+                evaluators.entry(shard).or_insert_with(|| Evaluator::new(layout, shard));
+            }
+        }
         Evaluators { shards: layout.shards, evaluators, nodes, next_id: 0 }
     }
 
@@ -154,6 +150,14 @@ impl Evaluators {
 }
 
 impl Evaluator {
+    fn new(layout: &Layout, shard: Shard) -> Self {
+        let contact = |node| Contact { dialer: Dialer::new(node, Service::Watch), watches: BTreeMap::new() };
+        let copies: Vec<_> = layout.evaluators(shard).into_iter().map(contact).collect();
+        let health = Copies::new(copies.len(), layout.slack);
+        Evaluator { copies, health, unseated: BTreeSet::new(), loaded: false }
+    }
+
+    /// The watches that are not at the best copy.
     fn misplaced(&mut self) -> Vec<(Ticket, Urge)> {
         let unseated = std::mem::take(&mut self.unseated);
         let mut moves: Vec<_> = unseated.into_iter().map(|ticket| (ticket, Urge::Lost)).collect();

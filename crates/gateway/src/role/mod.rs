@@ -44,13 +44,18 @@ use crate::{Code, Refusal};
 pub struct Gateway {
     cluster: Cluster,
     watches: Watches,
-    /// The tenant and the queries of each acknowledgement whose cut the chain has yet to hear of.
-    early_acks: BTreeMap<(Cut, Ticket), (String, Vec<String>)>,
+    /// The acknowledgements whose cuts the chain has yet to hear of.
+    early_acks: BTreeMap<(Cut, Ticket), EarlyAck>,
     reporter: Reporter,
     /// Whether every log and evaluator has been found. An election later on is no reason to send clients away.
     found_all: bool,
     /// Whether cuts were coming, at the last poll.
     hearing: bool,
+}
+
+struct EarlyAck {
+    tenant: String,
+    queries: Vec<String>,
 }
 
 /// The gateway's hold on the cluster, with which all requests are served.
@@ -109,11 +114,13 @@ impl Gateway {
     }
 
     fn start(&mut self, io: &mut dyn Io, ticket: Ticket, request: Request) -> Result<(), Refusal> {
-        let (ready, cluster) = (self.is_ready(), &mut self.cluster);
+        let ready = self.is_ready();
+        let cluster = &mut self.cluster;
         match request {
             // Sources do not need the cut log. But with neither in reach, another gateway is the better bet.
             Request::Write { source, transaction } if self.hearing || cluster.can_reach(source) => {
-                let (call, patience) = (Call { ticket, purpose: Purpose::Source }, calls::patience(&transaction));
+                let call = Call { ticket, purpose: Purpose::Source };
+                let patience = calls::patience(&transaction);
                 cluster.logs.submit(io, call, protocol::Request::Write { source, transaction }, patience);
             }
             Request::Write { .. } => return Err(no_cuts()),
@@ -123,15 +130,15 @@ impl Gateway {
             _ if !self.hearing => return Err(no_cuts()),
             Request::Ready if ready => cluster.replies.push((ticket, Reply::Done)),
             Request::Ready => return Err(Code::Unavailable.because("some logs or query evaluators are still starting")),
-            Request::Register { tenant, name, text, views } => {
-                cluster.change(io, ticket, Command::Register { tenant, name, text, views });
-            }
+            Request::Register(registration) => cluster.change(io, ticket, Command::Register(registration)),
             Request::Delete { tenant, name } => cluster.change(io, ticket, Command::Delete { tenant, name }),
             Request::List { tenant, after } => {
                 cluster.call(io, ticket, Purpose::Registry, protocol::Request::List { tenant, after });
             }
             Request::Acknowledge { tenant, queries, cursor } => match cluster.cuts.named_by(cursor) {
-                Some(cut) => _ = self.early_acks.insert((cut, ticket), (tenant, queries)),
+                Some(cut) => {
+                    self.early_acks.insert((cut, ticket), EarlyAck { tenant, queries });
+                }
                 None => cluster.doubt(io, ticket),
             },
             Request::Watch(watch) => match watch.begin.start(&cluster.cuts) {
@@ -148,9 +155,10 @@ impl Gateway {
     fn send_acks(&mut self, io: &mut dyn Io) {
         let cluster = &mut self.cluster;
         while let Some(ack) = self.early_acks.first_entry().filter(|ack| cluster.cuts.has_reached(ack.key().0)) {
-            let (((cut, ticket), (tenant, names)), epoch) = (ack.remove_entry(), cluster.cuts.epoch());
+            let ((cut, ticket), EarlyAck { tenant, queries }) = ack.remove_entry();
+            let epoch = cluster.cuts.epoch();
             let registry = cluster.cuts.chain.at(cut).map_or(Position(0), |point| point.registry());
-            let command = Command::Acknowledge { tenant, names, epoch, cut, registry };
+            let command = Command::Acknowledge { tenant, names: queries, epoch, cut, registry };
             cluster.call(io, ticket, Purpose::Acknowledge(epoch), protocol::Request::Change(command));
         }
     }
@@ -169,6 +177,25 @@ impl Gateway {
             tracing::info!("hearing cuts");
         }
         if self.hearing { until } else { Moment::NEVER }
+    }
+
+    /// Acts on the logs' replies. Returns whether that has moved a watch on or made a further call.
+    fn take_replies(&mut self, io: &mut dyn Io) -> bool {
+        let mut stirred = false;
+        while let Some((Call { ticket, purpose }, reply)) = self.cluster.logs.take_reply() {
+            match purpose {
+                Purpose::Lookup => {
+                    self.watches.looked_up(io, &mut self.cluster, ticket, reply);
+                    stirred = true;
+                }
+                Purpose::Acknowledge(epoch) if reply == protocol::Reply::Done => {
+                    self.cluster.call(io, ticket, Purpose::Confirm(epoch), protocol::Request::Epoch);
+                    stirred = true;
+                }
+                _ => self.cluster.replies.push((ticket, calls::interpret(purpose, reply))),
+            }
+        }
+        stirred
     }
 
     fn find_all(&mut self) {
@@ -200,21 +227,7 @@ impl Role for Gateway {
         // Watches make calls, and replies move watches on or lead to further calls.
         loop {
             let next = next.min(self.watches.poll(io, &mut self.cluster)).min(self.cluster.logs.poll(io));
-            let mut stirred = false;
-            while let Some((Call { ticket, purpose }, reply)) = self.cluster.logs.take_reply() {
-                match purpose {
-                    Purpose::Lookup => self.watches.looked_up(io, &mut self.cluster, ticket, reply),
-                    Purpose::Acknowledge(epoch) if reply == protocol::Reply::Done => {
-                        self.cluster.call(io, ticket, Purpose::Confirm(epoch), protocol::Request::Epoch);
-                    }
-                    _ => {
-                        self.cluster.replies.push((ticket, calls::interpret(purpose, reply)));
-                        continue;
-                    }
-                }
-                stirred = true;
-            }
-            if !stirred {
+            if !self.take_replies(io) {
                 return Ok(next);
             }
         }

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use cutwater_datalog::Diagnostics;
-use cutwater_log::protocol::{Status, Transaction};
-use cutwater_network::{Network, Shard, SourceId, ViewId};
+use cutwater_log::protocol::{Registration, Status, Transaction};
+use cutwater_network::{Network, Shard, SourceId};
 use cutwater_node::watch::{Piece, Start};
 use cutwater_stream::Position;
 
@@ -39,16 +39,7 @@ pub enum Request {
         limit: usize,
     },
     /// Makes a query: [`Reply::Registered`]. See [`Request::register`].
-    Register {
-        /// Whose.
-        tenant: String,
-        /// Its name.
-        name: String,
-        /// Its rules, which have been checked.
-        text: String,
-        /// The views that it reads.
-        views: Vec<ViewId>,
-    },
+    Register(Registration),
     /// Deletes a query: [`Reply::Done`].
     Delete {
         /// Whose.
@@ -83,7 +74,7 @@ impl Request {
     /// Checks a query's text against the views that the tenant may read. That is too slow for a role's thread.
     pub fn register(network: &Network, tenant: String, name: String, text: String) -> Result<Request, Diagnostics> {
         let (_, views) = network.compile_query(&text, tenant == Shard::OPERATOR)?;
-        Ok(Request::Register { tenant, name, text, views })
+        Ok(Request::Register(Registration { tenant, name, text, views }))
     }
 }
 

@@ -52,8 +52,18 @@ pub(super) struct Wait {
     pub(super) deadline: Moment,
 }
 
-/// Why a watch is over. It is `None` when an answer is complete.
-pub(super) type Over = Option<Refusal>;
+/// Why a watch is over.
+pub(super) enum Over {
+    /// It was for an answer, and the client has all of that.
+    Answered,
+    Refused(Refusal),
+}
+
+impl From<Refusal> for Over {
+    fn from(refusal: Refusal) -> Self {
+        Over::Refused(refusal)
+    }
+}
 
 enum Stage {
     /// Its lookup is with the registry.
@@ -79,8 +89,9 @@ pub(super) struct Watching {
     start: Start,
     /// What the evaluator has said, and the chain has not reached or the next poll will pass on.
     heard: VecDeque<watch::Reply>,
-    /// The weight that may be on its way to the client, and the weight that is with the client now.
+    /// The weight that may be on its way to the client.
     window: usize,
+    /// The weight that is with the client now.
     with_client: usize,
     /// Whether the client has had [`Reply::Opened`].
     pub(super) opened: bool,
@@ -172,7 +183,7 @@ impl Watching {
             _ => Moment::NEVER,
         });
         if now >= deadline {
-            return Err(Some(if now >= opening && !self.at_least().is_empty() {
+            return Err(Over::Refused(if now >= opening && !self.at_least().is_empty() {
                 Code::NotReached.because(format!("the positions in `at_least` were not reached within {OPENING:?}"))
             } else {
                 Code::Unavailable.because("the query evaluator did not answer in time; send the request again")
@@ -194,16 +205,20 @@ impl Watching {
 
     /// The queries, if all are there, sound, and the same as at an earlier lookup.
     fn check(&self, found: Vec<Option<Query>>) -> Result<Vec<Query>, Refusal> {
-        let check = |(index, query): (usize, Option<Query>)| {
+        let mut queries = Vec::with_capacity(found.len());
+        for (index, query) in found.into_iter().enumerate() {
             let same = |query: &Query| self.ids.get(index).is_none_or(|&id| id == query.id.position());
             let query = query.filter(same).ok_or_else(|| self.deleted(index))?;
-            let Some(reason) = &query.failure else { return Ok(query) };
-            let name = &self.wanted.queries[index];
-            Err(Code::QueryFailed.because(format!("the query `{name}` was given up: {reason}")))
-        };
-        found.into_iter().enumerate().map(check).collect()
+            if let Some(reason) = &query.failure {
+                let name = &self.wanted.queries[index];
+                return Err(Code::QueryFailed.because(format!("the query `{name}` was given up: {reason}")));
+            }
+            queries.push(query);
+        }
+        Ok(queries)
     }
 
+    /// Takes on the queries that were found, now that their epoch is confirmed.
     fn adopt(&mut self, cluster: &Cluster, queries: &[Query]) -> Result<(), Refusal> {
         if self.wanted.begin == Begin::Acked {
             let same = queries[0].acked.filter(|&acked| queries.iter().all(|query| query.acked == Some(acked)));
@@ -280,11 +295,13 @@ impl Watching {
     }
 
     fn open(&mut self, cluster: &mut Cluster) {
-        if !std::mem::replace(&mut self.opened, true) {
+        if !self.opened {
+            self.opened = true;
             cluster.replies.push((self.ticket, Reply::Opened(std::mem::take(&mut self.sources))));
         }
     }
 
+    /// Hands the client a piece with its cut's caption, unless it is progress that the client does not want yet.
     fn emit(&mut self, around: &mut Around, piece: Piece) -> Result<(), Over> {
         // The floor has overtaken a slow reader. The evaluator knows what, if anything, can still be served.
         let Some(caption) = around.cluster.cuts.caption(piece.cut) else {
@@ -304,9 +321,10 @@ impl Watching {
         }
         self.last_event = now;
         around.cluster.replies.push((self.ticket, Reply::Piece(caption, piece)));
-        if answered { Err(None) } else { Ok(()) }
+        if answered { Err(Over::Answered) } else { Ok(()) }
     }
 
+    /// The evaluator has ended the subscription. The watch ends too, unless it has somewhere to go on.
     fn conclude(&mut self, around: &mut Around, ending: Ending) -> Result<(), Refusal> {
         match ending {
             Ending::Deleted(query) => Err(self.deleted(query)),

@@ -31,8 +31,7 @@ const TENANT_CREDIT: usize = 4 << 20;
 pub(super) struct Watches {
     evaluators: Evaluators,
     watches: BTreeMap<Ticket, Box<Watching>>,
-    /// How many there are of each [`quota`].
-    counts: BTreeMap<(String, bool), usize>,
+    counts: BTreeMap<Quota, usize>,
     /// Those for which something has come since the last poll.
     due: Vec<Ticket>,
     for_chain: Agenda<Mark>,
@@ -41,9 +40,17 @@ pub(super) struct Watches {
     latest: Option<Cut>,
 }
 
-/// The tenant, and whether it only reads an answer.
-fn quota(watch: &Watch) -> (String, bool) {
-    (watch.tenant.clone(), matches!(watch.begin, Begin::Answer { .. }))
+/// What a watch is counted against: a tenant's streams, or the answers that it is reading.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Quota {
+    tenant: String,
+    of_answers: bool,
+}
+
+impl Quota {
+    fn of(watch: &Watch) -> Self {
+        Quota { tenant: watch.tenant.clone(), of_answers: matches!(watch.begin, Begin::Answer { .. }) }
+    }
 }
 
 impl Watches {
@@ -71,7 +78,7 @@ impl Watches {
         watch: Watch,
         start: Start,
     ) -> Result<(), Refusal> {
-        let quota = quota(&watch);
+        let quota = Quota::of(&watch);
         let nth = self.counts.get(&quota).unwrap_or(&0) + 1;
         if nth > STREAMS_PER_TENANT {
             let limit = format!("a tenant may have {STREAMS_PER_TENANT} streams at one gateway; close some");
@@ -95,7 +102,7 @@ impl Watches {
         watching.unsubscribe(io, &mut self.evaluators);
         self.for_chain.set(ticket, None);
         self.deadlines.set(ticket, None);
-        let quota = quota(&watching.wanted);
+        let quota = Quota::of(&watching.wanted);
         if let Some(count @ 2..) = self.counts.remove(&quota) {
             self.counts.insert(quota, count - 1);
         }
@@ -104,7 +111,7 @@ impl Watches {
 
     pub(super) fn end_all(&mut self, io: &mut dyn Io, cluster: &mut Cluster, refusal: &Refusal) {
         while let Some(&ticket) = self.watches.keys().next() {
-            self.end(io, cluster, ticket, Some(refusal.clone()));
+            self.end(io, cluster, ticket, Over::Refused(refusal.clone()));
         }
     }
 
@@ -136,13 +143,15 @@ impl Watches {
 
     pub(super) fn poll(&mut self, io: &mut dyn Io, cluster: &mut Cluster) -> Moment {
         self.follow_chain(cluster);
-        self.due.extend(std::iter::from_fn(|| self.deadlines.take(Moment::START, io.now())));
+        while let Some(ticket) = self.deadlines.take(Moment::START, io.now()) {
+            self.due.push(ticket);
+        }
         for ticket in std::mem::take(&mut self.due) {
             let Some(watching) = self.watches.get_mut(&ticket) else { continue };
             match watching.advance(&mut Around { io, cluster, evaluators: &mut self.evaluators }) {
                 Ok(Wait { chain, deadline }) => {
                     self.for_chain.set(ticket, chain);
-                    self.deadlines.set(ticket, Some(deadline).filter(|&deadline| deadline < Moment::NEVER));
+                    self.deadlines.set(ticket, (deadline < Moment::NEVER).then_some(deadline));
                 }
                 Err(over) => self.end(io, cluster, ticket, over),
             }
@@ -153,12 +162,15 @@ impl Watches {
     /// Makes due the watches whose cut or position the chain has reached.
     fn follow_chain(&mut self, cluster: &Cluster) {
         let chain = &cluster.cuts.chain;
-        let Some(latest) = chain.latest().filter(|&latest| self.latest.replace(latest) != Some(latest)) else { return };
+        let Some(latest) = chain.latest().filter(|&latest| self.latest != Some(latest)) else { return };
+        self.latest = Some(latest);
         let point = chain.at(latest).expect("the chain has its latest cut");
         let sources = (0..cluster.network.sources.len()).map(SourceId);
         let positions = sources.map(|source| (Producer::Source(source), point.position(source).0));
         for (log, reached) in positions.chain([(Producer::Registry, point.registry().0), (Producer::Cuts, latest.0)]) {
-            self.due.extend(std::iter::from_fn(|| self.for_chain.take((log, 0), (log, reached))));
+            while let Some(ticket) = self.for_chain.take((log, 0), (log, reached)) {
+                self.due.push(ticket);
+            }
         }
     }
 
@@ -173,16 +185,17 @@ impl Watches {
         let Some(watching) = self.watches.get_mut(&ticket) else { return };
         match action(watching, &mut Around { io, cluster, evaluators: &mut self.evaluators }) {
             Ok(()) => self.due.push(ticket),
-            Err(refusal) => self.end(io, cluster, ticket, Some(refusal)),
+            Err(refusal) => self.end(io, cluster, ticket, Over::Refused(refusal)),
         }
     }
 
     fn end(&mut self, io: &mut dyn Io, cluster: &mut Cluster, ticket: Ticket, over: Over) {
         let opened = self.remove(io, ticket).is_some_and(|watching| watching.opened);
-        let reply = over.map(|refusal| match refusal.code {
-            Code::Unavailable if opened => Reply::Interrupted,
-            _ => Reply::Refused(refusal),
-        });
-        cluster.replies.extend(reply.map(|reply| (ticket, reply)));
+        let reply = match over {
+            Over::Answered => return,
+            Over::Refused(refusal) if opened && refusal.code == Code::Unavailable => Reply::Interrupted,
+            Over::Refused(refusal) => Reply::Refused(refusal),
+        };
+        cluster.replies.push((ticket, reply));
     }
 }

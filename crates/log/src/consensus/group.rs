@@ -63,6 +63,14 @@ pub(crate) struct Group {
     slack_ticks: usize,
 }
 
+/// A round of reads for which the followers have confirmed their leader.
+#[derive(Clone, Copy)]
+pub(crate) struct ConfirmedRead {
+    pub(crate) round: u64,
+    /// The index that those reads must see.
+    pub(crate) index: u64,
+}
+
 impl Group {
     /// A replica that is recovering. All of its store must be durable.
     pub(crate) fn new(
@@ -96,8 +104,8 @@ impl Group {
             skip_bcast_commit: log != Producer::Cuts,
             ..Config::default()
         };
-        let (store, logger) =
-            (RaftStore { store, failure: Cell::new(None) }, slog::Logger::root(slog::Discard, slog::o!()));
+        let store = RaftStore { store, failure: Cell::new(None) };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
         Ok(Group {
             log,
             members,
@@ -179,28 +187,27 @@ impl Group {
     pub(crate) fn propose(&mut self, data: impl Iterator<Item = Bytes>) -> End {
         let first = End { term: self.raft.term, index: self.raft.raft_log.last_index() + 1 };
         let mut message = self.local(MessageType::MsgPropose);
-        message.entries = data.map(|data| raft::prelude::Entry { data, ..Default::default() }).collect();
+        message.entries = data.map(raft_entry).collect();
         self.raft.step(message).expect("a leader that takes proposals");
         first
     }
 
     /// Asks the followers whether it still leads. Returns false if it cannot yet, as nothing of its term is committed.
     pub(crate) fn begin_read(&mut self, round: u64) -> bool {
-        let able = self.leads().is_some() && self.raft.commit_to_current_term();
-        if able {
-            let mut message = self.local(MessageType::MsgReadIndex);
-            message
-                .entries
-                .push(raft::prelude::Entry { data: round.to_le_bytes().to_vec().into(), ..Default::default() });
-            self.step(message);
+        if self.leads().is_none() || !self.raft.commit_to_current_term() {
+            return false;
         }
-        able
+        let mut message = self.local(MessageType::MsgReadIndex);
+        message.entries.push(raft_entry(Bytes::copy_from_slice(&round.to_le_bytes())));
+        self.step(message);
+        true
     }
 
-    /// The latest round of reads that the followers have confirmed, and the index that those reads must see.
-    pub(crate) fn confirmed_read(&mut self) -> Option<(u64, u64)> {
+    /// The latest round of reads that the followers have confirmed.
+    pub(crate) fn confirmed_read(&mut self) -> Option<ConfirmedRead> {
         let read = self.raft.read_states.drain(..).next_back()?;
-        Some((u64::from_le_bytes(read.request_ctx.try_into().expect("a round's number")), read.index))
+        let round = u64::from_le_bytes(read.request_ctx.try_into().expect("a round's number"));
+        Some(ConfirmedRead { round, index: read.index })
     }
 
     /// There is a new link to a server, which may have restarted with any disk.
@@ -214,9 +221,10 @@ impl Group {
         if self.is_recovering() {
             self.say(peers, peer, Talk::Ask);
         }
-        self.transfer
-            .take_if(|transfer| transfer.offer.from == peer)
-            .map_or(Ok(()), |transfer| transfer.snapshot.remove())
+        if let Some(transfer) = self.transfer.take_if(|transfer| transfer.offer.from == peer) {
+            transfer.snapshot.remove()?;
+        }
+        Ok(())
     }
 
     /// The link to a server has closed. If that is the leader, it has most likely died, and its lease is cut short.
@@ -285,15 +293,17 @@ impl Group {
             self.pass_over_committed();
             self.raft.tick();
             // By now the other follower's lease has run out too, even if it ticks or hears a little later.
-            if self.is_following() && self.raft.election_elapsed == self.raft.election_timeout() + self.slack_ticks + 1
-            {
+            let leases_over = self.raft.election_timeout() + self.slack_ticks + 1;
+            if self.is_following() && self.raft.election_elapsed == leases_over {
                 self.succeed();
             }
         } else {
             // Capped, so that replicas that become fit together still stand in their order.
             self.raft.election_elapsed = (self.raft.election_elapsed + 1).min(self.raft.election_timeout());
         }
-        if let Some(id) = self.leads().and_then(|_| self.preference.tick()) {
+        if self.leads().is_some()
+            && let Some(id) = self.preference.tick()
+        {
             self.tell_both(peers, &Talk::Prefer(id));
         }
         self.reclaim_leadership(at_ease);
@@ -337,7 +347,8 @@ impl Group {
 
     /// The state in a snapshot that has just replaced the log, if one has.
     pub(crate) fn install(&mut self) -> io::Result<Option<State>> {
-        let Some(state) = self.transfer.as_mut().map_or(Ok(None), Transfer::finished)? else { return Ok(None) };
+        let Some(transfer) = &mut self.transfer else { return Ok(None) };
+        let Some(state) = transfer.finished()? else { return Ok(None) };
         let Transfer { offer, snapshot, .. } = self.transfer.take().expect("a transfer that has finished");
         self.step(offer);
         if self.raft.snap().is_none() {
@@ -362,7 +373,8 @@ impl Group {
                 self.leader_commit = message.commit;
             }
             MessageType::MsgSnapshot if current => {
-                let (index, term) = (offered_index(&message), message.get_snapshot().get_metadata().term);
+                let index = offered_index(&message);
+                let term = message.get_snapshot().get_metadata().term;
                 let held = self.raft.raft_log.match_term(index, term);
                 self.check_lineage(message.term, if held { index } else { index - 1 })?;
                 if !held && index >= self.committed() {
@@ -386,15 +398,12 @@ impl Group {
     }
 
     fn accept_offer(&mut self, io: &mut dyn Io, offer: Message, peers: &mut Peers) -> io::Result<()> {
-        match self.transfer.take() {
-            Some(mut transfer) if transfer.matches(&offer) => {
-                transfer.offer = offer;
-                self.transfer = Some(transfer);
-            }
-            other => {
-                other.map_or(Ok(()), |transfer| transfer.snapshot.remove())?;
-                self.transfer = Some(Transfer::start(io, &self.store().folder, offer)?);
-            }
+        if let Some(other) = self.transfer.take_if(|transfer| !transfer.matches(&offer)) {
+            other.snapshot.remove()?;
+        }
+        match &mut self.transfer {
+            Some(transfer) => transfer.offer = offer,
+            None => self.transfer = Some(Transfer::start(io, &self.store().folder, offer)?),
         }
         self.fetch(peers);
         Ok(())
@@ -447,7 +456,8 @@ impl Group {
     fn take_term(&mut self, term: u64) {
         let elapsed = self.raft.election_elapsed;
         self.raft.become_follower(term, INVALID_ID);
-        (self.raft.vote, self.raft.election_elapsed) = (self.raft.id, elapsed);
+        self.raft.vote = self.raft.id;
+        self.raft.election_elapsed = elapsed;
     }
 
     fn write(&mut self, wal: &mut Wal) {
@@ -486,7 +496,11 @@ impl Group {
     }
 
     fn tell_both(&self, peers: &mut Peers, talk: &Talk) {
-        Members::IDS.into_iter().filter(|&id| id != self.raft.id).for_each(|id| self.say(peers, id, talk.clone()));
+        for id in Members::IDS {
+            if id != self.raft.id {
+                self.say(peers, id, talk.clone());
+            }
+        }
     }
 
     fn say(&self, peers: &mut Peers, to: u64, talk: Talk) {
@@ -506,4 +520,8 @@ impl Group {
     fn local(&self, msg_type: MessageType) -> Message {
         Message { msg_type, from: self.raft.id, ..Message::default() }
     }
+}
+
+fn raft_entry(data: Bytes) -> raft::prelude::Entry {
+    raft::prelude::Entry { data, ..Default::default() }
 }

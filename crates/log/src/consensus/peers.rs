@@ -97,15 +97,11 @@ impl Peers {
         let peer = self.0.get_mut(&link.peer).ok_or_else(|| Stop::new("replication with a node that has no log"))?;
         let Event::Received(frame) = event else { return Ok(peer.hung_up(link)) };
         if peer.link == Some(link) {
-            let (mut notes, mut rest) = (Vec::new(), &frame[..]);
-            while !rest.is_empty() {
-                let note;
-                (note, rest) = postcard::take_from_bytes(rest).map_err(Stop::new)?;
-                notes.push(note);
-            }
-            return Ok(Heard::Notes(notes));
+            return Ok(Heard::Notes(decode_notes(&frame)?));
         }
-        peer.link.replace(link).into_iter().for_each(|older| io.close(older));
+        if let Some(older) = peer.link.replace(link) {
+            io.close(older);
+        }
         peer.frames.clear();
         if !link.dialed {
             say_hello(io, link);
@@ -119,7 +115,9 @@ impl Peers {
     }
 
     pub(crate) fn broadcast(&mut self, note: &Note) {
-        self.0.values_mut().for_each(|peer| peer.send(note));
+        for peer in self.0.values_mut() {
+            peer.send(note);
+        }
     }
 
     /// Sends what is queued, and dials.
@@ -127,14 +125,18 @@ impl Peers {
         let mut deadline = Moment::NEVER;
         for peer in self.0.values_mut() {
             if let Some(link) = peer.link.filter(|_| !peer.frames.is_empty()) {
-                peer.frames.drain(..).for_each(|frame| io.send_bytes(link, &frame));
+                for frame in peer.frames.drain(..) {
+                    io.send_bytes(link, &frame);
+                }
                 if io.unsent(link) > UNSENT_BYTES {
                     io.close(link);
                     peer.hung_up(link);
                 }
             }
             if let Some(dialer) = &mut peer.dialer {
-                dialer.dial(io).into_iter().for_each(|link| say_hello(io, link));
+                if let Some(link) = dialer.dial(io) {
+                    say_hello(io, link);
+                }
                 deadline = deadline.min(dialer.deadline());
             }
         }
@@ -152,9 +154,27 @@ impl Peer {
     }
 
     fn hung_up(&mut self, link: Link) -> Heard {
-        self.dialer.iter_mut().filter(|dialer| dialer.link() == Some(link)).for_each(Dialer::hung_up);
-        if self.link.take_if(|&mut current| current == link).is_some() { Heard::Lost } else { Heard::Notes(Vec::new()) }
+        if let Some(dialer) = &mut self.dialer
+            && dialer.link() == Some(link)
+        {
+            dialer.hung_up();
+        }
+        if self.link != Some(link) {
+            return Heard::Notes(Vec::new());
+        }
+        self.link = None;
+        Heard::Lost
     }
+}
+
+fn decode_notes(mut frame: &[u8]) -> Result<Vec<Note>, Stop> {
+    let mut notes = Vec::new();
+    while !frame.is_empty() {
+        let (note, rest) = postcard::take_from_bytes(frame).map_err(Stop::new)?;
+        notes.push(note);
+        frame = rest;
+    }
+    Ok(notes)
 }
 
 fn say_hello(io: &mut dyn Io, link: Link) {

@@ -31,7 +31,9 @@ impl Preference {
     /// A write has come from the zone of the replicas for which `is_near` holds.
     pub(super) fn count(&mut self, is_near: impl Fn(u64) -> bool) {
         self.writes += 1;
-        Members::IDS.into_iter().zip(&mut self.near).for_each(|(id, near)| *near += u32::from(is_near(id)));
+        for (id, near) in Members::IDS.into_iter().zip(&mut self.near) {
+            *near += u32::from(is_near(id));
+        }
     }
 
     /// A tick at the leader. Now and then it gives the replica that should lead, for the others to be told.
@@ -43,7 +45,12 @@ impl Preference {
         let dominates = |&id: &u64| {
             self.writes >= LEAST_WRITES && self.near[id as usize - 1] * 100 >= self.writes * DOMINANT_PERCENT
         };
-        *self = Preference::new([self.id].into_iter().chain(Members::IDS).find(dominates).unwrap_or(self.id));
+        if !dominates(&self.id)
+            && let Some(id) = Members::IDS.into_iter().find(dominates)
+        {
+            self.id = id;
+        }
+        *self = Preference::new(self.id);
         Some(self.id)
     }
 }

@@ -8,7 +8,7 @@ use raft::{
 };
 
 use super::Members;
-use crate::storage::Store;
+use crate::storage::{Store, Vote};
 
 pub(super) struct RaftStore {
     pub(super) store: Store,
@@ -22,11 +22,9 @@ fn voters() -> ConfState {
 
 impl Storage for RaftStore {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        let (vote, commit) = (self.store.vote, self.store.archived());
-        Ok(RaftState::new(
-            HardState { term: vote.term, vote: vote.candidate, commit, ..HardState::default() },
-            voters(),
-        ))
+        let Vote { term, candidate } = self.store.vote;
+        let state = HardState { term, vote: candidate, commit: self.store.archived(), ..HardState::default() };
+        Ok(RaftState::new(state, voters()))
     }
 
     fn entries(
@@ -64,9 +62,11 @@ impl Storage for RaftStore {
 
     /// Only names the snapshot. The follower fetches it in pieces.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
-        let (mut snapshot, base) = (Snapshot::default(), self.store.base());
+        let base = self.store.base();
+        let mut snapshot = Snapshot::default();
         let metadata = snapshot.mut_metadata();
-        (metadata.term, metadata.index) = (base.term, base.index);
+        metadata.term = base.term;
+        metadata.index = base.index;
         metadata.set_conf_state(voters());
         Ok(snapshot)
     }

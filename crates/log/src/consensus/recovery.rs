@@ -38,6 +38,7 @@ pub(super) fn next_generation(term: u64) -> u64 {
 pub(super) struct Recovery {
     /// The end of each peer's log.
     heard: BTreeMap<u64, End>,
+    /// How many peers must have been heard.
     needed: usize,
     /// If the disk is to be trusted and that has not happened yet, the ticks that are left to wait.
     trusting: Option<u32>,
@@ -61,15 +62,20 @@ impl Recovery {
     pub(super) fn tick(&mut self) -> bool {
         let Some(ticks) = self.trusting.as_mut().filter(|_| !self.heard.is_empty()) else { return false };
         *ticks -= 1;
-        if *ticks == 0 {
-            (self.trusting, self.needed) = (None, 1);
+        if *ticks > 0 {
+            return false;
         }
-        self.trusting.is_none()
+        self.trusting = None;
+        self.needed = 1;
+        true
     }
 
     /// The log to catch up with, once that is known.
     pub(super) fn goal(&self) -> Option<End> {
-        self.heard.values().max().copied().filter(|_| self.heard.len() >= self.needed && self.trusting.is_none())
+        if self.heard.len() < self.needed || self.trusting.is_some() {
+            return None;
+        }
+        self.heard.values().max().copied()
     }
 
     /// Whether Raft may see a message.

@@ -37,9 +37,16 @@ pub(super) struct Floor {
 
 impl Floor {
     pub(super) fn new(retention: Duration, epoch: Epoch) -> Self {
-        let (next_sample, next_step) = (Moment::START, Moment::START);
-        let (samples, candidate, settled) = (VecDeque::new(), Cut(0), Cut(0));
-        Floor { retention, epoch, samples, next_sample, next_step, candidate, asking: false, settled }
+        Floor {
+            retention,
+            epoch,
+            samples: VecDeque::new(),
+            next_sample: Moment::START,
+            next_step: Moment::START,
+            candidate: Cut(0),
+            asking: false,
+            settled: Cut(0),
+        }
     }
 
     pub(super) fn epoch(&self) -> Epoch {
@@ -65,7 +72,9 @@ impl Floor {
             return false;
         }
         self.next_sample = now + INTERVAL;
-        self.samples.extend(health.reached(now, self.epoch, latest).map(|reached| (now, reached)));
+        if let Some(reached) = health.reached(now, self.epoch, latest) {
+            self.samples.push_back((now, reached));
+        }
         while self.samples.get(1).is_some_and(|&(taken, _)| now - taken >= self.retention) {
             self.samples.pop_front();
         }
@@ -81,10 +90,12 @@ impl Floor {
             && now - taken >= self.retention
             && health.allows(now, epoch, reached)
         {
-            (self.candidate, self.next_step) = (reached, now + self.retention / STEPS);
+            self.candidate = reached;
+            self.next_step = now + self.retention / STEPS;
         }
         let cut = self.candidate;
-        if cut > current.max(self.settled) && !std::mem::replace(&mut self.asking, true) {
+        if cut > current.max(self.settled) && !self.asking {
+            self.asking = true;
             client.submit(io, (epoch, cut), Request::Change(Command::Seal { epoch, cut }), SEAL_PATIENCE);
         }
     }

@@ -32,6 +32,7 @@ struct Heard {
     strain: Strain,
 }
 
+/// How a copy has fared since it last kept up.
 #[derive(Clone, Copy, Default)]
 struct Strain {
     /// The last cut that it was seen to come to, and when.
@@ -39,6 +40,7 @@ struct Strain {
     advanced: Option<Moment>,
     /// The most lag with which it has come to a cut.
     peak: Duration,
+    /// How often that peak has risen.
     growing: u32,
     /// Whether it has been seen behind an input.
     is_own: bool,
@@ -47,7 +49,8 @@ struct Strain {
 
 impl Health {
     pub(super) fn new(layout: &Layout) -> Self {
-        let (mut programs, mut shards) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+        let mut programs = BTreeMap::<_, Vec<_>>::new();
+        let mut shards = BTreeMap::<_, Vec<_>>::new();
         for (id, node) in layout.nodes.iter().enumerate() {
             match node.duty {
                 Duty::Program { program, .. } => programs.entry(program).or_default().push(NodeId(id)),

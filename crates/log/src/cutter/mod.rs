@@ -39,8 +39,8 @@ pub(crate) struct Cutter {
     /// Seals cuts in the registry.
     pub(crate) client: Client<(Epoch, Cut)>,
     retention: Duration,
-    /// By slot: the furthest head that was heard of, and when its leader last vouched that none is further.
-    observed: Vec<(Head, Option<Moment>)>,
+    /// By slot.
+    observed: Vec<Observed>,
     health: Health,
     floor: Option<Floor>,
     pace: Pace,
@@ -48,12 +48,20 @@ pub(crate) struct Cutter {
     proposed: End,
 }
 
+/// How far a source or the registry is known to have come.
+#[derive(Clone, Copy, Default)]
+struct Observed {
+    furthest: Head,
+    /// When its leader last vouched that no replica is further.
+    vouched: Option<Moment>,
+}
+
 impl Cutter {
     pub(crate) fn new(io: &mut dyn Io, network: &Network, layout: &Arc<Layout>, settings: &Settings) -> Self {
         Cutter {
             client: Client::new(io, layout.clone()),
             retention: settings.retention,
-            observed: vec![(Head::default(), None); 1 + network.sources.len()],
+            observed: vec![Observed::default(); 1 + network.sources.len()],
             health: Health::new(layout),
             floor: None,
             pace: Pace::new(settings.pace, network),
@@ -63,9 +71,11 @@ impl Cutter {
 
     /// A replica of a source or of the registry has applied this much, and if it is `established`, leads.
     pub(crate) fn observe(&mut self, now: Moment, log: Producer, head: Head, established: bool) {
-        let (furthest, vouched) = &mut self.observed[slot(log)];
-        *furthest = head.max(*furthest);
-        *vouched = established.then_some(now).or(*vouched);
+        let observed = &mut self.observed[slot(log)];
+        observed.furthest = observed.furthest.max(head);
+        if established {
+            observed.vouched = Some(now);
+        }
     }
 
     /// Takes a report from a node that lags by so much.
@@ -74,18 +84,10 @@ impl Cutter {
     }
 
     pub(crate) fn status(&self, now: Moment, replica: &Replica) -> Reply {
-        let Some(Machine::Cuts(Cuts { epoch: Some(epoch), cut, time, floor, lagging, .. })) = replica.machine() else {
+        let Some(&Machine::Cuts(Cuts { epoch: Some(epoch), cut, time, floor, lagging, .. })) = replica.machine() else {
             return Reply::Unknown;
         };
-        let nodes = self.health.statuses(now);
-        Reply::Status(Box::new(Status {
-            epoch: *epoch,
-            cut: *cut,
-            time: *time,
-            floor: *floor,
-            lagging: *lagging,
-            nodes,
-        }))
+        Reply::Status(Box::new(Status { epoch, cut, time, floor, lagging, nodes: self.health.statuses(now) }))
     }
 
     /// Moves the floor along, and proposes a cut to the cut log's `replica` if one is due. Says when the next is.
@@ -99,7 +101,7 @@ impl Cutter {
         if !leads || replica.head().end < self.proposed || !replica.group.takes_proposals() {
             return deadline;
         }
-        let moved = self.observed.iter().zip(&cuts.heads).any(|((observed, _), known)| observed > known);
+        let moved = self.observed.iter().zip(&cuts.heads).any(|(observed, &known)| observed.furthest > known);
         let due = self.pace.due(moved);
         if io.now() < due {
             return deadline.min(due);
@@ -112,7 +114,9 @@ impl Cutter {
     }
 
     fn tend_floor(&mut self, io: &mut dyn Io, epoch: Epoch, cuts: &Cuts, leads: bool) {
-        self.floor.take_if(|floor| floor.epoch() != epoch);
+        if self.floor.as_ref().is_some_and(|floor| floor.epoch() != epoch) {
+            self.floor = None;
+        }
         let floor = self.floor.get_or_insert_with(|| Floor::new(self.retention, epoch));
         while let Some((sealed, reply)) = self.client.take_reply() {
             floor.hear(sealed, &reply);
@@ -129,14 +133,14 @@ impl Cutter {
         let Some(floor) = &self.floor else {
             return Some(CutEntry { begins: Some(io.random()), time, ..CutEntry::default() });
         };
-        let observed = self.observed.iter().map(|&(head, _)| head).enumerate();
+        let observed = self.observed.iter().map(|observed| observed.furthest).enumerate();
         let heads: Vec<_> = observed.filter(|&(slot, head)| head > cuts.heads[slot]).collect();
         let renewed = |&(slot, head): &(usize, Head)| generation(head.end.term) > generation(cuts.heads[slot].end.term);
         if generation(term) > generation(cuts.entry.term) || heads.iter().any(renewed) {
-            let vouched = self.observed.iter().all(|(_, vouched)| vouched.is_some_and(|at| now - at < WORD_LASTS));
+            let vouched = self.observed.iter().all(|log| log.vouched.is_some_and(|at| now - at < WORD_LASTS));
             return vouched.then(|| CutEntry { begins: Some(io.random()), time, heads, ..CutEntry::default() });
         }
-        let (floor, lagging) = (floor.to_publish(now, &self.health, cuts.floor), self.health.is_lagging(now));
-        Some(CutEntry { begins: None, time, heads, floor, lagging })
+        let floor = floor.to_publish(now, &self.health, cuts.floor);
+        Some(CutEntry { begins: None, time, heads, floor, lagging: self.health.is_lagging(now) })
     }
 }

@@ -45,8 +45,8 @@ pub(crate) struct Cuts {
 
 impl Cuts {
     pub(super) fn new(slots: usize) -> Self {
-        let (cut, entry, heads) = (Cut(0), End::default(), vec![Head::default(); slots]);
-        Cuts { epoch: None, cut, entry, time: 0, heads, floor: cut, lagging: false }
+        let heads = vec![Head::default(); slots];
+        Cuts { epoch: None, cut: Cut(0), entry: End::default(), time: 0, heads, floor: Cut(0), lagging: false }
     }
 
     pub(super) fn apply(&mut self, entry: CutEntry, end: End, effects: &mut Effects) -> Reply {
@@ -54,7 +54,8 @@ impl Cuts {
         self.cut = if self.epoch.is_some() { self.cut.next() } else { Cut(0) };
         if let Some(nonce) = entry.begins {
             let began = self.epoch.map_or(0, |before| before.began + 1).max(entry.time);
-            (self.epoch, self.floor) = (Some(Epoch { began, nonce }), self.cut);
+            self.epoch = Some(Epoch { began, nonce });
+            self.floor = self.cut;
         }
         for (slot, head) in entry.heads {
             let known = self.heads[slot];
@@ -65,7 +66,9 @@ impl Cuts {
                 self.note_head(effects, Sign::Insert, slot);
             }
         }
-        (self.entry, self.time, self.floor) = (end, self.time.max(entry.time), self.floor.max(entry.floor));
+        self.entry = end;
+        self.time = self.time.max(entry.time);
+        self.floor = self.floor.max(entry.floor);
         self.lagging = entry.lagging;
         self.note_time(effects, Sign::Insert);
         Reply::Done
@@ -73,7 +76,9 @@ impl Cuts {
 
     pub(super) fn list_rows(&self, rows: &mut Effects) {
         self.note_time(rows, Sign::Insert);
-        (0..self.heads.len()).for_each(|slot| self.note_head(rows, Sign::Insert, slot));
+        for slot in 0..self.heads.len() {
+            self.note_head(rows, Sign::Insert, slot);
+        }
     }
 
     fn note_time(&self, effects: &mut Effects, sign: Sign) {

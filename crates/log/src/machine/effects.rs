@@ -23,6 +23,13 @@ struct Effect {
     sign: Sign,
 }
 
+/// An effect with its row at hand, to be sorted.
+struct Signed<'a> {
+    relation: u32,
+    row: Row<'a>,
+    sign: Sign,
+}
+
 impl Effects {
     /// What follows is the doing of the entry with this index.
     pub(super) fn begin_entry(&mut self, index: u64) {
@@ -30,7 +37,8 @@ impl Effects {
     }
 
     pub(super) fn push(&mut self, relation: usize, sign: Sign, row: Row<'_>) {
-        let (start, length) = (self.bytes.len(), row.as_bytes().len() as u32);
+        let start = self.bytes.len();
+        let length = row.as_bytes().len() as u32;
         self.effects.push(Effect { entry: self.entry, start, length, relation: relation as u32, sign });
         self.bytes.extend_from_slice(row.as_bytes());
     }
@@ -49,20 +57,21 @@ impl Effects {
     /// Takes the effects of the entries up to an index, and gives what they come to: exact changes, in order.
     pub(crate) fn take_through(&mut self, index: u64) -> Vec<(usize, Changes)> {
         let effects = self.effects[self.taken..].iter().take_while(|effect| effect.entry <= index);
-        let mut rows: Vec<_> = effects.map(|effect| ((effect.relation, self.row(effect)), effect.sign)).collect();
-        rows.sort_unstable_by_key(|&(row, _)| row);
+        let signed = |effect: &Effect| Signed { relation: effect.relation, row: self.row(effect), sign: effect.sign };
+        let mut rows: Vec<_> = effects.map(signed).collect();
+        rows.sort_unstable_by_key(|signed| (signed.relation, signed.row));
         let mut changes = Vec::new();
-        for rows in rows.chunk_by(|a, b| a.0.0 == b.0.0) {
+        for rows in rows.chunk_by(|a, b| a.relation == b.relation) {
             let mut net = ChangesBuilder::default();
-            for same in rows.chunk_by(|a, b| a.0 == b.0) {
-                match same.iter().map(|(_, sign)| sign.count()).sum() {
+            for same in rows.chunk_by(|a, b| a.row == b.row) {
+                match same.iter().map(|signed| signed.sign.count()).sum() {
                     0 => {}
-                    1 => net.push(Sign::Insert, same[0].0.1),
-                    -1 => net.push(Sign::Delete, same[0].0.1),
+                    1 => net.push(Sign::Insert, same[0].row),
+                    -1 => net.push(Sign::Delete, same[0].row),
                     count => panic!("a row of a set changed by {count}"),
                 }
             }
-            changes.push((rows[0].0.0 as usize, net.finish()));
+            changes.push((rows[0].relation as usize, net.finish()));
         }
         self.drop_through(index);
         changes

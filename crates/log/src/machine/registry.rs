@@ -6,14 +6,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_network::ViewId;
 use cutwater_rows::{Changes, Row, Sign};
 use cutwater_stream::{Cut, Epoch, Position};
 use serde::{Deserialize, Serialize};
 
 use super::{Effects, rows::RowSet};
 use crate::{
-    protocol::{Command, PAGE_BYTES, QUERIES_PER_TENANT, Query, QueryId, Reply},
+    protocol::{Command, PAGE_BYTES, QUERIES_PER_TENANT, Query, QueryId, Registration, Reply},
     registry::{About, Fact},
 };
 
@@ -43,9 +42,7 @@ impl Registry {
     /// A command takes a position only if it changes something.
     pub(super) fn apply(&mut self, command: Command, position: &mut Position, effects: &mut Effects) -> Reply {
         let reply = match command {
-            Command::Register { tenant, name, text, views } => {
-                self.register(QueryId(position.0 + 1), tenant, name, text, views, effects)
-            }
+            Command::Register(registration) => self.register(QueryId(position.0 + 1), registration, effects),
             Command::Delete { tenant, name } => self.delete(&tenant, name, effects),
             Command::Acknowledge { tenant, names, epoch, cut, registry } => {
                 self.acknowledge(&tenant, names, (epoch, cut), registry, effects)
@@ -54,7 +51,9 @@ impl Registry {
             Command::Save { tenant, id, cut, rows, total } => self.save(&tenant, id, cut, &rows, total, effects),
             Command::Seal { epoch, cut } => self.seal((epoch, cut), effects),
         };
-        position.0 += u64::from(effects.entry_had_effect());
+        if effects.entry_had_effect() {
+            position.0 += 1;
+        }
         reply
     }
 
@@ -75,23 +74,20 @@ impl Registry {
     }
 
     pub(super) fn list_rows(&self, rows: &mut Effects) {
-        self.seal.iter().for_each(|&(_, cut)| note(rows, Sign::Insert, Fact::Seal(cut)));
-        self.queries.values().for_each(|query| query.note_all(rows, Sign::Insert));
+        if let Some((_, cut)) = self.seal {
+            note(rows, Sign::Insert, Fact::Seal(cut));
+        }
+        for query in self.queries.values() {
+            query.note_all(rows, Sign::Insert);
+        }
     }
 
     fn find(&self, tenant: &str, name: &str) -> Option<&Registered> {
         Some(&self.queries[self.names.get(tenant)?.get(name)?])
     }
 
-    fn register(
-        &mut self,
-        id: QueryId,
-        tenant: String,
-        name: String,
-        text: String,
-        views: Vec<ViewId>,
-        effects: &mut Effects,
-    ) -> Reply {
+    fn register(&mut self, id: QueryId, registration: Registration, effects: &mut Effects) -> Reply {
+        let Registration { tenant, name, text, views } = registration;
         if let Some(query) = self.find(&tenant, &name) {
             return if query.text == text { Reply::Same(query.known.id) } else { Reply::Conflict };
         }
@@ -130,12 +126,16 @@ impl Registry {
         let mut moving = BTreeSet::new();
         for name in names {
             let Some(Registered { known, .. }) = self.find(tenant, &name) else { return Reply::NoSuchQuery(name) };
-            moving.extend((known.acked < Some(cursor)).then_some(known.id));
+            if known.acked < Some(cursor) {
+                moving.insert(known.id);
+            }
         }
         if moving.last().is_some_and(|newest| Some(cursor) < self.seal || registry < newest.position()) {
             return Reply::Gone;
         }
-        moving.into_iter().for_each(|id| self.move_cursor(id, Some(cursor), effects));
+        for id in moving {
+            self.move_cursor(id, Some(cursor), effects);
+        }
         Reply::Done
     }
 
@@ -180,10 +180,14 @@ impl Registry {
         if self.seal.is_none_or(|(sealed, _)| sealed < epoch) {
             let outdated = |query: &&Registered| query.known.acked.is_some_and(|(acked, _)| acked < epoch);
             let ids: Vec<_> = self.queries.values().filter(outdated).map(|query| query.known.id).collect();
-            ids.into_iter().for_each(|id| self.move_cursor(id, None, effects));
+            for id in ids {
+                self.move_cursor(id, None, effects);
+            }
         }
         if self.seal < Some(cursor) {
-            self.seal.replace(cursor).iter().for_each(|&(_, old)| note(effects, Sign::Delete, Fact::Seal(old)));
+            if let Some((_, old)) = self.seal.replace(cursor) {
+                note(effects, Sign::Delete, Fact::Seal(old));
+            }
             note(effects, Sign::Insert, Fact::Seal(cut));
         }
         Reply::Sealed { settled: self.unsaved.first().is_none_or(|&(acked, _)| acked >= cursor) }
@@ -196,9 +200,14 @@ impl Registry {
         if let Some(old) = std::mem::replace(&mut query.known.acked, cursor) {
             self.unsaved.remove(&(old, id));
         }
-        (query.saved, query.whole) = (RowSet::default(), false);
+        query.saved = RowSet::default();
+        query.whole = false;
         query.note_cursor(effects, Sign::Insert);
-        self.unsaved.extend(cursor.filter(|_| query.known.failure.is_none()).map(|cursor| (cursor, id)));
+        if let Some(cursor) = cursor
+            && query.known.failure.is_none()
+        {
+            self.unsaved.insert((cursor, id));
+        }
     }
 }
 
@@ -209,14 +218,18 @@ impl Registered {
 
     fn note_all(&self, effects: &mut Effects, sign: Sign) {
         self.note(effects, sign, About::Registered { name: &self.name, text: &self.text });
-        self.known.failure.iter().for_each(|reason| self.note(effects, sign, About::Failed(reason)));
+        if let Some(reason) = &self.known.failure {
+            self.note(effects, sign, About::Failed(reason));
+        }
         self.note_cursor(effects, sign);
     }
 
     fn note_cursor(&self, effects: &mut Effects, sign: Sign) {
         let Some((epoch, cut)) = self.known.acked else { return };
         self.note(effects, sign, About::Acked(epoch, cut));
-        self.saved.iter().for_each(|row| self.note(effects, sign, About::Saved(cut, row)));
+        for row in self.saved.iter() {
+            self.note(effects, sign, About::Saved(cut, row));
+        }
         if self.whole {
             self.note(effects, sign, About::Whole(cut));
         }

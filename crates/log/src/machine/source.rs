@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use cutwater_rows::{Row, Sign};
+use cutwater_rows::{Changes, Row, Sign};
 use cutwater_stream::Position;
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
@@ -34,10 +34,10 @@ impl Source {
         if let Some(stamp) = &transaction.stamp {
             let write = LastWrite { seq: stamp.seq, digest: digest(transaction), position: next };
             let last = self.producers.entry(xxh3_128(stamp.producer.as_bytes())).or_insert(write);
-            if (write.seq, write.digest) == (last.seq, last.digest) && last.position < next {
-                return Reply::Written(last.position);
-            } else if write.seq <= last.seq && last.position < next {
-                return Reply::Conflict;
+            let has_written_before = last.position < next;
+            if has_written_before && write.seq <= last.seq {
+                let is_retry = write.seq == last.seq && write.digest == last.digest;
+                return if is_retry { Reply::Written(last.position) } else { Reply::Conflict };
             }
             *last = write;
         }
@@ -52,18 +52,20 @@ impl Source {
 
     pub(super) fn list_rows(&self, rows: &mut Effects) {
         for (&relation, set) in &self.relations {
-            set.iter().for_each(|row| rows.push(relation, Sign::Insert, row));
+            for row in set.iter() {
+                rows.push(relation, Sign::Insert, row);
+            }
         }
     }
 }
 
 /// A transaction's changes, in the order in which they apply.
 fn changes(transaction: &Transaction) -> impl Iterator<Item = (usize, Sign, Row<'_>)> {
-    [(Sign::Delete, &transaction.deletes), (Sign::Insert, &transaction.inserts)].into_iter().flat_map(
-        |(sign, lists)| {
-            lists.iter().flat_map(move |(relation, rows)| rows.iter().map(move |(_, row)| (*relation, sign, row)))
-        },
-    )
+    signed(Sign::Delete, &transaction.deletes).chain(signed(Sign::Insert, &transaction.inserts))
+}
+
+fn signed(sign: Sign, lists: &[(usize, Changes)]) -> impl Iterator<Item = (usize, Sign, Row<'_>)> {
+    lists.iter().flat_map(move |(relation, rows)| rows.iter().map(move |(_, row)| (*relation, sign, row)))
 }
 
 /// Tells a retry from other changes. It ignores their order, as JSON does that of an object's members.

@@ -57,8 +57,14 @@ impl Applier {
         for (end, data) in task.run.iter() {
             let reply = self.state.apply(end, data, &mut self.effects);
             outcome.replies.push((self.state.head, reply));
-            outcome.whole = self.state.unclosed.is_empty().then_some(self.state.head).or(outcome.whole);
-            outcome.taken.extend(self.latest_cut().filter(|(_, mark)| mark.head.end == end));
+            if self.state.unclosed.is_empty() {
+                outcome.whole = Some(self.state.head);
+            }
+            if let Some((epoch, mark)) = self.latest_cut()
+                && mark.head.end == end
+            {
+                outcome.taken.push((epoch, mark));
+            }
         }
         self.settled = self.settled.max(task.passed.min(self.state.head.end.index));
         self.effects.drop_through(self.settled);

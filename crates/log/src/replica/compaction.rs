@@ -24,7 +24,8 @@ pub(super) struct Compaction {
 impl Compaction {
     /// Starts on the snapshot at a committed head, if that is worth it. `empty` is the state of an empty log.
     pub(super) fn start(io: &mut dyn Io, store: &mut Store, empty: State, head: Head) -> io::Result<Option<Self>> {
-        let (old, blocks) = (store.snapshot().cloned(), store.blocks_through(head.end.index)?);
+        let old = store.snapshot().cloned();
+        let blocks = store.blocks_through(head.end.index)?;
         let saved: u64 = blocks.iter().map(|block| block.length as u64).sum();
         if saved * WORTH_COMPACTING < old.as_ref().map_or(0, Snapshot::size) {
             return Ok(None);

@@ -53,7 +53,8 @@ impl Marks {
     /// Takes note of the floor, unless it is a cut that is yet to be heard of.
     pub(crate) fn raise_floor(&mut self, floor: Cut) {
         if self.floor.cut < floor && floor <= self.upper {
-            (self.floor, self.has_risen) = (self.at(floor), true);
+            self.floor = self.at(floor);
+            self.has_risen = true;
         }
     }
 
@@ -63,10 +64,16 @@ impl Marks {
         if published >= Some((self.epoch, self.upper)) {
             return Some(Anchor { mark: self.at(self.upper), afresh: false });
         }
-        let reached = published.filter(|&published| published >= (self.epoch, self.moves[0].cut));
-        let onward = reached.map(|(_, cut)| Anchor { mark: self.at(cut), afresh: false });
-        let afresh = Anchor { mark: self.floor, afresh: true };
-        onward.into_iter().chain([afresh]).find(|anchor| anchor.mark.head.end.index >= settled)
+        let is_at_hand = |mark: Mark| mark.head.end.index >= settled;
+        if let Some((epoch, cut)) = published
+            && (epoch, cut) >= (self.epoch, self.moves[0].cut)
+        {
+            let mark = self.at(cut);
+            if is_at_hand(mark) {
+                return Some(Anchor { mark, afresh: false });
+            }
+        }
+        is_at_hand(self.floor).then_some(Anchor { mark: self.floor, afresh: true })
     }
 
     /// The later cuts at which the log has moved.

@@ -35,7 +35,7 @@ use self::{
 use crate::{
     Point,
     consensus::{Group, generation},
-    machine::{Head, Machine, State, encode_entry},
+    machine::{Cuts, Head, Machine, State, encode_entry},
     protocol::{Reply, Request},
 };
 
@@ -222,9 +222,12 @@ impl Replica {
         if let Some((epoch, mark)) = applier.latest_cut() {
             self.marks = Some(Marks::new(epoch, mark.cut, mark.head));
         }
-        (self.history, self.work, self.rested) = (History::new(applier.state.head), Work::Here(applier), None);
+        self.history = History::new(applier.state.head);
+        self.work = Work::Here(applier);
+        self.rested = None;
     }
 
+    /// How far its stream has come.
     fn published(&self, outlet: &Outlet) -> Option<(Epoch, Cut)> {
         outlet.stream(self.log).extent().map(|extent| (extent.epoch, extent.upper))
     }
@@ -232,24 +235,34 @@ impl Replica {
     /// The next task, if there is any, and about how many bytes it will go through.
     fn plan(&mut self, outlet: &Outlet) -> io::Result<Option<(Task, usize)>> {
         let Work::Here(applier) = &self.work else { return Ok(None) };
-        let (published, applied) = (self.published(outlet), self.head().end);
+        let published = self.published(outlet);
+        let applied = self.head().end;
+
+        // Where the stream goes on, and the cuts after that. Each counts only if this log has the entry that it names.
         let anchor = self.marks.as_ref().and_then(|marks| marks.anchor(published, applier.settled));
         let anchor = anchor.filter(|anchor| self.group.confirm(anchor.mark.head.end));
         let passed = anchor.map_or(0, |anchor| anchor.mark.head.end.index);
-        let later = self.marks.iter().zip(anchor).flat_map(|(marks, anchor)| marks.after(anchor.mark.cut));
-        let named: Vec<_> =
-            later.take(BACKLOG_ENTRIES as usize).take_while(|mark| self.group.confirm(mark.head.end)).collect();
+        let mut named = Vec::new();
+        if let (Some(marks), Some(anchor)) = (&self.marks, anchor) {
+            let later = marks.after(anchor.mark.cut).take(BACKLOG_ENTRIES as usize);
+            named.extend(later.take_while(|mark| self.group.confirm(mark.head.end)));
+        }
 
         // No cut of a new generation comes until its leader has applied all, so there the limit would wait for ever.
         let renewing = generation(self.group.term()) > generation(applied.term);
-        let through = match named.first() {
-            _ if renewing || applier.effects.weight() < EFFECTS_BYTES => self.group.committed(),
-            next => next.map_or(passed, |mark| mark.head.end.index),
+        let through = if renewing || applier.effects.weight() < EFFECTS_BYTES {
+            self.group.committed()
+        } else {
+            named.first().map_or(passed, |next| next.head.end.index)
         };
         let run = self.group.store().read(applied.index, through, TASK_BYTES)?;
         let reach = run.end().index;
-        let publication = self.marks.as_ref().zip(anchor.filter(|anchor| !anchor.afresh || passed <= reach));
-        let publication = publication.and_then(|(marks, anchor)| publishable(marks, anchor, published, named, reach));
+        let publication = match (&self.marks, anchor) {
+            (Some(marks), Some(anchor)) if !anchor.afresh || passed <= reach => {
+                publishable(marks, anchor, published, named, reach)
+            }
+            _ => None,
+        };
         let weight = match &publication {
             None if run.entries.is_empty() && passed.min(reach) <= applier.settled => return Ok(None),
             None => run.weight(),
@@ -260,6 +273,7 @@ impl Replica {
         Ok(Some((Task { run, passed, publication }, weight.saturating_add(closed))))
     }
 
+    /// Answers the requests that a task has applied, and adds its cuts to the stream.
     fn conclude(&mut self, io: &mut dyn Io, outlet: &mut Outlet, outcome: Outcome) -> Result<(), Stop> {
         self.whole = outcome.whole.unwrap_or(self.whole);
         for (head, reply) in outcome.replies {
@@ -272,9 +286,10 @@ impl Replica {
                 marks => *marks = Some(Marks::new(epoch, cut, head)),
             }
         }
-        if let Some(Machine::Cuts(cuts)) = self.machine() {
-            let floor = cuts.floor;
-            self.marks.iter_mut().for_each(|marks| marks.raise_floor(floor));
+        if let Some(&Machine::Cuts(Cuts { floor, .. })) = self.machine()
+            && let Some(marks) = &mut self.marks
+        {
+            marks.raise_floor(floor);
         }
         if let Some((epoch, snapshot)) = outcome.snapshot {
             outlet.stream_mut(self.log).begin(io, epoch, snapshot)?;
@@ -287,7 +302,8 @@ impl Replica {
 
     /// Tidies up, once all that can be done has been.
     fn rest(&mut self, outlet: &mut Outlet) -> Result<(), Stop> {
-        let (published, committed) = (self.published(outlet), self.group.committed());
+        let published = self.published(outlet);
+        let committed = self.group.committed();
         // A cut may name entries that are still on their way, and their coming does not move the commit index.
         let waits = self.marks.as_ref().is_some_and(|marks| published < Some((marks.epoch, marks.upper)));
         self.rested = (!waits).then_some(committed);

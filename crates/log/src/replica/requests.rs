@@ -13,7 +13,7 @@ use cutwater_stream::Position;
 
 use crate::{
     Point,
-    consensus::Group,
+    consensus::{ConfirmedRead, Group},
     machine::slices::{self, SLICE_BYTES},
     protocol::{FOLLOWS_PATIENCE, Overload, Reply, Request},
     storage::End,
@@ -59,8 +59,7 @@ pub(super) struct Requests {
     /// In the order of their rounds. Those of the round `self.round` have yet to be asked for.
     reads: VecDeque<Read>,
     round: u64,
-    /// The rounds that have been confirmed, each with the index that it must see.
-    confirmed: VecDeque<(u64, u64)>,
+    confirmed: VecDeque<ConfirmedRead>,
 }
 
 struct Following {
@@ -126,11 +125,17 @@ impl Requests {
             self.term = group.leads();
             self.resign(io);
         }
-        while !self.queued.is_empty() && group.takes_proposals() && self.propose(group) {}
+        while !self.queued.is_empty() && group.takes_proposals() {
+            if !self.propose(group) {
+                break;
+            }
+        }
         if self.reads.back().is_some_and(|read| read.round == self.round) && group.begin_read(self.round) {
             self.round += 1;
         }
-        self.confirmed.extend(group.confirmed_read());
+        if let Some(confirmed) = group.confirmed_read() {
+            self.confirmed.push_back(confirmed);
+        }
     }
 
     /// An entry has been applied, or with `Reply::Unknown`, a snapshot that ends in it.
@@ -153,7 +158,7 @@ impl Requests {
     /// The next read that the state at this index may answer.
     pub(super) fn next_read(&mut self, applied: u64) -> Option<(Asker, Request)> {
         loop {
-            let &(round, _) = self.confirmed.front().filter(|&&(_, index)| index <= applied)?;
+            let round = self.confirmed.front().filter(|confirmed| confirmed.index <= applied)?.round;
             if let Some(read) = self.reads.pop_front_if(|read| read.round <= round) {
                 self.bytes -= REQUEST_BYTES;
                 return Some((read.asker, read.request));

@@ -46,10 +46,15 @@ pub(super) struct Archive {
 impl Archive {
     /// What an earlier life left, as far as it follows on from the snapshot that ends at `base`. Shows `found` each run.
     pub(super) fn recover(folder: Folder, base: End, mut found: impl FnMut(&Run)) -> io::Result<Archive> {
-        let (mut blocks, mut segments, mut unsynced, mut end) = (VecDeque::new(), VecDeque::new(), Vec::new(), base);
+        let mut blocks = VecDeque::new();
+        let mut segments = VecDeque::new();
+        let mut unsynced = Vec::new();
+        let mut end = base;
         for name in folder.list(KIND)? {
             let file = folder.disk.open(&name)?;
-            let (mut scan, mut sound, before) = (Scan::new(&*file), 0, end);
+            let mut scan = Scan::new(&*file);
+            let mut sound = 0;
+            let before = end;
             while let Some(payload) = next_sound(&mut scan, &name)? {
                 let run = Run::decode(&payload)?.between(base.index, u64::MAX);
                 if !run.entries.is_empty() {
@@ -58,12 +63,8 @@ impl Archive {
                     }
                     found(&run);
                     end = run.end();
-                    blocks.push_back(Block {
-                        file: file.clone(),
-                        offset: sound,
-                        length: (scan.offset() - sound) as usize,
-                        end,
-                    });
+                    let length = (scan.offset() - sound) as usize;
+                    blocks.push_back(Block { file: file.clone(), offset: sound, length, end });
                 }
                 sound = scan.offset();
             }

@@ -38,9 +38,12 @@ impl Store {
     pub(crate) fn recover(folder: Folder, snapshot: Option<(Snapshot, End)>) -> io::Result<Store> {
         let (snapshot, base) = snapshot.unzip();
         let base = base.unwrap_or_default();
-        let (mut terms, mut archived) = (vec![base], base.index);
+        let mut terms = vec![base];
+        let mut archived = base.index;
         let archive = Archive::recover(folder.clone(), base, |run| {
-            run.iter().for_each(|(end, _)| note_term(&mut terms, end));
+            for (end, _) in run.iter() {
+                note_term(&mut terms, end);
+            }
             archived = run.end().index;
         })?;
         let vote = Vote::default();
@@ -91,7 +94,8 @@ impl Store {
 
     /// Entries above `after` and up to `through`: at least one if there is any, and no more than about `bytes`.
     pub(crate) fn read(&self, after: u64, through: u64, bytes: usize) -> io::Result<Run> {
-        let (mut run, mut weight) = (Run::empty(self.at(after).expect("an index within the log")), 0);
+        let mut run = Run::empty(self.at(after).expect("an index within the log"));
+        let mut weight = 0;
         let mut next = after;
         while next < through && weight < bytes {
             let more = if next < self.archived {
@@ -112,7 +116,9 @@ impl Store {
         let kept = run.after.index.checked_sub(self.archived).expect("committed entries are never replaced");
         self.tail_bytes -= self.tail.drain(kept as usize..).map(|entry| entry.weight()).sum::<usize>();
         while self.terms.pop_if(|first| first.index > run.after.index).is_some() {}
-        run.iter().for_each(|(end, _)| note_term(&mut self.terms, end));
+        for (end, _) in run.iter() {
+            note_term(&mut self.terms, end);
+        }
         self.tail_bytes += run.weight();
         self.tail.extend(run.entries);
     }
@@ -144,7 +150,10 @@ impl Store {
     /// Starts the log at a later snapshot, which is durable. The entries after it stay if they follow on from it.
     pub(crate) fn rebase(&mut self, snapshot: Snapshot, base: End) -> io::Result<()> {
         if base.index > self.archived {
-            (self.archived, self.tail, self.tail_bytes, self.terms) = (base.index, VecDeque::new(), 0, Vec::new());
+            self.archived = base.index;
+            self.tail = VecDeque::new();
+            self.tail_bytes = 0;
+            self.terms.clear();
         }
         self.terms.retain(|first| first.index > base.index);
         self.terms.insert(0, base);

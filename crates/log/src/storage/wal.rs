@@ -63,8 +63,17 @@ impl Wal {
             number = name.split('.').nth(1).and_then(|number| number.parse().ok()).unwrap_or(number) + 1;
         }
         let file = create(&*folder.disk, &folder.name(number, KIND))?;
-        let (written, durable, checkpoint) = (Ticket(0), Ticket(0), Checkpoint::Done);
-        Ok(Wal { folder, file, number, buffer: Vec::new(), grown: 0, written, durable, syncing: None, checkpoint })
+        Ok(Wal {
+            folder,
+            file,
+            number,
+            buffer: Vec::new(),
+            grown: 0,
+            written: Ticket(0),
+            durable: Ticket(0),
+            syncing: None,
+            checkpoint: Checkpoint::Done,
+        })
     }
 
     /// Completes the first checkpoint, which the caller has written, here and now. What a killed process had written
@@ -72,13 +81,16 @@ impl Wal {
     pub(crate) fn settle(&mut self, archives: &[Arc<dyn File>]) -> io::Result<()> {
         self.file.append(&std::mem::take(&mut self.buffer))?;
         self.file.sync()?;
-        (self.durable, self.grown) = (self.written, 0);
+        self.durable = self.written;
+        self.grown = 0;
         retire(&self.folder, self.number, archives)
     }
 
     /// Adds a log's vote and any number of its entries to the next batch.
     pub(crate) fn write(&mut self, log: Producer, vote: Vote, run: &Run) -> Ticket {
-        let (before, mut after, mut rest) = (self.buffer.len(), run.after, &run.entries[..]);
+        let before = self.buffer.len();
+        let mut after = run.after;
+        let mut rest = &run.entries[..];
         loop {
             let mut weight = 0;
             let full = rest.iter().position(|entry| {
@@ -118,18 +130,22 @@ impl Wal {
         self.number += 1;
         self.file = create(&*self.folder.disk, &self.folder.name(self.number, KIND))?;
         let archives = restate(self)?;
-        (self.checkpoint, self.grown) = (Checkpoint::Restating(self.written, archives), 0);
+        self.checkpoint = Checkpoint::Restating(self.written, archives);
+        self.grown = 0;
         Ok(())
     }
 
     /// Takes note of what other threads have finished.
     pub(crate) fn collect(&mut self, io: &mut dyn Io) -> io::Result<()> {
         if let Some(synced) = self.syncing.as_mut().and_then(Job::finished) {
-            (self.durable, self.syncing) = (synced?, None);
+            self.durable = synced?;
+            self.syncing = None;
         }
         match &mut self.checkpoint {
             Checkpoint::Restating(ticket, archives) if *ticket <= self.durable => {
-                let (folder, number, archives) = (self.folder.clone(), self.number, std::mem::take(archives));
+                let folder = self.folder.clone();
+                let number = self.number;
+                let archives = std::mem::take(archives);
                 self.checkpoint = Checkpoint::Retiring(Job::start(io, move || retire(&folder, number, &archives)));
             }
             Checkpoint::Retiring(job) => {
@@ -147,7 +163,9 @@ impl Wal {
         if self.syncing.is_some() || self.buffer.is_empty() {
             return;
         }
-        let (file, batch, ticket) = (self.file.clone(), std::mem::take(&mut self.buffer), self.written);
+        let file = self.file.clone();
+        let batch = std::mem::take(&mut self.buffer);
+        let ticket = self.written;
         let disk = self.folder.disk.clone();
         self.syncing = Some(Job::start(io, move || {
             if file.size() == 0 {

@@ -1,7 +1,7 @@
 //! Queries, acknowledgements, and how they hold the floor.
 
 use cutwater_log::{
-    protocol::{Command, QUERIES_PER_TENANT, Query, QueryId, Reply, Request},
+    protocol::{Command, QUERIES_PER_TENANT, Query, QueryId, Registration, Reply, Request},
     registry::{About, Fact, RELATIONS},
 };
 use cutwater_network::{Producer, ViewId};
@@ -17,7 +17,7 @@ const TENANT: &str = "acme";
 
 fn register(name: &str, text: &str) -> Request {
     let (tenant, name, text) = (TENANT.to_owned(), name.to_owned(), text.to_owned());
-    Request::Change(Command::Register { tenant, name, text, views: vec![ViewId(3)] })
+    Request::Change(Command::Register(Registration { tenant, name, text, views: vec![ViewId(3)] }))
 }
 
 fn delete(name: &str) -> Request {

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use cutwater_log::{
     Client, LogServer, Settings,
-    protocol::{Command, Query, Reply, Request, Status, Transaction},
+    protocol::{Command, Query, Registration, Reply, Request, Status, Transaction},
 };
 use cutwater_network::{Definition, Duty, Layout, Network, Placement, Shard, SourceId, ViewId};
 use cutwater_node::{
@@ -70,12 +70,12 @@ impl Cluster {
         let evaluators = layout.evaluators(Shard::of(b"ann", layout.shards));
         let mut cluster = Cluster { world, user: gateways[0], listener: gateways[1], evaluators };
         let text = format!(".decl answer(x: symbol)\n.output answer\n{rules}");
-        cluster.ask(Request::Change(Command::Register {
+        cluster.ask(Request::Change(Command::Register(Registration {
             tenant: "ann".into(),
             name: "q".into(),
             text,
             views: vec![ViewId(0)],
-        }));
+        })));
         cluster
     }
 
