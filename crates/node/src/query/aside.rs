@@ -21,9 +21,14 @@ const RATIONED_TURNS: usize = 16;
 #[derive(Default)]
 pub(super) struct Aside {
     running: Vec<Running>,
-    in_line: VecDeque<(TenantId, Turn)>,
+    in_line: VecDeque<Waiting>,
     /// Those for which a ration was not enough.
-    hungry: VecDeque<(TenantId, Turn)>,
+    hungry: VecDeque<Waiting>,
+}
+
+struct Waiting {
+    tenant: TenantId,
+    turn: Turn,
 }
 
 struct Running {
@@ -37,21 +42,22 @@ struct Running {
 impl Aside {
     /// Whose turns they are.
     pub(super) fn tenants(&self) -> impl Iterator<Item = TenantId> {
-        let waiting = self.in_line.iter().chain(&self.hungry).map(|waiting| waiting.0);
+        let waiting = self.in_line.iter().chain(&self.hungry).map(|waiting| waiting.tenant);
         self.running.iter().map(|running| running.tenant).chain(waiting)
     }
 
     /// Puts a turn at the end of the line.
     pub(super) fn push(&mut self, tenant: TenantId, turn: Turn) {
-        self.in_line.push_back((tenant, turn));
+        self.in_line.push_back(Waiting { tenant, turn });
     }
 
     /// Starts the turns for which there is room. The node wakes for each heartbeat, so this needs no deadline.
     pub(super) fn start(&mut self, io: &mut dyn Io) {
-        let started = io.now();
-        while let Some((is_rationed, (tenant, mut turn))) = self.next(started) {
-            let job = Job::start(io, move || turn.run_aside(is_rationed).map(|is_over| (turn, is_over)));
-            self.running.push(Running { tenant, started, is_rationed, job });
+        loop {
+            let must_ration = self.running.len() - self.rationed() >= UNRATIONED_TURNS;
+            let Some(Waiting { tenant, mut turn }) = self.next(io.now(), must_ration) else { return };
+            let job = Job::start(io, move || turn.run_aside(must_ration).map(|is_over| (turn, is_over)));
+            self.running.push(Running { tenant, started: io.now(), is_rationed: must_ration, job });
         }
     }
 
@@ -59,25 +65,28 @@ impl Aside {
     pub(super) fn take_finished(&mut self) -> io::Result<Option<(TenantId, Turn)>> {
         let finished = |(index, running): (usize, &mut Running)| Some((index, running.job.finished()?));
         while let Some((index, ran)) = self.running.iter_mut().enumerate().find_map(finished) {
-            let (tenant, (turn, is_over)) = (self.running.remove(index).tenant, ran?);
+            let tenant = self.running.remove(index).tenant;
+            let (turn, is_over) = ran?;
             if is_over {
                 return Ok(Some((tenant, turn)));
             }
-            self.hungry.push_back((tenant, turn));
+            self.hungry.push_back(Waiting { tenant, turn });
         }
         Ok(None)
     }
 
-    /// The next turn for which there is room, and whether it gets only a ration.
-    fn next(&mut self, now: Moment) -> Option<(bool, (TenantId, Turn))> {
-        let rationed = self.running.iter().filter(|running| running.is_rationed).count();
-        let must_ration = self.running.len() - rationed >= UNRATIONED_TURNS;
-        if let Some(hungry) = self.hungry.pop_front_if(|_| !must_ration) {
-            return Some((false, hungry));
+    fn rationed(&self) -> usize {
+        self.running.iter().filter(|running| running.is_rationed).count()
+    }
+
+    /// The next turn for which there is room.
+    fn next(&mut self, now: Moment, must_ration: bool) -> Option<Waiting> {
+        if !must_ration && !self.hungry.is_empty() {
+            return self.hungry.pop_front();
         }
         // Beside rationed turns the others do not count, or a stream of runaways could keep all the fresh places.
         let is_fresh = |running: &&Running| now - running.started < LONG && (running.is_rationed || !must_ration);
-        let has_room = self.running.iter().filter(is_fresh).count() < FRESH_TURNS && rationed < RATIONED_TURNS;
-        Some((must_ration, self.in_line.pop_front_if(|_| has_room)?))
+        let fresh = self.running.iter().filter(is_fresh).count();
+        if fresh < FRESH_TURNS && self.rationed() < RATIONED_TURNS { self.in_line.pop_front() } else { None }
     }
 }

@@ -21,6 +21,13 @@ use super::{spool::Spool, tenant::TenantId};
 /// A view, with the tenant whose rows are meant.
 pub(super) type Key = (TenantId, ViewId);
 
+/// One of the streams that an evaluator reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Upstream {
+    Registry,
+    View(ViewId),
+}
+
 pub(super) struct Backlog {
     pub(super) spool: Spool<Key>,
     /// The last cut taken of the registry.
@@ -54,7 +61,9 @@ impl Backlog {
     /// A view is followed from now on.
     pub(super) fn expect(&mut self, view: ViewId, public: bool) {
         self.views.insert(view, None);
-        self.publics.extend(public.then(|| (view, Public::default())));
+        if public {
+            self.publics.insert(view, Public::default());
+        }
     }
 
     /// The last cut taken of a view.
@@ -62,9 +71,10 @@ impl Backlog {
         self.views.get(&view).copied().flatten()
     }
 
-    /// The stream that is furthest behind, with its upper: a view, or else the registry.
-    pub(super) fn slowest(&self) -> (Option<Cut>, Option<ViewId>) {
-        self.views.iter().map(|(&view, &upper)| (upper, Some(view))).fold((Some(self.registry), None), Ord::min)
+    /// The stream that is furthest behind, with its upper.
+    pub(super) fn slowest(&self) -> (Option<Cut>, Upstream) {
+        let views = self.views.iter().map(|(&view, &upper)| (upper, Upstream::View(view)));
+        views.fold((Some(self.registry), Upstream::Registry), Ord::min)
     }
 
     /// Lets go of what public views hold for the cuts before one that every tenant has reached.
@@ -74,18 +84,28 @@ impl Backlog {
         }
         let mut views = Vec::new();
         for Public { rows, changed, .. } in self.publics.values_mut() {
-            views.extend((changed.extract_if(..=passed, |_, _| true).count() > 0).then(|| rows.clone()));
+            let forgotten = changed.extract_if(..=passed, |_, _| true).count();
+            if forgotten > 0 {
+                views.push(rows.clone());
+            }
         }
-        let is_due = !views.is_empty();
-        let forget = move || views.iter().for_each(|view| view.forget_before(passed.0));
-        self.forgetting = is_due.then(|| Job::start(io, forget));
+        self.forgetting = None;
+        if !views.is_empty() {
+            self.forgetting = Some(Job::start(io, move || {
+                for view in views {
+                    view.forget_before(passed.0);
+                }
+            }));
+        }
     }
 }
 
 impl Public {
     /// Takes note of a cut that changed these keys, or else any. Returns the tenants that it concerns.
     pub(super) fn note(&mut self, cut: Cut, size: usize, keys: Option<&[u32]>) -> BTreeSet<TenantId> {
-        self.changed.extend((size > 0).then_some((cut, size)));
+        if size > 0 {
+            self.changed.insert(cut, size);
+        }
         let Some(keys) = keys else { return self.interests.iter().map(|&(_, tenant)| tenant).collect() };
         let readers = |&key| self.interests.range((key, TenantId(0))..=(key, TenantId(u64::MAX)));
         keys.iter().flat_map(readers).map(|&(_, tenant)| tenant).collect()

@@ -7,21 +7,29 @@
 
 use std::sync::Arc;
 
-use cutwater_engine::{PublicView, symbols::same_text};
+use cutwater_engine::PublicView;
 use cutwater_log::registry;
 use cutwater_network::{Audience, Layout, Network, Producer, Shard, ViewId};
-use cutwater_rows::{Changes, ChangesBuilder, Row, Value};
 use cutwater_shell::{Event, Io, Job, Link, Moment, NodeId, Stop};
 use cutwater_stream::{Cut, Delta, Epoch, Inlet, Input, Selection};
 use foldhash::HashMap;
 
-use super::{spool::ENTRY_BYTES, tenants::Tenants};
+use super::{
+    backlog::Upstream,
+    shares::{self, Owner, Share},
+    tenants::Tenants,
+};
 
 /// How much of one stream is taken before the tenants have their turn: this many deltas, or this many bytes of them.
 const ROUND_DELTAS: usize = 32;
 const ROUND_BYTES: usize = 256 << 10;
-/// A list of this size goes into the backlog as it is, if it is all one tenant's.
-const LONGEST_ENTRY_BYTES: usize = 4 * ENTRY_BYTES;
+
+/// Where an evaluator started.
+#[derive(Clone, Copy)]
+pub(super) struct Origin {
+    pub(super) epoch: Epoch,
+    pub(super) cut: Cut,
+}
 
 pub(super) struct Feeds {
     network: Arc<Network>,
@@ -32,7 +40,7 @@ pub(super) struct Feeds {
     views: Vec<ViewFeed>,
     /// The place among the feeds of the one for which each node spoke last. Few nodes speak for more than one.
     speakers: HashMap<NodeId, usize>,
-    start: Option<(Epoch, Cut)>,
+    origin: Option<Origin>,
 }
 
 struct Feed {
@@ -60,32 +68,16 @@ pub(super) enum Sorted {
     Published { size: usize, keys: Option<Vec<u32>> },
 }
 
-/// What one delta of a view holds for one tenant.
-pub(super) struct Share {
-    pub(super) tenant: Box<[u8]>,
-    pub(super) changes: Vec<Changes>,
-    /// Inserts less deletes.
-    pub(super) growth: i64,
-}
-
-/// To whom the rows of a view belong, at this evaluator.
-#[derive(Clone, Copy)]
-enum Owner {
-    NamedIn(usize),
-    Everyone,
-    Operator,
-}
-
 impl Feeds {
     pub(super) fn new(network: Arc<Network>, layout: Arc<Layout>, me: NodeId, shard: Shard) -> Self {
         let wanted = registry::selections(shard, 0).map(|selection| (Producer::Registry, selection));
         let registry = Feed::new(Inlet::new(Input::gather(&layout, me, wanted)));
-        Feeds { network, layout, me, shard, registry, views: Vec::new(), speakers: HashMap::default(), start: None }
+        Feeds { network, layout, me, shard, registry, views: Vec::new(), speakers: HashMap::default(), origin: None }
     }
 
-    /// The epoch, and the cut at which the evaluator started, once the registry has been loaded.
-    pub(super) fn start(&self) -> Option<(Epoch, Cut)> {
-        self.start
+    /// Known once the registry has been loaded.
+    pub(super) fn origin(&self) -> Option<Origin> {
+        self.origin
     }
 
     /// The floor.
@@ -93,9 +85,10 @@ impl Feeds {
         self.registry.inlet.floor()
     }
 
-    /// The producer for which a view, or else the registry, waits; `None` if it is the evaluator that is behind.
-    pub(super) fn waiting_for(&self, view: Option<ViewId>) -> Option<Producer> {
-        let feed = self.views.iter().find(|open| Some(open.view) == view).map_or(&self.registry, |open| &open.feed);
+    /// The producer for which a stream waits; `None` if it is the evaluator that is behind.
+    pub(super) fn waiting_for(&self, stream: Upstream) -> Option<Producer> {
+        let view = self.views.iter().find(|open| Upstream::View(open.view) == stream);
+        let feed = view.map_or(&self.registry, |open| &open.feed);
         (!feed.stirred).then(|| feed.inlet.slowest())
     }
 
@@ -106,7 +99,10 @@ impl Feeds {
 
     /// Follows a view from a cut on, unless it is followed already.
     pub(super) fn open(&mut self, view: ViewId, cut: Cut, tenants: &mut Tenants) {
-        let Some((epoch, _)) = self.start.filter(|_| self.views.iter().all(|open| open.view != view)) else { return };
+        let Some(Origin { epoch, .. }) = self.origin else { return };
+        if self.views.iter().any(|open| open.view == view) {
+            return;
+        }
         let owner = self.owner(view);
         let shard = if let Owner::NamedIn(column) = owner { Some((column, self.shard)) } else { None };
         let from = self.network.views[view.0].from.iter();
@@ -123,17 +119,18 @@ impl Feeds {
         let Some(place) = places.find(|&place| self.feed(place).inlet.owns(link)) else { return Ok(()) };
         self.speakers.insert(link.peer, place);
         let feed = self.feed(place);
-        (feed.stirred, feed.due) = (true, Moment::START);
+        feed.stirred = true;
+        feed.due = Moment::START;
         feed.inlet.handle(io, link, event)
     }
 
     /// Hands the tenants one round's worth of each stream.
     pub(super) fn take(&mut self, io: &mut dyn Io, tenants: &mut Tenants) -> Result<(), Stop> {
         for delta in self.registry.release_round() {
-            let start = self.start.unwrap_or_else(|| self.begin(delta.cut, tenants));
-            tenants.take_registry(start, delta);
+            let origin = self.origin.unwrap_or_else(|| self.begin(delta.cut, tenants));
+            tenants.take_registry(origin, delta);
         }
-        let Some((epoch, _)) = self.start else { return Ok(()) };
+        let Some(Origin { epoch, .. }) = self.origin else { return Ok(()) };
         for index in 0..self.views.len() {
             let owner = self.owner(self.views[index].view);
             self.views[index].take(io, epoch, owner, tenants)?;
@@ -154,20 +151,20 @@ impl Feeds {
         deadline
     }
 
-    fn begin(&mut self, first: Cut, tenants: &mut Tenants) -> (Epoch, Cut) {
+    fn begin(&mut self, first: Cut, tenants: &mut Tenants) -> Origin {
+        let epoch = self.registry.inlet.epoch().expect("known by the first release");
         // No query exists at cut 0, so starting after it loses nothing and leaves a cut before every registration.
-        let start =
-            (self.registry.inlet.epoch().expect("known by the first release"), first.max(self.floor()).max(Cut(1)));
-        tracing::info!(cut = %start.1, "starts");
-        self.start = Some(start);
-        // The operator's evaluator would hold every row of the cluster, so it opens only the views that its queries
-        // read.
+        let cut = first.max(self.floor()).max(Cut(1));
+        tracing::info!(%cut, "starts");
+        let origin = Origin { epoch, cut };
+        self.origin = Some(origin);
+        // The operator's evaluator opens only the views that its queries read, or it would hold every row there is.
         for view in (0..self.network.views.len()).map(ViewId) {
             if !matches!(self.owner(view), Owner::Operator) {
-                self.open(view, start.1, tenants);
+                self.open(view, cut, tenants);
             }
         }
-        start
+        origin
     }
 
     fn owner(&self, view: ViewId) -> Owner {
@@ -180,7 +177,7 @@ impl Feeds {
 
     /// The registry's feed comes first, and then the views'.
     fn feed(&mut self, place: usize) -> &mut Feed {
-        place.checked_sub(1).map_or(&mut self.registry, |view| &mut self.views[view].feed)
+        if place == 0 { &mut self.registry } else { &mut self.views[place - 1].feed }
     }
 }
 
@@ -193,10 +190,14 @@ impl Feed {
     fn release_round(&mut self) -> Vec<Delta> {
         let (mut deltas, mut bytes) = (Vec::new(), 0);
         while self.stirred && deltas.len() < ROUND_DELTAS && bytes <= ROUND_BYTES {
-            let delta = self.inlet.release();
-            (self.stirred, self.due) = (delta.is_some(), Moment::START);
-            bytes += delta.as_ref().map_or(0, size);
-            deltas.extend(delta);
+            self.due = Moment::START;
+            match self.inlet.release() {
+                Some(delta) => {
+                    bytes += size(&delta);
+                    deltas.push(delta);
+                }
+                None => self.stirred = false,
+            }
         }
         deltas
     }
@@ -211,7 +212,9 @@ impl ViewFeed {
         }
         for delta in self.feed.release_round() {
             let cut = delta.cut;
-            if self.awaited.take().is_some_and(|awaited| (Some(epoch), awaited) != (self.feed.inlet.epoch(), cut)) {
+            if let Some(awaited) = self.awaited.take()
+                && (awaited != cut || self.feed.inlet.epoch() != Some(epoch))
+            {
                 return Err(Stop::new(
                     "a view is of another epoch than the registry, or the floor has passed its start",
                 ));
@@ -232,70 +235,9 @@ fn size(delta: &Delta) -> usize {
 }
 
 fn sort(delta: Delta, owner: Owner, public: Option<PublicView>) -> Sorted {
-    let Some(public) = public else { return Sorted::Shares(divide(delta, owner)) };
+    let Some(public) = public else { return Sorted::Shares(shares::divide(delta, owner)) };
     let keys = public.publish(delta.cut.0, delta.changes.iter().map(|(_, changes)| changes));
     // A large delta is published aside, while tenants may begin to read by columns that its keys leave out.
     let size = size(&delta);
     Sorted::Published { size, keys: (size <= ROUND_BYTES).then_some(keys) }
-}
-
-/// Gives each row to its owner. The shares are in the order of their first rows. Of the delta's buffers they hold only
-/// those that are large and wholly theirs.
-fn divide(delta: Delta, owner: Owner) -> Vec<Share> {
-    let (mut shares, mut places) = (Vec::<(Share, ChangesBuilder)>::new(), HashMap::default());
-    let mut last = None;
-    let mut place_of = |tenant, shares: &mut Vec<_>| match last {
-        Some((same, place)) if same_text(same, tenant) => place,
-        _ => {
-            let place = *places.entry(tenant).or_insert_with(|| {
-                let share = Share { tenant: tenant.into(), changes: Vec::new(), growth: 0 };
-                shares.push((share, ChangesBuilder::default()));
-                shares.len() - 1
-            });
-            last.insert((tenant, place)).1
-        }
-    };
-    for (_, changes) in &delta.changes {
-        if let Some((tenant, growth)) = (changes.size() >= ENTRY_BYTES).then(|| owner.of_all(changes)).flatten() {
-            let place = place_of(tenant, &mut shares);
-            shares[place].0.changes.push(changes.clone());
-            shares[place].0.growth += growth;
-            continue;
-        }
-        for (sign, row) in changes.iter() {
-            let place = place_of(owner.of(row), &mut shares);
-            let (share, rest) = &mut shares[place];
-            if rest.size() >= ENTRY_BYTES {
-                share.changes.push(rest.finish());
-            }
-            rest.push(sign, row);
-            share.growth += sign.count();
-        }
-    }
-    let finish = |(mut share, mut rest): (Share, ChangesBuilder)| {
-        share.changes.extend((!rest.is_empty()).then(|| rest.finish()));
-        share
-    };
-    shares.into_iter().map(finish).collect()
-}
-
-impl Owner {
-    #[inline]
-    fn of(self, row: Row<'_>) -> &[u8] {
-        match self {
-            Owner::NamedIn(column) => match row.values().nth(column) {
-                Some(Value::Symbol(tenant)) => tenant,
-                _ => panic!("a row of a view names no tenant"),
-            },
-            Owner::Operator => Shard::OPERATOR.as_bytes(),
-            Owner::Everyone => unreachable!("a public view is not divided"),
-        }
-    }
-
-    /// If a list can be one entry of one tenant: that tenant, and its inserts less its deletes.
-    fn of_all(self, changes: &Changes) -> Option<(&[u8], i64)> {
-        let tenant = self.of(changes.iter().next().filter(|_| changes.size() <= LONGEST_ENTRY_BYTES)?.1);
-        let growth = changes.iter().map(|(sign, row)| same_text(self.of(row), tenant).then_some(sign.count()));
-        Some((tenant, growth.sum::<Option<_>>()?))
-    }
 }

@@ -10,14 +10,14 @@
 //! Each tenant moves through the cuts at its own pace, so a lagging view, a storm or a runaway query delays only those
 //! whom it concerns. The diffs are a function of the logs alone, so the copies of an evaluator are interchangeable.
 //!
-//! The disk is only room for what does not fit in memory. At each start it is emptied, and all is rebuilt from the
-//! floor.
+//! The disk only holds what does not fit in memory. At each start it is emptied, and all is rebuilt from the floor.
 
 mod aside;
 mod backlog;
 mod feeds;
 mod news;
 mod registrar;
+mod shares;
 mod spool;
 mod tenant;
 mod tenants;
@@ -31,6 +31,7 @@ pub use cutwater_engine::Budget;
 use cutwater_log::{Progress, Report, Reporter};
 use cutwater_network::{Duty, Layout, Network, ViewId};
 use cutwater_shell::{Event, Io, Link, Moment, NodeId, Role, Service, Stop};
+use cutwater_stream::Cut;
 
 use self::{
     feeds::Feeds,
@@ -103,22 +104,27 @@ impl QueryEvaluator {
     }
 
     fn heartbeat(&self) -> Heartbeat {
+        let Some(origin) = self.feeds.origin() else { return Heartbeat::default() };
+        let busy = self.tenants.slowest_busy();
         // Having taken the snapshots is of no use to a gateway while tenants are still working through them.
-        let (busy, backlog) = (self.tenants.slowest_busy(), &self.tenants.backlog);
-        let Some((epoch, _)) = self.feeds.start().filter(|&(_, start)| busy.is_none_or(|cut| cut >= start)) else {
+        if busy.is_some_and(|cut| cut < origin.cut) {
             return Heartbeat::default();
-        };
+        }
+        let backlog = &self.tenants.backlog;
         let views = (0..self.views).map(|view| backlog.upper(ViewId(view)));
         let streams = std::iter::once(Some(backlog.registry)).chain(views).collect();
-        Heartbeat { epoch: Some(epoch), streams, tenants: busy.unwrap_or(backlog.registry) }
+        Heartbeat { epoch: Some(origin.epoch), streams, tenants: busy.unwrap_or(backlog.registry) }
     }
 
     /// The evaluator's lag is that of its streams. One busy tenant holds the floor, but must not have writes refused.
     fn report(&mut self, io: &mut dyn Io) -> Report {
         let survey = self.tenants.survey(io);
         let (taken, stream) = self.tenants.backlog.slowest();
-        let progress = |((epoch, _), cut)| Progress { epoch, cut, needs: survey.slowest.unwrap_or(cut).min(cut) };
-        let progress = self.feeds.start().zip(taken).map(progress);
+        let progress = self.feeds.origin().zip(taken).map(|(origin, cut)| Progress {
+            epoch: origin.epoch,
+            cut,
+            needs: survey.slowest.unwrap_or(cut).min(cut),
+        });
         let own = [("watches", self.watches.len() as u64), ("given_up_queries_total", self.registrar.given_up)];
         let counters = survey.counters.into_iter().chain(own);
         let counters = counters.map(|(name, value)| (name.to_owned(), value)).collect();
@@ -146,8 +152,8 @@ impl Role for QueryEvaluator {
         self.tenants.poll(io)?;
         self.spread_news(io);
         let mut deadline = self.feeds.poll(io).min(self.registrar.poll(io, &mut self.tenants));
-        if let Some(start) = self.feeds.start() {
-            deadline = deadline.min(self.watches.poll(io, start, &mut self.tenants)?);
+        if let Some(origin) = self.feeds.origin() {
+            deadline = deadline.min(self.watches.poll(io, origin, &mut self.tenants)?);
         }
         if io.now() >= self.next_beat {
             self.next_beat = io.now() + HEARTBEAT;
@@ -161,4 +167,9 @@ impl Role for QueryEvaluator {
         let has_more = is_spilling || self.tenants.has_more() || self.feeds.has_more();
         Ok(if has_more { Moment::START } else { deadline.min(self.next_beat).min(self.next_report) })
     }
+}
+
+/// The earlier of two cuts, or whichever there is.
+fn earliest(one: Option<Cut>, other: Option<Cut>) -> Option<Cut> {
+    one.into_iter().chain(other).min()
 }

@@ -9,8 +9,13 @@ use cutwater_stream::{Cut, Position};
 use super::tenant::TenantId;
 use crate::watch::WatchId;
 
-/// A watch, with the serial of its link.
-pub(super) type WatchKey = (u64, WatchId);
+/// Names a watch among those of all gateways.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct WatchKey {
+    /// The serial of its link.
+    pub(super) link: u64,
+    pub(super) id: WatchId,
+}
 
 /// Who waits for a tenant to reach a cut.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,14 +44,22 @@ pub(super) enum News {
     Ended(Position),
     /// This evaluator has given a query up, and the registry has yet to hear of it.
     GaveUp { tenant: Arc<str>, query: Position, reason: String },
-    /// The answers of these queries at these cuts are to be saved, in place of any named before.
-    Sealed(Vec<(TenantId, Position, Cut)>),
+    /// These answers are to be saved, in place of any named before.
+    Sealed(Vec<Unsaved>),
     /// A query that starts at this cut reads this view.
     Reads(ViewId, Cut),
     /// The cut of a [`Wish::Notice`] has been reached.
     Reached(WatchKey),
     /// Any other wish has come true.
     Recalled(Recalled),
+}
+
+/// A query's answer at its acknowledged cut, which the registry has yet to be given.
+#[derive(Clone, Copy)]
+pub(super) struct Unsaved {
+    pub(super) tenant: TenantId,
+    pub(super) query: Position,
+    pub(super) cut: Cut,
 }
 
 /// The rows that were wished for.

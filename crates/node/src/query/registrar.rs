@@ -19,7 +19,7 @@ use cutwater_shell::{Event, Io, Link, Moment, Stop};
 use cutwater_stream::{Cut, Position};
 
 use super::{
-    news::{Asker, Part, Wish},
+    news::{Asker, Part, Unsaved, Wish},
     tenant::{Query, TenantId},
     tenants::Tenants,
 };
@@ -36,7 +36,7 @@ pub(super) struct Registrar {
     /// What is to be sent, and when.
     errands: VecDeque<(Moment, Errand)>,
     /// The answers that wait to be saved.
-    unsaved: Vec<(TenantId, Position, Cut)>,
+    unsaved: Vec<Unsaved>,
     /// Those that have been wished for.
     wished: BTreeMap<(Position, Cut), TenantId>,
     /// How many are being sent.
@@ -51,9 +51,7 @@ enum Errand {
 }
 
 struct Save {
-    tenant: TenantId,
-    query: Position,
-    cut: Cut,
+    answer: Unsaved,
     total: u64,
     page: Changes,
     rest: Changes,
@@ -85,8 +83,8 @@ impl Registrar {
         self.errands.push_front((Moment::START, Errand::Fail(command)));
     }
 
-    /// Saves the answers of these queries at these cuts.
-    pub(super) fn seal(&mut self, unsaved: Vec<(TenantId, Position, Cut)>) {
+    /// Saves these answers, in place of any that still wait.
+    pub(super) fn seal(&mut self, unsaved: Vec<Unsaved>) {
         self.unsaved = unsaved;
     }
 
@@ -97,13 +95,17 @@ impl Registrar {
 
     /// The answer that was wished for at `cut` has come, as of `recalled`.
     pub(super) fn save(&mut self, query: Position, cut: Cut, recalled: Cut, parts: &[Part]) {
-        // If the history no longer reaches the cut, the floor has passed it, which it does only once the answer is
-        // saved.
-        let Some(tenant) = self.wished.remove(&(query, cut)).filter(|_| recalled == cut) else { return };
+        let Some(tenant) = self.wished.remove(&(query, cut)) else { return };
+        if recalled != cut {
+            // The history no longer reaches the cut. So the floor has passed it, and that waits until it is saved.
+            return;
+        }
+        let answer = Unsaved { tenant, query, cut };
         let mut rest = parts.first().map(|part| Changes::clone(&part.rows)).unwrap_or_default();
-        let (total, page) = (rest.iter().count() as u64, rest.split_front(PAGE_BYTES));
+        let total = rest.iter().count() as u64;
+        let page = rest.split_front(PAGE_BYTES);
         self.sending += 1;
-        self.errands.push_front((Moment::START, Errand::Save(Save { tenant, query, cut, total, page, rest })));
+        self.errands.push_front((Moment::START, Errand::Save(Save { answer, total, page, rest })));
     }
 
     pub(super) fn poll(&mut self, io: &mut dyn Io, tenants: &mut Tenants) -> Moment {
@@ -125,8 +127,11 @@ impl Registrar {
                 (errand, _) => self.errands.push_back((io.now() + RETRY, errand)),
             }
         }
-        while let Some((tenant, query, cut)) = self.unsaved.pop_if(|_| self.wished.len() + self.sending < SAVES) {
-            if is_unsaved(tenants, tenant, query, cut) {
+        while self.wished.len() + self.sending < SAVES
+            && let Some(answer) = self.unsaved.pop()
+        {
+            if is_needed(answer, tenants) {
+                let Unsaved { tenant, query, cut } = answer;
                 self.wished.insert((query, cut), tenant);
                 tenants.wish(tenant, cut, Asker::Save(query, cut), Wish::Past([query].into(), Vec::new()));
             }
@@ -138,16 +143,20 @@ impl Registrar {
 impl Errand {
     /// What to send; `None` for a save that is no longer needed.
     fn command(&self, tenants: &Tenants) -> Option<Command> {
-        match *self {
-            Errand::Fail(ref command) => Some(command.clone()),
-            Errand::Save(Save { tenant, query, cut, total, ref page, .. }) => {
-                let name = &tenants.get(tenant).filter(|_| is_unsaved(tenants, tenant, query, cut))?.name;
-                Some(Command::Save { tenant: name.to_string(), id: QueryId(query.0), cut, rows: page.clone(), total })
-            }
+        match self {
+            Errand::Fail(command) => Some(command.clone()),
+            Errand::Save(save) if is_needed(save.answer, tenants) => Some(Command::Save {
+                tenant: tenants.get(save.answer.tenant)?.name.to_string(),
+                id: QueryId(save.answer.query.0),
+                cut: save.answer.cut,
+                rows: save.page.clone(),
+                total: save.total,
+            }),
+            Errand::Save(_) => None,
         }
     }
 }
 
-fn is_unsaved(tenants: &Tenants, tenant: TenantId, query: Position, cut: Cut) -> bool {
-    tenants.query(tenant, query).and_then(Query::unsaved) == Some(cut)
+fn is_needed(answer: Unsaved, tenants: &Tenants) -> bool {
+    tenants.query(answer.tenant, answer.query).and_then(Query::unsaved) == Some(answer.cut)
 }

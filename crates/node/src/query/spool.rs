@@ -142,7 +142,9 @@ impl<K: Copy + Hash + Eq> Spool<K> {
 
     /// The cut with which the entries from `from` on come to about this size, if they do.
     pub(super) fn horizon(&self, key: K, from: Cut, bytes: usize) -> Option<Cut> {
-        let (queue, from, mut sum) = (self.queues.get(&key)?, Mark::start(from), 0);
+        let queue = self.queues.get(&key)?;
+        let from = Mark::start(from);
+        let mut sum = 0;
         let blocks = queue.blocks_from(from).map(|block| (block.last, block.length as usize));
         let mut sizes = blocks.chain(queue.tail_from(from).map(|(mark, rows)| (*mark, weight(rows))));
         let full = sizes.find(|&(_, size)| {
@@ -163,10 +165,11 @@ impl<K: Copy + Hash + Eq> Spool<K> {
         extract
     }
 
-    /// Drops the entries up to a cut, except those that share a block with later ones. Returns the last cut that lost
-    /// any.
+    /// Drops the entries up to a cut, except those that share a block with later ones.
+    /// Returns the last cut that lost any.
     pub(super) fn drop_through(&mut self, key: K, cut: Cut) -> Option<Cut> {
-        let (queue, mut lost) = (self.queues.get_mut(&key)?, None);
+        let queue = self.queues.get_mut(&key)?;
+        let mut lost = None;
         while let Some(block) = queue.blocks.pop_front_if(|block| block.last.cut <= cut) {
             lost = Some(block.last.cut);
         }
@@ -191,7 +194,8 @@ impl<K: Copy + Hash + Eq> Spool<K> {
         if self.resident <= RESIDENT_BYTES {
             return Ok(false);
         }
-        let (segment, mut out) = (self.open_segment()?, Vec::new());
+        let segment = self.open_segment()?;
+        let mut out = Vec::new();
         let worthwhile = self.resident / self.queues.len();
         let queues = self.queues.values_mut().enumerate().skip(std::mem::take(&mut self.spilling));
         for (place, queue) in queues.filter(|(_, queue)| queue.resident >= worthwhile) {
@@ -243,21 +247,25 @@ impl Queue {
         self.tail.range(start..)
     }
 
-    /// Moves the oldest entries of the tail into `out`, which is to be appended to the segment. Returns the memory
-    /// freed.
+    /// Moves the oldest entries of the tail into `out`, which is to be appended to the segment.
+    /// Returns the memory freed.
     fn write_block(&mut self, segment: &Arc<Segment>, out: &mut Vec<u8>) -> usize {
-        let (first, mut payload, mut freed) = (self.tail[0].0, Vec::new(), 0);
+        let first = self.tail[0].0;
+        let mut payload = Vec::new();
+        let mut freed = 0;
         let mut last = first;
         while let Some((mark, rows)) = self.tail.pop_front_if(|_| payload.len() < BLOCK_BYTES) {
             payload.put_u64_le(mark.cut.0);
             payload.put_u32_le(mark.part);
             payload.put_u32_le(rows.size() as u32);
             payload.put_slice(rows.as_bytes());
-            (last, freed) = (mark, freed + weight(&rows));
+            last = mark;
+            freed += weight(&rows);
         }
         let start = out.len();
         record::put(out, &payload);
-        let (offset, length) = (segment.file.size() as u32 + start as u32, (out.len() - start) as u32);
+        let offset = segment.file.size() as u32 + start as u32;
+        let length = (out.len() - start) as u32;
         self.blocks.push_back(Block { segment: segment.clone(), offset, length, first: first.cut, last });
         self.resident -= freed;
         freed
@@ -310,7 +318,8 @@ impl Extract {
     /// Hands over the entries up to a cut.
     pub(super) fn drain_through(&mut self, cut: Cut, mut take: impl FnMut(&Changes)) -> io::Result<()> {
         while self.peek()?.is_some_and(|next| next <= cut) {
-            self.ahead.pop_front().iter().for_each(|(_, rows)| take(rows));
+            let (_, rows) = self.ahead.pop_front().expect("an entry that was just seen");
+            take(&rows);
         }
         Ok(())
     }

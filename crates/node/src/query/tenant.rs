@@ -2,8 +2,7 @@
 //!
 //! A tenant's cut is the least of the registry's and those of the views that its queries read, and nothing is applied
 //! for it beyond that. So a query registered at cut n holds its tenant at n - 1 until each of its views has reached n,
-//! and starts with all of them at exactly n. The cut is worked out when it is asked for, so a quiet tenant costs
-//! nothing.
+//! and starts with all of them at exactly n. The cut is worked out only on demand, so a quiet tenant costs nothing.
 //!
 //! A deletion or a failure does not wait for its cut. Nobody may read the query any more, so its diffs are owed to
 //! nobody, and a replay skips it.
@@ -21,11 +20,12 @@ use cutwater_rows::{Changes, ChangesBuilder, Sign};
 use cutwater_stream::{Cut, Position};
 
 use super::{
-    backlog::{Backlog, Key},
-    feeds::Share,
+    backlog::{Backlog, Key, Upstream},
+    earliest,
     news::{Asker, News, Wish},
+    shares::Share,
     spool::Spool,
-    turn::{Compiled, Done, Recollection, Text, Turn, Work},
+    turn::{Compiled, Done, Recollection, Start, Text, Turn, Work},
 };
 
 /// A turn takes the cuts of each view until they come to this size.
@@ -97,16 +97,16 @@ pub(super) struct Outlook {
     pub(super) pending: Option<Cut>,
     /// The last cut that may be applied.
     limit: Cut,
-    /// The view that sets the limit, unless the registry does.
-    slowest: Option<ViewId>,
+    /// The stream that sets the limit.
+    slowest: Upstream,
 }
 
 /// What a tenant can do next.
 pub(super) enum Step {
     /// Take this turn.
     Turn(Box<Turn>),
-    /// Wait until a view, or else the registry, has reached a cut.
-    Wait(Option<ViewId>, Cut),
+    /// Wait until a stream has reached a cut.
+    Wait(Upstream, Cut),
     /// Nothing, until it is given something.
     Rest,
     /// Be forgotten: it has no rows and no queries.
@@ -122,7 +122,11 @@ impl Query {
     /// Takes note of what the registry says of its acknowledgement.
     pub(super) fn learn(&mut self, sign: Sign, about: About<'_>) {
         match (sign, about) {
-            (Sign::Delete, About::Acked(..)) => (self.acked, self.saving, self.saved) = Default::default(),
+            (Sign::Delete, About::Acked(..)) => {
+                self.acked = None;
+                self.saving = ChangesBuilder::default();
+                self.saved = None;
+            }
             (Sign::Insert, About::Acked(_, cut)) => self.acked = Some(cut),
             (Sign::Insert, About::Saved(cut, row)) if self.acked == Some(cut) => self.saving.push(sign, row),
             (Sign::Insert, About::Whole(cut)) if self.acked == Some(cut) => self.saved = Some(self.saving.finish()),
@@ -160,7 +164,9 @@ impl Tenant {
         self.rows += share.growth;
         let input = self.input(view);
         input.pending.get_or_insert(cut);
-        share.changes.into_iter().for_each(|changes| backlog.spool.push(input.queue, cut, changes));
+        for changes in share.changes {
+            backlog.spool.push(input.queue, cut, changes);
+        }
     }
 
     /// Adds a query that starts at a cut which the tenant has not reached.
@@ -173,11 +179,14 @@ impl Tenant {
     /// Stops evaluating a query: one that is given up for a reason, or else deleted. Returns whether it was live.
     pub(super) fn end(&mut self, id: Position, failure: Option<&str>, history: &mut History) -> bool {
         let Some(Query { registered, failure: earlier, .. }) = self.queries.remove(&id) else { return false };
-        let failed = failure.map(|reason| Query { failure: Some(reason.to_owned()), ..Query::default() });
-        self.queries.extend(failed.map(|failed| (id, failed)));
+        if let Some(reason) = failure {
+            self.queries.insert(id, Query { failure: Some(reason.to_owned()), ..Query::default() });
+        }
         self.uncompiled.remove(&(registered, id));
         self.unstarted.remove(&(registered, id));
-        self.inputs.values_mut().for_each(|input| _ = input.readers.remove(&(registered, id)));
+        for input in self.inputs.values_mut() {
+            input.readers.remove(&(registered, id));
+        }
         self.removed.push(id);
         history.remove(id);
         earlier.is_none()
@@ -198,14 +207,16 @@ impl Tenant {
             return Step::Rest;
         }
         let Outlook { pending, limit, slowest } = self.catch_up(backlog);
-        let (mut work, mut done) = (Work { cut: self.cut, ..Work::default() }, Done::default());
+        let mut work = Work { cut: self.cut, ..Work::default() };
+        let mut done = Done::default();
         self.take_wishes(history, &mut work, &mut done, news);
-        let has_chores = !(work.recollections.is_empty() && self.uncompiled.is_empty() && self.removed.is_empty());
+        let has_chores = !work.recollections.is_empty() || !self.uncompiled.is_empty() || !self.removed.is_empty();
         if has_chores || pending.is_some_and(|pending| pending <= limit) {
             self.take_cuts(backlog, limit, &mut work);
             return Step::Turn(Box::new(Turn::new(self.engine.take().expect("checked above"), work, done)));
         }
-        match pending.into_iter().chain(self.wishes.keys().next().map(|&(cut, _)| cut)).min() {
+        let wished = self.wishes.keys().next().map(|&(cut, _)| cut);
+        match earliest(pending, wished) {
             Some(cut) => Step::Wait(slowest, cut),
             None if self.rows == 0 && self.queries.is_empty() => Step::Leave,
             None => Step::Rest,
@@ -222,7 +233,8 @@ impl Tenant {
     ) -> io::Result<()> {
         let Turn { mut engine, done, .. } = turn;
         self.take_interests(engine.take_interests(), done.reached, backlog);
-        (self.usage, self.engine) = (engine.usage(), Some(engine));
+        self.usage = engine.usage();
+        self.engine = Some(engine);
         for (query, reason) in done.failures {
             if self.live(query).is_some() && self.end(query, Some(&reason), history) {
                 news.extend([News::Ended(query), News::GaveUp { tenant: self.name.clone(), query, reason }]);
@@ -230,14 +242,19 @@ impl Tenant {
         }
         news.extend(done.recalled.into_iter().map(News::Recalled));
         for (id, answer) in &done.answers {
-            self.queries.entry(*id).and_modify(|query| query.answer = Arc::downgrade(answer));
+            if let Some(query) = self.queries.get_mut(id) {
+                query.answer = Arc::downgrade(answer);
+            }
         }
         for diff in done.diffs {
             let Some(query) = self.queries.get_mut(&diff.query).filter(|query| query.failure.is_none()) else {
                 continue;
             };
-            (query.answer, query.answer_bytes) = (Weak::new(), query.answer_bytes.strict_add_signed(diff.growth));
-            diff.entries.into_iter().for_each(|entry| history.push(diff.query, diff.cut, entry));
+            query.answer = Weak::new();
+            query.answer_bytes = query.answer_bytes.strict_add_signed(diff.growth);
+            for entry in diff.entries {
+                history.push(diff.query, diff.cut, entry);
+            }
             news.push(News::Changed(diff.query));
         }
         for input in self.inputs.values_mut() {
@@ -251,13 +268,16 @@ impl Tenant {
             started.remove();
         }
         self.cut = self.cut.max(done.reached);
-        done.compiled.into_iter().for_each(|(query, compiled)| self.prepare(query, compiled, news));
+        for (query, compiled) in done.compiled {
+            self.prepare(query, compiled, news);
+        }
         Ok(())
     }
 
     /// A view, which it keeps up with from now on.
     fn input(&mut self, view: ViewId) -> &mut Input {
-        let (queue, readers) = ((self.id, view), BTreeSet::new());
+        let queue = (self.id, view);
+        let readers = BTreeSet::new();
         self.inputs.entry(view).or_insert(Input { queue, pending: None, taken: None, readers })
     }
 
@@ -278,21 +298,28 @@ impl Tenant {
         self.public_cuts.extend(later.map(|(cut, _)| cut));
     }
 
-    /// The last cut that may be applied, and the view that sets it, unless the registry does.
-    fn limit(&self, backlog: &Backlog) -> (Cut, Option<ViewId>) {
-        let uncompiled = self.uncompiled.keys().next().map(|(cut, _)| cut.previous());
-        let mut limit = (uncompiled.map_or(backlog.registry, |cut| cut.min(backlog.registry)), None);
+    /// The last cut that may be applied, and the stream that sets it.
+    fn limit(&self, backlog: &Backlog) -> (Cut, Upstream) {
+        let mut limit = backlog.registry;
+        let mut slowest = Upstream::Registry;
+        if let Some((start, _)) = self.uncompiled.keys().next() {
+            limit = limit.min(start.previous());
+        }
         for (&view, input) in &self.inputs {
             let upper = backlog.upper(view).unwrap_or_default();
-            if upper < limit.0
-                && let Some((first, _)) = input.readers.first()
+            // A view holds nothing back before its first reader starts.
+            if upper < limit
+                && let Some((start, _)) = input.readers.first()
+                && start.previous() < limit
             {
-                limit = limit.min((upper.max(first.previous()), Some(view)));
+                limit = upper.max(start.previous());
+                slowest = Upstream::View(view);
             }
         }
-        limit
+        (limit, slowest)
     }
 
+    /// A query has been compiled, so the views that it waits for are known.
     fn prepare(&mut self, id: Position, compiled: Compiled, news: &mut Vec<News>) {
         let Some(cut) = self.live(id).map(|query| query.registered) else { return };
         for &view in &compiled.views {
@@ -303,6 +330,7 @@ impl Tenant {
         self.unstarted.insert((cut, id), Arc::new(compiled));
     }
 
+    /// Gives a turn its chores, and the cuts up to `limit` as far as they fit in one turn.
     fn take_cuts(&mut self, backlog: &Backlog, limit: Cut, work: &mut Work) {
         let horizon = |input: &Input| backlog.spool.horizon(input.queue, input.pending?, TURN_BYTES);
         let horizons = self.inputs.values().filter_map(horizon);
@@ -310,7 +338,8 @@ impl Tenant {
         work.texts = self.uncompiled.iter().map(|(&(_, query), text)| (query, text.clone())).collect();
         work.removed = std::mem::take(&mut self.removed);
         let starts = self.unstarted.iter().take_while(|((cut, _), _)| *cut <= work.through);
-        work.starts = starts.map(|(&(cut, query), compiled)| (cut, query, compiled.clone())).collect();
+        work.starts =
+            starts.map(|(&(cut, query), compiled)| Start { cut, query, compiled: compiled.clone() }).collect();
         for (&view, input) in &mut self.inputs {
             input.taken = backlog.upper(view).map(|upper| upper.min(work.through));
             if let Some(public) = backlog.publics.get(&view) {
@@ -319,14 +348,15 @@ impl Tenant {
                 for (cut, size) in public.changes(self.cut.next()..=work.through) {
                     *work.public_cuts.entry(cut).or_default() += size;
                 }
-                continue;
-            }
-            if let Some((pending, taken)) = input.pending.zip(input.taken).filter(|(pending, taken)| pending <= taken) {
+            } else if let (Some(pending), Some(taken)) = (input.pending, input.taken)
+                && pending <= taken
+            {
                 work.changes.push((view, backlog.spool.extract(input.queue, pending, taken)));
             }
         }
     }
 
+    /// Gives a turn the wishes whose cut has been reached, as far as they fit in one turn.
     fn take_wishes(&mut self, history: &History, work: &mut Work, done: &mut Done, news: &mut Vec<News>) {
         let mut counted = BTreeSet::new();
         while let Some(due) = self.wishes.first_entry().filter(|due| due.key().0 <= self.cut) {
@@ -334,27 +364,34 @@ impl Tenant {
                 return;
             }
             let ((wished, asker), wish) = due.remove_entry();
-            let (ids, earliest, less) = match &wish {
+            let (ids, not_before, less) = match &wish {
                 Wish::Notice => {
-                    news.extend(if let Asker::Watch(key) = asker { Some(News::Reached(key)) } else { None });
+                    if let Asker::Watch(key) = asker {
+                        news.push(News::Reached(key));
+                    }
                     continue;
                 }
                 Wish::Latest(ids) => (ids, self.cut, &[][..]),
                 Wish::Past(ids, less) => (ids, wished, &less[..]),
             };
             let Some(queries) = ids.iter().map(|&id| self.live(id)).collect::<Option<Vec<_>>>() else { continue };
-            let cut = queries.iter().map(|query| query.since).fold(earliest, Cut::max);
-            let recall = |(index, (&id, query)): (usize, (&Position, &Query))| {
+            let cut = queries.iter().map(|query| query.since).fold(not_before, Cut::max);
+            let mut recollection = Recollection { asker, cut, queries: Vec::with_capacity(ids.len()) };
+            for (index, (&id, query)) in ids.iter().zip(queries).enumerate() {
                 let since = history.extract(id, cut.next(), self.cut);
                 let earlier = less.get(index).cloned().unwrap_or_default();
+                if let Some(answer) = query.answer.upgrade() {
+                    done.answers.insert(id, answer);
+                }
+                // The present answer is made once, however many wish for it.
                 let is_present = since.size() + earlier.size() == 0;
-                done.answers.extend(query.answer.upgrade().map(|answer| (id, answer)));
                 let is_made = is_present && (done.answers.contains_key(&id) || !counted.insert(id));
-                work.recalled_bytes += if is_made { 0 } else { query.answer_bytes + since.size() + earlier.size() };
-                (id, since, earlier)
-            };
-            let queries = ids.iter().zip(queries).enumerate().map(recall).collect();
-            work.recollections.push(Recollection { asker, cut, queries });
+                if !is_made {
+                    work.recalled_bytes += query.answer_bytes + since.size() + earlier.size();
+                }
+                recollection.queries.push((id, since, earlier));
+            }
+            work.recollections.push(recollection);
         }
     }
 }

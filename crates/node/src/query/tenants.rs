@@ -17,15 +17,15 @@ use cutwater_log::registry::{About, Fact};
 use cutwater_network::{Network, Shard, ViewId};
 use cutwater_rows::Sign;
 use cutwater_shell::Io;
-use cutwater_stream::{Cut, Delta, Epoch, Position};
+use cutwater_stream::{Cut, Delta, Position};
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 
 use super::{
     aside::Aside,
-    backlog::Backlog,
-    feeds::Sorted,
-    news::{Asker, News, Wish},
+    backlog::{Backlog, Upstream},
+    feeds::{Origin, Sorted},
+    news::{Asker, News, Unsaved, Wish},
     spool::Spool,
     tenant::{History, Query, Step, Tenant, TenantId},
     turn::{Text, Turn},
@@ -47,8 +47,8 @@ pub(super) struct Tenants {
     stirred: VecDeque<TenantId>,
     /// How many of them belong to the present round.
     round: usize,
-    /// The tenants that wait for a view, or else for the registry, to reach a cut.
-    waiting: BTreeSet<(Option<ViewId>, Cut, TenantId)>,
+    /// The tenants that wait for a stream to reach a cut.
+    waiting: BTreeSet<(Upstream, Cut, TenantId)>,
     aside: Aside,
     floor: Cut,
     /// The expressions without a value of tenants that have left.
@@ -58,7 +58,7 @@ pub(super) struct Tenants {
 struct Seat {
     tenant: Tenant,
     is_stirred: bool,
-    waits_for: Option<(Option<ViewId>, Cut)>,
+    waits_for: Option<(Upstream, Cut)>,
 }
 
 /// What [`Tenants::survey`] finds.
@@ -160,11 +160,11 @@ impl Tenants {
             }
         }
         self.backlog.views.insert(view, Some(cut));
-        self.wake(Some(view), cut);
+        self.wake(Upstream::View(view), cut);
     }
 
-    /// Takes the registry's next delta, given the epoch and the cut at which the evaluator started.
-    pub(super) fn take_registry(&mut self, (epoch, start): (Epoch, Cut), Delta { cut, mut changes }: Delta) {
+    /// Takes the registry's next delta.
+    pub(super) fn take_registry(&mut self, origin: Origin, Delta { cut, mut changes }: Delta) {
         // In the order of the relations, a query comes before all else that is said of it, and the seal last.
         changes.sort_by_key(|&(relation, _)| relation);
         for wanted in [Sign::Delete, Sign::Insert] {
@@ -173,16 +173,16 @@ impl Tenants {
                     match (sign, Fact::decode(*relation, row)) {
                         (Sign::Insert, Fact::Seal(seal)) => self.seal(seal),
                         (Sign::Delete, Fact::Seal(_) | Fact::Query { about: About::Saved(..), .. }) => {}
-                        (_, Fact::Query { about: About::Acked(other, _), .. }) if other != epoch => {}
+                        (_, Fact::Query { about: About::Acked(other, _), .. }) if other != origin.epoch => {}
                         (_, Fact::Query { tenant, id, about }) => {
-                            self.learn(tenant, id.position(), (cut, start), sign, about);
+                            self.learn(tenant, id.position(), cut, origin, sign, about);
                         }
                     }
                 }
             }
         }
         self.backlog.registry = cut;
-        self.wake(None, cut);
+        self.wake(Upstream::Registry, cut);
     }
 
     /// Drops the history up to the floor.
@@ -238,10 +238,13 @@ impl Tenants {
             self.waiting.remove(&(stream, cut, id));
         }
         match seat.tenant.step(&self.backlog, &self.history, &mut self.news) {
-            Step::Turn(mut turn) => match turn.try_here()? {
-                true => self.finish(id, *turn)?,
-                false => self.aside.push(id, *turn),
-            },
+            Step::Turn(mut turn) => {
+                if turn.try_here()? {
+                    self.finish(id, *turn)?;
+                } else {
+                    self.aside.push(id, *turn);
+                }
+            }
             Step::Wait(stream, cut) => {
                 seat.waits_for = Some((stream, cut));
                 self.waiting.insert((stream, cut, id));
@@ -263,53 +266,70 @@ impl Tenants {
         Ok(())
     }
 
-    fn learn(&mut self, name: &str, id: Position, (cut, start): (Cut, Cut), sign: Sign, about: About<'_>) {
+    /// Takes what the registry says of a query at a cut.
+    fn learn(&mut self, name: &str, id: Position, cut: Cut, origin: Origin, sign: Sign, about: About<'_>) {
         let tenant = self.admit(name.as_bytes());
         self.stir(tenant);
         let tenant = &mut self.seats.get_mut(&tenant).expect("just admitted").tenant;
         let ended = match (sign, about, tenant.queries.get_mut(&id)) {
             (Sign::Insert, About::Registered { text, .. }, _) => {
-                let (network, is_operator) = (self.network.clone(), name == Shard::OPERATOR);
-                let text = Text { rules: text.into(), network, is_operator, is_restored: cut <= start };
-                return tenant.register(id, cut.max(start), text);
+                let network = self.network.clone();
+                let is_operator = name == Shard::OPERATOR;
+                let text = Text { rules: text.into(), network, is_operator, is_restored: cut <= origin.cut };
+                tenant.register(id, cut.max(origin.cut), text);
+                false
             }
             (Sign::Delete, About::Registered { .. }, _) => tenant.end(id, None, &mut self.history),
             (Sign::Insert, About::Failed(reason), _) => tenant.end(id, Some(reason), &mut self.history),
-            (_, _, Some(query)) => return query.learn(sign, about),
-            (_, _, None) => return,
+            (_, _, Some(query)) => {
+                query.learn(sign, about);
+                false
+            }
+            (_, _, None) => false,
         };
-        self.news.extend(ended.then_some(News::Ended(id)));
+        if ended {
+            self.news.push(News::Ended(id));
+        }
     }
 
+    /// The floor is to rise to `seal`, once the answers that are acknowledged below it have been saved.
     fn seal(&mut self, seal: Cut) {
-        let queries =
-            self.seats.iter().flat_map(|(&id, seat)| seat.tenant.queries.iter().map(move |query| (id, query)));
-        let unsaved = queries.filter_map(|(tenant, (&id, query))| Some((tenant, id, query.unsaved()?)));
-        self.news.push(News::Sealed(unsaved.filter(|&(_, _, acked)| acked < seal).collect()));
+        let mut unsaved = Vec::new();
+        for (&tenant, seat) in &self.seats {
+            for (&id, query) in &seat.tenant.queries {
+                if let Some(cut) = query.unsaved().filter(|&acked| acked < seal) {
+                    unsaved.push(Unsaved { tenant, query: id, cut });
+                }
+            }
+        }
+        self.news.push(News::Sealed(unsaved));
     }
 
     /// Finds or makes a tenant.
     fn admit(&mut self, name: &[u8]) -> TenantId {
-        self.ids.get(name).copied().unwrap_or_else(|| {
-            let id = TenantId(self.next_id);
-            let tenant = Tenant::new(id, str::from_utf8(name).expect("a symbol is text").into(), self.budget);
-            self.next_id += 1;
-            self.ids.insert(name.into(), id);
-            self.seats.insert(id, Seat { tenant, is_stirred: false, waits_for: None });
-            id
-        })
+        if let Some(&id) = self.ids.get(name) {
+            return id;
+        }
+        let id = TenantId(self.next_id);
+        let tenant = Tenant::new(id, str::from_utf8(name).expect("a symbol is text").into(), self.budget);
+        self.next_id += 1;
+        self.ids.insert(name.into(), id);
+        self.seats.insert(id, Seat { tenant, is_stirred: false, waits_for: None });
+        id
     }
 
+    /// Has a tenant looked at in the next round, unless it has left.
     fn stir(&mut self, id: TenantId) -> Option<&mut Tenant> {
         let seat = self.seats.get_mut(&id)?;
-        if !std::mem::replace(&mut seat.is_stirred, true) {
+        if !seat.is_stirred {
+            seat.is_stirred = true;
             self.stirred.push_back(id);
         }
         Some(&mut seat.tenant)
     }
 
     /// Stirs the tenants that waited for a stream to come this far.
-    fn wake(&mut self, stream: Option<ViewId>, cut: Cut) {
+    fn wake(&mut self, stream: Upstream, cut: Cut) {
         let due = (stream, Cut(0), TenantId(0))..=(stream, cut, TenantId(u64::MAX));
         for (_, _, id) in self.waiting.extract_if(due, |_| true).collect::<Vec<_>>() {
             self.stir(id);

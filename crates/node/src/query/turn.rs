@@ -19,6 +19,7 @@ use cutwater_rows::{Changes, Sign, Tally};
 use cutwater_stream::{Cut, Position};
 
 use super::{
+    earliest,
     news::{Asker, Part, Recalled},
     spool::Extract,
 };
@@ -65,7 +66,7 @@ pub(super) struct Work {
     pub(super) public_cuts: BTreeMap<Cut, usize>,
     pub(super) changes: Vec<(ViewId, Extract)>,
     /// In the order of their cuts.
-    pub(super) starts: VecDeque<(Cut, Position, Arc<Compiled>)>,
+    pub(super) starts: VecDeque<Start>,
     /// About how many bytes the recollections will read.
     pub(super) recalled_bytes: usize,
 }
@@ -103,6 +104,13 @@ pub(super) struct Compiled {
     pub(super) views: Vec<ViewId>,
 }
 
+/// A query, and the cut at which it starts.
+pub(super) struct Start {
+    pub(super) cut: Cut,
+    pub(super) query: Position,
+    pub(super) compiled: Arc<Compiled>,
+}
+
 /// Some answers at one cut, to be worked out from the present ones.
 pub(super) struct Recollection {
     pub(super) asker: Asker,
@@ -128,23 +136,29 @@ impl Turn {
 
     /// Runs the turn if that takes only a moment. Returns whether it is over.
     pub(super) fn try_here(&mut self) -> io::Result<bool> {
-        let (Work { texts, starts, removed, .. }, (rows, bytes)) = (&self.work, self.size());
-        let is_light = texts.is_empty() && starts.len() + removed.len() <= LIGHT_QUERIES && bytes <= LIGHT_BYTES;
-        Ok(is_light && rows <= LIGHT_ROWS && self.run(LIGHT_FUEL, LIGHT_FUEL / 2)?)
+        let Work { texts, starts, removed, .. } = &self.work;
+        let has_few_chores = texts.is_empty() && starts.len() + removed.len() <= LIGHT_QUERIES;
+        let is_light = has_few_chores && self.bytes() <= LIGHT_BYTES && self.rows() <= LIGHT_ROWS;
+        if is_light { self.run(LIGHT_FUEL, LIGHT_FUEL / 2) } else { Ok(false) }
     }
 
     /// Runs the turn, or the rest of it: on a ration, or however long that takes. Returns whether it is over.
     pub(super) fn run_aside(&mut self, is_rationed: bool) -> io::Result<bool> {
-        let (rows, bytes) = self.size();
-        let ration = RATION_FUEL + RATION_FUEL_PER_ITEM * (rows + bytes as u64);
+        let ration = RATION_FUEL + RATION_FUEL_PER_ITEM * (self.rows() + self.bytes() as u64);
         self.run(if is_rationed { ration } else { u64::MAX }, ASIDE_WORK)
     }
 
-    /// The rows that the tenant has, and the bytes that the turn reads.
-    fn size(&self) -> (u64, usize) {
-        let (Work { public_cuts, changes, recalled_bytes, .. }, usage) = (&self.work, self.engine.usage());
-        let read = public_cuts.values().copied().chain(changes.iter().map(|(_, rows)| rows.size()));
-        (usage.rows + usage.view_rows, recalled_bytes + read.sum::<usize>())
+    /// How many rows the tenant has.
+    fn rows(&self) -> u64 {
+        let usage = self.engine.usage();
+        usage.rows + usage.view_rows
+    }
+
+    /// How many bytes the turn reads.
+    fn bytes(&self) -> usize {
+        let public: usize = self.work.public_cuts.values().sum();
+        let own: usize = self.work.changes.iter().map(|(_, rows)| rows.size()).sum();
+        public + own + self.work.recalled_bytes
     }
 
     /// Returns false if a commit needed more than `fuel`. Applies no further cut after `enough` work.
@@ -192,23 +206,32 @@ impl Turn {
         Ok(())
     }
 
+    /// The next cut that has anything for the engine.
+    fn next_cut(&mut self) -> io::Result<Option<Cut>> {
+        let work = &mut self.work;
+        let mut next = if work.removed.is_empty() { work.public_cuts.keys().next().copied() } else { Some(Cut(0)) };
+        for (_, changes) in &mut work.changes {
+            next = earliest(next, changes.peek()?);
+        }
+        next = earliest(next, work.starts.front().map(|start| start.cut));
+        // What lies behind the tenant's cut is of views that no query reads yet, so one commit does for it all.
+        Ok(next.map(|next| next.max(work.cut.min(work.through))))
+    }
+
     /// Gives the engine all that happens at the next cut that has anything, unless it has that already.
     fn stage(&mut self) -> io::Result<Option<Cut>> {
         if self.staged.is_some() {
             return Ok(self.staged);
         }
+        let Some(cut) = self.next_cut()? else { return Ok(None) };
         let Turn { engine, work, .. } = self;
-        let mut next = if work.removed.is_empty() { work.public_cuts.keys().next().copied() } else { Some(Cut(0)) };
-        for (_, changes) in &mut work.changes {
-            next = next.into_iter().chain(changes.peek()?).min();
-        }
-        // What lies behind the tenant's cut is of views that none of its queries reads yet, so one commit does for it
-        // all.
-        let next = next.into_iter().chain(work.starts.front().map(|start| start.0)).min();
-        let Some(cut) = next.map(|next| next.max(work.cut.min(work.through))) else { return Ok(None) };
 
-        work.removed.drain(..).for_each(|query| engine.remove(query.0));
-        work.publics.drain(..).for_each(|(view, rows)| engine.share(view.0, &rows));
+        for query in work.removed.drain(..) {
+            engine.remove(query.0);
+        }
+        for (view, rows) in work.publics.drain(..) {
+            engine.share(view.0, &rows);
+        }
         work.public_cuts.extract_if(..=cut, |_, _| true).for_each(drop);
         engine.advance_public(cut.0);
         for (view, changes) in &mut work.changes {
@@ -221,7 +244,7 @@ impl Turn {
             })?;
             engine.change_all(view.0, &lists);
         }
-        while let Some((_, query, compiled)) = work.starts.pop_front_if(|start| start.0 <= cut) {
+        while let Some(Start { query, compiled, .. }) = work.starts.pop_front_if(|start| start.cut <= cut) {
             let views: Vec<_> = compiled.views.iter().map(|view| view.0).collect();
             let start = if compiled.is_restored { Engine::restore } else { Engine::add };
             start(engine, query.0, &compiled.plan, &views);
@@ -232,7 +255,8 @@ impl Turn {
     }
 
     fn record(&mut self, cut: Cut, outcomes: Vec<(u64, Outcome)>) {
-        for (query, outcome) in outcomes.into_iter().map(|(query, outcome)| (Position(query), outcome)) {
+        for (query, outcome) in outcomes {
+            let query = Position(query);
             let diff = match outcome {
                 Outcome::Failed(reason) => {
                     self.done.failures.push((query, reason.to_string()));
@@ -249,7 +273,8 @@ impl Turn {
             self.done.diffs.push(diff);
         }
         self.starting.clear();
-        (self.done.reached, self.staged) = (cut, None);
+        self.done.reached = cut;
+        self.staged = None;
     }
 }
 

@@ -10,6 +10,7 @@ use cutwater_shell::Moment;
 use cutwater_stream::{Cut, Position};
 
 use super::{
+    earliest,
     news::{Part, Recalled, Wish},
     spool::Mark,
     tenant::{Query, TenantId},
@@ -89,15 +90,17 @@ impl Watcher {
             state: State::Wishing(Kind::Snapshot),
         };
         let since = queries.iter().map(|query| query.since).max().unwrap_or_default();
-        let (earliest, ids) = (since.max(wanted.not_before), watcher.queries.clone());
+        let first = since.max(wanted.not_before);
+        let ids = watcher.queries.clone();
         let Start::After(cursor) = wanted.start else {
-            return Ok(Verdict::Accept(watcher, Some((earliest, Wish::Latest(ids)))));
+            return Ok(Verdict::Accept(watcher, Some((first, Wish::Latest(ids)))));
         };
         // A query that is there from the start may be much older.
         if let Some(younger) = queries.iter().position(|query| query.registered > cursor.max(start)) {
             return Ok(Verdict::Refuse(Ending::Younger(younger)));
         }
-        (watcher.cut, watcher.state) = (cursor, State::Following);
+        watcher.cut = cursor;
+        watcher.state = State::Following;
         if cursor >= since && watcher.next_diff(tenants)?.is_none_or(|diff| diff >= wanted.not_before) {
             let may_yet_differ = cursor.max(reached).next() < wanted.not_before;
             return Ok(if may_yet_differ { Verdict::Later } else { Verdict::Accept(watcher, None) });
@@ -108,15 +111,16 @@ impl Watcher {
         // The floor has passed the cursor, so the answers have been saved, though perhaps at a cut that is yet to come.
         let Some(saved) = queries.iter().map(|query| query.saved.clone()).collect() else { return Ok(Verdict::Later) };
         watcher.state = State::Wishing(Kind::Merged);
-        Ok(Verdict::Accept(watcher, Some((earliest, Wish::Past(ids, saved)))))
+        Ok(Verdict::Accept(watcher, Some((first, Wish::Past(ids, saved)))))
     }
 
-    /// Its wish has come true. A merged diff is sent even if all cancels out: silence would say that nothing had
-    /// changed.
+    /// Its wish has come true.
+    /// A merged diff is sent even if all cancels out: silence would say that nothing had changed.
     pub(super) fn receive(&mut self, Recalled { cut, parts, .. }: Recalled) {
         let State::Wishing(kind) = self.state else { panic!("rows for a watch that wished for none") };
         let run = |Part { query, sign, rows }: &Part| Run { query: *query, sign: *sign, rows: Changes::clone(rows) };
-        let (runs, held) = (parts.iter().map(run).collect(), parts.into_iter().map(|part| part.rows).collect());
+        let runs = parts.iter().map(run).collect();
+        let held = parts.into_iter().map(|part| part.rows).collect();
         self.state = State::Recalled { kind, cut, runs, held };
     }
 
@@ -143,10 +147,12 @@ impl Watcher {
                 return Ok(Next::ProgressAt(self.last_event + self.progress));
             }
             State::Following if self.is_current => {
-                match (tenants.cut(self.tenant), self.cut.next().max(self.not_before)) {
-                    (cut, needed) if cut < needed => return Ok(Next::ProgressFrom(needed)),
-                    (cut, _) => Piece { cut, kind: Kind::Progress, runs: Vec::new(), last: true },
+                let cut = tenants.cut(self.tenant);
+                let needed = self.cut.next().max(self.not_before);
+                if cut < needed {
+                    return Ok(Next::ProgressFrom(needed));
                 }
+                Piece { cut, kind: Kind::Progress, runs: Vec::new(), last: true }
             }
             State::Following if self.is_outrun(tenants) => return Ok(Next::Ended(Ending::Gone)),
             State::Following => match self.next_diff(tenants)? {
@@ -156,14 +162,14 @@ impl Watcher {
                     return self.next(now, tenants);
                 }
             },
-            State::Diff { query, mark } => match self.is_outrun(tenants) {
-                true => return Ok(Next::Ended(Ending::Stalled)),
-                false => self.read_diff(query, mark, tenants)?,
-            },
+            State::Diff { .. } if self.is_outrun(tenants) => return Ok(Next::Ended(Ending::Stalled)),
+            State::Diff { query, mark } => self.read_diff(query, mark, tenants)?,
         };
         self.credit -= piece.weight() as isize;
         if piece.last {
-            (self.cut, self.last_event, self.state) = (piece.cut, now, State::Following);
+            self.cut = piece.cut;
+            self.last_event = now;
+            self.state = State::Following;
         }
         Ok(Next::Piece(piece))
     }
@@ -177,16 +183,18 @@ impl Watcher {
     fn next_diff(&self, tenants: &Tenants) -> io::Result<Option<Cut>> {
         let mut next = None;
         for &query in self.queries.iter() {
-            next = next.into_iter().chain(tenants.history.next_cut(query, self.cut.next())?).min();
+            next = earliest(next, tenants.history.next_cut(query, self.cut.next())?);
         }
         Ok(next)
     }
 
+    /// One piece of the diff at a mark's cut, from that query and that mark on.
     fn read_diff(&mut self, mut query: usize, mut mark: Mark, tenants: &Tenants) -> io::Result<Piece> {
         let (cut, mut runs, mut size) = (mark.cut, Vec::new(), 0);
         while let Some(&id) = self.queries.get(query) {
             let Some((_, rows)) = tenants.history.next(id, mark)?.filter(|(found, _)| found.cut == cut) else {
-                (query, mark) = (query + 1, Mark::start(cut));
+                query += 1;
+                mark = Mark::start(cut);
                 continue;
             };
             if size >= PIECE_BYTES {
@@ -194,7 +202,8 @@ impl Watcher {
                 break;
             }
             let (sign, _) = rows.iter().next().expect("no entry of the history is empty");
-            (size, mark) = (size + rows.size(), mark.next());
+            size += rows.size();
+            mark = mark.next();
             runs.push(Run { query, sign, rows });
         }
         Ok(Piece { cut, kind: Kind::Diff, runs, last: query == self.queries.len() })

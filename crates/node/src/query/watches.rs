@@ -1,8 +1,7 @@
 //! All watches of an evaluator, and the links that they share.
 //!
 //! Like a tenant, a watch is looked at only when it is stirred: by a diff, by credit, or by the time for progress. On
-//! each link the tenants take turns, a piece at a time, so neither a huge event nor a crowd of watches delays another
-//! tenant.
+//! each link the tenants take turns, a piece at a time, so neither a huge event nor a crowd of watches delays another.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet, VecDeque},
@@ -13,10 +12,11 @@ use std::{
 
 use cutwater_engine::Budget;
 use cutwater_shell::{Event, Io, Link, Moment, Stop, decode};
-use cutwater_stream::{Cut, Epoch, Position};
+use cutwater_stream::{Cut, Position};
 use foldhash::HashMap;
 
 use super::{
+    feeds::Origin,
     news::{Asker, Recalled, WatchKey, Wish},
     tenant::TenantId,
     tenants::Tenants,
@@ -33,12 +33,14 @@ const STEPS_PER_POLL: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Watches {
-    /// The limit on the snapshots and merged diffs that wait for one tenant's readers. Beyond it, the oldest watches
-    /// end.
+    /// The limit on the snapshots and merged diffs that wait for one tenant's readers.
+    /// Beyond it, the oldest watches end.
     held_bytes: usize,
+    /// By the serials of their links.
     gateways: BTreeMap<u64, Gateway>,
     /// The subscriptions that have not been judged, with the cut of the registry that each waits for.
     applications: BTreeMap<WatchKey, (Cut, Subscription)>,
+    /// The same, in the order of those cuts.
     hearings: BTreeSet<(Cut, WatchKey)>,
     watches: HashMap<WatchKey, Watch>,
     subscribers: BTreeSet<(Position, WatchKey)>,
@@ -79,21 +81,25 @@ impl Watches {
     pub(super) fn handle(&mut self, link: Link, event: Event, tenants: &mut Tenants) -> Result<(), Stop> {
         let Event::Received(message) = event else {
             let keys = self.applications.keys().chain(self.watches.keys()).copied();
-            let keys: BTreeSet<_> = keys.filter(|&(serial, _)| serial == link.serial).collect();
-            keys.into_iter().for_each(|key| self.remove(key, tenants));
+            let keys: BTreeSet<_> = keys.filter(|key| key.link == link.serial).collect();
+            for key in keys {
+                self.remove(key, tenants);
+            }
             self.gateways.remove(&link.serial);
             return Ok(());
         };
         self.gateways.entry(link.serial).or_insert_with(|| Gateway::new(link));
+        let key = |id| WatchKey { link: link.serial, id };
         match decode(&message)? {
             Request::Hello => {}
-            Request::Subscribe(id, wanted) => self.apply((link.serial, id), wanted.known, wanted),
-            Request::Cancel(id) => self.remove((link.serial, id), tenants),
+            Request::Subscribe(id, wanted) => self.apply(key(id), wanted.known, wanted),
+            Request::Cancel(id) => self.remove(key(id), tenants),
             Request::Credit(id, bytes) => {
-                let key = (link.serial, id);
+                let key = key(id);
                 let Some(Watch { watcher, .. }) = self.watches.get_mut(&key) else { return Ok(()) };
+                let was_spent = watcher.credit <= 0;
                 watcher.credit += bytes as isize;
-                if watcher.credit <= bytes as isize {
+                if was_spent {
                     self.stir(key);
                 }
             }
@@ -114,7 +120,9 @@ impl Watches {
     /// A query's history has grown.
     pub(super) fn changed(&mut self, query: Position) {
         for key in self.subscribers_of(query) {
-            self.watches.entry(key).and_modify(|watch| watch.watcher.is_current = false);
+            if let Some(watch) = self.watches.get_mut(&key) {
+                watch.watcher.is_current = false;
+            }
             self.stir(key);
         }
     }
@@ -142,17 +150,21 @@ impl Watches {
         self.stir(key);
     }
 
-    /// Judges subscriptions and serves watches, given the epoch and the cut at which the evaluator started.
-    pub(super) fn poll(&mut self, io: &mut dyn Io, start: (Epoch, Cut), tenants: &mut Tenants) -> io::Result<Moment> {
+    /// Judges subscriptions and serves watches.
+    pub(super) fn poll(&mut self, io: &mut dyn Io, origin: Origin, tenants: &mut Tenants) -> io::Result<Moment> {
         let now = io.now();
-        let mut deadline = self.judge(io, start, tenants)?;
+        let mut deadline = self.judge(io, origin, tenants)?;
         while let Some((_, key)) = self.timers.first().copied().filter(|&(due, _)| due <= now) {
             self.timers.pop_first();
-            self.watches.entry(key).and_modify(|watch| watch.timer = None);
+            if let Some(watch) = self.watches.get_mut(&key) {
+                watch.timer = None;
+            }
             self.stir(key);
         }
         for tenant in std::mem::take(&mut self.swollen) {
-            self.overheld(tenant).into_iter().for_each(|key| self.end(io, key, Ending::Stalled, tenants));
+            for key in self.overheld(tenant) {
+                self.end(io, key, Ending::Stalled, tenants);
+            }
         }
         for link in self.gateways.values().map(|gateway| gateway.link).collect::<Vec<_>>() {
             deadline = deadline.min(self.serve(io, link, tenants)?);
@@ -160,12 +172,13 @@ impl Watches {
         Ok(deadline.min(self.timers.first().map_or(Moment::NEVER, |&(due, _)| due)))
     }
 
+    /// Has a subscription judged once the registry has been read up to a cut.
     fn apply(&mut self, key: WatchKey, cut: Cut, wanted: Subscription) {
         self.hearings.insert((cut, key));
         self.applications.insert(key, (cut, wanted));
     }
 
-    fn judge(&mut self, io: &mut dyn Io, (epoch, start): (Epoch, Cut), tenants: &mut Tenants) -> io::Result<Moment> {
+    fn judge(&mut self, io: &mut dyn Io, origin: Origin, tenants: &mut Tenants) -> io::Result<Moment> {
         let read = tenants.backlog.registry;
         for _ in 0..STEPS_PER_POLL {
             let Some((_, key)) = self.hearings.first().copied().filter(|&(cut, _)| cut <= read) else {
@@ -173,9 +186,9 @@ impl Watches {
             };
             self.hearings.pop_first();
             let (_, wanted) = self.applications.remove(&key).expect("each hearing has its application");
-            let verdict = match wanted.epoch.cmp(&epoch) {
+            let verdict = match wanted.epoch.cmp(&origin.epoch) {
                 std::cmp::Ordering::Less => Verdict::Refuse(Ending::Gone),
-                std::cmp::Ordering::Equal => Watcher::judge(&wanted, start, io.now(), tenants)?,
+                std::cmp::Ordering::Equal => Watcher::judge(&wanted, origin.cut, io.now(), tenants)?,
                 // This evaluator is about to hear of the new epoch, and stop.
                 std::cmp::Ordering::Greater => Verdict::Later,
             };
@@ -183,10 +196,12 @@ impl Watches {
                 Verdict::Later => self.apply(key, read.next(), wanted),
                 Verdict::Refuse(ending) => self.end(io, key, ending, tenants),
                 Verdict::Accept(watcher, wish) => {
-                    io.send(self.gateways[&key.0].link, &Reply::Accepted(key.1));
+                    io.send(self.gateways[&key.link].link, &Reply::Accepted(key.id));
                     self.subscribers.extend(watcher.queries.iter().map(|&query| (query, key)));
                     let mut watch = Watch { watcher, is_stirred: false, timer: None, wish: None, holds_since: None };
-                    wish.into_iter().for_each(|(cut, wish)| watch.wish(key, cut, wish, tenants));
+                    if let Some((cut, wish)) = wish {
+                        watch.wish(key, cut, wish, tenants);
+                    }
                     self.watches.insert(key, watch);
                     self.stir(key);
                 }
@@ -209,7 +224,7 @@ impl Watches {
     }
 
     fn step(&mut self, io: &mut dyn Io, link: Link, id: WatchId, tenants: &mut Tenants) -> io::Result<()> {
-        let key = (link.serial, id);
+        let key = WatchKey { link: link.serial, id };
         let Some(watch) = self.watches.get_mut(&key) else { return Ok(()) };
         watch.is_stirred = false;
         match watch.watcher.next(io.now(), tenants)? {
@@ -222,7 +237,10 @@ impl Watches {
             }
             Next::Nothing => {}
             // A timer that is set already is no later, and the watch then finds how much longer it has to wait.
-            Next::ProgressAt(due) => _ = self.timers.insert((*watch.timer.get_or_insert(due), key)),
+            Next::ProgressAt(due) => {
+                let due = *watch.timer.get_or_insert(due);
+                self.timers.insert((due, key));
+            }
             Next::ProgressFrom(cut) => watch.wish(key, cut, Wish::Notice, tenants),
             Next::Ended(ending) => self.end(io, key, ending, tenants),
             Next::Over => self.remove(key, tenants),
@@ -232,36 +250,42 @@ impl Watches {
 
     /// The watches of a tenant that must end for the rest to hold no more than the limit. The newest never must.
     fn overheld(&self, tenant: TenantId) -> Vec<WatchKey> {
-        let (mut counted, mut bytes) = (HashSet::new(), 0);
-        let newest_first = self.holders.get(&tenant).into_iter().flatten().rev().map(|&(_, key)| key);
-        let is_over = |key: &WatchKey| {
-            let (before, held) = (bytes, self.watches[key].watcher.held().iter());
-            let own: Vec<_> = held.filter(|rows| !counted.contains(&Arc::as_ptr(rows))).collect();
-            let with = before + own.iter().map(|rows| rows.size()).sum::<usize>();
-            let is_over = before > 0 && with > before.max(self.held_bytes);
-            if !is_over {
-                bytes = with;
+        let Some(holders) = self.holders.get(&tenant) else { return Vec::new() };
+        // Rows that several watches share count once.
+        let mut counted = HashSet::new();
+        let mut bytes = 0;
+        let mut over = Vec::new();
+        for &(_, key) in holders.iter().rev() {
+            let held = self.watches[&key].watcher.held();
+            let own: Vec<_> = held.iter().filter(|rows| !counted.contains(&Arc::as_ptr(rows))).collect();
+            let with_own = bytes + own.iter().map(|rows| rows.size()).sum::<usize>();
+            if bytes > 0 && with_own > bytes.max(self.held_bytes) {
+                over.push(key);
+            } else {
+                bytes = with_own;
                 counted.extend(own.into_iter().map(Arc::as_ptr));
             }
-            is_over
-        };
-        newest_first.filter(is_over).collect()
+        }
+        over
     }
 
     fn subscribers_of(&self, query: Position) -> Vec<WatchKey> {
-        let from = self.subscribers.range((query, (0, WatchId(0)))..);
+        let from = self.subscribers.range((query, WatchKey { link: 0, id: WatchId(0) })..);
         from.take_while(|subscriber| subscriber.0 == query).map(|&(_, key)| key).collect()
     }
 
     fn stir(&mut self, key: WatchKey) {
-        let Some((watch, gateway)) = self.watches.get_mut(&key).zip(self.gateways.get_mut(&key.0)) else { return };
-        if !std::mem::replace(&mut watch.is_stirred, true) {
-            gateway.push(watch.watcher.tenant, key.1);
+        if let Some(watch) = self.watches.get_mut(&key)
+            && !watch.is_stirred
+            && let Some(gateway) = self.gateways.get_mut(&key.link)
+        {
+            watch.is_stirred = true;
+            gateway.push(watch.watcher.tenant, key.id);
         }
     }
 
     fn end(&mut self, io: &mut dyn Io, key: WatchKey, ending: Ending, tenants: &mut Tenants) {
-        io.send(self.gateways[&key.0].link, &Reply::Ended(key.1, ending));
+        io.send(self.gateways[&key.link].link, &Reply::Ended(key.id, ending));
         self.remove(key, tenants);
     }
 
@@ -281,9 +305,15 @@ impl Watches {
         }
         self.release(key);
         let Some(Watch { watcher, timer, wish, .. }) = self.watches.remove(&key) else { return };
-        watcher.queries.iter().for_each(|&query| _ = self.subscribers.remove(&(query, key)));
-        timer.into_iter().for_each(|due| _ = self.timers.remove(&(due, key)));
-        wish.into_iter().for_each(|cut| tenants.unwish(watcher.tenant, cut, Asker::Watch(key)));
+        for &query in watcher.queries.iter() {
+            self.subscribers.remove(&(query, key));
+        }
+        if let Some(due) = timer {
+            self.timers.remove(&(due, key));
+        }
+        if let Some(cut) = wish {
+            tenants.unwish(watcher.tenant, cut, Asker::Watch(key));
+        }
     }
 }
 
@@ -304,7 +334,9 @@ impl Gateway {
 
     fn push(&mut self, tenant: TenantId, id: WatchId) {
         let line = self.stirred.entry(tenant).or_default();
-        self.order.extend(line.is_empty().then_some(tenant));
+        if line.is_empty() {
+            self.order.push_back(tenant);
+        }
         line.push_back(id);
     }
 
@@ -312,9 +344,10 @@ impl Gateway {
         let tenant = self.order.pop_front()?;
         let line = self.stirred.get_mut(&tenant).expect("a line for each tenant in the order");
         let id = line.pop_front();
-        match line.is_empty() {
-            true => _ = self.stirred.remove(&tenant),
-            false => self.order.push_back(tenant),
+        if line.is_empty() {
+            self.stirred.remove(&tenant);
+        } else {
+            self.order.push_back(tenant);
         }
         id
     }

@@ -55,9 +55,8 @@ pub struct Subscription {
     pub queries: Vec<Position>,
     /// The history to which all cuts here belong.
     pub epoch: Epoch,
-    /// The gateway's latest cut, which includes the registrations. The evaluator judges the subscription only once it
-    /// has read the registry that far, so a query that it then lacks has been deleted, and it knows of
-    /// acknowledgements.
+    /// The gateway's latest cut, which includes the registrations. The evaluator reads the registry that far before it
+    /// judges the subscription. So a query that it then lacks has been deleted, and it knows of acknowledgements.
     pub known: Cut,
     /// No event is for an earlier cut: the gateway's floor, or for a snapshot whatever later cut its client asked for.
     pub not_before: Cut,
@@ -150,7 +149,6 @@ pub enum Ending {
     Younger(usize),
     /// What comes next is no longer kept, or belongs to an earlier epoch.
     Gone,
-    /// Its client took so long over an event that the rest was dropped. It may subscribe again after its last whole
-    /// one.
+    /// Its client took so long over an event that the rest was dropped. It may go on after its last whole one.
     Stalled,
 }
