@@ -12,7 +12,7 @@ use cutwater_stream::Outlet;
 
 use crate::{
     Report, Reporter,
-    consensus::{Gossip, Heard, Note, Peers, TICK},
+    consensus::{Gossip, Heard, LogHead, Note, Peers, TICK},
     cutter::{Cutter, STEPS},
     machine::Machine,
     protocol::{Overload, Reply, Request},
@@ -125,13 +125,21 @@ impl LogServer {
 
     fn handle_peer(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Stop> {
         match self.peers.handle(io, link, event)? {
-            Heard::Notes(notes) => notes.into_iter().try_for_each(|note| self.hear(io, link.peer, note))?,
+            Heard::Notes(notes) => {
+                for note in notes {
+                    self.hear(io, link.peer, note)?;
+                }
+            }
             Heard::Met => {
-                self.replicas.iter_mut().try_for_each(|replica| replica.group.meet(link.peer, &mut self.peers))?;
+                for replica in &mut self.replicas {
+                    replica.group.meet(link.peer, &mut self.peers)?;
+                }
             }
             Heard::Lost => {
                 self.gossip.remove(&link.peer);
-                self.replicas.iter_mut().for_each(|replica| replica.group.lose(link.peer));
+                for replica in &mut self.replicas {
+                    replica.group.lose(link.peer);
+                }
             }
         }
         Ok(())
@@ -144,19 +152,25 @@ impl LogServer {
                 self.replicas[replica].group.hear(io, peer, talk, &self.wal, &mut self.peers)?;
             }
             Note::Moved(log, head) => {
-                self.cutter.iter_mut().for_each(|cutter| cutter.observe(io.now(), log, head, false))
+                if let Some(cutter) = &mut self.cutter {
+                    cutter.observe(log, head);
+                }
             }
             Note::Gossip(mut gossip) => {
-                self.observe_all(io.now(), &mut gossip);
+                self.observe_all(io.now(), &std::mem::take(&mut gossip.heads));
                 self.gossip.insert(peer, gossip);
             }
         }
         Ok(())
     }
 
-    fn observe_all(&mut self, now: Moment, gossip: &mut Gossip) {
-        for (log, head, established) in gossip.heads.drain(..) {
-            self.cutter.iter_mut().for_each(|cutter| cutter.observe(now, log, head, established));
+    fn observe_all(&mut self, now: Moment, heads: &[LogHead]) {
+        let Some(cutter) = &mut self.cutter else { return };
+        for &LogHead { log, head, is_established } in heads {
+            cutter.observe(log, head);
+            if is_established {
+                cutter.vouch(now, log);
+            }
         }
     }
 
@@ -167,7 +181,9 @@ impl LogServer {
         };
         match decode::<Call>(&message)? {
             Call::Hello { client } => {
-                self.clients.extract_if(.., |_, nonce| *nonce == client).for_each(|(older, _)| io.close(older));
+                for (older, _) in self.clients.extract_if(.., |_, nonce| *nonce == client) {
+                    io.close(older);
+                }
                 self.clients.insert(link, client);
                 io.send(link, &Notice::Leading(self.leading()));
             }
@@ -218,13 +234,18 @@ impl LogServer {
             replica.review(io, self.timeline.latest());
         }
         let (cuts, others) = self.replicas.split_at(usize::from(self.cutter.is_some()));
-        let mut gossip = Gossip {
-            heads: others.iter().map(|replica| (replica.log, replica.whole, replica.is_established())).collect(),
+        let head = |replica: &Replica| LogHead {
+            log: replica.log,
+            head: replica.whole,
+            is_established: replica.is_established(),
+        };
+        let gossip = Gossip {
+            heads: others.iter().map(head).collect(),
             leads_cuts: cuts.iter().any(|replica| replica.serves().is_some()),
             disk_is_full: self.disk_is_full,
         };
-        self.peers.broadcast(&Note::Gossip(gossip.clone()));
-        self.observe_all(io.now(), &mut gossip);
+        self.observe_all(io.now(), &gossip.heads);
+        self.peers.broadcast(&Note::Gossip(gossip));
         Ok(())
     }
 
@@ -251,7 +272,9 @@ impl LogServer {
         }
         if leadership_moved {
             let notice = Notice::Leading(self.leading());
-            self.clients.keys().for_each(|&link| io.send(link, &notice));
+            for &link in self.clients.keys() {
+                io.send(link, &notice);
+            }
         }
         self.wal.flush(io);
         self.peers.flush(io);
@@ -264,16 +287,23 @@ impl LogServer {
         let mut threads = self.replicas.iter().filter(|replica| replica.uses_a_thread()).count();
         let mut unfinished = false;
         for replica in &mut self.replicas {
-            let (head, used) = (replica.whole, usize::from(replica.uses_a_thread()));
+            let head = replica.whole;
+            let used = usize::from(replica.uses_a_thread());
+            let has_thread = threads - used < REPLAY_THREADS;
             let mut more = true;
             for _ in 0..TASKS_PER_TURN {
-                more = more && replica.advance(io, &mut self.outlet, threads - used < REPLAY_THREADS)?;
+                more = replica.advance(io, &mut self.outlet, has_thread)?;
+                if !more {
+                    break;
+                }
             }
             let uses = usize::from(replica.uses_a_thread());
             threads = threads - used + uses;
             unfinished |= more || uses < used;
             if replica.whole != head && replica.log != Producer::Cuts && replica.serves().is_some() {
-                self.cutter.iter_mut().for_each(|cutter| cutter.observe(io.now(), replica.log, replica.whole, false));
+                if let Some(cutter) = &mut self.cutter {
+                    cutter.observe(replica.log, replica.whole);
+                }
                 for (&peer, _) in self.gossip.iter().filter(|(_, gossip)| gossip.leads_cuts) {
                     self.peers.send(peer, &Note::Moved(replica.log, replica.whole));
                 }
@@ -309,8 +339,11 @@ impl LogServer {
         if self.wal.wants_checkpoint(now >= self.next_checkpoint) {
             self.next_checkpoint = now + CHECKPOINT.min(self.settings.retention / STEPS);
             self.wal.checkpoint(|wal| {
-                let archives = self.replicas.iter_mut().map(|replica| replica.group.checkpoint(wal));
-                Ok(archives.collect::<Result<Vec<_>, _>>()?.concat())
+                let mut archives = Vec::new();
+                for replica in &mut self.replicas {
+                    archives.extend(replica.group.checkpoint(wal)?);
+                }
+                Ok(archives)
             })?;
         }
         Ok(())

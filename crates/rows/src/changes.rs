@@ -77,7 +77,9 @@ impl Changes {
     #[inline]
     pub fn filter<'a>(&'a self, mut is_wanted: impl FnMut(Row<'a>) -> bool) -> Changes {
         // The entries from `run` on are wanted, and have yet to be copied.
-        let (mut wanted, mut run, mut rest) = (Vec::new(), &self.0[..], &self.0[..]);
+        let mut wanted = Vec::new();
+        let mut run = &self.0[..];
+        let mut rest = &self.0[..];
         while !rest.is_empty() {
             let length = run.len() - rest.len();
             if !is_wanted(take_entry(&mut rest).1) {
@@ -118,7 +120,9 @@ fn take_entry<'a>(bytes: &mut &'a [u8]) -> (Sign, Row<'a>) {
 impl<'a> FromIterator<(Sign, Row<'a>)> for Changes {
     fn from_iter<I: IntoIterator<Item = (Sign, Row<'a>)>>(entries: I) -> Self {
         let mut changes = ChangesBuilder::default();
-        entries.into_iter().for_each(|(sign, row)| changes.push(sign, row));
+        for (sign, row) in entries {
+            changes.push(sign, row);
+        }
         changes.finish()
     }
 }
@@ -152,7 +156,9 @@ impl ChangesBuilder {
         // The row is written in place, after room for the one byte of header that a short row has.
         let start = self.entries.len();
         self.entries.push(0);
-        values.into_iter().for_each(|value| value.encode(&mut self.entries));
+        for value in values {
+            value.encode(&mut self.entries);
+        }
         let header = 2 * (self.entries.len() - start - 1) as u64 + u64::from(sign == Sign::Insert);
         if header < 0x80 {
             self.entries[start] = header as u8;

@@ -90,7 +90,9 @@ impl<'a> Row<'a> {
     /// The bytes of the row that has these values.
     pub fn encode<'v>(values: impl IntoIterator<Item = Value<'v>>) -> Vec<u8> {
         let mut row = Vec::new();
-        values.into_iter().for_each(|value| value.encode(&mut row));
+        for value in values {
+            value.encode(&mut row);
+        }
         row
     }
 

@@ -54,8 +54,10 @@ pub(crate) struct Follower {
     /// How far the reader had come when it asked. By the time of an answer it is often further.
     asked_at: Place,
     rival: Option<Rival>,
-    /// How far the reader had come when it last moved, and how often it has moved there.
-    moves: (Place, u32),
+    /// How far the reader had come when it last moved.
+    moved_at: Place,
+    /// How often it has moved there.
+    moves: u32,
     retry_at: Moment,
     hang_ups: u32,
 }
@@ -90,7 +92,8 @@ impl Follower {
             asked: Moment::START,
             asked_at: None,
             rival: None,
-            moves: (None, 0),
+            moved_at: None,
+            moves: 0,
             retry_at: Moment::START,
             hang_ups: 0,
         }
@@ -133,10 +136,11 @@ impl Follower {
             return;
         }
         // A spare's way is a batch behind the first copies' while cuts flow.
-        let (cuts_behind, wait) =
-            if self.spare { (u64::from(talking) * BATCH_CUTS, BATCH_WAIT) } else { Default::default() };
+        let cuts_behind = if self.spare && talking { BATCH_CUTS } else { 0 };
+        let wait = if self.spare { BATCH_WAIT } else { Duration::ZERO };
         let keeps_up = self.asked_at.is_some_and(|asked_at| (epoch, Cut(upper.0 + cuts_behind)) >= asked_at);
         if copy == 0 && keeps_up && self.mid_cut.is_none() {
+            // Back to the preferred copy: the deadline is now, and no copy can reach that cut.
             self.rival = Some(Rival { copy, upper: (epoch, Cut(u64::MAX)), deadline: now });
         } else if Some((epoch, upper)) > place && self.rival.is_none() {
             let grace = self.grace * (1 << self.moves_at(place).min(GRACE_DOUBLINGS));
@@ -166,7 +170,8 @@ impl Follower {
             if place < Some(rival.upper) && !still_sending && rival.copy != self.current {
                 self.leave(io);
                 self.current = rival.copy;
-                self.moves = (place, self.moves_at(place) + 1);
+                self.moves = self.moves_at(place) + 1;
+                self.moved_at = place;
             }
         }
         if self.subscribed || now < self.retry_at {
@@ -175,16 +180,12 @@ impl Follower {
         // Batches are made once, at the logs, and pass down the spare copies of programs as they are.
         let in_batches = self.spare && !matches!(self.producer, Producer::Program(_));
         let link = self.link(io, self.current);
-        io.send(
-            link,
-            &Request::Subscribe {
-                producer: self.producer,
-                selections: self.selections.clone(),
-                after: place,
-                in_batches,
-            },
-        );
-        (self.subscribed, self.used, self.heard, self.mid_cut) = (true, 0, now, None);
+        let selections = self.selections.clone();
+        io.send(link, &Request::Subscribe { producer: self.producer, selections, after: place, in_batches });
+        self.subscribed = true;
+        self.used = 0;
+        self.heard = now;
+        self.mid_cut = None;
         true
     }
 
@@ -196,7 +197,8 @@ impl Follower {
         }
         if !wanted {
             // No copy is to blame while the reader itself holds the stream back.
-            (self.heard, self.rival) = (now, None);
+            self.heard = now;
+            self.rival = None;
             return Moment::NEVER;
         }
         if self.used >= CREDIT_BYTES / 2 {
@@ -218,9 +220,11 @@ impl Follower {
     }
 
     fn ask_the_others(&mut self, io: &mut dyn Io, place: Place) {
-        (self.asked, self.asked_at) = (io.now(), place);
+        self.asked = io.now();
+        self.asked_at = place;
         for copy in 0..self.copies.len() {
-            if copy != self.current && !std::mem::replace(&mut self.copies[copy].answer_due, true) {
+            if copy != self.current && !self.copies[copy].answer_due {
+                self.copies[copy].answer_due = true;
                 let link = self.link(io, copy);
                 io.send(link, &Request::Ask(self.producer));
             }
@@ -228,14 +232,18 @@ impl Follower {
     }
 
     fn moves_at(&self, place: Place) -> u32 {
-        if self.moves.0 == place { self.moves.1 } else { 0 }
+        if self.moved_at == place { self.moves } else { 0 }
     }
 
     /// Ends the subscription. The next one starts after whatever place the reader then has.
     pub(crate) fn leave(&mut self, io: &mut dyn Io) {
         let copy = &mut self.copies[self.current];
-        copy.link.take().into_iter().for_each(|link| io.close(link));
-        (copy.answer_due, self.subscribed, self.retry_at) = (false, false, Moment::START);
+        if let Some(link) = copy.link.take() {
+            io.close(link);
+        }
+        copy.answer_due = false;
+        self.subscribed = false;
+        self.retry_at = Moment::START;
     }
 
     fn link(&mut self, io: &mut dyn Io, copy: usize) -> Link {
@@ -267,16 +275,22 @@ pub(crate) mod tests {
         const SIFTING: Duration = Duration::from_secs(5);
         let mut world = World::new(0);
         let [reader, copies @ ..] = ["reader", "first", "second"].map(|name| world.add(name, |_| Ok(Mute)));
-        let (producer, copies, epoch) = (Producer::Cuts, copies.into(), Epoch { began: 1, nonce: 1 });
+        let producer = Producer::Cuts;
+        let copies = copies.into();
+        let epoch = Epoch { began: 1, nonce: 1 };
         let input = Input { producer, copies, selections: Vec::new(), spare: false, slack: Duration::ZERO };
-        let (place, extent) = (Some((epoch, Cut(1))), Some(Extent { epoch, since: Cut(0), upper: Cut(2) }));
-        let (mut follower, began) = (Follower::new(input), world.now());
+        let place = Some((epoch, Cut(1)));
+        let extent = Some(Extent { epoch, since: Cut(0), upper: Cut(2) });
+        let mut follower = Follower::new(input);
+        let began = world.now();
         let mut subscribed = began;
         while world.now() - subscribed < SIFTING {
             assert!(world.now() - began < 5 * SIFTING, "it keeps changing copies");
             world.run_for(SILENCE);
             let moved = world.with(reader, |_: &mut Mute, io| {
-                (0..2).for_each(|copy| follower.hear_extent(io.now(), copy, extent, place));
+                for copy in 0..2 {
+                    follower.hear_extent(io.now(), copy, extent, place);
+                }
                 follower.resubscribe(io, place)
             });
             subscribed = if moved { world.now() } else { subscribed };

@@ -29,7 +29,19 @@ pub struct Outlet {
     offers: BTreeMap<Producer, Offer>,
     subscriptions: BTreeMap<Link, Producer>,
     /// The first reader that is behind for which the last poll had nothing left.
-    next_behind: Option<(Producer, Link)>,
+    next_behind: Option<ReaderId>,
+}
+
+/// Readers are served in the order of these.
+type ReaderId = (Producer, Link);
+
+/// What one poll may still send to the readers that are behind.
+struct Ration {
+    /// Those before this one had their turn at the last poll.
+    first: Option<ReaderId>,
+    left: isize,
+    /// The first for which nothing was left.
+    next: Option<ReaderId>,
 }
 
 struct Offer {
@@ -113,7 +125,9 @@ impl Outlet {
             }
             Request::Credit(bytes) => {
                 if let Some(offer) = self.subscriptions.get(&link).and_then(|producer| self.offers.get_mut(producer)) {
-                    offer.readers.entry(link).and_modify(|reader| reader.credit += bytes as isize);
+                    if let Some(reader) = offer.readers.get_mut(&link) {
+                        reader.credit += bytes as isize;
+                    }
                     offer.stirred = true;
                 }
             }
@@ -132,25 +146,17 @@ impl Outlet {
     /// Serves the readers, and compacts.
     pub fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
         let (now, mut deadline) = (io.now(), Moment::NEVER);
-        let (first, mut left) = (self.next_behind.take(), BEHIND_BYTES);
+        let mut ration = Ration { first: self.next_behind.take(), left: BEHIND_BYTES, next: None };
         for (&producer, Offer { stream, readers, stirred, batch }) in &mut self.offers {
             if (std::mem::take(stirred) || now >= batch.due)
                 && let Some(content) = stream.content()
             {
                 let batch_is_due = batch.end_at(content.extent.upper, now);
                 for (&link, reader) in readers.iter_mut() {
-                    let (place, credit) = (Some((producer, link)), reader.credit);
-                    if reader.caught_up {
-                        *stirred |= (batch_is_due || !reader.in_batches) && reader.serve(io, link, content)?;
-                    } else if credit > 0 && place >= first && left > 0 {
-                        let has_more = reader.serve(io, link, content)?;
-                        // A turn that has sent little of its blocks has still read them all.
-                        left -=
-                            if has_more { (BLOCKS_PER_TURN * BLOCK_BYTES) as isize } else { credit - reader.credit };
-                        *stirred |= has_more;
-                    } else if credit > 0 {
-                        self.next_behind = self.next_behind.or(place.filter(|_| left <= 0));
-                        *stirred = true;
+                    if !reader.caught_up {
+                        *stirred |= ration.serve(io, (producer, link), reader, content)?;
+                    } else if batch_is_due || !reader.in_batches {
+                        *stirred |= reader.serve(io, link, content)?;
                     }
                 }
             }
@@ -159,9 +165,35 @@ impl Outlet {
             }
             let below = |reader: &Reader, cut| reader.has.is_none_or(|(_, has)| has < cut);
             let needed = |cut| readers.values().any(|reader| below(reader, cut) && now - reader.served < PATIENCE);
-            deadline = deadline.min(stream.compact(io, needed)?).min(if *stirred { now } else { Moment::NEVER });
+            deadline = deadline.min(stream.compact(io, needed)?);
+            if *stirred {
+                deadline = deadline.min(now);
+            }
         }
+        self.next_behind = ration.next;
         Ok(deadline)
+    }
+}
+
+impl Ration {
+    /// Gives a reader that is behind its turn, if that has come. Returns whether it could be sent more at once.
+    fn serve(&mut self, io: &mut dyn Io, id: ReaderId, reader: &mut Reader, content: &Content) -> Result<bool, Stop> {
+        let credit = reader.credit;
+        if credit <= 0 {
+            return Ok(false);
+        }
+        if self.left <= 0 {
+            self.next.get_or_insert(id);
+            return Ok(true);
+        }
+        if Some(id) < self.first {
+            return Ok(true);
+        }
+        let (_, link) = id;
+        let has_more = reader.serve(io, link, content)?;
+        // A turn that has sent little of its blocks has still read them all.
+        self.left -= if has_more { (BLOCKS_PER_TURN * BLOCK_BYTES) as isize } else { credit - reader.credit };
+        Ok(has_more)
     }
 }
 

@@ -58,10 +58,18 @@ pub(crate) enum Talk {
 /// What each server tells every other at each tick.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Gossip {
-    /// How far each of its logs has come, and whether it knows, as the leader, that none of the replicas is further.
-    pub(crate) heads: Vec<(Producer, Head, bool)>,
+    pub(crate) heads: Vec<LogHead>,
     pub(crate) leads_cuts: bool,
     pub(crate) disk_is_full: bool,
+}
+
+/// How far one of a server's logs has come.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LogHead {
+    pub(crate) log: Producer,
+    pub(crate) head: Head,
+    /// Whether the server knows, as the log's leader, that no replica is further.
+    pub(crate) is_established: bool,
 }
 
 /// What an event on a link comes to.

@@ -69,13 +69,15 @@ impl Cutter {
         }
     }
 
-    /// A replica of a source or of the registry has applied this much, and if it is `established`, leads.
-    pub(crate) fn observe(&mut self, now: Moment, log: Producer, head: Head, established: bool) {
-        let observed = &mut self.observed[slot(log)];
-        observed.furthest = observed.furthest.max(head);
-        if established {
-            observed.vouched = Some(now);
-        }
+    /// A replica of a source or of the registry has applied this much.
+    pub(crate) fn observe(&mut self, log: Producer, head: Head) {
+        let furthest = &mut self.observed[slot(log)].furthest;
+        *furthest = head.max(*furthest);
+    }
+
+    /// A log's leader knows that no replica is further than what has been observed.
+    pub(crate) fn vouch(&mut self, now: Moment, log: Producer) {
+        self.observed[slot(log)].vouched = Some(now);
     }
 
     /// Takes a report from a node that lags by so much.

@@ -46,7 +46,8 @@ impl OpenFile {
         if self.size() >= *sent + PIECE_BYTES && since.elapsed() >= PIECE_INTERVAL {
             // Linux starts to write the dirty pages of the range, and drops only those that were clean.
             fadvise(&self.file, *sent, NonZero::new(PIECE_BYTES), Advice::DontNeed).ok();
-            (*sent, *since) = (*sent + PIECE_BYTES, Instant::now());
+            *sent += PIECE_BYTES;
+            *since = Instant::now();
         }
     }
 }

@@ -42,7 +42,9 @@ impl Huddle {
         let all = sched_getaffinity(None).ok()?;
         let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)).collect();
         let mut few = CpuSet::new();
-        cores[crowd.share_of(cores.len())?].iter().for_each(|&core| few.set(core));
+        for &core in cores[crowd.share_of(cores.len())?].iter() {
+            few.set(core);
+        }
         // Or each process would give way to the first reader that it wakes, with the others still to be told.
         scheduler::set_self_policy(scheduler::Policy::Batch, 0).ok()?;
         Some(Huddle { few, all, roams_until: Some(Moment::START + ROAMING) })

@@ -39,7 +39,10 @@ impl Workers {
             drop(queue);
             let shared = self.0.clone();
             thread::spawn(move || {
-                std::iter::once(work).chain(std::iter::from_fn(|| shared.next())).for_each(|work| work())
+                work();
+                while let Some(work) = shared.next() {
+                    work();
+                }
             });
         }
     }

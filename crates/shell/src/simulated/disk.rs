@@ -141,14 +141,17 @@ impl SimulatedDisk {
     /// Takes back every fault that has yet to strike, and the limit on its size.
     pub fn repair(&self) {
         let mut state = lock(&self.0);
-        (state.capacity, state.power_until, state.next_sync_fails) = (CAPACITY, u64::MAX, false);
+        state.capacity = CAPACITY;
+        state.power_until = u64::MAX;
+        state.next_sync_fails = false;
     }
 
     /// Undoes some of the changes of names, and drops or tears some of the writes, that have not been synced.
     pub fn lose_power(&self) {
         let mut state = lock(&self.0);
         let State { rng, names, synced_names, renamings, .. } = &mut *state;
-        let (in_order, kept) = (rng.bool(), rng.usize(..=renamings.len()));
+        let in_order = rng.bool();
+        let kept = rng.usize(..=renamings.len());
         for (index, (went, came)) in renamings.drain(..).enumerate() {
             if if in_order { index < kept } else { rng.bool() } {
                 // A file has one name, even if an earlier renaming of it is among those undone.
@@ -158,7 +161,9 @@ impl SimulatedDisk {
             }
         }
         names.clone_from(synced_names);
-        names.values().for_each(|content| lock(content).tear(rng));
+        for content in names.values() {
+            lock(content).tear(rng);
+        }
         state.power_until = u64::MAX;
     }
 
@@ -215,7 +220,8 @@ impl Content {
                 if rng.bool() { bytes[start..end].fill(0) } else { rng.fill(&mut bytes[start..end]) }
             }
         }
-        (self.synced, self.bytes) = (bytes.len(), bytes);
+        self.synced = bytes.len();
+        self.bytes = bytes;
     }
 }
 
@@ -286,7 +292,8 @@ impl File for SimulatedFile {
 
     fn truncate(&self, size: u64) -> io::Result<()> {
         lock(&self.disk).operate()?;
-        let (Content { bytes, synced, truncated, writes }, size) = (&mut *lock(&self.content), size as usize);
+        let Content { bytes, synced, truncated, writes } = &mut *lock(&self.content);
+        let size = size as usize;
         if size < *synced {
             truncated.splice(..0, bytes[size..*synced].iter().copied());
             *synced = size;

@@ -100,7 +100,9 @@ impl Links {
     /// Closes an end without a word to the other.
     pub(super) fn abandon(&mut self, id: EndId) {
         let Some(end) = self.ends.get_mut(&id) else { return };
-        (end.state, end.severed, end.coming_bytes) = (State::Closed, true, 0);
+        end.state = State::Closed;
+        end.severed = true;
+        end.coming_bytes = 0;
         end.coming.clear();
         if self.ends[&(id ^ 1)].state == State::Closed {
             self.ends.remove(&id);

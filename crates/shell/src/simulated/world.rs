@@ -44,7 +44,8 @@ pub(super) struct Node {
 impl World {
     /// A world without nodes, at a calm pace.
     pub fn new(seed: u64) -> Self {
-        let (links, agenda) = (Links::default(), Agenda::new(seed));
+        let links = Links::default();
+        let agenda = Agenda::new(seed);
         World { seed, nodes: Vec::new(), links, agenda, stops: Vec::new(), digest: 0 }
     }
 
