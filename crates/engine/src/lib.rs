@@ -2,6 +2,7 @@
 
 mod dataflow;
 mod delta;
+mod lanes;
 mod slots;
 pub mod symbols;
 
@@ -11,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::{
     dataflow::Dataflow,
-    delta::{Budget, DeltaRules, Grain, Interest, Outcome, OverBudget, PIECE_BYTES, PublicView, Tenant, Usage},
+    delta::{Budget, DeltaRules, Interest, Outcome, OverBudget, PIECE_BYTES, PublicView, Tenant, Usage},
+    lanes::Grain,
 };
 
 /// Changes to some relations, which take effect together. A relation may be listed any number of times.

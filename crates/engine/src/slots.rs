@@ -8,6 +8,8 @@
 
 use std::{hash::BuildHasher, hint::black_box, ops::BitXor, sync::LazyLock};
 
+use crate::lanes::{Grain, LANES, side_by_side};
+
 /// A row's place in its table.
 pub(crate) type RowId = u32;
 
@@ -16,6 +18,9 @@ const MIN_SLOTS: usize = 8;
 
 /// Most searches end within this many slots of their start.
 const LIKELY_PROBES: usize = 3;
+
+/// How many rows of [`Slots::insert_all`] have their cache misses together.
+const WARMED_ROWS: usize = 64;
 
 /// Secret, so that no tenant can choose numbers that collide.
 static SEED: LazyLock<u64> = LazyLock::new(|| foldhash::quality::RandomState::default().hash_one(0));
@@ -73,6 +78,36 @@ impl Slots {
         }
         self.taken += 1;
         self.place(slot(hash, row));
+    }
+
+    /// Adds many rows, each given with its hash. One that is the `same` as a row that is here, or that is given before
+    /// it, is left out. Returns the row that stands for each. Room is made for all, even those that are left out.
+    ///
+    /// A search stays near its start, so each lane takes the rows that start in a region of its own.
+    pub fn insert_all(
+        &mut self,
+        rows: &[(u32, RowId)],
+        same: impl Fn(RowId, RowId) -> bool + Sync,
+        grain: Grain,
+    ) -> Vec<RowId> {
+        while 4 * (self.taken + rows.len()) > 3 * self.slots.len() {
+            self.grow();
+        }
+        let (all, length) = (self.slots.len(), self.slots.len().div_ceil(LANES).max(1));
+        let regions = (0..).step_by(length).zip(self.slots.chunks_mut(length));
+        let regions = regions.map(|(start, slots)| Region { slots, start, all }).collect();
+        let left_out = side_by_side(grain, regions, |region| region.insert_all(rows, &same)).concat();
+        self.taken += rows.len() - left_out.len();
+
+        let mut standing = Vec::from_iter(rows.iter().map(|&(_, row)| row));
+        for (at, twin) in left_out {
+            let (hash, row) = rows[at];
+            match twin.or_else(|| self.find(hash, |other| same(row, other))) {
+                Some(twin) => standing[at] = twin,
+                None => self.insert(hash, row),
+            }
+        }
+        standing
     }
 
     /// Lets another row stand for a key.
@@ -147,16 +182,51 @@ impl Slots {
         at
     }
 
-    /// By the high bits, so that keys keep their order when the table grows.
     #[inline]
     fn home(&self, hash: u32) -> usize {
-        ((u64::from(hash) * self.slots.len() as u64) >> 32) as usize
+        home(hash, self.slots.len())
     }
 
     #[inline]
     fn after(&self, at: usize) -> usize {
         (at + 1) & (self.slots.len() - 1)
     }
+}
+
+/// Some neighbouring slots, among `all`.
+struct Region<'a> {
+    slots: &'a mut [u64],
+    start: usize,
+    all: usize,
+}
+
+impl Region<'_> {
+    /// Adds the rows that start here. Returns the places of those that it leaves out, in order: each with the same row
+    /// that was here, or with none if its search reached the end of the region.
+    fn insert_all(self, rows: &[(u32, RowId)], same: impl Fn(RowId, RowId) -> bool) -> Vec<(usize, Option<RowId>)> {
+        let Region { slots, start, all } = self;
+        let (first, last) = (|at: usize| home(rows[at].0, all).wrapping_sub(start), slots.len() - 1);
+        let (own, mut left_out) = (Vec::from_iter((0..rows.len()).filter(|&at| first(at) <= last)), Vec::new());
+        for group in own.chunks(WARMED_ROWS) {
+            let ends = |&at: &usize| slots[first(at)] ^ slots[last.min(first(at) + LIKELY_PROBES)];
+            black_box(group.iter().map(ends).fold(0, BitXor::bitxor));
+            for &at in group {
+                let (hash, row) = rows[at];
+                let ends_search = |slot: u64| slot == 0 || hash_in(slot) == hash && same(row, row_in(slot));
+                match slots[first(at)..].iter_mut().find(|slot| ends_search(**slot)) {
+                    Some(vacant @ 0) => *vacant = slot(hash, row),
+                    end => left_out.push((at, end.map(|twin| row_in(*twin)))),
+                }
+            }
+        }
+        left_out
+    }
+}
+
+/// Where a search starts among so many slots. By the high bits, so that keys keep their order when the table grows.
+#[inline]
+fn home(hash: u32, slots: usize) -> usize {
+    ((u64::from(hash) * slots as u64) >> 32) as usize
 }
 
 fn slot(hash: u32, row: RowId) -> u64 {

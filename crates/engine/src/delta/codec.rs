@@ -6,11 +6,13 @@ use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Type, Value};
 use smallvec::{SmallVec, smallvec};
 
 use super::{
-    lanes::{Grain, Lanes},
     table::Table,
     words::{BATCH_ROWS, Batch, join_words, split_words, width},
 };
-use crate::symbols::{BATCH_TEXTS, Symbols, same_text};
+use crate::{
+    lanes::{Grain, Lanes},
+    symbols::{BATCH_TEXTS, Symbols, same_text},
+};
 
 /// A piece of a result ends with the row that takes it to this size.
 pub const PIECE_BYTES: usize = 24 << 10;
@@ -68,7 +70,7 @@ fn decode_in_lanes(
     let mut lanes = Lanes::large(lists.len());
     while !lanes.is_empty() {
         let bound = symbols.bound() as u32;
-        let parsed = lanes.turn(grain, |lane| {
+        let mut parsed = lanes.turn(grain, |lane| {
             let (mut parser, mut batch, mut unknown) = (Parser::new(columns, table), Batch::default(), Vec::new());
             let mut number = |text| {
                 unknown.push(text);
@@ -83,14 +85,16 @@ fn decode_in_lanes(
             table.locate(&mut batch);
             (batch, unknown)
         });
-        for (mut batch, unknown) in parsed {
+        for (batch, unknown) in &mut parsed {
             let words = Vec::from_iter(unknown.chunks(BATCH_TEXTS).flat_map(|texts| symbols.intern_all(texts)));
             if !words.is_empty() {
                 let replace = |word: u32| word.checked_sub(bound).map_or(word, |number| words[number as usize]);
                 replace_symbols(&mut batch.words, &table.symbol_offsets(), table.width(), replace);
             }
-            count(table, &mut batch);
         }
+        let mut batches = Vec::from_iter(parsed.iter_mut().map(|(batch, _)| batch));
+        table.admit(&mut batches, grain);
+        batches.into_iter().for_each(|batch| count(table, batch));
     }
 }
 

@@ -7,14 +7,13 @@ use super::{
     budget::{Meter, Metered},
     code::{Code, Keeping, Rule, Source, Span, Stratum, Trigger},
     join::{Context, Join, Pass, Postponed, Scratch},
-    lanes::Lanes,
     ranks,
     reads::Reader,
     spread::Access,
     store::{Store, TableId, Uncounted, size_of_table},
     table::{self, NEW},
 };
-use crate::slots::RowId;
+use crate::{lanes::Lanes, slots::RowId};
 
 /// The work of a round of recursion, beyond that of its joins.
 const ROUND_WORK: usize = 4;

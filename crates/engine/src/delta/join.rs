@@ -16,16 +16,18 @@ use super::{
     budget::{BYTES_PER_WORK, COUNT_WORK, Limit, Meter, Metered, Size},
     code::{Bounds, Code, Keeping, Op, Operand, Pattern, Register, Role, Search, Seed, Source, Trigger},
     codec::{self, Pieces},
-    fold,
-    lanes::{Grain, Lanes},
-    ranks,
+    fold, ranks,
     reads::Reader,
     spread::Access,
     store::{Store, TableId, size_of_table},
     table::{FRONTIER, IndexId, NEW, OLD, Table},
     words::{BATCH_ROWS, Batch, gather, join_words, split_words, width},
 };
-use crate::{slots::RowId, symbols::Symbols};
+use crate::{
+    lanes::{Grain, Lanes},
+    slots::RowId,
+    symbols::Symbols,
+};
 
 /// The work of compiling a pattern of `match`, at worst.
 const PATTERN_WORK: usize = 20_000;

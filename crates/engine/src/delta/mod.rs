@@ -9,7 +9,7 @@
 //! From the bottom up:
 //! - `words`, `table` and `codec` hold rows, and `store` adds the projections and aggregates of tables.
 //! - `split`, `order` and `planner` turn a plan into the `code` that `join` runs.
-//! - `lanes` has threads do the reading for a large task, and `spread` does that with a join.
+//! - `spread` has threads do the reading for a large join.
 //! - `derived` runs the strata in turn, and `ranks` keeps a cycle from supporting itself.
 //! - `program` runs that on what each `feed` brings. `tenant` runs it on `views`, through `reads`, within a `budget`.
 //! - A `public` view is held once for all tenants, and each has an `excerpt` of it among its views.
@@ -22,7 +22,6 @@ mod excerpt;
 mod feed;
 mod fold;
 mod join;
-mod lanes;
 mod order;
 mod planner;
 mod program;
@@ -42,7 +41,6 @@ mod words;
 pub use budget::{Budget, OverBudget, Usage};
 pub use codec::PIECE_BYTES;
 pub use excerpt::Interest;
-pub use lanes::Grain;
 pub use program::DeltaRules;
 pub use public::PublicView;
 pub use tenant::{Outcome, Tenant};

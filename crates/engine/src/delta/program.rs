@@ -16,13 +16,15 @@ use super::{
     derived::{Derived, Run},
     feed::Feed,
     join::{Context, Scratch},
-    lanes::{Grain, Lanes},
     planner::{self, Inputs},
     split::split,
     store::Uncounted,
     sweep::Sweeper,
 };
-use crate::{Evaluator, Part};
+use crate::{
+    Evaluator, Part,
+    lanes::{Grain, Lanes},
+};
 
 /// Keeps the outputs of a program up to date. The order of their rows depends on the whole history of the inputs.
 pub struct DeltaRules {

@@ -8,13 +8,12 @@ use super::{
     codec::{self, Pieces},
     derived::Derived,
     join::Context,
-    lanes::Lanes,
     planner::{self, Inputs},
     store::{TableId, Uncounted},
     table::{OLD, Table},
     views::{Leases, Views},
 };
-use crate::symbols::Symbols;
+use crate::{lanes::Lanes, symbols::Symbols};
 
 /// A query that waits for the next commit.
 pub(super) struct Registration {

@@ -14,11 +14,10 @@ use super::{
     code::{Keeping, Op, Trigger},
     codec::Pieces,
     join::{Context, Join, Scratch},
-    lanes::Lanes,
-    store::Store,
+    store::{Store, size_of_table},
     words::Batch,
 };
-use crate::slots::RowId;
+use crate::{lanes::Lanes, slots::RowId};
 
 /// A turn ends between two rows. A lane gives up one that takes this many times a turn's work, as it must hold all that
 /// it derives. Its caller need not.
@@ -51,11 +50,15 @@ impl DerefMut for Access<'_> {
 }
 
 /// What has come of a lane's turn.
-enum Found {
+#[derive(Default)]
+struct Found {
     /// Derivations to count or, if they are not kept, their encoding.
-    Derived { batch: Batch, encoded: Vec<Changes>, work: usize, undefined: u64 },
-    /// Nothing: the rows at these places are the caller's to do.
-    GivenUp(Range<usize>),
+    batch: Batch,
+    encoded: Vec<Changes>,
+    work: usize,
+    undefined: u64,
+    /// The places of the rows that it leaves to its caller.
+    given_up: Range<usize>,
 }
 
 impl Join<'_, '_> {
@@ -88,25 +91,25 @@ impl Join<'_, '_> {
 
     #[inline(never)]
     fn turn_in_lanes(&mut self, trigger: &Trigger, rows: &[RowId], lanes: &mut Lanes) -> Metered {
-        for found in self.search_in_lanes(trigger, rows, lanes) {
+        let (mut found, head) = (self.search_in_lanes(trigger, rows, lanes), self.head as usize);
+        let table = &mut self.store.tables[head];
+        let before = size_of_table(table);
+        table.admit(&mut Vec::from_iter(found.iter_mut().map(|found| &mut found.batch)), self.context.grain);
+        self.meter.grow(size_of_table(table) - before)?;
+        for Found { batch, encoded, work, undefined, mut given_up } in found {
+            self.meter.spend(work)?;
+            self.context.undefined += undefined;
+            if !encoded.is_empty() {
+                self.scratch.outputs[head].full.extend(encoded);
+            }
+            let uncounted = std::mem::replace(&mut self.scratch.derived, batch);
             self.flush()?;
-            match found {
-                Found::Derived { batch, encoded, work, undefined } => {
-                    self.meter.spend(work)?;
-                    self.context.undefined += undefined;
-                    self.scratch.derived = batch;
-                    if self.keeping == Keeping::Nothing {
-                        self.scratch.outputs[self.head as usize].full.extend(encoded);
-                    }
-                }
-                Found::GivenUp(mut places) => {
-                    while !places.is_empty() {
-                        self.seed_some(trigger, rows, &mut places)?;
-                    }
-                }
+            self.scratch.derived = uncounted;
+            while !given_up.is_empty() {
+                self.seed_some(trigger, rows, &mut given_up)?;
             }
         }
-        self.flush()
+        Ok(())
     }
 
     fn search_in_lanes(&self, trigger: &Trigger, rows: &[RowId], lanes: &mut Lanes) -> Vec<Found> {
@@ -122,7 +125,7 @@ impl Join<'_, '_> {
             let store = Access::Read(store);
             let mut join = Join { code, store, context, scratch, meter, reader: None, lent_views, pass, head, keeping };
             if join.seed_some(trigger, rows, lane).is_err() {
-                return Found::GivenUp(first..lane.start);
+                return Found { given_up: first..lane.start, ..Found::default() };
             }
             let (mut batch, mut pieces) = (std::mem::take(&mut scratch.derived), Pieces::default());
             match keeping {
@@ -130,7 +133,7 @@ impl Join<'_, '_> {
                 Keeping::Counts | Keeping::Ranks => table.locate(&mut batch),
             }
             let (work, undefined) = ((allowed - meter.work) as usize, context.undefined);
-            Found::Derived { batch, encoded: pieces.finish(), work, undefined }
+            Found { batch, encoded: pieces.finish(), work, undefined, given_up: 0..0 }
         };
         lanes.turn(grain, search).into_vec()
     }

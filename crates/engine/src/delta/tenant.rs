@@ -16,7 +16,6 @@ use super::{
     derived::Run,
     excerpt::Interest,
     join::{Context, Scratch},
-    lanes::Grain,
     public::PublicView,
     query::{Query, Registration},
     reads::{Reader, Reads, Routes, Seat},
@@ -27,6 +26,7 @@ use super::{
     views::{self, MAX_INDEXES, Views},
     words::Batch,
 };
+use crate::lanes::Grain;
 
 /// Each query that fails in a commit halves the work that the next may do, this many times at most. So a crowd of
 /// runaways ends in not much more time than two.

@@ -10,13 +10,13 @@ use super::{
     budget::{COUNT_WORK, Limit, Meter, Metered, Size},
     codec,
     excerpt::{Excerpt, Interest},
-    lanes::Grain,
     public::{Columns, PublicView},
     reads::Reads,
     store::{Shape, Store, TableId, Uncounted},
     table::{IndexId, Table},
 };
 use crate::{
+    lanes::Grain,
     slots::{RowId, hash_from},
     symbols::Symbols,
 };

@@ -39,8 +39,8 @@ pub(super) fn gather<'a>(words: &'a [u32], offsets: &'a [u32]) -> impl Iterator<
 pub(super) struct Batch {
     pub words: Vec<u32>,
     pub numbers: Vec<i64>,
-    /// For each [`BATCH_ROWS`] of them that have been looked up beforehand and all found, where they are.
-    pub located: Vec<Option<[RowId; BATCH_ROWS]>>,
+    /// Where each is in the table, if they have been looked up beforehand.
+    pub located: Vec<RowId>,
 }
 
 impl Default for Batch {

@@ -302,6 +302,15 @@ impl Table {
 
     #[inline(always)]
     fn make_record(&mut self, hash: u32, words: &[u32]) -> RowId {
+        let id = self.fill_record(words);
+        self.rows.insert(hash, id);
+        self.link_all(id, words);
+        id
+    }
+
+    /// Puts a row in a vacant record, where no search finds it as yet.
+    #[inline(always)]
+    fn fill_record(&mut self, words: &[u32]) -> RowId {
         if self.first_vacant == NO_ROW {
             self.add_vacant();
         }
@@ -310,11 +319,14 @@ impl Table {
         let record = &mut self.records[start..][..STATE_WORDS + words.len()];
         record[..STATE_WORDS].fill(0);
         record[STATE_WORDS..].copy_from_slice(words);
-        self.rows.insert(hash, id);
+        id
+    }
+
+    #[inline(always)]
+    fn link_all(&mut self, id: RowId, words: &[u32]) {
         for index in 0..self.indexes.len() as IndexId {
             self.link(index, id, words);
         }
-        id
     }
 
     /// Adds some vacant records, whose notes are zero like those of any other.

@@ -15,7 +15,7 @@ use std::{
 use smallvec::{SmallVec, smallvec};
 
 /// With more, what the caller does between the turns would take nearly all of the time.
-const LANES: usize = 6;
+pub(crate) const LANES: usize = 6;
 /// The work of a turn: a millisecond or two, which is worth a thread.
 const TURN_WORK: usize = 128 << 10;
 /// How many bytes of rows are encoded or decoded in the time of a unit of work.
@@ -42,14 +42,14 @@ impl Default for Grain {
 
 impl Grain {
     /// How many bytes of rows are encoded or decoded in a turn.
-    pub(super) fn bytes(self) -> usize {
+    pub(crate) fn bytes(self) -> usize {
         ROW_BYTES_PER_WORK * self.work
     }
 }
 
 /// The places in a list that have yet to be done. A turn moves the start of its lane past those that it does.
 #[derive(Default)]
-pub(super) struct Lanes {
+pub(crate) struct Lanes {
     /// None is empty.
     left: SmallVec<[Range<usize>; 1]>,
     is_large: bool,
@@ -89,16 +89,8 @@ impl Lanes {
             return smallvec![self.turn_here(turn)];
         }
         self.divide();
-        // Each works on a copy of its lane, as they would otherwise all write to one cache line.
-        let run = |lanes: &[Range<usize>]| Vec::from_iter(lanes.iter().cloned().map(|mut it| (turn(&mut it), it)));
-        let threads = THREADS.try_lock();
-        let mut shares = self.left.chunks(LANES.div_ceil(if threads.is_ok() { grain.threads } else { 1 }));
-        let (results, left) = thread::scope(|scope| {
-            let own = shares.next().unwrap_or_default();
-            let others = Vec::from_iter(shares.map(|share| scope.spawn(|| run(share))));
-            let others = others.into_iter().flat_map(|other| other.join().expect("a lane that does not panic"));
-            run(own).into_iter().chain(others).unzip()
-        });
+        let lanes = std::mem::take(&mut self.left).into_vec();
+        let (results, left) = side_by_side(grain, lanes, |mut lane| (turn(&mut lane), lane)).into_iter().unzip();
         self.left = left;
         self.left.retain(|lane| lane.start < lane.end);
         results
@@ -119,4 +111,20 @@ impl Lanes {
             self.left.push(half);
         }
     }
+}
+
+/// Does some tasks, at once if threads are to be had, and returns their results in order.
+pub(crate) fn side_by_side<T: Send, R: Send>(grain: Grain, mut tasks: Vec<T>, work: impl Fn(T) -> R + Sync) -> Vec<R> {
+    let threads = THREADS.try_lock();
+    let share = tasks.len().div_ceil(if threads.is_ok() { grain.threads } else { 1 });
+    let run = |tasks: Vec<T>| Vec::from_iter(tasks.into_iter().map(&work));
+    thread::scope(|scope| {
+        let mut others = Vec::new();
+        while tasks.len() > share {
+            let last = tasks.split_off(tasks.len() - share);
+            others.push(scope.spawn(|| run(last)));
+        }
+        let others = others.into_iter().rev().flat_map(|other| other.join().expect("a task that does not panic"));
+        run(tasks).into_iter().chain(others).collect()
+    })
 }
