@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use cpu_time::ThreadTime;
+use cpu_time::ProcessTime;
 use serde_json::{Map, Value, json};
 
 /// The CPU seconds spent on each cut.
@@ -20,9 +20,9 @@ pub struct Schedule {
     pub marks: Vec<Option<String>>,
 }
 
-/// What some work returns, and the CPU seconds that it takes.
+/// What some work returns, and the CPU seconds that it takes on all threads.
 pub fn timed<T>(work: impl FnOnce() -> T) -> (T, f64) {
-    let start = ThreadTime::now();
+    let start = ProcessTime::now();
     (work(), start.elapsed().as_secs_f64())
 }
 

@@ -1,4 +1,4 @@
-//! Plays a workload through the evaluators alone: one thread, and no log, stream or gateway.
+//! Plays a workload through the evaluators alone: one step at a time, and no log, stream or gateway.
 //!
 //! It shows what evaluating costs apart from everything else, so that it can be set beside the same rules written by
 //! hand. It runs as fast as it can, and prints one JSON document.

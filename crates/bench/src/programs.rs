@@ -21,7 +21,8 @@ pub struct Programs<'a> {
     /// How many rows each output has.
     rows: BTreeMap<Output, i64>,
     total: Cost,
-    /// What the dearest chain of programs costs, which is how long a cut would take if each had a core.
+    /// What the dearest chain of programs costs, which is how long a cut would take if each had one core, and
+    /// waited for the one before.
     longest_path: Cost,
     /// By the first word of the programs' names.
     by_kind: BTreeMap<&'a str, Cost>,

@@ -16,10 +16,10 @@ use smallvec::{SmallVec, smallvec};
 
 /// With more, what the caller does between the turns would take nearly all of the time.
 pub(crate) const LANES: usize = 6;
-/// The work of a turn: a millisecond or two, which is worth a thread.
-const TURN_WORK: usize = 128 << 10;
+/// The work of a turn: a few milliseconds, against less than one to start and join the threads.
+const TURN_WORK: usize = 256 << 10;
 /// How many bytes of rows are encoded or decoded in the time of a unit of work.
-const ROW_BYTES_PER_WORK: usize = 4;
+const ROW_BYTES_PER_WORK: usize = 3;
 
 static CORES: LazyLock<usize> = LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
 /// Held by the one task of this process that has threads. Any other takes all of its turns itself.

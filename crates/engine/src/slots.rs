@@ -4,7 +4,7 @@
 //! slot holds the hash beside the id, so growing is one pass in order, and [`Slots::warm`] lets the cache misses of a
 //! batch of searches overlap.
 //!
-//! Probing is linear and leaves no tombstones, so the size depends on the number of keys alone, never on the seed.
+//! Probing is linear and leaves no tombstones, so the size depends on numbers of keys alone, never on the seed.
 
 use std::{hash::BuildHasher, hint::black_box, ops::BitXor, sync::LazyLock};
 

@@ -27,6 +27,9 @@ use crate::{
     witness::Witness,
 };
 
+/// Some programs take a few rows for a large step, so that the ways of a storm are tried in most runs.
+const SMALL_STEP_BYTES: usize = 24;
+
 /// The work that one query may do in one cut: far more than an honest one needs, and yet cheap to use up.
 const WORK: u64 = 20_000;
 /// So small that a disk which is filling up is sometimes noticed in time, and sometimes runs full.
@@ -65,8 +68,10 @@ impl Cluster {
                 Duty::Log { .. } => world.add(name, move |io| LogServer::new(io, given().0, given().1, me, settings)),
                 Duty::Program { .. } => world.add(name, move |io| {
                     // Copies, and lives of one copy, are interchangeable even if their engines differ.
-                    let engine = if io.random().is_multiple_of(4) { Engine::Dataflow } else { Engine::Delta };
-                    ProgramNode::new(io, given().0, given().1, me, engine)
+                    let draw = io.random();
+                    let engine = if draw.is_multiple_of(4) { Engine::Dataflow } else { Engine::Delta };
+                    let node = ProgramNode::new(io, given().0, given().1, me, engine)?;
+                    Ok(if draw.is_multiple_of(3) { node.with_steps_of(SMALL_STEP_BYTES) } else { node })
                 }),
                 Duty::Query { .. } => {
                     world.add(name, move |io| QueryEvaluator::new(io, given().0, given().1, me, budget))

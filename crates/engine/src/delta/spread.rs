@@ -17,11 +17,16 @@ use super::{
     store::{Store, size_of_table},
     words::Batch,
 };
-use crate::{lanes::Lanes, slots::RowId};
+use crate::{
+    lanes::{Grain, Lanes},
+    slots::RowId,
+};
 
 /// A turn ends between two rows. A lane gives up one that takes this many times a turn's work, as it must hold all that
 /// it derives. Its caller need not.
 const OVERRUN: usize = 8;
+/// For the same reason, turns are shorter in proportion if a derived row has more words than this.
+const USUAL_WIDTH: usize = 8;
 
 /// The tables, as a join has them. A lane only reads.
 pub(super) enum Access<'a> {
@@ -115,14 +120,14 @@ impl Join<'_, '_> {
     fn search_in_lanes(&self, trigger: &Trigger, rows: &[RowId], lanes: &mut Lanes) -> Vec<Found> {
         let &Join { code, pass, head, keeping, .. } = self;
         let (store, registers) = (&*self.store, &self.scratch.registers);
-        let (symbols, grain) = (&self.context.symbols, self.context.grain);
+        let (table, Context { symbols, grain, .. }) = (&store.tables[head as usize], &*self.context);
+        let grain = Grain { work: grain.work.div_ceil(table.width().div_ceil(USUAL_WIDTH).max(1)), ..*grain };
         let lent_views = self.reader.as_ref().map_or(&[][..], |reader| reader.views.tables());
         let search = |lane: &mut Range<usize>| {
             let (first, allowed) = (lane.start, (OVERRUN * grain.work) as i64);
             let (context, scratch) = (&mut Context { grain, ..Context::default() }, &mut Scratch::default());
             scratch.registers.clone_from(registers);
-            let (table, meter) = (&store.tables[head as usize], &mut Meter { work: allowed, ..Meter::unlimited() });
-            let store = Access::Read(store);
+            let (store, meter) = (Access::Read(store), &mut Meter { work: allowed, ..Meter::unlimited() });
             let mut join = Join { code, store, context, scratch, meter, reader: None, lent_views, pass, head, keeping };
             if join.seed_some(trigger, rows, lane).is_err() {
                 return Found { given_up: first..lane.start, ..Found::default() };

@@ -19,7 +19,7 @@ use cutwater_stream::{Cut, Delta, Inlet, Input, Outlet, Selection, Stream};
 
 use self::runner::Runner;
 
-/// How much of a result is written before its readers are served.
+/// A step is large from this size on, and this much of a result is written before its readers are served.
 const STEP_BYTES: usize = 256 << 10;
 /// A report waits this long for the node to be woken by something else.
 const REPORT_LEEWAY: Duration = Duration::from_millis(250);
@@ -55,12 +55,18 @@ impl ProgramNode {
         Ok(ProgramNode {
             producer,
             inlet: Inlet::resuming(inputs(program, &layout, me), resume),
-            runner: Runner::new(engine.start(&program.plan, &program.unions())),
+            runner: Runner::new(engine.start(&program.plan, &program.unions()), STEP_BYTES),
             outlet,
             reporter: Reporter::new(&layout),
             result: Vec::new(),
             cut: None,
         })
+    }
+
+    /// The same node, with steps of this size. With a few bytes, it treats small cuts as it would a storm.
+    pub fn with_steps_of(mut self, bytes: usize) -> Self {
+        self.runner.step_bytes = bytes;
+        self
     }
 
     /// Writes some of the evaluator's results to the stream.
@@ -75,7 +81,7 @@ impl ProgramNode {
                 self.publish(io, Delta { cut, changes })?;
             }
             // A snapshot is written whole.
-            if bytes >= STEP_BYTES && self.cut.is_some() && !self.result.is_empty() {
+            if bytes >= self.runner.step_bytes && self.cut.is_some() && !self.result.is_empty() {
                 let changes = std::mem::take(&mut self.result);
                 return self.outlet.stream_mut(self.producer).extend(Delta { cut, changes });
             }

@@ -3,7 +3,7 @@
 //! Receiving and serving a large cut take about as long as evaluating it. So the node's own thread does those, while the
 //! evaluator works through what came before, or makes what is to go next.
 //!
-//! About `ASIDE_BYTES` at most wait on either side of the evaluator, besides what it has in hand.
+//! About `STEPS_ASIDE` steps' worth of rows at most wait on either side of the evaluator, besides what it has in hand.
 
 use std::collections::VecDeque;
 
@@ -12,14 +12,13 @@ use cutwater_engine::{Evaluator, Part};
 use cutwater_shell::{Io, Job};
 use cutwater_stream::{Arrival, Cut, Delta};
 
-/// In place, the evaluator takes in and puts out rows of about this size at a time.
-const HERE_BYTES: usize = 256 << 10;
-/// On another thread, of this size.
-const ASIDE_BYTES: usize = 3 << 20;
-/// What a cut counts for beyond its rows, so that a backlog of small ones is taken a part at a time too.
-const CUT_BYTES: usize = 1 << 10;
+/// In place, the evaluator takes in and puts out a step's worth of rows at a time. On another thread, this many.
+const STEPS_ASIDE: usize = 16;
+/// So many cuts count as a step whatever their rows, so that a backlog of small ones is taken a part at a time too.
+const CUTS_PER_STEP: usize = 256;
 
 pub(super) struct Runner {
+    pub(super) step_bytes: usize,
     /// `None` while it is aside.
     evaluator: Option<Box<dyn Evaluator>>,
     aside: Option<Job<(Box<dyn Evaluator + Send>, Pulled)>>,
@@ -39,14 +38,15 @@ pub(super) struct Runner {
 type Pulled = (Vec<Part>, usize);
 
 impl Runner {
-    pub(super) fn new(evaluator: Box<dyn Evaluator>) -> Self {
+    pub(super) fn new(evaluator: Box<dyn Evaluator>, step_bytes: usize) -> Self {
         let (aside, input, input_bytes, owed, cuts, output, output_bytes, undefined) = Default::default();
-        Runner { evaluator: Some(evaluator), aside, input, input_bytes, owed, cuts, output, output_bytes, undefined }
+        let evaluator = Some(evaluator);
+        Runner { step_bytes, evaluator, aside, input, input_bytes, owed, cuts, output, output_bytes, undefined }
     }
 
     /// Whether it takes more input.
     pub(super) fn has_room(&self) -> bool {
-        self.input_bytes < ASIDE_BYTES
+        self.input_bytes < STEPS_ASIDE * self.step_bytes
     }
 
     pub(super) fn push(&mut self, arrival: Arrival) {
@@ -55,7 +55,8 @@ impl Runner {
             Arrival::Withdrawn => 0,
             Arrival::Cut(Delta { cut, changes }) => {
                 self.cuts.push_back(*cut);
-                CUT_BYTES + changes.iter().map(|(_, changes)| changes.size()).sum::<usize>()
+                self.step_bytes.div_ceil(CUTS_PER_STEP)
+                    + changes.iter().map(|(_, changes)| changes.size()).sum::<usize>()
             }
         };
         self.input.push(arrival);
@@ -67,8 +68,9 @@ impl Runner {
             self.aside = None;
             self.welcome(evaluator, pulled);
         }
-        let Some(mut evaluator) = self.evaluator.take_if(|_| self.output_bytes < ASIDE_BYTES) else { return };
-        let is_large = self.owed > 0 || self.input_bytes >= HERE_BYTES;
+        let aside_bytes = STEPS_ASIDE * self.step_bytes;
+        let Some(mut evaluator) = self.evaluator.take_if(|_| self.output_bytes < aside_bytes) else { return };
+        let is_large = self.owed > 0 || self.input_bytes >= self.step_bytes;
         if self.owed == 0 {
             self.hand_over(&mut *evaluator);
         }
@@ -76,12 +78,12 @@ impl Runner {
         match if is_large { evaluator.into_movable() } else { Err(evaluator) } {
             Ok(mut evaluator) => {
                 self.aside = Some(Job::start(io, move || {
-                    let pulled = pull(&mut *evaluator, owed, ASIDE_BYTES);
+                    let pulled = pull(&mut *evaluator, owed, aside_bytes);
                     (evaluator, pulled)
                 }));
             }
             Err(mut evaluator) => {
-                let pulled = pull(&mut *evaluator, owed, HERE_BYTES);
+                let pulled = pull(&mut *evaluator, owed, self.step_bytes);
                 self.welcome(evaluator, pulled);
             }
         }
@@ -115,7 +117,7 @@ impl Runner {
     /// Has the evaluator do what no reader waits for, such as freeing the rows that the last cut deleted.
     pub(super) fn tidy(&mut self) {
         if let Some(evaluator) = self.evaluator.as_mut().filter(|_| self.cuts.is_empty()) {
-            pull(&mut **evaluator, 0, HERE_BYTES);
+            pull(&mut **evaluator, 0, 0);
         }
     }
 

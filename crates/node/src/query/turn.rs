@@ -36,7 +36,7 @@ const LIGHT_FUEL: u64 = 50_000;
 const ASIDE_WORK: u64 = 2_000_000;
 const DIFF_BYTES: usize = 1 << 20;
 /// How many entries of the backlog the engine is given at a time: enough to share among threads.
-const STAGED_ENTRIES: usize = 120;
+const STAGED_ENTRIES: usize = 180;
 /// A ration is this much fuel, and so much more for each row that the tenant has and each byte that the turn reads.
 const RATION_FUEL: u64 = 2_000_000;
 const RATION_FUEL_PER_ITEM: u64 = 8;
