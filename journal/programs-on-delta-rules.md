@@ -29,5 +29,5 @@ programs and in the simulation. And it keeps the partial results of a join, wher
 without statistics; for a program on which that goes badly, `--engine dataflow` is the way out. No such program has been found yet.
 
 ## What is left
-A storm still takes its hops one after another, on one thread each, and a hop starts only when all of its input has come.
-Overlapping those is the next thing to try, and has not been.
+A storm took its hops one after another, on one thread each, and a hop started only when all of its input had come.
+[storms.md](storms.md) has what was done about that.

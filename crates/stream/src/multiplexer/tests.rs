@@ -6,11 +6,12 @@
 //! rows NAME cut=N insert=ROW delete=ROW… [kib=N]    one chunk, padded to a size if one is given
 //! progress NAME cut=N          every cut up to this one has been sent whole
 //! rewind NAME                  the input has moved to another copy
+//! borrow                       the reader takes what it can have of the next cut
 //! ```
 
 use std::{error::Error, fmt::Write};
 
-use cutwater_rows::{ChangesBuilder, Sign, Value};
+use cutwater_rows::{Changes, ChangesBuilder, Sign, Value};
 use goldenscript::{Block, Command, Context, Runner};
 
 use super::*;
@@ -33,13 +34,23 @@ impl Runner for Story {
             return Ok(String::new());
         }
         let multiplexer = self.multiplexer.as_mut().ok_or("no inputs")?;
+        if command.name == "borrow" {
+            let chunks = std::iter::from_fn(|| multiplexer.lend());
+            return Ok(chunks
+                .map(|chunk| format!("lend{}\n", written(&self.names[chunk.relation], &chunk.changes)))
+                .collect());
+        }
         let name = args.next_pos();
         let input = self.names.iter().position(|known| Some(known.as_str()) == name).ok_or("an unknown input")?;
         let cut = Cut(args.take_key("cut").unwrap_or("0").parse()?);
         match command.name.as_str() {
             "begin" => multiplexer.begin(input, cut),
             "progress" => multiplexer.advance(input, cut),
-            "rewind" => multiplexer.rewind(input),
+            "rewind" => {
+                let lenders = multiplexer.recall(input);
+                multiplexer.rewind(input);
+                return Ok(lenders.into_iter().map(|lender| format!("recall {}\n", self.names[lender])).collect());
+            }
             "rows" => {
                 let padding = vec![0; args.take_key("kib").unwrap_or("0").parse::<usize>()? << 10];
                 let mut changes = ChangesBuilder::default();
@@ -59,12 +70,7 @@ impl Runner for Story {
         let (multiplexer, mut out) = (self.multiplexer.as_mut().ok_or("no inputs")?, String::new());
         while let Some(Delta { cut, changes }) = multiplexer.release() {
             write!(out, "release cut={cut}")?;
-            for (input, changes) in changes {
-                for (sign, row) in changes.iter() {
-                    let sign = if sign == Sign::Insert { '+' } else { '-' };
-                    write!(out, " {sign}{}({})", self.names[input], row.values().next().ok_or("an empty row")?)?;
-                }
-            }
+            changes.iter().for_each(|(input, changes)| out.push_str(&written(&self.names[*input], changes)));
             writeln!(out)?;
         }
         let named = |chosen: &dyn Fn(usize) -> bool| {
@@ -80,6 +86,11 @@ impl Runner for Story {
         }
         Ok(out)
     }
+}
+
+fn written(input: &str, changes: &Changes) -> String {
+    let sign = |sign| if sign == Sign::Insert { '+' } else { '-' };
+    changes.iter().map(|(it, row)| format!(" {}{input}({})", sign(it), row.values().next().unwrap())).collect()
 }
 
 fn tell(story: &str) {
@@ -104,4 +115,9 @@ fn a_change_of_copy_repeats_and_skips_nothing() {
 #[test]
 fn holdback_is_bounded_and_never_starves_the_next_cut() {
     tell("holdback");
+}
+
+#[test]
+fn rows_that_were_lent_are_released_once_or_recalled_together() {
+    tell("lending");
 }
