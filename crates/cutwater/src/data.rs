@@ -155,7 +155,8 @@ impl Data {
 
     /// Only the holder of the lock writes, so a draft has a fixed name, and a crash leaves no more than that one.
     fn replace(&self, name: &str, bytes: &[u8], mode: u32, sync: fn(&File) -> io::Result<()>) -> Result<()> {
-        let (path, draft) = (self.0.join(name), self.0.join(format!(".{name}.draft")));
+        let path = self.0.join(name);
+        let draft = self.0.join(format!(".{name}.draft"));
         let write = || {
             let mut file = File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
             file.write_all(bytes)?;

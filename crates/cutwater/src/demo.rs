@@ -119,7 +119,8 @@ impl Demo {
 /// Takes a machine out of whichever subnet it is in, and puts it into one.
 fn random_move() -> Transaction {
     let pick = |names: &[&'static str]| names[fastrand::usize(..names.len())];
-    let (tenant, machine) = (pick(&TENANTS), pick(&MACHINES));
+    let tenant = pick(&TENANTS);
+    let machine = pick(&MACHINES);
     let placed = |subnets: &[&str]| {
         let rows = subnets.iter().map(|&subnet| vec![tenant.into(), machine.into(), subnet.into()]).collect();
         [("placed".to_owned(), rows)].into()

@@ -100,8 +100,8 @@ fn read(path: &Path) -> Result<File> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let name = path.display().to_string();
     String::from_utf8(bytes).map(|text| File::new(&name, text)).map_err(|error| {
-        let (file, at) =
-            (File::new(&name, String::from_utf8_lossy(error.as_bytes())), error.utf8_error().valid_up_to());
+        let file = File::new(&name, String::from_utf8_lossy(error.as_bytes()));
+        let at = error.utf8_error().valid_up_to();
         Diagnostics::from(Diagnostic::new(&file, at..at, "this is not UTF-8")).into()
     })
 }
@@ -131,7 +131,8 @@ fn parse_facts(file: &File, relation: &Relation, transfer: &Transfer) -> Result<
 
 /// The values of a line, or the part of it that is wrong, and why.
 fn parse_line<'a>(line: &'a str, relation: &Relation, delimiter: &str) -> Result<Vec<Value<'a>>, (&'a str, String)> {
-    let (wanted, found) = (relation.columns.len(), line.split(delimiter).count());
+    let wanted = relation.columns.len();
+    let found = line.split(delimiter).count();
     if found != wanted && !(wanted == 0 && line == EMPTY_ROW) {
         return Err((line, format!("expected {}, found {found}", counted(wanted, "column"))));
     }

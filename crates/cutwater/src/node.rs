@@ -100,7 +100,8 @@ impl RunNode {
         let Briefing { secret, fingerprint, settings, .. } = briefing;
         let data = Data(self.data.clone());
         let (network, layout) = data.unpack(fingerprint)?;
-        let (network, layout) = (Arc::new(network), Arc::new(layout));
+        let network = Arc::new(network);
+        let layout = Arc::new(layout);
         let me = NodeId(layout.nodes.iter().position(|node| node.name == self.name).context("there is no such node")?);
         let duty = layout.node(me).duty.clone();
         let mut process = Process::new(Config {

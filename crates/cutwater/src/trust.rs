@@ -30,7 +30,8 @@ pub struct TrustDisk {
 
 impl TrustDisk {
     pub fn run(self) -> Result<()> {
-        let (data, name) = (Data(self.data), self.node);
+        let data = Data(self.data);
+        let name = self.node;
         let record = data.started()?;
         let here = record.layout.nodes.iter().filter(|node| node.host == record.host);
         let servers: Vec<_> =

@@ -66,11 +66,6 @@ impl Diagnostic {
         }
     }
 
-    /// Adds words beside the marked text.
-    pub fn with_label(self, label: impl Into<String>) -> Diagnostic {
-        Diagnostic { label: Some(label.into()), ..self }
-    }
-
     /// Adds what to do.
     pub fn with_help(self, help: impl Into<String>) -> Diagnostic {
         Diagnostic { help: Some(help.into()), ..self }

@@ -9,8 +9,8 @@ impl fmt::Display for Plan {
         for stratum in &self.strata {
             for rule in &stratum.rules {
                 let body = list(rule.body.iter().map(|literal| self.literal(literal)));
-                let (neck, note) =
-                    (if body.is_empty() { "" } else { " :- " }, if stratum.recursive { " // recursive" } else { "" });
+                let neck = if body.is_empty() { "" } else { " :- " };
+                let note = if stratum.recursive { " // recursive" } else { "" };
                 writeln!(f, "{}{neck}{body}.{note}", self.atom(&rule.head))?;
             }
         }

@@ -77,7 +77,8 @@ impl Report {
     pub fn diagnostics(self, files: &[File]) -> Diagnostics {
         let diagnose = |Problem { span, message, label, help }| {
             let mut diagnostic = Diagnostic::new(&files[span.file as usize], span.bytes(), message);
-            (diagnostic.label, diagnostic.help) = (label, help);
+            diagnostic.label = label;
+            diagnostic.help = help;
             diagnostic
         };
         Diagnostics(self.0.into_iter().map(diagnose).collect())

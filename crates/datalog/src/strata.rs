@@ -21,7 +21,9 @@ impl Strata {
         for component in kosaraju_scc(&graph) {
             let mut members: Vec<_> = component.into_iter().map(|node| RelationId(node.index())).collect();
             members.sort_unstable();
-            members.iter().for_each(|member| strata.indexes[member.0] = strata.members.len());
+            for member in members.iter() {
+                strata.indexes[member.0] = strata.members.len();
+            }
             strata.members.push(members);
         }
         strata

@@ -222,7 +222,8 @@ impl Steps {
 
     /// Whether the number is among those still to come. It takes constant time.
     pub fn contains(&self, number: i64) -> bool {
-        let (distance, step) = (i128::from(number) - i128::from(self.next), i128::from(self.step));
+        let distance = i128::from(number) - i128::from(self.next);
+        let step = i128::from(self.step);
         let index = distance.checked_div(step).unwrap_or(0);
         index * step == distance && (0..self.remaining.into()).contains(&index)
     }

@@ -180,7 +180,9 @@ fn order_programs(programs: &[ProgramEntry], wired: &[Wired], report: &mut Repor
 /// Numbers the programs in `order`, and traces each program and view back to its sources.
 fn assemble(sources: Vec<Source>, programs: Vec<Program>, mut views: Vec<View>, order: &[usize]) -> Network {
     let mut ids = vec![ProgramId(0); order.len()];
-    order.iter().enumerate().for_each(|(id, &index)| ids[index] = ProgramId(id));
+    for (id, &index) in order.iter().enumerate() {
+        ids[index] = ProgramId(id);
+    }
     let renumber = |outputs: &mut Vec<Output>| {
         for output in outputs.iter_mut() {
             if let Producer::Program(id) = &mut output.producer {
@@ -193,7 +195,9 @@ fn assemble(sources: Vec<Source>, programs: Vec<Program>, mut views: Vec<View>, 
     numbered.sort_by_key(|(id, _)| **id);
     let mut programs = Vec::with_capacity(numbered.len());
     for (_, mut program) in numbered {
-        program.inputs.iter_mut().for_each(|(_, outputs)| renumber(outputs));
+        for (_, outputs) in program.inputs.iter_mut() {
+            renumber(outputs);
+        }
         program.sources = sources_behind(program.inputs.iter().flat_map(|(_, outputs)| outputs), &programs);
         programs.push(program);
     }

@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 pub fn order(reads: &[BTreeSet<usize>]) -> Result<Vec<usize>, Vec<Vec<usize>>> {
     let mut readers = vec![Vec::new(); reads.len()];
     for (reader, read) in reads.iter().enumerate() {
-        read.iter().for_each(|&node| readers[node].push(reader));
+        for &node in read.iter() {
+            readers[node].push(reader);
+        }
     }
     let mut waiting: Vec<usize> = reads.iter().map(BTreeSet::len).collect();
     let mut ready: BTreeSet<usize> = (0..reads.len()).filter(|&node| waiting[node] == 0).collect();

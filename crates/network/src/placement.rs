@@ -215,7 +215,9 @@ impl Placer<'_> {
             for team in &teams {
                 let host = self.choose(&copies[team.programs[0]], team.weight, |host| !(alone && taken[host]));
                 taken[host] = true;
-                team.programs.iter().for_each(|&program| copies[program].push(host));
+                for &program in team.programs.iter() {
+                    copies[program].push(host);
+                }
             }
         }
         for (id, (Program { name, .. }, hosts)) in programs.iter().zip(copies).enumerate() {

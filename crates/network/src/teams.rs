@@ -29,7 +29,9 @@ pub(crate) fn form(programs: &[Program], limit: usize) -> Vec<Team> {
             let Producer::Program(input) = producer else { continue };
             if let Some(other) = teams.get_mut(team_of[input.0]).filter(|other| team.weight + other.weight <= limit) {
                 let Team { programs, weight } = std::mem::take(other);
-                programs.iter().for_each(|&member| team_of[member] = id);
+                for &member in programs.iter() {
+                    team_of[member] = id;
+                }
                 team.programs.extend(programs);
                 team.weight += weight;
             }

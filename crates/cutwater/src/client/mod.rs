@@ -120,7 +120,8 @@ impl Client {
     pub fn write(&self, source: &str, mut transaction: Transaction) -> Result<u64, Error> {
         if transaction.producer.is_none() && transaction.seq.is_none() {
             self.seq.update(|seq| seq + 1);
-            (transaction.producer, transaction.seq) = (Some(self.producer.clone()), Some(self.seq.get()));
+            transaction.producer = Some(self.producer.clone());
+            transaction.seq = Some(self.seq.get());
         }
         let path = ["sources", source, "transactions"];
         let written: documents::Written = parse(self.call(Method::POST, &path, |request| request.json(&transaction))?)?;

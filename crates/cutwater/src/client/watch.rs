@@ -48,7 +48,8 @@ impl Watch<'_> {
                 None => BufReader::new(self.client.persist(|| self.open())?),
             };
             if let Some(event) = read_event(&mut stream)? {
-                (self.start, self.stream) = (Start::After(event.cursor.clone()), Some(stream));
+                self.start = Start::After(event.cursor.clone());
+                self.stream = Some(stream);
                 return Ok(event);
             }
             self.client.move_on();
@@ -68,7 +69,9 @@ impl Watch<'_> {
 
 /// The next whole event, or nothing if the stream is over and can be resumed.
 fn read_event(stream: &mut impl BufRead) -> Result<Option<Event>, Error> {
-    let (mut name, mut cursor, mut data) = (String::new(), String::new(), String::new());
+    let mut name = String::new();
+    let mut cursor = String::new();
+    let mut data = String::new();
     for line in stream.lines().map_while(Result::ok) {
         let (field, value) = line.split_once(':').unwrap_or((&line, ""));
         match field {

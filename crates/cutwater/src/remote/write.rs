@@ -47,9 +47,10 @@ impl WriteRows {
         let send = |mut transaction: Transaction| {
             transaction.follows.extend(self.follows.iter().cloned());
             let position = client.write(&self.source, transaction)?;
-            match self.json {
-                true => print_json(&json!({ "position": position })),
-                false => Ok(writeln!(io::stdout(), "{}:{position}", self.source)?),
+            if self.json {
+                print_json(&json!({ "position": position }))
+            } else {
+                Ok(writeln!(io::stdout(), "{}:{position}", self.source)?)
             }
         };
         if self.insert.is_empty() && self.delete.is_empty() {
@@ -62,7 +63,9 @@ impl WriteRows {
         }
         let mut transaction = Transaction::default();
         for (rows, by_relation) in [(&self.insert, &mut transaction.insert), (&self.delete, &mut transaction.delete)] {
-            rows.iter().cloned().for_each(|(relation, row)| by_relation.entry(relation).or_default().push(row));
+            for (relation, row) in rows.iter().cloned() {
+                by_relation.entry(relation).or_default().push(row);
+            }
         }
         send(transaction)
     }

@@ -49,7 +49,8 @@ impl Up {
         self.settings.logging.start();
         let definition = Definition::read(&self.network)?;
         let network = Network::check(&definition)?;
-        let (layout, host) = (self.placing.layout(&network)?, self.placing.this_host()?);
+        let layout = self.placing.layout(&network)?;
+        let host = self.placing.this_host()?;
         let (here, elsewhere): (Vec<&Node>, Vec<&Node>) = layout.nodes.iter().partition(|node| node.host == host);
         self.settings.tls().as_ref().map(Tls::check).transpose()?;
         preflight::raise_open_file_limit(layout.nodes.len())?;

@@ -135,7 +135,9 @@ impl Ward {
         self.deaths_in_a_row = if self.start.elapsed() < STEADY_AFTER { self.deaths_in_a_row + 1 } else { 1 };
         let pause = pause_after(self.deaths_in_a_row);
         tracing::warn!(node = self.listing.name, reason, ?pause, "a node has ended, and will be started again");
-        (self.process, self.listing.pid, self.start) = (None, None, Instant::now() + pause);
+        self.process = None;
+        self.listing.pid = None;
+        self.start = Instant::now() + pause;
     }
 
     fn spawn(&mut self, data: &Data) -> io::Result<()> {

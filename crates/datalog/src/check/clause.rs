@@ -95,7 +95,9 @@ impl Literal {
             Literal::Test(_, sides) => sides.iter().for_each(|side| side.visit_variables(visit)),
             Literal::Range(result, arguments) => {
                 visit(*result);
-                arguments.iter().for_each(|argument| argument.visit_variables(visit));
+                for argument in arguments.iter() {
+                    argument.visit_variables(visit);
+                }
             }
             Literal::Aggregate(aggregate) => visit(aggregate.result),
         }
@@ -104,7 +106,9 @@ impl Literal {
 
 impl Atom {
     pub fn visit_variables(&self, visit: &mut impl FnMut(Variable)) {
-        self.arguments.iter().flatten().for_each(|argument| argument.visit_variables(visit));
+        for argument in self.arguments.iter().flatten() {
+            argument.visit_variables(visit);
+        }
     }
 }
 

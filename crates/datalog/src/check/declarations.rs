@@ -59,7 +59,8 @@ impl<'t, 'v> Declarations<'t, 'v> {
                 report.add(declared_twice("type", *name));
             }
         }
-        let (mut waiting, mut users) = (vec![0; declarations.len()], vec![Vec::new(); declarations.len()]);
+        let mut waiting = vec![0; declarations.len()];
+        let mut users = vec![Vec::new(); declarations.len()];
         for (index, declaration) in declarations.iter().enumerate() {
             for &part in declaration.parts.iter().filter_map(|part| indexes.get(part.text)) {
                 waiting[index] += 1;
@@ -71,7 +72,9 @@ impl<'t, 'v> Declarations<'t, 'v> {
             self.declare_type(&declarations[index], report);
             for &user in &users[index] {
                 waiting[user] -= 1;
-                ready.extend((waiting[user] == 0).then_some(user));
+                if waiting[user] == 0 {
+                    ready.push(user);
+                }
             }
         }
         for (TypeDeclaration { name, .. }, _) in declarations.iter().zip(waiting).filter(|&(_, waiting)| waiting > 0) {
@@ -130,7 +133,8 @@ impl<'t, 'v> Declarations<'t, 'v> {
     }
 
     fn columns(&self, declaration: &Declaration<'t>, report: &mut Report) -> Option<Vec<Column>> {
-        let (written, most) = (&declaration.columns, self.role.limits().columns);
+        let written = &declaration.columns;
+        let most = self.role.limits().columns;
         if let Some((name, _)) = written.get(most) {
             report.add(Problem::new(name.span, format!("a relation may have at most {most} columns")));
             return None;

@@ -192,7 +192,8 @@ impl<'t> Drafter<'_, 't, '_> {
             syntax::Form::Apply(functor, arguments) => Form::Apply(*functor, self.expressions(arguments)?),
             syntax::Form::Cast(inner, kind) => return self.cast(inner, *kind, span),
             syntax::Form::Range(arguments) => {
-                let (arguments, result) = (self.expressions(arguments)?, self.fresh("", span));
+                let arguments = self.expressions(arguments)?;
+                let result = self.fresh("", span);
                 self.push(Literal::Range(result, arguments));
                 Form::Variable(result)
             }
@@ -203,7 +204,8 @@ impl<'t> Drafter<'_, 't, '_> {
 
     fn cast(&mut self, inner: &syntax::Expression<'t>, kind: Name<'t>, span: Span) -> Result<Expression, Problem> {
         self.terms += 1;
-        let (inner, cast) = (self.expression(inner)?, self.declarations.kind(kind, self.report));
+        let inner = self.expression(inner)?;
+        let cast = self.declarations.kind(kind, self.report);
         self.failed |= cast.is_none();
         if cast.zip(inner.cast).is_some_and(|(outer, inner)| outer != inner) {
             self.fail(super::types::bad_cast(span));
@@ -222,7 +224,8 @@ impl<'t> Drafter<'_, 't, '_> {
         let target = self.expression(&written.target)?;
         self.conjunction(&alternatives[0])?;
         let body = std::mem::replace(&mut self.body, outside);
-        let (result, summary) = (self.fresh("", span), written.summary);
+        let result = self.fresh("", span);
+        let summary = written.summary;
         let aggregate =
             Aggregate { result, summary, target, body, group: BTreeSet::new(), witnesses: Vec::new(), span };
         self.push(Literal::Aggregate(Box::new(aggregate)));

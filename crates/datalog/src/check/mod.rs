@@ -113,7 +113,8 @@ fn stratify(relations: &[Relation], clauses: &[Clause], report: &mut Report) -> 
 }
 
 fn unstratified(relations: &[Relation], head: RelationId, atom: &Atom, through: &str) -> Problem {
-    let (head, read) = (&relations[head.0].name, &relations[atom.relation.0].name);
+    let head = &relations[head.0].name;
+    let read = &relations[atom.relation.0].name;
     let problem = Problem::new(atom.span, format!("`{read}` depends on itself through {through}"));
     if head == read {
         return problem

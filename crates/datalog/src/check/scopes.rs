@@ -22,14 +22,16 @@ type Variables = BTreeSet<Variable>;
 pub(super) fn resolve(draft: &mut Draft<'_>) {
     if draft.body.iter().any(|literal| matches!(literal, Literal::Aggregate(_))) {
         let mut written = Variables::new();
-        draft.head.visit_variables(&mut |variable| _ = written.insert(variable));
+        draft.head.visit_variables(&mut adding_to(&mut written));
         resolve_scope(&mut draft.body, written, Variables::new(), &mut draft.names);
     }
 }
 
 /// `visible` are the variables of this scope that the body may not mention; `given` are those grounded from outside.
 fn resolve_scope(body: &mut Vec<Literal>, mut visible: Variables, given: Variables, names: &mut Vec<Name<'_>>) {
-    body.iter().for_each(|literal| literal.visit_variables(&mut |variable| _ = visible.insert(variable)));
+    for literal in body.iter() {
+        literal.visit_variables(&mut adding_to(&mut visible));
+    }
     let grounded = grounded(body, given);
     let mut equations = Vec::new();
     for literal in &mut *body {
@@ -45,7 +47,7 @@ fn resolve_scope(body: &mut Vec<Literal>, mut visible: Variables, given: Variabl
 
 fn resolve_aggregate(aggregate: &mut Aggregate, visible: &Variables, outside: &Variables, names: &mut Vec<Name<'_>>) {
     let mut targets = Variables::new();
-    aggregate.target.visit_variables(&mut |variable| _ = targets.insert(variable));
+    aggregate.target.visit_variables(&mut adding_to(&mut targets));
     let shared = &mentioned(aggregate) & visible;
     let given = &shared & outside;
     let shadowed = &targets & &grounded_within(aggregate, &given - &targets);
@@ -68,7 +70,7 @@ fn resolve_aggregate(aggregate: &mut Aggregate, visible: &Variables, outside: &V
 
     let mut written = group.clone();
     written.extend(aggregate.witnesses.iter().map(|(own, _)| own));
-    aggregate.target.visit_variables(&mut |variable| _ = written.insert(variable));
+    aggregate.target.visit_variables(&mut adding_to(&mut written));
     resolve_scope(&mut aggregate.body, written, group.clone(), names);
     aggregate.group = group;
 }
@@ -102,8 +104,12 @@ fn grounded(body: &[Literal], mut grounded: Variables) -> Variables {
                 }
                 Literal::Test(Test::Equal, [a, b]) if known(a) => grounded.extend(b.variable()),
                 Literal::Test(Test::Equal, [a, b]) if known(b) => grounded.extend(a.variable()),
-                Literal::Range(result, arguments) if arguments.iter().all(known) => _ = grounded.insert(*result),
-                Literal::Aggregate(aggregate) => _ = grounded.insert(aggregate.result),
+                Literal::Range(result, arguments) if arguments.iter().all(known) => {
+                    grounded.insert(*result);
+                }
+                Literal::Aggregate(aggregate) => {
+                    grounded.insert(aggregate.result);
+                }
                 _ => {}
             }
         }
@@ -127,8 +133,17 @@ fn grounded_within(aggregate: &Aggregate, given: Variables) -> Variables {
 
 fn mentioned(aggregate: &mut Aggregate) -> Variables {
     let mut mentioned = Variables::new();
-    visit_within(aggregate, &mut |variable, _| _ = mentioned.insert(*variable));
+    visit_within(aggregate, &mut |variable, _| {
+        mentioned.insert(*variable);
+    });
     mentioned
+}
+
+/// A visitor that gathers the variables that it is shown.
+fn adding_to(variables: &mut Variables) -> impl FnMut(Variable) {
+    |variable| {
+        variables.insert(variable);
+    }
 }
 
 /// Visits each variable in the expressions of an aggregate, however deep.

@@ -42,7 +42,8 @@ impl Typer<'_, '_> {
 
     /// Grounds and checks a body, which must also ground the expressions that are `wanted` of it.
     fn scope<'e>(&mut self, body: &mut Vec<Literal>, wanted: impl Iterator<Item = &'e Expression>) {
-        let (mut waiting, mut aggregates) = (Vec::from_iter(0..body.len()), Vec::new());
+        let mut waiting = Vec::from_iter(0..body.len());
+        let mut aggregates = Vec::new();
         loop {
             let before = waiting.len();
             waiting.retain(|&index| {
@@ -57,7 +58,9 @@ impl Typer<'_, '_> {
             }
         }
         self.require_grounded(body, wanted);
-        body.iter().for_each(|literal| self.check_literal(literal));
+        for literal in body.iter() {
+            self.check_literal(literal);
+        }
         if !aggregates.is_sorted() {
             let mut numbered: Vec<_> = body.drain(..).enumerate().collect();
             numbered.sort_by_cached_key(|(index, _)| aggregates.iter().position(|other| other == index));
@@ -140,8 +143,14 @@ impl Typer<'_, '_> {
     /// Reports the variables that are not grounded; if it can, only those that do not merely wait for another.
     fn require_grounded<'e>(&mut self, body: &[Literal], wanted: impl Iterator<Item = &'e Expression>) {
         let mut missing = BTreeSet::new();
-        let mut note = |variable: Variable| missing.extend(self.types[variable.0].is_none().then_some(variable));
-        wanted.for_each(|expression| expression.visit_variables(&mut note));
+        let mut note = |variable: Variable| {
+            if self.types[variable.0].is_none() {
+                missing.insert(variable);
+            }
+        };
+        for expression in wanted {
+            expression.visit_variables(&mut note);
+        }
         for literal in body {
             literal.visit_variables(&mut note);
             if let Literal::Aggregate(aggregate) = literal {
@@ -155,7 +164,9 @@ impl Typer<'_, '_> {
         let mut causes = missing.clone();
         for literal in body {
             if let Literal::Test(Test::Equal, sides) = literal {
-                sides.iter().flat_map(Expression::variable).for_each(|variable| _ = causes.remove(&variable));
+                for variable in sides.iter().filter_map(Expression::variable) {
+                    causes.remove(&variable);
+                }
             }
         }
         for variable in if causes.is_empty() { missing } else { causes } {

@@ -61,7 +61,9 @@ impl Lowering<'_> {
         if aggregate.summary.selects() {
             own.extend(aggregate.witnesses.iter().map(|(own, _)| own));
         } else {
-            body.iter().for_each(|literal| variables::visit(literal, &mut |variable| own.push(variable)));
+            for literal in body.iter() {
+                variables::visit(literal, &mut |variable| own.push(variable));
+            }
         }
         own.sort_unstable();
         own.dedup();

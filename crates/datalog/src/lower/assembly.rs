@@ -23,7 +23,9 @@ pub(super) fn assemble(mut relations: Vec<Relation>, mut rules: Vec<Rule>, role:
         stratum.rules.push(rule);
     }
     strata.retain(|stratum| !stratum.rules.is_empty());
-    strata.iter_mut().for_each(|stratum| stratum.rules.shrink_to_fit());
+    for stratum in strata.iter_mut() {
+        stratum.rules.shrink_to_fit();
+    }
     strata.shrink_to_fit();
     relations.shrink_to_fit();
     Plan { relations, strata }
@@ -43,7 +45,9 @@ fn reads(rules: &[Rule]) -> Vec<(RelationId, RelationId)> {
 /// Gives an input that is also derived, or an output, a twin that is only an input.
 fn separate_inputs(relations: &mut Vec<Relation>, rules: &mut Vec<Rule>) {
     let mut derived = vec![false; relations.len()];
-    rules.iter().for_each(|rule| derived[rule.head.relation.0] = true);
+    for rule in rules.iter() {
+        derived[rule.head.relation.0] = true;
+    }
     for (index, derived) in derived.into_iter().enumerate() {
         if relations[index].input && (derived || relations[index].output) {
             let twin = Relation { output: false, ..relations[index].clone() };
@@ -86,6 +90,8 @@ fn drop_unneeded(relations: &mut Vec<Relation>, rules: &mut Vec<Rule>, wanted: i
             Literal::Aggregate(aggregate) => Some(&mut aggregate.atom),
             Literal::Test(..) | Literal::Let(..) | Literal::Range(_) => None,
         });
-        atoms.chain([&mut rule.head]).for_each(|atom| atom.relation = ids[atom.relation.0]);
+        for atom in atoms.chain([&mut rule.head]) {
+            atom.relation = ids[atom.relation.0];
+        }
     }
 }

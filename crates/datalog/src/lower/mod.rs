@@ -70,7 +70,8 @@ struct Lowering<'p> {
 
 impl Lowering<'_> {
     fn enter(&mut self, clause: &Clause) {
-        (self.head, self.span) = (clause.head.relation, clause.head.span);
+        self.head = clause.head.relation;
+        self.span = clause.head.span;
         self.types.clone_from(&clause.variables);
     }
 
@@ -101,7 +102,8 @@ impl Lowering<'_> {
                 check::Literal::Absent(atom) => Literal::Absent(self.atom(atom, &mut body)),
                 check::Literal::Test(test, [a, b]) => Literal::Test(*test, expression(a), expression(b)),
                 check::Literal::Range(variable, arguments) => {
-                    let (from, to) = (expression(&arguments[0]), expression(&arguments[1]));
+                    let from = expression(&arguments[0]);
+                    let to = expression(&arguments[1]);
                     Literal::Range(Range { variable: *variable, from, to, step: arguments.get(2).map(expression) })
                 }
                 check::Literal::Aggregate(_) => continue,
@@ -184,7 +186,8 @@ fn expression(checked: &check::Expression) -> Expression {
                 Expression::Constant(Constant::Number(number)) => Some(Value::Number(*number)),
                 _ => None,
             });
-            let (numbers, mut scratch) = (numbers.collect::<Option<Vec<_>>>(), Vec::new());
+            let numbers = numbers.collect::<Option<Vec<_>>>();
+            let mut scratch = Vec::new();
             match numbers.and_then(|numbers| functor.apply(&numbers, &mut scratch)) {
                 Some(Value::Number(number)) => Expression::Constant(Constant::Number(number)),
                 _ => Expression::Apply(*functor, arguments),

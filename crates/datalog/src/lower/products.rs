@@ -92,7 +92,9 @@ fn product(body: &[Literal]) -> Option<Product> {
     let mut bound = BTreeSet::new();
     for (atom, literal) in body.iter().enumerate() {
         let mut own = BTreeSet::new();
-        variables::visit(literal, &mut |variable| _ = own.insert(variable));
+        variables::visit(literal, &mut |variable| {
+            own.insert(variable);
+        });
         if matches!(literal, Literal::Present(_)) && own.is_disjoint(&bound) {
             for (equation, literal) in body.iter().enumerate().skip(atom) {
                 let Literal::Test(Test::Equal, a, b) = literal else { continue };

@@ -25,13 +25,17 @@ pub(super) fn unify(head: &mut Atom, body: &mut Vec<Literal>, count: usize) {
             constants[classes.find(variable.0)] = Some(constant.clone());
         }
     }
-    body.iter().flat_map(variables::result).for_each(|result| constants[classes.find(result.0)] = None);
+    for result in body.iter().flat_map(variables::result) {
+        constants[classes.find(result.0)] = None;
+    }
     let mut replacement = |variable: Variable| {
         let class = classes.find(variable.0);
         constants[class].clone().map_or(Term::Variable(Variable(class)), Term::Constant)
     };
     variables::substitute_atom(head, &mut replacement);
-    body.iter_mut().for_each(|literal| variables::substitute(literal, &mut replacement));
+    for literal in body.iter_mut() {
+        variables::substitute(literal, &mut replacement);
+    }
     // An expression that is equated with itself may still have no value.
     body.retain(|it| !matches!(it, Literal::Test(Test::Equal, a, b) if a == b && !matches!(a, Expression::Apply(..))));
 }
@@ -44,7 +48,9 @@ pub(super) fn drop_unused(head: &Atom, body: &mut Vec<Literal>, count: usize) {
         }
     }
     let mut mentions = variables::mentions(body, count);
-    variables::of_atom(head).for_each(|variable| mentions[variable.0] += 1);
+    for variable in variables::of_atom(head) {
+        mentions[variable.0] += 1;
+    }
     for literal in body {
         if let Literal::Present(atom) = literal {
             variables::substitute_atom(atom, &mut |it| {
@@ -57,7 +63,8 @@ pub(super) fn drop_unused(head: &Atom, body: &mut Vec<Literal>, count: usize) {
 /// The rule of an ordered body. Its variables are numbered as they appear, so that rules which differ only in names are
 /// equal, and an equation in which one appears first becomes a [`Literal::Let`].
 pub(super) fn finish(mut head: Atom, mut body: Vec<Literal>, types: &[Type]) -> Rule {
-    let (mut numbers, mut variables) = (vec![None; types.len()], Vec::new());
+    let mut numbers = vec![None; types.len()];
+    let mut variables = Vec::new();
     for literal in &mut body {
         match &*literal {
             Literal::Test(Test::Equal, Expression::Variable(variable), value)

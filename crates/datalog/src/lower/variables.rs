@@ -59,19 +59,25 @@ pub(super) fn visit_expression(expression: &Expression, visit: &mut impl FnMut(V
 pub(super) fn visit_operands(literal: &Literal, visit: &mut impl FnMut(Variable)) {
     let (atom, expressions, _) = pieces(literal);
     atom.into_iter().flat_map(of_atom).for_each(&mut *visit);
-    expressions.into_iter().flatten().for_each(|expression| visit_expression(expression, visit));
+    for expression in expressions.into_iter().flatten() {
+        visit_expression(expression, visit);
+    }
 }
 
 /// Visits every mention of a variable.
 pub(super) fn visit(literal: &Literal, visit: &mut impl FnMut(Variable)) {
     visit_operands(literal, visit);
-    result(literal).into_iter().for_each(visit);
+    if let Some(result) = result(literal) {
+        visit(result);
+    }
 }
 
 /// How often each of `count` variables is mentioned.
 pub(super) fn mentions(body: &[Literal], count: usize) -> Vec<u32> {
     let mut mentions = vec![0; count];
-    body.iter().for_each(|literal| visit(literal, &mut |variable| mentions[variable.0] += 1));
+    for literal in body.iter() {
+        visit(literal, &mut |variable| mentions[variable.0] += 1);
+    }
     mentions
 }
 
@@ -86,10 +92,14 @@ pub(super) enum Part {
 /// The part that each literal is in, if it has a variable.
 pub(super) fn parts_of(body: &[Literal], wanted: &[Variable], count: usize) -> Vec<Option<Part>> {
     let mut linked = UnionFind::<usize>::new(count + 1);
-    wanted.iter().for_each(|variable| _ = linked.union(variable.0, count));
+    for variable in wanted.iter() {
+        linked.union(variable.0, count);
+    }
     let link = |literal| {
         let mut first = None;
-        visit(literal, &mut |variable| _ = linked.union(variable.0, *first.get_or_insert(variable.0)));
+        visit(literal, &mut |variable| {
+            linked.union(variable.0, *first.get_or_insert(variable.0));
+        });
         first
     };
     let firsts: Vec<_> = body.iter().map(link).collect();
@@ -109,13 +119,19 @@ pub(super) fn substitute_atom(atom: &mut Atom, replacement: &mut impl FnMut(Vari
 pub(super) fn substitute(literal: &mut Literal, replacement: &mut impl FnMut(Variable) -> Term) {
     let result = match literal {
         Literal::Present(atom) | Literal::Absent(atom) => return substitute_atom(atom, replacement),
-        Literal::Test(_, a, b) => return [a, b].into_iter().for_each(|side| substitute_expression(side, replacement)),
+        Literal::Test(_, a, b) => {
+            substitute_expression(a, replacement);
+            substitute_expression(b, replacement);
+            return;
+        }
         Literal::Let(variable, value) => {
             substitute_expression(value, replacement);
             variable
         }
         Literal::Range(Range { variable, from, to, step }) => {
-            [from, to].into_iter().chain(step).for_each(|bound| substitute_expression(bound, replacement));
+            for bound in [from, to].into_iter().chain(step) {
+                substitute_expression(bound, replacement);
+            }
             variable
         }
         Literal::Aggregate(aggregate) => {

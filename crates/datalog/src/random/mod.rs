@@ -94,7 +94,9 @@ impl Case {
             let row =
                 present.unwrap_or_else(|| input.columns.iter().map(|column| constant(rng, column.kind)).collect());
             let sign = if rows.remove(&row) { Sign::Delete } else { Sign::Insert };
-            rows.extend((sign == Sign::Insert).then(|| row.clone()));
+            if sign == Sign::Insert {
+                rows.insert(row.clone());
+            }
             (input.name.clone(), sign, row)
         };
         (0..size).map(change).collect()

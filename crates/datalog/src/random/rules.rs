@@ -98,7 +98,8 @@ impl Writer<'_> {
     /// A positive atom. As a rule it joins with what came before on one column.
     fn atom(&mut self, relations: &[Relation]) -> String {
         let relation = &relations[self.rng.usize(..relations.len())];
-        let (width, key) = (relation.columns.len(), self.rng.usize(..relation.columns.len().max(1)));
+        let width = relation.columns.len();
+        let key = self.rng.usize(..relation.columns.len().max(1));
         let mut arguments = vec![String::new(); width];
         for index in (key..width).chain(0..key) {
             let kind = relation.columns[index].kind;
@@ -115,7 +116,8 @@ impl Writer<'_> {
     }
 
     fn filter(&mut self) -> String {
-        let (kind, not) = (kind(self.rng), pick(self.rng, &["", "!"]));
+        let kind = kind(self.rng);
+        let not = pick(self.rng, &["", "!"]);
         match self.rng.usize(..10) {
             0..5 => {
                 let relation = &self.lower[self.rng.usize(..self.lower.len())];
@@ -166,7 +168,8 @@ impl Writer<'_> {
     }
 
     fn aggregate(&mut self) -> String {
-        let (outside, atoms) = (self.grounded.len(), pick(self.rng, &[1, 1, 1, 2]));
+        let outside = self.grounded.len();
+        let atoms = pick(self.rng, &[1, 1, 1, 2]);
         self.depth += 1;
         let body = self.body(Vec::new(), atoms);
         self.depth -= 1;
@@ -205,7 +208,8 @@ impl Writer<'_> {
         let choice = self.rng.usize(..12);
         let operator =
             pick(self.rng, &["+", "+", "-", "-", "*", "/", "%", "^", "band", "bor", "bxor", "bshl", "bshr", "lor"]);
-        let (prefix, extreme) = (pick(self.rng, &["-", "bnot", "lnot"]), pick(self.rng, &["min", "max"]));
+        let prefix = pick(self.rng, &["-", "bnot", "lnot"]);
+        let extreme = pick(self.rng, &["min", "max"]);
         let mut part = |kind| self.expression(kind, depth - 1);
         match (kind, choice) {
             (_, 0) => format!("{extreme}({}, {})", part(kind), part(kind)),

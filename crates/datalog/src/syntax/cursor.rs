@@ -29,11 +29,16 @@ pub(super) struct Parser<'t> {
 impl<'t> Parser<'t> {
     pub fn new(file: u32, text: &'t str, limits: &'static Limits) -> Parser<'t> {
         let tokens = tokens(file, text);
-        let (mut closers, mut open) = (vec![tokens.len() as u32; tokens.len()], Vec::new());
+        let mut closers = vec![tokens.len() as u32; tokens.len()];
+        let mut open = Vec::new();
         for (index, token) in tokens.iter().enumerate() {
             match token.text {
                 "(" | "{" => open.push(index),
-                ")" | "}" => open.pop().into_iter().for_each(|opener| closers[opener] = index as u32),
+                ")" | "}" => {
+                    if let Some(opener) = open.pop() {
+                        closers[opener] = index as u32;
+                    }
+                }
                 _ => {}
             }
         }

@@ -68,7 +68,8 @@ impl<'t> Parser<'t> {
     }
 
     fn operand(&mut self) -> Parsed<Expression<'t>> {
-        let (token, next) = (self.peek(), self.token(self.at + 1));
+        let token = self.peek();
+        let next = self.token(self.at + 1);
         let form = match token.text {
             "(" => {
                 self.take();

@@ -19,7 +19,8 @@ const HINTS: [&str; 8] = ["btree", "btree_delete", "brie", "inline", "no_inline"
 impl<'t> Parser<'t> {
     pub(super) fn statements(&mut self, text: &mut Text<'t>, report: &mut Report) {
         while self.peek().kind != Kind::End && !report.is_full() {
-            let (start, is_directive) = (self.at, self.peek().text == ".");
+            let start = self.at;
+            let is_directive = self.peek().text == ".";
             let parsed =
                 if is_directive { self.directive(text) } else { self.rule().map(|rule| text.rules.push(rule)) };
             if let Err(problem) = parsed {
@@ -34,7 +35,8 @@ impl<'t> Parser<'t> {
 
     /// Whether the next tokens are a `.` and the name of a directive. `a(1).input(2).` is two facts.
     pub(super) fn at_directive(&self) -> bool {
-        let (dot, word) = (self.peek(), self.token(self.at + 1));
+        let dot = self.peek();
+        let word = self.token(self.at + 1);
         dot.text == "."
             && dot.span.end == word.span.start
             && DIRECTIVES.split(' ').any(|directive| directive == word.text)
