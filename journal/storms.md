@@ -40,9 +40,13 @@ readers. And much of the encoding was the kernel finding fresh pages for buffers
 | there, the p99 of tenants outside the storm while it lasts; of those at the bank's evaluator | 52 ms; 47 ms | 60 ms; 63 ms |
 | there, the cluster's peak memory | 3.9 GiB | 4.0 GiB |
 
-At scale 1 the machine was too busy to tell. Before: 7.2 / 7.8 s at a load of 59. With (1) alone: 10.3 / 11.4 s at 102. With all:
+At scale 1, the final code took **2.7 / 4.9 s** in one run at a load of 59, with 8.1 GiB. Tenants outside the storm had a median of
+79 ms and a p99 of 1.9 s during it, which misses the aim of 1 s. But writes waited up to 1.9 s in that run, and diffs up to 1.5 s
+outside the storms too; how much of that was the storm's doing is not known.
+
+In the other runs at scale 1 the machine was too busy to tell. Before: 7.2 / 7.8 s at a load of 59. With (1) alone: 10.3 / 11.4 s at 102. With all:
 5.4 / 14.3 s at 86, a run that passed the oracle, and 13.1 / 21.2 s at 157. In those two, writes waited for seconds too. Memory stayed
-under 8 GiB. The storm of `provenance.py` changes a few rows for each of many tenants. It took 6.4 / 10.4 s before and 6.8 / 9.3 s after,
+under 8 GiB in these. The storm of `provenance.py` changes a few rows for each of many tenants. It took 6.4 / 10.4 s before and 6.8 / 9.3 s after,
 in runs whose p99 outside it was 13 s, so they say nothing.
 
 ## What was not taken

@@ -47,6 +47,29 @@ fn a_reader_leaves_a_copy_that_dies_pauses_or_is_cut_off_within_a_large_cut() {
     }
 }
 
+/// By the seed, the reader takes rows early or does not.
+#[test]
+fn a_large_cut_is_exact_when_one_input_breaks_off_after_another_has_sent_all_of_it() {
+    for seed in 0..6 {
+        let mut graph = Graph::new(seed, 2, &[&[0, 1]]);
+        graph.settle();
+        let (late, reader) = (graph.streams[1].copies.clone(), graph.streams[2].copies[0]);
+        late.iter().for_each(|&node| graph.world.pause(node));
+        graph.cut(BULK);
+        graph.world.run_for(Duration::from_secs(1));
+        let before = received(&graph.world, reader);
+        graph.world.resume(late[0]);
+        graph.world.run_until(|world| received(world, reader) > before + (1 << 20));
+        graph.world.kill(late[0]);
+        // The next cut must not pass for the end of one that the early input has yet to send again.
+        graph.world.run_for(Duration::from_millis(10));
+        graph.cut([0]);
+        graph.world.resume(late[1]);
+        graph.catch_up(&[reader]);
+        assert_eq!(graph.world.stops(), []);
+    }
+}
+
 #[test]
 fn the_backlog_of_the_short_arm_stays_at_its_producer() {
     let mut graph = Graph::new(0, 1, &[&[0], &[0, 1]]);
