@@ -43,6 +43,8 @@ Every check held in each, the oracle's too. The first two are of bac25c9 less on
 |---|---|
 | `all` | passes, with 29 faults; so it did before these changes |
 | `lag240` | no refusal; 49 MiB of growth, at an evaluator; a p99 of 0.66 s beside it; caught up in 14 s. Before: 38 MiB, 2.6 s and 9 s |
+| `lag30` | no refusal; 19 MiB of growth; a p99 of 0.45 s beside it; caught up in 1.4 s |
+| `peak` | two misses. `old-disk-vote`, which leaves no majority for 8 s, recovered after 16 s (12.6 and 9.4 s in earlier runs), and the pause of a program began before it had, so that its worst second was 5.2 s. Otherwise a copy's worst second was at most 0.54 s, a killed leader cost 0.32 s and a paused one 1.55 s, and every node was full again within 7 s |
 | `restarts` | recovered after 62, 40, 16 and 34 s. In the first, 200 threads wanted the 32 cores, and it ran into the second. The second and the last count later spells of a busy disk or machine, and had caught up after 16 and 14 s |
 
 ## Left alone
