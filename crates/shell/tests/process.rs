@@ -1,6 +1,7 @@
 //! Two processes' worth of shell, on real sockets.
 
 use std::{
+    collections::VecDeque,
     io::Write,
     net::{TcpListener, TcpStream},
     thread,
@@ -18,11 +19,13 @@ impl Role for Echo {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Stop> {
         if let Event::Received(message) = event {
             io.send_bytes(link, &message);
+            io.flush();
         }
         Ok(())
     }
 
-    fn poll(&mut self, _: &mut dyn Io) -> Result<Moment, Stop> {
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
+        io.hurry();
         Ok(Moment::NEVER)
     }
 }
@@ -70,6 +73,44 @@ fn messages_of_any_size_arrive_whole_and_in_order() {
     let port = start_echo();
     assert_eq!(call(port, "127.0.0.1", "secret"), "all came back");
     assert_eq!(call(port, "another-host", "secret"), "all came back");
+}
+
+/// Sends messages of random sizes, a few at a time, and expects each back in its turn.
+struct Rally {
+    link: Link,
+    random: fastrand::Rng,
+    under_way: VecDeque<Vec<u8>>,
+    left: usize,
+}
+
+impl Role for Rally {
+    fn handle(&mut self, _: &mut dyn Io, _: Link, event: Event) -> Result<(), Stop> {
+        let Event::Received(message) = event else { return Err(Stop::new("closed")) };
+        assert_eq!(self.under_way.pop_front().as_deref(), Some(&message[..]));
+        self.left -= 1;
+        if self.left == 0 { Err(Stop::new("all came back")) } else { Ok(()) }
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
+        while self.under_way.len() < self.random.usize(1..4) {
+            let size = 1 << self.random.u32(..14);
+            let mut message = vec![0; self.random.usize(..size)];
+            self.random.fill(&mut message);
+            io.send_bytes(self.link, &message);
+            io.flush();
+            self.under_way.push_back(message);
+        }
+        io.hurry();
+        Ok(Moment::NEVER)
+    }
+}
+
+#[test]
+fn within_a_host_messages_keep_their_order_whether_they_go_by_the_mailbox_or_the_socket() {
+    let mut caller = process(1, start_echo(), "127.0.0.1", "secret");
+    let link = caller.connect(NodeId(0), Service::Stream);
+    let mut rally = Rally { link, random: fastrand::Rng::with_seed(1), under_way: VecDeque::new(), left: 50_000 };
+    assert_eq!(caller.run(&mut rally).to_string(), "all came back");
 }
 
 #[test]

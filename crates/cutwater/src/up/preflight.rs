@@ -21,7 +21,7 @@ const RETRY_EVERY: Duration = Duration::from_millis(20);
 /// How many differences between two networks are listed.
 const MOST_DIFFERENCES: usize = 50;
 /// A log server may have a link from every node for each of these purposes: a stream, and reports.
-const FILES_PER_NODE: u64 = 2;
+const FILES_PER_NODE: u64 = 4;
 /// What a node needs besides, for its own files and a few clients.
 const SPARE_FILES: u64 = 256;
 /// With fewer, one tenant's allowance of streams would exhaust a gateway.

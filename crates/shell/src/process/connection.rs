@@ -13,6 +13,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 
 use super::{
     handshake::{self, Credentials, Handshake, Step},
+    mailbox::{self, Inbox, Key, Outbox},
     socket::Socket,
 };
 use crate::{Link, record};
@@ -33,6 +34,18 @@ pub(super) struct Connection {
     sent: usize,
     /// Whether the socket is full. Only then is it watched for room, which would otherwise wake the process in vain.
     blocked: bool,
+    /// How many bytes have been written in all, which places a post in the stream.
+    written: u64,
+    mailbox: Mailbox,
+}
+
+/// Its end of the short cut that a link within a host has.
+enum Mailbox {
+    None,
+    In(Inbox),
+    /// The dialer has sent this, and has yet to prove itself.
+    Offered(Key),
+    Out(Outbox),
 }
 
 impl Connection {
@@ -51,7 +64,28 @@ impl Connection {
             handshake
         });
         let handshake = Some((handshake, Vec::new()));
-        Ok(Connection { socket, serial, link, handshake, incoming: Vec::new(), outgoing, sent: 0, blocked: false })
+        Ok(Connection {
+            socket,
+            serial,
+            link,
+            handshake,
+            incoming: Vec::new(),
+            outgoing,
+            sent: 0,
+            blocked: false,
+            written: 0,
+            mailbox: Mailbox::None,
+        })
+    }
+
+    /// Gives a connection that has just been dialed a mailbox, which the peer may use once it has proven itself.
+    pub(super) fn offer(&mut self, inbox: Inbox) {
+        self.mailbox = Mailbox::In(inbox);
+    }
+
+    /// The slot of the mailbox from which it reads, if it has one.
+    pub(super) fn slot(&self) -> Option<usize> {
+        if let Mailbox::In(inbox) = &self.mailbox { Some(inbox.slot) } else { None }
     }
 
     pub(super) fn queue(&mut self, message: &[u8]) {
@@ -81,11 +115,14 @@ impl Connection {
     /// Writes as much as the socket takes.
     pub(super) fn write(&mut self, registry: &Registry) -> io::Result<()> {
         while self.sent < self.outgoing.len() {
-            match self.socket.write(&self.outgoing[self.sent..]) {
-                Ok(written) => self.sent += written,
+            let bytes = &self.outgoing[self.sent..];
+            let is_posted = matches!(&self.mailbox, Mailbox::Out(outbox) if outbox.post(self.written, bytes));
+            let length = match if is_posted { Ok(bytes.len()) } else { self.socket.write(bytes) } {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                Err(error) => return Err(error),
-            }
+                length => length?,
+            };
+            self.sent += length;
+            self.written += length as u64;
         }
         if self.sent >= self.outgoing.len() - self.sent {
             consume(&mut self.outgoing, std::mem::take(&mut self.sent));
@@ -98,20 +135,35 @@ impl Connection {
         Ok(())
     }
 
-    /// Reads once, delivers the messages that this completes, and returns how many bytes came.
-    pub(super) fn read(
+    /// Reads the socket once, and returns how many bytes came. They must then be [received](Connection::receive).
+    pub(super) fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut key = None;
+        let read = match self.link {
+            Some(_) => self.socket.read(buffer),
+            None => mailbox::read_with_key(&self.socket, buffer, &mut key),
+        };
+        if let Some(key) = key {
+            self.mailbox = Mailbox::Offered(key);
+        }
+        match read {
+            Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
+            length => length,
+        }
+    }
+
+    /// Takes what is in the mailbox and what has been read, and delivers the messages that this completes.
+    pub(super) fn receive(
         &mut self,
-        buffer: &mut [u8],
+        read: &[u8],
         credentials: &Credentials,
         mut deliver: impl FnMut(Link, Bytes),
-    ) -> io::Result<usize> {
-        let length = match self.socket.read(buffer) {
-            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(0),
-            length => length?,
-        };
+    ) -> io::Result<()> {
         let mut incoming = std::mem::take(&mut self.incoming);
-        incoming.extend_from_slice(&buffer[..length]);
+        match &mut self.mailbox {
+            Mailbox::In(inbox) => inbox.take(read, &mut incoming),
+            _ => incoming.extend_from_slice(read),
+        }
         let mut taken = 0;
         loop {
             let limit = if self.handshake.is_some() { handshake::MAX_BYTES } else { record::MAX_BYTES };
@@ -125,7 +177,7 @@ impl Connection {
         }
         consume(&mut incoming, taken);
         self.incoming = incoming;
-        Ok(length)
+        Ok(())
     }
 
     fn shake_hands(&mut self, credentials: &Credentials, payload: &[u8]) -> io::Result<()> {
@@ -134,11 +186,17 @@ impl Connection {
             Step::Challenge { reply } => record::put(&mut self.outgoing, &reply),
             Step::Trust { reply } => {
                 record::put(&mut self.outgoing, &reply);
+                if let Mailbox::In(inbox) = &mut self.mailbox {
+                    self.sent += inbox.send_key(&self.socket, &self.outgoing[self.sent..][..1]);
+                }
                 self.outgoing.append(waiting);
                 self.handshake = None;
             }
             Step::Admit { peer, service } => {
                 self.link = Some(Link { serial: self.serial, peer, service, dialed: false });
+                if let Mailbox::Offered(key) = std::mem::replace(&mut self.mailbox, Mailbox::None) {
+                    self.mailbox = Outbox::open(key).map_or(Mailbox::None, Mailbox::Out);
+                }
                 self.handshake = None;
             }
         }

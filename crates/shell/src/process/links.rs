@@ -6,16 +6,18 @@
 use std::{
     collections::{BTreeSet, VecDeque},
     io::{self, ErrorKind},
+    os::fd::AsRawFd,
     time::{Duration, Instant},
 };
 
 use foldhash::HashMap;
-use mio::{Events, Poll, Token};
+use mio::{Events, Interest, Poll, Token, unix::SourceFd};
 
 use super::{
     Config,
     connection::Connection,
     handshake::Credentials,
+    mailbox::Doorbell,
     socket::{Dialer, Listener},
 };
 use crate::{Event, Link, NodeId, Service};
@@ -32,6 +34,7 @@ const EVENTS_PER_TURN: usize = 1024;
 /// The wait after the listener has failed, as it does when the process is out of files.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
+/// The waker and the doorbell only end a wait.
 const WAKER: Token = Token(usize::MAX);
 const LISTENER: Token = Token(usize::MAX - 1);
 
@@ -41,6 +44,7 @@ pub(super) struct Links {
     addresses: Vec<(String, u16)>,
     credentials: Credentials,
     dialer: Dialer,
+    doorbell: Doorbell,
     listener: Option<Listener>,
     /// How soon to accept again without being told to.
     accept_within: Option<Duration>,
@@ -49,6 +53,8 @@ pub(super) struct Links {
     strangers: VecDeque<(u64, Instant)>,
     /// Connections with something to read, and whether their peer has hung up.
     readable: Vec<(u64, bool)>,
+    /// Connections with something in their mailbox.
+    posted: Vec<u64>,
     writable: Vec<u64>,
     /// Connections whose socket was full at the last write.
     blocked: BTreeSet<u64>,
@@ -62,6 +68,8 @@ impl Links {
     pub(super) fn new(config: Config) -> io::Result<(Links, mio::Waker)> {
         let poll = Poll::new()?;
         let waker = mio::Waker::new(poll.registry(), WAKER)?;
+        let doorbell = Doorbell::new()?;
+        poll.registry().register(&mut SourceFd(&doorbell.counter().as_raw_fd()), WAKER, Interest::READABLE)?;
         let (host, port) = &config.addresses[config.me.0];
         let mut listener = config.listen.then(|| Listener::bind(host, *port)).transpose()?;
         if let Some(listener) = &mut listener {
@@ -72,6 +80,7 @@ impl Links {
             readiness: Events::with_capacity(EVENTS_PER_TURN),
             credentials: Credentials::new(config.me, &config.secret, &config.fingerprint),
             dialer: Dialer::new(host),
+            doorbell,
             addresses: config.addresses,
             listener,
             accept_within: None,
@@ -79,6 +88,7 @@ impl Links {
             next_serial: 0,
             strangers: VecDeque::new(),
             readable: Vec::new(),
+            posted: Vec::new(),
             writable: Vec::new(),
             blocked: BTreeSet::new(),
             events: VecDeque::new(),
@@ -93,7 +103,13 @@ impl Links {
         let (host, port) = &self.addresses[peer.0];
         let socket = self.dialer.dial(host, *port);
         match socket.and_then(|socket| Connection::new(socket, link.serial, Some(link), self.poll.registry())) {
-            Ok(connection) => {
+            Ok(mut connection) => {
+                if self.dialer.is_local(host)
+                    && let Some(inbox) =
+                        self.doorbell.add_inbox(link.serial, |last| self.connections.contains_key(&last))
+                {
+                    connection.offer(inbox);
+                }
                 self.connections.insert(link.serial, connection);
                 self.writable.push(link.serial);
             }
@@ -151,16 +167,29 @@ impl Links {
         !self.events.is_empty() || !self.blocked.is_empty()
     }
 
-    /// Sleeps until one link has something to read, and is deaf to the others meanwhile.
-    pub(super) fn await_link(&self, link: Link, timeout: Duration) {
-        if let Some(connection) = self.connections.get(&link.serial).filter(|_| self.strangers.is_empty()) {
+    /// Waits until one link has something or the timeout has passed, and reads what has come on any.
+    ///
+    /// If the link has a mailbox, it sleeps through what is posted to the others. If not, through what is sent to them.
+    pub(super) fn wait_for(&mut self, link: Link, timeout: Duration) -> io::Result<()> {
+        let Some(connection) = self.connections.get(&link.serial).filter(|_| self.strangers.is_empty()) else {
+            return self.wait(Some(timeout));
+        };
+        let slot = connection.slot();
+        if slot.is_none() {
             connection.await_input(timeout);
         }
+        self.listen(slot, Some(if slot.is_some() { timeout } else { Duration::ZERO }))
     }
 
     /// Waits until something happens or the timeout has passed, and reads what has come.
     pub(super) fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
-        let at_once = (!self.events.is_empty() || !self.readable.is_empty()).then_some(Duration::ZERO);
+        self.listen(None, timeout)
+    }
+
+    /// Waits for any socket, and for the mailbox with this slot or else for any.
+    fn listen(&mut self, slot: Option<usize>, timeout: Option<Duration>) -> io::Result<()> {
+        let has_come = self.doorbell.listen(slot) || !self.events.is_empty() || !self.readable.is_empty();
+        let at_once = has_come.then_some(Duration::ZERO);
         let sweep = self.strangers.front().map(|_| STRANGER_PATIENCE);
         let timeout = [timeout, at_once, self.accept_within, sweep].into_iter().flatten().min();
         match self.poll.poll(&mut self.readiness, timeout) {
@@ -182,6 +211,12 @@ impl Links {
             self.accept_within = self.accept();
         }
         self.moved = 0;
+        self.doorbell.answer(&mut self.posted);
+        while let Some(serial) = self.posted.pop() {
+            if let Err(error) = self.receive(serial, 0) {
+                self.fail(serial, &error);
+            }
+        }
         let mut readable = std::mem::take(&mut self.readable);
         readable.sort_unstable_by_key(|&(serial, hung_up)| (serial, !hung_up));
         readable.dedup_by_key(|&mut (serial, _)| serial);
@@ -214,11 +249,8 @@ impl Links {
     fn read(&mut self, serial: u64, hung_up: bool) -> bool {
         for _ in 0..READS_PER_TURN {
             let Some(connection) = self.connections.get_mut(&serial) else { return false };
-            let deliver = |link, message| self.events.push_back((link, Event::Received(message)));
-            let read = connection.read(&mut self.buffer, &self.credentials, deliver);
-            self.writable.extend(connection.can_write().then_some(serial));
-            self.moved += read.as_ref().unwrap_or(&0);
-            match read {
+            let read = connection.read(&mut self.buffer);
+            match read.and_then(|length| self.receive(serial, length).map(|()| length)) {
                 // A short read has emptied the socket. Only its end would go unannounced.
                 Ok(length) if length == 0 || length < READ_BYTES && !hung_up => return false,
                 Ok(_) => {}
@@ -226,6 +258,18 @@ impl Links {
             }
         }
         true
+    }
+
+    /// Makes events of what is in a connection's mailbox, and of so many bytes that it has read into the buffer.
+    fn receive(&mut self, serial: u64, length: usize) -> io::Result<()> {
+        let Some(connection) = self.connections.get_mut(&serial) else { return Ok(()) };
+        let deliver = |link, message| self.events.push_back((link, Event::Received(message)));
+        connection.receive(&self.buffer[..length], &self.credentials, deliver)?;
+        if connection.can_write() {
+            self.writable.push(serial);
+        }
+        self.moved += length;
+        Ok(())
     }
 
     fn dismiss_strangers(&mut self) {

@@ -11,6 +11,7 @@ mod folder;
 mod handshake;
 mod huddle;
 mod links;
+mod mailbox;
 mod socket;
 mod throttle;
 mod workers;
@@ -133,8 +134,7 @@ impl Process {
         if let Some(huddle) = &mut self.huddle {
             huddle.note_turn(began, self.now);
         }
-        self.rest(deadline);
-        self.links.wait((deadline < Moment::NEVER).then(|| deadline - self.now))?;
+        self.wait(deadline)?;
         self.read_clock();
         if let Some(huddle) = self.huddle.as_mut().filter(|_| self.links.is_in_bulk()) {
             huddle.roam(self.now);
@@ -145,23 +145,24 @@ impl Process {
         Ok(())
     }
 
-    /// Lets events gather for a while, but not beyond the deadline.
-    fn rest(&mut self, deadline: Moment) {
+    /// Waits for events, but not beyond the deadline. If that saves wake-ups, it lets them gather for a while.
+    fn wait(&mut self, deadline: Moment) -> io::Result<()> {
         let hint = self.hint.take();
         if self.links.is_in_bulk() {
             self.throttle = Throttle::default();
-            return;
+        } else {
+            let (owed, left) = (self.throttle.rest(self.now), deadline - self.now);
+            match hint {
+                _ if left.is_zero() || self.links.is_pressed() => {}
+                Some(Hint::Expect(link)) => return self.links.wait_for(link, left.min(EXPECTATION)),
+                None if !owed.is_zero() => {
+                    std::thread::sleep(left.min(owed));
+                    self.read_clock();
+                }
+                None | Some(Hint::Hurry) => {}
+            }
         }
-        let (owed, left) = (self.throttle.rest(self.now), deadline - self.now);
-        if left.is_zero() || self.links.is_pressed() {
-            return;
-        }
-        match hint {
-            Some(Hint::Expect(link)) => self.links.await_link(link, left.min(EXPECTATION)),
-            None if !owed.is_zero() => std::thread::sleep(left.min(owed)),
-            None | Some(Hint::Hurry) => return,
-        }
-        self.read_clock();
+        self.links.wait((deadline < Moment::NEVER).then(|| deadline - self.now))
     }
 
     fn read_clock(&mut self) {

@@ -96,8 +96,13 @@ impl Dialer {
         Dialer { own_host: own_host.to_owned(), lookups: BTreeMap::new() }
     }
 
+    /// Whether a host is this one, and so is dialed by a Unix socket.
+    pub(super) fn is_local(&self, host: &str) -> bool {
+        host == self.own_host
+    }
+
     pub(super) fn dial(&mut self, host: &str, port: u16) -> io::Result<Box<dyn Socket>> {
-        if host == self.own_host {
+        if self.is_local(host) {
             return Ok(Box::new(UnixStream::connect_addr(&local_address(host, port)?)?));
         }
         let address = host.parse().ok().or_else(|| self.look_up(host)).ok_or(ErrorKind::HostUnreachable)?;
