@@ -33,6 +33,8 @@ const HEARTBEAT_TICKS: usize = 2;
 const LEASE_TICKS: usize = 10;
 /// Replicas stand this far apart after the lease, in their order. That needs no chance, and splits no votes for long.
 const STAGGER_TICKS: usize = 2;
+/// After elections that failed, at most this many ticks go by for each that counts towards the next.
+const MOST_TICKS_SKIPPED: u64 = 7;
 /// For how long the preferred replica must have kept up before it asks to lead.
 const PROBATION_TICKS: u32 = 30;
 /// A snapshot of which no piece has been fetched for this long is offered again, and may be replaced.
@@ -59,6 +61,9 @@ pub(crate) struct Group {
     leader_commit: u64,
     preference: Preference,
     ticks_kept_up: u32,
+    /// The last term in which it knew a leader, or was recovering.
+    settled_term: u64,
+    ticks_skipped: u64,
     /// The layout's slack.
     slack_ticks: usize,
 }
@@ -119,6 +124,8 @@ impl Group {
             leader_commit: 0,
             preference: Preference::new(Members::FIRST),
             ticks_kept_up: 0,
+            settled_term: 0,
+            ticks_skipped: 0,
             slack_ticks,
         })
     }
@@ -289,7 +296,13 @@ impl Group {
         if self.is_recovering() {
             self.tell_both(peers, &Talk::Ask);
         }
-        if self.fit || self.leads().is_some() {
+        if self.raft.leader_id != INVALID_ID || self.is_recovering() {
+            self.settled_term = self.raft.term;
+        }
+        if self.backs_off() {
+            self.ticks_skipped += 1;
+        } else if self.fit || self.leads().is_some() {
+            self.ticks_skipped = 0;
             self.pass_over_committed();
             self.raft.tick();
             // By now the other follower's lease has run out too, even if it ticks or hears a little later.
@@ -428,6 +441,12 @@ impl Group {
 
     fn is_following(&self) -> bool {
         self.raft.state == StateRole::Follower && self.raft.leader_id != INVALID_ID
+    }
+
+    /// Whether to let a tick go by. Each election that fails gives the next more time, in case votes are slow to save.
+    fn backs_off(&self) -> bool {
+        let failed_elections = (self.raft.term - self.settled_term).saturating_sub(1);
+        self.ticks_skipped < failed_elections.min(MOST_TICKS_SKIPPED)
     }
 
     /// Gives up on the leader. Its first heir stands now, and again at the next tick in case the other follower had yet
