@@ -12,7 +12,7 @@ use cutwater_shell::Moment;
 const IDLE: Duration = Duration::from_millis(800);
 
 /// What each relation that a program or a view reads adds to the time between two cuts.
-const PER_INPUT: Duration = Duration::from_micros(16);
+const PER_INPUT: Duration = Duration::from_micros(8);
 /// Cuts that came faster would save less than a write takes to commit.
 const FASTEST: Duration = Duration::from_millis(5);
 const SLOWEST: Duration = Duration::from_millis(200);
