@@ -32,6 +32,7 @@ the load than the full load does. An operator who wants that trade has `--pace`.
 The guess was that cost follows traffic closely enough for traffic to set the pace. It follows the size of the graph.
 
 The 13 µs then became 16, which is 37 ms for the reference network, to bring the cluster nearer to five times the peer's CPU.
+Once [a cut had become cheaper](mailboxes.md), it became 8.
 
 Nor does overload need the pace to adapt. A node that is behind takes all the cuts that are due in one turn, and one cut is
 proposed at a time, so a slow disk makes cuts fewer by itself. At scale 3 the same 30 ms gave a p99 of 319 ms.

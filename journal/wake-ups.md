@@ -34,7 +34,7 @@ Twelve log servers, the first placement, took 2.98 cores: each has fewer writes 
 - **Acknowledgements of 11 s looked like a slow fsync.** They were starvation: compilers had the processors. A lane has one write
   in flight, so once an acknowledgement takes longer than the gap between its writes, the delay grows without bound.
 - **Writing the log into preallocated space** halves a bare fsync (0.52 to 0.23 ms), and was not built: while a gigabyte is being written
-  back, both stall alike, for about 300 ms. That wants a disk of their own for the logs.
+  back, both stall alike, for about 300 ms. That wants a disk of their own for the logs. ([It was built later](mailboxes.md).)
 - **Resting longer.** Rests of 1 ms had saved 1.6 cores for 3 ms, so 8db0ea9 tried 2 ms, and on the HTTP threads too. In turn with the
   version before it, on a busier machine, that saved 0.25 cores and took the median diff from 59 to 85 ms. A write passes seven
   resting threads, and its lane queues behind it. Taken out in 55f0ea5.

@@ -4,7 +4,8 @@
 //! is sent on a link in one turn costs one system call, and a node that falls behind works in larger, cheaper turns.
 //!
 //! Being woken costs more than most messages do, to the waker too. So a process that is woken very often rests between
-//! its turns, and one whose role [expects](Io::expect) a link sleeps through what comes on the others.
+//! its turns, and one whose role [expects](Io::expect) a link sleeps through what comes on the others. Within a host, small
+//! messages go through a `mailbox` and not the kernel, and on a crowded one the processes `huddle` on a few cores.
 
 mod connection;
 mod folder;
