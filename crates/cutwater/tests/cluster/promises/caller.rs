@@ -1,7 +1,8 @@
 //! One client's requests, each sent once to one gateway. The crate's own client would hide just what is to be recorded.
 
 use std::{
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, Write},
+    net::TcpStream,
     thread,
     time::{Duration, SystemTime},
 };
@@ -16,6 +17,7 @@ use reqwest::{
 use serde_json::Value;
 
 use super::{
+    lanes::Lanes,
     trial::Load,
     truth::{OPERATOR, TENANTS},
 };
@@ -24,6 +26,7 @@ use super::{
 const SHORT_WAIT: Duration = Duration::from_secs(1);
 /// For one request in eight, so that a slow machine gets on too.
 const LONG_WAIT: Duration = Duration::from_secs(10);
+const WAIT_PER_MIB: Duration = Duration::from_millis(250);
 const RETRY_AFTER: Duration = Duration::from_millis(30);
 const TOKEN_LIFE: Duration = Duration::from_secs(24 * 3600);
 
@@ -80,12 +83,13 @@ impl<'a> Caller<'a> {
     /// Sends a request once. Nothing, if its outcome is unknown.
     pub fn call(&mut self, method: Method, path: &str, body: &str) -> Option<Reply> {
         let wait = if self.random.u8(..8) == 0 { LONG_WAIT } else { SHORT_WAIT };
+        let wait = wait + WAIT_PER_MIB * (body.len() >> 20) as u32;
         let (sent, reads) = (SystemTime::now(), method == Method::GET);
         let response = self.request(method.clone(), path).body(body.to_owned()).timeout(wait).send();
         let reply = self.reply(response.ok());
         self.doubts += usize::from(reply.is_none() && !reads);
         if reply.as_ref().is_some_and(|it| it.status < 300) && (!reads || path.starts_with("queries")) {
-            self.load.record().agreements.push((sent..SystemTime::now(), format!("{method} {path} {body}")));
+            self.load.record().agreements.push((sent..SystemTime::now(), format!("{method} {path} {body:.400}")));
         }
         reply
     }
@@ -104,9 +108,21 @@ impl<'a> Caller<'a> {
     /// Opens a watch. The error is the refusal, if that is known.
     pub fn watch(&mut self, parameters: &str) -> Result<Events, Option<Reply>> {
         match self.request(Method::GET, &format!("watch?{parameters}")).send() {
-            Ok(response) if response.status() == 200 => Ok(Events { lines: BufReader::new(response), error: None }),
+            Ok(response) if response.status() == 200 => {
+                Ok(Events { lines: BufReader::new(response), lanes: self.load.lanes, error: None })
+            }
             response => Err(self.reply(response.ok())),
         }
+    }
+
+    /// Sends a `GET` many times on a new connection, which ends with the last answer, and waits for none.
+    pub fn pipeline(&self, path: &str, times: usize) -> TcpStream {
+        let host = self.load.gateways[self.gateway].trim_start_matches("http://");
+        let head = format!("GET /v1/{path} HTTP/1.1\r\nhost: {host}\r\nauthorization: Bearer {}\r\n", self.token);
+        let requests = format!("{head}\r\n").repeat(times - 1) + &head + "connection: close\r\n\r\n";
+        let mut connection = TcpStream::connect(host).unwrap();
+        connection.write_all(requests.as_bytes()).unwrap();
+        connection
     }
 
     /// Complains unless the status is one of these.
@@ -146,6 +162,7 @@ pub fn at_least(positions: &Positions) -> String {
 /// The whole events of one connection.
 pub struct Events {
     lines: BufReader<Response>,
+    lanes: Lanes,
     /// The code of the `error` event that ended it.
     pub error: Option<String>,
 }
@@ -161,7 +178,7 @@ impl Iterator for Events {
                 Some(("id", value)) => value.trim().clone_into(&mut cursor),
                 Some(("data", value)) => data.push_str(value),
                 None if line.is_empty() && !data.is_empty() => {
-                    let mut document: Value = serde_json::from_str(&data).expect("an event is one JSON document");
+                    let mut document = self.lanes.narrow(&data);
                     if kind == "error" {
                         self.error = Some(document["code"].as_str().expect("an error has a code").to_owned());
                         return None;

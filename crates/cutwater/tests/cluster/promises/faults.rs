@@ -16,11 +16,23 @@ use rustix::process::Signal;
 use super::{
     disks::{self, Image},
     trial::{Load, RETENTION, Trial},
+    writers::LARGE_WRITES,
 };
 use crate::harness::wait_for;
 
 /// Longer than an election takes, and than a restarted replica waits for a lease to run out.
 const OUTAGE: Duration = Duration::from_secs(5);
+/// Senders and their receivers. Some come twice, so that a short trial tries them often. One gateway is left for writes.
+const HOPS: [(&str, &[&str]); 8] = [
+    ("reach", &["far"]),
+    ("log", &["log"]),
+    ("log", &["reach", "far"]),
+    ("log", &["log"]),
+    ("reach", &["far"]),
+    ("far", &["query"]),
+    ("query", &["gateway-1", "gateway-2"]),
+    ("log", &["query"]),
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -52,8 +64,7 @@ impl Trial {
 
     /// Two faults that overlap, again and again; now and then an outage, or a restart of everything.
     pub fn rage(&mut self, load: &Load, lasting: Duration) {
-        let (began, mut logs) = (Instant::now(), self.named(&["log"]));
-        self.random.shuffle(&mut logs);
+        let (began, logs) = (Instant::now(), self.logs());
         while began.elapsed() < lasting {
             match self.random.u8(..12) {
                 0 => self.restart_all(load),
@@ -78,6 +89,35 @@ impl Trial {
                 load.await_traffic();
                 self.linger(Duration::ZERO..2 * RETENTION);
             }
+        }
+    }
+
+    /// Faults in the middle of what is large, at one hop after another.
+    ///
+    /// Some receivers stand still until part of a large write or cut is on its way to them. Then their sender fails, and
+    /// they wake up to a part whose rest never comes. Half of the time one of them fails in turn, while it takes that in.
+    pub fn ambush(&mut self, load: &Load, rounds: usize) {
+        let fragile = self.logs().remove(0);
+        let large_writes = || load.record().tallies.get(LARGE_WRITES).copied();
+        for &(from, to) in HOPS.iter().cycle().take(rounds * HOPS.len()) {
+            let senders = self.read_first(from);
+            let receivers = Vec::from_iter(self.named(to).into_iter().filter(|node| !senders.contains(node)));
+            let (stillness, before) = (self.inflict(load, Fault::Pause, receivers.clone()), large_writes());
+            load.cue.notify_all();
+            if to != ["log"] {
+                wait_for("a large write", || (large_writes() > before).then_some(()));
+            }
+            self.linger(RETENTION / 8..RETENTION / 2);
+            let mut wounds = vec![self.fail(load, senders, &fragile)];
+            self.heal(stillness);
+            if self.random.bool() {
+                self.linger(Duration::ZERO..RETENTION / 8);
+                let receiver = self.random.choice(receivers).unwrap();
+                wounds.push(self.fail(load, vec![receiver], &fragile));
+            }
+            self.linger(Duration::ZERO..RETENTION / 2);
+            wounds.into_iter().for_each(|wound| self.heal(wound));
+            load.await_traffic();
         }
     }
 
@@ -143,6 +183,32 @@ impl Trial {
         nodes.retain(|node| !spared.contains(node));
         self.random.shuffle(&mut nodes);
         nodes.truncate(self.random.choice([1, 1, 2, usize::MAX]).unwrap());
+        self.inflict(load, fault, nodes)
+    }
+
+    /// The log servers, in an order that is drawn once. The first is the one that may lose data.
+    fn logs(&mut self) -> Vec<String> {
+        if self.logs.is_empty() {
+            self.logs = self.named(&["log"]);
+            self.random.shuffle(&mut self.logs);
+        }
+        self.logs.clone()
+    }
+
+    /// Those of the nodes that begin so which a reader may prefer: any one replica of a log, or else the first copies.
+    fn read_first(&mut self, prefix: &str) -> Vec<String> {
+        let mut nodes = self.named(&[prefix]);
+        let replica = self.random.choice(nodes.clone()).unwrap();
+        nodes.retain(|node| if prefix == "log" { *node == replica } else { node.ends_with("-0") });
+        nodes
+    }
+
+    /// Any fault that strikes at once. Of the logs, only the `fragile` one loses data.
+    fn fail(&mut self, load: &Load, nodes: Vec<String>, fragile: &str) -> Wound {
+        use Fault::*;
+        let may_lose = nodes.iter().all(|node| !node.starts_with("log") || node == fragile);
+        let faults = if may_lose { &[Pause, Kill, EmptyDisk, DamagedDisk][..] } else { &[Pause, Kill] };
+        let fault = *self.random.choice(faults).unwrap();
         self.inflict(load, fault, nodes)
     }
 

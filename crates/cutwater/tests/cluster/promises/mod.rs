@@ -13,13 +13,19 @@ mod caller;
 mod disks;
 mod faults;
 mod judge;
+mod lanes;
 mod readers;
 mod record;
 mod trial;
 mod truth;
 mod writers;
 
-use std::{env, ops::Range, thread, time::Duration};
+use std::{
+    env, io,
+    ops::Range,
+    thread,
+    time::{Duration, Instant},
+};
 
 use cutwater::{Listing, client::EventKind};
 use reqwest::Method;
@@ -28,6 +34,7 @@ use serde_json::json;
 use self::{
     disks::SmallDisks,
     faults::Fault,
+    lanes::Lanes,
     readers::Reader,
     trial::{Load, Trial},
     truth::{OPERATOR, Question, TENANTS},
@@ -38,12 +45,23 @@ const SHORT_RAGE: Duration = Duration::from_secs(15);
 const LONG_RAGE: Duration = Duration::from_secs(150);
 /// In the long form, this many clusters are on trial at once.
 const SIDE_BY_SIDE: usize = 8;
+const LARGE_SIDE_BY_SIDE: usize = 4;
+const LONG_AMBUSH_ROUNDS: usize = 4;
+/// A large write then has about 2.5 MB, which is more than a log sends ahead, and 8 MB. A cut may have several times that.
+const FEW_LANES: Lanes = Lanes(1200);
+const MANY_LANES: Lanes = Lanes(4000);
 
 /// The seeds of the long form, if that was asked for.
 fn long_form() -> Option<Range<u64>> {
     let seeds = env::var("CUTWATER_SEEDS").ok()?;
     let range = seeds.split_once("..").and_then(|(first, end)| Some(first.parse().ok()?..end.parse().ok()?));
     Some(range.expect("CUTWATER_SEEDS is a range, such as 100..108"))
+}
+
+fn side_by_side(seeds: Range<u64>, at_once: usize, try_seed: impl Fn(u64) + Copy + Send) {
+    for seeds in Vec::from_iter(seeds).chunks(at_once) {
+        thread::scope(|scope| seeds.iter().for_each(|&seed| drop(scope.spawn(move || try_seed(seed)))));
+    }
 }
 
 #[test]
@@ -63,9 +81,27 @@ fn every_promise_holds_under_two_faults_at_once() {
         trial.up();
         trial.under_load(|trial, load| trial.rage(load, LONG_RAGE));
     };
-    for seeds in Vec::from_iter(seeds).chunks(SIDE_BY_SIDE) {
-        thread::scope(|scope| seeds.iter().for_each(|&seed| drop(scope.spawn(move || try_seed(seed)))));
-    }
+    side_by_side(seeds, SIDE_BY_SIDE, try_seed);
+}
+
+#[test]
+fn a_large_write_or_cut_counts_whole_or_not_at_all_whoever_fails_in_the_middle_of_it() {
+    let start = |seed: u64, lanes| {
+        let mut trial = Trial::prepare(seed);
+        trial.lanes = lanes;
+        if seed % 4 == 2 {
+            trial.flags.extend(["--replicas", "1"]);
+        }
+        trial.up();
+        trial
+    };
+    let Some(seeds) = long_form() else { return start(7, FEW_LANES).under_load(|it, load| it.ambush(load, 1)) };
+    side_by_side(seeds, LARGE_SIDE_BY_SIDE, |seed| {
+        start(seed, if seed % 4 == 1 { MANY_LANES } else { FEW_LANES }).under_load(|trial, load| {
+            trial.ambush(load, LONG_AMBUSH_ROUNDS);
+            trial.rage(load, LONG_RAGE / 5);
+        });
+    });
 }
 
 #[test]
@@ -134,7 +170,7 @@ fn a_runaway_is_ended_and_stays_so_through_faults_while_a_large_query_goes_on() 
 fn trusting_a_disk_ends_an_outage_and_voids_every_cursor_but_loses_no_write() {
     let mut trial = Trial::start(5);
     trial.under_load(|_, _| {});
-    let quiet = Load::new(&trial.cluster);
+    let quiet = Load::new(&trial);
     let mut reader = Reader::new(trial.caller(&quiet, TENANTS[0]), "before", &[Question::Far]);
     let cursor = wait_for("an acknowledgement", || {
         reader.catch_up();
@@ -166,5 +202,52 @@ fn trusting_a_disk_ends_an_outage_and_voids_every_cursor_but_loses_no_write() {
         trial.heal(lost);
         load.await_traffic();
         trial.jolt(load, Fault::Kill, trial.named(&["log-0"]));
+    });
+}
+
+#[test]
+fn a_gateway_that_has_slept_through_trusting_a_disk_confirms_no_void_acknowledgement() {
+    let mut trial = Trial::start(6);
+    let quiet = Load::new(&trial);
+    let mut reader = Reader::new(trial.caller(&quiet, TENANTS[0]), "before", &[Question::Far]);
+    let cursor = wait_for("a cursor", || reader.resume(1).first().and(reader.cursor.clone()));
+    let acknowledgement = reader.acknowledgement(&cursor);
+
+    // The last gateway follows the last replica. Some cuts wait for it, so it wakes up feeling current.
+    let sleeper = trial.inflict(&quiet, Fault::Pause, trial.named(&["gateway-2"]));
+    reader.caller.gateway = 0;
+    let watched = reader.watched();
+    wait_for("some cuts", || reader.caller.watch(&watched).ok()?.nth(2));
+    // Without evaluators no floor is sealed, which would void the cursor at the registry too.
+    let evaluators = trial.inflict(&quiet, Fault::Pause, trial.named(&["query"]));
+    let _lost = trial.inflict(&quiet, Fault::Pause, trial.named(&["log-2"]));
+    trial.jolt(&quiet, Fault::Kill, trial.named(&["log-1"]));
+    printed(&mut trial.cluster.command(&["trust-disk", "log-1", "--data", "data", "--yes"]));
+
+    let mut acknowledge_at = |gateway| {
+        reader.caller.gateway = gateway;
+        reader.caller.call(Method::POST, "acks", &acknowledgement).map(|reply| reply.status)
+    };
+    wait_for("the new epoch", || acknowledge_at(0).filter(|&status| status == 410));
+    trial.heal(sleeper);
+    assert_eq!(wait_for("the sleeper's answer", || acknowledge_at(2)), 410);
+    trial.heal(evaluators);
+}
+
+#[test]
+fn a_tenants_flood_is_spread_out_and_costs_it_no_right_answer_while_nodes_fail() {
+    const CONNECTIONS: usize = 200;
+    const EACH: usize = 60;
+    /// A gateway lets in 1,000 requests at once, and then 4,000 a second.
+    const AT_THE_SOONEST: Duration = Duration::from_micros(250 * (CONNECTIONS * EACH - 1001) as u64);
+    Trial::start(8).under_load(|trial, load| {
+        let (flooder, began) = (trial.caller(load, TENANTS[0]), Instant::now());
+        let connections = Vec::from_iter((0..CONNECTIONS).map(|_| flooder.pipeline("status", EACH)));
+        trial.jolt(load, Fault::Kill, trial.named(&["log-0"]));
+        trial.jolt(load, Fault::EmptyDisk, trial.named(&["query"]));
+        for connection in connections {
+            assert_eq!(io::read_to_string(connection).unwrap().matches("HTTP/1.1 403").count(), EACH);
+        }
+        assert!(began.elapsed() >= AT_THE_SOONEST, "the flood was let in within {:?}", began.elapsed());
     });
 }

@@ -184,7 +184,7 @@ fn read_answer(caller: &mut Caller, name: &str, question: Question) -> Option<Cu
     let path = format!("queries/{name}/answer?{}", at_least(&written));
     let reply = caller.call(Method::GET, &path, "")?;
     caller.expect(&reply, &[200], &path);
-    let Answer { cursor, stamp, rows } = serde_json::from_str(&reply.body).ok()?;
+    let Answer { cursor, stamp, rows } = serde_json::from_value(caller.load.lanes.narrow(&reply.body)).ok()?;
     let changes = [(name.to_owned(), Change { insert: rows, delete: Vec::new() })].into();
     let event = Event { kind: EventKind::Snapshot, cursor, stamp, merged: false, changes };
     let (cursor, events) = (Cursor::of(&event), vec![(SystemTime::now(), event)]);

@@ -5,7 +5,7 @@ use std::{
     mem,
     panic::{self, AssertUnwindSafe},
     path::Path,
-    sync::{Mutex, MutexGuard, OnceLock, PoisonError},
+    sync::{Condvar, Mutex, MutexGuard, OnceLock, PoisonError},
     thread::{self, Scope, ScopedJoinHandle},
     time::{Duration, Instant},
 };
@@ -18,10 +18,11 @@ use super::{
     caller::Caller,
     disks::SmallDisks,
     judge::judge,
+    lanes::{Lanes, WIDE},
     readers::{Habit, Reader, come_and_go},
     record::{Record, Write},
     truth::{OPERATOR, Question, TENANTS},
-    writers::{jot, produce, read_back},
+    writers::{Size, jot, produce, read_back},
 };
 use crate::harness::{Cluster, PATIENCE, wait_for};
 
@@ -39,6 +40,10 @@ pub struct Trial {
     pub cluster: Cluster,
     pub random: Rng,
     pub flags: Vec<&'static str>,
+    /// With more than one, some writes and cuts are large.
+    pub lanes: Lanes,
+    /// Empty until a fault needs them.
+    pub logs: Vec<String>,
     /// Those of earlier loads.
     writes: Vec<Write>,
     seed: u64,
@@ -49,8 +54,11 @@ pub struct Load {
     pub http: blocking::Client,
     pub gateways: Vec<String>,
     pub secret: Vec<u8>,
+    pub lanes: Lanes,
     record: Mutex<Record>,
     acknowledged: Mutex<Positions>,
+    /// Has the large writes sent at once.
+    pub cue: Condvar,
     /// When the last fault was healed, and the clients began to finish.
     ended: OnceLock<Instant>,
 }
@@ -58,7 +66,16 @@ pub struct Load {
 impl Trial {
     pub fn prepare(seed: u64) -> Trial {
         let (cluster, flags) = (Cluster::prepare_for("estate"), vec!["--gateways", "3", "--shards", "2"]);
-        Trial { cluster, random: Rng::with_seed(seed), small_disks: None, flags, writes: Vec::new(), seed }
+        Trial {
+            cluster,
+            random: Rng::with_seed(seed),
+            small_disks: None,
+            flags,
+            lanes: Lanes(1),
+            logs: Vec::new(),
+            writes: Vec::new(),
+            seed,
+        }
     }
 
     pub fn start(seed: u64) -> Trial {
@@ -76,7 +93,7 @@ impl Trial {
 
     /// Runs the clients beside `faults`, which must leave the cluster able to work, and judges their record.
     pub fn under_load(&mut self, faults: impl FnOnce(&mut Trial, &Load)) {
-        let load = Load::new(&self.cluster);
+        let load = Load::new(self);
         mem::take(&mut self.writes).into_iter().for_each(|write| load.wrote(write));
         let all_finished = thread::scope(|scope| {
             let clients = start_clients(scope, &load, self.random.fork());
@@ -146,13 +163,15 @@ fn start_clients<'a>(scope: &'a Scope<'a, '_>, load: &'a Load, mut random: Rng) 
         let (name, caller) = (format!("c{:x}", random.u32(..)), Caller::new(load, subject, random.fork()));
         clients.push(scope.spawn(move || live(caller, name)));
     };
-    for _ in 0..WRITERS_PER_SOURCE {
-        start("cloud", Box::new(produce));
-        start("policy", Box::new(produce));
-        start("notes", Box::new(jot));
+    // The operator would see every lane as well, at twice the cost.
+    let (large, third) = if load.lanes == Lanes(1) { (None, OPERATOR) } else { (Some(Size::Large), WIDE) };
+    for size in [Size::Small; WRITERS_PER_SOURCE].into_iter().chain(large) {
+        start("cloud", Box::new(move |caller, name| produce(caller, name, size)));
+        start("policy", Box::new(move |caller, name| produce(caller, name, size)));
+        start("notes", Box::new(move |caller, name| jot(caller, name, size)));
     }
     start(OPERATOR, Box::new(|caller, _| read_back(caller)));
-    for subject in [TENANTS[0], TENANTS[1], OPERATOR] {
+    for subject in [TENANTS[0], TENANTS[1], third] {
         start(subject, Box::new(come_and_go));
         use Habit::*;
         for habit in [Steady, Flaky, Straggling, Acknowledging, Sleeping, Polling] {
@@ -171,13 +190,15 @@ fn start_clients<'a>(scope: &'a Scope<'a, '_>, load: &'a Load, mut random: Rng) 
 }
 
 impl Load {
-    pub fn new(cluster: &Cluster) -> Load {
+    pub fn new(Trial { cluster, lanes, .. }: &Trial) -> Load {
         Load {
+            lanes: *lanes,
             http: blocking::Client::builder().no_proxy().tls_certs_only(None).timeout(LONGEST_SILENCE).build().unwrap(),
             gateways: cluster.nodes().into_iter().filter_map(|node| node.url).collect(),
             secret: fs::read(cluster.path("data/secret")).unwrap().trim_ascii().to_vec(),
             record: Mutex::default(),
             acknowledged: Mutex::new(["cloud", "policy", "notes"].map(|source| (source.to_owned(), 0)).into()),
+            cue: Condvar::new(),
             ended: OnceLock::new(),
         }
     }
@@ -199,6 +220,10 @@ impl Load {
     /// The highest position that each source has acknowledged.
     pub fn acknowledged(&self) -> Positions {
         self.acknowledged.lock().unwrap().clone()
+    }
+
+    pub fn await_cue(&self, longest: Duration) {
+        drop(self.cue.wait_timeout(self.acknowledged.lock().unwrap(), longest));
     }
 
     pub fn is_running(&self) -> bool {

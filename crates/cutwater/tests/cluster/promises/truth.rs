@@ -26,6 +26,8 @@ pub enum Question {
     Far,
     /// Empty, unless one arm is ahead of another, in a program or in the query.
     Torn,
+    /// Aggregates that a program takes over its own recursion.
+    Span,
     /// A sum over a tenant's view and a public one.
     Tolls,
     /// Recursion, and the negation of a public view.
@@ -39,15 +41,19 @@ pub enum Question {
 impl Question {
     pub fn open_to(subject: &str) -> &'static [Question] {
         use Question::*;
-        if subject == OPERATOR { &[Far, Torn, Tolls, Free, Notes, Closed] } else { &[Far, Torn, Tolls, Free, Notes] }
+        let all = &[Closed, Far, Torn, Span, Tolls, Free, Notes];
+        if subject == OPERATOR { all } else { &all[1..] }
     }
 
     pub fn text(self) -> String {
         let rules = match self {
             Question::Far => "answer(t, a, b) :- far(t, a, b).",
             Question::Torn => "answer(t, a, b) :- torn(t, a, b); edge(t, a, b), far(t, a, b).",
-            Question::Tolls => "answer(t, a, s) :- edge(t, a, _), s = sum c : { edge(t, a, b), toll(_, b, c) }.",
-            Question::Free => "answer(t, a, c) :- edge(t, a, c), !toll(_, c, _); answer(t, a, b), answer(t, b, c).",
+            Question::Span => "answer(t, a, n) :- span(t, a, n).",
+            Question::Tolls => "answer(t, a, s) :- edge(t, a, _), s = sum c : { edge(t, a, b), toll(_, b % 1000, c) }.",
+            Question::Free => {
+                "answer(t, a, c) :- edge(t, a, c), !toll(_, c % 1000, _); answer(t, a, b), answer(t, b, c)."
+            }
             Question::Notes => "answer(\"notes\", n, 0) :- n = count : { note(_, _) }.",
             Question::Closed => "answer(t, a, b) :- closed(t, a, b).",
         };
@@ -112,6 +118,17 @@ impl Truth {
             Question::Notes => Rows::from([("notes".to_owned(), positions["notes"] as i64, 0)]),
             Question::Closed => public("policy", "closed"),
             Question::Far => &closure(&own("cloud", "edge") - &own("policy", "closed")) - &own("cloud", "edge"),
+            Question::Span => {
+                let (closed, mut spans) = (own("policy", "closed"), BTreeMap::new());
+                for path in closure(own("cloud", "edge")) {
+                    let (open, furthest) = spans.entry((path.0.clone(), path.1)).or_insert((0, 0));
+                    (*open, *furthest) = (*open + i64::from(!closed.contains(&path)), path.2.max(*furthest));
+                }
+                spans
+                    .into_iter()
+                    .map(|((tenant, from), (open, furthest))| (tenant, from, 10 * open + furthest))
+                    .collect()
+            }
             Question::Free => {
                 let tolls = public("policy", "toll");
                 closure(own("cloud", "edge").into_iter().filter(|it| tolls.iter().all(|toll| toll.1 != it.2)).collect())
