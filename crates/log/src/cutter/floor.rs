@@ -81,16 +81,20 @@ impl Floor {
         true
     }
 
+    /// The highest cut that could be the floor. A copy that stays behind the other holds it back, but does not stop it.
+    pub(super) fn highest(&self, now: Moment, health: &Health) -> Option<Cut> {
+        let &(_, reached) = self.samples.front().filter(|&&(taken, _)| now - taken >= self.retention)?;
+        health.allowed(now, self.epoch, reached)
+    }
+
     /// At the leader: chooses the next floor if that is due, and asks the registry to seal it until it has settled.
     pub(super) fn seal(&mut self, io: &mut dyn Io, health: &Health, client: &mut Client<(Epoch, Cut)>, current: Cut) {
         let (now, epoch) = (io.now(), self.epoch);
         if self.candidate <= current
             && now >= self.next_step
-            && let Some(&(taken, reached)) = self.samples.front()
-            && now - taken >= self.retention
-            && health.allows(now, epoch, reached)
+            && let Some(highest) = self.highest(now, health)
         {
-            self.candidate = reached;
+            self.candidate = highest;
             self.next_step = now + self.retention / STEPS;
         }
         let cut = self.candidate;

@@ -81,10 +81,15 @@ impl Health {
         self.units.iter().map(best).fold(Some(latest), Option::min)
     }
 
-    /// Whether the floor may rise to a cut now: every unit has a live copy, and no live copy needs less.
+    /// Whether the floor may rise to a cut now.
     pub(super) fn allows(&self, now: Moment, epoch: Epoch, floor: Cut) -> bool {
+        self.allowed(now, epoch, floor) == Some(floor)
+    }
+
+    /// How far towards a cut the floor may rise now: to the least that a live copy needs. Not at all if a unit has none.
+    pub(super) fn allowed(&self, now: Moment, epoch: Epoch, floor: Cut) -> Option<Cut> {
         let least = |unit: &Vec<NodeId>| self.live(now, unit).map(|heard| heard.needs(epoch)).min().flatten();
-        self.units.iter().all(|unit| least(unit) >= Some(floor))
+        self.units.iter().map(least).fold(Some(floor), Option::min)
     }
 
     /// Whether the best copy of some unit is overwhelmed. One that is silent, or held up by a silent input, never is.
@@ -134,7 +139,7 @@ mod tests {
     use cutwater_network::{Node, Producer, ProgramId};
 
     use super::*;
-    use crate::Progress;
+    use crate::{Progress, cutter::floor::Floor};
 
     const EPOCH: Epoch = Epoch { began: 1, nonce: 1 };
 
@@ -159,6 +164,19 @@ mod tests {
         }
         health.hear(now + FRESH, NodeId(0), at(100), Duration::ZERO);
         assert!(health.allows(now + FRESH, EPOCH, Cut(50)));
+    }
+
+    #[test]
+    fn the_floor_follows_a_copy_that_stays_more_than_a_retention_behind_the_other() {
+        let (mut health, mut now) = (two_copies(), Moment::START);
+        let mut floor = Floor::new(Duration::from_secs(10), EPOCH);
+        for second in 100..200 {
+            now = now + Duration::from_secs(1);
+            health.hear(now, NodeId(0), at(second), Duration::ZERO);
+            health.hear(now, NodeId(1), at(second - 30), Duration::from_secs(30));
+            floor.sample(now, &health, Cut(second));
+            assert_eq!(floor.highest(now, &health), (second >= 110).then_some(Cut(second - 30)));
+        }
     }
 
     #[test]
