@@ -81,7 +81,9 @@ impl<H: Half> Stage<Round, H> for LoopDistinct<H> {
                 if now.outer != self.oldest && history.0.iter().any(|(then, _)| then.inner == now.inner) {
                     self.unsettled.push((now.outer, row.clone()));
                 }
-                history.0.extend((diff != 0).then_some((now, diff)));
+                if diff != 0 {
+                    history.0.push((now, diff));
+                }
             }
             if history.0.is_empty() {
                 entry.remove();

@@ -56,7 +56,9 @@ impl<H: Half> Input<H> {
 
     /// Hands the changes to the dataflow, and says that there are no more before `upper`.
     pub fn send(&mut self, upper: Time) {
-        self.updates.take().into_iter().for_each(|mut message| self.handle.send_batch(&mut message));
+        for mut message in self.updates.take() {
+            self.handle.send_batch(&mut message);
+        }
         self.handle.advance_to(upper);
     }
 }

@@ -218,7 +218,9 @@ impl Pieces {
 
     /// All that it holds. No list is empty.
     pub fn finish(&mut self) -> Vec<Changes> {
-        self.full.extend((!self.last.is_empty()).then(|| self.last.finish()));
+        if !self.last.is_empty() {
+            self.full.push(self.last.finish());
+        }
         std::mem::take(&mut self.full)
     }
 
@@ -226,7 +228,8 @@ impl Pieces {
     fn add(&mut self, change: i64, table: &Table, words: &[u32], symbols: &Symbols) {
         let before = self.last.size();
         encode(&mut self.last, change, table.kinds(), words, symbols);
-        (self.rows, self.bytes) = (self.rows + 1, self.bytes + self.last.size() - before);
+        self.rows += 1;
+        self.bytes += self.last.size() - before;
         if self.last.size() >= PIECE_BYTES {
             self.full.push(self.last.finish());
         }

@@ -61,7 +61,9 @@ impl Derived {
             (join.head, join.pass, join.keeping) = (postponed.head, postponed.pass, Keeping::Nothing);
             let trigger = &join.code.triggers[postponed.trigger];
             with_touched(join, trigger, |join, rows| join.turn(trigger, rows, &mut postponed.lanes))?;
-            join.scratch.postponed.extend((!postponed.lanes.is_empty()).then_some(postponed));
+            if !postponed.lanes.is_empty() {
+                join.scratch.postponed.push(postponed);
+            }
             join.flush().map(|()| join.head)
         })
     }
@@ -191,7 +193,9 @@ fn from_below(join: &mut Join, rule: &Rule) -> Metered {
             (Source::Own(table), _) if join.keeping == Keeping::Nothing => {
                 let lanes = Lanes::new(join.store.tables[table as usize].touched().len());
                 let postponed = Postponed { head: join.head, pass: join.pass, trigger: number, lanes };
-                join.scratch.postponed.extend((!postponed.lanes.is_empty()).then_some(postponed));
+                if !postponed.lanes.is_empty() {
+                    join.scratch.postponed.push(postponed);
+                }
             }
             _ => with_touched(join, trigger, |join, rows| join.seed_all(trigger, rows))?,
         }

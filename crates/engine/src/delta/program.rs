@@ -59,10 +59,12 @@ impl DeltaRules {
 
     /// The same, dividing its large tasks in this way.
     pub fn with_grain(plan: &Plan, grain: Grain) -> DeltaRules {
-        let (mut context, mut feeds) = (Context { grain, ..Context::default() }, Vec::new());
+        let mut context = Context { grain, ..Context::default() };
+        let mut feeds = Vec::new();
         let plan = &split(plan);
         let derived = planner::compile(plan, Inputs::Fed(&mut feeds), &mut context.symbols, &mut Meter::unlimited());
-        let (derived, mut scratch) = (derived.expect("a program has no limits"), Scratch::default());
+        let derived = derived.expect("a program has no limits");
+        let mut scratch = Scratch::default();
         scratch.outputs.resize_with(plan.relations.len(), Default::default);
         scratch.due.resize(derived.store.tables.len(), Vec::new());
         DeltaRules {
@@ -95,7 +97,9 @@ impl DeltaRules {
 
     fn run(&mut self) -> Stage {
         let DeltaRules { derived, feeds, uncounted, context, scratch, .. } = self;
-        feeds.iter_mut().for_each(|feed| feed.finish(&mut derived.store));
+        for feed in feeds.iter_mut() {
+            feed.finish(&mut derived.store);
+        }
         let run = Run { context, scratch, meter: &mut Meter::unlimited(), reader: None };
         derived.run(std::mem::replace(uncounted, Uncounted::Changes), run).expect("a program has no limits");
         self.is_settled = true;
@@ -129,7 +133,8 @@ impl DeltaRules {
             self.result.extend(self.scratch.outputs[output.0].finish().into_iter().map(|it| Part::Rows(output, it)));
             return self.encode_from(place + 1);
         }
-        let (table, Context { symbols, grain, .. }) = (&self.derived.store.tables[output.0], &self.context);
+        let table = &self.derived.store.tables[output.0];
+        let Context { symbols, grain, .. } = &self.context;
         let encoded = lanes.turn(*grain, |lane| {
             let mut pieces = Pieces::default();
             pieces.add_touched(table, lane, |change| change != 0, (symbols, *grain));
@@ -156,7 +161,9 @@ impl Evaluator for DeltaRules {
         while self.input.pop_back_if(|part| *part != Part::End).is_some() {}
         // Behind an end that is still queued, nothing has been counted.
         if self.input.is_empty() {
-            self.feeds.iter_mut().for_each(|feed| feed.withdraw(&mut self.derived.store, &mut self.scratch.due));
+            for feed in self.feeds.iter_mut() {
+                feed.withdraw(&mut self.derived.store, &mut self.scratch.due);
+            }
         }
     }
 

@@ -96,7 +96,9 @@ impl Store {
                 summary.count(rows, source, table, symbols, meter)?;
             }
         }
-        summary.folder.iter().for_each(|folder| folder.finish(table));
+        if let Some(folder) = &summary.folder {
+            folder.finish(table);
+        }
         Ok(())
     }
 
@@ -118,7 +120,9 @@ impl Store {
     /// Frees the rows of a summary, which no longer follows its source. Returns its table.
     pub fn abandon(&mut self, at: usize) -> TableId {
         let Summary { table, folder, .. } = &mut self.summaries[at];
-        folder.iter_mut().for_each(|folder| folder.clear());
+        if let Some(folder) = folder {
+            folder.clear();
+        }
         self.tables[*table as usize].clear();
         *table
     }
@@ -126,9 +130,15 @@ impl Store {
     /// Forgets every row, but for what `remembered` held when the step began.
     pub fn restart(&mut self, remembered: TableId) {
         for (id, table) in (0..).zip(&mut self.tables) {
-            if id == remembered { table.retract_all() } else { _ = table.clear() }
+            if id == remembered {
+                table.retract_all();
+            } else {
+                table.clear();
+            }
         }
-        (0..self.summaries.len()).for_each(|summary| _ = self.abandon(summary));
+        for summary in 0..self.summaries.len() {
+            self.abandon(summary);
+        }
     }
 
     pub fn commit(&mut self) {

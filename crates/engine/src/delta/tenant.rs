@@ -146,7 +146,9 @@ impl Tenant {
     pub fn remove(&mut self, query: u64) {
         self.assert_finished();
         self.added.remove(&query);
-        self.removed.extend(self.seat_of.contains_key(&query).then_some(query));
+        if self.seat_of.contains_key(&query) {
+            self.removed.push(query);
+        }
     }
 
     /// Applies what was staged. Returns the outcomes of the queries whose answer changed or that failed, by number.
@@ -176,7 +178,9 @@ impl Tenant {
     pub fn usage(&self) -> Usage {
         let shared = self.summary_bytes as usize + self.reads.bytes() + self.context.symbols.bytes();
         let Size { rows, bytes } = self.queries_size + Size::of_bytes(shared);
-        let (work, undefined, view_rows) = (self.work, self.context.undefined, self.views_size.rows as u64);
+        let work = self.work;
+        let undefined = self.context.undefined;
+        let view_rows = self.views_size.rows as u64;
         Usage { rows: rows as u64, bytes: bytes as u64, work, undefined, view_rows }
     }
 
@@ -206,8 +210,14 @@ impl Tenant {
                 Query::new(id, &registration, &mut tenant.views, &mut tenant.context.symbols, meter)
             });
             self.measure_views();
-            let query = compiled.inspect_err(|_| _ = self.added.insert(id, registration))?;
-            commit.waiting.extend(query.map(|query| self.seat(query)));
+            match compiled {
+                Ok(Some(query)) => commit.waiting.push(self.seat(query)),
+                Ok(None) => {}
+                Err(Interrupted) => {
+                    self.added.insert(id, registration);
+                    return Err(Interrupted);
+                }
+            }
             self.run_waiting(commit)?;
             // It may have fetched rows of public views.
             self.commit_views();
@@ -254,7 +264,8 @@ impl Tenant {
             if query.effort.is_due_for_trial(self.budget) {
                 self.restart(&mut query, seat);
             }
-            let (from_scratch, before) = (matches!(query.uncounted, Uncounted::All), self.work);
+            let from_scratch = matches!(query.uncounted, Uncounted::All);
+            let before = self.work;
             let allowance = query.effort.allowance(self.budget, from_scratch);
             let ran = self.attempt(commit, query.id, allowance, |tenant, commit, meter| {
                 tenant.run(&mut query, seat, commit, meter)
@@ -296,7 +307,9 @@ impl Tenant {
         self.answer_bytes += growth;
         query.derived.store.commit();
         query.uncounted = Uncounted::Changes;
-        commit.outcomes.extend((!changes.is_empty()).then_some((query.id, Outcome::Changed(changes))));
+        if !changes.is_empty() {
+            commit.outcomes.push((query.id, Outcome::Changed(changes)));
+        }
         Ok(())
     }
 
@@ -317,7 +330,8 @@ impl Tenant {
             Ok(done) => return Ok(Some(done)),
             Err(limit) => limit,
         };
-        (commit.scratch, commit.reads) = Default::default();
+        commit.scratch = Scratch::default();
+        commit.reads = Batch::default();
         let reason = match limit {
             Limit::Work if work < allowed => return Err(Interrupted),
             Limit::Work => OverBudget::Work(allowed as u64),
@@ -371,7 +385,8 @@ impl Tenant {
     }
 
     fn measure_views(&mut self) {
-        (self.views_size, self.summary_bytes) = (self.views.store.size(), self.views.store.summary_bytes());
+        self.views_size = self.views.store.size();
+        self.summary_bytes = self.views.store.summary_bytes();
     }
 
     fn sweep(&mut self) {

@@ -47,7 +47,8 @@ impl ProgramNode {
         engine: Engine,
     ) -> Result<Self, Stop> {
         let Duty::Program { program, .. } = layout.node(me).duty else { panic!("{me:?} is no program") };
-        let (producer, program) = (Producer::Program(program), &network.programs[program.0]);
+        let producer = Producer::Program(program);
+        let program = &network.programs[program.0];
         let stream = Stream::recover(io.disk(), "stream")?;
         let resume = stream.extent().map(|extent| (extent.epoch, extent.upper));
         let mut outlet = Outlet::default();
@@ -125,7 +126,9 @@ impl Role for ProgramNode {
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
-        while let Some(arrival) = self.runner.has_room().then(|| self.inlet.release_early()).flatten() {
+        while self.runner.has_room()
+            && let Some(arrival) = self.inlet.release_early()
+        {
             self.runner.push(arrival);
         }
         let is_full = !self.runner.has_room();
@@ -139,13 +142,17 @@ impl Role for ProgramNode {
         };
         let deadline =
             self.outlet.poll(io)?.min(self.reporter.poll(io, report) + REPORT_LEEWAY).min(self.inlet.poll(io));
-        if let Some(link) = self.inlet.awaited().filter(|_| self.outlet.is_caught_up() && self.runner.is_here()) {
+        if let Some(link) = self.inlet.awaited()
+            && self.outlet.is_caught_up()
+            && self.runner.is_here()
+        {
             io.expect(link);
         }
         if !behind {
             io.flush();
             self.runner.tidy();
         }
-        Ok(if self.runner.has_more() || is_full && self.runner.has_room() { Moment::START } else { deadline })
+        let has_made_room = is_full && self.runner.has_room();
+        Ok(if self.runner.has_more() || has_made_room { Moment::START } else { deadline })
     }
 }

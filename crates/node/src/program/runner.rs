@@ -34,14 +34,26 @@ pub(super) struct Runner {
     pub(super) undefined: u64,
 }
 
-/// Some output, and its size.
-type Pulled = (Vec<Part>, usize);
+/// Some of the evaluator's output.
+struct Pulled {
+    parts: Vec<Part>,
+    bytes: usize,
+}
 
 impl Runner {
     pub(super) fn new(evaluator: Box<dyn Evaluator>, step_bytes: usize) -> Self {
-        let (aside, input, input_bytes, owed, cuts, output, output_bytes, undefined) = Default::default();
-        let evaluator = Some(evaluator);
-        Runner { step_bytes, evaluator, aside, input, input_bytes, owed, cuts, output, output_bytes, undefined }
+        Runner {
+            step_bytes,
+            evaluator: Some(evaluator),
+            aside: None,
+            input: Vec::new(),
+            input_bytes: 0,
+            owed: 0,
+            cuts: VecDeque::new(),
+            output: VecDeque::new(),
+            output_bytes: 0,
+            undefined: 0,
+        }
     }
 
     /// Whether it takes more input.
@@ -69,32 +81,40 @@ impl Runner {
             self.welcome(evaluator, pulled);
         }
         let aside_bytes = STEPS_ASIDE * self.step_bytes;
-        let Some(mut evaluator) = self.evaluator.take_if(|_| self.output_bytes < aside_bytes) else { return };
+        if self.output_bytes >= aside_bytes {
+            return;
+        }
+        let Some(mut evaluator) = self.evaluator.take() else { return };
         let is_large = self.owed > 0 || self.input_bytes >= self.step_bytes;
         if self.owed == 0 {
             self.hand_over(&mut *evaluator);
         }
         let owed = self.owed;
-        match if is_large { evaluator.into_movable() } else { Err(evaluator) } {
-            Ok(mut evaluator) => {
-                self.aside = Some(Job::start(io, move || {
-                    let pulled = pull(&mut *evaluator, owed, aside_bytes);
-                    (evaluator, pulled)
-                }));
-            }
-            Err(mut evaluator) => {
-                let pulled = pull(&mut *evaluator, owed, self.step_bytes);
-                self.welcome(evaluator, pulled);
+        if is_large {
+            match evaluator.into_movable() {
+                Ok(mut movable) => {
+                    self.aside = Some(Job::start(io, move || {
+                        let pulled = pull(&mut *movable, owed, aside_bytes);
+                        (movable, pulled)
+                    }));
+                    return;
+                }
+                Err(unmovable) => evaluator = unmovable,
             }
         }
+        let pulled = pull(&mut *evaluator, owed, self.step_bytes);
+        self.welcome(evaluator, pulled);
     }
 
     /// The next part of a result, with its cut.
     pub(super) fn pop(&mut self) -> Option<(Cut, Part)> {
-        let (part, cut) = (self.output.pop_front()?, self.cuts[0]);
+        let part = self.output.pop_front()?;
+        let cut = self.cuts[0];
         match &part {
             Part::Rows(_, changes) => self.output_bytes -= changes.size(),
-            Part::End => _ = self.cuts.pop_front(),
+            Part::End => {
+                self.cuts.pop_front();
+            }
         }
         Some((cut, part))
     }
@@ -116,7 +136,9 @@ impl Runner {
 
     /// Has the evaluator do what no reader waits for, such as freeing the rows that the last cut deleted.
     pub(super) fn tidy(&mut self) {
-        if let Some(evaluator) = self.evaluator.as_mut().filter(|_| self.cuts.is_empty()) {
+        if self.cuts.is_empty()
+            && let Some(evaluator) = &mut self.evaluator
+        {
             pull(&mut **evaluator, 0, 0);
         }
     }
@@ -128,7 +150,9 @@ impl Runner {
                 Arrival::Rows(input, changes) => evaluator.push(Part::Rows(RelationId(input), changes)),
                 Arrival::Withdrawn => evaluator.withdraw(),
                 Arrival::Cut(Delta { changes, .. }) => {
-                    changes.into_iter().for_each(|(input, rows)| evaluator.push(Part::Rows(RelationId(input), rows)));
+                    for (input, rows) in changes {
+                        evaluator.push(Part::Rows(RelationId(input), rows));
+                    }
                     evaluator.push(Part::End);
                     self.owed += 1;
                 }
@@ -136,7 +160,8 @@ impl Runner {
         }
     }
 
-    fn welcome(&mut self, evaluator: Box<dyn Evaluator>, (parts, bytes): Pulled) {
+    /// Takes the evaluator back, with what it has made.
+    fn welcome(&mut self, evaluator: Box<dyn Evaluator>, Pulled { parts, bytes }: Pulled) {
         self.owed -= parts.iter().filter(|&part| *part == Part::End).count();
         self.output.extend(parts);
         self.output_bytes += bytes;
@@ -159,5 +184,5 @@ fn pull(evaluator: &mut dyn Evaluator, mut owed: usize, limit: usize) -> Pulled 
         }
         parts.push(part);
     }
-    (parts, bytes)
+    Pulled { parts, bytes }
 }

@@ -37,8 +37,17 @@ pub(super) enum Inputs<'a> {
 
 /// Compiles a plan. The table of a relation that is no input has the relation's number.
 pub(super) fn compile(plan: &Plan, inputs: Inputs, symbols: &mut Symbols, meter: &mut Meter) -> Metered<Derived> {
-    let (code, store, constants, temporaries) = Default::default();
-    let mut planner = Planner { plan, uses: uses(plan), inputs, symbols, meter, code, store, constants, temporaries };
+    let mut planner = Planner {
+        plan,
+        uses: uses(plan),
+        inputs,
+        symbols,
+        meter,
+        code: Code::default(),
+        store: Store::default(),
+        constants: BTreeMap::new(),
+        temporaries: Vec::new(),
+    };
     let mut notes = vec![0; plan.relations.len()];
     for relation in plan.strata.iter().filter(|stratum| stratum.recursive).flat_map(|stratum| &stratum.relations) {
         notes[relation.0] = ranks::NOTES;

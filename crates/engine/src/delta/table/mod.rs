@@ -65,12 +65,11 @@ impl Table {
     pub fn new(kinds: Box<[Type]>, notes: u32) -> Table {
         let width = kinds.iter().map(|&kind| width(kind) as u32).sum();
         let stride = STATE_WORDS as u32 + width + notes;
-        let (records, rows, indexes, touched) = Default::default();
         Table {
-            records,
-            rows,
-            indexes,
-            touched,
+            records: Vec::new(),
+            rows: Slots::default(),
+            indexes: Vec::new(),
+            touched: Vec::new(),
             kinds,
             width,
             notes,
@@ -250,7 +249,8 @@ impl Table {
     /// Forgets every row, and frees their memory. Returns their records.
     pub fn clear(&mut self) -> Vec<u32> {
         self.indexes.iter_mut().for_each(|index| index.heads = Slots::default());
-        (self.rows, self.touched) = Default::default();
+        self.rows = Slots::default();
+        self.touched = Vec::new();
         (self.bound, self.first_vacant, self.present) = (0, NO_ROW, 0);
         std::mem::take(&mut self.records)
     }
