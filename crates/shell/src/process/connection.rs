@@ -58,11 +58,14 @@ impl Connection {
     ) -> io::Result<Self> {
         registry.register(&mut *socket, Token(serial as usize), Interest::READABLE)?;
         let mut outgoing = Vec::new();
-        let handshake = link.map_or(Handshake::Accepted, |link| {
-            let (handshake, hello) = Handshake::dial(link.peer, link.service);
-            record::put(&mut outgoing, &hello);
-            handshake
-        });
+        let handshake = match link {
+            Some(link) => {
+                let (handshake, hello) = Handshake::dial(link.peer, link.service);
+                record::put(&mut outgoing, &hello);
+                handshake
+            }
+            None => Handshake::Accepted,
+        };
         let handshake = Some((handshake, Vec::new()));
         Ok(Connection {
             socket,
@@ -89,7 +92,10 @@ impl Connection {
     }
 
     pub(super) fn queue(&mut self, message: &[u8]) {
-        record::put(self.handshake.as_mut().map_or(&mut self.outgoing, |(_, waiting)| waiting), message);
+        match &mut self.handshake {
+            Some((_, waiting)) => record::put(waiting, message),
+            None => record::put(&mut self.outgoing, message),
+        }
     }
 
     pub(super) fn unsent(&self) -> usize {
@@ -124,11 +130,13 @@ impl Connection {
             self.sent += length;
             self.written += length as u64;
         }
+        // What is left moves down only once it is the smaller part, so that a long queue is not copied at each write.
         if self.sent >= self.outgoing.len() - self.sent {
             consume(&mut self.outgoing, std::mem::take(&mut self.sent));
         }
-        if self.blocked == self.outgoing.is_empty() {
-            self.blocked = !self.blocked;
+        let blocked = !self.outgoing.is_empty();
+        if blocked != self.blocked {
+            self.blocked = blocked;
             let interest = if self.blocked { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE };
             registry.reregister(&mut *self.socket, Token(self.serial as usize), interest)?;
         }
@@ -169,9 +177,9 @@ impl Connection {
             let limit = if self.handshake.is_some() { handshake::MAX_BYTES } else { record::MAX_BYTES };
             let Some(length) = record::check(&incoming[taken..], limit)? else { break };
             let payload = &incoming[taken..][record::HEADER_BYTES..length];
-            match self.link.filter(|_| self.handshake.is_none()) {
-                Some(link) => deliver(link, Bytes::copy_from_slice(payload)),
-                None => self.shake_hands(credentials, payload)?,
+            match self.link {
+                Some(link) if self.handshake.is_none() => deliver(link, Bytes::copy_from_slice(payload)),
+                _ => self.shake_hands(credentials, payload)?,
             }
             taken += length;
         }

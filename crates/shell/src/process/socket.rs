@@ -1,8 +1,8 @@
 //! Sockets: TCP between hosts, and within a host Unix sockets, which spare each message the way through TCP and IP.
 //!
-//! The kernels find out when the machine at the other end has gone, with keep-alive probes, so a busy or paused process is never mistaken for a dead one. The dialer
-//! gives up soon, as it is the one that must dial again, and after a partition a new connection is faster than an old
-//! one that has backed off. The listener only needs to tidy up in the end.
+//! The kernels find out when the machine at the other end has gone, with keep-alive probes, so a busy or paused process
+//! is never mistaken for a dead one. The dialer gives up soon, as it is the one that must dial again, and after a
+//! partition a new connection is faster than an old one that has backed off. The listener only has to tidy up.
 
 use std::{
     collections::BTreeMap,
