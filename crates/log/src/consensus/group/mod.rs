@@ -3,6 +3,9 @@
 //! A leader sends entries while its own fsync is under way, and counts itself towards a majority only after it. Whatever
 //! vouches for the disk, an acknowledgement or a vote, is held until all that the replica wrote before it is durable.
 
+mod leadership;
+mod snapshots;
+
 use std::{cell::Cell, collections::VecDeque, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -10,7 +13,7 @@ use cutwater_network::Producer;
 use cutwater_shell::{File, Io, NodeId, Stop};
 use protobuf::Message as _;
 use raft::{
-    Config, INVALID_ID, Progress, ProgressState, Raft, StateRole,
+    Config, INVALID_ID, Progress, Raft, StateRole,
     prelude::{Message, MessageType},
 };
 
@@ -18,13 +21,10 @@ use super::{
     Members, Note, Peers, Talk, generation,
     preference::Preference,
     raft_store::RaftStore,
-    recovery::{Recovery, next_generation},
+    recovery::Recovery,
     transfer::{Transfer, offered_index},
 };
-use crate::{
-    machine::State,
-    storage::{End, Entry, Run, Store, Ticket, Vote, Wal},
-};
+use crate::storage::{End, Entry, Run, Store, Ticket, Vote, Wal};
 
 /// The time between two calls of [`Group::tick`].
 pub(crate) const TICK: Duration = Duration::from_millis(100);
@@ -33,10 +33,6 @@ const HEARTBEAT_TICKS: usize = 2;
 const LEASE_TICKS: usize = 10;
 /// Replicas stand this far apart after the lease, in their order. That needs no chance, and splits no votes for long.
 const STAGGER_TICKS: usize = 2;
-/// After elections that failed, at most this many ticks go by for each that counts towards the next.
-const MOST_TICKS_SKIPPED: u64 = 7;
-/// For how long the preferred replica must have kept up before it asks to lead.
-const PROBATION_TICKS: u32 = 30;
 /// A snapshot of which no piece has been fetched for this long is offered again, and may be replaced.
 const LOAN_TICKS: u32 = 50;
 /// A follower is sent at most this many messages ahead of its acknowledgements, each of about `APPEND_BYTES`.
@@ -166,11 +162,6 @@ impl Group {
         self.recovery.as_ref().is_some_and(|recovery| recovery.goal().is_some())
     }
 
-    /// Whether another replica is fetching the snapshot, or has just done so and needs the entries after it.
-    pub(crate) fn is_lending(&self) -> bool {
-        self.loan > 0
-    }
-
     /// Whether the log has an entry that a cut names. If so, it is committed up to there, whatever the leader has said.
     pub(crate) fn confirm(&mut self, end: End) -> bool {
         let held = self.store().holds(end);
@@ -178,11 +169,6 @@ impl Group {
             self.raft.raft_log.commit_to(end.index);
         }
         held
-    }
-
-    /// A write has come from the zone of the replicas for which `is_near` holds.
-    pub(crate) fn count_write(&mut self, is_near: impl Fn(NodeId) -> bool) {
-        self.preference.count(|id| is_near(self.members.node(id)));
     }
 
     /// Whether [`Group::propose`] may be called: it leads, and is not handing over.
@@ -234,13 +220,6 @@ impl Group {
         Ok(())
     }
 
-    /// The link to a server has closed. If that is the leader, it has most likely died, and its lease is cut short.
-    pub(crate) fn lose(&mut self, node: NodeId) {
-        if self.members.id(node) == Some(self.raft.leader_id) {
-            self.succeed();
-        }
-    }
-
     /// Takes what another replica has said.
     pub(crate) fn hear(
         &mut self,
@@ -285,44 +264,6 @@ impl Group {
         Ok(())
     }
 
-    /// Lets one [`TICK`] pass. A replica stands for election only if it has recovered and is `fit`, and asks to take
-    /// over from a leader only if its server has had no other log to catch up with for a while, and so is `at_ease`.
-    pub(crate) fn tick(&mut self, fit: bool, at_ease: bool, peers: &mut Peers) {
-        self.fit = fit && !self.is_recovering();
-        if self.recovery.as_mut().is_some_and(Recovery::tick) {
-            tracing::warn!("{:?}: trusting this disk, as told", self.log);
-            self.take_term(next_generation(self.raft.term));
-        }
-        if self.is_recovering() {
-            self.tell_both(peers, &Talk::Ask);
-        }
-        if self.raft.leader_id != INVALID_ID || self.is_recovering() {
-            self.settled_term = self.raft.term;
-        }
-        if self.backs_off() {
-            self.ticks_skipped += 1;
-        } else if self.fit || self.leads().is_some() {
-            self.ticks_skipped = 0;
-            self.pass_over_committed();
-            self.raft.tick();
-            // By now the other follower's lease has run out too, even if it ticks or hears a little later.
-            let leases_over = self.raft.election_timeout() + self.slack_ticks + 1;
-            if self.is_following() && self.raft.election_elapsed == leases_over {
-                self.succeed();
-            }
-        } else {
-            // Capped, so that replicas that become fit together still stand in their order.
-            self.raft.election_elapsed = (self.raft.election_elapsed + 1).min(self.raft.election_timeout());
-        }
-        if self.leads().is_some()
-            && let Some(id) = self.preference.tick()
-        {
-            self.tell_both(peers, &Talk::Prefer(id));
-        }
-        self.reclaim_leadership(at_ease);
-        self.expire_loan();
-    }
-
     /// Gives the write-ahead log what is new, and sends what may be sent.
     pub(crate) fn drive(&mut self, wal: &mut Wal, peers: &mut Peers) -> io::Result<()> {
         self.write(wal);
@@ -356,22 +297,6 @@ impl Group {
         let (tail, archives) = self.store_mut().checkpoint(committed)?;
         wal.write(self.log, self.store().vote, &tail);
         Ok(archives)
-    }
-
-    /// The state in a snapshot that has just replaced the log, if one has.
-    pub(crate) fn install(&mut self) -> io::Result<Option<State>> {
-        let Some(transfer) = &mut self.transfer else { return Ok(None) };
-        let Some(state) = transfer.finished()? else { return Ok(None) };
-        let Transfer { offer, snapshot, .. } = self.transfer.take().expect("a transfer that has finished");
-        self.step(offer);
-        if self.raft.snap().is_none() {
-            return snapshot.remove().map(|()| None);
-        }
-        let base = state.head.end;
-        self.store_mut().rebase(snapshot, base)?;
-        self.raft.raft_log.stable_snap(base.index);
-        self.raft.on_persist_snap(base.index);
-        Ok(Some(state))
     }
 
     fn receive(&mut self, io: &mut dyn Io, message: Message, peers: &mut Peers) -> Result<(), Stop> {
@@ -408,67 +333,6 @@ impl Group {
             return Err(Stop::new(format!("{:?} went on from another disk: this one will be cleared", self.log)));
         }
         Ok(())
-    }
-
-    fn accept_offer(&mut self, io: &mut dyn Io, offer: Message, peers: &mut Peers) -> io::Result<()> {
-        if let Some(other) = self.transfer.take_if(|transfer| !transfer.matches(&offer)) {
-            other.snapshot.remove()?;
-        }
-        match &mut self.transfer {
-            Some(transfer) => transfer.offer = offer,
-            None => self.transfer = Some(Transfer::start(io, &self.store().folder, offer)?),
-        }
-        self.fetch(peers);
-        Ok(())
-    }
-
-    fn fetch(&self, peers: &mut Peers) {
-        if let Some(transfer) = &self.transfer
-            && let Some(request) = transfer.request()
-        {
-            self.say(peers, transfer.offer.from, request);
-        }
-    }
-
-    fn expire_loan(&mut self) {
-        self.loan = self.loan.saturating_sub(1);
-        for from in Members::IDS {
-            if self.loan == 0 && self.raft.prs().get(from).is_some_and(|peer| peer.state == ProgressState::Snapshot) {
-                self.step(Message { from, reject: true, ..self.local(MessageType::MsgSnapStatus) });
-            }
-        }
-    }
-
-    fn is_following(&self) -> bool {
-        self.raft.state == StateRole::Follower && self.raft.leader_id != INVALID_ID
-    }
-
-    /// Whether to let a tick go by. Each election that fails gives the next more time, in case votes are slow to save.
-    fn backs_off(&self) -> bool {
-        let failed_elections = (self.raft.term - self.settled_term).saturating_sub(1);
-        self.ticks_skipped < failed_elections.min(MOST_TICKS_SKIPPED)
-    }
-
-    /// Gives up on the leader. Its first heir stands now, and again at the next tick in case the other follower had yet
-    /// to notice. The second stands a stagger after that, unless it has voted by then.
-    fn succeed(&mut self) {
-        let first = Members::IDS.into_iter().find(|&id| id != self.raft.leader_id) == Some(self.raft.id);
-        let ticks = 1 + if first { 0 } else { STAGGER_TICKS + self.slack_ticks };
-        let soon = self.raft.election_timeout().max(self.raft.randomized_election_timeout() - ticks);
-        self.raft.election_elapsed = self.raft.election_elapsed.max(soon);
-        if first && self.fit {
-            self.step(self.local(MessageType::MsgHup));
-        }
-    }
-
-    /// Brings leadership back to the preferred replica, which spreads the logs evenly again after a failure.
-    fn reclaim_leadership(&mut self, at_ease: bool) {
-        let able = at_ease && self.fit && self.is_following();
-        let keeping_up = able && self.raft.raft_log.last_index() >= self.leader_commit;
-        self.ticks_kept_up = if keeping_up { (self.ticks_kept_up + 1) % PROBATION_TICKS } else { 0 };
-        if keeping_up && self.ticks_kept_up == 0 && self.raft.id == self.preference.id {
-            self.step(self.local(MessageType::MsgTransferLeader));
-        }
     }
 
     /// Moves to a term in which an earlier life may have voted.

@@ -1,0 +1,101 @@
+//! Who leads a group, as time passes: when a replica stands for election, and when it asks to take over.
+//!
+//! Replicas stand in a fixed order, so nothing here is left to chance. Only one that could serve at once ever stands.
+
+use cutwater_shell::NodeId;
+use raft::{INVALID_ID, StateRole, prelude::MessageType};
+
+use super::{Group, STAGGER_TICKS};
+use crate::consensus::{
+    Members, Peers, Talk,
+    recovery::{Recovery, next_generation},
+};
+
+/// After elections that failed, at most this many ticks go by for each that counts towards the next.
+const MOST_TICKS_SKIPPED: u64 = 7;
+/// For how long the preferred replica must have kept up before it asks to lead.
+const PROBATION_TICKS: u32 = 30;
+
+impl Group {
+    /// A write has come from the zone of the replicas for which `is_near` holds.
+    pub(crate) fn count_write(&mut self, is_near: impl Fn(NodeId) -> bool) {
+        self.preference.count(|id| is_near(self.members.node(id)));
+    }
+
+    /// The link to a server has closed. If that is the leader, it has most likely died, and its lease is cut short.
+    pub(crate) fn lose(&mut self, node: NodeId) {
+        if self.members.id(node) == Some(self.raft.leader_id) {
+            self.succeed();
+        }
+    }
+
+    /// Lets one [`TICK`](super::TICK) pass. A replica stands for election only if it has recovered and is `fit`, and asks to take
+    /// over from a leader only if its server has had no other log to catch up with for a while, and so is `at_ease`.
+    pub(crate) fn tick(&mut self, fit: bool, at_ease: bool, peers: &mut Peers) {
+        self.fit = fit && !self.is_recovering();
+        if self.recovery.as_mut().is_some_and(Recovery::tick) {
+            tracing::warn!("{:?}: trusting this disk, as told", self.log);
+            self.take_term(next_generation(self.raft.term));
+        }
+        if self.is_recovering() {
+            self.tell_both(peers, &Talk::Ask);
+        }
+        if self.raft.leader_id != INVALID_ID || self.is_recovering() {
+            self.settled_term = self.raft.term;
+        }
+        if self.backs_off() {
+            self.ticks_skipped += 1;
+        } else if self.fit || self.leads().is_some() {
+            self.ticks_skipped = 0;
+            self.pass_over_committed();
+            self.raft.tick();
+            // By now the other follower's lease has run out too, even if it ticks or hears a little later.
+            let leases_over = self.raft.election_timeout() + self.slack_ticks + 1;
+            if self.is_following() && self.raft.election_elapsed == leases_over {
+                self.succeed();
+            }
+        } else {
+            // Capped, so that replicas that become fit together still stand in their order.
+            self.raft.election_elapsed = (self.raft.election_elapsed + 1).min(self.raft.election_timeout());
+        }
+        if self.leads().is_some()
+            && let Some(id) = self.preference.tick()
+        {
+            self.tell_both(peers, &Talk::Prefer(id));
+        }
+        self.reclaim_leadership(at_ease);
+        self.expire_loan();
+    }
+
+    fn is_following(&self) -> bool {
+        self.raft.state == StateRole::Follower && self.raft.leader_id != INVALID_ID
+    }
+
+    /// Whether to let a tick go by. Each election that fails gives the next more time, in case votes are slow to save.
+    fn backs_off(&self) -> bool {
+        let failed_elections = (self.raft.term - self.settled_term).saturating_sub(1);
+        self.ticks_skipped < failed_elections.min(MOST_TICKS_SKIPPED)
+    }
+
+    /// Gives up on the leader. Its first heir stands now, and again at the next tick in case the other follower had yet
+    /// to notice. The second stands a stagger after that, unless it has voted by then.
+    fn succeed(&mut self) {
+        let first = Members::IDS.into_iter().find(|&id| id != self.raft.leader_id) == Some(self.raft.id);
+        let ticks = 1 + if first { 0 } else { STAGGER_TICKS + self.slack_ticks };
+        let soon = self.raft.election_timeout().max(self.raft.randomized_election_timeout() - ticks);
+        self.raft.election_elapsed = self.raft.election_elapsed.max(soon);
+        if first && self.fit {
+            self.step(self.local(MessageType::MsgHup));
+        }
+    }
+
+    /// Brings leadership back to the preferred replica, which spreads the logs evenly again after a failure.
+    fn reclaim_leadership(&mut self, at_ease: bool) {
+        let able = at_ease && self.fit && self.is_following();
+        let keeping_up = able && self.raft.raft_log.last_index() >= self.leader_commit;
+        self.ticks_kept_up = if keeping_up { (self.ticks_kept_up + 1) % PROBATION_TICKS } else { 0 };
+        if keeping_up && self.ticks_kept_up == 0 && self.raft.id == self.preference.id {
+            self.step(self.local(MessageType::MsgTransferLeader));
+        }
+    }
+}

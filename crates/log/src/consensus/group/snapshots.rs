@@ -1,0 +1,69 @@
+//! A group's part in a [`Transfer`]: lending its snapshot to a follower, and starting anew from a leader's.
+//!
+//! A replica fetches one snapshot at a time. Its own log stays as it is until all of that is durable.
+
+use std::io;
+
+use cutwater_shell::Io;
+use raft::{
+    ProgressState,
+    prelude::{Message, MessageType},
+};
+
+use super::Group;
+use crate::{
+    consensus::{Members, Peers, transfer::Transfer},
+    machine::State,
+};
+
+impl Group {
+    /// Whether another replica is fetching the snapshot, or has just done so and needs the entries after it.
+    pub(crate) fn is_lending(&self) -> bool {
+        self.loan > 0
+    }
+
+    /// The state in a snapshot that has just replaced the log, if one has.
+    pub(crate) fn install(&mut self) -> io::Result<Option<State>> {
+        let Some(transfer) = &mut self.transfer else { return Ok(None) };
+        let Some(state) = transfer.finished()? else { return Ok(None) };
+        let Transfer { offer, snapshot, .. } = self.transfer.take().expect("a transfer that has finished");
+        self.step(offer);
+        if self.raft.snap().is_none() {
+            return snapshot.remove().map(|()| None);
+        }
+        let base = state.head.end;
+        self.store_mut().rebase(snapshot, base)?;
+        self.raft.raft_log.stable_snap(base.index);
+        self.raft.on_persist_snap(base.index);
+        Ok(Some(state))
+    }
+
+    pub(super) fn accept_offer(&mut self, io: &mut dyn Io, offer: Message, peers: &mut Peers) -> io::Result<()> {
+        if let Some(other) = self.transfer.take_if(|transfer| !transfer.matches(&offer)) {
+            other.snapshot.remove()?;
+        }
+        match &mut self.transfer {
+            Some(transfer) => transfer.offer = offer,
+            None => self.transfer = Some(Transfer::start(io, &self.store().folder, offer)?),
+        }
+        self.fetch(peers);
+        Ok(())
+    }
+
+    pub(super) fn fetch(&self, peers: &mut Peers) {
+        if let Some(transfer) = &self.transfer
+            && let Some(request) = transfer.request()
+        {
+            self.say(peers, transfer.offer.from, request);
+        }
+    }
+
+    pub(super) fn expire_loan(&mut self) {
+        self.loan = self.loan.saturating_sub(1);
+        for from in Members::IDS {
+            if self.loan == 0 && self.raft.prs().get(from).is_some_and(|peer| peer.state == ProgressState::Snapshot) {
+                self.step(Message { from, reject: true, ..self.local(MessageType::MsgSnapStatus) });
+            }
+        }
+    }
+}
