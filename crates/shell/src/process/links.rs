@@ -149,7 +149,10 @@ impl Links {
             let serial = self.writable[index];
             let Some(connection) = self.connections.get_mut(&serial) else { continue };
             match connection.write(self.poll.registry()) {
-                Ok(()) => self.blocked.extend(connection.is_blocked().then_some(serial)),
+                Ok(()) if connection.is_blocked() => {
+                    self.blocked.insert(serial);
+                }
+                Ok(()) => {}
                 Err(error) => self.fail(serial, &error),
             }
         }
@@ -202,8 +205,12 @@ impl Links {
                 LISTENER => self.accept_within = Some(Duration::ZERO),
                 Token(serial) => {
                     let hung_up = event.is_read_closed() || event.is_error();
-                    self.readable.extend((event.is_readable() || hung_up).then_some((serial as u64, hung_up)));
-                    self.writable.extend(event.is_writable().then_some(serial as u64));
+                    if event.is_readable() || hung_up {
+                        self.readable.push((serial as u64, hung_up));
+                    }
+                    if event.is_writable() {
+                        self.writable.push(serial as u64);
+                    }
                 }
             }
         }
