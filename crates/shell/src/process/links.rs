@@ -243,6 +243,7 @@ impl Links {
                     self.strangers.push_back((serial, Instant::now()));
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return None,
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
                 Err(error) => {
                     tracing::warn!(%error, "could not accept a connection");
                     return Some(ACCEPT_RETRY);
@@ -257,7 +258,9 @@ impl Links {
         for _ in 0..READS_PER_TURN {
             let Some(connection) = self.connections.get_mut(&serial) else { return false };
             let read = connection.read(&mut self.buffer);
-            match read.and_then(|length| self.receive(serial, length).map(|()| length)) {
+            // Even at the socket's end there may be a last post.
+            let received = self.receive(serial, *read.as_ref().unwrap_or(&0));
+            match received.and(read) {
                 // A short read has emptied the socket. Only its end would go unannounced.
                 Ok(length) if length == 0 || length < READ_BYTES && !hung_up => return false,
                 Ok(_) => {}

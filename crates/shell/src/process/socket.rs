@@ -19,6 +19,7 @@ use mio::{
     event::Source,
     net::{TcpListener, TcpStream, UnixListener, UnixStream},
 };
+use rustix::{net::sockopt::socket_peercred, process::geteuid};
 use socket2::{Domain, SockRef, TcpKeepalive, Type};
 
 const DIALER_PROBES_EVERY: Duration = Duration::from_secs(1);
@@ -62,7 +63,7 @@ impl Listener {
     pub(super) fn accept(&self) -> io::Result<Box<dyn Socket>> {
         match self.local.accept() {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-            accepted => return Ok(Box::new(accepted?.0)),
+            accepted => return of_this_user(accepted?.0),
         }
         let (stream, _) = self.remote.accept()?;
         tune(&stream, LISTENER_PROBES_EVERY)?;
@@ -78,6 +79,15 @@ pub fn listening_address(host: &str) -> IpAddr {
 /// An abstract name, which like a port belongs to the network namespace and goes with its process.
 fn local_address(host: &str, port: u16) -> io::Result<unix::net::SocketAddr> {
     unix::net::SocketAddr::from_abstract_name(format!("cutwater {:08x} {port}", crc32c::crc32c(host.as_bytes())))
+}
+
+/// Any user can reach or take an abstract name, and files pass over such a socket. All nodes of a host have one user.
+fn of_this_user(stream: UnixStream) -> io::Result<Box<dyn Socket>> {
+    if socket_peercred(&stream)?.uid == geteuid() {
+        Ok(Box::new(stream))
+    } else {
+        Err(ErrorKind::PermissionDenied.into())
+    }
 }
 
 /// Opens connections, without ever waiting for a name to be looked up.
@@ -103,7 +113,7 @@ impl Dialer {
 
     pub(super) fn dial(&mut self, host: &str, port: u16) -> io::Result<Box<dyn Socket>> {
         if self.is_local(host) {
-            return Ok(Box::new(UnixStream::connect_addr(&local_address(host, port)?)?));
+            return of_this_user(UnixStream::connect_addr(&local_address(host, port)?)?);
         }
         let address = host.parse().ok().or_else(|| self.look_up(host)).ok_or(ErrorKind::HostUnreachable)?;
         let stream = TcpStream::connect(SocketAddr::new(address, port))?;
