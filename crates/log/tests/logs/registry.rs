@@ -119,6 +119,18 @@ fn a_leader_that_has_been_deposed_unawares_answers_no_lookup() {
 }
 
 #[test]
+fn a_lookup_is_answered_in_the_end_after_all_have_restarted_on_slow_disks() {
+    let mut cluster = Cluster::small();
+    for number in 0..12 {
+        cluster.ask(register(&format!("large{number}"), &"x".repeat(1 << 20)));
+    }
+    create(&mut cluster, "last");
+    cluster.world.set_pace(Pace { job: SECOND / 2..SECOND, ..Pace::CALM });
+    cluster.servers.iter().for_each(|&server| cluster.world.restart(server));
+    assert!(lookup(&mut cluster, TENANT, "last").is_some());
+}
+
+#[test]
 fn a_leader_that_is_still_replaying_answers_no_lookup() {
     let mut cluster = Cluster::small();
     // Each takes a job to replay, and together they take far longer than an election.

@@ -14,7 +14,19 @@ use crate::truth::{self, RELATIONS, Rows, Shared, Truth};
 /// How often a source looks at the truth.
 const TICK: Duration = Duration::from_millis(50);
 
+/// How the relays take a large cut.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Taking {
+    Whole,
+    Early,
+}
+
+impl Taking {
+    pub const BOTH: [Taking; 2] = [Taking::Whole, Taking::Early];
+}
+
 pub struct Graph {
+    taking: Taking,
     pub world: World,
     pub truth: Shared,
     /// The sources, and then the relays.
@@ -47,8 +59,8 @@ struct Relay {
 
 impl Graph {
     /// So many sources, then a relay for each list of earlier streams, all with two copies.
-    pub fn new(seed: u64, sources: usize, relays: &[&[usize]]) -> Graph {
-        let mut graph = Graph { world: World::new(seed), truth: Truth::new(sources), streams: Vec::new() };
+    pub fn new(taking: Taking, seed: u64, sources: usize, relays: &[&[usize]]) -> Graph {
+        let mut graph = Graph { taking, world: World::new(seed), truth: Truth::new(sources), streams: Vec::new() };
         (0..sources).for_each(|_| graph.add(&[]));
         relays.iter().for_each(|inputs| graph.add(inputs));
         graph
@@ -62,9 +74,10 @@ impl Graph {
             if inputs.is_empty() { vec![index] } else { inputs.iter().flat_map(|i| i.sources.clone()).collect() };
         let copies = vec![NodeId(2 * index), NodeId(2 * index + 1)];
         let me = Vertex { copies, producer: Producer::Program(ProgramId(index)), sources };
+        let taking = self.taking;
         for copy in 0..me.copies.len() {
             let (truth, me, inputs) = (self.truth.clone(), me.clone(), inputs.clone());
-            self.world.add(&format!("{index}-{copy}"), move |io| Node::new(io, &truth, &me, &inputs, copy));
+            self.world.add(&format!("{index}-{copy}"), move |io| Node::new(io, &truth, &me, &inputs, copy, taking));
         }
         self.streams.push(me);
     }
@@ -111,7 +124,14 @@ pub fn reached(world: &World, node: NodeId) -> Option<(Epoch, Cut)> {
 }
 
 impl Node {
-    fn new(io: &mut dyn Io, truth: &Shared, me: &Vertex, inputs: &[Vertex], copy: usize) -> Result<Node, Stop> {
+    fn new(
+        io: &mut dyn Io,
+        truth: &Shared,
+        me: &Vertex,
+        inputs: &[Vertex],
+        copy: usize,
+        taking: Taking,
+    ) -> Result<Node, Stop> {
         let stream = Stream::recover(io.disk(), "stream")?;
         let input = |(index, input): (usize, &Vertex)| Input {
             producer: input.producer,
@@ -125,7 +145,7 @@ impl Node {
             inlet: Inlet::resuming(inputs.iter().enumerate().map(input).collect(), resume),
             inputs: inputs.iter().map(|input| (input.clone(), Rows::new())).collect(),
             released: None,
-            early: (!io.random().is_multiple_of(3)).then(Vec::new),
+            early: (taking == Taking::Early).then(Vec::new),
         });
         let mut outlet = Outlet::default();
         outlet.offer(me.producer, stream);

@@ -8,19 +8,24 @@ use cutwater_shell::{
 };
 use fastrand::Rng;
 
-use crate::{graph::Graph, truth::LARGE};
+use crate::{
+    graph::{Graph, Taking},
+    truth::LARGE,
+};
 
 const SEEDS: u64 = 150;
 const ROUNDS: usize = 150;
 
 #[test]
 fn every_release_is_exact_and_everything_arrives() {
-    (0..SEEDS).for_each(run);
+    for taking in Taking::BOTH {
+        (0..SEEDS).for_each(|seed| run(taking, seed));
+    }
 }
 
-fn run(seed: u64) {
+fn run(taking: Taking, seed: u64) {
     let mut rng = Rng::with_seed(seed);
-    let mut graph = Graph::new(rng.u64(..), rng.usize(1..=3), &[]);
+    let mut graph = Graph::new(taking, rng.u64(..), rng.usize(1..=3), &[]);
     for _ in 0..rng.usize(1..=4) {
         let inputs = rng.usize(1..=3);
         graph.add(&rng.choose_multiple(0..graph.streams.len(), inputs));
