@@ -21,7 +21,7 @@ mod truth;
 mod writers;
 
 use std::{
-    env, io,
+    env, fs, io,
     ops::Range,
     thread,
     time::{Duration, Instant},
@@ -92,6 +92,9 @@ fn a_large_write_or_cut_counts_whole_or_not_at_all_whoever_fails_in_the_middle_o
         if seed % 4 == 2 {
             trial.flags.extend(["--replicas", "1"]);
         }
+        if seed % 8 == 3 {
+            trial.flags.extend(["--engine", "dataflow"]);
+        }
         trial.up();
         trial
     };
@@ -133,6 +136,28 @@ fn an_acknowledged_cursor_outlives_the_retention_and_every_derived_disk() {
             assert!(first.merged && first.kind == EventKind::Diff, "{first:?}");
             trial.restart_all(load);
         }
+    });
+}
+
+#[test]
+fn a_new_secret_voids_tokens_and_cursors_but_no_acknowledgement() {
+    let mut trial = Trial::start(9);
+    trial.under_load(|_, _| {});
+    let before = Load::new(&trial);
+    let mut old = Reader::new(trial.caller(&before, TENANTS[0]), "kept", &[Question::Far]);
+    let cursor = wait_for("an acknowledgement", || {
+        old.catch_up();
+        old.acknowledge();
+        old.cursor.clone()
+    });
+    fs::write(trial.cluster.path("data/secret"), "another secret, which is long enough to be one").unwrap();
+    trial.restart_all(&before);
+
+    assert_eq!(old.caller.insist(Method::GET, "queries", "").status, 401);
+    trial.under_load(|trial, load| {
+        let mut new = old.with(trial.caller(load, TENANTS[0]));
+        assert_eq!(new.caller.insist(Method::POST, "acks", &new.acknowledgement(&cursor)).status, 410);
+        wait_for("an event after the acknowledged cursor", || new.roll_back(3).pop());
     });
 }
 

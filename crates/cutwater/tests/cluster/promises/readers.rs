@@ -54,6 +54,11 @@ impl<'a> Reader<'a> {
         Reader { caller, queries, cursor: None, acked: None }
     }
 
+    /// The same subscriber, with another token.
+    pub fn with(self, caller: Caller<'_>) -> Reader<'_> {
+        Reader { caller, queries: self.queries, cursor: self.cursor, acked: self.acked }
+    }
+
     /// Follows its habit while the load runs, and then until it has seen every acknowledged write.
     pub fn live(mut self, habit: Habit) {
         while self.caller.load.is_running() {
