@@ -115,7 +115,8 @@ impl Trial {
                 let receiver = self.random.choice(receivers).unwrap();
                 wounds.push(self.fail(load, vec![receiver], &fragile));
             }
-            self.linger(Duration::ZERO..RETENTION / 2);
+            // Long enough for an election, or for a reader to turn to another copy.
+            self.linger(RETENTION / 2..3 * RETENTION / 4);
             wounds.into_iter().for_each(|wound| self.heal(wound));
             load.await_traffic();
         }
