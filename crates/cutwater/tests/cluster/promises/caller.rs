@@ -17,7 +17,6 @@ use reqwest::{
 use serde_json::Value;
 
 use super::{
-    lanes::Lanes,
     trial::Load,
     truth::{OPERATOR, TENANTS},
 };
@@ -106,10 +105,10 @@ impl<'a> Caller<'a> {
     }
 
     /// Opens a watch. The error is the refusal, if that is known.
-    pub fn watch(&mut self, parameters: &str) -> Result<Events, Option<Reply>> {
+    pub fn watch(&mut self, parameters: &str) -> Result<Events<'a>, Option<Reply>> {
         match self.request(Method::GET, &format!("watch?{parameters}")).send() {
             Ok(response) if response.status() == 200 => {
-                Ok(Events { lines: BufReader::new(response), lanes: self.load.lanes, error: None })
+                Ok(Events { lines: BufReader::new(response), load: self.load, error: None })
             }
             response => Err(self.reply(response.ok())),
         }
@@ -160,25 +159,27 @@ pub fn at_least(positions: &Positions) -> String {
 }
 
 /// The whole events of one connection.
-pub struct Events {
+pub struct Events<'a> {
     lines: BufReader<Response>,
-    lanes: Lanes,
+    load: &'a Load,
     /// The code of the `error` event that ended it.
     pub error: Option<String>,
 }
 
-impl Iterator for Events {
+impl Iterator for Events<'_> {
     type Item = Event;
 
     fn next(&mut self) -> Option<Event> {
         let (mut kind, mut cursor, mut data) = (String::new(), String::new(), String::new());
         for line in (&mut self.lines).lines().map_while(Result::ok) {
+            // A stream that has stalled for good still carries comments.
+            self.load.mind_patience("an event");
             match line.split_once(':') {
                 Some(("event", value)) => value.trim().clone_into(&mut kind),
                 Some(("id", value)) => value.trim().clone_into(&mut cursor),
                 Some(("data", value)) => data.push_str(value),
                 None if line.is_empty() && !data.is_empty() => {
-                    let mut document = self.lanes.narrow(&data);
+                    let mut document = self.load.lanes.narrow(&data);
                     if kind == "error" {
                         self.error = Some(document["code"].as_str().expect("an error has a code").to_owned());
                         return None;
