@@ -124,11 +124,7 @@ fn an_acknowledged_cursor_outlives_the_retention_and_every_derived_disk() {
     Trial::start(3).under_load(|trial, load| {
         let questions = Question::open_to(TENANTS[0]);
         let mut sleeper = Reader::new(trial.caller(load, TENANTS[0]), "sleeper", questions);
-        wait_for("an acknowledgement", || {
-            sleeper.catch_up();
-            sleeper.acknowledge();
-            sleeper.cursor.clone()
-        });
+        sleeper.acknowledge_the_present();
         trial.await_floor(load);
         trial.jolt(load, Fault::EmptyDisk, [trial.derived(), trial.named(&["log-0"])].concat());
         for _ in 0..2 {
@@ -145,11 +141,7 @@ fn a_new_secret_voids_tokens_and_cursors_but_no_acknowledgement() {
     trial.under_load(|_, _| {});
     let before = Load::new(&trial);
     let mut old = Reader::new(trial.caller(&before, TENANTS[0]), "kept", &[Question::Far]);
-    let cursor = wait_for("an acknowledgement", || {
-        old.catch_up();
-        old.acknowledge();
-        old.cursor.clone()
-    });
+    let cursor = old.acknowledge_the_present();
     fs::write(trial.cluster.path("data/secret"), "another secret, which is long enough to be one").unwrap();
     trial.restart_all(&before);
 
@@ -197,11 +189,7 @@ fn trusting_a_disk_ends_an_outage_and_voids_every_cursor_but_loses_no_write() {
     trial.under_load(|_, _| {});
     let quiet = Load::new(&trial);
     let mut reader = Reader::new(trial.caller(&quiet, TENANTS[0]), "before", &[Question::Far]);
-    let cursor = wait_for("an acknowledgement", || {
-        reader.catch_up();
-        reader.acknowledge();
-        reader.cursor.clone()
-    });
+    let cursor = reader.acknowledge_the_present();
 
     let lost = trial.inflict(&quiet, Fault::Pause, trial.named(&["log-2"]));
     trial.jolt(&quiet, Fault::Kill, trial.named(&["log-1"]));

@@ -12,6 +12,7 @@ use super::{
     trial::RETENTION,
     truth::Question,
 };
+use crate::harness::wait_for;
 
 /// A subscriber hangs up after this many events at most, if only to look at the time.
 const STEADY_EVENTS: usize = 200;
@@ -125,6 +126,15 @@ impl<'a> Reader<'a> {
         } else if self.acked.as_ref().is_none_or(|acked| acked.stamp.cut < cursor.stamp.cut) {
             self.acked = Some(cursor);
         }
+    }
+
+    /// Catches up and acknowledges, until that is in time. Gives the cursor.
+    pub fn acknowledge_the_present(&mut self) -> Cursor {
+        wait_for("an acknowledgement", || {
+            self.catch_up();
+            self.acknowledge();
+            self.cursor.clone()
+        })
     }
 
     pub fn acknowledgement(&self, cursor: &Cursor) -> String {
