@@ -29,6 +29,8 @@ pub(super) struct Query {
     pub leases: Leases,
     pub uncounted: Uncounted,
     pub effort: Effort,
+    /// Its work since the busiest queries were last asked for.
+    pub recent_work: u64,
     /// What it had when it was last measured.
     pub size: Size,
     /// The size of the encoded answer.
@@ -49,7 +51,17 @@ impl Query {
         let (answer, _) = plan.outputs().next().expect("a query has an output");
         let (uncounted, size, answer) = (Uncounted::All, Size::default(), answer.0 as TableId);
         match planner::compile(plan, Inputs::Viewed { views, of_inputs, leases: &mut leases }, symbols, meter) {
-            Ok(derived) => Ok(Query { id, derived, leases, uncounted, effort: *effort, size, answer_bytes: 0, answer }),
+            Ok(derived) => Ok(Query {
+                id,
+                derived,
+                leases,
+                uncounted,
+                effort: *effort,
+                recent_work: 0,
+                size,
+                answer_bytes: 0,
+                answer,
+            }),
             Err(limit) => {
                 views.release(leases);
                 Err(limit)

@@ -174,6 +174,20 @@ impl Tenant {
         query.map(|query| query.answer(&self.context.symbols)).unwrap_or_default()
     }
 
+    /// The fewest queries that have done half of the work since this was last called.
+    pub fn take_busiest(&mut self) -> Vec<u64> {
+        let queries = self.seats.iter_mut().flatten();
+        let mut shares: Vec<_> = queries.map(|query| (std::mem::take(&mut query.recent_work), query.id)).collect();
+        shares.sort_unstable();
+        let mut wanted = shares.iter().map(|&(work, _)| work).sum::<u64>().div_ceil(2);
+        let mut busiest = Vec::new();
+        while let Some((work, query)) = shares.pop_if(|_| wanted > 0) {
+            wanted = wanted.saturating_sub(work);
+            busiest.push(query);
+        }
+        busiest
+    }
+
     /// What the tenant used at the last commit.
     pub fn usage(&self) -> Usage {
         let shared = self.summary_bytes as usize + self.reads.bytes() + self.context.symbols.bytes();
@@ -270,6 +284,7 @@ impl Tenant {
             let ran = self.attempt(commit, query.id, allowance, |tenant, commit, meter| {
                 tenant.run(&mut query, seat, commit, meter)
             });
+            query.recent_work += self.work - before;
             match ran {
                 Ok(_) => query.effort.note(self.work - before, from_scratch),
                 Err(Interrupted) => self.restart(&mut query, seat),

@@ -19,6 +19,7 @@ mod news;
 mod registrar;
 mod shares;
 mod spool;
+mod stamina;
 mod tenant;
 mod tenants;
 mod turn;

@@ -25,6 +25,7 @@ use super::{
     news::{Asker, News, Wish},
     shares::Share,
     spool::Spool,
+    stamina::{Stamina, Standing, Stretch},
     turn::{Compiled, Done, Recollection, Start, Text, Turn, Work},
 };
 
@@ -32,6 +33,8 @@ use super::{
 const TURN_BYTES: usize = 1 << 20;
 /// A turn takes wishes until the answers that it has to make come to this size.
 const RECALL_BYTES: usize = 64 << 20;
+/// Why a query is given up when its tenant cannot keep up.
+const FALLING_BEHIND: &str = "the query needed so much work for each cut that its tenant kept falling further behind";
 
 /// The diffs of each query.
 pub(super) type History = Spool<Position>;
@@ -60,6 +63,7 @@ pub(super) struct Tenant {
     unstarted: BTreeMap<(Cut, Position), Arc<Compiled>>,
     /// The queries that the engine has yet to drop.
     removed: Vec<Position>,
+    stamina: Stamina,
 }
 
 /// What is known of a query besides its answer.
@@ -151,6 +155,7 @@ impl Tenant {
             uncompiled: BTreeMap::new(),
             unstarted: BTreeMap::new(),
             removed: Vec::new(),
+            stamina: Stamina::new(budget),
         }
     }
 
@@ -215,6 +220,7 @@ impl Tenant {
             self.take_cuts(backlog, limit, &mut work);
             return Step::Turn(Box::new(Turn::new(self.engine.take().expect("checked above"), work, done)));
         }
+        self.stamina.rest();
         let wished = self.wishes.keys().next().map(|&(cut, _)| cut);
         match earliest(pending, wished) {
             Some(cut) => Step::Wait(slowest, cut),
@@ -231,9 +237,16 @@ impl Tenant {
         history: &mut History,
         news: &mut Vec<News>,
     ) -> io::Result<()> {
-        let Turn { mut engine, done, .. } = turn;
+        let Turn { mut engine, mut done, .. } = turn;
         self.take_interests(engine.take_interests(), done.reached, backlog);
         self.usage = engine.usage();
+        let cuts_behind = backlog.registry.0.saturating_sub(self.cut.max(done.reached).0);
+        if let Some(stretch) = self.stamina.note(Standing { work: self.usage.work, cuts_behind }) {
+            let busiest = engine.take_busiest();
+            if stretch == Stretch::TooMuch {
+                done.failures.extend(busiest.into_iter().map(|query| (Position(query), FALLING_BEHIND.to_owned())));
+            }
+        }
         self.engine = Some(engine);
         for (query, reason) in done.failures {
             if self.live(query).is_some() && self.end(query, Some(&reason), history) {

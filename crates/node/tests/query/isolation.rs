@@ -5,7 +5,7 @@ use std::time::Duration;
 use cutwater_log::registry::About;
 use cutwater_node::{
     Budget,
-    watch::{Start, Subscription},
+    watch::{Start, Subscription, WatchId},
 };
 use cutwater_rows::Sign;
 use cutwater_shell::{Disk, simulated::Pace};
@@ -57,6 +57,51 @@ fn no_query_is_given_up_for_the_time_that_it_takes() {
     stage.write(LINKS, "+ann:x").cut().expect(watch, &["accepted"]);
     stage.world.run_for(HOUR);
     stage.expect(watch, &["diff 3 +0:x"]);
+}
+
+/// A tenant with a heavy query and a light one, each of whose turns takes a second and does a few cuts.
+fn laden() -> (Stage, [WatchId; 2]) {
+    let mut stage = Stage::with_budget(11, Budget { work: 2_000_000, ..Budget::default() });
+    let heavy = "links(_, x), n = range(0, 200000 * strlen(x) / strlen(x)), n * n = -1";
+    let queries = [heavy, "links(_, x)"].map(|body| stage.register("ann", body));
+    stage.cut();
+    let watches = queries.map(|query| stage.watch("ann", &[query], Start::After(Cut(2))));
+    stage.settle().world.set_pace(Pace { job: Duration::from_secs(1)..Duration::from_millis(1001), ..Pace::CALM });
+    (stage, watches)
+}
+
+fn replace_link(stage: &mut Stage, row: usize) -> &mut Stage {
+    let gone = row.checked_sub(1).map(|last| format!("-ann:{last} ")).unwrap_or_default();
+    stage.write(LINKS, &format!("{gone}+ann:{row}")).cut()
+}
+
+fn has_failed(stage: &mut Stage, watch: WatchId) -> bool {
+    stage.lines(watch).iter().any(|line| line.starts_with("Failed"))
+}
+
+#[test]
+fn a_tenant_that_keeps_falling_behind_loses_its_busiest_query_and_frees_the_floor() {
+    let (mut stage, [heavy, light]) = laden();
+    for row in 0..500 {
+        replace_link(&mut stage, row).world.run_for(Duration::from_millis(50));
+    }
+    stage.world.run_for(Duration::from_secs(10));
+    assert!(stage.lines(heavy).last().unwrap().contains("kept falling further behind"));
+    assert!(!has_failed(&mut stage, light));
+    let progress = stage.report(COPIES[0]).progress.unwrap();
+    assert_eq!(progress.needs, progress.cut);
+}
+
+#[test]
+fn a_tenant_that_gains_on_its_backlog_loses_nothing_however_long_that_takes() {
+    let (mut stage, [heavy, _]) = laden();
+    for row in 0..100 {
+        replace_link(&mut stage, row);
+    }
+    for row in 100..200 {
+        replace_link(&mut stage, row).world.run_for(Duration::from_secs(2));
+    }
+    assert!(!has_failed(&mut stage, heavy));
 }
 
 #[test]
