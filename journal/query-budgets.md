@@ -48,6 +48,20 @@ has done four budgets of work, it is evaluated afresh, and fails if that takes m
 nine, and a restart allows twelve. The trials at most double a heavy query's work, and one that has never done two billion
 units has none. A new query, and any single cut, still has one budget.
 
+## A tenant that never catches up
+The independent check found, by reading, that a query may stay within its budget at every cut and still take longer than the time between
+two. Its tenant then holds the floor for ever, and the disks fill for all. Three rules were weighed, and the last was built.
+
+1. **A budget for each cut that accrues.** It is the same on every copy, but knows nothing of the pace: a heavy query on a quiet cluster
+   would be ended though it keeps up.
+2. **A limit on the lag in seconds.** A pause, a holdback or a replay would then end honest queries.
+3. **Losing ground, measured in work** (`stamina.rs`). A tenant that has not been idle for three stretches of four budgets each, and has ended
+   each further behind than it began, loses the queries that did half of the last stretch's work. By the table above that takes
+   a minute or two.
+
+Unlike every other limit, this depends on the machine, as keeping up must. A copy that is starved of processors for that long may end a
+heavy query that the other could carry, and its verdict holds for both.
+
 ## What is left open
 That reckoning takes a query's work from scratch to be no more than that of the commits that grew it. The two use different
 orders of joins, so for some rules it may be more than the third that is spare. And a runaway that was never judged, because
