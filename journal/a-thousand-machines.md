@@ -17,9 +17,10 @@ costs a first failover nothing. In the next run all snapshots came within 12 s.
 A write's cost is packets: on these machines the tunnels and the kernel took more CPU than all nodes together. The median host was
 an eighth busy at 402, so more machines do nothing for programs: 800 copies cannot use 1,000 hosts.
 
-- **Gateways and source logs divide well.** A host of two cores carried 2,800 writes a second as a gateway (scale 3 on 102 hosts), and a
-  set of three log hosts 4,700. 1,000 hosts get 100 gateways and 60 sets, enough for scale 30 if the load were even. But one source is
-  one set, and the busiest has 6% of the writes. It reaches 4,700 a second at **about scale 8**.
+- **Gateways and source logs divide well.** A host of two cores carried 6,300 writes a second as a gateway (scale 4 on 30 hosts), and a
+  set of three log hosts 19,000. 1,000 hosts get 100 gateways and 60 sets, enough for scale 65 if the load were even. But one source is
+  one set, and the busiest has 6% of the writes. It reaches 19,000 a second at **about scale 33**. From less loaded hosts I had
+  put that at scale 8, which 102 hosts then carried: batches grow with the load.
 - **A shard costs every program that feeds a view.** Each shard is one more reader, for whom every cut is sifted. 62 shards make that
   2.5 times what it is at 402, so the first large cut, or a storm, takes about that much longer. This gets worse with size, and is the
   first thing to change: divide a cut by shard once, when it is written. Until then, `--shards 16` is the better choice.
@@ -32,4 +33,4 @@ an eighth busy at 402, so more machines do nothing for programs: 800 copies cann
   424 ms, with gateways and log servers on hosts that lost up to half their CPU to neighbours. With 280 such hosts, one always will.
 
 On machines as unequal as these that comes first: 387 of them missed 2 s at scale 3, which 102 carried. The cure would be for
-leaders and writers to leave a slow host. On equal machines the busiest source would be the limit, at a scale for which 300 have gateways enough. The sifting for shards would limit their storms.
+leaders and writers to leave a slow host. On equal machines the busiest source would be the limit, at a scale for which 500 have gateways enough. The sifting for shards would limit their storms.

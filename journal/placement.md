@@ -17,11 +17,17 @@ change from one start to the next, and hosts can be added at the end once each l
 layout, and refuses flags under which a log server would hold other logs, come to this host or leave it.
 
 **Guesses that remain.** A program weighs 2, and 1 for each stream that it reads, since a frame costs about the same whatever its
-size (../shared/spikes/cut_cost); a server weighs 100. There is a set of log servers for 64 sources or 16 hosts, a shard for 16
-hosts and a gateway for 10. On [many machines](../docs/many-machines.md) the gateways were the first to run short; `--log-servers`, `--shards` and `--gateways`
+size (../shared/spikes/cut_cost); an evaluator weighs 200, and a log server or a gateway 800. There is a set of log servers for 64 sources or 15 hosts, a shard for 16
+hosts, and a gateway for 5 at first and for 10 in the end. On [many machines](../docs/many-machines.md) the gateways were the first to run short; `--log-servers`, `--shards` and `--gateways`
 override the counts.
 
 **Teams.** On twelve hosts of two cores, the nodes used 6 cores and moving their packets most of the other 15. So small programs that
 read one another now share a host, up to a weight of 32, and talk through Unix sockets. In the reference workload that makes a
 region's six programs one team, with nine streams inside it. The gain was not measured alone: the run with teams also had other counts
 of servers. In it the twelve hosts used 17 cores and not 21, and were still too few.
+
+**Servers weigh more than they cost.** All of them weighed 100 at first. On 30 hosts, where programs that weighed about 165 took half a core with
+their packets, a log server took 1.3 and a gateway 1.1: some 400. They get twice that, because the two kinds of shortage differ. Programs
+that lack CPU take several cuts at once, and `--pace` relieves them. A write that is slow holds up its producer's next, so the delay grows without end.
+With `--pace 100ms`, twelve hosts had a p99 of 17 s at scale 1 while servers shared them with programs, and 354 ms once they did not (other
+machines, and a later build). The price is paid on a dozen large machines, where the programs get only half of them.

@@ -1,4 +1,4 @@
-# Leaders move to their writers' zone, and waits grow with the round trip
+# Producers and leaders move to the same zone, and waits grow with the round trip
 
 **Problem.** On 102 machines with 10 ms between zones, the p99 rose steadily to 10.5 s (149 ms with 2 ms), while no host was
 short of CPU. A producer has one write in flight, and the reference workload's busiest send 25 a second. So they fall behind once
@@ -20,9 +20,32 @@ own name, and can send a client to a dead one. The third row also has the teams 
 others that this replica should lead, and the existing hand-over does the rest. It is a wish and no part of consensus, and without
 zones it never changes. The price: if all writers are in one zone, so are all leaders. Readers of a log prefer their own zone's replica too.
 
-**What it leaves.** Writers that are spread over zones, or whose own zone is down, still cross twice or three times. With 10 ms and a
-zone cut off, that zone's busiest producers stayed 2 to 6 s behind. Only a producer with several writes in flight would mend that.
+**What that left.** Clients that pick any gateway still crossed up to three times. So did those of a zone that had been cut off, as
+nothing brought them back: they stayed 2 to 6 s behind, long after it healed. I had thought that only several writes in flight would mend that.
+
+| option | crossings at worst | why not |
+|---|---|---|
+| `307` to the leader's zone | 2 | two had missed already; and it would pin the leader where it is, whose zone then has all the writes |
+| the follower in the gateway's zone answers | 2 | a change to consensus, for the same two |
+| the operator lists each zone's subnets | 1 | one more setting, and whoever knows it can give clients the right gateways |
+| tell the distance by the pause between an answer and the next write | 1 | an idle producer looks like a far one |
+| **`307` from zone to zone until the connection's round trip is short** | 1 | chosen; the only one that was built |
+
+The kernel knows each connection's shortest round trip. Reading it is our one `unsafe` block, as neither `socket2` nor `rustix` offers
+`TCP_INFO`. The zones that were tried travel in the redirect's address, so gateways share nothing. The tour ignores leaders, and leaders follow
+writes, so neither can chase the other. Against the two objections above: a redirect goes only to a gateway that the cut log has just
+heard, only after eight writes on the connection, and only to a client that already uses the gateway's own name.
+
+| 10 ms, clients at any gateway | p99 before | after |
+|---|---|---|
+| 9 hosts, scale 0.25, one run after the other | 13.8 s | 606 ms |
+| 102 hosts, scale 1, other machines and builds | 10.5 s | 523 ms |
+| the same, after a cut-off zone has healed | 2 to 6 s, for 25 s | 405 ms |
+
+Its first form could split the producers of a cut-off zone between the other two. Now those of a source gather in one, so that the leader can join them.
+They still cross twice, as do those of a source that is written from several zones: with 50 ms that left the busiest 10 s behind.
 
 **Waits.** A follower's, an evaluator's and Raft's waits for a silent node were constants that suit one building. Measuring round
 trips would adapt by itself, but gives each node its own idea of a lease. So `--round-trip` is part of the layout, the same on all hosts,
-and three of it are added to each wait. At 10 ms it was not needed, and it has not been run on a slower real network.
+and three of it are added to each wait. At 10 ms it was not needed. At 50 to 80 ms, on nine hosts, a run with it showed nothing to mend.
+The sockets' own waits stay constants: the shortest, 3 s, is twelve of the longest round trip that is allowed.
