@@ -15,14 +15,24 @@ use crate::truth::{self, RELATIONS, Rows, Shared, Truth};
 const TICK: Duration = Duration::from_millis(50);
 
 /// How the relays take a large cut.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 pub enum Taking {
     Whole,
     Early,
+    /// Drawn for each copy, and anew whenever it starts.
+    Mixed,
 }
 
 impl Taking {
-    pub const BOTH: [Taking; 2] = [Taking::Whole, Taking::Early];
+    pub const ALL: [Taking; 3] = [Taking::Whole, Taking::Early, Taking::Mixed];
+
+    fn is_early(self, io: &mut dyn Io) -> bool {
+        match self {
+            Taking::Whole => false,
+            Taking::Early => true,
+            Taking::Mixed => !io.random().is_multiple_of(3),
+        }
+    }
 }
 
 pub struct Graph {
@@ -145,7 +155,7 @@ impl Node {
             inlet: Inlet::resuming(inputs.iter().enumerate().map(input).collect(), resume),
             inputs: inputs.iter().map(|input| (input.clone(), Rows::new())).collect(),
             released: None,
-            early: (taking == Taking::Early).then(Vec::new),
+            early: taking.is_early(io).then(Vec::new),
         });
         let mut outlet = Outlet::default();
         outlet.offer(me.producer, stream);

@@ -32,7 +32,7 @@ fn since(world: &World, node: NodeId) -> Option<Cut> {
 
 #[test]
 fn a_reader_leaves_a_copy_that_dies_pauses_or_is_cut_off_within_a_large_cut() {
-    for taking in Taking::BOTH {
+    for taking in Taking::ALL {
         let faults: [fn(&mut World, NodeId); 4] =
             [World::kill, World::pause, World::cut_power, |world, node| world.isolate(&[node])];
         for (seed, fault) in (0..).zip(faults) {
@@ -49,10 +49,9 @@ fn a_reader_leaves_a_copy_that_dies_pauses_or_is_cut_off_within_a_large_cut() {
     }
 }
 
-/// By the seed, the reader takes rows early or does not.
 #[test]
 fn a_large_cut_is_exact_when_one_input_breaks_off_after_another_has_sent_all_of_it() {
-    for taking in Taking::BOTH {
+    for taking in Taking::ALL {
         for seed in 0..6 {
             let mut graph = Graph::new(taking, seed, 2, &[&[0, 1]]);
             graph.settle();
@@ -76,7 +75,7 @@ fn a_large_cut_is_exact_when_one_input_breaks_off_after_another_has_sent_all_of_
 
 #[test]
 fn the_backlog_of_the_short_arm_stays_at_its_producer() {
-    for taking in Taking::BOTH {
+    for taking in Taking::ALL {
         let mut graph = Graph::new(taking, 0, 1, &[&[0], &[0, 1]]);
         graph.settle();
         let (long_arm, reader) = (graph.streams[1].copies.clone(), graph.streams[2].copies[0]);
@@ -93,7 +92,7 @@ fn the_backlog_of_the_short_arm_stays_at_its_producer() {
 
 #[test]
 fn a_batch_whose_readers_have_left_keeps_no_producer_awake() {
-    for taking in Taking::BOTH {
+    for taking in Taking::ALL {
         let (mut graph, [_, source, _]) = pair(taking, 0);
         let (spare, cut) = (graph.streams[1].copies[1], graph.cut([1]));
         graph.catch_up(&[source]);
@@ -105,7 +104,7 @@ fn a_batch_whose_readers_have_left_keeps_no_producer_awake() {
 
 #[test]
 fn compaction_frees_the_disk_and_a_new_reader_starts_at_the_floor() {
-    for taking in Taking::BOTH {
+    for taking in Taking::ALL {
         let (mut graph, [source, _, reader]) = pair(taking, 0);
         graph.cut(BULK);
         let mut floor = graph.cut(BULK.skip(1));
@@ -125,7 +124,7 @@ fn compaction_frees_the_disk_and_a_new_reader_starts_at_the_floor() {
 
 #[test]
 fn compaction_waits_for_a_slow_reader_which_stays_with_the_copy_that_waits() {
-    for taking in Taking::BOTH {
+    for taking in Taking::ALL {
         for (seed, preferred_is_down) in [(0, false), (1, true)] {
             let (mut graph, [preferred, _, reader]) = pair(taking, seed);
             if preferred_is_down {
@@ -153,7 +152,7 @@ fn compaction_waits_for_a_slow_reader_which_stays_with_the_copy_that_waits() {
 
 #[test]
 fn a_reader_that_the_floor_has_passed_starts_afresh() {
-    for taking in Taking::BOTH {
+    for taking in Taking::ALL {
         let (mut graph, [source, other, reader]) = pair(taking, 0);
         graph.world.pause(reader);
         graph.cut(BULK);
@@ -169,7 +168,7 @@ fn a_reader_that_the_floor_has_passed_starts_afresh() {
 
 #[test]
 fn a_reader_that_was_away_when_the_epoch_ended_gets_no_cut_of_the_new_one_after_its_own() {
-    for taking in Taking::BOTH {
+    for taking in Taking::ALL {
         let (mut graph, [source, other, reader]) = pair(taking, 0);
         (0..10).for_each(|row| _ = graph.cut([row]));
         graph.settle();
@@ -185,7 +184,7 @@ fn a_reader_that_was_away_when_the_epoch_ended_gets_no_cut_of_the_new_one_after_
 
 #[test]
 fn a_new_epoch_replaces_all_that_was_derived_in_the_old_one() {
-    for taking in Taking::BOTH {
+    for taking in Taking::ALL {
         let mut graph = Graph::new(taking, 0, 2, &[&[0], &[1, 2]]);
         (0..10).for_each(|row| _ = graph.cut([row]));
         graph.settle();
@@ -198,7 +197,7 @@ fn a_new_epoch_replaces_all_that_was_derived_in_the_old_one() {
 /// The second source copy is down, so the reader has only what the first recovers to go by.
 #[test]
 fn whatever_is_recovered_from_damaged_files_is_right() {
-    for taking in Taking::BOTH {
+    for taking in Taking::ALL {
         let (mut graph, [source, other, reader]) = pair(taking, 0);
         [other, graph.streams[1].copies[1]].into_iter().for_each(|node| graph.world.kill(node));
         let mut recovered = Vec::new();

@@ -18,7 +18,7 @@ const ROUNDS: usize = 150;
 
 #[test]
 fn every_release_is_exact_and_everything_arrives() {
-    for taking in Taking::BOTH {
+    for taking in Taking::ALL {
         (0..SEEDS).for_each(|seed| run(taking, seed));
     }
 }
