@@ -28,5 +28,23 @@ The next floor was always the cut that the *best* copies had reached one retenti
 restarted evaluator replays from the floor, and under load it can stay more than a retention behind its twin for good. It was then
 always short of that cut, however far it had come. Now the floor is the lesser of the two.
 
-That load was an accident: every small change of a toll changed an answer in all lanes. Only large writes change tolls now, and
-the rule has a test of its own.
+That load was an accident: every small change of a toll changed an answer in all lanes. The rule got a test of its own, and the
+large trial was lightened so that only large writes change tolls. That left the mend untried under the load that had failed.
+
+## The first load again
+The failed form was never committed, so it was rebuilt: small writes change tolls, with seed 7 and today's ambush. It probably had
+the 500 lanes of the table above; today's 1,200 were tried too. Here is every run, from a debug build on a busy machine. The size
+is that of all the cluster's folders, sampled every 3 s.
+
+| product | lanes | cores | outcome | seconds | largest size in GB |
+|---|---|---|---|---|---|
+| mended | 500 | 5 | 3 of 3 pass | 33, 29, 31 | 0.9, 0.5, 0.7 |
+| mended | 500 | 2 | 3 of 3 pass | 35, 41, 49 | 0.4, 0.5, 0.5 |
+| mended | 1,200 | 5 | 3 of 3 pass | 78, 85, 55 | 1.3, 1.6, 1.0 |
+| with `waiting-for-a-copy-that-stays-behind` planted | 500 | 3 | one run, stopped for its size | 124 | 10.4 |
+
+With the old rule the folders grew by about 90 MB a second from the 15th second on, and never shrank. So the rebuilt load brings
+the failure back, and it was the bug that filled the disks. Near the end of that run `status` showed every node healthy, with no lag.
+
+The form with 500 lanes stays, as `the_floor_rises_after_ambushes_while_small_writes_make_large_diffs`. The long form has not been
+run with this load.

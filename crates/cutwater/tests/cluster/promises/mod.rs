@@ -50,6 +50,8 @@ const LONG_AMBUSH_ROUNDS: usize = 4;
 /// A large write then has about 2.5 MB, which is more than a log sends ahead, and 8 MB. A cut may have several times that.
 const FEW_LANES: Lanes = Lanes(1200);
 const MANY_LANES: Lanes = Lanes(4000);
+/// Where tolls change all the time, so many make it hard for a restarted evaluator to catch up.
+const TOLLED_LANES: Lanes = Lanes(500);
 
 /// The seeds of the long form, if that was asked for.
 fn long_form() -> Option<Range<u64>> {
@@ -88,7 +90,7 @@ fn every_promise_holds_under_two_faults_at_once() {
 fn a_large_write_or_cut_counts_whole_or_not_at_all_whoever_fails_in_the_middle_of_it() {
     let start = |seed: u64, lanes| {
         let mut trial = Trial::prepare(seed);
-        trial.lanes = lanes;
+        (trial.lanes, trial.has_small_tolls) = (lanes, false);
         if seed % 4 == 2 {
             trial.flags.extend(["--replicas", "1"]);
         }
@@ -105,6 +107,14 @@ fn a_large_write_or_cut_counts_whole_or_not_at_all_whoever_fails_in_the_middle_o
             trial.rage(load, LONG_RAGE / 5);
         });
     });
+}
+
+#[test]
+fn the_floor_rises_after_ambushes_while_small_writes_make_large_diffs() {
+    let mut trial = Trial::prepare(7);
+    trial.lanes = TOLLED_LANES;
+    trial.up();
+    trial.under_load(|trial, load| trial.ambush(load, 1));
 }
 
 #[test]

@@ -42,6 +42,8 @@ pub struct Trial {
     pub flags: Vec<&'static str>,
     /// With more than one, some writes and cuts are large.
     pub lanes: Lanes,
+    /// Whether small writes change tolls too. A toll counts in every lane, so each of them then makes large diffs.
+    pub has_small_tolls: bool,
     /// Empty until a fault needs them.
     pub logs: Vec<String>,
     /// Those of earlier loads.
@@ -55,6 +57,7 @@ pub struct Load {
     pub gateways: Vec<String>,
     pub secret: Vec<u8>,
     pub lanes: Lanes,
+    pub has_small_tolls: bool,
     record: Mutex<Record>,
     acknowledged: Mutex<Positions>,
     /// Has the large writes sent at once.
@@ -72,6 +75,7 @@ impl Trial {
             small_disks: None,
             flags,
             lanes: Lanes(1),
+            has_small_tolls: true,
             logs: Vec::new(),
             writes: Vec::new(),
             seed,
@@ -190,9 +194,10 @@ fn start_clients<'a>(scope: &'a Scope<'a, '_>, load: &'a Load, mut random: Rng) 
 }
 
 impl Load {
-    pub fn new(Trial { cluster, lanes, .. }: &Trial) -> Load {
+    pub fn new(Trial { cluster, lanes, has_small_tolls, .. }: &Trial) -> Load {
         Load {
             lanes: *lanes,
+            has_small_tolls: *has_small_tolls,
             http: blocking::Client::builder().no_proxy().tls_certs_only(None).timeout(LONGEST_SILENCE).build().unwrap(),
             gateways: cluster.nodes().into_iter().filter_map(|node| node.url).collect(),
             secret: fs::read(cluster.path("data/secret")).unwrap().trim_ascii().to_vec(),

@@ -104,8 +104,7 @@ pub fn read_back(mut caller: Caller) {
 }
 
 fn changes(Caller { subject: source, random, load, .. }: &mut Caller, size: Size) -> Transaction {
-    // A toll counts in every lane, so where there are many, a write that changes one is never small.
-    let tolls = usize::from(size == Size::Large || load.lanes == Lanes(1));
+    let tolls = usize::from(size == Size::Large || load.has_small_tolls);
     let (tenants, times) = if size == Size::Large { (&[WIDE][..], LARGE) } else { (&TENANTS[..], 1) };
     let mut rows = |count, symbols: &[&str], last| {
         let row = |_| json!([random.choice(symbols).unwrap(), random.i64(0..NODES), random.i64(0..last)]);
