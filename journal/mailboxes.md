@@ -67,6 +67,6 @@ its own tests and those on real processes do.
   have to infer progress from silence, which is the one thing that they must never do.
 
 ## The choice
-Mailboxes and huddling, mimalloc and three threads as before, and a pace of 8 µs for each input: 18 ms for the reference network. That
+Mailboxes and huddling, mimalloc and three threads as before, and a pace of 8 µs for each input: 18 ms for the reference network on one host. That
 spends all that was saved, and keeps the cluster a little under five times the peer's CPU. A cut now costs about 34 ms. Shorter rests
 and a faster pace now buy latency at the same price, about 1 ms for a tenth of a core, so the rests stay as they were.

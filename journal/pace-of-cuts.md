@@ -32,7 +32,8 @@ the load than the full load does. An operator who wants that trade has `--pace`.
 The guess was that cost follows traffic closely enough for traffic to set the pace. It follows the size of the graph.
 
 The 13 µs then became 16, which is 37 ms for the reference network, to bring the cluster nearer to five times the peer's CPU.
-Once [a cut had become cheaper](mailboxes.md), it became 8.
+Once [a cut had become cheaper](mailboxes.md), it became 8. That was wrong between hosts, where nothing had: 15 small ones at scale 2 had a
+p99 of 4.3 s, and 1.1 s at the old pace. So it is 8 on one host, and 16 on several.
 
 Nor does overload need the pace to adapt. A node that is behind takes all the cuts that are due in one turn, and one cut is
 proposed at a time, so a slow disk makes cuts fewer by itself. At scale 3 the same 30 ms gave a p99 of 319 ms.

@@ -64,7 +64,7 @@ impl Cutter {
             observed: vec![Observed::default(); 1 + network.sources.len()],
             health: Health::new(layout),
             floor: None,
-            pace: Pace::new(settings.pace, network),
+            pace: Pace::new(settings.pace, network, layout),
             proposed: End::default(),
         }
     }

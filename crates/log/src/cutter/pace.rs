@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use cutwater_network::Network;
+use cutwater_network::{Layout, Network};
 use cutwater_shell::Moment;
 
 /// The time between two cuts while nothing moves. It leaves slack within the second that subscribers are promised.
@@ -13,6 +13,8 @@ const IDLE: Duration = Duration::from_millis(800);
 
 /// What each relation that a program or a view reads adds to the time between two cuts.
 const PER_INPUT: Duration = Duration::from_micros(8);
+/// Between hosts a message is a packet, which costs more than shared memory. So several hosts wait this many times as long.
+const BETWEEN_HOSTS: u32 = 2;
 /// Cuts that came faster would save less than a write takes to commit.
 const FASTEST: Duration = Duration::from_millis(5);
 const SLOWEST: Duration = Duration::from_millis(200);
@@ -25,10 +27,12 @@ pub(super) struct Pace {
 
 impl Pace {
     /// The pace that the operator has chosen, or else the one that suits the network.
-    pub(super) fn new(chosen: Option<Duration>, network: &Network) -> Self {
+    pub(super) fn new(chosen: Option<Duration>, network: &Network, layout: &Layout) -> Self {
         let unions = network.programs.iter().flat_map(|program| &program.inputs).map(|(_, from)| from);
         let inputs: usize = unions.chain(network.views.iter().map(|view| &view.from)).map(Vec::len).sum();
-        Pace { interval: chosen.unwrap_or((PER_INPUT * inputs as u32).clamp(FASTEST, SLOWEST)), last: None }
+        let on_one_host = layout.nodes.iter().all(|node| node.host == layout.nodes[0].host);
+        let per_input = if on_one_host { PER_INPUT } else { PER_INPUT * BETWEEN_HOSTS };
+        Pace { interval: chosen.unwrap_or((per_input * inputs as u32).clamp(FASTEST, SLOWEST)), last: None }
     }
 
     /// When the next cut is due, given whether any log has moved since the last.
