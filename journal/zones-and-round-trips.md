@@ -31,7 +31,7 @@ nothing brought them back: they stayed 2 to 6 s behind, long after it healed. I 
 | tell the distance by the pause between an answer and the next write | 1 | an idle producer looks like a far one |
 | **`307` from zone to zone until the connection's round trip is short** | 1 | chosen; the only one that was built |
 
-The kernel knows each connection's shortest round trip. Reading it is our one `unsafe` block, as neither `socket2` nor `rustix` offers
+The kernel knows each connection's shortest round trip. Reading it takes an `unsafe` block, as neither `socket2` nor `rustix` offers
 `TCP_INFO`. The zones that were tried travel in the redirect's address, so gateways share nothing. The tour ignores leaders, and leaders follow
 writes, so neither can chase the other. Against the two objections above: a redirect goes only to a gateway that the cut log has just
 heard, only after eight writes on the connection, and only to a client that already uses the gateway's own name.
