@@ -23,3 +23,7 @@ so the figures show a bound and not a precise gain.
 
 **What remains.** A starved node comes to a new cut only every few seconds, so five of them take long, and the bound is
 several times the 3 s that the rule names. Refusing on lag alone would be quicker, but would refuse writes in every storm.
+
+**Again, at bad328c.** Writes were refused from about 6 s into the surge, the lag peaked at 4.8 s, memory did not grow, the lag was 0.1 s again by
+second 32, and the audit passed. That run was milder than those above: programs that [huddle](mailboxes.md) set their own affinity, and so left the
+one core that the tool had given them. They took 1.7 cores.
