@@ -18,12 +18,14 @@ use super::{
     connection::Connection,
     handshake::Credentials,
     mailbox::Doorbell,
-    socket::{Dialer, Listener},
+    socket::{Dialer, Listener, open_file_limit},
 };
 use crate::{Event, Link, NodeId, Service};
 
 /// Connections whose dialer has yet to prove itself. One more closes the oldest.
 const MAX_STRANGERS: usize = 4096;
+/// Nor may they have more than one in so many of the files that the process may open.
+const FILES_PER_STRANGER: usize = 4;
 const STRANGER_PATIENCE: Duration = Duration::from_secs(20);
 const READ_BYTES: usize = 64 << 10;
 /// A turn that moves this much is worth its wake-up.
@@ -51,6 +53,7 @@ pub(super) struct Links {
     connections: HashMap<u64, Connection>,
     next_serial: u64,
     strangers: VecDeque<(u64, Instant)>,
+    most_strangers: usize,
     /// Connections with something to read, and whether their peer has hung up.
     readable: Vec<(u64, bool)>,
     /// Connections with something in their mailbox.
@@ -87,6 +90,7 @@ impl Links {
             connections: HashMap::default(),
             next_serial: 0,
             strangers: VecDeque::new(),
+            most_strangers: MAX_STRANGERS.min(open_file_limit() / FILES_PER_STRANGER),
             readable: Vec::new(),
             posted: Vec::new(),
             writable: Vec::new(),
@@ -285,7 +289,7 @@ impl Links {
     fn dismiss_strangers(&mut self) {
         while let Some(&(serial, since)) = self.strangers.front() {
             if self.connections.get(&serial).is_some_and(|connection| connection.link.is_none()) {
-                if self.strangers.len() <= MAX_STRANGERS && since.elapsed() < STRANGER_PATIENCE {
+                if self.strangers.len() <= self.most_strangers && since.elapsed() < STRANGER_PATIENCE {
                     return;
                 }
                 self.connections.remove(&serial);

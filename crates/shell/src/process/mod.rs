@@ -27,7 +27,11 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-pub use self::{folder::Folder, huddle::Crowd, socket::listening_address};
+pub use self::{
+    folder::Folder,
+    huddle::Crowd,
+    socket::{listening_address, open_file_limit},
+};
 use self::{huddle::Huddle, links::Links, throttle::Throttle, workers::Workers};
 use crate::{Disk, Io, Link, Moment, NodeId, Role, Service, Stop};
 

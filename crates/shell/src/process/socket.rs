@@ -19,7 +19,10 @@ use mio::{
     event::Source,
     net::{TcpListener, TcpStream, UnixListener, UnixStream},
 };
-use rustix::{net::sockopt::socket_peercred, process::geteuid};
+use rustix::{
+    net::sockopt::socket_peercred,
+    process::{Resource, geteuid, getrlimit},
+};
 use socket2::{Domain, SockRef, TcpKeepalive, Type};
 
 const DIALER_PROBES_EVERY: Duration = Duration::from_secs(1);
@@ -74,6 +77,11 @@ impl Listener {
 /// The address on which the nodes of a host listen. What a name means on the host itself is often only the loopback.
 pub fn listening_address(host: &str) -> IpAddr {
     host.parse().unwrap_or(if host == "localhost" { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED }.into())
+}
+
+/// How many files this process may have open, sockets included.
+pub fn open_file_limit() -> usize {
+    getrlimit(Resource::Nofile).current.unwrap_or(i32::MAX as u64) as usize
 }
 
 /// An abstract name, which like a port belongs to the network namespace and goes with its process.
