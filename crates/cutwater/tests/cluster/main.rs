@@ -2,6 +2,7 @@
 
 mod commands;
 mod diffs;
+mod floods;
 mod harness;
 mod model;
 mod promises;

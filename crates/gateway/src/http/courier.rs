@@ -22,7 +22,7 @@ use tokio::sync::{
     oneshot,
 };
 
-use super::lines::Lines;
+use super::{doorkeeper::Streaming, lines::Lines};
 use crate::{Gateway, Reply, Request, Ticket, Watch};
 
 /// What the opening or the end of a stream counts for in its tenant's turn.
@@ -38,8 +38,13 @@ enum Order {
 /// Where the replies to a request go.
 enum Recipient {
     Once(oneshot::Sender<Reply>),
-    /// With the hash of its tenant.
-    Stream(UnboundedSender<Reply>, u64),
+    Stream {
+        feed: UnboundedSender<Reply>,
+        /// The hash of its name.
+        tenant: u64,
+        /// Kept here, so that it goes when the role ends the stream, even if the client never reads that far.
+        _streaming: Option<Streaming>,
+    },
 }
 
 /// An [`Order`] on the role's side.
@@ -165,9 +170,13 @@ fn deliver(
     ticket: Ticket,
     reply: Reply,
 ) {
-    if let Some(Recipient::Stream(stream, tenant)) = recipients.get(&ticket) {
+    if let Some(Recipient::Stream { feed, tenant, .. }) = recipients.get(&ticket) {
         let weight = if let Reply::Piece(_, piece) = &reply { piece.weight() } else { NOTICE_WEIGHT };
-        lines.join(*tenant, weight, (stream.clone(), reply));
+        let is_last = matches!(reply, Reply::Refused(_) | Reply::Interrupted);
+        lines.join(*tenant, weight, (feed.clone(), reply));
+        if is_last {
+            recipients.remove(&ticket);
+        }
     } else if let Some(Recipient::Once(caller)) = recipients.remove(&ticket) {
         drop(caller.send(reply));
     }
@@ -192,10 +201,11 @@ impl Courier {
     }
 
     /// Starts a watch, which has many replies.
-    pub(super) fn open(&self, watch: Watch) -> Feed {
-        let (sender, replies) = unbounded_channel();
+    pub(super) fn open(&self, watch: Watch, streaming: Option<Streaming>) -> Feed {
+        let (feed, replies) = unbounded_channel();
         let tenant = self.hasher.hash_one(&watch.tenant);
-        Feed { claim: self.submit(Request::Watch(watch), Recipient::Stream(sender, tenant)), replies }
+        let recipient = Recipient::Stream { feed, tenant, _streaming: streaming };
+        Feed { claim: self.submit(Request::Watch(watch), recipient), replies }
     }
 
     fn submit(&self, request: Request, recipient: Recipient) -> Claim {

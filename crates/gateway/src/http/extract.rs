@@ -1,6 +1,9 @@
 //! What handlers take from a request's head: who is asking, and parameters that fail with a problem document.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{
+    sync::Arc,
+    time::{Instant, SystemTime},
+};
 
 use axum::{
     extract::{FromRequestParts, Path, Query},
@@ -9,12 +12,17 @@ use axum::{
 use cutwater_network::{Network, Shard, SourceId};
 use serde::de::DeserializeOwned;
 
-use super::{Desk, problem::Problem};
+use super::{Desk, doorkeeper::Guest, problem::Problem};
 use crate::{Code, Refusal, Subject, token::Grant};
 
 const SCHEME: &[u8] = b"Bearer ";
 /// The longest name of a query.
 const NAME_BYTES: usize = 128;
+
+/// The connection on which a request came.
+pub(super) fn guest(parts: &Parts) -> &Arc<Guest> {
+    parts.extensions.get().expect("the listener gives every request its guest")
+}
 
 impl FromRequestParts<Arc<Desk>> for Grant {
     type Rejection = Problem;
@@ -26,6 +34,7 @@ impl FromRequestParts<Arc<Desk>> for Grant {
             .ok_or_else(|| Code::BadToken.because("send a token, as `Authorization: Bearer TOKEN`"))?;
         let verifier = || desk.verifier.lock().expect("no panic is survived");
         let grant = verifier().verify(token.trim_ascii_start(), SystemTime::now()).map_err(Refusal::from)?;
+        guest(parts).asks(&grant.subject, Instant::now());
         desk.pacer.admit(&grant.subject).await?;
         Ok(grant)
     }

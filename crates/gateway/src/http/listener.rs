@@ -1,9 +1,16 @@
 //! Connections: accepting them, TLS, and dealing them out to the HTTP threads.
 //!
 //! A connection stays on one thread for life. Whatever a client sends or withholds costs one connection, for a
-//! bounded time and a bounded buffer.
+//! bounded time and a bounded buffer. The [`Doorkeeper`] bounds their number.
 
-use std::{io, net::SocketAddr, os::fd::AsRawFd, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    os::fd::AsRawFd,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{Extension, Router, middleware::AddExtension};
 use hyper::server::conn::http1;
@@ -27,7 +34,10 @@ use tokio_rustls::{
 };
 use tower_layer::Layer;
 
-use super::tour::Visit;
+use super::{
+    doorkeeper::{Doorkeeper, Guest, Place},
+    tour::Visit,
+};
 
 /// How many connections may wait to be accepted: all the clients of a gateway that died come at once.
 const BACKLOG: u32 = 65_535;
@@ -39,11 +49,11 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const LINGER: Duration = Duration::from_secs(5);
 /// The most that a connection buffers each way, and so the longest head of a request.
 const BUFFER_BYTES: usize = 128 << 10;
-/// The pause after a failure to accept, which is as a rule for want of file descriptors.
+/// The pause after a failure to accept, as when the whole machine is out of files or memory.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// What answers the requests of one connection.
-type Service = AddExtension<Router, Arc<Visit>>;
+type Service = AddExtension<Router, Arc<Guest>>;
 
 /// The files with which a gateway serves HTTPS, and no plain HTTP.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -85,23 +95,53 @@ pub(super) fn bind(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Deals connections to the threads in turn, for ever.
-pub(super) async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, threads: Vec<(Handle, Router)>) {
+pub(super) async fn accept(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    threads: Vec<(Handle, Router)>,
+    mut doorkeeper: Doorkeeper,
+) {
     for (thread, router) in threads.iter().cycle() {
         match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
-            Ok(socket) => drop(thread.spawn(open(socket, tls.clone(), router.clone()))),
+            Ok(socket) => {
+                let place = doorkeeper.make_room().await;
+                let guest = Guest::new(Visit::new(socket.as_raw_fd()), Instant::now());
+                let task = thread.spawn(open(socket, guest.clone(), place, tls.clone(), router.clone()));
+                doorkeeper.admit(guest, task);
+            }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection; is the limit on open files high enough?");
+                tracing::warn!(%error, "cannot accept a connection");
                 sleep(ACCEPT_PAUSE).await;
             }
         }
     }
 }
 
-async fn open(socket: std::net::TcpStream, tls: Option<TlsAcceptor>, router: Router) -> io::Result<()> {
+/// A socket that is reset if its guest is dismissed, so that no client takes part of an answer for all of it.
+struct Connection {
+    socket: TcpStream,
+    guest: Arc<Guest>,
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        if self.guest.is_dismissed() {
+            drop(self.socket.set_zero_linger());
+        }
+    }
+}
+
+async fn open(
+    socket: std::net::TcpStream,
+    guest: Arc<Guest>,
+    _place: Place,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    let service = Extension(Visit::new(socket.as_raw_fd())).layer(router);
-    let socket = TcpStream::from_std(socket)?;
+    let service = Extension(guest.clone()).layer(router);
+    let Connection { socket, .. } = &mut Connection { socket: TcpStream::from_std(socket)?, guest };
     // Boxed, so that a plain connection's task is not as large as one with TLS.
     match tls {
         Some(tls) => Box::pin(converse_securely(socket, tls, service)).await,
@@ -109,7 +149,7 @@ async fn open(socket: std::net::TcpStream, tls: Option<TlsAcceptor>, router: Rou
     }
 }
 
-async fn converse_securely(socket: TcpStream, tls: TlsAcceptor, service: Service) -> io::Result<()> {
+async fn converse_securely(socket: &mut TcpStream, tls: TlsAcceptor, service: Service) -> io::Result<()> {
     converse(timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??, service).await
 }
 

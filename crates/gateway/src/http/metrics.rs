@@ -45,6 +45,9 @@ pub(super) struct Metrics {
     requests: Family<Outcome, Histogram, fn() -> Histogram>,
     diffs: Histogram,
     pub(super) streams: Gauge,
+    pub(super) connections: Gauge,
+    pub(super) most_connections: Gauge,
+    pub(super) dismissed: Counter,
 }
 
 /// The labels of a request.
@@ -87,14 +90,18 @@ impl Metrics {
         let histogram: fn() -> Histogram = || Histogram::new(BUCKETS);
         let requests = Family::new_with_constructor(histogram);
         let diffs = histogram();
-        let streams = Gauge::default();
+        let [streams, connections, most_connections]: [Gauge; 3] = Default::default();
+        let dismissed = Counter::default();
         let mut registry = Registry::with_prefix("cutwater");
         let help = "The time from the head of a request to the head of its response";
         registry.register_with_unit("http_request_duration", help, Unit::Seconds, requests.clone());
         let help = "The time from the taking of a cut to the sending of a diff's last byte";
         registry.register_with_unit("diff_delay", help, Unit::Seconds, diffs.clone());
         registry.register("open_streams", "How many streams this gateway is serving", streams.clone());
-        Metrics { registry, requests, diffs, streams }
+        registry.register("open_connections", "How many connections it has, streams included", connections.clone());
+        registry.register("most_connections", "How many connections it has open files for", most_connections.clone());
+        registry.register("dismissed_connections", "How many it has closed to make room", dismissed.clone());
+        Metrics { registry, requests, diffs, streams, connections, most_connections, dismissed }
     }
 
     pub(super) fn note_diff(&self, delay: Duration) {
@@ -121,7 +128,7 @@ pub(super) async fn measure(
 
 /// Read the metrics
 ///
-/// Those of requests, diffs and streams are this gateway's own. The rest are the cluster's, and are left out while the
+/// Those of connections, requests, diffs and streams are this gateway's own. The rest are the cluster's, and are left out while the
 /// cut log cannot be asked.
 #[utoipa::path(
     get, path = "/metrics", tag = "operations",

@@ -8,6 +8,7 @@
 mod console;
 mod courier;
 mod document;
+mod doorkeeper;
 mod extract;
 mod intake;
 mod lines;
@@ -34,12 +35,13 @@ use axum::{Router, http::Method, middleware};
 use cutwater_network::{Layout, Network};
 use cutwater_shell::{
     NodeId, Stop,
-    process::{Process, listening_address},
+    process::{Process, listening_address, open_file_limit},
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use self::{
     courier::{Courier, Served},
+    doorkeeper::{Capacity, Doorkeeper},
     intake::Intake,
     metrics::Metrics,
     pacer::Pacer,
@@ -93,7 +95,9 @@ fn start(
 ) -> Result<Served, Stop> {
     let tls = options.tls.as_ref().map(Tls::acceptor).transpose().map_err(Stop::new)?;
     let verifier = Verifier::new(&options.secret).map_err(Stop::new)?;
-    let mut served = Served::new(Gateway::new(process, network.clone(), layout.clone(), me, &options.secret)?);
+    let capacity = Capacity::new(open_file_limit(), &layout);
+    let gateway = Gateway::new(process, network.clone(), layout.clone(), me, &options.secret)?;
+    let mut served = Served::new(gateway.with_room_for_streams(capacity.streams()));
     let intake = Arc::new(Intake::new());
     let metrics = Arc::new(Metrics::new());
     let pacer = Arc::<Pacer>::default();
@@ -117,11 +121,14 @@ fn start(
         thread::Builder::new().name(format!("http-{index}")).spawn(run)?;
     }
     let address = SocketAddr::new(listening_address(&layout.node(me).host), layout.node(me).port);
-    let first = threads[0].0.clone();
-    let _entered = first.enter();
-    let socket = listener::bind(address).map_err(|error| Stop::new(format!("cannot listen on {address}: {error}")))?;
-    tracing::info!(%address, tls = tls.is_some(), threads = threads.len(), "serving HTTP");
-    first.spawn(listener::accept(socket, tls, threads));
+    // Making room takes a look at every connection, which no request should wait for.
+    let door = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let socket = door.block_on(async { listener::bind(address) });
+    let socket = socket.map_err(|error| Stop::new(format!("cannot listen on {address}: {error}")))?;
+    tracing::info!(%address, tls = tls.is_some(), threads = threads.len(), connections = capacity.0, "serving HTTP");
+    let accepting = listener::accept(socket, tls, threads, Doorkeeper::new(capacity, metrics));
+    let span = tracing::Span::current();
+    thread::Builder::new().name("door".into()).spawn(move || span.in_scope(|| door.block_on(accepting)))?;
     Ok(served)
 }
 

@@ -26,7 +26,7 @@ use cutwater_log::protocol::NodeStatus;
 use cutwater_network::{Duty, Layout, SourceId};
 use cutwater_shell::NodeId;
 
-use super::{Desk, status};
+use super::{Desk, doorkeeper::Guest, extract::guest, status};
 
 /// A connection is far if its shortest round trip is longer than this. Below it, a tour gains too little.
 const FAR: Duration = Duration::from_millis(5);
@@ -52,8 +52,8 @@ impl Visit {
     /// It is never to be redirected, or never again.
     const SETTLED: u32 = u32::MAX;
 
-    pub(super) fn new(socket: RawFd) -> Arc<Visit> {
-        Arc::new(Visit { socket, writes: AtomicU32::new(0), tried: AtomicU32::new(0) })
+    pub(super) fn new(socket: RawFd) -> Visit {
+        Visit { socket, writes: AtomicU32::new(0), tried: AtomicU32::new(0) }
     }
 
     /// Counts a write, and says whether the connection may be redirected.
@@ -73,14 +73,15 @@ impl Visit {
 }
 
 /// The connection of a write, if its client should look for a nearer gateway.
-pub(super) struct Tourist(Option<Arc<Visit>>);
+pub(super) struct Tourist(Option<Arc<Guest>>);
 
 impl FromRequestParts<Arc<Desk>> for Tourist {
     type Rejection = std::convert::Infallible;
 
     async fn from_request_parts(parts: &mut Parts, desk: &Arc<Desk>) -> Result<Self, Self::Rejection> {
-        let visit = parts.extensions.get::<Arc<Visit>>().filter(|visit| visit.count(&parts.uri));
-        Ok(Tourist(visit.cloned().filter(|visit| {
+        let guest = Some(guest(parts)).filter(|guest| guest.visit.count(&parts.uri));
+        Ok(Tourist(guest.cloned().filter(|guest| {
+            let visit = &guest.visit;
             // A client that came by another name, as through a load balancer, may not reach gateways by their own.
             let own_name = desk.layout.node(desk.guide.me).authority();
             let direct = parts.headers.get(header::HOST).is_some_and(|host| *host == own_name);
@@ -96,7 +97,7 @@ impl FromRequestParts<Arc<Desk>> for Tourist {
 impl Tourist {
     /// Where the write is to go instead, if anywhere.
     pub(super) fn onward(self, desk: &Arc<Desk>, source: SourceId) -> Option<Redirect> {
-        let visit = self.0?;
+        let visit = &self.0?.visit;
         let guide = &desk.guide;
         let tried = visit.tried.load(Relaxed);
         // Without even the hope of another zone, there is no need to ask who is well.

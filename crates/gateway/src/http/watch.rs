@@ -13,6 +13,7 @@ use std::{
 };
 
 use axum::{
+    Extension,
     body::Body,
     extract::State,
     http::{HeaderMap, header},
@@ -31,6 +32,7 @@ use super::{
     Desk,
     courier::Feed,
     document,
+    doorkeeper::{Guest, Streaming},
     extract::{Owner, Parameters, Segment, query_name, query_names, source_named},
     problem::Problem,
     render::{Answer, COMMENT, Events, Positions},
@@ -63,7 +65,7 @@ pub(super) async fn read_answer(
 ) -> Result<Response, Problem> {
     let begin = Begin::Answer { at_least: at_least(&desk.network, parameters.at_least.as_deref())? };
     let watch = Watch { tenant, queries: vec![query_name(&name)?], begin, progress: Duration::MAX };
-    let (pieces, positions) = Pieces::open(&desk, watch).await?;
+    let (pieces, positions) = Pieces::open(&desk, watch, None).await?;
     let body = AnswerBody { pieces, answer: Answer::new(positions), over: false };
     Ok(([(header::CONTENT_TYPE, "application/json")], Body::new(body)).into_response())
 }
@@ -102,6 +104,7 @@ pub(super) async fn watch_queries(
     State(desk): State<Arc<Desk>>,
     Owner { tenant, expires }: Owner,
     Parameters(parameters): Parameters<WatchParameters>,
+    Extension(guest): Extension<Arc<Guest>>,
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
     let queries = query_names(parameters.queries.split(','))?;
@@ -120,7 +123,7 @@ pub(super) async fn watch_queries(
     };
     drop(headers);
     let watch = Watch { tenant, queries: queries.clone(), begin, progress: Duration::from_millis(progress_ms) };
-    let (pieces, positions) = Pieces::open(&desk, watch).await?;
+    let (pieces, positions) = Pieces::open(&desk, watch, Some(guest.streaming())).await?;
     let body = EventBody::new(desk, pieces, Events::new(positions, queries), expires);
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store")];
     Ok((headers, Body::new(body)).into_response())
@@ -144,8 +147,8 @@ struct Pieces {
 }
 
 impl Pieces {
-    async fn open(desk: &Desk, watch: Watch) -> Result<(Pieces, Positions), Refusal> {
-        let mut feed = desk.courier.open(watch);
+    async fn open(desk: &Desk, watch: Watch, streaming: Option<Streaming>) -> Result<(Pieces, Positions), Refusal> {
+        let mut feed = desk.courier.open(watch, streaming);
         match feed.next().await {
             Reply::Opened(sources) => {
                 Ok((Pieces { feed, taken: 0 }, Positions { network: desk.network.clone(), sources }))

@@ -11,6 +11,7 @@ mod calls;
 mod cuts;
 mod evaluators;
 mod request;
+mod room;
 mod watch;
 mod watches;
 
@@ -28,6 +29,7 @@ pub(crate) use self::cuts::format_time;
 use self::{
     calls::{Call, PATIENCE, Purpose},
     cuts::Cuts,
+    room::Room,
     watches::Watches,
 };
 pub use self::{
@@ -84,6 +86,12 @@ impl Gateway {
             hearing: false,
             cluster: Cluster { network, cuts, logs: Client::new(io, layout), replies: Vec::new() },
         })
+    }
+
+    /// Limits the streams of all tenants together.
+    pub fn with_room_for_streams(mut self, streams: usize) -> Gateway {
+        self.watches.room = Room::new(streams);
+        self
     }
 
     /// Whether it can take writes and queries.

@@ -15,6 +15,7 @@ use super::{
     Begin, Cluster, Reply, Ticket, Watch,
     agenda::Agenda,
     evaluators::{Evaluators, News},
+    room::Room,
     watch::{Around, Mark, Over, Wait, Watching},
 };
 use crate::{Code, Refusal};
@@ -32,6 +33,7 @@ pub(super) struct Watches {
     evaluators: Evaluators,
     watches: BTreeMap<Ticket, Box<Watching>>,
     counts: BTreeMap<Quota, usize>,
+    pub(super) room: Room,
     /// Those for which something has come since the last poll.
     due: Vec<Ticket>,
     for_chain: Agenda<Mark>,
@@ -59,6 +61,7 @@ impl Watches {
             evaluators: Evaluators::new(layout),
             watches: BTreeMap::new(),
             counts: BTreeMap::new(),
+            room: Room::new(usize::MAX),
             due: Vec::new(),
             for_chain: Agenda::new(),
             deadlines: Agenda::new(),
@@ -84,6 +87,9 @@ impl Watches {
             let limit = format!("a tenant may have {STREAMS_PER_TENANT} streams at one gateway; close some");
             return Err(Code::TooManyStreams.because(limit));
         }
+        if !quota.of_answers {
+            self.room.take(nth - 1, io.now())?;
+        }
         let window = (TENANT_CREDIT / nth).clamp(LEAST_CREDIT, MOST_CREDIT);
         let around = &mut Around { io, cluster, evaluators: &mut self.evaluators };
         self.watches.insert(ticket, Box::new(Watching::new(around, ticket, watch, start, window)));
@@ -103,6 +109,9 @@ impl Watches {
         self.for_chain.set(ticket, None);
         self.deadlines.set(ticket, None);
         let quota = Quota::of(&watching.wanted);
+        if !quota.of_answers {
+            self.room.give_back();
+        }
         if let Some(count @ 2..) = self.counts.remove(&quota) {
             self.counts.insert(quota, count - 1);
         }

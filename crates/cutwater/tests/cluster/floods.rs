@@ -1,0 +1,159 @@
+//! More connections than a node may have open files: whoever opens them, everybody else is still served.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader, ErrorKind, Read, Write},
+    net::TcpStream,
+    process::Command,
+    time::{Duration, SystemTime},
+};
+
+use cutwater_gateway::mint;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::{
+    harness::{Cluster, PATIENCE, wait_for},
+    model::{Model, rules},
+};
+
+/// The limit on each node's open files.
+const FILES: usize = 512;
+const FLOOD: usize = 2 * FILES;
+/// Well within the time after which a gateway closes an idle connection anyway.
+const ANSWER_WITHIN: Duration = Duration::from_secs(30);
+const WATCH: &str = "GET /v1/watch?queries=far";
+
+/// A cluster with few files, whose first gateway is called over bare sockets, so that nothing is tried twice.
+struct Cramped(Cluster);
+
+impl Cramped {
+    fn start() -> Cramped {
+        let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+        let mut cluster = Cluster::prepare();
+        let up = cluster.up_command();
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!("ulimit -n {FILES} && exec \"$@\""), "sh"]).arg(up.get_program());
+        cluster.run(shell.args(up.get_args()).current_dir(cluster.path("")));
+        Cramped(cluster)
+    }
+
+    /// Opens a connection, and sends the head of a request that has a body of this length.
+    fn send(&self, subject: Option<&str>, request: &str, length: usize) -> TcpStream {
+        let secret = fs::read(self.0.path("data/secret")).unwrap();
+        let token = |subject: &str| mint(secret.trim_ascii(), &subject.parse().unwrap(), SystemTime::now() + PATIENCE);
+        let bearer = subject.map(|subject| format!("Authorization: Bearer {}\r\n", token(subject).unwrap()));
+        let head = format!("{request} HTTP/1.1\r\n{}Content-Length: {length}\r\n\r\n", bearer.unwrap_or_default());
+        let mut socket = connect(self.0.port);
+        socket.write_all(head.as_bytes()).unwrap();
+        socket
+    }
+
+    fn call(&self, subject: Option<&str>, request: &str, body: &str) -> (u16, TcpStream) {
+        let mut socket = self.send(subject, request, body.len());
+        socket.write_all(body.as_bytes()).unwrap();
+        let mut status = [0; 12];
+        socket.read_exact(&mut status).unwrap_or_else(|error| panic!("no answer to {request}: {error}"));
+        (str::from_utf8(&status[9..]).unwrap().parse().unwrap(), socket)
+    }
+
+    /// Registers a query, and opens streams of it until one is refused. Returns them, and the refusal's status.
+    fn hoard_streams(&self, tenant: &str) -> (Vec<TcpStream>, u16) {
+        self.0.client(tenant, &["gateway-0"]).add_query("far", &rules("far")).unwrap();
+        let mut streams = Vec::new();
+        loop {
+            match self.call(Some(tenant), WATCH, "") {
+                (200, stream) => streams.push(stream),
+                (status, _) => return (streams, status),
+            }
+        }
+    }
+
+    fn serves_newcomers(&self) {
+        assert_eq!(self.call(None, "GET /readyz", "").0, 200);
+        assert_eq!(self.call(Some("source:cloud"), "POST /v1/sources/cloud/transactions", "{}").0, 200);
+        assert_eq!(self.call(Some("operator"), "GET /v1/status", "").0, 200);
+        assert_eq!(self.call(Some("tenant:acme"), "GET /v1/queries", "").0, 200);
+    }
+
+    fn metric(&self, name: &str) -> usize {
+        let lines = BufReader::new(self.call(Some("operator"), "GET /metrics", "").1).lines();
+        lines.map(Result::unwrap).find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
+    }
+}
+
+fn connect(port: u16) -> TcpStream {
+    let socket = TcpStream::connect(("127.0.0.1", port)).unwrap();
+    socket.set_read_timeout(Some(ANSWER_WITHIN)).unwrap();
+    socket
+}
+
+/// Reads all that has come. Returns `WouldBlock` if the connection is still open, and nothing if it ended in order.
+fn drain(mut socket: &TcpStream) -> Option<ErrorKind> {
+    socket.set_nonblocking(true).unwrap();
+    socket.read_to_end(&mut Vec::new()).err().map(|error| error.kind())
+}
+
+fn is_open(socket: &TcpStream) -> bool {
+    drain(socket) == Some(ErrorKind::WouldBlock)
+}
+
+#[test]
+fn strangers_who_fill_a_gateway_displace_only_one_another() {
+    let cramped = Cramped::start();
+    let (_, idle) = cramped.call(Some("tenant:acme"), "GET /v1/queries", "");
+    let silent = (0..FLOOD / 2).map(|_| connect(cramped.0.port));
+    let flood = Vec::from_iter(silent.chain((0..FLOOD / 2).map(|_| cramped.send(None, "GET /readyz", 0))));
+    cramped.serves_newcomers();
+    assert!(is_open(&idle) && !is_open(&flood[0]));
+    assert!(cramped.metric("cutwater_dismissed_connections_total") >= FLOOD - FILES);
+
+    // The gateway has files left to dial with.
+    cramped.0.restart(&["log-0", "log-1", "log-2"]);
+    cramped.0.client("tenant:acme", &["gateway-0"]).add_query("far", &rules("far")).unwrap();
+}
+
+#[test]
+fn a_tenant_that_fills_a_gateway_displaces_only_itself() {
+    let cramped = Cramped::start();
+    let (streams, _) = cramped.hoard_streams("tenant:acme");
+    let (_, idle) = cramped.call(Some("tenant:acme"), "GET /v1/queries", "");
+    let kept_alive = Vec::from_iter((0..FLOOD).map(|_| cramped.call(Some("tenant:mal"), "GET /v1/queries", "").1));
+    cramped.serves_newcomers();
+    let _half_sent = Vec::from_iter((0..FLOOD).map(|_| cramped.send(Some("tenant:mal"), "POST /v1/acks", 100)));
+    cramped.serves_newcomers();
+    assert!(is_open(&idle) && streams.iter().all(is_open));
+    assert_eq!(drain(&kept_alive[0]), Some(ErrorKind::ConnectionReset));
+}
+
+#[test]
+fn streams_leave_room_for_other_tenants_and_for_other_requests() {
+    let cramped = Cramped::start();
+    let (most, status) = cramped.hoard_streams("tenant:mal");
+    assert!(most.len() > FILES / 2 && status == 429, "{status} after {} streams", most.len());
+    let (some, status) = cramped.hoard_streams("tenant:acme");
+    assert!(some.len() > 10 && status == 503, "{status} after {} streams", some.len());
+    let others = (0..).map(|tenant| cramped.hoard_streams(&format!("tenant:t{tenant}")).0);
+    let rest = Vec::from_iter(others.take_while(|streams| !streams.is_empty()).flatten());
+    cramped.serves_newcomers();
+    assert!(most.iter().chain(&some).chain(&rest).all(is_open));
+
+    drop(most);
+    wait_for("room for a stream", || (cramped.call(Some("tenant:acme"), WATCH, "").0 == 200).then_some(()));
+}
+
+#[test]
+fn strangers_leave_a_node_files_for_its_peers() {
+    let Cramped(cluster) = &Cramped::start();
+    let ports = (cluster.port..).take(cluster.nodes().len()).skip(2);
+    for port in ports {
+        let flood = Vec::from_iter((0..FLOOD).map(|_| connect(port)));
+        wait_for("the node to take the last", || (!is_open(&flood[FLOOD - FILES])).then_some(()));
+        assert!(is_open(&flood[FLOOD - 1]), "the flood has only timed out");
+    }
+    let _flood = Vec::from_iter((0..FLOOD).map(|_| connect(cluster.port + 2)));
+    cluster.restart(&["gateway-0", "gateway-1", "log-1"]);
+    let model = Model::new(cluster);
+    model.write(&[], &[(1, 2), (2, 3)]);
+    model.subscribe().catch_up();
+}

@@ -1,0 +1,37 @@
+# Too many connections
+
+**The problem.** At scale 6 both gateways ran out of open files, and writers' new connections got no answer. Anybody could have done the
+same without a token, by connecting and waiting. That breaks promises 6 and 7. `crates/cutwater/tests/cluster/floods.rs` runs a cluster
+with 512 files a process and opens 1,024 connections, and all four of its tests failed: three got no answer within 30 s.
+
+The fourth was a surprise. The port between nodes was thought safe, as it keeps at most 4,096 strangers. But that number ignored the limit
+on files, and below it a flood **ended a log server**, which could not open a file. Strangers now get at most a quarter of the limit.
+
+**The options** were weighed by reasoning; only the last was built.
+
+| option | against it |
+|---|---|
+| stop accepting, or answer `503` and close, when full | whoever came first keeps everybody else out |
+| shorter timeouts | a request renews them, and honest load fills a gateway too |
+| a limit for each address | behind a load balancer all have one |
+| a shared table in order of use | a lock between threads on every request |
+| accept always, and dismiss the least deserving | a look at all connections when full |
+
+**The design.** A request writes only to its own connection's `Guest`: one reading of the clock and one store. The doorkeeper, on a thread
+of its own, reads them all when the gateway is full, and dismisses one in 128 at a time to pay for the look. It resets them, because an
+answer to HTTP/1.0 ends where the connection does, and an orderly close could pass for its end.
+
+- *Strangers first* is not enough. In a fast flood all are within their grace, and the next in line would be the writers. So strangers
+  beyond a sixteenth displace nobody, and newcomers wait in the backlog for a grace to end.
+- *Whoever has most* would pick a source with eight busy lanes before thousands of tenants with one idle connection each. So up to one in
+  256 counts as a few, and among those the longest idle goes. A source with more lanes than that still loses its quietest first.
+- A stream is safe only while the role counts it. If that lasted until its body was dropped, a tenant could stop reading, delete
+  the query, and repeat, until it had every connection.
+
+**Streams** are counted by the role, which already counts each tenant's. A tenant may have eight for each that is still free: one rule,
+with no table of shares, under which the largest are refused first and the last free one goes to a tenant with fewer than eight.
+
+**The shares.** For each unit of scale the audit has about 5,060 steady streams, a tenth more with habits, and 1,500 lanes (counted at scale 1).
+At scale 4 that makes about 11,100 streams and 3,000 writers for each of two gateways. The first guess left a sixth of 19,900 connections to requests other than
+streams, which the 4,500 writers of scale 6 would have overrun. A quarter leaves them 4,970, and 14,900 to streams, of which one tenant can have 13,200.
+The price: at scale 3 the 16,700 streams no longer all fit one gateway while the other is down, under a limit of 20,000.
