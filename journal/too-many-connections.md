@@ -35,3 +35,10 @@ with no table of shares, under which the largest are refused first and the last 
 At scale 4 that makes about 11,100 streams and 3,000 writers for each of two gateways. The first guess left a sixth of 19,900 connections to requests other than
 streams, which the 4,500 writers of scale 6 would have overrun. A quarter leaves them 4,970, and 14,900 to streams, of which one tenant can have 13,200.
 The price: at scale 3 the 16,700 streams no longer all fit one gateway while the other is down, under a limit of 20,000.
+
+**Measured,** once each, on a busy machine with a limit of 20,000.
+
+- *A flood.* Two processes opened 106,000 silent connections to one gateway in 12 s, holding up to 30,000, and a third 210,000 to a log server.
+  Thirty writes meanwhile, each on a new connection, all got `200`: half within 4 ms, and the slowest in 161 ms. No node ended, and the log has one warning.
+- *Scale 6,* under the audit without its oracle. Each gateway took 14,902 streams and answered the rest with `503`. `/readyz`, asked of one every 10 s, took at
+  most 9 ms. The audit waits for all its streams before it sends traffic, so it gave up there: writers beside that many streams were not tried.
