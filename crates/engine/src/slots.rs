@@ -90,13 +90,10 @@ impl Slots {
         same: impl Fn(RowId, RowId) -> bool + Sync,
         grain: Grain,
     ) -> Vec<RowId> {
-        while 4 * (self.taken + rows.len()) > 3 * self.slots.len() {
-            self.grow();
+        if 4 * (self.taken + rows.len()) > 3 * self.slots.len() {
+            self.grow_in_lanes(self.taken + rows.len(), grain);
         }
-        let (all, length) = (self.slots.len(), self.slots.len().div_ceil(LANES).max(1));
-        let regions = (0..).step_by(length).zip(self.slots.chunks_mut(length));
-        let regions = regions.map(|(start, slots)| Region { slots, start, all }).collect();
-        let left_out = side_by_side(grain, regions, |region| region.insert_all(rows, &same)).concat();
+        let left_out = side_by_side(grain, self.regions(), |region| region.insert_all(rows, &same)).concat();
         self.taken += rows.len() - left_out.len();
 
         let mut standing = Vec::from_iter(rows.iter().map(|&(_, row)| row));
@@ -164,6 +161,20 @@ impl Slots {
         }
     }
 
+    /// Makes room for this many keys. They keep their order, so each lane fills a region from its share of the old slots.
+    fn grow_in_lanes(&mut self, keys: usize, grain: Grain) {
+        let old = std::mem::replace(&mut self.slots, Slots::with_room(keys).slots);
+        let left_out = side_by_side(grain, self.regions(), |region| region.take_over(&old));
+        left_out.into_iter().flatten().for_each(|slot| self.place(slot));
+    }
+
+    /// One for each lane.
+    fn regions(&mut self) -> Vec<Region<'_>> {
+        let (all, length) = (self.slots.len(), self.slots.len().div_ceil(LANES).max(1));
+        let regions = (0..).step_by(length).zip(self.slots.chunks_mut(length));
+        regions.map(|(start, slots)| Region { slots, start, all }).collect()
+    }
+
     #[inline]
     fn place(&mut self, slot: u64) {
         let mut at = self.home(hash_in(slot));
@@ -201,6 +212,23 @@ struct Region<'a> {
 }
 
 impl Region<'_> {
+    /// Fills itself from the same part of a smaller table. Returns the slots of that part that find no place here.
+    fn take_over(self, smaller: &[u64]) -> Vec<u64> {
+        let Region { slots, start, all } = self;
+        // A fresh page that is read before it is written faults twice, and the second time interrupts other threads.
+        slots.fill(0);
+        let [from, to] = [start, start + slots.len()].map(|at| at * smaller.len() / all);
+        let mut left_out = Vec::new();
+        for &slot in smaller[from..to].iter().filter(|&&slot| slot != 0) {
+            let first = home(hash_in(slot), all).wrapping_sub(start);
+            match slots.iter_mut().skip(first).find(|slot| **slot == 0) {
+                Some(vacant) => *vacant = slot,
+                None => left_out.push(slot),
+            }
+        }
+        left_out
+    }
+
     /// Adds the rows that start here. Returns the places of those that it leaves out, in order: each with the same row
     /// that was here, or with none if its search reached the end of the region.
     fn insert_all(self, rows: &[(u32, RowId)], same: impl Fn(RowId, RowId) -> bool) -> Vec<(usize, Option<RowId>)> {
@@ -261,6 +289,23 @@ mod tests {
             for (row, present) in (0..).zip(present) {
                 assert_eq!(slots.find(hash(row), |found| found == row).is_some(), present);
             }
+        }
+    }
+
+    #[test]
+    fn a_table_that_grows_in_lanes_keeps_its_rows_and_is_as_large_as_one_that_grows_alone() {
+        let mut random = fastrand::Rng::with_seed(1);
+        // Crowds that reach over the ends of regions, and of the table.
+        let crowded = [u32::MAX, 0, u32::MAX / LANES as u32, u32::MAX / 2];
+        let hash = |row: RowId| crowded.get(row as usize % 16).copied().unwrap_or_else(|| random.u32(..));
+        let rows = Vec::from_iter((0..2000).map(hash).zip(0..));
+        let (mut slots, mut alone) = (Slots::default(), Slots::default());
+        for end in [1, 6, 7, 13, 100, 200, 2000] {
+            let more = &rows[slots.len()..end];
+            slots.insert_all(more, |a, b| a == b, Grain::default());
+            more.iter().for_each(|&(hash, row)| alone.insert(hash, row));
+            assert!(rows[..end].iter().all(|&(hash, row)| slots.find(hash, |found| found == row).is_some()));
+            assert_eq!((slots.slots.iter().filter(|&&slot| slot != 0).count(), slots.bytes()), (end, alone.bytes()));
         }
     }
 }
