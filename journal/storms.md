@@ -59,10 +59,51 @@ in runs whose p99 outside it was 13 s, so they say nothing.
 **A wrong guess** was that overlapping would be most of the gain. With (1) alone, a hop's one thread still joined, encoded, wrote and
 sent in turn, and took as long over its output as it had before. (2) and (3) followed from that.
 
+## A second look, on a quieter machine
+Other work took up to six cores in the profile below, and varied between the runs. Samples of one run at scale 1, of 2.5 / 3.8 s, gave this path
+(seconds that each stage adds, storm / restore):
+
+| | | what it is |
+|---|---|---|
+| lateral, until its first rows leave | 0.35 / 0.7 | the recursion, about half of it on one thread |
+| zone, the same | 0.4 / 0.7 | counting what comes, and then ranking it |
+| exposure, the same | 0.5 / 0.85 | counting every row twice |
+| until the evaluator has the whole cut | 0.45 / 0.4 | exposure's own thread writes, sieves for eight readers, and sends |
+| the bank's turn | 0.45 / 0.85 | counting the view, routing, the query, encoding |
+| until the subscriber has the event | 0.25 / 0.25 | the audit's client, which takes a whole core meanwhile |
+
+One cost stood out: **growing hash tables**, some 0.6 s of the restore's path, and most of that in page faults. A search for a vacant slot
+reads a fresh page before it writes it, so each page faulted twice. Now a table that gets many rows at once grows to its
+size in one step, and in lanes, each of which writes its region first. The sizes are as before, and so are the budgets.
+
+Old and new took turns, without the oracle:
+
+| | before | after |
+|---|---|---|
+| scale 0.05 with the bank at full size, the median of three restores in each of three runs | 3.51, 3.06, 3.11 s | 3.16, 2.82, 2.81 s |
+| the same for the storms, in which no table grows | 2.26, 1.99, 1.97 s | 2.21, 2.06, 1.93 s |
+| scale 1, the restore | 3.53, 3.53, 3.28 s | 3.13, 2.95, 2.86 s |
+| the storm | 2.34, 2.23, 1.97 s | 2.39, 1.95, 2.04 s |
+| the p99 outside the storms | 50, 49, 46 ms | 82, 46, 48 ms |
+| cores | 9.4, 9.2, 8.4 | 10.0, 8.7, 8.8 |
+| peak memory | 8.0, 8.0, 7.9 GiB | 7.9, 7.9, 8.0 GiB |
+
+At scale 1, "after" also had the larger socket buffers that are named below. The 82 ms did not come again, and its cause is not known.
+A last run of the code as it is passed the audit, whose oracle judged the final cut: 2.22 / 2.98 s, a p99 of 47 ms, 8.9 cores and 8.0 GiB.
+
+These were tried and not kept, all at the small scale:
+- **Unix sockets that hold a reader's whole credit**, and not 208 KiB. The first two runs seemed 0.3 s faster. In three pairs of runs the
+  medians were 2.21, 2.06, 1.93 / 3.16, 2.82, 2.81 s without, and 2.20, 2.11, 1.93 / 3.09, 2.84, 2.73 s with.
+- **More credit.** 4 MiB seemed to take 0.2 s off in one run and added more in another; 2 MiB with the larger sockets gained nothing. A fan-in
+  that is held back would pay for it in memory.
+- **Lanes that fault in the pages of new records** beforehand: nothing, in two runs. **Ten lanes:** worse, in one disturbed run.
+- **Picking a region's rows without a branch:** too small to tell from the noise.
+
 ## What is left
-- The aim of 2 s is not shown, and the restore is unlikely to meet it. Making records, linking indexes and faulting in their pages
-  is still one thread's work at each hop.
-- A tenant starts on a cut only when all of it has come, and its diff leaves only when all of it is encoded.
+- The storm is about at the aim of 2 s, and the restore a second above it. Making records, linking indexes and faulting in
+  their pages is still one thread's work at each hop.
+- A tenant starts on a cut only when all of it has come, and its diff leaves only when all of it is encoded. Counting its view
+  while the rows come would take up to 0.2 / 0.4 s off the path, but the backlog holds only whole cuts.
 - Joins that make or compare texts, or that record a query's reads, are not spread. Nor are summaries, or a run from scratch.
 - A large step makes room for its repeated rows too. So the bytes that a tenant is charged may differ between copies, by up to one
   doubling of a hash table.
