@@ -13,7 +13,7 @@ times a second, and 2.7 with it heard at every cut.
    of grace.
 
 The third was taken. A killed process closes its sockets, and its readers move at once; the 350 ms are only for a pause or
-a partition.
+a partition. Later they became 100 ms [while cuts flow](stalled-links.md).
 
 ## Half a cut
 DESIGN.md sorts each cut's rows, so that a reader can go on at another copy after the last row that it took. That puts a

@@ -3,6 +3,9 @@
 //! Silence alone is never taken for death: it only makes the follower ask the other copies how far they have come. It
 //! moves if one of them had a cut that, a moment later, has still not come. So a dead, paused, cut off or slow copy costs
 //! a fraction of a second, and copies that are all busy with the same large cut cost nothing.
+//!
+//! When a quick flow of cuts breaks off, it is as a rule because a link or a host stands still for a moment, and a cut
+//! has to cross thousands of links. So then the follower asks sooner, and waits less.
 
 use std::time::Duration;
 
@@ -14,15 +17,16 @@ use crate::{
     frame::{BATCH_CUTS, BATCH_WAIT, CREDIT_BYTES, Request},
 };
 
-/// After this long without a frame, and again each time that it passes, the other copies are asked.
-const SILENCE: Duration = Duration::from_millis(200);
-/// They are asked this often in any case, which finds a copy that talks but lags.
+const USUAL: Patience = Patience { silence: Duration::from_millis(200), grace: Duration::from_millis(150) };
+const EAGER: Patience = Patience { silence: Duration::from_millis(70), grace: Duration::from_millis(30) };
+/// A follower is eager for this long after a cut that came within the eager silence of the one before. That gives a spare
+/// copy, which is a batch behind, the time to get ahead.
+const EAGERNESS: Duration = Duration::from_millis(300);
+/// The other copies are asked this often even without silence, which finds a copy that talks but lags.
 const ROUTINE: Duration = Duration::from_secs(3);
 /// And this often while the copy being read is not the preferred one, to find the way back.
-const AWAY: Duration = Duration::from_millis(500);
-/// How much later than at another copy a cut may come.
-const GRACE: Duration = Duration::from_millis(150);
-/// It doubles with each move that brought no cut, this many times at most. A copy may say nothing for long while it sifts
+const AWAY: Duration = Duration::from_millis(200);
+/// The grace doubles with each move that brought no cut, this many times at most. A copy may say nothing for long while it sifts
 /// a large cut for this reader, and every move has the sifting begin again.
 const GRACE_DOUBLINGS: u32 = 10;
 /// The wait before trying again once every copy has hung up, which doubles up to `LONGEST_RETRY`.
@@ -32,15 +36,22 @@ const LONGEST_RETRY: Duration = Duration::from_millis(500);
 /// How far a reader has come in a stream; `None` until it has a whole snapshot.
 pub(crate) type Place = Option<(Epoch, Cut)>;
 
+/// How long a follower waits for the copy that it reads.
+struct Patience {
+    /// After this long without a frame, and again each time that it passes, the other copies are asked.
+    silence: Duration,
+    /// How much later than at another copy a cut may come.
+    grace: Duration,
+}
+
 pub(crate) struct Follower {
     producer: Producer,
     selections: Vec<Selection>,
     spare: bool,
     /// The preferred one first.
     copies: Vec<Copy>,
-    /// `SILENCE` and `GRACE`, each with the layout's slack.
-    silence: Duration,
-    grace: Duration,
+    /// What the layout adds to every silence and grace.
+    slack: Duration,
     /// The copy that is being read, or that is to be tried next.
     current: usize,
     subscribed: bool,
@@ -50,6 +61,9 @@ pub(crate) struct Follower {
     heard: Moment,
     /// When rows last came of a cut that is still unfinished.
     mid_cut: Option<Moment>,
+    /// When a cut last ended.
+    last_cut: Moment,
+    eager_until: Moment,
     asked: Moment,
     /// How far the reader had come when it asked. By the time of an answer it is often further.
     asked_at: Place,
@@ -82,13 +96,14 @@ impl Follower {
             selections: input.selections,
             spare: input.spare,
             copies: input.copies.into_iter().map(|node| Copy { node, link: None, answer_due: false }).collect(),
-            silence: SILENCE + input.slack,
-            grace: GRACE + input.slack,
+            slack: input.slack,
             current: 0,
             subscribed: false,
             used: 0,
             heard: Moment::START,
             mid_cut: None,
+            last_cut: Moment::START,
+            eager_until: Moment::START,
             asked: Moment::START,
             asked_at: None,
             rival: None,
@@ -115,7 +130,7 @@ impl Follower {
 
     /// Whether it is within a cut, or its copy has fallen silent.
     pub(crate) fn is_unsettled(&self) -> bool {
-        self.mid_cut.is_some() || self.asked >= self.heard + self.silence
+        self.mid_cut.is_some() || self.asked >= self.heard + self.patience(self.heard).silence + self.slack
     }
 
     /// A frame of the subscription has come.
@@ -124,13 +139,16 @@ impl Follower {
         self.heard = now;
         self.mid_cut = mid_cut.then_some(now);
         self.hang_ups = 0;
+        let flows = !mid_cut && !self.spare && now - self.last_cut < EAGER.silence;
+        self.eager_until = if flows { now + EAGERNESS } else { Moment::START };
+        self.last_cut = if mid_cut { self.last_cut } else { now };
     }
 
     /// A copy has said how far it has come.
     pub(crate) fn hear_extent(&mut self, now: Moment, copy: usize, extent: Option<Extent>, place: Place) {
         self.copies[copy].answer_due = false;
         let Some(Extent { epoch, since, upper }) = extent.filter(|_| copy != self.current) else { return };
-        let talking = now - self.heard < self.silence;
+        let talking = self.is_recent(self.heard, now);
         if talking && place.is_some_and(|place| place < (epoch, since)) {
             // That copy has compacted what comes next, which the current one keeps for as long as it is being read.
             return;
@@ -143,7 +161,8 @@ impl Follower {
             // Back to the preferred copy: the deadline is now, and no copy can reach that cut.
             self.rival = Some(Rival { copy, upper: (epoch, Cut(u64::MAX)), deadline: now });
         } else if Some((epoch, upper)) > place && self.rival.is_none() {
-            let grace = self.grace * (1 << self.moves_at(place).min(GRACE_DOUBLINGS));
+            let patience = if self.is_unsettled() { self.patience(now) } else { USUAL };
+            let grace = (patience.grace + self.slack) * (1 << self.moves_at(place).min(GRACE_DOUBLINGS));
             self.rival = Some(Rival { copy, upper: (epoch, upper), deadline: now + grace + wait });
         }
     }
@@ -166,7 +185,7 @@ impl Follower {
     pub(crate) fn resubscribe(&mut self, io: &mut dyn Io, place: Place) -> bool {
         let now = io.now();
         if let Some(rival) = self.rival.take_if(|rival| now >= rival.deadline || place >= Some(rival.upper)) {
-            let still_sending = self.mid_cut.is_some_and(|last| now - last < self.silence);
+            let still_sending = self.mid_cut.is_some_and(|last| self.is_recent(last, now));
             if place < Some(rival.upper) && !still_sending && rival.copy != self.current {
                 self.leave(io);
                 self.current = rival.copy;
@@ -216,7 +235,16 @@ impl Follower {
     }
 
     fn end_of_silence(&self) -> Moment {
-        self.heard.max(self.asked) + self.silence
+        let since = self.heard.max(self.asked);
+        since + self.patience(since).silence + self.slack
+    }
+
+    fn patience(&self, at: Moment) -> Patience {
+        if at < self.eager_until { EAGER } else { USUAL }
+    }
+
+    fn is_recent(&self, frame: Moment, now: Moment) -> bool {
+        now - frame < USUAL.silence + self.slack
     }
 
     fn ask_the_others(&mut self, io: &mut dyn Io, place: Place) {
@@ -258,6 +286,10 @@ pub(crate) mod tests {
 
     use super::*;
 
+    const EPOCH: Epoch = Epoch { began: 1, nonce: 1 };
+    const PLACE: Place = Some((EPOCH, Cut(1)));
+    const AHEAD: Option<Extent> = Some(Extent { epoch: EPOCH, since: Cut(0), upper: Cut(2) });
+
     pub(crate) struct Mute;
 
     impl Role for Mute {
@@ -270,28 +302,57 @@ pub(crate) mod tests {
         }
     }
 
+    fn following(copies: Vec<NodeId>) -> Follower {
+        let producer = Producer::Cuts;
+        Follower::new(Input { producer, copies, selections: Vec::new(), spare: false, slack: Duration::ZERO })
+    }
+
+    /// How long a follower stays with a copy that falls silent after cuts at this interval, while the other goes on.
+    fn stays_for(interval: Duration) -> Duration {
+        let mut world = World::new(0);
+        let [reader, copies @ ..] = ["reader", "first", "second"].map(|name| world.add(name, |_| Ok(Mute)));
+        let mut follower = following(copies.into());
+        world.with(reader, |_: &mut Mute, io| follower.resubscribe(io, PLACE));
+        for _ in 0..3 {
+            world.run_for(interval);
+            world.with(reader, |_: &mut Mute, io| follower.hear(io.now(), 0, false));
+        }
+        let silent_since = world.now();
+        let mut moves = |_: &mut Mute, io: &mut dyn Io| {
+            follower.poll(io, PLACE, true);
+            if follower.copies[1].answer_due {
+                follower.hear_extent(io.now(), 1, AHEAD, PLACE);
+            }
+            follower.resubscribe(io, PLACE)
+        };
+        while !world.with(reader, &mut moves) {
+            world.run_for(Duration::from_millis(10));
+        }
+        world.now() - silent_since
+    }
+
+    #[test]
+    fn a_silent_copy_is_left_sooner_if_its_cuts_were_flowing() {
+        assert_eq!(stays_for(EAGER.silence / 2), EAGER.silence + EAGER.grace);
+        assert_eq!(stays_for(EAGER.silence * 2), USUAL.silence + USUAL.grace);
+    }
+
     #[test]
     fn copies_that_both_take_long_over_a_cut_are_in_the_end_given_the_time() {
         const SIFTING: Duration = Duration::from_secs(5);
         let mut world = World::new(0);
         let [reader, copies @ ..] = ["reader", "first", "second"].map(|name| world.add(name, |_| Ok(Mute)));
-        let producer = Producer::Cuts;
-        let copies = copies.into();
-        let epoch = Epoch { began: 1, nonce: 1 };
-        let input = Input { producer, copies, selections: Vec::new(), spare: false, slack: Duration::ZERO };
-        let place = Some((epoch, Cut(1)));
-        let extent = Some(Extent { epoch, since: Cut(0), upper: Cut(2) });
-        let mut follower = Follower::new(input);
+        let mut follower = following(copies.into());
         let began = world.now();
         let mut subscribed = began;
         while world.now() - subscribed < SIFTING {
             assert!(world.now() - began < 5 * SIFTING, "it keeps changing copies");
-            world.run_for(SILENCE);
+            world.run_for(USUAL.silence);
             let moved = world.with(reader, |_: &mut Mute, io| {
                 for copy in 0..2 {
-                    follower.hear_extent(io.now(), copy, extent, place);
+                    follower.hear_extent(io.now(), copy, AHEAD, PLACE);
                 }
-                follower.resubscribe(io, place)
+                follower.resubscribe(io, PLACE)
             });
             subscribed = if moved { world.now() } else { subscribed };
         }
