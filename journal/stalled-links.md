@@ -9,8 +9,8 @@ to six others every 20 ms and sampled TCP's counters, and every first copy noted
 
 - **Nothing was lost.** Of 2.5 million datagrams none went missing. TCP sent 4,744 segments again, and the receivers already had 4,728 of them.
 - **Links stood still.** Eight times a link delivered nothing for 130 to 370 ms, and then all that it had held, while both of its machines ran on.
-  The probes covered one link in eighteen, and still saw one of these in five of the fifteen seconds in which some reader had a gap.
-- One such stall, 7 s in, gave 462 readers a gap. Only 42 changed copies, and those after 350 ms, when it was all but over.
+  The probes covered one link in seventeen, and still saw one of these in five of the fifteen seconds in which some reader had a gap.
+- One such stall, 7 s in, gave 462 readers a gap. Only a few dozen changed copies, and those after 350 ms, when it was all but over.
 
 So the guess was wrong, and no setting of TCP would help. That network is tunnels, but the arithmetic holds on any: a cut crosses
 thousands of links, and is as late as the worst of them.
@@ -22,7 +22,7 @@ runs of 20 s at scale 1 on one machine, without the oracle. Every 1.5 s, four fi
 | silence and grace after a flow of cuts | p99 | longest | |
 |---|---|---|---|
 | 200 and 150 ms, as ever | 324, 313 ms | 402, 385 ms | |
-| 70 and 30 ms | 222, 237, 176 ms | 399, 437, 382 ms | the first two on a contended host |
+| 70 and 30 ms | 222, 237, 176 ms | 399, 437, 382 ms | the first two on a contended host; the first looked for the way back every 500 ms, and all below every 150 |
 | 50 and 15 ms | 186 ms | 375 ms | |
 | 70 and 30 ms, and batches of 60 ms for the spare copies | 129 ms | 202 ms | |
 
