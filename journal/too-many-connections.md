@@ -22,7 +22,12 @@ of its own, reads them all when the gateway is full, and dismisses one in 128 at
 answer to HTTP/1.0 ends where the connection does, and an orderly close could pass for its end.
 
 - *Strangers first* is not enough. In a fast flood all are within their grace, and the next in line would be the writers. So strangers
-  beyond a sixteenth displace nobody, and newcomers wait in the backlog for a grace to end.
+  beyond a sixteenth displace only one another.
+- *A grace for every stranger* was the first design, and a check from outside broke it. A sixteenth of the places for half a second each is a limit
+  on the rate of admission, once a tenant holds the rest. With 1,024 files and 600 silent connections a second, nine of twelve writes got no answer
+  in 30 s; with 20,000 files and 6,000 a second they took up to 21 s. Any fixed grace has such a rate. So a stranger in a crowd gets only a
+  hearing, in which its thread reads what it has sent, and an honest request that waited in the backlog is there to be read. In the same two
+  trials, and at 6,000 a second on 1,024 files, all twelve writes then took under 50 ms. Against a flood as fast as two processes could make it, they took up to 1.3 s.
 - *Whoever has most* would pick a source with eight busy lanes before thousands of tenants with one idle connection each. So up to one in
   256 counts as a few, and among those the longest idle goes. A source with more lanes than that still loses its quietest first.
 - A stream is safe only while the role counts it. If that lasted until its body was dropped, a tenant could stop reading, delete

@@ -161,7 +161,7 @@ impl Slots {
         }
     }
 
-    /// Makes room for this many keys. They keep their order, so each lane fills a region from its share of the old slots.
+    /// Makes room for this many keys. They keep their order, so each lane fills a region from its part of the old.
     fn grow_in_lanes(&mut self, keys: usize, grain: Grain) {
         let old = std::mem::replace(&mut self.slots, Slots::with_room(keys).slots);
         let left_out = side_by_side(grain, self.regions(), |region| region.take_over(&old));

@@ -19,15 +19,15 @@ use crate::{
 
 const USUAL: Patience = Patience { silence: Duration::from_millis(200), grace: Duration::from_millis(150) };
 const EAGER: Patience = Patience { silence: Duration::from_millis(70), grace: Duration::from_millis(30) };
-/// A follower is eager for this long after a cut that came within the eager silence of the one before. That gives a spare
-/// copy, which is a batch behind, the time to get ahead.
+/// A follower is eager for this long after a cut that came within the eager silence of the one before. That gives a
+/// spare copy, which is a batch behind, the time to get ahead.
 const EAGERNESS: Duration = Duration::from_millis(300);
 /// The other copies are asked this often even without silence, which finds a copy that talks but lags.
 const ROUTINE: Duration = Duration::from_secs(3);
 /// And this often while the copy being read is not the preferred one, to find the way back.
 const AWAY: Duration = Duration::from_millis(200);
-/// The grace doubles with each move that brought no cut, this many times at most. A copy may say nothing for long while it sifts
-/// a large cut for this reader, and every move has the sifting begin again.
+/// The grace doubles with each move that brought no cut, this many times at most. A copy may say nothing for long
+/// while it sifts a large cut for this reader, and every move has the sifting begin again.
 const GRACE_DOUBLINGS: u32 = 10;
 /// The wait before trying again once every copy has hung up, which doubles up to `LONGEST_RETRY`.
 const FIRST_RETRY: Duration = Duration::from_millis(20);

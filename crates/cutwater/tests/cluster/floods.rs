@@ -127,6 +127,18 @@ fn a_tenant_that_fills_a_gateway_displaces_only_itself() {
 }
 
 #[test]
+fn strangers_at_the_door_of_a_gateway_that_a_tenant_has_filled_keep_nobody_out() {
+    /// Most of what the kernel lets wait. With half a second of grace for each, the last would wait for a minute.
+    const QUEUE: usize = 3500;
+    let cramped = Cramped::start();
+    let (_, idle) = cramped.call(Some("tenant:acme"), "GET /v1/queries", "");
+    let _kept_alive = Vec::from_iter((0..FILES).map(|_| cramped.call(Some("tenant:mal"), "GET /v1/queries", "").1));
+    let _silent = Vec::from_iter((0..QUEUE).map(|_| connect(cramped.0.port)));
+    cramped.serves_newcomers();
+    assert!(is_open(&idle));
+}
+
+#[test]
 fn streams_leave_room_for_other_tenants_and_for_other_requests() {
     let cramped = Cramped::start();
     let (most, status) = cramped.hoard_streams("tenant:mal");

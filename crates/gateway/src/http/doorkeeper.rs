@@ -7,13 +7,15 @@
 //! 2. the connections of whichever subject has most, down to a few for each;
 //! 3. those that have gone longest without a request.
 //!
-//! Strangers beyond their share displace nobody: newcomers then wait in the backlog until a grace is over. A stream is
-//! never dismissed, as the role keeps streams to their own share. A request tells all this through its own connection's
-//! [`Guest`], which the doorkeeper reads only when the gateway is full.
+//! Strangers beyond their share displace only one another, and then get no grace but a [`HEARING`]. So the door never
+//! waits for the clock, and an honest request that has queued behind a flood is read. A stream is never dismissed, as
+//! the role keeps streams to their own share. A request tells all this through its own connection's [`Guest`], which
+//! the doorkeeper reads only when the gateway is full.
 
 use std::{
     cmp::Reverse,
     io,
+    pin::Pin,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
@@ -24,7 +26,10 @@ use std::{
 use cutwater_network::{Duty, Layout};
 use foldhash::HashMap;
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::{task::JoinHandle, time::sleep};
+use tokio::{
+    task::JoinHandle,
+    time::{sleep, timeout},
+};
 
 use super::{metrics::Metrics, tour::Visit};
 use crate::Subject;
@@ -45,8 +50,8 @@ const FEW_SHARE: usize = 256;
 const BATCH_SHARE: usize = 128;
 /// How long a new connection has for its handshake and the head of a request, before it can be dismissed.
 const GRACE: Duration = Duration::from_millis(500);
-/// The wait for graces to run out, when too few could be dismissed.
-const PAUSE: Duration = Duration::from_millis(20);
+/// In a flood it has only this long, of its own thread's time: enough to read what it has sent already.
+const HEARING: Duration = Duration::from_millis(2);
 /// The log is told no more often than this that the gateway is full.
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -74,6 +79,7 @@ impl Capacity {
 pub(super) struct Guest {
     pub(super) visit: Visit,
     arrived: Instant,
+    heard: AtomicBool,
     /// That of the first good token.
     subject: OnceLock<Subject>,
     /// The time of the last good token, in microseconds after `arrived`.
@@ -88,8 +94,18 @@ pub(super) struct Streaming(Arc<Guest>);
 
 impl Guest {
     pub(super) fn new(visit: Visit, arrived: Instant) -> Arc<Guest> {
-        let (subject, last_asked, streams, dismissed) = Default::default();
-        Arc::new(Guest { visit, arrived, subject, last_asked, streams, dismissed })
+        let (heard, subject, last_asked, streams, dismissed) = Default::default();
+        Arc::new(Guest { visit, arrived, heard, subject, last_asked, streams, dismissed })
+    }
+
+    /// Has the conversation with this guest, and notes when it has had its hearing.
+    pub(super) async fn hear<T>(&self, mut conversation: Pin<&mut impl Future<Output = T>>) -> T {
+        // The turn in which the time runs out has polled the socket too, however busy the thread is.
+        if let Ok(outcome) = timeout(HEARING, &mut conversation).await {
+            return outcome;
+        }
+        self.heard.store(true, Relaxed);
+        conversation.await
     }
 
     /// Notes a request with a good token.
@@ -158,7 +174,7 @@ impl Doorkeeper {
                 drop(task.await);
             }
             if count < self.capacity.share(BATCH_SHARE) {
-                sleep(PAUSE).await;
+                sleep(HEARING).await;
             }
         }
         self.metrics.connections.inc();
@@ -196,7 +212,10 @@ fn least_deserving<'a>(guests: impl Iterator<Item = &'a Guest>, capacity: Capaci
         }
     }
     let mut known = Vec::new();
-    if strangers.len() <= capacity.share(STRANGERS_SHARE) {
+    if strangers.len() > capacity.share(STRANGERS_SHARE) {
+        strangers.retain(|stranger| stranger.heard.load(Relaxed));
+    } else {
+        strangers.retain(|stranger| stranger.heard.load(Relaxed) && stranger.arrived + GRACE <= now);
         for mut own in subjects.into_values() {
             own.sort_unstable_by_key(|&(asked, _)| Reverse(asked));
             let excess = (1..).map(|nth: usize| nth.saturating_sub(capacity.share(FEW_SHARE)));
@@ -205,8 +224,11 @@ fn least_deserving<'a>(guests: impl Iterator<Item = &'a Guest>, capacity: Capaci
         known.sort_unstable_by_key(|&(excess, (asked, _))| (Reverse(excess), asked));
     }
     // Guests come in the order of their arrival.
-    let overdue = strangers.into_iter().filter(|stranger| stranger.arrived + GRACE <= now);
-    overdue.chain(known.into_iter().map(|(_, (_, guest))| guest)).take(capacity.share(BATCH_SHARE)).collect()
+    strangers
+        .into_iter()
+        .chain(known.into_iter().map(|(_, (_, guest))| guest))
+        .take(capacity.share(BATCH_SHARE))
+        .collect()
 }
 
 #[cfg(test)]
@@ -216,11 +238,13 @@ mod tests {
     /// Dismisses 4 at a time. A few are 2, and the strangers' share is 32.
     const CAPACITY: Capacity = Capacity(512);
 
-    /// Guests arrive a millisecond apart, as these subjects or as strangers (`-`). The chosen are named by their places.
+    /// Guests arrive a millisecond apart: these subjects, and strangers who have been heard (`-`) or not (`?`).
+    /// The chosen are named by their places.
     fn chosen(subjects: &[&str], streams: &[usize], after: Duration) -> Vec<u128> {
         let began = Instant::now();
         let arrive = |(subject, place): (&&str, u64)| {
             let guest = Guest::new(Visit::new(0), began + Duration::from_millis(place));
+            guest.heard.store(*subject != "?", Relaxed);
             subject.parse().iter().for_each(|subject| guest.asks(subject, guest.arrived));
             guest
         };
@@ -239,10 +263,10 @@ mod tests {
     }
 
     #[test]
-    fn a_newcomer_has_its_grace_and_a_crowd_of_them_displaces_nobody() {
-        let guests = |strangers| [vec!["operator"], vec!["-"; strangers]].concat();
-        assert_eq!(chosen(&guests(32), &[], GRACE / 2), [0]);
-        assert!(chosen(&guests(33), &[], GRACE / 2).is_empty());
-        assert_eq!(chosen(&guests(33), &[], GRACE + Duration::from_millis(2)), [1, 2]);
+    fn a_newcomer_has_its_grace_and_in_a_crowd_only_its_hearing() {
+        let guests = |heard| [vec!["operator", "?"], vec!["-"; heard]].concat();
+        assert_eq!(chosen(&guests(31), &[], GRACE / 2), [0]);
+        assert_eq!(chosen(&guests(31), &[], GRACE + Duration::from_millis(3)), [2, 3, 0]);
+        assert_eq!(chosen(&guests(32), &[], GRACE / 2), [2, 3, 4, 5]);
     }
 }

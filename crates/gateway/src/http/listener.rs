@@ -8,6 +8,7 @@ use std::{
     net::SocketAddr,
     os::fd::AsRawFd,
     path::PathBuf,
+    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -141,11 +142,11 @@ async fn open(
 ) -> io::Result<()> {
     socket.set_nodelay(true)?;
     let service = Extension(guest.clone()).layer(router);
-    let Connection { socket, .. } = &mut Connection { socket: TcpStream::from_std(socket)?, guest };
+    let Connection { socket, guest } = &mut Connection { socket: TcpStream::from_std(socket)?, guest };
     // Boxed, so that a plain connection's task is not as large as one with TLS.
     match tls {
-        Some(tls) => Box::pin(converse_securely(socket, tls, service)).await,
-        None => converse(socket, service).await,
+        Some(tls) => guest.hear(Box::pin(converse_securely(socket, tls, service)).as_mut()).await,
+        None => guest.hear(pin!(converse(socket, service))).await,
     }
 }
 

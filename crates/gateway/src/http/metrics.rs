@@ -128,8 +128,8 @@ pub(super) async fn measure(
 
 /// Read the metrics
 ///
-/// Those of connections, requests, diffs and streams are this gateway's own. The rest are the cluster's, and are left out while the
-/// cut log cannot be asked.
+/// Those of connections, requests, diffs and streams are this gateway's own. The rest are the cluster's, and are left
+/// out while the cut log cannot be asked.
 #[utoipa::path(
     get, path = "/metrics", tag = "operations",
     responses((

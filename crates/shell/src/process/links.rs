@@ -25,7 +25,7 @@ use crate::{Event, Link, NodeId, Service};
 /// Connections whose dialer has yet to prove itself. One more closes the oldest.
 const MAX_STRANGERS: usize = 4096;
 /// Nor may they have more than one in so many of the files that the process may open.
-const FILES_PER_STRANGER: usize = 4;
+const STRANGERS_SHARE: usize = 4;
 const STRANGER_PATIENCE: Duration = Duration::from_secs(20);
 const READ_BYTES: usize = 64 << 10;
 /// A turn that moves this much is worth its wake-up.
@@ -90,7 +90,7 @@ impl Links {
             connections: HashMap::default(),
             next_serial: 0,
             strangers: VecDeque::new(),
-            most_strangers: MAX_STRANGERS.min(open_file_limit() / FILES_PER_STRANGER),
+            most_strangers: MAX_STRANGERS.min(open_file_limit() / STRANGERS_SHARE),
             readable: Vec::new(),
             posted: Vec::new(),
             writable: Vec::new(),
