@@ -4,7 +4,7 @@
 //! tells when it has, so all such faults of one trial fall on the same server.
 
 use std::{
-    fs,
+    fs, mem,
     ops::Range,
     path::PathBuf,
     thread,
@@ -22,6 +22,8 @@ use crate::harness::wait_for;
 
 /// Longer than an election takes, and than a restarted replica waits for a lease to run out.
 const OUTAGE: Duration = Duration::from_secs(5);
+/// Two of these make a short pause, which ends about when a reader gives up on a silent copy.
+const HALF_A_STUTTER: Range<Duration> = Duration::from_millis(50)..Duration::from_millis(250);
 /// Senders and their receivers. Some come twice, so that a short trial tries them often. One gateway is left for writes.
 const HOPS: [(&str, &[&str]); 8] = [
     ("reach", &["far"]),
@@ -90,6 +92,20 @@ impl Trial {
                 self.linger(Duration::ZERO..2 * RETENTION);
             }
         }
+    }
+
+    /// Short pauses that overlap, so that readers keep changing copy just as the one that they leave wakes up.
+    pub fn stutter(&mut self, load: &Load, pauses: usize) {
+        let mut earlier = self.inflict(load, Fault::Pause, Vec::new());
+        for _ in 0..pauses {
+            let prefix = self.random.choice(["log", "reach", "far", "query"]).unwrap();
+            let any_one = Vec::from_iter(self.random.choice(self.named(&[prefix])));
+            let nodes = if self.random.bool() { self.read_first(prefix) } else { any_one };
+            let later = self.inflict(load, Fault::Pause, nodes);
+            self.linger(HALF_A_STUTTER);
+            self.heal(mem::replace(&mut earlier, later));
+        }
+        self.heal(earlier);
     }
 
     /// Faults in the middle of what is large, at one hop after another.

@@ -87,6 +87,12 @@ fn every_promise_holds_under_two_faults_at_once() {
 }
 
 #[test]
+fn every_promise_holds_under_many_short_pauses() {
+    let pauses = if long_form().is_some() { 600 } else { 60 };
+    Trial::start(10).under_load(|trial, load| trial.stutter(load, pauses));
+}
+
+#[test]
 fn a_large_write_or_cut_counts_whole_or_not_at_all_whoever_fails_in_the_middle_of_it() {
     let start = |seed: u64, lanes| {
         let mut trial = Trial::prepare(seed);
