@@ -269,4 +269,9 @@ mod tests {
         assert_eq!(chosen(&guests(31), &[], GRACE + Duration::from_millis(3)), [2, 3, 0]);
         assert_eq!(chosen(&guests(32), &[], GRACE / 2), [2, 3, 4, 5]);
     }
+
+    #[test]
+    fn a_crowd_that_has_yet_to_be_heard_displaces_nobody() {
+        assert!(chosen(&[vec!["operator"], vec!["?"; 33]].concat(), &[], 2 * GRACE).is_empty());
+    }
 }
