@@ -7,10 +7,12 @@
 //! 2. the connections of whichever subject has most, down to a few for each;
 //! 3. those that have gone longest without a request.
 //!
-//! Strangers beyond their share displace only one another, and then get no grace but a [`HEARING`]. So the door never
-//! waits for the clock, and an honest request that has queued behind a flood is read. A stream is never dismissed, as
-//! the role keeps streams to their own share. A request tells all this through its own connection's [`Guest`], which
-//! the doorkeeper reads only when the gateway is full.
+//! Strangers beyond their share are a crowd. It displaces only a subject that has more than it, and then its own
+//! oldest, who get no grace but a [`HEARING`]. So the door never waits for the clock, and an honest request that has
+//! queued behind a flood is read.
+//!
+//! A stream is never dismissed, as the role keeps streams to their own share. A request tells all this through its own
+//! connection's [`Guest`], which the doorkeeper reads only when the gateway is full.
 
 use std::{
     cmp::Reverse,
@@ -211,24 +213,21 @@ fn least_deserving<'a>(guests: impl Iterator<Item = &'a Guest>, capacity: Capaci
             None => strangers.push(guest),
         }
     }
+    let is_crowd = strangers.len() > capacity.share(STRANGERS_SHARE);
+    let allowance = if is_crowd { strangers.len() } else { capacity.share(FEW_SHARE) };
     let mut known = Vec::new();
-    if strangers.len() > capacity.share(STRANGERS_SHARE) {
-        strangers.retain(|stranger| stranger.heard.load(Relaxed));
-    } else {
-        strangers.retain(|stranger| stranger.heard.load(Relaxed) && stranger.arrived + GRACE <= now);
-        for mut own in subjects.into_values() {
-            own.sort_unstable_by_key(|&(asked, _)| Reverse(asked));
-            let excess = (1..).map(|nth: usize| nth.saturating_sub(capacity.share(FEW_SHARE)));
-            known.extend(excess.zip(own));
-        }
-        known.sort_unstable_by_key(|&(excess, (asked, _))| (Reverse(excess), asked));
+    for mut own in subjects.into_values() {
+        own.sort_unstable_by_key(|&(asked, _)| Reverse(asked));
+        let excess = (1..).map(|nth: usize| nth.saturating_sub(allowance));
+        known.extend(excess.zip(own).filter(|&(excess, _)| excess > 0 || !is_crowd));
     }
+    known.sort_unstable_by_key(|&(excess, (asked, _))| (Reverse(excess), asked));
+    let known = known.into_iter().map(|(_, (_, guest))| guest);
     // Guests come in the order of their arrival.
-    strangers
-        .into_iter()
-        .chain(known.into_iter().map(|(_, (_, guest))| guest))
-        .take(capacity.share(BATCH_SHARE))
-        .collect()
+    let heard = strangers.into_iter().filter(|stranger| stranger.heard.load(Relaxed));
+    let (overdue, recent): (Vec<_>, Vec<_>) = heard.partition(|stranger| stranger.arrived + GRACE <= now);
+    let recent = recent.into_iter().filter(|_| is_crowd);
+    overdue.into_iter().chain(known).chain(recent).take(capacity.share(BATCH_SHARE)).collect()
 }
 
 #[cfg(test)]
@@ -273,5 +272,11 @@ mod tests {
     #[test]
     fn a_crowd_that_has_yet_to_be_heard_displaces_nobody() {
         assert!(chosen(&[vec!["operator"], vec!["?"; 33]].concat(), &[], 2 * GRACE).is_empty());
+    }
+
+    #[test]
+    fn a_crowd_displaces_whoever_has_more_than_it_before_its_own() {
+        let guests = [vec!["operator"], vec!["tenant:mal"; 35], vec!["-"; 33]].concat();
+        assert_eq!(chosen(&guests, &[], GRACE / 2), [1, 2, 36, 37]);
     }
 }
