@@ -37,6 +37,9 @@ overload (scale 4: 577 against 410 ms, and on a contended host 7.8 against 7.3 s
 
 So a reader is eager only just after cuts have come in quick succession, and only until rows of a new one arrive.
 
+On 102 machines, in three runs each and in turn, the p99 was 173, 178 and 149 ms before, and 156, 113 and 152 ms after. Those machines had few
+stalls, so this shows only that it does no harm.
+
 ## What is left
 A stall between a writer, its gateway and its log's leader still delays that write, and a diff is timed from the oldest write of its cut.
 A gateway leaves a silent evaluator only after 400 ms, as moving thousands of watches is not cheap.
