@@ -30,8 +30,9 @@ answer to HTTP/1.0 ends where the connection does, and an orderly close could pa
   trials, and at 6,000 a second on 1,024 files, all twelve writes then took under 50 ms. Against a flood as fast as two processes could make it, they took up to 1.3 s.
 - *A crowd that displaces nobody* was broken by the next check. With TLS the request comes a round trip later, and a tenant that held the rest left the crowd
   so few places that a far client was reset before then: twelve of twelve writes at 150 ms, with 1,024 files and 600 silent connections a second. Now a crowd
-  takes places from any subject that has more than it, and all twelve got through; so they did at 300 ms, 20,000 files and 6,000 a second. What is left needs
-  no tenant: a flood that could fill the whole gateway within a round trip (6,000 a second on 1,024 files, at 300 ms) still resets all twelve.
+  takes places from any subject that has more than it, and all twelve got through; so they did at 300 ms, 20,000 files and 6,000 a second. But any room is finite. A flood
+  that fills what is left for newcomers within a round trip still resets all twelve: 6,000 a second on 1,024 files at 300 ms. One tenant's connections
+  halve that room, with its streams it leaves a sixth, and many tenants can leave [a sixteenth](../docs/guarantees.md#known-gaps).
 - *Whoever has most* would pick a source with eight busy lanes before thousands of tenants with one idle connection each. So up to one in
   256 counts as a few, and among those the longest idle goes. A source with more lanes than that still loses its quietest first.
 - A stream is safe only while the role counts it. If that lasted until its body was dropped, a tenant could stop reading, delete

@@ -270,13 +270,14 @@ mod tests {
     }
 
     #[test]
-    fn a_crowd_that_has_yet_to_be_heard_displaces_nobody() {
+    fn a_crowd_that_has_yet_to_be_heard_displaces_nobody_who_has_fewer() {
         assert!(chosen(&[vec!["operator"], vec!["?"; 33]].concat(), &[], 2 * GRACE).is_empty());
     }
 
     #[test]
-    fn a_crowd_displaces_whoever_has_more_than_it_before_its_own() {
+    fn a_crowd_displaces_whoever_has_more_than_it_before_its_own_that_are_not_overdue() {
         let guests = [vec!["operator"], vec!["tenant:mal"; 35], vec!["-"; 33]].concat();
         assert_eq!(chosen(&guests, &[], GRACE / 2), [1, 2, 36, 37]);
+        assert_eq!(chosen(&guests, &[], 2 * GRACE), [36, 37, 38, 39]);
     }
 }
