@@ -37,6 +37,7 @@ overload (scale 4: 577 against 410 ms, and on a contended host 7.8 against 7.3 s
 
 So a reader is eager only just after cuts have come in quick succession, and only until rows of a new one arrive.
 
+As it was built, the same trial gave a p99 of 183, 174 and 176 ms, against 311, 313 and 316 ms in turn with it, and a longest wait of 270 against 388 ms.
 On 102 machines, in three runs each and in turn, the p99 was 173, 178 and 149 ms before, and 156, 113 and 152 ms after. Those machines had few
 stalls, so this shows only that it does no harm.
 
