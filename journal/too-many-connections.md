@@ -32,7 +32,7 @@ answer to HTTP/1.0 ends where the connection does, and an orderly close could pa
   so few places that a far client was reset before then: twelve of twelve writes at 150 ms, with 1,024 files and 600 silent connections a second. Now a crowd
   takes places from any subject that has more than it, and all twelve got through; so they did at 300 ms, 20,000 files and 6,000 a second. But any room is finite. A flood
   that fills what is left for newcomers within a round trip still resets all twelve: 6,000 a second on 1,024 files at 300 ms. One tenant's connections
-  halve that room, with its streams it leaves a sixth, and many tenants can leave [a sixteenth](../docs/guarantees.md#known-gaps).
+  halve that room, with its streams it leaves a sixth, and many tenants can leave a sixteenth. The [last section](#telling-a-flood-from-a-client) goes on from there.
 - *Whoever has most* would pick a source with eight busy lanes before thousands of tenants with one idle connection each. So up to one in
   256 counts as a few, and among those the longest idle goes. A source with more lanes than that still loses its quietest first.
 - A stream is safe only while the role counts it. If that lasted until its body was dropped, a tenant could stop reading, delete
@@ -52,3 +52,35 @@ The price: at scale 3 the 16,700 streams no longer all fit one gateway while the
   Thirty writes meanwhile, each on a new connection, all got `200`: half within 4 ms, and the slowest in 161 ms. No node ended, and the log has one warning.
 - *Scale 6,* under the audit without its oracle. Each gateway took 14,902 streams and answered the rest with `503`. `/readyz`, asked of one every 10 s, took at
   most 9 ms. The audit waits for all its streams before it sends traffic, so it gave up there: writers beside that many streams were not tried.
+
+## Telling a flood from a client
+
+More room only moves the rate at which a far client is reset. The fault was in the order: a crowd lost its *oldest*, and a far client is always that.
+
+| option, by reasoning | against it |
+|---|---|
+| dismiss at random | no cliff, but the chance of staying still falls exponentially with the rate |
+| a grace of a few of the connection's own round trips | the flood chooses its round trip |
+| leave silent connections with the kernel (`TCP_DEFER_ACCEPT`) | one byte defeats it |
+| remember the addresses that good tokens came from | a table to bound, and no help to a new client |
+| the address that has most goes first | a /24 has more addresses than a small gateway has room |
+| **the widest network that has most, then the narrower, down to one address** | five sorts for each batch |
+
+The last was built. Within one address, those who have sent a TLS hello are set against those who have not. Simply preferring the hello would
+have let a flood of hellos reset every client whose own is 2 ms late. Two more rules had to change, or the slow client would still have gone first:
+only the front half of a crowd can be chosen, as it might otherwise be the only one that has been heard; and being overdue no longer
+puts a stranger before a subject that has more than a few, unless there is a crowd.
+
+Twelve writes with TLS, once each, on a busy machine. The round trip is a wait after the handshake. The limit is 1,024 files.
+
+| the flood, each second | from | beside it | round trip | 20d1c3b | now |
+|---|---|---|---|---|---|
+| 6,000 silent | 400 addresses | nobody | 300 ms | all reset | all answered |
+| 600 silent | 400 addresses | 32 tenants fill the gateway | 150 ms | all reset | all answered |
+| 600 hellos | 400 addresses | a tenant's connections | 700 ms | all reset | all answered |
+| 2,000 hellos | 400 addresses | a tenant's connections and streams | 300 ms | all reset | all answered |
+| 2,000 silent | the writer's address | the same | 300 ms | all reset | all answered |
+| 2,000 hellos | the writer's address | the same | 300 ms | all reset | **all reset** |
+
+In the last row nothing tells the two apart until the token comes. The price of the rule: against a flood from all over, many honest newcomers
+from one network share that network's part of the room, where before each had the same chance as any stranger.

@@ -3,13 +3,14 @@
 use std::{
     fs,
     io::{BufRead, BufReader, ErrorKind, Read, Write},
-    net::TcpStream,
+    net::{SocketAddr, TcpStream},
     process::Command,
     time::{Duration, SystemTime},
 };
 
 use cutwater_gateway::mint;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{Domain, Socket, Type};
 
 use crate::{
     harness::{Cluster, PATIENCE, wait_for},
@@ -52,9 +53,7 @@ impl Cramped {
     fn call(&self, subject: Option<&str>, request: &str, body: &str) -> (u16, TcpStream) {
         let mut socket = self.send(subject, request, body.len());
         socket.write_all(body.as_bytes()).unwrap();
-        let mut status = [0; 12];
-        socket.read_exact(&mut status).unwrap_or_else(|error| panic!("no answer to {request}: {error}"));
-        (str::from_utf8(&status[9..]).unwrap().parse().unwrap(), socket)
+        (status(&socket, request), socket)
     }
 
     /// Registers a query, and opens streams of it until one is refused. Returns them, and the refusal's status.
@@ -86,6 +85,12 @@ fn connect(port: u16) -> TcpStream {
     let socket = TcpStream::connect(("127.0.0.1", port)).unwrap();
     socket.set_read_timeout(Some(ANSWER_WITHIN)).unwrap();
     socket
+}
+
+fn status(mut socket: &TcpStream, request: &str) -> u16 {
+    let mut start = [0; 12];
+    socket.read_exact(&mut start).unwrap_or_else(|error| panic!("no answer to {request}: {error}"));
+    str::from_utf8(&start[9..]).unwrap().parse().unwrap()
 }
 
 /// Reads all that has come. Returns `WouldBlock` if the connection is still open, and nothing if it ended in order.
@@ -136,6 +141,22 @@ fn strangers_at_the_door_of_a_gateway_that_a_tenant_has_filled_keep_nobody_out()
     let _silent = Vec::from_iter((0..QUEUE).map(|_| connect(cramped.0.port)));
     cramped.serves_newcomers();
     assert!(is_open(&idle));
+}
+
+#[test]
+fn a_slow_newcomer_outlasts_a_flood_from_another_network() {
+    let cramped = Cramped::start();
+    let mut slow = connect(cramped.0.port);
+    let from_afar = |nth: usize| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from(([127, 1, (nth / 250) as u8, 1 + (nth % 250) as u8], 0)).into()).unwrap();
+        socket.connect(&slow.peer_addr().unwrap().into()).unwrap();
+        socket
+    };
+    let _flood = Vec::from_iter((0..FLOOD).map(from_afar));
+    assert!(cramped.metric("cutwater_dismissed_connections_total") >= FLOOD - FILES);
+    slow.write_all(b"GET /readyz HTTP/1.1\r\n\r\n").unwrap();
+    assert_eq!(status(&slow, "the slow request"), 200);
 }
 
 #[test]

@@ -26,11 +26,12 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_rustls::{
-    TlsAcceptor,
+    LazyConfigAcceptor,
     rustls::{
         ServerConfig,
         crypto::aws_lc_rs,
         pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+        server::Acceptor,
     },
 };
 use tower_layer::Layer;
@@ -68,10 +69,10 @@ pub struct Tls {
 impl Tls {
     /// Finds out whether the files can be used, so that a supervisor can refuse before any node starts.
     pub fn check(&self) -> io::Result<()> {
-        self.acceptor().map(drop)
+        self.config().map(drop)
     }
 
-    pub(super) fn acceptor(&self) -> io::Result<TlsAcceptor> {
+    pub(super) fn config(&self) -> io::Result<Arc<ServerConfig>> {
         let (certificate, key) = (self.certificate.display(), self.key.display());
         let chain = CertificateDer::pem_file_iter(&self.certificate)
             .and_then(Iterator::collect)
@@ -83,7 +84,7 @@ impl Tls {
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, private))
             .map_err(|error| io::Error::other(format!("cannot serve {certificate} with the key {key}: {error}")))?;
         config.alpn_protocols = vec![b"http/1.1".to_vec()];
-        Ok(TlsAcceptor::from(Arc::new(config)))
+        Ok(Arc::new(config))
     }
 }
 
@@ -98,15 +99,15 @@ pub(super) fn bind(address: SocketAddr) -> io::Result<TcpListener> {
 /// Deals connections to the threads in turn, for ever.
 pub(super) async fn accept(
     listener: TcpListener,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Arc<ServerConfig>>,
     threads: Vec<(Handle, Router)>,
     mut doorkeeper: Doorkeeper,
 ) {
     for (thread, router) in threads.iter().cycle() {
-        match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
-            Ok(socket) => {
+        match listener.accept().await.and_then(|(socket, from)| Ok((socket.into_std()?, from))) {
+            Ok((socket, from)) => {
                 let place = doorkeeper.make_room().await;
-                let guest = Guest::new(Visit::new(socket.as_raw_fd()), Instant::now());
+                let guest = Guest::new(Visit::new(socket.as_raw_fd()), from.ip(), Instant::now());
                 let task = thread.spawn(open(socket, guest.clone(), place, tls.clone(), router.clone()));
                 doorkeeper.admit(guest, task);
             }
@@ -137,7 +138,7 @@ async fn open(
     socket: std::net::TcpStream,
     guest: Arc<Guest>,
     _place: Place,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Arc<ServerConfig>>,
     router: Router,
 ) -> io::Result<()> {
     socket.set_nodelay(true)?;
@@ -145,13 +146,23 @@ async fn open(
     let Connection { socket, guest } = &mut Connection { socket: TcpStream::from_std(socket)?, guest };
     // Boxed, so that a plain connection's task is not as large as one with TLS.
     match tls {
-        Some(tls) => guest.hear(Box::pin(converse_securely(socket, tls, service)).as_mut()).await,
+        Some(tls) => guest.hear(Box::pin(converse_securely(socket, guest, tls, service)).as_mut()).await,
         None => guest.hear(pin!(converse(socket, service))).await,
     }
 }
 
-async fn converse_securely(socket: &mut TcpStream, tls: TlsAcceptor, service: Service) -> io::Result<()> {
-    converse(timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??, service).await
+async fn converse_securely(
+    socket: &mut TcpStream,
+    guest: &Guest,
+    tls: Arc<ServerConfig>,
+    service: Service,
+) -> io::Result<()> {
+    let handshake = async {
+        let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        guest.greets();
+        hello.into_stream(tls).await
+    };
+    converse(timeout(HANDSHAKE_TIMEOUT, handshake).await??, service).await
 }
 
 async fn converse(mut socket: impl AsyncRead + AsyncWrite + Unpin, service: Service) -> io::Result<()> {

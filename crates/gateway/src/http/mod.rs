@@ -93,7 +93,7 @@ fn start(
     me: NodeId,
     options: &Options,
 ) -> Result<Served, Stop> {
-    let tls = options.tls.as_ref().map(Tls::acceptor).transpose().map_err(Stop::new)?;
+    let tls = options.tls.as_ref().map(Tls::config).transpose().map_err(Stop::new)?;
     let verifier = Verifier::new(&options.secret).map_err(Stop::new)?;
     let capacity = Capacity::new(open_file_limit(), &layout);
     let gateway = Gateway::new(process, network.clone(), layout.clone(), me, &options.secret)?;
