@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use cutwater_network::{Producer, SourceId, ViewId};
 use cutwater_rows::Changes;
+use cutwater_shell::NodeId;
 use cutwater_stream::{Cut, Epoch, Position};
 use serde::{Deserialize, Serialize};
 
@@ -276,6 +277,10 @@ pub struct Status {
     pub time: u64,
     /// The floor.
     pub floor: Cut,
+    /// The copies of programs and of query evaluators that the floor has to wait for.
+    pub floor_holders: Vec<NodeId>,
+    /// Whether the floor's next step is overdue, as the registry has not sealed it or lacks answers that it would pass.
+    pub seal_is_overdue: bool,
     /// Whether writes are refused with [`Overload::Lag`].
     pub lagging: bool,
     /// By `NodeId`; `None` for a node that has not been heard.

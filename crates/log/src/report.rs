@@ -24,6 +24,8 @@ pub struct Report {
     pub progress: Option<Progress>,
     /// The input that it waits for, if it has done all that it was given. `None` says that its lag is its own.
     pub waiting_for: Option<Producer>,
+    /// The tenant whose cut a query evaluator needs, if that is behind the evaluator's own.
+    pub slowest_tenant: Option<String>,
     /// Named numbers for `/metrics`, such as `undefined_expressions_total`. A name that ends in `_total` only rises.
     pub counters: Vec<(String, u64)>,
 }

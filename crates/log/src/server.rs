@@ -197,7 +197,7 @@ impl LogServer {
         if self.replicas[at].serves() != Some(term) {
             asker.turn_away(io);
         } else if let (Request::Status, Some(cutter)) = (&request, &self.cutter) {
-            let status = cutter.status(io.now(), &self.replicas[at]);
+            let status = cutter.status(io.now(), &self.replicas[at], &self.timeline);
             asker.reply(io, status);
         } else if let (Request::Write { .. }, Some(overload)) = (&request, self.overload(&self.replicas[at])) {
             asker.reply(io, Reply::Overloaded(overload));
@@ -359,7 +359,7 @@ impl LogServer {
                 ("request_bytes_in_flight", self.replicas.iter().map(Replica::bytes_in_flight).sum()),
             ];
             let counters = counters.map(|(name, value)| (name.to_owned(), value as u64)).into();
-            Report { progress: self.timeline.progress().filter(|_| behind == 0), waiting_for: None, counters }
+            Report { progress: self.timeline.progress().filter(|_| behind == 0), counters, ..Report::default() }
         })
     }
 }

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::{
     harness::{Cluster, printed, refused, wait_for},
-    model::rules,
+    model::{GATEWAYS, rules},
 };
 
 #[test]
@@ -60,6 +60,41 @@ fn a_tenant_gets_from_a_write_to_a_diff_by_commands_alone() {
     assert_eq!(run(&["query", "remove", "hops"]), "removed hops\n");
     assert_eq!(json(&["query", "list", "--json"]), json!([]));
     wait_for("a healthy cluster", || run(&["status"]).contains("13 of 13 nodes are healthy").then_some(()));
+}
+
+#[test]
+fn status_names_whoever_holds_the_floor_back_and_not_those_who_wait_for_them() {
+    let mut cluster = Cluster::prepare();
+    cluster.up(&["--retention", "2s"]);
+    let operator = cluster.client("operator", &GATEWAYS);
+    let floor = || operator.status().unwrap()["floor"].as_u64();
+    let rises = || {
+        let before = floor();
+        let is_free = |status: Value| status["floor_held_back_by"] == json!([]) && status["floor"].as_u64() > before;
+        wait_for("the floor to rise", || is_free(operator.status().unwrap()).then_some(()));
+    };
+    let says = |line: &str| printed(&mut cluster.command(&["status"])).lines().any(|said| said == line).then_some(());
+
+    // One copy makes up for the other.
+    cluster.signal(&["reach-0"], Signal::STOP);
+    let is_silent = |node: &Value| node["health"] == "silent" && node["name"] == "reach-0";
+    wait_for("its silence", || operator.status().unwrap()["nodes"].as_array()?.iter().any(is_silent).then_some(()));
+    rises();
+
+    cluster.signal(&["reach-1"], Signal::STOP);
+    let is_late = |node: &Value| node["name"] == "far-0" && node["lag_ms"].as_u64() > Some(5000);
+    wait_for("a long wait", || operator.status().unwrap()["nodes"].as_array()?.iter().any(is_late).then_some(()));
+    wait_for("the program", || says("the floor is held back by reach-0 (silent), reach-1 (silent)"));
+    cluster.signal(&["reach-0", "reach-1"], Signal::CONT);
+    rises();
+
+    // However fast these are given up, the tenant always has more of them.
+    let (tenant, mut names) = (cluster.client("tenant:mal", &GATEWAYS), 0..);
+    wait_for("the tenant", || {
+        let endless = ".decl answer(n: number) .output answer answer(n) :- n = range(0, 1 bshl 60), n % 2 = 2.";
+        tenant.add_query(&format!("q{}", names.next()?), endless).unwrap();
+        says("the floor is held back by query-0-0 (tenant mal), query-0-1 (tenant mal)")
+    });
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The state of the cluster, for load balancers, operators and the console.
 //!
 //! The cut log's leader knows only what each node last said of itself. Here that is put together with the network, to
-//! say which views are late and who is holding them back.
+//! say which views are late, and who is holding them or the floor back.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -24,6 +24,7 @@ use crate::{Refusal, Reply, Request, role::format_time};
 const SILENCE: Duration = Duration::from_secs(3);
 /// Whatever lags by more is late: it is the time within which notifications are promised.
 const LATE: Duration = Duration::from_secs(2);
+const REGISTRY: &str = "the registry";
 
 /// Ask whether this gateway can take writes and queries
 #[utoipa::path(
@@ -63,6 +64,9 @@ pub(super) struct Status {
     time: String,
     /// The cut below which history may be gone.
     floor: u64,
+    /// Who keeps the floor from rising as it should, and so history from being dropped. Those that only wait for an
+    /// input are left out, unless nobody else is to blame.
+    floor_held_back_by: Vec<FloorHolder>,
     /// Whether writes are refused because they come faster than they can be evaluated.
     overloaded: bool,
     pub(super) nodes: Vec<Node>,
@@ -109,6 +113,35 @@ pub(super) enum Health {
     Waiting,
     /// It has not reported for a while, or ever.
     Silent,
+}
+
+/// Somebody that the floor has to wait for.
+#[derive(Serialize, ToSchema)]
+struct FloorHolder {
+    /// A node, or `the registry`.
+    name: String,
+    reason: Hold,
+    /// With the reason `tenant`: which. It is left out for the operator.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tenant: Option<String>,
+}
+
+/// Why the floor has to wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Hold {
+    /// No copy of its program or shard has reported for a while.
+    Silent,
+    /// It is loading its snapshots.
+    Loading,
+    /// It is late, and the lag is its own.
+    Lagging,
+    /// It is late because an input is.
+    Waiting,
+    /// It keeps up, but one of its tenants does not.
+    Tenant,
+    /// The registry has no leader, or the answers at old acknowledged cursors are still being saved in it.
+    Sealing,
 }
 
 /// A replicated log of transactions.
@@ -190,6 +223,7 @@ impl Status {
             cut: status.cut.0,
             time: format_time(status.time),
             floor: status.floor.0,
+            floor_held_back_by: floor_holders(&nodes, status),
             overloaded: status.lagging,
             sources: network.sources.iter().enumerate().map(source).collect(),
             views: network.views.iter().map(view).collect(),
@@ -250,6 +284,29 @@ impl Program {
     }
 }
 
+fn floor_holders(nodes: &[Node], status: &protocol::Status) -> Vec<FloorHolder> {
+    let holder = |&NodeId(node): &NodeId| {
+        let tenant = status.nodes[node].as_ref().and_then(|heard| heard.report.slowest_tenant.clone());
+        let reason = match nodes[node].health {
+            Health::Silent => Hold::Silent,
+            Health::Loading => Hold::Loading,
+            Health::Waiting => Hold::Waiting,
+            Health::Healthy if tenant.is_some() => Hold::Tenant,
+            Health::Healthy | Health::Lagging => Hold::Lagging,
+        };
+        let tenant = tenant.filter(|tenant| reason == Hold::Tenant && tenant != Shard::OPERATOR);
+        FloorHolder { name: nodes[node].name.clone(), reason, tenant }
+    };
+    let mut holders: Vec<_> = status.floor_holders.iter().map(holder).collect();
+    if holders.iter().any(|holder| holder.reason != Hold::Waiting) {
+        holders.retain(|holder| holder.reason != Hold::Waiting);
+    }
+    if status.seal_is_overdue {
+        holders.push(FloorHolder { name: REGISTRY.into(), reason: Hold::Sealing, tenant: None });
+    }
+    holders
+}
+
 /// The producers of some relations, and the pace of the worst. A source is never late: if down, it keeps its place.
 fn upstream<'a>(network: &Network, programs: &[Program], outputs: impl Iterator<Item = &'a Output>) -> (Inputs, Pace) {
     let mut inputs = Inputs { input_sources: Vec::new(), input_programs: Vec::new() };
@@ -270,7 +327,7 @@ fn upstream<'a>(network: &Network, programs: &[Program], outputs: impl Iterator<
 fn name_of(network: &Network, producer: Producer) -> &str {
     match producer {
         Producer::Cuts => "the cut log",
-        Producer::Registry => "the registry",
+        Producer::Registry => REGISTRY,
         Producer::Source(source) => &network.sources[source.0].name,
         Producer::Program(program) => &network.programs[program.0].name,
     }
@@ -309,7 +366,9 @@ mod tests {
             Some(NodeStatus { report, age: Duration::from_secs(age), lag: Duration::from_secs(lag) })
         };
         let nodes = layout.nodes.iter().map(heard).collect();
-        let heard = protocol::Status { epoch, cut, time: 0, floor: cut, lagging: false, nodes };
+        let (floor, floor_holders, seal_is_overdue) = (cut, Vec::new(), false);
+        let heard =
+            protocol::Status { epoch, cut, time: 0, floor, floor_holders, seal_is_overdue, lagging: false, nodes };
         let describe =
             |ViewStatus { view, pace, .. }| format!("{} {:?} {:?}", view.name, pace.lag_ms, pace.held_back_by);
         Status::new(&network, &layout, &heard).views.into_iter().map(describe).collect()

@@ -81,10 +81,20 @@ impl Floor {
         true
     }
 
+    /// What every unit had reached one retention ago, once this node has been taking samples for so long.
+    pub(super) fn due(&self, now: Moment) -> Option<Cut> {
+        self.samples.front().filter(|&&(taken, _)| now - taken >= self.retention).map(|&(_, reached)| reached)
+    }
+
     /// The highest cut that could be the floor. A copy that stays behind the other holds it back, but does not stop it.
     pub(super) fn highest(&self, now: Moment, health: &Health) -> Option<Cut> {
-        let &(_, reached) = self.samples.front().filter(|&&(taken, _)| now - taken >= self.retention)?;
+        let reached = self.due(now)?;
         health.allowed(now, self.epoch, reached)
+    }
+
+    /// At the leader: whether the next step is late because the seal of this one has not settled.
+    pub(super) fn is_overdue(&self, now: Moment, current: Cut) -> bool {
+        self.candidate > current.max(self.settled) && now >= self.next_step + SEAL_PATIENCE
     }
 
     /// At the leader: chooses the next floor if that is due, and asks the registry to seal it until it has settled.

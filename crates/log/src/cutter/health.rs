@@ -92,6 +92,21 @@ impl Health {
         self.units.iter().map(least).fold(Some(floor), Option::min)
     }
 
+    /// The copies that the floor has to wait for, given the cut that it is `due` at and the `lag` of a node at any cut.
+    ///
+    /// Those are all copies of a silent unit, a copy that is loading, the copies of a unit that has only late ones, and
+    /// a late copy that is short of even the cut that is due.
+    pub(super) fn holders(&self, now: Moment, epoch: Epoch, due: Cut, lag: impl Fn(Cut) -> Duration) -> Vec<NodeId> {
+        let is_late = |heard: &Heard| heard.needs(epoch).is_none_or(|needs| lag(needs) >= FRESH);
+        let mut holders = Vec::new();
+        for unit in &self.units {
+            let (is_silent, are_all_late) = (self.live(now, unit).count() == 0, self.live(now, unit).all(is_late));
+            let holds = |heard: &Heard| are_all_late || is_late(heard) && heard.needs(epoch) < Some(due);
+            holders.extend(unit.iter().filter(|&&node| self.fresh(now, node).map_or(is_silent, holds)));
+        }
+        holders
+    }
+
     /// Whether the best copy of some unit is overwhelmed. One that is silent, or held up by a silent input, never is.
     pub(super) fn is_lagging(&self, now: Moment) -> bool {
         let best = |unit| self.live(now, unit).max_by_key(|heard| heard.report.progress.map(|progress| progress.cut));
@@ -177,6 +192,29 @@ mod tests {
             floor.sample(now, &health, Cut(second));
             assert_eq!(floor.highest(now, &health), (second >= 110).then_some(Cut(second - 30)));
         }
+    }
+
+    /// Which of two copies hold the floor when it is due at cut 50, and a cut has been taken each second up to 100.
+    fn holders(reports: [Option<Report>; 2]) -> Vec<usize> {
+        let (mut health, now) = (two_copies(), Moment::START);
+        for (node, report) in reports.into_iter().enumerate() {
+            report.into_iter().for_each(|report| health.hear(now, NodeId(node), report, Duration::ZERO));
+        }
+        let holders = health.holders(now, EPOCH, Cut(50), |cut| Duration::from_secs(100 - cut.0));
+        holders.into_iter().map(|node| node.0).collect()
+    }
+
+    #[test]
+    fn a_copy_is_named_as_holding_the_floor_only_if_the_other_does_not_make_up_for_it() {
+        for harmless in [None, Some(at(99)), Some(at(50))] {
+            assert!(holders([Some(at(100)), harmless]).is_empty());
+        }
+        for holding in [Report::default(), at(49)] {
+            assert_eq!(holders([Some(at(100)), Some(holding)]), [1]);
+        }
+        assert_eq!(holders([Some(at(90)), None]), [0]);
+        assert_eq!(holders([Some(at(90)), Some(at(80))]), [0, 1]);
+        assert_eq!(holders([None, None]), [0, 1]);
     }
 
     #[test]

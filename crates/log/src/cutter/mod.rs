@@ -23,13 +23,14 @@ use cutwater_stream::{Cut, Epoch};
 
 use self::{floor::Floor, health::Health, pace::Pace};
 use crate::{
-    Client, Report, Settings,
+    Client, Progress, Report, Settings,
     chain::slot,
     consensus::generation,
     machine::{CutEntry, Cuts, Head, Machine, encode_entry},
     protocol::{Reply, Status},
     replica::Replica,
     storage::End,
+    timeline::Timeline,
 };
 
 /// For how long a leader's word on where its log stands will do for the start of an epoch.
@@ -85,11 +86,16 @@ impl Cutter {
         self.health.hear(now, node, report, lag);
     }
 
-    pub(crate) fn status(&self, now: Moment, replica: &Replica) -> Reply {
+    pub(crate) fn status(&self, now: Moment, replica: &Replica, timeline: &Timeline) -> Reply {
         let Some(&Machine::Cuts(Cuts { epoch: Some(epoch), cut, time, floor, lagging, .. })) = replica.machine() else {
             return Reply::Unknown;
         };
-        Reply::Status(Box::new(Status { epoch, cut, time, floor, lagging, nodes: self.health.statuses(now) }))
+        let due = self.floor.as_ref().and_then(|next| next.due(now)).unwrap_or(floor);
+        let floor_holders =
+            self.health.holders(now, epoch, due, |cut| timeline.lag(Progress { epoch, cut, needs: cut }));
+        let seal_is_overdue = self.floor.as_ref().is_some_and(|next| next.is_overdue(now, floor));
+        let nodes = self.health.statuses(now);
+        Reply::Status(Box::new(Status { epoch, cut, time, floor, floor_holders, seal_is_overdue, lagging, nodes }))
     }
 
     /// Moves the floor along, and proposes a cut to the cut log's `replica` if one is due. Says when the next is.

@@ -60,9 +60,11 @@ fn a_program_that_is_silent_rebuilding_or_stalled_holds_the_floor_but_not_the_cu
         cluster.world.run_for(3 * RETENTION);
         let status = cluster.status();
         assert!(status.floor == Cut(0) && status.cut > Cut(60), "{status:?}");
+        assert!(!status.floor_holders.is_empty() && !status.seal_is_overdue, "{status:?}");
 
         cluster.with_user(|user| user.account = healthy);
         cluster.until(|user| user.chain.floor() >= status.cut);
+        assert_eq!(cluster.status().floor_holders, []);
     }
 }
 

@@ -168,9 +168,11 @@ fn the_floor_passes_an_acknowledged_cut_only_once_its_answer_is_saved_whole() {
     for piece in [[1, 2], [2, 1], [3, 2]] {
         cluster.world.run_for(10 * SECOND);
         assert!(cluster.status().floor <= cut);
+        assert!(cluster.status().seal_is_overdue);
         cluster.ask(Request::Change(Command::Save { tenant: TENANT.to_owned(), id, cut, rows: rows(piece), total: 3 }));
     }
     cluster.until(|user| user.chain.floor() > cut);
+    assert!(!cluster.status().seal_is_overdue);
 
     // The answer outlives the entries that saved it, and every disk in turn.
     cluster.world.run_for(20 * SECOND);

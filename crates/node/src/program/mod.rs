@@ -139,6 +139,7 @@ impl Role for ProgramNode {
             progress: self.inlet.epoch().zip(self.cut).map(|(epoch, cut)| Progress { epoch, cut, needs: cut }),
             waiting_for: (!behind).then(|| self.inlet.slowest()),
             counters: vec![("undefined_expressions_total".to_owned(), self.runner.undefined)],
+            ..Report::default()
         };
         let deadline =
             self.outlet.poll(io)?.min(self.reporter.poll(io, report) + REPORT_LEEWAY).min(self.inlet.poll(io));

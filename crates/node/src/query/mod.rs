@@ -43,6 +43,9 @@ use self::{
 };
 use crate::watch::{HEARTBEAT, Heartbeat};
 
+/// A tenant's name is cut off here in a report. One that only rows name can be as long as any symbol.
+const REPORTED_NAME_BYTES: usize = 256;
+
 /// One copy of a query evaluator.
 pub struct QueryEvaluator {
     feeds: Feeds,
@@ -121,15 +124,17 @@ impl QueryEvaluator {
     fn report(&mut self, io: &mut dyn Io) -> Report {
         let survey = self.tenants.survey(io);
         let (taken, stream) = self.tenants.backlog.slowest();
+        let slowest = survey.slowest.filter(|&(cut, _)| Some(cut) < taken);
         let progress = self.feeds.origin().zip(taken).map(|(origin, cut)| Progress {
             epoch: origin.epoch,
             cut,
-            needs: survey.slowest.unwrap_or(cut).min(cut),
+            needs: slowest.as_ref().map_or(cut, |&(needs, _)| needs),
         });
         let own = [("watches", self.watches.len() as u64), ("given_up_queries_total", self.registrar.given_up)];
         let counters = survey.counters.into_iter().chain(own);
         let counters = counters.map(|(name, value)| (name.to_owned(), value)).collect();
-        Report { progress, waiting_for: self.feeds.waiting_for(stream), counters }
+        let slowest_tenant = slowest.map(|(_, name)| name[..name.floor_char_boundary(REPORTED_NAME_BYTES)].to_owned());
+        Report { progress, waiting_for: self.feeds.waiting_for(stream), slowest_tenant, counters }
     }
 }
 

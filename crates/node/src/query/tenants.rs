@@ -63,8 +63,8 @@ struct Seat {
 
 /// What [`Tenants::survey`] finds.
 pub(super) struct Survey {
-    /// The cut of the slowest tenant, if there is any.
-    pub(super) slowest: Option<Cut>,
+    /// The cut and the name of the slowest tenant, if there is any.
+    pub(super) slowest: Option<(Cut, Arc<str>)>,
     pub(super) counters: Vec<(&'static str, u64)>,
 }
 
@@ -228,7 +228,8 @@ impl Tenants {
             ("derived_rows", sum(|tenant| tenant.usage.rows)),
             ("undefined_expressions_total", self.undefined + sum(|tenant| tenant.usage.undefined)),
         ];
-        Survey { slowest: self.seats.values().map(|seat| seat.tenant.cut).min(), counters }
+        let slowest = self.seats.values().map(|seat| &seat.tenant).min_by_key(|tenant| tenant.cut);
+        Survey { slowest: slowest.map(|tenant| (tenant.cut, tenant.name.clone())), counters }
     }
 
     fn step(&mut self, id: TenantId) -> io::Result<()> {
