@@ -5,7 +5,7 @@
 //!
 //! A plan is well typed, every rule is grounded, and whatever a rule negates or aggregates is in an earlier stratum.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use cutwater_rows::{Type, Value};
 use serde::{Deserialize, Serialize};
@@ -98,6 +98,13 @@ pub struct Atom {
     pub terms: Vec<Term>,
 }
 
+impl Atom {
+    /// Its variables, column by column.
+    pub fn variables(&self) -> impl Iterator<Item = Variable> {
+        self.terms.iter().filter_map(|term| if let Term::Variable(variable) = term { Some(*variable) } else { None })
+    }
+}
+
 /// What an atom asks of one column.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Term {
@@ -143,6 +150,57 @@ pub enum Literal {
     Range(Range),
     /// Binds a variable to a summary of the matching rows.
     Aggregate(Aggregate),
+}
+
+impl Literal {
+    /// The atom that it reads.
+    pub fn atom(&self) -> Option<&Atom> {
+        match self {
+            Literal::Present(atom) | Literal::Absent(atom) => Some(atom),
+            Literal::Aggregate(aggregate) => Some(&aggregate.atom),
+            Literal::Test(..) | Literal::Let(..) | Literal::Range(_) => None,
+        }
+    }
+
+    /// The expressions that it evaluates.
+    pub fn expressions(&self) -> impl Iterator<Item = &Expression> {
+        let expressions = match self {
+            Literal::Test(_, a, b) => [Some(a), Some(b), None],
+            Literal::Let(_, value) => [Some(value), None, None],
+            Literal::Range(range) => [Some(&range.from), Some(&range.to), range.step.as_ref()],
+            Literal::Present(_) | Literal::Absent(_) | Literal::Aggregate(_) => [None; 3],
+        };
+        expressions.into_iter().flatten()
+    }
+
+    /// The variable that it computes.
+    pub fn result(&self) -> Option<Variable> {
+        match self {
+            Literal::Let(variable, _) => Some(*variable),
+            Literal::Range(range) => Some(range.variable),
+            Literal::Aggregate(aggregate) => Some(aggregate.result),
+            Literal::Present(_) | Literal::Absent(_) | Literal::Test(..) => None,
+        }
+    }
+
+    /// The variables that it needs or binds.
+    pub fn variables(&self) -> BTreeSet<Variable> {
+        let mut variables = BTreeSet::new();
+        self.visit_variables(&mut |variable| _ = variables.insert(variable));
+        variables
+    }
+
+    /// Visits every mention of a variable.
+    pub fn visit_variables(&self, visit: &mut impl FnMut(Variable)) {
+        self.visit_operands(visit);
+        self.result().into_iter().for_each(visit);
+    }
+
+    /// Visits every mention of a variable but the result.
+    pub(crate) fn visit_operands(&self, visit: &mut impl FnMut(Variable)) {
+        self.atom().into_iter().flat_map(Atom::variables).for_each(&mut *visit);
+        self.expressions().for_each(|expression| expression.visit_variables(visit));
+    }
 }
 
 /// `variable = range(from, to, step)`. Needs the variables of its expressions.
@@ -212,6 +270,17 @@ pub enum Expression {
     Constant(Constant),
     /// A functor and its arguments.
     Apply(Functor, Vec<Expression>),
+}
+
+impl Expression {
+    /// Visits every mention of a variable.
+    pub fn visit_variables(&self, visit: &mut impl FnMut(Variable)) {
+        match self {
+            Expression::Variable(variable) => visit(*variable),
+            Expression::Constant(_) => {}
+            Expression::Apply(_, arguments) => arguments.iter().for_each(|argument| argument.visit_variables(visit)),
+        }
+    }
 }
 
 /// An operator or a built-in function. The variants are named after what they are in the language.

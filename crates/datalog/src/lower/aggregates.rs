@@ -62,7 +62,7 @@ impl Lowering<'_> {
             own.extend(aggregate.witnesses.iter().map(|(own, _)| own));
         } else {
             for literal in body.iter() {
-                variables::visit(literal, &mut |variable| own.push(variable));
+                literal.visit_variables(&mut |variable| own.push(variable));
             }
         }
         own.sort_unstable();
@@ -79,7 +79,7 @@ impl Lowering<'_> {
 
 /// `r(x, x)` filters rows, which an aggregate's atom cannot do with columns outside the group.
 fn repeats_own_variable(atom: &Atom, aggregate: &check::Aggregate) -> bool {
-    let mut own: Vec<_> = variables::of_atom(atom).filter(|variable| !aggregate.group.contains(variable)).collect();
+    let mut own: Vec<_> = atom.variables().filter(|variable| !aggregate.group.contains(variable)).collect();
     own.sort_unstable();
     own.windows(2).any(|pair| pair[0] == pair[1])
 }

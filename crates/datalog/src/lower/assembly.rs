@@ -1,6 +1,5 @@
 //! Flat rules to a plan: inputs kept apart from derived rows, what no output needs dropped, and the rest in strata.
 
-use super::variables;
 use crate::{
     check::Role,
     plan::{Atom, Literal, Plan, Relation, RelationId, Rule, Stratum, Term, Variable},
@@ -18,7 +17,7 @@ pub(super) fn assemble(mut relations: Vec<Relation>, mut rules: Vec<Rule>, role:
     let mut strata: Vec<_> = order.members.iter().map(empty).collect();
     for rule in rules {
         let stratum = &mut strata[order.of(rule.head.relation)];
-        let mut atoms = rule.body.iter().flat_map(variables::atom);
+        let mut atoms = rule.body.iter().flat_map(Literal::atom);
         stratum.recursive |= atoms.any(|atom| order.together(rule.head.relation, atom.relation));
         stratum.rules.push(rule);
     }
@@ -35,7 +34,7 @@ pub(super) fn assemble(mut relations: Vec<Relation>, mut rules: Vec<Rule>, role:
 fn reads(rules: &[Rule]) -> Vec<(RelationId, RelationId)> {
     let mut reads = Vec::new();
     for rule in rules {
-        reads.extend(rule.body.iter().flat_map(variables::atom).map(|atom| (rule.head.relation, atom.relation)));
+        reads.extend(rule.body.iter().flat_map(Literal::atom).map(|atom| (rule.head.relation, atom.relation)));
     }
     reads.sort_unstable();
     reads.dedup();

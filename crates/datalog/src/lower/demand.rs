@@ -6,7 +6,7 @@
 //!
 //! A demand may hold too much, but never too little.
 
-use super::{Lowering, variables};
+use super::Lowering;
 use crate::{
     check::Aggregate,
     plan::{Atom, Literal, Term},
@@ -42,6 +42,6 @@ impl Lowering<'_> {
 
     /// Whether the literal reads the stratum of the clause at hand.
     pub(super) fn is_recursive(&self, literal: &Literal) -> bool {
-        variables::atom(literal).is_some_and(|atom| self.strata.together(self.head, atom.relation))
+        literal.atom().is_some_and(|atom| self.strata.together(self.head, atom.relation))
     }
 }

@@ -36,7 +36,7 @@ impl Lowering<'_> {
     ) -> Result<Vec<Literal>, Problem> {
         let (recursive, mut body): (Vec<_>, Vec<_>) = body.into_iter().partition(|it| self.is_recursive(it));
         let mut columns = Vec::new();
-        for atom in recursive.iter().flat_map(variables::atom) {
+        for atom in recursive.iter().flat_map(Literal::atom) {
             for (column, term) in atom.terms.iter().enumerate() {
                 if let Term::Variable(variable) = *term {
                     columns.push(((atom.relation, column), variable));
@@ -99,7 +99,7 @@ impl Lowering<'_> {
         let mut body = if recurses { self.loosened(&clause.body) } else { self.body(&clause.body, &[])? };
         let terms = vec![self.atom(&clause.head, &mut body).terms.swap_remove(domain.of.1)];
         let head = Atom { relation: domain.relation, terms };
-        let body = self.approximate(body, &Vec::from_iter(variables::of_atom(&head)), domain.needed_by)?;
+        let body = self.approximate(body, &Vec::from_iter(head.variables()), domain.needed_by)?;
         self.emit(head, body)?;
         if self.rules.last().is_some_and(|rule| self.stops(rule)) { Ok(()) } else { Err(unbounded(domain.needed_by)) }
     }
@@ -126,7 +126,7 @@ impl Lowering<'_> {
         let is_domain = |atom: &Atom| self.domains.iter().any(|domain| domain.relation == atom.relation);
         let atoms =
             || rule.body.iter().filter_map(|it| if let Literal::Present(atom) = it { Some(atom) } else { None });
-        let Some(head) = variables::of_atom(&rule.head).next().filter(|_| atoms().any(is_domain)) else { return true };
+        let Some(head) = rule.head.variables().next().filter(|_| atoms().any(is_domain)) else { return true };
         let is_fixed =
             |variable| atoms().any(|atom| !is_domain(atom) && atom.terms.contains(&Term::Variable(variable)));
         let approaches_limit = |(previous, rising): (&Expression, bool)| {
@@ -137,7 +137,7 @@ impl Lowering<'_> {
                     && variables::of_expression(limit).into_iter().all(is_fixed)
             })
         };
-        atoms().flat_map(variables::of_atom).any(|variable| variable == head)
+        atoms().flat_map(Atom::variables).any(|variable| variable == head)
             || rule.body.iter().filter_map(|literal| step(literal, head)).any(approaches_limit)
     }
 }

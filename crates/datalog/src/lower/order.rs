@@ -60,7 +60,7 @@ pub(super) fn order(mut waiting: Vec<Literal>, count: usize) -> Ordered {
     while let Some((_, index)) =
         waiting.iter().enumerate().filter_map(|(index, it)| Some((state.rank(it)?, index))).min()
     {
-        variables::visit(&waiting[index], &mut |variable| state.bound[variable.0] = true);
+        waiting[index].visit_variables(&mut |variable| state.bound[variable.0] = true);
         body.push(waiting.remove(index));
     }
     Ordered { body, bound: state.bound, complete: waiting.is_empty() }
@@ -93,8 +93,8 @@ impl State {
             return Some(if preempts { Rank::Preempt } else { awaited(variable, Rank::Compute) });
         }
         let mut ready = true;
-        variables::visit_operands(literal, &mut |variable| ready &= self.bound[variable.0]);
-        ready.then(|| match (literal, variables::result(literal).filter(|result| !self.bound[result.0])) {
+        literal.visit_operands(&mut |variable| ready &= self.bound[variable.0]);
+        ready.then(|| match (literal, literal.result().filter(|result| !self.bound[result.0])) {
             (Literal::Aggregate(_), Some(result)) => awaited(result, Rank::Summarise),
             (Literal::Aggregate(_) | Literal::Absent(_), None) => Rank::Lookup,
             (Literal::Range(_), Some(_)) => Rank::Generate,
@@ -104,13 +104,13 @@ impl State {
 
     fn rank_atom(&self, atom: &Atom) -> Rank {
         let constants = atom.terms.iter().filter(|term| matches!(term, Term::Constant(_))).count();
-        let known = variables::of_atom(atom).filter(|variable| self.bound[variable.0]).count();
-        if known == variables::of_atom(atom).count() {
+        let known = atom.variables().filter(|variable| self.bound[variable.0]).count();
+        if known == atom.variables().count() {
             Rank::Lookup
         } else if known > 0 {
             Rank::Join(Reverse(known + constants))
         } else {
-            let awaits_key = variables::of_atom(atom).any(|variable| self.sources[variable.0] != Source::Atoms);
+            let awaits_key = atom.variables().any(|variable| self.sources[variable.0] != Source::Atoms);
             Rank::Scan { awaits_key, constants: Reverse(constants) }
         }
     }
@@ -121,7 +121,7 @@ impl State {
         [(a, b), (b, a)].into_iter().find_map(|(unknown, value)| {
             let Expression::Variable(variable) = *unknown else { return None };
             let mut solvable = !self.bound[variable.0];
-            variables::visit_expression(value, &mut |operand| solvable &= self.bound[operand.0]);
+            value.visit_variables(&mut |operand| solvable &= self.bound[operand.0]);
             solvable.then_some(variable)
         })
     }

@@ -35,7 +35,7 @@ impl Lowering<'_> {
         if body.len() < 3 {
             return Ok(());
         }
-        let parts = variables::parts_of(body, &Vec::from_iter(variables::of_atom(head)), self.types.len());
+        let parts = variables::parts_of(body, &Vec::from_iter(head.variables()), self.types.len());
         if parts.iter().flatten().min() == parts.iter().flatten().max() {
             return Ok(());
         }
@@ -59,7 +59,7 @@ impl Lowering<'_> {
         let Some(Product { atom, equation, known, key }) = product(body) else { return Ok(false) };
         body.remove(equation);
         let mut keying = vec![body.remove(atom)];
-        let own: BTreeSet<_> = keying.iter().flat_map(variables::atom).flat_map(variables::of_atom).collect();
+        let own: BTreeSet<_> = keying.iter().flat_map(Literal::atom).flat_map(Atom::variables).collect();
         let kind = self.type_of(&key);
         let key = self.name(key, kind, &mut keying);
         let keyed = self.add_relation("keyed", &Vec::from_iter([key].into_iter().chain(own)));
@@ -91,10 +91,7 @@ fn product(body: &[Literal]) -> Option<Product> {
     };
     let mut bound = BTreeSet::new();
     for (atom, literal) in body.iter().enumerate() {
-        let mut own = BTreeSet::new();
-        variables::visit(literal, &mut |variable| {
-            own.insert(variable);
-        });
+        let own = literal.variables();
         if matches!(literal, Literal::Present(_)) && own.is_disjoint(&bound) {
             for (equation, literal) in body.iter().enumerate().skip(atom) {
                 let Literal::Test(Test::Equal, a, b) = literal else { continue };

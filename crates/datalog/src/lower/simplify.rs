@@ -25,7 +25,7 @@ pub(super) fn unify(head: &mut Atom, body: &mut Vec<Literal>, count: usize) {
             constants[classes.find(variable.0)] = Some(constant.clone());
         }
     }
-    for result in body.iter().flat_map(variables::result) {
+    for result in body.iter().flat_map(Literal::result) {
         constants[classes.find(result.0)] = None;
     }
     let mut replacement = |variable: Variable| {
@@ -48,7 +48,7 @@ pub(super) fn drop_unused(head: &Atom, body: &mut Vec<Literal>, count: usize) {
         }
     }
     let mut mentions = variables::mentions(body, count);
-    for variable in variables::of_atom(head) {
+    for variable in head.variables() {
         mentions[variable.0] += 1;
     }
     for literal in body {

@@ -12,11 +12,11 @@
 
 use std::collections::BTreeSet;
 
-use cutwater_datalog::plan::{Atom, Expression, Literal, RelationId, Term, Variable};
+use cutwater_datalog::plan::{Atom, Expression, Literal, RelationId, Variable};
 
 /// For each literal of a body, the atom whose guest it is, if any. `recursive` are the relations of the rule's loop.
 pub fn hosts(body: &[Literal], recursive: &[RelationId]) -> Vec<Option<usize>> {
-    let variables: Vec<_> = body.iter().map(variables).collect();
+    let variables: Vec<_> = body.iter().map(Literal::variables).collect();
     let is_looped = |literal: &Literal| matches!(literal, Literal::Present(atom) if recursive.contains(&atom.relation));
     let atom_at = |index: usize| match &body[index] {
         literal @ Literal::Present(atom) if !is_looped(literal) => Some(atom),
@@ -66,32 +66,7 @@ pub fn is_term(expression: &Expression) -> bool {
     !matches!(expression, Expression::Apply(..))
 }
 
-/// Every variable that a literal binds or needs.
-pub fn variables(literal: &Literal) -> BTreeSet<Variable> {
-    fn collect(expression: &Expression) -> Vec<Variable> {
-        match expression {
-            Expression::Variable(variable) => vec![*variable],
-            Expression::Constant(_) => Vec::new(),
-            Expression::Apply(_, arguments) => arguments.iter().flat_map(collect).collect(),
-        }
-    }
-    match literal {
-        Literal::Present(atom) | Literal::Absent(atom) => atom_variables(atom).collect(),
-        Literal::Test(_, a, b) => [a, b].into_iter().flat_map(collect).collect(),
-        Literal::Let(variable, expression) => collect(expression).into_iter().chain([*variable]).collect(),
-        Literal::Range(range) => {
-            [&range.from, &range.to].into_iter().chain(&range.step).flat_map(collect).chain([range.variable]).collect()
-        }
-        Literal::Aggregate(aggregate) => atom_variables(&aggregate.atom).chain([aggregate.result]).collect(),
-    }
-}
-
-/// The variables of an atom, column by column.
-pub fn atom_variables(atom: &Atom) -> impl Iterator<Item = Variable> {
-    atom.terms.iter().filter_map(|term| if let Term::Variable(variable) = term { Some(*variable) } else { None })
-}
-
 /// What an atom is about, going by the habit of writing a key first.
 fn subject(atom: &Atom) -> Option<Variable> {
-    atom_variables(atom).next()
+    atom.variables().next()
 }

@@ -1,7 +1,7 @@
 //! Wires a plan into a circuit: each rule is a tree of joins, and each recursive stratum a loop.
 //!
 //! Negation subtracts the matching rows, and an aggregate is joined like a relation. What does not depend on a loop's
-//! relations stays outside it, and what no output depends on is left out.
+//! relations stays outside it.
 //!
 //! Every derived relation is a set. It goes through a distinct unless its one rule derives no row twice.
 
@@ -25,27 +25,9 @@ use super::{
 pub fn wire(plan: &Plan, overlapping: &[RelationId], dictionary: &mut Dictionary) -> Circuit {
     let relations = vec![None; plan.relations.len()];
     let mut wiring = Wiring { plan, overlapping, dictionary, circuit: Circuit::default(), relations, uses: Vec::new() };
-    needed_strata(plan).into_iter().for_each(|stratum| wiring.stratum(stratum));
+    plan.strata.iter().for_each(|stratum| wiring.stratum(stratum));
     wiring.circuit.outputs = plan.outputs().map(|(output, _)| (output, wiring.relation(output).0)).collect();
     wiring.circuit
-}
-
-/// The strata that some output depends on, in order.
-fn needed_strata(plan: &Plan) -> Vec<&Stratum> {
-    let mut needed: BTreeSet<_> = plan.outputs().map(|(output, _)| output).collect();
-    let mut strata = Vec::new();
-    for stratum in plan.strata.iter().rev() {
-        if stratum.relations.iter().any(|relation| needed.contains(relation)) {
-            needed.extend(stratum.rules.iter().flat_map(|rule| &rule.body).filter_map(|literal| match literal {
-                Literal::Present(atom) | Literal::Absent(atom) => Some(atom.relation),
-                Literal::Aggregate(aggregate) => Some(aggregate.atom.relation),
-                Literal::Test(..) | Literal::Let(..) | Literal::Range(_) => None,
-            }));
-            strata.push(stratum);
-        }
-    }
-    strata.reverse();
-    strata
 }
 
 struct Wiring<'a> {
@@ -106,9 +88,9 @@ impl Wiring<'_> {
     }
 
     fn rule(&mut self, rule: &Rule, recursive: &[RelationId]) -> (NodeId, Counts) {
-        let head: BTreeSet<_> = order::atom_variables(&rule.head).collect();
+        let head: BTreeSet<_> = rule.head.variables().collect();
         self.uses = vec![0; rule.variables.len()];
-        for variable in rule.body.iter().flat_map(order::variables).chain(head.iter().copied()) {
+        for variable in rule.body.iter().flat_map(Literal::variables).chain(head.iter().copied()) {
             self.uses[variable.0] += 1;
         }
         let mut body = self.apply_guests(None, None, &rule.body, &order::hosts(&rule.body, recursive));
@@ -191,7 +173,7 @@ impl Wiring<'_> {
             }
             Literal::Range(range) => apply_range(&mut rows, range),
         }
-        let variables = order::variables(literal);
+        let variables = literal.variables();
         rows.count_applied(|variable| variables.contains(variable));
         rows
     }

@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use cutwater_datalog::plan::{Atom, Expression, Literal, RelationId, Term, Test, Variable};
+use cutwater_datalog::plan::{Atom, Expression, Literal, RelationId, Term, Test};
 
 use super::budget::{Meter, Metered};
 
@@ -41,20 +41,6 @@ enum Merit {
     Test,
 }
 
-/// The atom of a literal that has one.
-pub(super) fn atom(literal: &Literal) -> Option<&Atom> {
-    match literal {
-        Literal::Present(atom) | Literal::Absent(atom) => Some(atom),
-        Literal::Aggregate(aggregate) => Some(&aggregate.atom),
-        Literal::Test(..) | Literal::Let(..) | Literal::Range(_) => None,
-    }
-}
-
-/// The variables among an atom's terms.
-pub(super) fn variables(atom: &Atom) -> impl Iterator<Item = Variable> {
-    atom.terms.iter().filter_map(|term| if let Term::Variable(variable) = term { Some(*variable) } else { None })
-}
-
 /// Which variables of a rule are known, at some point of a join.
 pub(super) struct Known(Vec<bool>);
 
@@ -63,25 +49,9 @@ impl Known {
         Known(vec![false; variables])
     }
 
-    /// Notes the variables that a literal binds.
+    /// Notes that a literal has run, so that all its variables are known.
     pub fn learn(&mut self, literal: &Literal) {
-        let mut learn = |variable: Variable| self.0[variable.0] = true;
-        atom(literal).into_iter().flat_map(variables).for_each(&mut learn);
-        let sides = match literal {
-            Literal::Aggregate(aggregate) => return learn(aggregate.result),
-            Literal::Range(range) => return learn(range.variable),
-            Literal::Present(_) | Literal::Absent(_) => return,
-            Literal::Test(_, a, b) => [a, b],
-            Literal::Let(variable, value) => {
-                learn(*variable);
-                [value, value]
-            }
-        };
-        for side in sides {
-            if let Expression::Variable(variable) = side {
-                learn(*variable);
-            }
-        }
+        literal.visit_variables(&mut |variable| self.0[variable.0] = true);
     }
 
     /// Puts literals, given by their places in `body`, in a good order to run from here.
@@ -108,10 +78,11 @@ impl Known {
 
     /// `None` if the literal needs a variable that is not known.
     fn merit(&self, literal: &Literal, origin: impl Fn(RelationId) -> Origin, work: &mut usize) -> Option<Merit> {
-        let terms = atom(literal).map_or(&[][..], |atom| &atom.terms);
+        let terms = literal.atom().map_or(&[][..], |atom| &atom.terms);
         *work += terms.len();
         let constants = terms.iter().filter(|term| matches!(term, Term::Constant(_))).count();
-        let count = |known| atom(literal).into_iter().flat_map(variables).filter(|v| self.0[v.0] == known).count();
+        let count =
+            |known| literal.atom().into_iter().flat_map(Atom::variables).filter(|v| self.0[v.0] == known).count();
         let (known, unknown) = (count(true), count(false));
         match literal {
             Literal::Present(_) | Literal::Absent(_) if unknown == 0 => Some(Merit::Lookup),

@@ -7,10 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_datalog::{
     Plan,
-    plan::{Atom, Column, Expression, Literal, Relation, RelationId, Rule, Stratum, Term, Test, Variable},
+    plan::{Atom, Column, Literal, Relation, RelationId, Rule, Stratum, Term, Test, Variable},
 };
-
-use super::order::{atom, variables};
 
 /// The same plan, with such rules split. Its relations keep their numbers.
 pub(super) fn split(plan: &Plan) -> Plan {
@@ -20,7 +18,8 @@ pub(super) fn split(plan: &Plan) -> Plan {
         for mut rule in stratum.rules.iter().cloned() {
             while let Some(at) = computed_search(&rule.body) {
                 let front = take_front(&mut rule, at, &mut relations);
-                if front.body.iter().filter_map(atom).any(|atom| rewritten.relations.contains(&atom.relation)) {
+                if front.body.iter().filter_map(Literal::atom).any(|atom| rewritten.relations.contains(&atom.relation))
+                {
                     rewritten.relations.push(front.head.relation);
                     rewritten.rules.push(front);
                 } else {
@@ -39,9 +38,9 @@ fn computed_search(body: &[Literal]) -> Option<usize> {
     // For each known variable, those that it was computed from, and that came from a column.
     let mut origins: BTreeMap<Variable, BTreeSet<Variable>> = BTreeMap::new();
     body.iter().position(|literal| {
-        let own: BTreeSet<_> = atom(literal).into_iter().flat_map(variables).collect();
+        let own: BTreeSet<_> = literal.atom().into_iter().flat_map(Atom::variables).collect();
         let is_blind = own.iter().filter_map(|variable| origins.get(variable)).any(|from| !from.is_subset(&own));
-        let mentioned = mentions(literal);
+        let mentioned = literal.variables();
         let inherited: BTreeSet<_> = mentioned.iter().filter_map(|it| origins.get(it)).flatten().copied().collect();
         for variable in mentioned {
             origins.entry(variable).or_insert_with(|| match literal {
@@ -55,32 +54,13 @@ fn computed_search(body: &[Literal]) -> Option<usize> {
 
 /// Replaces the literals before `at` by an atom of a new relation, and returns the rule for that.
 fn take_front(rule: &mut Rule, at: usize, relations: &mut Vec<Relation>) -> Rule {
-    let needed: BTreeSet<_> = rule.body[at..].iter().flat_map(mentions).chain(variables(&rule.head)).collect();
-    let known: BTreeSet<_> = rule.body[..at].iter().flat_map(mentions).collect();
+    let needed: BTreeSet<_> =
+        rule.body[at..].iter().flat_map(Literal::variables).chain(rule.head.variables()).collect();
+    let known: BTreeSet<_> = rule.body[..at].iter().flat_map(Literal::variables).collect();
     let kept = || known.intersection(&needed);
     let head = Atom { relation: RelationId(relations.len()), terms: kept().copied().map(Term::Variable).collect() };
     let columns = kept().map(|variable| Column { name: String::new(), kind: rule.variables[variable.0] }).collect();
     relations.push(Relation { name: String::new(), columns, input: false, output: false });
     let body = rule.body.splice(..at, [Literal::Present(head.clone())]).collect();
     Rule { head, body, variables: rule.variables.clone() }
-}
-
-/// The variables that a literal needs or binds.
-fn mentions(literal: &Literal) -> Vec<Variable> {
-    let (result, mut expressions) = match literal {
-        Literal::Present(_) | Literal::Absent(_) => (None, Vec::new()),
-        Literal::Aggregate(aggregate) => (Some(aggregate.result), Vec::new()),
-        Literal::Let(variable, value) => (Some(*variable), vec![value]),
-        Literal::Test(_, a, b) => (None, vec![a, b]),
-        Literal::Range(range) => (Some(range.variable), range.step.iter().chain([&range.from, &range.to]).collect()),
-    };
-    let mut mentioned: Vec<_> = atom(literal).into_iter().flat_map(variables).chain(result).collect();
-    while let Some(expression) = expressions.pop() {
-        match expression {
-            Expression::Variable(variable) => mentioned.push(*variable),
-            Expression::Constant(_) => {}
-            Expression::Apply(_, arguments) => expressions.extend(arguments),
-        }
-    }
-    mentioned
 }

@@ -19,7 +19,7 @@ use super::{
     code::{Code, Keeping, Register, Rule, Source, Span, Stratum},
     derived::Derived,
     feed::Feed,
-    order::{self, Known, Origin},
+    order::{Known, Origin},
     ranks,
     store::{Shape, Store, TableId},
     table::Table,
@@ -75,7 +75,7 @@ enum Use {
 fn uses(plan: &Plan) -> Vec<Use> {
     let mut uses = vec![Use::Unread; plan.relations.len()];
     for rule in plan.strata.iter().flat_map(|stratum| &stratum.rules) {
-        for (literal, atom) in rule.body.iter().filter_map(|literal| Some((literal, order::atom(literal)?))) {
+        for (literal, atom) in rule.body.iter().filter_map(|literal| Some((literal, literal.atom()?))) {
             let in_part = atom.terms.contains(&Term::Any) || copied_columns(rule).is_some();
             let needed = if in_part && !matches!(literal, Literal::Aggregate(_)) { Use::InPart } else { Use::Whole };
             uses[atom.relation.0] = needed.max(uses[atom.relation.0]);
@@ -121,7 +121,7 @@ struct Reading<'a> {
 impl Planner<'_, '_> {
     fn stratum(&mut self, stratum: &plan::Stratum) -> Metered {
         let (first_summary, first_fact) = (self.store.summaries.len(), self.code.rules.len());
-        let is_fact = |rule: &&plan::Rule| rule.body.iter().all(|literal| order::atom(literal).is_none());
+        let is_fact = |rule: &&plan::Rule| rule.body.iter().all(|literal| literal.atom().is_none());
         stratum.rules.iter().filter(is_fact).try_for_each(|fact| self.rule(fact, &stratum.relations))?;
         let (first_rule, mut is_fed) = (self.code.rules.len(), false);
         for rule in stratum.rules.iter().filter(|rule| !is_fact(rule)) {
@@ -154,7 +154,7 @@ impl Planner<'_, '_> {
         let in_head = |variable| rule.head.terms.contains(&Term::Variable(variable));
         let is_shown = |literal: &Literal| match literal {
             Literal::Present(atom) => {
-                order::variables(atom).all(in_head) && (self.projects(rule, atom) || !atom.terms.contains(&Term::Any))
+                atom.variables().all(in_head) && (self.projects(rule, atom) || !atom.terms.contains(&Term::Any))
             }
             Literal::Aggregate(aggregate) => in_head(aggregate.result),
             Literal::Range(range) => in_head(range.variable),
@@ -165,7 +165,7 @@ impl Planner<'_, '_> {
 
     /// Whether a positive atom is worth a projection. If it joins with nothing, the rule's head does as well.
     fn projects(&self, rule: &plan::Rule, atom: &Atom) -> bool {
-        self.is_fed_in_parts(atom.relation) || rule.body.iter().filter_map(order::atom).count() > 1
+        self.is_fed_in_parts(atom.relation) || rule.body.iter().filter_map(Literal::atom).count() > 1
     }
 
     /// Whether a relation is a program's input that no table holds for the sake of all its columns.
@@ -196,7 +196,7 @@ impl Planner<'_, '_> {
 
         let first_trigger = self.code.triggers.len();
         let mut readings: Vec<_> = rule.body.iter().map(|_| None).collect();
-        let atoms = forward.iter().filter_map(|&at| Some((at, order::atom(&rule.body[at])?)));
+        let atoms = forward.iter().filter_map(|&at| Some((at, rule.body[at].atom()?)));
         for (trigger, (at, atom)) in (first_trigger as u32..).zip(atoms) {
             let recursive = origin(atom.relation) == Origin::Recursive;
             let (source, columns) = self.source(rule, &rule.body[at], atom, recursive)?;
