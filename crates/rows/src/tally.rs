@@ -12,6 +12,8 @@ use crate::{Changes, Row, Sign};
 
 /// Forgotten rows are swept out once they outnumber both the counted ones and this.
 const SWEEP_ROWS: usize = 1024;
+/// The same for their bytes, as a few rows may be long.
+const SWEEP_BYTES: usize = 1 << 20;
 
 /// Rows with counts other than zero.
 #[derive(Clone, Debug, Default)]
@@ -21,6 +23,7 @@ pub struct Tally {
     /// The slots whose count is not zero.
     index: HashTable<u32>,
     hasher: RandomState,
+    forgotten_bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -40,7 +43,9 @@ impl Tally {
     /// Counts one change, and returns the row's new count.
     pub fn add(&mut self, sign: Sign, row: Row<'_>) -> i64 {
         let count = self.add_count(row, sign.count() as i32);
-        if self.slots.len() - self.len() > self.len().max(SWEEP_ROWS) {
+        if self.slots.len() - self.len() > self.len().max(SWEEP_ROWS)
+            || self.forgotten_bytes > (self.bytes.len() - self.forgotten_bytes).max(SWEEP_BYTES)
+        {
             self.sweep();
         }
         count.into()
@@ -91,7 +96,7 @@ impl Tally {
     }
 
     fn add_count(&mut self, row: Row<'_>, count: i32) -> i32 {
-        let Tally { bytes, slots, index, hasher } = self;
+        let Tally { bytes, slots, index, hasher, forgotten_bytes } = self;
         let row_at = |&at: &u32| slots[at as usize].row(bytes);
         match index.entry(hasher.hash_one(row), |at| row_at(at) == row, |at| hasher.hash_one(row_at(at))) {
             Entry::Occupied(entry) => {
@@ -99,6 +104,7 @@ impl Tally {
                 slot.count += count;
                 if slot.count == 0 {
                     entry.remove();
+                    *forgotten_bytes += slot.length as usize;
                 }
                 slot.count
             }
@@ -133,5 +139,14 @@ mod tests {
         }
         assert_eq!(format!("{:?}", tally.to_changes()), "[-(0) +(10000)]");
         assert!(tally.slots.len() <= 2 * SWEEP_ROWS);
+    }
+
+    #[test]
+    fn a_few_long_rows_that_have_gone_are_not_kept() {
+        let (mut tally, row) = (Tally::default(), Row::encode(["a".repeat(1 << 20).as_str().into()]));
+        for sign in [Sign::Insert, Sign::Delete].repeat(100) {
+            tally.add(sign, Row::from_bytes(&row));
+        }
+        assert!(tally.bytes.len() <= 2 * row.len());
     }
 }
