@@ -16,7 +16,7 @@ pub struct Transfer {
 }
 
 /// Which way rows go.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Direction {
     /// `.input`
     Input,

@@ -1,6 +1,8 @@
 //! No text may panic, hang or overflow the stack. Tests run on threads with 2 MiB of it, as a gateway does.
 
-use cutwater_datalog::{Diagnostics, File, MAX_QUERY_BYTES, Plan, compile, compile_query, plan::Column, random::Case};
+use cutwater_datalog::{
+    Diagnostics, File, MAX_QUERY_BYTES, Plan, compile, compile_query, compile_standalone, plan::Column, random::Case,
+};
 use cutwater_rows::Type;
 use fastrand::Rng;
 
@@ -82,6 +84,22 @@ fn a_query_is_refused_by_the_limit_that_it_passes() {
     assert_eq!(refusal(rule(", (n = 1 ; n < 2)", 9)), "this rule has more than 256 alternatives");
     assert_eq!(refusal(rule(", (n = 1 ; n < 2)", 8).repeat(99)), "the rules are too large to compile");
     assert_eq!(refusal("answer(1).".repeat(5000)), "the text comes to more than 4096 rules and facts");
+}
+
+/// Each would otherwise be multiplied by the names: gigabytes, from a text that fits in a query.
+#[test]
+fn a_repeated_qualifier_counts_once() {
+    let text = format!(".decl a, b() {}", "output ".repeat(1000));
+    let (_, transfers) = compile_standalone(&[File::new("qualifiers.dl", text)]).unwrap();
+    assert_eq!(transfers.len(), 2);
+}
+
+/// An aggregate's body is multiplied out again for each head.
+#[test]
+fn negations_and_parentheses_are_paid_for_each_time_that_they_are_read() {
+    let alternatives = vec![format!("{}true", "!".repeat(58)); 256].join(";");
+    let errors = query(&format!("{} :- n = count : {{ {alternatives} }}.", ["answer(n)"; 1000].join(","))).unwrap_err();
+    assert!(errors.0.iter().any(|error| error.message == "the rules are too large to compile"), "{errors}");
 }
 
 #[test]

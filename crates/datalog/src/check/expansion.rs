@@ -24,6 +24,7 @@ pub(super) fn alternatives<'s, 't>(
     budget: &mut Budget,
     rule: Span,
 ) -> Result<Vec<Conjunction<'s, 't>>, Problem> {
+    budget.spend(0, 0, rule)?;
     let (parts, needs_all) = match formula {
         Formula::Condition(condition) => return Ok(vec![vec![(condition, negated)]]),
         Formula::Not(inner) => return alternatives(inner, !negated, limits, budget, rule),

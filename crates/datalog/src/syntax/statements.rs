@@ -1,5 +1,7 @@
 //! The statements of a file: directives and rules, and finding the next one after an error.
 
+use std::collections::BTreeSet;
+
 use super::{
     Declaration, Name, Text, TypeDeclaration,
     cursor::{Parsed, Parser},
@@ -15,6 +17,8 @@ const DIRECTIVES: &str = "decl type symbol_type number_type input output printsi
                           comp init override functor lattice limitsize include";
 /// They tell Soufflé how to evaluate a relation, and do not change its rows.
 const HINTS: [&str; 8] = ["btree", "btree_delete", "brie", "inline", "no_inline", "magic", "no_magic", "overridable"];
+/// The longest file name or delimiter.
+const MAX_PARAMETER_BYTES: usize = 1024;
 
 impl<'t> Parser<'t> {
     pub(super) fn statements(&mut self, text: &mut Text<'t>, report: &mut Report) {
@@ -122,15 +126,13 @@ impl<'t> Parser<'t> {
             parser.expect(":")?;
             Ok((column, parser.name("a type")?))
         })?;
-        let mut equivalence = false;
+        let (mut equivalence, mut directions) = (false, BTreeSet::new());
         while self.peek().kind == Kind::Name && self.token(self.at + 1).text != "(" {
-            let mut transfer =
-                |way| text.transfers.extend(names.iter().map(|&name| (name, default_transfer(name, way))));
             match self.peek().text {
                 "eqrel" => equivalence = true,
-                "input" => transfer(Direction::Input),
-                "output" => transfer(Direction::Output),
-                "printsize" => transfer(Direction::Size),
+                "input" => _ = directions.insert(Direction::Input),
+                "output" => _ = directions.insert(Direction::Output),
+                "printsize" => _ = directions.insert(Direction::Size),
                 "choice" => {
                     let help = "two copies might choose differently; pick a row with `min` or `max`";
                     return Err(Problem::unsupported(self.peek().span, "`choice-domain` constraints", help));
@@ -139,6 +141,9 @@ impl<'t> Parser<'t> {
                 _ => break,
             }
             self.take();
+        }
+        for direction in directions {
+            text.transfers.extend(names.iter().map(|&name| (name, default_transfer(name, direction))));
         }
         text.relations.push(Declaration { names, columns, equivalence });
         Ok(())
@@ -183,9 +188,6 @@ impl<'t> Parser<'t> {
         Ok(())
     }
 }
-
-/// The longest file name or delimiter.
-const MAX_PARAMETER_BYTES: usize = 1024;
 
 /// What the parentheses of an `.input` or `.output` say.
 #[derive(Default)]
