@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, fmt::Write as _, io::Write as _};
 
 use cutwater_rows::{Type, Value};
 use regex_automata::meta::Regex;
-use regex_syntax::hir::{Hir, Look};
+use regex_syntax::hir::{Class, Hir, HirKind, Look};
 
 use crate::plan::{Functor, Test};
 
@@ -20,6 +20,8 @@ const MAX_PATTERN_BYTES: usize = 1024;
 const MAX_PATTERN_DEPTH: u32 = 32;
 /// A pattern that compiles to more is a bad one. It also bounds the states that matching remembers.
 const MAX_AUTOMATON_BYTES: usize = 64 << 10;
+/// Trying a byte against this many ranges of a class takes as long as following a state.
+const RANGES_PER_STATE: usize = 8;
 /// At this many compiled patterns, a cache starts again.
 const MAX_CACHED_PATTERNS: usize = 64;
 
@@ -153,8 +155,14 @@ fn is_within(part: &[u8], whole: &[u8]) -> bool {
 /// The patterns of `match` that were used lately, compiled. What it holds changes no result.
 #[derive(Debug, Default)]
 pub struct Patterns {
-    cache: BTreeMap<Box<[u8]>, Option<Regex>>,
+    cache: BTreeMap<Box<[u8]>, Option<Automaton>>,
     compiled: usize,
+}
+
+#[derive(Debug)]
+struct Automaton {
+    regex: Regex,
+    states: usize,
 }
 
 impl Patterns {
@@ -163,23 +171,33 @@ impl Patterns {
         self.compiled
     }
 
+    /// About how many states matching may follow for each byte. `.{900}` is short, and has many.
+    pub fn states(&mut self, pattern: &[u8]) -> usize {
+        self.with_automaton(pattern, |automaton| automaton.states).unwrap_or(0)
+    }
+
     fn matches(&mut self, pattern: &[u8], text: &[u8]) -> Option<bool> {
+        self.with_automaton(pattern, |automaton| automaton.regex.is_match(text))
+    }
+
+    /// None if the pattern is bad.
+    fn with_automaton<T>(&mut self, pattern: &[u8], task: impl FnOnce(&Automaton) -> T) -> Option<T> {
         if pattern.len() > MAX_PATTERN_BYTES {
             return None;
         }
-        if !self.cache.contains_key(pattern) {
-            if self.cache.len() == MAX_CACHED_PATTERNS {
-                self.cache.clear();
-            }
-            self.cache.insert(pattern.into(), compile(pattern));
-            self.compiled += 1;
+        if let Some(known) = self.cache.get(pattern) {
+            return known.as_ref().map(task);
         }
-        Some(self.cache[pattern].as_ref()?.is_match(text))
+        if self.cache.len() == MAX_CACHED_PATTERNS {
+            self.cache.clear();
+        }
+        self.compiled += 1;
+        self.cache.entry(pattern.into()).or_insert(compile(pattern)).as_ref().map(task)
     }
 }
 
 /// An automaton over bytes that must match from end to end.
-fn compile(pattern: &[u8]) -> Option<Regex> {
+fn compile(pattern: &[u8]) -> Option<Automaton> {
     let mut ascii = String::new();
     for &byte in pattern {
         if byte.is_ascii() { ascii.write_char(byte.into()) } else { write!(ascii, "\\x{byte:02x}") }.ok()?;
@@ -192,7 +210,23 @@ fn compile(pattern: &[u8]) -> Option<Regex> {
         .which_captures(regex_automata::nfa::thompson::WhichCaptures::Implicit)
         .nfa_size_limit(Some(MAX_AUTOMATON_BYTES))
         .hybrid_cache_capacity(MAX_AUTOMATON_BYTES);
-    Regex::builder().configure(config).build_from_hir(&whole).ok()
+    let regex = Regex::builder().configure(config).build_from_hir(&whole).ok()?;
+    Some(Automaton { regex, states: states(&whole) })
+}
+
+/// The size of a pattern with its counted repetitions written out. No automaton has more states than bytes.
+fn states(pattern: &Hir) -> usize {
+    let states = match pattern.kind() {
+        HirKind::Empty | HirKind::Look(_) | HirKind::Class(Class::Unicode(_)) => 1,
+        HirKind::Literal(text) => text.0.len(),
+        HirKind::Class(Class::Bytes(class)) => 1 + class.ranges().len() / RANGES_PER_STATE,
+        HirKind::Capture(group) => states(&group.sub),
+        HirKind::Repetition(repeated) => {
+            (1 + states(&repeated.sub)) * repeated.max.unwrap_or(repeated.min).max(1) as usize
+        }
+        HirKind::Concat(parts) | HirKind::Alternation(parts) => parts.iter().map(states).sum(),
+    };
+    states.min(MAX_AUTOMATON_BYTES)
 }
 
 /// The numbers of `range(from, to, step)`, in order.

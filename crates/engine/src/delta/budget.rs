@@ -169,6 +169,15 @@ impl Meter {
         if self.work < 0 { Err(Limit::Work) } else { Ok(()) }
     }
 
+    /// Does a task whose every unit of work counts `weight` times.
+    pub fn weighted<T>(&mut self, weight: i64, task: impl FnOnce(&mut Meter) -> T) -> T {
+        let (before, given) = (self.work, self.work / weight);
+        self.work = given;
+        let done = task(self);
+        self.work = before - weight * (given - self.work);
+        done
+    }
+
     #[inline]
     pub fn grow(&mut self, growth: Size) -> Metered {
         self.room = self.room - growth;

@@ -17,6 +17,8 @@ use crate::{lanes::Lanes, slots::RowId};
 
 /// The work of a round of recursion, beyond that of its joins.
 const ROUND_WORK: usize = 4;
+/// How many triggers are found to have no rows for a unit of work.
+const TRIGGERS_PER_WORK: usize = 8;
 
 pub(super) struct Derived {
     pub code: Code,
@@ -126,7 +128,7 @@ impl<'a> Rules<'_, 'a, '_> {
         self.join.pass = pass;
         for rule in &self.join.code.rules[rules.range()] {
             self.join.head = rule.head;
-            self.join.meter.spend(1)?;
+            self.join.meter.spend(1 + rule.triggers.range().len() / TRIGGERS_PER_WORK)?;
             run(self.join, rule)?;
             self.join.flush()?;
         }

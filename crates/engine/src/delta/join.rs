@@ -31,7 +31,9 @@ use crate::{
 
 /// The work of compiling a pattern of `match`, at worst.
 const PATTERN_WORK: usize = 20_000;
-/// That of making a symbol.
+/// How many states of its automaton are followed for a unit of work.
+const STATES_PER_WORK: usize = 12;
+/// The work of making a symbol.
 const INTERN_WORK: usize = 4;
 
 /// The rows that were present before the step, and still are.
@@ -353,14 +355,16 @@ impl Join<'_, '_> {
     fn test(&mut self, test: Test, a: Operand, b: Register) -> Metered<bool> {
         let Context { symbols, patterns, undefined, .. } = self.context;
         let [a, b] = [a.register, b].map(|at| codec::value(a.kind, &self.scratch.registers[at as usize..], symbols));
-        let bytes = match test {
-            Test::Matches | Test::NotMatches => (1 + length(a)) * (BYTES_PER_WORK + length(b)),
-            _ => length(a) + length(b),
+        let work = match (test, a) {
+            (Test::Matches | Test::NotMatches, Value::Symbol(pattern)) => {
+                let compiled = patterns.compiled();
+                let steps = patterns.states(pattern) * (1 + length(b));
+                PATTERN_WORK * (patterns.compiled() - compiled) + (length(a) + steps) / STATES_PER_WORK
+            }
+            _ => (length(a) + length(b)) / BYTES_PER_WORK,
         };
-        self.meter.spend(bytes / BYTES_PER_WORK)?;
-        let compiled = patterns.compiled();
+        self.meter.spend(work)?;
         let holds = test.holds(a, b, patterns);
-        self.meter.spend(PATTERN_WORK * (patterns.compiled() - compiled))?;
         *undefined += u64::from(holds.is_none() && self.pass.change > 0);
         Ok(holds == Some(true))
     }

@@ -15,6 +15,9 @@ use super::{
 };
 use crate::{lanes::Lanes, symbols::Symbols};
 
+/// The words of the widest row that a query can declare. Planning can make wider ones, and those cost in proportion.
+const DECLARED_WORDS: usize = 128;
+
 /// A query that waits for the next commit.
 pub(super) struct Registration {
     pub plan: Plan,
@@ -29,6 +32,8 @@ pub(super) struct Query {
     pub leases: Leases,
     pub uncounted: Uncounted,
     pub effort: Effort,
+    /// What each step of its joins counts for.
+    pub weight: i64,
     /// Its work since the busiest queries were last asked for.
     pub recent_work: u64,
     /// What it had when it was last measured.
@@ -47,26 +52,30 @@ impl Query {
         symbols: &mut Symbols,
         meter: &mut Meter,
     ) -> Metered<Query> {
-        let (Registration { plan, views: of_inputs, effort }, mut leases) = (registration, Leases::default());
-        let (answer, _) = plan.outputs().next().expect("a query has an output");
-        let (uncounted, size, answer) = (Uncounted::All, Size::default(), answer.0 as TableId);
-        match planner::compile(plan, Inputs::Viewed { views, of_inputs, leases: &mut leases }, symbols, meter) {
-            Ok(derived) => Ok(Query {
-                id,
-                derived,
-                leases,
-                uncounted,
-                effort: *effort,
-                recent_work: 0,
-                size,
-                answer_bytes: 0,
-                answer,
-            }),
+        let Registration { plan, views: of_inputs, effort } = registration;
+        let mut leases = Leases::default();
+        let inputs = Inputs::Viewed { views, of_inputs, leases: &mut leases };
+        let derived = match planner::compile(plan, inputs, symbols, meter) {
+            Ok(derived) => derived,
             Err(limit) => {
                 views.release(leases);
-                Err(limit)
+                return Err(limit);
             }
-        }
+        };
+        let (answer, _) = plan.outputs().next().expect("a query has an output");
+        let widest = derived.store.tables.iter().map(Table::width).fold(1, usize::max);
+        Ok(Query {
+            id,
+            derived,
+            leases,
+            uncounted: Uncounted::All,
+            effort: *effort,
+            weight: widest.div_ceil(DECLARED_WORDS) as i64,
+            recent_work: 0,
+            size: Size::default(),
+            answer_bytes: 0,
+            answer: answer.0 as TableId,
+        })
     }
 
     /// The rows that the answer had at the last commit.

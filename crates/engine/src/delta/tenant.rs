@@ -282,7 +282,7 @@ impl Tenant {
             let before = self.work;
             let allowance = query.effort.allowance(self.budget, from_scratch);
             let ran = self.attempt(commit, query.id, allowance, |tenant, commit, meter| {
-                tenant.run(&mut query, seat, commit, meter)
+                meter.weighted(query.weight, |meter| tenant.run(&mut query, seat, commit, meter))
             });
             query.recent_work += self.work - before;
             match ran {

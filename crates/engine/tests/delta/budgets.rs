@@ -52,6 +52,46 @@ fn running_out_of_fuel_fails_no_query_whose_every_cut_is_within_the_budget() {
     assert!(tenant.usage().work > 2 * SMALL.work);
 }
 
+/// The work of a query with no views.
+fn work_of(rules: &str) -> u64 {
+    tenant_with(Budget::default(), "n: number", rules).usage().work
+}
+
+/// Matching may follow every state of the automaton for every byte, however briefly the pattern is written.
+#[test]
+fn a_pattern_costs_as_much_with_counted_repetitions_as_written_out() {
+    let work_with = |pattern: &str| work_of(&format!(r#"answer(1) :- match("{pattern}", "{}")."#, "a".repeat(20_000)));
+    assert!(work_with("(.*a){200}") >= work_with(&".*a".repeat(200)));
+}
+
+/// Witnesses make a relation that is wider than any that can be declared.
+#[test]
+fn a_derivation_costs_more_the_wider_its_row() {
+    let work_with = |atoms: usize| {
+        let list = |length, item: &dyn Fn(usize) -> String| Vec::from_iter((0..length).map(item)).join(", ");
+        let row = |atom| list(64, &|column| format!("x{atom}_{column}"));
+        let (columns, zeros) = (list(64, &|column| format!("c{column}: number")), list(64, &|_| "0".into()));
+        let [within, outside] = ["w", "!w"].map(|name| list(atoms, &|atom| format!("{name}({})", row(atom))));
+        let least = list(atoms, &|atom| format!("x{atom}_0"));
+        let aggregate = format!("min 0 : {{ {within}, k = range(min(0, {least}), 100000) }}");
+        work_of(&format!(".decl w({columns}) w({zeros}). answer(n) :- n = {aggregate}, {outside}."))
+    };
+    assert!(work_with(8) > 4 * work_with(1));
+}
+
+#[test]
+fn a_round_costs_more_the_more_atoms_wait_for_it() {
+    let work_with = |atoms: usize| {
+        let idle = String::from_iter((0..atoms).map(|n| format!("z(x{n}, x{}), ", n + 1)));
+        let counting = "answer(0). answer(x + 1) :- answer(x), x < 200000. z(x, x) :- answer(x), x < 0.";
+        work_of(&format!(
+            ".decl z(a: number, b: number) {counting} {}",
+            format!("answer(x0) :- {idle} true.").repeat(5)
+        ))
+    };
+    assert!(work_with(40) > 3 * work_with(1) / 2);
+}
+
 #[test]
 fn an_answer_counts_as_it_will_be_sent() {
     let mut tenant = tenant_with(SMALL, "a: symbol, n: number", "answer(a, n) :- link(a, _), n = range(0, 1000).");
