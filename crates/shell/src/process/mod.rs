@@ -12,6 +12,7 @@ mod folder;
 mod handshake;
 mod huddle;
 mod links;
+mod local;
 mod mailbox;
 mod socket;
 mod throttle;

@@ -8,7 +8,7 @@ use std::{
     collections::BTreeMap,
     io::{self, ErrorKind, Read, Write},
     net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs},
-    os::{fd::AsFd, linux::net::SocketAddrExt, unix},
+    os::fd::AsFd,
     sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant},
@@ -19,11 +19,10 @@ use mio::{
     event::Source,
     net::{TcpListener, TcpStream, UnixListener, UnixStream},
 };
-use rustix::{
-    net::sockopt::socket_peercred,
-    process::{Resource, geteuid, getrlimit},
-};
+use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, SockRef, TcpKeepalive, Type};
+
+use super::local;
 
 const DIALER_PROBES_EVERY: Duration = Duration::from_secs(1);
 const DIALER_GIVES_UP_AFTER: Duration = Duration::from_secs(3);
@@ -52,10 +51,7 @@ impl Listener {
         socket.set_reuse_address(true)?;
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
-        Ok(Listener {
-            remote: TcpListener::from_std(socket.into()),
-            local: UnixListener::bind_addr(&local_address(host, port)?)?,
-        })
+        Ok(Listener { remote: TcpListener::from_std(socket.into()), local: local::listen(host, port, BACKLOG)? })
     }
 
     pub(super) fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
@@ -64,9 +60,9 @@ impl Listener {
     }
 
     pub(super) fn accept(&self) -> io::Result<Box<dyn Socket>> {
-        match self.local.accept() {
+        match local::accept(&self.local) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-            accepted => return of_this_user(accepted?.0),
+            accepted => return Ok(Box::new(accepted?)),
         }
         let (stream, _) = self.remote.accept()?;
         tune(&stream, LISTENER_PROBES_EVERY)?;
@@ -82,20 +78,6 @@ pub fn listening_address(host: &str) -> IpAddr {
 /// How many files this process may have open, sockets included.
 pub fn open_file_limit() -> usize {
     getrlimit(Resource::Nofile).current.unwrap_or(i32::MAX as u64) as usize
-}
-
-/// An abstract name, which like a port belongs to the network namespace and goes with its process.
-fn local_address(host: &str, port: u16) -> io::Result<unix::net::SocketAddr> {
-    unix::net::SocketAddr::from_abstract_name(format!("cutwater {:08x} {port}", crc32c::crc32c(host.as_bytes())))
-}
-
-/// Any user can reach or take an abstract name, and files pass over such a socket. All nodes of a host have one user.
-fn of_this_user(stream: UnixStream) -> io::Result<Box<dyn Socket>> {
-    if socket_peercred(&stream)?.uid == geteuid() {
-        Ok(Box::new(stream))
-    } else {
-        Err(ErrorKind::PermissionDenied.into())
-    }
 }
 
 /// Opens connections, without ever waiting for a name to be looked up.
@@ -121,7 +103,7 @@ impl Dialer {
 
     pub(super) fn dial(&mut self, host: &str, port: u16) -> io::Result<Box<dyn Socket>> {
         if self.is_local(host) {
-            return of_this_user(UnixStream::connect_addr(&local_address(host, port)?)?);
+            return Ok(Box::new(local::dial(host, port)?));
         }
         let address = host.parse().ok().or_else(|| self.look_up(host)).ok_or(ErrorKind::HostUnreachable)?;
         let stream = TcpStream::connect(SocketAddr::new(address, port))?;
