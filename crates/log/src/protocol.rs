@@ -235,7 +235,7 @@ pub enum Reply {
 /// Why requests are refused for now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Overload {
-    /// Too much is on its way to the disks already.
+    /// Too much is on its way already, to the disks or back to the client.
     InFlight,
     /// A log server's disk is nearly full.
     Disk,
@@ -246,7 +246,7 @@ pub enum Overload {
 impl std::fmt::Display for Overload {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str(match self {
-            Overload::InFlight => "too many writes are in flight",
+            Overload::InFlight => "too many requests are in flight",
             Overload::Disk => "a log server's disk is nearly full",
             Overload::Lag => "writes come faster than they can be evaluated",
         })

@@ -36,7 +36,7 @@ use crate::{
     Point,
     consensus::{Group, generation},
     machine::{Cuts, Head, Machine, State, encode_entry},
-    protocol::{Reply, Request},
+    protocol::{Overload, Reply, Request},
 };
 
 /// A task takes entries until they come to this size.
@@ -47,6 +47,8 @@ const INLINE_BYTES: usize = 128 << 10;
 const EFFECTS_BYTES: usize = 16 << 20;
 /// A replica with more committed entries than this to apply is replaying, and does not stand for election.
 const BACKLOG_ENTRIES: u64 = 8192;
+/// A request for a page is refused while this much waits to be sent to its client. A page can hold a whole transaction.
+const UNSENT_BYTES: usize = 64 << 20;
 
 pub(crate) struct Replica {
     pub(crate) log: Producer,
@@ -320,6 +322,9 @@ impl Replica {
     fn answer_reads(&mut self, io: &mut dyn Io) -> io::Result<()> {
         while let Some((asker, request)) = self.requests.next_read(self.head().end.index) {
             let reply = match (request, self.machine()) {
+                (Request::Read { .. } | Request::List { .. }, _) if io.unsent(asker.link) >= UNSENT_BYTES => {
+                    Reply::Overloaded(Overload::InFlight)
+                }
                 (Request::Read { after, limit, .. }, _) => self.history.read(self.group.store(), after, limit)?,
                 (Request::Lookup { tenant, names }, Some(Machine::Registry(registry))) => {
                     registry.lookup(&tenant, &names)

@@ -266,6 +266,20 @@ fn a_client_with_too_much_unanswered_refuses_more_until_that_is_given_up() {
 }
 
 #[test]
+fn a_flood_of_reads_is_refused_once_many_pages_wait_for_their_client() {
+    let mut cluster = Cluster::small();
+    let large = cluster.send_write(SOURCE, 8 << 20);
+    cluster.reply(large);
+    cluster.world.block(cluster.leader_first(LOG)[0], cluster.user);
+    let reads = [(); 20].map(|()| cluster.send(Request::Read { source: SOURCE, after: Position(0), limit: 1 }));
+    cluster.world.run_for(SECOND);
+    cluster.world.heal();
+    let refused = reads.iter().filter(|&&read| cluster.reply(read) == Reply::Overloaded(Overload::InFlight));
+    assert!((10..20).contains(&refused.count()));
+    assert_eq!(read(&mut cluster, 0, 1).len(), 1);
+}
+
+#[test]
 fn a_source_comes_to_be_led_from_the_zone_of_its_writers_and_stays_there() {
     for near in 0..3 {
         let zone = |node: usize| Some(if node < 3 { node } else { near }.to_string());
