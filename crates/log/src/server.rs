@@ -12,7 +12,7 @@ use cutwater_stream::Outlet;
 
 use crate::{
     Report, Reporter,
-    consensus::{Gossip, Heard, LogHead, Note, Peers, TICK},
+    consensus::{Condition, Gossip, Heard, LogHead, Note, Peers, TICK},
     cutter::{Cutter, STEPS},
     machine::Machine,
     protocol::{Overload, Reply, Request},
@@ -229,8 +229,9 @@ impl LogServer {
             self.inspect_disk(io)?;
         }
         let at_ease = !self.replicas.iter().any(|replica| replica.group.is_refilling() || replica.is_replaying());
+        let disk_is_slow = self.wal.is_slow(io.now());
         for replica in &mut self.replicas {
-            replica.group.tick(!replica.is_replaying(), at_ease, &mut self.peers);
+            replica.group.tick(Condition { fit: !replica.is_replaying(), at_ease, disk_is_slow }, &mut self.peers);
             replica.review(io, self.timeline.latest());
         }
         let (cuts, others) = self.replicas.split_at(usize::from(self.cutter.is_some()));

@@ -11,7 +11,7 @@ mod raft_store;
 mod recovery;
 mod transfer;
 
-pub(crate) use group::{ConfirmedRead, Group, TICK};
+pub(crate) use group::{Condition, ConfirmedRead, Group, TICK};
 pub(crate) use members::Members;
 pub(crate) use peers::{Gossip, Heard, LogHead, Note, Peers, Talk};
 pub(crate) use recovery::generation;

@@ -42,6 +42,8 @@ pub(crate) enum Talk {
         term: u64,
         end: End,
     },
+    /// At each tick, from a replica without a leader: I could vote, and my disk would save that quickly.
+    Ready,
     /// From the leader: this replica should lead.
     Prefer(u64),
     /// Send a piece of the snapshot at this index.

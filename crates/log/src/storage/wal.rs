@@ -6,11 +6,11 @@
 //! A checkpoint starts a new file that restates each log's vote and unarchived entries. The older files are removed
 //! once that, and the archives, are durable.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use cutwater_network::Producer;
 use cutwater_shell::{
-    Disk, File, Io, Job,
+    Disk, File, Io, Job, Moment,
     record::{self, Scan},
 };
 
@@ -23,6 +23,8 @@ const RECORD_BYTES: usize = 1 << 20;
 const FILE_BYTES: usize = 64 << 20;
 /// No more entries are taken on while this much waits for the disk.
 const BACKLOG_BYTES: usize = 256 << 20;
+/// A disk is slow if a batch takes this long.
+const SLOW: Duration = Duration::from_secs(1);
 
 /// Names a write. Writes become durable in the order of their tickets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,6 +40,10 @@ pub(crate) struct Wal {
     written: Ticket,
     durable: Ticket,
     syncing: Option<Job<io::Result<Ticket>>>,
+    /// When the latest batch was started.
+    started: Moment,
+    /// Whether the last batch that has ended was slow.
+    was_slow: bool,
     checkpoint: Checkpoint,
 }
 
@@ -72,6 +78,8 @@ impl Wal {
             written: Ticket(0),
             durable: Ticket(0),
             syncing: None,
+            started: Moment::START,
+            was_slow: false,
             checkpoint: Checkpoint::Done,
         })
     }
@@ -117,9 +125,16 @@ impl Wal {
         self.buffer.len() >= BACKLOG_BYTES
     }
 
-    /// Whether to start a checkpoint: if the file is long, or if it is `time` and there is anything to drop.
+    /// Whether the last batch was slow, or the one that is under way is.
+    pub(crate) fn is_slow(&self, now: Moment) -> bool {
+        self.was_slow || self.syncing.is_some() && now - self.started >= SLOW
+    }
+
+    /// Whether to start a checkpoint: if the file is long, or if it is `time` and there is anything to drop. A disk that
+    /// was slow gets one even if there is not, which shows whether it still is.
     pub(crate) fn wants_checkpoint(&self, time: bool) -> bool {
-        matches!(self.checkpoint, Checkpoint::Done) && (self.grown >= FILE_BYTES || time && self.grown > 0)
+        let is_due = self.grown >= FILE_BYTES || time && (self.grown > 0 || self.was_slow);
+        is_due && matches!(self.checkpoint, Checkpoint::Done)
     }
 
     /// Starts a new file, into which `restate` writes all that is not in the archives. It returns their unsynced files.
@@ -140,6 +155,7 @@ impl Wal {
         if let Some(synced) = self.syncing.as_mut().and_then(Job::finished) {
             self.durable = synced?;
             self.syncing = None;
+            self.was_slow = io.now() - self.started >= SLOW;
         }
         match &mut self.checkpoint {
             Checkpoint::Restating(ticket, archives) if *ticket <= self.durable => {
@@ -167,6 +183,7 @@ impl Wal {
         let batch = std::mem::take(&mut self.buffer);
         let ticket = self.written;
         let disk = self.folder.disk.clone();
+        self.started = io.now();
         self.syncing = Some(Job::start(io, move || {
             if file.size() == 0 {
                 disk.sync_names()?;

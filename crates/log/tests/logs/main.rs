@@ -4,6 +4,7 @@
 
 mod cluster;
 mod cuts;
+mod elections;
 mod floor;
 mod ledger;
 mod random;

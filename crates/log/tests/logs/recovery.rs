@@ -8,7 +8,7 @@ use cutwater_log::{
 use cutwater_network::{Producer, SourceId};
 use cutwater_shell::{
     NodeId,
-    simulated::{Image, Pace, World},
+    simulated::{Image, Pace},
 };
 use cutwater_stream::Position;
 
@@ -233,15 +233,4 @@ fn a_trusted_disk_that_holds_only_sources_starts_a_new_epoch_too() {
     trust_disk(cluster.world.disk(NodeId(3))).unwrap();
     cluster.until(|user| user.chain.epoch() > Some(epoch));
     assert_eq!(cluster.write(source), Position(2));
-}
-
-#[test]
-fn a_leader_is_elected_even_if_a_vote_takes_longer_to_save_than_a_candidate_waits_at_first() {
-    let mut cluster = Cluster::small();
-    cluster.write(SOURCE);
-    cluster.world.set_pace(Pace { job: SECOND..2 * SECOND, ..Pace::CALM });
-    let [leader, followers @ ..] = cluster.leader_first(LOG);
-    cluster.world.kill(leader);
-    let leads = |world: &World, server| world.role::<LogServer>(server).leading().iter().any(|&(log, _)| log == LOG);
-    cluster.world.run_until(|world| followers.iter().any(|&server| leads(world, server)));
 }

@@ -83,6 +83,11 @@ impl World {
         }
     }
 
+    /// Makes each job that a node starts from now on take so much longer, as on a slow disk.
+    pub fn delay_jobs(&mut self, node: NodeId, delay: Duration) {
+        self.nodes[node.0].machine.job_delay = delay;
+    }
+
     /// Makes a node's wall clock wrong by so many milliseconds, ahead or behind.
     pub fn set_clock_error(&mut self, node: NodeId, milliseconds: i64) {
         self.nodes[node.0].machine.clock_error = milliseconds;

@@ -27,6 +27,8 @@ pub(super) struct Machine {
     pub(super) disk: Arc<SimulatedDisk>,
     /// By how many milliseconds its wall clock is wrong.
     pub(super) clock_error: i64,
+    /// What is added to the time of each of its jobs.
+    pub(super) job_delay: Duration,
     /// How many times its process has ended.
     pub(super) life: u64,
     /// When its monotonic clock read zero.
@@ -48,6 +50,7 @@ impl Machine {
             id,
             disk: Arc::new(disk),
             clock_error: 0,
+            job_delay: Duration::ZERO,
             life: 0,
             started: Duration::ZERO,
             inbox: VecDeque::new(),
@@ -145,7 +148,7 @@ impl Io for Surroundings<'_> {
 
     fn spawn(&mut self, work: Box<dyn FnOnce() + Send>) {
         let job = PendingJob { work, began: self.machine.disk.operations() };
-        let time = self.agenda.after(|pace| &pace.job);
+        let time = self.agenda.after(|pace| &pace.job) + self.machine.job_delay;
         self.agenda.plan(time, Happening::Job(self.machine.id, self.machine.life, job));
     }
 }

@@ -11,10 +11,21 @@ use crate::consensus::{
     recovery::{Recovery, next_generation},
 };
 
-/// After elections that failed, at most this many ticks go by for each that counts towards the next.
+/// After elections that failed, at most this many ticks go by for each that counts, if two replicas are ready to vote.
 const MOST_TICKS_SKIPPED: u64 = 7;
 /// For how long the preferred replica must have kept up before it asks to lead.
 const PROBATION_TICKS: u32 = 30;
+
+/// How a replica and its server are doing.
+#[derive(Clone, Copy)]
+pub(crate) struct Condition {
+    /// Whether it has applied enough to serve at once. If not, it does not stand.
+    pub(crate) fit: bool,
+    /// Whether its server has no log to catch up with. Only after a while of that does it ask to take over.
+    pub(crate) at_ease: bool,
+    /// Whether a vote would take long to save.
+    pub(crate) disk_is_slow: bool,
+}
 
 impl Group {
     /// A write has come from the zone of the replicas for which `is_near` holds.
@@ -29,9 +40,8 @@ impl Group {
         }
     }
 
-    /// Lets one [`TICK`](super::TICK) pass. A replica stands for election only if it has recovered and is `fit`, and asks to take
-    /// over from a leader only if its server has had no other log to catch up with for a while, and so is `at_ease`.
-    pub(crate) fn tick(&mut self, fit: bool, at_ease: bool, peers: &mut Peers) {
+    /// Lets one [`TICK`](super::TICK) pass.
+    pub(crate) fn tick(&mut self, Condition { fit, at_ease, disk_is_slow }: Condition, peers: &mut Peers) {
         self.fit = fit && !self.is_recovering();
         if self.recovery.as_mut().is_some_and(Recovery::tick) {
             tracing::warn!("{:?}: trusting this disk, as told", self.log);
@@ -43,7 +53,12 @@ impl Group {
         if self.raft.leader_id != INVALID_ID || self.is_recovering() {
             self.settled_term = self.raft.term;
         }
-        if self.backs_off() {
+        let is_ready = !disk_is_slow && (!self.is_recovering() || self.is_refilling());
+        if is_ready && self.raft.leader_id == INVALID_ID {
+            self.tell_both(peers, &Talk::Ready);
+        }
+        self.peer_is_ready = self.peer_is_ready.saturating_sub(1);
+        if self.ticks_skipped < self.ticks_to_skip(is_ready && self.peer_is_ready > 0) {
             self.ticks_skipped += 1;
         } else if self.fit || self.leads().is_some() {
             self.ticks_skipped = 0;
@@ -71,10 +86,12 @@ impl Group {
         self.raft.state == StateRole::Follower && self.raft.leader_id != INVALID_ID
     }
 
-    /// Whether to let a tick go by. Each election that fails gives the next more time, in case votes are slow to save.
-    fn backs_off(&self) -> bool {
+    /// How many ticks go by for each that counts. Each election that fails gives the next more time, in case votes are
+    /// slow to save: a little more at first, and then twice as much, unless two replicas have no need of that.
+    fn ticks_to_skip(&self, two_are_ready: bool) -> u64 {
         let failed_elections = (self.raft.term - self.settled_term).saturating_sub(1);
-        self.ticks_skipped < failed_elections.min(MOST_TICKS_SKIPPED)
+        let doublings = if two_are_ready { 0 } else { failed_elections.saturating_sub(MOST_TICKS_SKIPPED) };
+        failed_elections.min(MOST_TICKS_SKIPPED) << doublings.min(u32::BITS.into())
     }
 
     /// Gives up on the leader. Its first heir stands now, and again at the next tick in case the other follower had yet

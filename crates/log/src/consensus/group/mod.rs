@@ -6,6 +6,8 @@
 mod leadership;
 mod snapshots;
 
+pub(crate) use leadership::Condition;
+
 use std::{cell::Cell, collections::VecDeque, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -60,6 +62,8 @@ pub(crate) struct Group {
     /// The last term in which it knew a leader, or was recovering.
     settled_term: u64,
     ticks_skipped: u64,
+    /// The ticks for which another replica still counts as [ready](Talk::Ready).
+    peer_is_ready: usize,
     /// The layout's slack.
     slack_ticks: usize,
 }
@@ -122,6 +126,7 @@ impl Group {
             ticks_kept_up: 0,
             settled_term: 0,
             ticks_skipped: 0,
+            peer_is_ready: 0,
             slack_ticks,
         })
     }
@@ -246,6 +251,7 @@ impl Group {
                     self.take_term(term);
                 }
             }
+            Talk::Ready => self.peer_is_ready = self.raft.election_timeout(),
             Talk::Prefer(id) => self.preference = Preference::new(id),
             Talk::Fetch { index, piece } => {
                 if let Some(snapshot) = self.store().snapshot().filter(|_| self.store().base().index == index) {

@@ -1,0 +1,82 @@
+//! Elections on disks that are slow, or hang.
+
+use std::time::Duration;
+
+use cutwater_log::LogServer;
+use cutwater_network::Producer;
+use cutwater_shell::{
+    NodeId,
+    simulated::{Pace, World},
+};
+
+use crate::cluster::{Cluster, LOG, SECOND, SOURCE};
+
+fn leads(world: &World, server: NodeId) -> bool {
+    world.role::<LogServer>(server).leading().iter().any(|&(log, _)| log == LOG)
+}
+
+#[test]
+fn a_leader_is_elected_even_if_a_vote_takes_longer_to_save_than_a_candidate_waits_at_first() {
+    let mut cluster = Cluster::small();
+    cluster.write(SOURCE);
+    cluster.world.set_pace(Pace { job: SECOND..2 * SECOND, ..Pace::CALM });
+    let [leader, followers @ ..] = cluster.leader_first(LOG);
+    cluster.world.kill(leader);
+    cluster.world.run_until(|world| followers.iter().any(|&server| leads(world, server)));
+}
+
+#[test]
+fn a_leader_is_elected_however_long_the_votes_take_to_save() {
+    for fault in [World::kill, World::pause] {
+        for seconds in [[8, 8], [12, 0], [0, 12], [7, 60]] {
+            let mut cluster = Cluster::small();
+            let [leader, followers @ ..] = cluster.leader_first(LOG);
+            for (follower, seconds) in followers.into_iter().zip(seconds) {
+                cluster.world.delay_jobs(follower, seconds * SECOND);
+            }
+            fault(&mut cluster.world, leader);
+            let is_led = |world: &World| followers.iter().any(|&server| leads(world, server));
+            assert!(cluster.world.try_run_until(1200 * SECOND, is_led), "with fsyncs of {seconds:?} s");
+        }
+    }
+}
+
+#[test]
+fn writes_are_taken_again_when_all_three_disks_are_slow() {
+    let mut cluster = Cluster::small();
+    for &server in &cluster.servers {
+        cluster.world.delay_jobs(server, 8 * SECOND);
+        cluster.world.restart(server);
+    }
+    cluster.world.run_until(|world| cluster.servers.iter().any(|&server| leads(world, server)));
+    cluster.write(SOURCE);
+}
+
+/// For ten minutes the cut log can elect nobody: its leader is cut off, one follower's disk hangs, and the other's fsyncs
+/// take so long. Then that one is sound, and the partition ends. The two must soon take a cut.
+fn two_sound_replicas_get_on_after_a_long_outage(fsync: Duration) {
+    for hung in 1..3 {
+        let mut cluster = Cluster::small();
+        let servers = cluster.leader_first(Producer::Cuts);
+        let (leader, hung, other) = (servers[0], servers[hung], servers[3 - hung]);
+        cluster.world.delay_jobs(hung, 3600 * SECOND);
+        cluster.world.delay_jobs(other, fsync);
+        cluster.world.isolate(&[leader]);
+        cluster.world.run_for(600 * SECOND);
+        cluster.world.delay_jobs(other, Duration::ZERO);
+        cluster.world.heal();
+        let (healed, last_cut) = (cluster.world.now(), cluster.user().chain.latest());
+        cluster.until(|user| user.chain.latest() > last_cut);
+        assert!(cluster.world.now() - healed < 30 * SECOND);
+    }
+}
+
+#[test]
+fn a_disk_that_hangs_is_not_waited_for_once_the_third_replica_is_back() {
+    two_sound_replicas_get_on_after_a_long_outage(Duration::ZERO);
+}
+
+#[test]
+fn a_disk_counts_as_slow_only_for_as_long_as_it_is() {
+    two_sound_replicas_get_on_after_a_long_outage(2 * SECOND);
+}
