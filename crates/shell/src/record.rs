@@ -12,8 +12,8 @@ use crate::File;
 
 /// The bytes before a payload.
 pub const HEADER_BYTES: usize = 9;
-/// The longest payload. It leaves room for the largest transaction.
-pub const MAX_BYTES: usize = 128 << 20;
+/// The longest payload: all that a header can announce. A row is never divided, and a rule can make one of many long symbols.
+pub const MAX_BYTES: usize = u32::MAX as usize;
 
 const VERSION: u8 = 1;
 /// The version and the length.

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use cutwater_rows::Tally;
+use cutwater_rows::{ChangesBuilder, Sign, Tally};
 use cutwater_shell::{Disk, File, Io, Job, Moment, Stop};
 
 use crate::{
@@ -297,7 +297,7 @@ fn fold(files: &Files, id: SnapshotId, snapshot: &[Block], deltas: &[Block]) -> 
         None => Chunk { cut, relation, changes },
     });
     let added = net.iter().flat_map(|(&relation, net)| {
-        let rows = net.iter().filter(|&(_, count)| count > 0).map(|(row, _)| (cutwater_rows::Sign::Insert, row));
+        let rows = net.iter().filter(|&(_, count)| count > 0).map(|(row, _)| (Sign::Insert, row));
         Chunk::split(cut, relation, rows.collect())
     });
     let blocks = files.draft_snapshot(id, repack(kept.chain(added)))?;
@@ -309,11 +309,35 @@ fn repack(chunks: impl Iterator<Item = Chunk>) -> impl Iterator<Item = Chunk> {
     let mut chunks = chunks.filter(|chunk| !chunk.changes.is_empty()).peekable();
     std::iter::from_fn(move || {
         let Chunk { cut, relation, changes } = chunks.next()?;
-        let mut joined = cutwater_rows::ChangesBuilder::default();
+        let mut joined = ChangesBuilder::default();
         joined.append(&changes);
         while let Some(next) = chunks.next_if(|next| next.relation == relation && joined.size() < BLOCK_BYTES) {
             joined.append(&next.changes);
         }
         Some(Chunk { cut, relation, changes: joined.finish() })
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_rows::Value;
+    use cutwater_shell::simulated::World;
+
+    use super::*;
+    use crate::follower::tests::Mute;
+
+    /// A rule need only repeat a column to make one.
+    #[test]
+    fn a_row_may_be_longer_than_any_transaction() {
+        let mut world = World::new(0);
+        let producer = world.add("producer", |_| Ok(Mute));
+        world.with(producer, |_: &mut Mute, io| {
+            let mut rows = ChangesBuilder::default();
+            rows.push_values(Sign::Insert, [Value::Symbol(&vec![b'x'; 45 << 20]); 3]);
+            let snapshot = Delta { cut: Cut(1), changes: vec![(0, rows.finish())] };
+            let mut stream = Stream::recover(io.disk(), "stream").unwrap();
+            stream.begin(io, Epoch { began: 1, nonce: 1 }, snapshot).unwrap();
+            assert_eq!(Stream::recover(io.disk(), "stream").unwrap().extent(), stream.extent());
+        });
+    }
 }

@@ -8,6 +8,9 @@ use std::ops::{Add, Sub};
 pub(super) const BYTES_PER_WORK: usize = 32;
 /// The work of counting a row in a table, which is a search and often an insertion.
 pub(super) const COUNT_WORK: usize = 3;
+/// The longest row of an answer, which goes in one piece to a gateway, and perhaps to the registry. Any row that was
+/// written fits.
+pub(super) const MAX_ROW_BYTES: usize = 128 << 20;
 /// How many times [`Budget::work`] it may take to evaluate a running query afresh. That is tried whenever the query has
 /// done as much work again, so it cannot grow far beyond this unnoticed.
 const AFRESH_BUDGETS: u64 = 4;
@@ -105,6 +108,9 @@ pub enum OverBudget {
     /// In a program, so long a symbol has no value. In a query it is taken for a runaway, which the tenant should hear of.
     #[error("the query made a symbol beyond the budget of {0} bytes")]
     Symbol(u64),
+    /// A row of the answer is too long to be sent.
+    #[error("the query's answer has a row beyond the budget of {0} bytes")]
+    Row(u64),
 }
 
 /// Which limit was met. What was being done is left half done.
@@ -115,6 +121,7 @@ pub(super) enum Limit {
     Work,
     Indexes,
     Symbol,
+    Row,
 }
 
 /// The result of anything that is metered.

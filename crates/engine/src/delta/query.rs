@@ -4,7 +4,7 @@ use cutwater_datalog::Plan;
 use cutwater_rows::{Changes, ChangesBuilder};
 
 use super::{
-    budget::{BYTES_PER_WORK, Effort, Meter, Metered, Size},
+    budget::{BYTES_PER_WORK, Effort, Limit, MAX_ROW_BYTES, Meter, Metered, Size},
     codec::{self, Pieces},
     derived::Derived,
     join::Context,
@@ -106,6 +106,10 @@ impl Query {
                     lists.append(&mut pieces.finish());
                 }
             }
+        }
+        let long_lists = lists.iter().filter(|list| list.size() > MAX_ROW_BYTES);
+        if long_lists.flat_map(Changes::iter).any(|(_, row)| row.as_bytes().len() > MAX_ROW_BYTES) {
+            return Err(Limit::Row);
         }
         Ok((lists, growth))
     }

@@ -12,7 +12,7 @@ use cutwater_datalog::{Plan, value::MAX_CAT_BYTES};
 use cutwater_rows::{Changes, Type, Value};
 
 use super::{
-    budget::{Budget, COUNT_WORK, Effort, Limit, Meter, Metered, OverBudget, Size, Usage},
+    budget::{Budget, COUNT_WORK, Effort, Limit, MAX_ROW_BYTES, Meter, Metered, OverBudget, Size, Usage},
     derived::Run,
     excerpt::Interest,
     join::{Context, Scratch},
@@ -353,6 +353,7 @@ impl Tenant {
             Limit::Rows => OverBudget::Rows(self.budget.rows),
             Limit::Bytes => OverBudget::Bytes(self.budget.bytes),
             Limit::Symbol => OverBudget::Symbol(MAX_CAT_BYTES as u64),
+            Limit::Row => OverBudget::Row(MAX_ROW_BYTES as u64),
             Limit::Indexes => OverBudget::Indexes(MAX_INDEXES as u64),
         };
         // A query that fails cheaply has taken nothing from the others.

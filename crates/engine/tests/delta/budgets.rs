@@ -98,6 +98,16 @@ fn an_answer_counts_as_it_will_be_sent() {
     assert_eq!(write(&mut tenant, LINK, [format!("+{},b", "a".repeat(5000))]), ["0: Bytes(4194304)"]);
 }
 
+/// A row is never divided on its way to a gateway, or to the registry.
+#[test]
+fn a_row_of_an_answer_has_a_limit_of_its_own() {
+    let columns = Vec::from_iter((0..64).map(|column| format!("c{column}: symbol"))).join(", ");
+    let rules = format!("answer({}) :- link(a, _).", ["a"; 64].join(", "));
+    let mut tenant = tenant_with(Budget::default(), &columns, &rules);
+    let told = write(&mut tenant, LINK, [format!("+{},b", "a".repeat(2 << 20))]);
+    assert!(told == ["0: Row(134217728)"]);
+}
+
 #[test]
 fn it_is_the_growing_query_that_fails() {
     let mut tenant = tenant_with(SMALL, "n: number", "answer(n) :- n = range(0, 9000).");
