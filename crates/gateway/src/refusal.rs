@@ -59,7 +59,7 @@ pub enum Code {
     BodyTooLarge,
     /// The tenant has as many queries as it may have.
     TooManyQueries,
-    /// The tenant has as many streams at this gateway as it may have.
+    /// The tenant has as many streams at this gateway as it may have, or they name as many queries.
     TooManyStreams,
     /// The tenant has more requests waiting at this gateway than it may have.
     TooManyRequests,

@@ -6,6 +6,7 @@ use std::{
 };
 
 use axum::{
+    body::{Body, Bytes},
     extract::{FromRequestParts, Path, Query},
     http::{header, request::Parts},
 };
@@ -35,15 +36,26 @@ impl FromRequestParts<Arc<Desk>> for Grant {
         let verifier = || desk.verifier.lock().expect("no panic is survived");
         let grant = verifier().verify(token.trim_ascii_start(), SystemTime::now()).map_err(Refusal::from)?;
         guest(parts).asks(&grant.subject, Instant::now());
-        desk.pacer.admit(&grant.subject).await?;
+        let target = parts.uri.path_and_query().map_or(0, |target| target.as_str().len());
+        desk.pacer.admit(&grant.subject, target).await?;
         Ok(grant)
     }
 }
 
 /// Someone who may have queries: a tenant, or the operator.
 pub(super) struct Owner {
+    pub(super) subject: Subject,
     pub(super) tenant: String,
     pub(super) expires: SystemTime,
+}
+
+impl Owner {
+    /// Reads the body of its request, and waits for the turns that this takes.
+    pub(super) async fn read(&self, desk: &Desk, body: Body) -> Result<Bytes, Refusal> {
+        let body = desk.intake.read_small(body).await?;
+        desk.pacer.admit_body(&self.subject, body.len()).await?;
+        Ok(body)
+    }
 }
 
 impl FromRequestParts<Arc<Desk>> for Owner {
@@ -51,9 +63,9 @@ impl FromRequestParts<Arc<Desk>> for Owner {
 
     async fn from_request_parts(parts: &mut Parts, desk: &Arc<Desk>) -> Result<Self, Problem> {
         let Grant { subject, expires } = Grant::from_request_parts(parts, desk).await?;
-        match subject {
-            Subject::Tenant(name) => Ok(Owner { tenant: name.to_string(), expires }),
-            Subject::Operator => Ok(Owner { tenant: Shard::OPERATOR.into(), expires }),
+        match &subject {
+            Subject::Tenant(name) => Ok(Owner { tenant: name.to_string(), subject, expires }),
+            Subject::Operator => Ok(Owner { tenant: Shard::OPERATOR.into(), subject, expires }),
             Subject::Source(_) => Err(Code::Forbidden.because("this needs a tenant's token, or the operator's").into()),
         }
     }

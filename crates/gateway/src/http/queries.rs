@@ -32,14 +32,15 @@ use crate::{Code, Refusal, Reply, Request};
 )]
 pub(super) async fn register_query(
     State(desk): State<Arc<Desk>>,
-    Owner { tenant, .. }: Owner,
+    owner: Owner,
     Segment(name): Segment,
     body: Body,
 ) -> Result<StatusCode, Problem> {
     let name = query_name(&name)?;
-    let body = desk.intake.read_small(body).await?;
-    let (network, owner) = (desk.network.clone(), tenant.clone());
-    let request = desk.intake.work(&tenant, move || Request::register(&network, owner, name, text(&body)?)).await?;
+    let body = owner.read(&desk, body).await?;
+    let (network, tenant) = (desk.network.clone(), owner.tenant.clone());
+    let check = move || Request::register(&network, tenant, name, text(&body)?);
+    let request = desk.intake.work(&owner.tenant, check).await?;
     match desk.courier.call(request).await {
         Reply::Registered { created } => Ok(if created { StatusCode::CREATED } else { StatusCode::OK }),
         other => Err(other.into_refusal().into()),
@@ -85,19 +86,20 @@ struct Query<'a> {
     responses((status = OK, description = "The queries, in the order of their names", body = Vec<Query>)),
 )]
 pub(super) async fn list_queries(State(desk): State<Arc<Desk>>, owner: Owner) -> Result<Response, Problem> {
-    Ok(Listing { desk, tenant: owner.tenant, after: None }.respond("application/json").await?)
+    Ok(Listing { desk, owner, after: None }.respond("application/json").await?)
 }
 
 struct Listing {
     desk: Arc<Desk>,
-    tenant: String,
+    owner: Owner,
     /// The last name that was sent.
     after: Option<String>,
 }
 
 impl Pages for Listing {
     async fn turn(mut self) -> Result<(Vec<u8>, Option<Listing>), Refusal> {
-        let request = Request::List { tenant: self.tenant.clone(), after: self.after.clone() };
+        let _permit = self.desk.pacer.admit_page(&self.owner.subject).await?;
+        let request = Request::List { tenant: self.owner.tenant.clone(), after: self.after.clone() };
         let (queries, more) = match self.desk.courier.call(request).await {
             Reply::Listed { queries, more } => (queries, more),
             other => return Err(other.into_refusal()),
@@ -140,13 +142,13 @@ struct Acknowledgement {
 )]
 pub(super) async fn acknowledge(
     State(desk): State<Arc<Desk>>,
-    Owner { tenant, .. }: Owner,
+    owner: Owner,
     body: Body,
 ) -> Result<StatusCode, Problem> {
-    let Acknowledgement { queries, cursor } = serde_json::from_slice(&desk.intake.read_small(body).await?)
+    let Acknowledgement { queries, cursor } = serde_json::from_slice(&owner.read(&desk, body).await?)
         .map_err(|error| Code::BadBody.because(error.to_string()))?;
     let queries = query_names(queries.iter().map(String::as_str))?;
-    desk.carry_out(Request::Acknowledge { tenant, queries, cursor: cursor.parse()? }).await?;
+    desk.carry_out(Request::Acknowledge { tenant: owner.tenant, queries, cursor: cursor.parse()? }).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -102,7 +102,7 @@ pub(super) struct WatchParameters {
 )]
 pub(super) async fn watch_queries(
     State(desk): State<Arc<Desk>>,
-    Owner { tenant, expires }: Owner,
+    Owner { tenant, expires, .. }: Owner,
     Parameters(parameters): Parameters<WatchParameters>,
     Extension(guest): Extension<Arc<Guest>>,
     headers: HeaderMap,

@@ -35,7 +35,7 @@ use self::{
 pub use self::{
     cuts::Caption,
     request::{Begin, Reply, Request, Ticket, Watch},
-    watches::{LEAST_CREDIT, STREAMS_PER_TENANT},
+    watches::{LEAST_CREDIT, STREAMS_PER_TENANT, WATCHED_PER_TENANT},
 };
 use crate::{Code, Refusal};
 

@@ -22,6 +22,8 @@ use crate::{Code, Refusal};
 
 /// How many streams a tenant may have at one gateway, and how many answers it may be reading besides.
 pub const STREAMS_PER_TENANT: usize = 10_000;
+/// How many queries those streams may name together. Each costs memory here, and work at the evaluator for each diff.
+pub const WATCHED_PER_TENANT: usize = 200_000;
 /// Every watch may have at least this weight of pieces on the way to its client.
 pub const LEAST_CREDIT: usize = 16 << 10;
 /// No watch may have more.
@@ -32,7 +34,7 @@ const TENANT_CREDIT: usize = 4 << 20;
 pub(super) struct Watches {
     evaluators: Evaluators,
     watches: BTreeMap<Ticket, Box<Watching>>,
-    counts: BTreeMap<Quota, usize>,
+    held: BTreeMap<Quota, Held>,
     pub(super) room: Room,
     /// Those for which something has come since the last poll.
     due: Vec<Ticket>,
@@ -49,6 +51,13 @@ struct Quota {
     of_answers: bool,
 }
 
+/// What is counted against a quota.
+#[derive(Clone, Copy, Default)]
+struct Held {
+    watches: usize,
+    queries: usize,
+}
+
 impl Quota {
     fn of(watch: &Watch) -> Self {
         Quota { tenant: watch.tenant.clone(), of_answers: matches!(watch.begin, Begin::Answer { .. }) }
@@ -60,7 +69,7 @@ impl Watches {
         Watches {
             evaluators: Evaluators::new(layout),
             watches: BTreeMap::new(),
-            counts: BTreeMap::new(),
+            held: BTreeMap::new(),
             room: Room::new(usize::MAX),
             due: Vec::new(),
             for_chain: Agenda::new(),
@@ -82,9 +91,14 @@ impl Watches {
         start: Start,
     ) -> Result<(), Refusal> {
         let quota = Quota::of(&watch);
-        let nth = self.counts.get(&quota).unwrap_or(&0) + 1;
+        let held = self.held.get(&quota).copied().unwrap_or_default();
+        let (nth, queries) = (held.watches + 1, held.queries + watch.queries.len());
         if nth > STREAMS_PER_TENANT {
             let limit = format!("a tenant may have {STREAMS_PER_TENANT} streams at one gateway; close some");
+            return Err(Code::TooManyStreams.because(limit));
+        }
+        if queries > WATCHED_PER_TENANT {
+            let limit = format!("a tenant's streams at one gateway may name {WATCHED_PER_TENANT} queries in all");
             return Err(Code::TooManyStreams.because(limit));
         }
         if !quota.of_answers {
@@ -93,7 +107,7 @@ impl Watches {
         let window = (TENANT_CREDIT / nth).clamp(LEAST_CREDIT, MOST_CREDIT);
         let around = &mut Around { io, cluster, evaluators: &mut self.evaluators };
         self.watches.insert(ticket, Box::new(Watching::new(around, ticket, watch, start, window)));
-        self.counts.insert(quota, nth);
+        self.held.insert(quota, Held { watches: nth, queries });
         Ok(())
     }
 
@@ -112,8 +126,8 @@ impl Watches {
         if !quota.of_answers {
             self.room.give_back();
         }
-        if let Some(count @ 2..) = self.counts.remove(&quota) {
-            self.counts.insert(quota, count - 1);
+        if let Some(Held { watches: watches @ 2.., queries }) = self.held.remove(&quota) {
+            self.held.insert(quota, Held { watches: watches - 1, queries: queries - watching.wanted.queries.len() });
         }
         Some(watching)
     }

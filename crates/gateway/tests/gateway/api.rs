@@ -4,7 +4,7 @@ use std::{
     io::{Read, Write},
     net::TcpStream,
     ops::Range,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use cutwater_gateway::Tls;
@@ -102,6 +102,20 @@ fn a_log_and_a_listing_that_take_many_pages_come_whole() {
     assert!(positions.eq((3..20).map(|seq| (Some(seq), Some(seq)))));
     assert_eq!(call("tenant:wordy", "GET /v1/queries", "").1.as_array().unwrap().len(), 20);
     assert_eq!(call("source:south", "POST /v1/sources/south/transactions", padded(1)).1["code"], "seq_conflict");
+}
+
+#[test]
+fn a_tenants_requests_are_paced_by_their_size_too() {
+    /// Of forty such requests, a gateway lets in half a megabyte at once, and then two megabytes a second.
+    const AT_THE_SOONEST: Duration = Duration::from_millis(800);
+    let padding = "x".repeat(60_000);
+    let long_body = ("POST /v1/acks".to_owned(), padding.clone());
+    let long_target = (format!("GET /v1/views?{padding}"), String::new());
+    for (subject, (line, body)) in [("tenant:bulky", long_body), ("tenant:windy", long_target)] {
+        let began = Instant::now();
+        assert!((0..40).all(|_| send(subject, &line, &body).status() != 429));
+        assert!(began.elapsed() >= AT_THE_SOONEST, "{subject} was let in within {:?}", began.elapsed());
+    }
 }
 
 #[test]

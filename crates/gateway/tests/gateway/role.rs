@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cutwater_gateway::{Begin, Code, Cursor, Reply, Request, STREAMS_PER_TENANT, Ticket};
+use cutwater_gateway::{Begin, Code, Cursor, Reply, Request, STREAMS_PER_TENANT, Ticket, WATCHED_PER_TENANT, Watch};
 use cutwater_log::trust_disk;
 use cutwater_network::{Duty, Producer};
 use cutwater_node::watch::Kind;
@@ -315,4 +315,20 @@ fn too_many_streams_are_refused_for_their_tenant_alone_until_one_ends() {
     cluster.follow("bob");
     cluster.cancel(tickets[0]);
     cluster.follow("ann");
+}
+
+#[test]
+fn a_tenants_streams_together_name_only_so_many_queries() {
+    let mut cluster = Cluster::start();
+    ["ann", "bob"].into_iter().for_each(|tenant| cluster.register(tenant, ITEMS));
+    let half = || {
+        let queries = (0..WATCHED_PER_TENANT / 2).map(|query| query.to_string()).collect();
+        Request::Watch(Watch { tenant: "ann".into(), queries, begin: snapshot(), progress: Duration::MAX })
+    };
+    let tickets = [cluster.submit(half()), cluster.submit(half())];
+    let [refused, other] = ["ann", "bob"].map(|tenant| cluster.submit(watch(tenant, snapshot())));
+    cluster.cancel(tickets[0]);
+    let admitted = cluster.submit(watch("ann", snapshot()));
+    assert_eq!(code(cluster.next(refused)), Code::TooManyStreams);
+    assert!([other, admitted].into_iter().all(|ticket| cluster.next(ticket) == Reply::Opened(vec![NORTH])));
 }
