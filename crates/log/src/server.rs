@@ -15,7 +15,7 @@ use crate::{
     consensus::{Condition, Gossip, Heard, LogHead, Note, Peers, TICK},
     cutter::{Cutter, STEPS},
     machine::Machine,
-    protocol::{Overload, Reply, Request},
+    protocol::{Command, Overload, Reply, Request},
     replica::{Asker, Replica},
     startup,
     storage::{Snapshot, Wal},
@@ -40,7 +40,8 @@ pub struct Settings {
     pub retention: Duration,
     /// The least time between two cuts. If not given, it follows from the size of the network.
     pub pace: Option<Duration>,
-    /// Writes are refused once the disk has less room than this, beyond what new snapshots need. It lets the floor rise.
+    /// Writes and new queries are refused once the disk has less room than this, beyond what new snapshots need. It lets
+    /// the floor rise.
     pub reserve_bytes: u64,
 }
 
@@ -199,7 +200,7 @@ impl LogServer {
         } else if let (Request::Status, Some(cutter)) = (&request, &self.cutter) {
             let status = cutter.status(io.now(), &self.replicas[at], &self.timeline);
             asker.reply(io, status);
-        } else if let (Request::Write { .. }, Some(overload)) = (&request, self.overload(&self.replicas[at])) {
+        } else if let Some(overload) = self.overload(&self.replicas[at], &request) {
             asker.reply(io, Reply::Overloaded(overload));
         } else {
             if let Request::Write { .. } = request {
@@ -210,15 +211,15 @@ impl LogServer {
         Ok(())
     }
 
-    /// Why a source takes no writes now, if it doesn't.
-    fn overload(&self, replica: &Replica) -> Option<Overload> {
+    /// Why a request is not taken now, if it isn't. Whatever the floor needs in order to rise always is.
+    fn overload(&self, replica: &Replica, request: &Request) -> Option<Overload> {
         let is_full = |(&peer, gossip): (_, &Gossip)| gossip.disk_is_full && replica.group.members.contains(peer);
-        if self.disk_is_full || self.gossip.iter().any(is_full) {
-            Some(Overload::Disk)
-        } else if self.wal.is_backed_up() {
-            Some(Overload::InFlight)
-        } else {
-            self.timeline.is_lagging().then_some(Overload::Lag)
+        let lacks_room = || self.disk_is_full || self.gossip.iter().any(is_full);
+        match request {
+            Request::Write { .. } | Request::Change(Command::Register(_)) if lacks_room() => Some(Overload::Disk),
+            Request::Write { .. } if self.wal.is_backed_up() => Some(Overload::InFlight),
+            Request::Write { .. } if self.timeline.is_lagging() => Some(Overload::Lag),
+            _ => None,
         }
     }
 

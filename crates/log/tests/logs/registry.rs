@@ -1,7 +1,8 @@
 //! Queries, acknowledgements, and how they hold the floor.
 
 use cutwater_log::{
-    protocol::{Command, QUERIES_PER_TENANT, Query, QueryId, Registration, Reply, Request},
+    Settings,
+    protocol::{Command, Overload, QUERIES_PER_TENANT, Query, QueryId, Registration, Reply, Request},
     registry::{About, Fact, RELATIONS},
 };
 use cutwater_network::{Producer, ViewId};
@@ -200,4 +201,18 @@ fn a_query_that_is_deleted_or_given_up_no_longer_holds_the_floor() {
     cluster.ask(delete("deleted"));
     cluster.ask(Request::Change(Command::Fail { tenant: TENANT.to_owned(), id, reason: String::new() }));
     cluster.until(|user| user.chain.floor() > cut);
+}
+
+#[test]
+fn new_queries_do_not_use_up_the_reserve_of_a_full_disk() {
+    let mut cluster = Cluster::of(1, 3, 1, Settings { reserve_bytes: 4 << 20, ..Settings::default() });
+    create(&mut cluster, "old");
+    cluster.servers.iter().for_each(|&server| cluster.world.disk(server).limit_free_bytes(Some(3 << 20)));
+    cluster.world.run_for(2 * SECOND);
+    let text = "x".repeat(64 << 10);
+    let tickets = Vec::from_iter((0..100).map(|name| cluster.send(register(&name.to_string(), &text))));
+    let replies = Vec::from_iter(tickets.into_iter().map(|ticket| cluster.reply(ticket)));
+    assert_eq!(cluster.world.stops(), []);
+    assert!(replies.iter().all(|reply| *reply == Reply::Overloaded(Overload::Disk)));
+    assert_eq!(cluster.ask(delete("old")), Reply::Done);
 }
