@@ -15,6 +15,12 @@ pub trait Disk: Send + Sync {
     /// Opens a file, and creates it if there is none. A file has one writer at a time.
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
 
+    /// A new and empty file, whatever an earlier life left under its name.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.remove(name)?;
+        self.open(name)
+    }
+
     /// Gives a file another name, in one step, in place of any file that had it.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 

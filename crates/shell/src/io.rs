@@ -43,7 +43,7 @@ pub struct Link {
     pub peer: NodeId,
     /// What it carries.
     pub service: Service,
-    /// Whether this node opened it. A link that the peer opened is first seen with its first message.
+    /// Whether this node opened it. A link that the peer opened is first seen with its first message, or as it closes.
     pub dialed: bool,
 }
 

@@ -106,8 +106,7 @@ impl Files {
         SnapshotId { epoch, run, cut }: SnapshotId,
         chunks: impl Iterator<Item = Chunk>,
     ) -> io::Result<Vec<Block>> {
-        self.disk.remove(&self.draft(run))?;
-        let file = self.disk.open(&self.draft(run))?;
+        let file = self.disk.create(&self.draft(run))?;
         let mut chunks = chunks.peekable();
         let mut blocks = Vec::new();
         loop {
@@ -127,8 +126,7 @@ impl Files {
 
     /// Starts the segment whose first block has this number.
     pub(crate) fn create_segment(&self, first: u64) -> io::Result<Arc<dyn File>> {
-        self.disk.remove(&self.segment(first))?;
-        self.disk.open(&self.segment(first))
+        self.disk.create(&self.segment(first))
     }
 
     pub(crate) fn remove_segment(&self, first: u64) -> io::Result<()> {

@@ -10,7 +10,7 @@ use cutwater_shell::{
     record::{self, Scan},
 };
 
-use super::{End, Folder, Run, create, malformed, next_sound};
+use super::{End, Folder, Run, malformed, next_sound};
 
 const KIND: &str = "entries";
 /// A segment is closed at this size, and whenever the log is compacted.
@@ -85,7 +85,7 @@ impl Archive {
             None => {
                 let name = self.folder.name(run.after.index + 1, KIND);
                 self.segments.push_back((name.clone(), 0));
-                create(&*self.folder.disk, &name)?
+                self.folder.disk.create(&name)?
             }
         };
         let (mut bytes, offset, end) = (Vec::new(), file.size(), run.end());

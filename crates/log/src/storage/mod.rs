@@ -26,7 +26,7 @@ use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use cutwater_shell::{
-    Disk, File,
+    Disk,
     record::{Damage, Scan},
 };
 
@@ -87,12 +87,6 @@ fn next_sound(scan: &mut Scan<'_>, name: &str) -> io::Result<Option<Bytes>> {
         }
         other => other,
     }
-}
-
-/// A new and empty file, whatever an earlier life left under its name.
-fn create(disk: &dyn Disk, name: &str) -> io::Result<Arc<dyn File>> {
-    disk.remove(name)?;
-    disk.open(name)
 }
 
 fn malformed(error: impl ToString) -> io::Error {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use cutwater_shell::{File, record};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{Folder, create, malformed};
+use super::{Folder, malformed};
 
 const KIND: &str = "state";
 const PIECE_BYTES: usize = 256 << 10;
@@ -34,7 +34,7 @@ impl Snapshot {
     /// An empty file for the state at an index. The nonce keeps one that is being made from one that is being fetched.
     pub(crate) fn create(folder: &Folder, index: u64, nonce: u64) -> io::Result<Snapshot> {
         let name = folder.name(index, &format!("{nonce:016x}.{KIND}"));
-        Ok(Snapshot { folder: folder.clone(), file: create(&*folder.disk, &name)?, name })
+        Ok(Snapshot { folder: folder.clone(), file: folder.disk.create(&name)?, name })
     }
 
     /// The latest whole snapshot that an earlier life left, made durable, and its state. All others are removed.

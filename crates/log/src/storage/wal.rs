@@ -14,7 +14,7 @@ use cutwater_shell::{
     record::{self, Scan},
 };
 
-use super::{Folder, Run, Vote, create, malformed, next_sound};
+use super::{Folder, Run, Vote, malformed, next_sound};
 
 const KIND: &str = "ahead";
 /// A run is divided into records that end with the entry that takes them to this size.
@@ -68,7 +68,7 @@ impl Wal {
             }
             number = name.split('.').nth(1).and_then(|number| number.parse().ok()).unwrap_or(number) + 1;
         }
-        let file = create(&*folder.disk, &folder.name(number, KIND))?;
+        let file = folder.disk.create(&folder.name(number, KIND))?;
         Ok(Wal {
             folder,
             file,
@@ -143,7 +143,7 @@ impl Wal {
         restate: impl FnOnce(&mut Wal) -> io::Result<Vec<Arc<dyn File>>>,
     ) -> io::Result<()> {
         self.number += 1;
-        self.file = create(&*self.folder.disk, &self.folder.name(self.number, KIND))?;
+        self.file = self.folder.disk.create(&self.folder.name(self.number, KIND))?;
         let archives = restate(self)?;
         self.checkpoint = Checkpoint::Restating(self.written, archives);
         self.grown = 0;

@@ -26,6 +26,8 @@ const PIECE_BYTES: u64 = 512 << 10;
 const PIECE_INTERVAL: Duration = Duration::from_millis(100);
 /// How far ahead a file is padded.
 const PADDING_BYTES: usize = 128 << 10;
+/// How many folders above a node's own may have gained an entry on its way: the nodes', the cluster's, and its parent.
+const NEW_PARENTS: usize = 3;
 
 /// A node's folder.
 pub struct Folder(PathBuf);
@@ -102,9 +104,6 @@ impl Disk for Folder {
         Ok(usage.f_bavail * usage.f_frsize)
     }
 }
-
-/// How many folders above a node's own may have gained an entry on its way: the nodes', the cluster's, and its parent.
-const NEW_PARENTS: usize = 3;
 
 impl File for OpenFile {
     fn size(&self) -> u64 {

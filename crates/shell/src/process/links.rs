@@ -185,16 +185,16 @@ impl Links {
         if slot.is_none() {
             connection.await_input(timeout);
         }
-        self.listen(slot, Some(if slot.is_some() { timeout } else { Duration::ZERO }))
+        self.wait_for_slot(slot, Some(if slot.is_some() { timeout } else { Duration::ZERO }))
     }
 
     /// Waits until something happens or the timeout has passed, and reads what has come.
     pub(super) fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
-        self.listen(None, timeout)
+        self.wait_for_slot(None, timeout)
     }
 
     /// Waits for any socket, and for the mailbox with this slot or else for any.
-    fn listen(&mut self, slot: Option<usize>, timeout: Option<Duration>) -> io::Result<()> {
+    fn wait_for_slot(&mut self, slot: Option<usize>, timeout: Option<Duration>) -> io::Result<()> {
         let has_come = self.doorbell.listen(slot) || !self.events.is_empty() || !self.readable.is_empty();
         let at_once = has_come.then_some(Duration::ZERO);
         let sweep = self.strangers.front().map(|_| STRANGER_PATIENCE);
@@ -221,18 +221,7 @@ impl Links {
         if self.accept_within.is_some() {
             self.accept_within = self.accept();
         }
-        self.moved = 0;
-        self.doorbell.answer(&mut self.posted);
-        while let Some(serial) = self.posted.pop() {
-            if let Err(error) = self.receive(serial, 0) {
-                self.fail(serial, &error);
-            }
-        }
-        let mut readable = std::mem::take(&mut self.readable);
-        readable.sort_unstable_by_key(|&(serial, hung_up)| (serial, !hung_up));
-        readable.dedup_by_key(|&mut (serial, _)| serial);
-        readable.retain(|&(serial, hung_up)| self.read(serial, hung_up));
-        self.readable = readable;
+        self.read_all();
         self.dismiss_strangers();
         Ok(())
     }
@@ -255,6 +244,22 @@ impl Links {
             }
         }
         Some(Duration::ZERO)
+    }
+
+    /// Gives each mailbox that has had a post, and each socket that is readable, its share of this turn.
+    fn read_all(&mut self) {
+        self.moved = 0;
+        self.doorbell.answer(&mut self.posted);
+        while let Some(serial) = self.posted.pop() {
+            if let Err(error) = self.receive(serial, 0) {
+                self.fail(serial, &error);
+            }
+        }
+        let mut readable = std::mem::take(&mut self.readable);
+        readable.sort_unstable_by_key(|&(serial, hung_up)| (serial, !hung_up));
+        readable.dedup_by_key(|&mut (serial, _)| serial);
+        readable.retain(|&(serial, hung_up)| self.read(serial, hung_up));
+        self.readable = readable;
     }
 
     /// Returns whether there may be more to read.

@@ -1,6 +1,7 @@
 //! Who leads a group, as time passes: when a replica stands for election, and when it asks to take over.
 //!
 //! Replicas stand in a fixed order, so nothing here is left to chance. Only one that could serve at once ever stands.
+//! Elections that fail get ever more time, so one ends however slow the disks are.
 
 use cutwater_shell::NodeId;
 use raft::{INVALID_ID, StateRole, prelude::MessageType};
@@ -50,6 +51,18 @@ impl Group {
         if self.is_recovering() {
             self.tell_both(peers, &Talk::Ask);
         }
+        self.tick_election_clock(disk_is_slow, peers);
+        if self.leads().is_some()
+            && let Some(id) = self.preference.tick()
+        {
+            self.tell_both(peers, &Talk::Prefer(id));
+        }
+        self.reclaim_leadership(at_ease);
+        self.expire_loan();
+    }
+
+    /// The clock after which a replica stands, and by which a leader sends its heartbeats.
+    fn tick_election_clock(&mut self, disk_is_slow: bool, peers: &mut Peers) {
         if self.raft.leader_id != INVALID_ID || self.is_recovering() {
             self.settled_term = self.raft.term;
         }
@@ -73,13 +86,6 @@ impl Group {
             // Capped, so that replicas that become fit together still stand in their order.
             self.raft.election_elapsed = (self.raft.election_elapsed + 1).min(self.raft.election_timeout());
         }
-        if self.leads().is_some()
-            && let Some(id) = self.preference.tick()
-        {
-            self.tell_both(peers, &Talk::Prefer(id));
-        }
-        self.reclaim_leadership(at_ease);
-        self.expire_loan();
     }
 
     fn is_following(&self) -> bool {
