@@ -38,7 +38,7 @@ One tenant with the default budget (12 million rows, 1 GiB, 500 million units of
 | 10,000 small recursive queries | their answers, for 2.7 million units | 0.2 | 27 |
 
 ## Steps that cost more than they were charged
-That table has no query that was written to make its steps slow. Three such were found by reading the meter. These are the seconds that
+That table has no query that was written to make its steps slow. Three kinds were found by reading the meter. These are the seconds that
 500 million units take, scaled from runs of 4 or 20 million on a busy machine; two nested ranges take 9.
 
 | query | before | after | what is charged now |
@@ -46,10 +46,10 @@ That table has no query that was written to make its steps slow. Three such were
 | `match("(.*a){400}.{20}c", …)` on long symbols | 6,400 | 47 | the pattern's states, with repetitions written out, and not its bytes |
 | the slowest pattern found without a long repetition | 155 | 70 | the same, at 12 states a unit where it was 32 bytes |
 | a recursion of millions of rounds, beside ten rules of 100 idle atoms | 227 | 42 | a unit for eight atoms, in each round |
-| a `min` with 1,280 witnesses, whose one row is derived again and again | not run | 52 | each step once for every 128 words of the query's widest row |
+| 60 lookups of rows of 64 numbers | 131 | 60 | each step once for every 64 words of the query's widest row |
+| a `min` with 1,280 witnesses, whose one row is derived again and again | not run | 25 | the same, which is 41 times as much |
 
-The last was not timed before its fix, which charges it twenty times as much. It is applied around the whole run, so that no step of
-an ordinary query has to ask how wide its row is.
+That weight is applied around the whole run, so that no step of an ordinary query has to ask how wide its row is.
 
 ## A query that has grown slowly
 After a restart a query is evaluated from scratch. One that had grown to more than 500 million units of work then failed,

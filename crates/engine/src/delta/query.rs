@@ -15,8 +15,8 @@ use super::{
 };
 use crate::{lanes::Lanes, symbols::Symbols};
 
-/// The words of the widest row that a query can declare. Planning can make wider ones, and those cost in proportion.
-const DECLARED_WORDS: usize = 128;
+/// How many words of a row are hashed or copied for a unit of work. Planning can make rows of thousands.
+const WORDS_PER_WORK: usize = 64;
 
 /// A query that waits for the next commit.
 pub(super) struct Registration {
@@ -32,7 +32,7 @@ pub(super) struct Query {
     pub leases: Leases,
     pub uncounted: Uncounted,
     pub effort: Effort,
-    /// What each step of its joins counts for.
+    /// What each step of its joins counts for, going by its widest table.
     pub weight: i64,
     /// Its work since the busiest queries were last asked for.
     pub recent_work: u64,
@@ -70,7 +70,7 @@ impl Query {
             leases,
             uncounted: Uncounted::All,
             effort: *effort,
-            weight: widest.div_ceil(DECLARED_WORDS) as i64,
+            weight: widest.div_ceil(WORDS_PER_WORK) as i64,
             recent_work: 0,
             size: Size::default(),
             answer_bytes: 0,
