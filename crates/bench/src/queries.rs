@@ -1,13 +1,15 @@
 //! The queries of a workload, on one [`Tenant`] for each tenant, fed with what the programs did to the views.
 //!
-//! Only the tenants are timed: neither compiling a query's text, nor sorting a view's rows by tenant.
+//! As in a cluster, a public view is held once, and wakes only the tenants that read a key which it changes.
+//!
+//! Only the tenants and the public views are timed: neither compiling a query's text, nor sorting a view's rows by tenant.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow, bail};
 use cutwater_datalog::compile_query;
-use cutwater_engine::{Budget, Outcome, Tenant};
-use cutwater_network::{Audience, Network};
+use cutwater_engine::{Budget, Interest, Outcome, PublicView, Tenant};
+use cutwater_network::{Audience, Network, Shard};
 use cutwater_rows::{Changes, ChangesBuilder, Value};
 use serde_json::Value as Json;
 
@@ -15,6 +17,8 @@ use crate::{
     cost::{Cost, Schedule, timed},
     workload::{Delta, Query},
 };
+
+const OPERATOR: &[u8] = Shard::OPERATOR.as_bytes();
 
 /// Changes to views, each known by its index in the network.
 pub type ViewDelta = Vec<(usize, Changes)>;
@@ -27,17 +31,15 @@ pub fn view_delta(network: &Network, delta: &Delta) -> ViewDelta {
 
 /// Plays the views' changes, cut by cut, to the tenants that have queries, and reports what that costs.
 pub fn play(network: &Network, queries: &[Query], cuts: Vec<ViewDelta>, schedule: &Schedule) -> Result<Json> {
-    let mut tenants: BTreeMap<&[u8], Tenant> =
-        queries.iter().map(|query| (query.tenant.as_bytes(), Tenant::new(Budget::default()))).collect();
+    let mut tenants = Tenants::new(network, queries);
     let (mut cost, mut rows) = (Cost::default(), 0);
     for (cut, delta) in cuts.into_iter().enumerate() {
-        let mut due = by_tenant(network, &delta, &tenants);
+        let mut due = tenants.own_changes(network, &delta);
         for (id, query) in (0..).zip(queries) {
             let (registered, deleted) = query.cuts(schedule.period_ms);
             if registered == cut || deleted == Some(cut) {
-                let (name, tenant) = (query.tenant.as_bytes(), tenants.get_mut(query.tenant.as_bytes()));
-                let tenant = tenant.expect("each query has a tenant");
-                due.entry(name).or_default();
+                let tenant = tenants.engines.get_mut(query.tenant.as_bytes()).expect("each query has a tenant");
+                due.entry(query.tenant.as_bytes()).or_default();
                 if deleted == Some(cut) {
                     rows -= tenant.answer(id).iter().count() as i64;
                     tenant.remove(id);
@@ -46,12 +48,7 @@ pub fn play(network: &Network, queries: &[Query], cuts: Vec<ViewDelta>, schedule
                 }
             }
         }
-        let commit = |(name, delta): (&&[u8], &ViewDelta)| {
-            let tenant = tenants.get_mut(*name).expect("only tenants are due");
-            delta.iter().for_each(|(view, changes)| tenant.change(*view, changes));
-            tenant.commit(u64::MAX).expect("fuel without end")
-        };
-        let (outcomes, seconds) = timed(|| due.iter().flat_map(commit).collect::<Vec<_>>());
+        let (outcomes, seconds) = timed(|| tenants.commit(cut as u64 + 1, &delta, due));
         cost.charge(cut, seconds);
         for (id, outcome) in outcomes {
             match outcome {
@@ -63,7 +60,9 @@ pub fn play(network: &Network, queries: &[Query], cuts: Vec<ViewDelta>, schedule
         }
     }
     let mut report = cost.report(schedule);
-    (report["queries"], report["tenants"], report["rows"]) = (queries.len().into(), tenants.len().into(), rows.into());
+    report["queries"] = queries.len().into();
+    report["tenants"] = tenants.engines.len().into();
+    report["rows"] = rows.into();
     Ok(report)
 }
 
@@ -76,31 +75,71 @@ fn register(network: &Network, tenant: &mut Tenant, id: u64, query: &Query) -> R
     Ok(())
 }
 
-/// For each tenant that sees any of the changes, those that it sees.
-fn by_tenant<'t>(
-    network: &Network,
-    delta: &ViewDelta,
-    tenants: &BTreeMap<&'t [u8], Tenant>,
-) -> BTreeMap<&'t [u8], ViewDelta> {
-    let mut seen = BTreeMap::<_, ViewDelta>::new();
-    for (view, changes) in delta {
-        match network.views[*view].audience {
-            Audience::Operator => {}
-            Audience::Public => {
-                tenants.keys().for_each(|&name| seen.entry(name).or_default().push((*view, changes.clone())))
+/// The tenants that have a turn at a cut, by name, each with the changes of its own rows.
+type Due<'q> = BTreeMap<&'q [u8], ViewDelta>;
+
+/// The tenants that have queries, and the public views that they share.
+struct Tenants<'q> {
+    engines: BTreeMap<&'q [u8], Tenant>,
+    publics: BTreeMap<usize, PublicView>,
+    /// By public view and key, the tenants that read it.
+    readers: BTreeMap<(usize, u32), BTreeSet<&'q [u8]>>,
+}
+
+impl<'q> Tenants<'q> {
+    fn new(network: &Network, queries: &'q [Query]) -> Self {
+        let publics = network.views.iter().enumerate().filter(|(_, view)| matches!(view.audience, Audience::Public));
+        let publics = BTreeMap::from_iter(publics.map(|(view, _)| (view, PublicView::default())));
+        let start = |query: &'q Query| {
+            let mut tenant = Tenant::new(Budget::default());
+            publics.iter().for_each(|(&view, public)| tenant.share(view, public));
+            (query.tenant.as_bytes(), tenant)
+        };
+        Tenants { engines: queries.iter().map(start).collect(), publics, readers: BTreeMap::new() }
+    }
+
+    /// Divides the changes of the views that are not public. The operator sees them all.
+    fn own_changes(&self, network: &Network, delta: &ViewDelta) -> Due<'q> {
+        let mut due = Due::new();
+        for (view, changes) in delta {
+            if self.engines.contains_key(OPERATOR) && !self.publics.contains_key(view) {
+                due.entry(OPERATOR).or_default().push((*view, changes.clone()));
             }
-            Audience::Tenant { column } => {
-                let mut own = BTreeMap::<_, ChangesBuilder>::new();
-                for (sign, row) in changes.iter() {
-                    if let Some(Value::Symbol(name)) = row.values().nth(column)
-                        && let Some((&name, _)) = tenants.get_key_value(name)
-                    {
-                        own.entry(name).or_default().push(sign, row);
-                    }
+            let Audience::Tenant { column } = network.views[*view].audience else { continue };
+            let mut own = BTreeMap::<_, ChangesBuilder>::new();
+            for (sign, row) in changes.iter() {
+                if let Some(Value::Symbol(name)) = row.values().nth(column)
+                    && name != OPERATOR
+                    && let Some((&name, _)) = self.engines.get_key_value(name)
+                {
+                    own.entry(name).or_default().push(sign, row);
                 }
-                own.into_iter().for_each(|(name, mut rows)| seen.entry(name).or_default().push((*view, rows.finish())));
+            }
+            own.into_iter().for_each(|(name, mut rows)| due.entry(name).or_default().push((*view, rows.finish())));
+        }
+        due
+    }
+
+    /// Publishes a cut's changes of the public views. Those who read a changed key take a turn, with those who are due.
+    fn commit(&mut self, edition: u64, delta: &ViewDelta, mut due: Due<'q>) -> Vec<(u64, Outcome)> {
+        for (&view, public) in &self.publics {
+            let keys = public.publish(edition, delta.iter().filter(|(of, _)| *of == view).map(|(_, changes)| changes));
+            for &name in keys.into_iter().filter_map(|key| self.readers.get(&(view, key))).flatten() {
+                due.entry(name).or_default();
             }
         }
+        let mut outcomes = Vec::new();
+        for (name, own) in due {
+            let tenant = self.engines.get_mut(name).expect("only tenants are due");
+            tenant.advance_public(edition);
+            own.iter().for_each(|(view, changes)| tenant.change(*view, changes));
+            outcomes.extend(tenant.commit(u64::MAX).expect("fuel without end"));
+            for Interest { view, key, begins } in tenant.take_interests() {
+                let readers = self.readers.entry((view, key)).or_default();
+                _ = if begins { readers.insert(name) } else { readers.remove(name) };
+            }
+        }
+        self.publics.values().for_each(|public| public.forget_before(edition));
+        outcomes
     }
-    seen
 }

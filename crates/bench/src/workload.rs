@@ -26,7 +26,8 @@ pub struct Cut {
 /// A line of `queries.jsonl`.
 #[derive(Deserialize)]
 pub struct Query {
-    /// Whose it is.
+    /// Whose it is. The operator's name is empty.
+    #[serde(default)]
     pub tenant: String,
     /// Its rules.
     pub text: String,

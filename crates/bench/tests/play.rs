@@ -8,7 +8,8 @@ const WORKLOAD: [(&str, &str); 7] = [
         r#"sources.eu.schema = "schema.dl"
            sources.us.schema = "schema.dl"
            programs.reach = { rules = ["schema.dl", "reach.dl"], inputs.link = ["*.link"] }
-           views.reach = { from = ["reach.reach"], tenant_column = "from" }"#,
+           views.reach = { from = ["reach.reach"], tenant_column = "from" }
+           views.links = { from = ["*.link"], public = true }"#,
     ),
     ("schema.dl", ".decl link(from: symbol, to: symbol)"),
     (
@@ -26,7 +27,9 @@ const WORKLOAD: [(&str, &str); 7] = [
     (
         "queries.jsonl",
         r#"{"tenant": "a", "text": ".decl answer(to: symbol) .output answer answer(to) :- reach(_, to)."}
-           {"tenant": "b", "until_ms": 150, "text": ".decl answer() .output answer answer() :- reach(_, _)."}"#,
+           {"tenant": "b", "until_ms": 150, "text": ".decl answer() .output answer answer() :- reach(_, _)."}
+           {"text": ".decl answer(a: symbol) .output answer answer(a) :- reach(a, _)."}
+           {"tenant": "z", "text": ".decl answer(b: symbol) .output answer answer(b) :- links(a, b), a < \"d\"."}"#,
     ),
 ];
 
@@ -46,7 +49,7 @@ fn either_engine_ends_with_the_rows_of_the_last_cut() {
         let (counts, report) = str::from_utf8(&output.stdout).unwrap().split_once('\n').unwrap();
         let report: serde_json::Value = serde_json::from_str(report).unwrap();
         assert_eq!(counts, "reach.reach\t3");
-        assert_eq!(report["queries"]["rows"], 2);
+        assert_eq!(report["queries"]["rows"], 6);
         assert!(report["programs"]["marked_s"]["storm"].is_number());
     }
 }
