@@ -84,7 +84,9 @@ impl fmt::Display for Diagnostic {
             title.element(Origin::path(&self.file).line(self.line).char_column(self.column)).element(snippet)
         };
         let report = report.elements(self.help.iter().map(|help| Level::HELP.message(help)));
-        f.write_str(&Renderer::plain().render(&[report]))
+        let rendered = Renderer::plain().render(&[report]);
+        // It heads a snippet that follows an origin with its path, even if it has none.
+        f.write_str(&Vec::from_iter(rendered.lines().filter(|line| line.trim() != ":::")).join("\n"))
     }
 }
 

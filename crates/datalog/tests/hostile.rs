@@ -106,7 +106,7 @@ fn negations_and_parentheses_are_paid_for_each_time_that_they_are_read() {
 fn an_error_far_along_a_line_has_its_true_column_and_a_short_excerpt() {
     let text = format!("\n/* {} */ oops", "é".repeat(5000));
     let errors = compile(&[File::new("long.dl", text + "!")]).unwrap_err().to_string();
-    assert!(errors.contains("long.dl:2:5012") && errors.len() < 1000, "{errors}");
+    assert!(errors.contains("long.dl:2:5012") && errors.len() < 1000 && !errors.contains(":::"), "{errors}");
 }
 
 /// Random cases skip what is refused, which would hide a checker that refuses too much.
