@@ -38,3 +38,11 @@ now a golden case.
 Limits on each dimension alone (bytes, literals, alternatives) multiply, so the compiler also has one budget of steps. On a
 loaded machine, the 30,000 queries of the reference workload took 27 µs of CPU each to compile. The slowest of 900 hostile
 queries, made from 24 shapes at sizes up to and beyond 64 KiB, took 38 ms: hundreds of rules of nested aggregates.
+
+Neither found what a later reading did, as it takes two long lists in one text. `.decl a, a, … () input input …` made a transfer for
+each name and each qualifier, outside the budget: 3,000 by 1,000 took 0.9 s, and 64 KiB holds nearly thirty times as many pairs. An
+aggregate full of negations under 8,000 heads took 0.6 s. Both now take 4 ms or less.
+
+The random programs give each new variable a new name, so they seldom test the scope rules on a name that is used again. A generator
+that draws every variable from five names, with some views public, was run once on more than 500,000 programs of numbers, each for as
+long as it stayed small. It found no panic and no difference, and was not kept.

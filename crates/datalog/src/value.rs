@@ -249,11 +249,6 @@ impl Steps {
         Steps { next: from, step, remaining }
     }
 
-    /// How many numbers are still to come.
-    pub fn remaining(&self) -> u64 {
-        self.remaining
-    }
-
     /// Whether the number is among those still to come. It takes constant time.
     pub fn contains(&self, number: i64) -> bool {
         let distance = i128::from(number) - i128::from(self.next);

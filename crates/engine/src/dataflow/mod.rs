@@ -1,7 +1,7 @@
-//! The evaluator for programs: a plan, run as a differential dataflow on the calling thread.
+//! The second evaluator for programs: a plan, run as a differential dataflow on the calling thread.
 //!
-//! Programs are few, large and trusted, and their worst moments are changes to millions of derived rows. Sorted batches
-//! take those better than one row at a time does.
+//! It is slower than delta rules, but shares nothing with them below the plan, so each checks the other. It also keeps
+//! the partial results of its joins, which is the way out for a program whose joins delta rules order badly.
 //!
 //! A plan is wired (`wiring`, `order`, `operand`) into a `circuit` of operators, which is then built (`render`) for the
 //! narrowest `tuple` that fits it. Indexes, joins and loops are differential dataflow's. What a rule does to each row is
