@@ -106,14 +106,17 @@ fn a_log_and_a_listing_that_take_many_pages_come_whole() {
 
 #[test]
 fn a_tenants_requests_are_paced_by_their_size_too() {
-    /// Of forty such requests, a gateway lets in half a megabyte at once, and then two megabytes a second.
-    const AT_THE_SOONEST: Duration = Duration::from_millis(800);
-    let padding = "x".repeat(60_000);
-    let long_body = ("POST /v1/acks".to_owned(), padding.clone());
-    let long_target = (format!("GET /v1/views?{padding}"), String::new());
+    const BYTES: usize = 4_000_000;
+    /// A gateway lets in half a megabyte at once, and then two megabytes a second.
+    const AT_THE_SOONEST: Duration = Duration::from_millis(1400);
+    let long_body = ("POST /v1/acks".to_owned(), "x".repeat(250_000));
+    let long_target = (format!("GET /v1/views?{}", "x".repeat(60_000)), String::new());
     for (subject, (line, body)) in [("tenant:bulky", long_body), ("tenant:windy", long_target)] {
-        let began = Instant::now();
-        assert!((0..40).all(|_| send(subject, &line, &body).status() != 429));
+        let (began, requests) = (Instant::now(), BYTES.div_ceil(line.len() + body.len()));
+        for _ in 0..requests {
+            let answer = send(subject, &line, &body).text().unwrap();
+            assert!(!answer.contains("too_many_requests"), "{answer}");
+        }
         assert!(began.elapsed() >= AT_THE_SOONEST, "{subject} was let in within {:?}", began.elapsed());
     }
 }
