@@ -76,6 +76,18 @@ two. Its tenant then holds the floor for ever, and the disks fill for all. Three
 Unlike every other limit, this depends on the machine, as keeping up must. A copy that is starved of processors for that long may end a
 heavy query that the other could carry, and its verdict holds for both.
 
+## Diffs that fill the disk
+The budget of bytes counts what a tenant has now, and its diffs are kept for the whole retention. An answer of 100 MB that each
+write replaces is well within the budget, and at one write a second needs 120 GB in ten minutes. This was found by reading. In the
+simulated world, with a small disk, the evaluator then stopped for lack of space, replayed the same diffs, and stopped again for ever.
+
+- **Dropping the oldest diffs** would void cursors within the retention, and could lose an acknowledged answer before it was saved.
+- **A fixed limit** would have to suit every retention and every disk, or it would end honest queries that the disk could bear.
+- **Taken:** beyond its budget of bytes, a tenant's history may take as much as is still free. Past that, the queries with the longest
+  histories are given up, which is logged like any failure. It is looked at once a second, and only while the whole history is over one budget.
+
+As with a tenant that never catches up, the verdict depends on the machine, and one copy's holds for both.
+
 ## What is left open
 That reckoning takes a query's work from scratch to be no more than that of the commits that grew it. The two use different
 orders of joins, so for some rules it may be more than the third that is spare. And a runaway that was never judged, because

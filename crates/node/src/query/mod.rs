@@ -166,6 +166,7 @@ impl Role for QueryEvaluator {
             self.watches.beat(io, self.heartbeat());
         }
         if io.now() >= self.next_report {
+            self.tenants.curb_histories(&*io.disk())?;
             let report = self.report(io);
             self.next_report = self.reporter.poll(io, || report);
         }

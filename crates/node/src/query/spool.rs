@@ -65,6 +65,8 @@ pub(super) struct Spool<K> {
     /// None is empty.
     queues: IndexMap<K, Queue, RandomState>,
     resident: usize,
+    /// The size of all queues' blocks.
+    stored: usize,
     /// The place of the queue to spill next. They take turns, so that each has had time to gather a worthwhile block.
     spilling: usize,
     open: Weak<Segment>,
@@ -78,6 +80,7 @@ struct Queue {
     blocks: VecDeque<Block>,
     tail: VecDeque<Entry>,
     resident: usize,
+    stored: usize,
 }
 
 #[derive(Clone)]
@@ -105,7 +108,18 @@ impl Drop for Segment {
 
 impl<K: Copy + Hash + Eq> Spool<K> {
     pub(super) fn new(disk: Arc<dyn Disk>, name: &'static str) -> Self {
-        Spool { disk, name, queues: IndexMap::default(), resident: 0, spilling: 0, open: Weak::new(), segments: 0 }
+        let (queues, open) = (IndexMap::default(), Weak::new());
+        Spool { disk, name, queues, resident: 0, stored: 0, spilling: 0, open, segments: 0 }
+    }
+
+    /// How many bytes all queues have on disk.
+    pub(super) fn stored(&self) -> usize {
+        self.stored
+    }
+
+    /// How many bytes one queue has on disk.
+    pub(super) fn stored_of(&self, key: K) -> usize {
+        self.queues.get(&key).map_or(0, |queue| queue.stored)
     }
 
     /// Adds an entry, of the queue's last cut or a later one.
@@ -171,6 +185,8 @@ impl<K: Copy + Hash + Eq> Spool<K> {
         let queue = self.queues.get_mut(&key)?;
         let mut lost = None;
         while let Some(block) = queue.blocks.pop_front_if(|block| block.last.cut <= cut) {
+            queue.stored -= block.length as usize;
+            self.stored -= block.length as usize;
             lost = Some(block.last.cut);
         }
         while let Some((mark, rows)) = queue.tail.pop_front_if(|entry| entry.0.cut <= cut) {
@@ -186,7 +202,10 @@ impl<K: Copy + Hash + Eq> Spool<K> {
 
     /// Drops a whole queue.
     pub(super) fn remove(&mut self, key: K) {
-        self.resident -= self.queues.swap_remove(&key).map_or(0, |queue| queue.resident);
+        if let Some(queue) = self.queues.swap_remove(&key) {
+            self.resident -= queue.resident;
+            self.stored -= queue.stored;
+        }
     }
 
     /// If too much is in memory, moves some of it to disk. Returns whether there is more to move.
@@ -208,6 +227,7 @@ impl<K: Copy + Hash + Eq> Spool<K> {
                 break;
             }
         }
+        self.stored += out.len();
         segment.file.append(&out)?;
         Ok(self.resident > RESIDENT_BYTES)
     }
@@ -267,6 +287,7 @@ impl Queue {
         let offset = segment.file.size() as u32 + start as u32;
         let length = (out.len() - start) as u32;
         self.blocks.push_back(Block { segment: segment.clone(), offset, length, first: first.cut, last });
+        self.stored += length as usize;
         self.resident -= freed;
         freed
     }
@@ -367,6 +388,6 @@ mod tests {
         }
         assert!((1..3 * SEGMENT_BYTES).contains(&most_on_disk), "{most_on_disk}");
         (0..40).for_each(|key| spool.remove(key));
-        assert_eq!((spool.resident, disk.used_bytes()), (0, 0));
+        assert_eq!((spool.resident, spool.stored, disk.used_bytes()), (0, 0, 0));
     }
 }

@@ -35,6 +35,8 @@ const TURN_BYTES: usize = 1 << 20;
 const RECALL_BYTES: usize = 64 << 20;
 /// Why a query is given up when its tenant cannot keep up.
 const FALLING_BEHIND: &str = "the query needed so much work for each cut that its tenant kept falling further behind";
+/// Why one is given up when its tenant's history outgrows the disk.
+const FILLING_THE_DISK: &str = "the query's answer changed so much that its diffs could not be kept for the retention";
 
 /// The diffs of each query.
 pub(super) type History = Spool<Position>;
@@ -249,9 +251,7 @@ impl Tenant {
         }
         self.engine = Some(engine);
         for (query, reason) in done.failures {
-            if self.live(query).is_some() && self.end(query, Some(&reason), history) {
-                news.extend([News::Ended(query), News::GaveUp { tenant: self.name.clone(), query, reason }]);
-            }
+            self.give_up(query, reason, history, news);
         }
         news.extend(done.recalled.into_iter().map(News::Recalled));
         for (id, answer) in &done.answers {
@@ -285,6 +285,29 @@ impl Tenant {
             self.prepare(query, compiled, news);
         }
         Ok(())
+    }
+
+    /// Gives up the queries with the longest histories, until the rest have no more than `limit` bytes on disk.
+    /// Returns whether there were any.
+    pub(super) fn curb_history(&mut self, limit: usize, history: &mut History, news: &mut Vec<News>) -> bool {
+        let mut stored: Vec<_> = self.queries.keys().map(|&query| (history.stored_of(query), query)).collect();
+        let mut total: usize = stored.iter().map(|&(bytes, _)| bytes).sum();
+        if total <= limit {
+            return false;
+        }
+        stored.sort_unstable();
+        while let Some((bytes, query)) = stored.pop_if(|_| total > limit) {
+            total -= bytes;
+            self.give_up(query, FILLING_THE_DISK.to_owned(), history, news);
+        }
+        true
+    }
+
+    /// Ends a query that is still live, and has the registry and its watches told why.
+    fn give_up(&mut self, query: Position, reason: String, history: &mut History, news: &mut Vec<News>) {
+        if self.live(query).is_some() && self.end(query, Some(&reason), history) {
+            news.extend([News::Ended(query), News::GaveUp { tenant: self.name.clone(), query, reason }]);
+        }
     }
 
     /// A view, which it keeps up with from now on.

@@ -16,7 +16,7 @@ use cutwater_engine::Budget;
 use cutwater_log::registry::{About, Fact};
 use cutwater_network::{Network, Shard, ViewId};
 use cutwater_rows::Sign;
-use cutwater_shell::Io;
+use cutwater_shell::{Disk, Io};
 use cutwater_stream::{Cut, Delta, Position};
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
@@ -208,6 +208,21 @@ impl Tenants {
             self.step(id)?;
         }
         self.aside.start(io);
+        Ok(())
+    }
+
+    /// Keeps any one tenant from filling the disk. Its history may outgrow its budget of bytes only while at least as
+    /// much again is free. Once a second is enough.
+    pub(super) fn curb_histories(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        if self.history.stored() as u64 <= self.budget.bytes {
+            return Ok(());
+        }
+        let limit = disk.free_bytes()?.max(self.budget.bytes) as usize;
+        for id in self.seats.keys().copied().collect::<Vec<_>>() {
+            if self.seats[&id].tenant.curb_history(limit, &mut self.history, &mut self.news) {
+                self.stir(id);
+            }
+        }
         Ok(())
     }
 

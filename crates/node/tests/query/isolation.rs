@@ -222,6 +222,25 @@ fn a_slow_reader_delays_only_itself_until_the_floor_passes_it() {
 }
 
 #[test]
+fn a_query_whose_diffs_would_fill_the_disk_is_given_up_before_they_do() {
+    let mut stage = Stage::with_budget(12, Budget { bytes: 10 << 20, ..Budget::default() });
+    // Its answer is a megabyte, and each link replaces all of it.
+    let fickle = format!("links(_, y), n = range(0, 1000), x = cat(y, to_string(n), \"{}\")", "x".repeat(1000));
+    let queries = [&fickle, "links(_, x)"].map(|body| stage.register("ann", body));
+    stage.cut();
+    let [fickle, light] = queries.map(|query| stage.watch("ann", &[query], Start::After(Cut(2))));
+    stage.world.disk(COPIES[0]).limit_free_bytes(Some(60 << 20));
+    let mut replace_links = |rows: std::ops::Range<usize>| {
+        rows.for_each(|row| _ = replace_link(&mut stage, row).settle());
+        has_failed(&mut stage, fickle)
+    };
+    assert!(!replace_links(0..12), "diffs beyond the budget are kept while the disk has room");
+    let has_been_given_up = replace_links(12..50);
+    assert_eq!(stage.world.stops(), []);
+    assert!(has_been_given_up && stage.lines(light).last().unwrap() == "diff 52 +0:49 -0:48");
+}
+
+#[test]
 fn unread_snapshots_are_shared_and_the_oldest_go_when_they_outgrow_the_budget() {
     let mut stage = Stage::with_budget(8, Budget { bytes: 5 << 20, ..Budget::default() });
     let query = stage.register("ann", "links(_, x)");
