@@ -44,8 +44,13 @@ pub fn show_value(value: &Value) -> String {
     let plain = |character: char| character.is_alphanumeric() || "_-./:@".contains(character);
     match value.as_str() {
         Some(text) if !text.is_empty() && text.chars().all(plain) && text.parse::<i64>().is_err() => text.to_owned(),
-        _ => value.to_string(),
+        _ => value.to_string().chars().map(escape_control).collect(),
     }
+}
+
+/// JSON leaves some control characters as they are, among them U+009B, which begins a terminal's commands.
+fn escape_control(character: char) -> String {
+    if character.is_control() { format!("\\u{:04x}", u32::from(character)) } else { character.into() }
 }
 
 pub fn parse_position(text: &str) -> Result<(String, u64), &'static str> {
@@ -69,9 +74,9 @@ mod tests {
 
     #[test]
     fn what_is_shown_can_be_read_back() {
-        let row = vec![json!("vm-1"), json!(-22), json!("22"), json!(""), json!("a, \"b\")\n")];
+        let row = vec![json!("vm-1"), json!(-22), json!("22"), json!(""), json!("a, \"b\")\n"), json!("\u{9b}2J")];
         let shown = show_row("r", &row);
-        assert_eq!(shown, r#"r(vm-1, -22, "22", "", "a, \"b\")\n")"#);
+        assert_eq!(shown, r#"r(vm-1, -22, "22", "", "a, \"b\")\n", "\u009b2J")"#);
         assert_eq!(parse_row(&shown), Ok(("r".to_owned(), row)));
         assert_eq!(parse_row(" r ( ) "), Ok(("r".to_owned(), Row::new())));
     }
