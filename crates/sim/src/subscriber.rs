@@ -220,14 +220,10 @@ impl<'a> Subscriber<'a> {
     }
 
     pub(crate) fn open(&mut self, begin: Begin) -> Stream<'a> {
-        let (Begin::Snapshot { at_least } | Begin::Answer { at_least }) = &begin else {
-            return self.open_with(begin, Vec::new());
+        let at_least = match &begin {
+            Begin::Snapshot { at_least } | Begin::Answer { at_least } => at_least.clone(),
+            Begin::After(_) | Begin::Acked => Vec::new(),
         };
-        let at_least = at_least.clone();
-        self.open_with(begin, at_least)
-    }
-
-    fn open_with(&mut self, begin: Begin, at_least: Vec<(SourceId, Position)>) -> Stream<'a> {
         let request = self.watch(begin);
         Stream {
             exchange: Exchange::open(self.cluster, &mut self.rng, request),

@@ -214,20 +214,7 @@ impl Client {
             Credential::Secret(secret, subject) => mint(secret, subject, SystemTime::now() + TOKEN_LIFE)
                 .map_err(|error| Error::Unusable(error.to_string()))?,
         };
-        let failed = |error: reqwest::Error| {
-            match root_cause(&error) {
-            _ if error.is_builder() => Error::Unusable("the token has characters that no token has".to_owned()),
-            // This is what `openssl req -x509` makes, unless it is told otherwise.
-            reason if reason.contains("CaUsedAsEndEntity") => Error::Unusable(
-                "the gateways' certificate is marked as an authority's; make it with `-addext basicConstraints=CA:FALSE`"
-                    .to_owned(),
-            ),
-            reason if reason.contains("certificate") => {
-                Error::Unusable(format!("{reason}; name the gateways' certificate, or its issuer's, with --ca-cert"))
-            }
-            reason => self.unavailable(reason),
-        }
-        };
+        let failed = |error| self.explain(&error);
         let response = request.bearer_auth(token).send().map_err(failed)?;
         let status = response.status();
         if status.is_success() {
@@ -244,6 +231,22 @@ impl Client {
         Err(Error::Refused(problem?))
     }
 
+    /// Tells a failure that another attempt may not have from one that only the user can put right.
+    fn explain(&self, error: &reqwest::Error) -> Error {
+        let reason = root_cause(error);
+        if error.is_builder() {
+            Error::Unusable("the token has characters that no token has".to_owned())
+        } else if reason.contains("CaUsedAsEndEntity") {
+            // This is what `openssl req -x509` makes, unless it is told otherwise.
+            let remedy = "make it with `-addext basicConstraints=CA:FALSE`";
+            Error::Unusable(format!("the gateways' certificate is marked as an authority's; {remedy}"))
+        } else if reason.contains("certificate") {
+            Error::Unusable(format!("{reason}; name the gateways' certificate, or its issuer's, with --ca-cert"))
+        } else {
+            self.unavailable(reason)
+        }
+    }
+
     fn unavailable(&self, reason: String) -> Error {
         Error::Unavailable { gateway: self.gateways[self.current.get()].clone(), reason }
     }
@@ -254,8 +257,12 @@ fn parse<T: DeserializeOwned>(body: impl AsRef<[u8]>) -> Result<T, Error> {
 }
 
 fn at_least_parameter(positions: &Positions) -> Vec<(&'static str, String)> {
-    let list: Vec<_> = positions.iter().map(|(source, position)| format!("{source}:{position}")).collect();
-    (!list.is_empty()).then(|| ("at_least", list.join(","))).into_iter().collect()
+    (!positions.is_empty()).then(|| ("at_least", show_positions(positions))).into_iter().collect()
+}
+
+/// As in `eu1:907,us2:1203`.
+pub(crate) fn show_positions(positions: &Positions) -> String {
+    positions.iter().map(|(source, position)| format!("{source}:{position}")).collect::<Vec<_>>().join(",")
 }
 
 /// The innermost reason, such as "Connection refused". The layers around it only say that a request was being sent.

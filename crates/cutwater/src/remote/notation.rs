@@ -5,7 +5,7 @@
 
 use serde_json::Value;
 
-use crate::client::{Positions, Row, Stamp};
+use crate::client::{Row, Stamp, show_positions};
 
 const ROW_FORM: &str = "write a row as in `placed(vm-1, \"subnet 4\", 22)`";
 
@@ -60,10 +60,6 @@ pub fn parse_position(text: &str) -> Result<(String, u64), &'static str> {
 
 pub fn show_stamp(Stamp { cut, time, positions }: &Stamp) -> String {
     format!("cut {cut}  {time}  {}", show_positions(positions))
-}
-
-fn show_positions(positions: &Positions) -> String {
-    positions.iter().map(|(source, position)| format!("{source}:{position}")).collect::<Vec<_>>().join(",")
 }
 
 #[cfg(test)]

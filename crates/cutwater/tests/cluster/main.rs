@@ -1,4 +1,4 @@
-//! Tests of the real binary: whole clusters of processes, with sockets and disks, on the network in `diamond/`.
+//! Tests of the real binary: whole clusters of processes, with sockets and disks, on the networks in `diamond/` and `estate/`.
 
 mod commands;
 mod diffs;

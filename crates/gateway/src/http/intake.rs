@@ -47,7 +47,7 @@ impl Intake {
         }
     }
 
-    /// Reads a tenant's body. It has no share of the budget, which a slow sender would keep from the others.
+    /// Reads the body of anyone but a source. It has no share of the budget, which a slow sender would keep from the others.
     pub(super) async fn read_small(&self, body: Body) -> Result<Bytes, Refusal> {
         Ok(self.read(body, SMALL_BYTES).await?.0)
     }

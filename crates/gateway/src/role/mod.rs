@@ -206,6 +206,7 @@ impl Gateway {
         stirred
     }
 
+    /// Asking after a leader has it sought, so all are asked after, and not only those up to the first that is missing.
     fn find_all(&mut self) {
         let sources = (0..self.cluster.network.sources.len()).map(|source| Producer::Source(SourceId(source)));
         let leaderless = sources.chain([Producer::Registry]).filter(|&log| !self.cluster.logs.has_leader(log)).count();

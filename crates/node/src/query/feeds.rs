@@ -56,12 +56,12 @@ struct ViewFeed {
     feed: Feed,
     /// The cut at which its snapshot is needed, until that has come.
     awaited: Option<Cut>,
-    /// A large delta that is being divided.
-    dividing: Option<Job<(Cut, Sorted)>>,
+    /// A large delta that is being prepared on another thread.
+    preparing: Option<Job<(Cut, Prepared)>>,
 }
 
-/// What has been made of one delta of a view.
-pub(super) enum Sorted {
+/// One delta of a view, made ready for the tenants.
+pub(super) enum Prepared {
     /// It has been divided among its owners.
     Shares(Vec<Share>),
     /// It is now an edition of its public view, and has changed these keys, if that is known.
@@ -94,7 +94,7 @@ impl Feeds {
 
     /// Whether [`Feeds::take`] may find more.
     pub(super) fn has_more(&self) -> bool {
-        self.registry.stirred || self.views.iter().any(|open| open.feed.stirred && open.dividing.is_none())
+        self.registry.stirred || self.views.iter().any(|open| open.feed.stirred && open.preparing.is_none())
     }
 
     /// Follows a view from a cut on, unless it is followed already.
@@ -108,7 +108,7 @@ impl Feeds {
         let from = self.network.views[view.0].from.iter();
         let wanted = from.map(|from| (from.producer, Selection { relation: from.relation, label: 0, tenants: shard }));
         let inlet = Inlet::resuming(Input::gather(&self.layout, self.me, wanted), Some((epoch, cut)));
-        self.views.push(ViewFeed { view, feed: Feed::new(inlet), awaited: Some(cut), dividing: None });
+        self.views.push(ViewFeed { view, feed: Feed::new(inlet), awaited: Some(cut), preparing: None });
         tenants.backlog.expect(view, matches!(owner, Owner::Everyone));
     }
 
@@ -205,10 +205,10 @@ impl Feed {
 
 impl ViewFeed {
     fn take(&mut self, io: &mut dyn Io, epoch: Epoch, owner: Owner, tenants: &mut Tenants) -> Result<(), Stop> {
-        if let Some(job) = &mut self.dividing {
-            let Some((cut, sorted)) = job.finished() else { return Ok(()) };
-            self.dividing = None;
-            tenants.take_view(self.view, cut, sorted);
+        if let Some(job) = &mut self.preparing {
+            let Some((cut, prepared)) = job.finished() else { return Ok(()) };
+            self.preparing = None;
+            tenants.take_view(self.view, cut, prepared);
         }
         for delta in self.feed.release_round() {
             let cut = delta.cut;
@@ -221,9 +221,9 @@ impl ViewFeed {
             }
             let public = tenants.backlog.publics.get(&self.view).map(|public| public.rows.clone());
             if size(&delta) > ROUND_BYTES {
-                self.dividing = Some(Job::start(io, move || (cut, sort(delta, owner, public))));
+                self.preparing = Some(Job::start(io, move || (cut, prepare(delta, owner, public))));
             } else {
-                tenants.take_view(self.view, cut, sort(delta, owner, public));
+                tenants.take_view(self.view, cut, prepare(delta, owner, public));
             }
         }
         Ok(())
@@ -234,10 +234,10 @@ fn size(delta: &Delta) -> usize {
     delta.changes.iter().map(|(_, changes)| changes.size()).sum()
 }
 
-fn sort(delta: Delta, owner: Owner, public: Option<PublicView>) -> Sorted {
-    let Some(public) = public else { return Sorted::Shares(shares::divide(delta, owner)) };
+fn prepare(delta: Delta, owner: Owner, public: Option<PublicView>) -> Prepared {
+    let Some(public) = public else { return Prepared::Shares(shares::divide(delta, owner)) };
     let keys = public.publish(delta.cut.0, delta.changes.iter().map(|(_, changes)| changes));
     // A large delta is published aside, while tenants may begin to read by columns that its keys leave out.
     let size = size(&delta);
-    Sorted::Published { size, keys: (size <= ROUND_BYTES).then_some(keys) }
+    Prepared::Published { size, keys: (size <= ROUND_BYTES).then_some(keys) }
 }

@@ -26,7 +26,7 @@ use super::{
     shares::Share,
     spool::Spool,
     stamina::{Stamina, Standing, Stretch},
-    turn::{Compiled, Done, Recollection, Start, Text, Turn, Work},
+    turn::{Compiled, Diff, Done, Recollection, Start, Text, Turn, Work},
 };
 
 /// A turn takes the cuts of each view until they come to this size.
@@ -259,27 +259,8 @@ impl Tenant {
                 query.answer = Arc::downgrade(answer);
             }
         }
-        for diff in done.diffs {
-            let Some(query) = self.queries.get_mut(&diff.query).filter(|query| query.failure.is_none()) else {
-                continue;
-            };
-            query.answer = Weak::new();
-            query.answer_bytes = query.answer_bytes.strict_add_signed(diff.growth);
-            for entry in diff.entries {
-                history.push(diff.query, diff.cut, entry);
-            }
-            news.push(News::Changed(diff.query));
-        }
-        for input in self.inputs.values_mut() {
-            let Some(applied) = input.taken.take().map(|taken| taken.min(done.reached)) else { continue };
-            if input.pending.is_some_and(|pending| pending <= applied) {
-                backlog.spool.drop_through(input.queue, applied);
-                input.pending = backlog.spool.next_cut(input.queue, applied.next())?;
-            }
-        }
-        while let Some(started) = self.unstarted.first_entry().filter(|start| start.key().0 <= done.reached) {
-            started.remove();
-        }
+        self.record(done.diffs, history, news);
+        self.drop_applied(done.reached, backlog)?;
         self.cut = self.cut.max(done.reached);
         for (query, compiled) in done.compiled {
             self.prepare(query, compiled, news);
@@ -301,6 +282,36 @@ impl Tenant {
             self.give_up(query, FILLING_THE_DISK.to_owned(), history, news);
         }
         true
+    }
+
+    /// Adds a turn's diffs to the history, but for those of queries that have ended meanwhile.
+    fn record(&mut self, diffs: Vec<Diff>, history: &mut History, news: &mut Vec<News>) {
+        for diff in diffs {
+            let Some(query) = self.queries.get_mut(&diff.query).filter(|query| query.failure.is_none()) else {
+                continue;
+            };
+            query.answer = Weak::new();
+            query.answer_bytes = query.answer_bytes.strict_add_signed(diff.growth);
+            for entry in diff.entries {
+                history.push(diff.query, diff.cut, entry);
+            }
+            news.push(News::Changed(diff.query));
+        }
+    }
+
+    /// Lets go of the rows that a turn has applied, and of the queries that it has started.
+    fn drop_applied(&mut self, reached: Cut, backlog: &mut Backlog) -> io::Result<()> {
+        for input in self.inputs.values_mut() {
+            let Some(applied) = input.taken.take().map(|taken| taken.min(reached)) else { continue };
+            if input.pending.is_some_and(|pending| pending <= applied) {
+                backlog.spool.drop_through(input.queue, applied);
+                input.pending = backlog.spool.next_cut(input.queue, applied.next())?;
+            }
+        }
+        while let Some(started) = self.unstarted.first_entry().filter(|start| start.key().0 <= reached) {
+            started.remove();
+        }
+        Ok(())
     }
 
     /// Ends a query that is still live, and has the registry and its watches told why.

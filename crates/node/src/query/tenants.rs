@@ -24,7 +24,7 @@ use indexmap::IndexMap;
 use super::{
     aside::Aside,
     backlog::{Backlog, Upstream},
-    feeds::{Origin, Sorted},
+    feeds::{Origin, Prepared},
     news::{Asker, News, Unsaved, Wish},
     spool::Spool,
     tenant::{History, Query, Step, Tenant, TenantId},
@@ -140,9 +140,9 @@ impl Tenants {
     }
 
     /// Takes a view's next delta.
-    pub(super) fn take_view(&mut self, view: ViewId, cut: Cut, sorted: Sorted) {
-        match sorted {
-            Sorted::Shares(shares) => {
+    pub(super) fn take_view(&mut self, view: ViewId, cut: Cut, prepared: Prepared) {
+        match prepared {
+            Prepared::Shares(shares) => {
                 for share in shares {
                     let owner = self.admit(&share.tenant);
                     let Seat { tenant, waits_for, .. } = self.seats.get_mut(&owner).expect("just admitted");
@@ -153,7 +153,7 @@ impl Tenants {
                     }
                 }
             }
-            Sorted::Published { size, keys } => {
+            Prepared::Published { size, keys } => {
                 for id in self.backlog.publics.get_mut(&view).expect("a public view").note(cut, size, keys.as_deref()) {
                     self.stir(id).expect("a tenant loses its interests before it leaves").public_cuts.insert(cut);
                 }
