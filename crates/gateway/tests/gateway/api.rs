@@ -4,6 +4,7 @@ use std::{
     io::{Read, Write},
     net::TcpStream,
     ops::Range,
+    sync::LazyLock,
     time::{Duration, Instant},
 };
 
@@ -109,6 +110,7 @@ fn a_tenants_requests_are_paced_by_their_size_too() {
     const BYTES: usize = 4_000_000;
     /// A gateway lets in half a megabyte at once, and then two megabytes a second.
     const AT_THE_SOONEST: Duration = Duration::from_millis(1400);
+    LazyLock::force(&CLUSTER);
     let long_body = ("POST /v1/acks".to_owned(), "x".repeat(250_000));
     let long_target = (format!("GET /v1/views?{}", "x".repeat(60_000)), String::new());
     for (subject, (line, body)) in [("tenant:bulky", long_body), ("tenant:windy", long_target)] {
