@@ -1,4 +1,4 @@
-//! What the planner writes and a join runs: straight lines of small operations on registers.
+//! What the planner writes and a join runs: lines of small operations on registers, which seldom fork.
 //!
 //! All the rules of a program or query share a few arrays, and refer to parts of them, so that a query that wakes for
 //! one row finds its code in a few cache lines.
@@ -82,11 +82,21 @@ pub(super) struct Bounds {
     pub step: Option<Register>,
 }
 
+/// The places of the steps that a join may go on with. The module `fork` says what the three kinds are.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Fork {
+    pub usual: u32,
+    pub rivals: Span,
+    pub asides: Span,
+}
+
 /// One step of a join. It goes on to the next step once for each way in which it holds.
 #[derive(Clone, Copy)]
 pub(super) enum Op {
     /// Holds for each row that fits the pattern: among those with the key in the index, or without one, among all.
     Each { search: Search, index: Option<IndexId>, pattern: Pattern },
+    /// Goes on with one of several steps of that kind, each of which has the rest of the join behind it.
+    Fork(Fork),
     /// Holds if the key is a row.
     Present(Search),
     /// Holds if the key is no row.
@@ -128,8 +138,8 @@ pub(super) struct Trigger {
     pub recursive: bool,
     pub seed: Seed,
     pub pattern: Pattern,
-    /// The first step of the join.
-    pub start: u32,
+    /// The steps of the join, with all its branches.
+    pub ops: Span,
 }
 
 pub(super) struct Rule {

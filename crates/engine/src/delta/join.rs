@@ -14,9 +14,11 @@ use cutwater_rows::{Type, Value};
 
 use super::{
     budget::{BYTES_PER_WORK, COUNT_WORK, Limit, Meter, Metered, Size},
-    code::{Bounds, Code, Keeping, Op, Operand, Pattern, Register, Role, Search, Seed, Source, Trigger},
+    code::{Bounds, Code, Fork, Keeping, Op, Operand, Pattern, Register, Role, Search, Seed, Source, Trigger},
     codec::{self, Pieces},
-    fold, ranks,
+    fold,
+    fork::Branch,
+    ranks,
     reads::Reader,
     spread::Access,
     store::{Store, TableId, size_of_table},
@@ -165,7 +167,7 @@ impl Join<'_, '_> {
             for &id in rows {
                 lane.start += 1;
                 if let Some(rank) = self.seed(trigger, id)? {
-                    self.search(trigger.start, rank)?;
+                    self.search(trigger.ops.range().start, rank)?;
                 }
                 if self.meter.work <= enough {
                     return Ok(());
@@ -177,7 +179,7 @@ impl Join<'_, '_> {
 
     /// Runs the join that starts at this step, and from no row.
     pub fn run(&mut self, start: u32) -> Metered {
-        self.search(start, 0)
+        self.search(start as usize, 0)
     }
 
     /// Binds a row's variables and returns its rank, if it has changed in the way of this pass, and fits.
@@ -202,8 +204,7 @@ impl Join<'_, '_> {
     }
 
     #[inline(always)]
-    fn search(&mut self, start: u32, mut rank: i64) -> Metered {
-        let mut at = start as usize;
+    fn search(&mut self, mut at: usize, mut rank: i64) -> Metered {
         loop {
             self.meter.spend(1)?;
             at += 1;
@@ -240,13 +241,14 @@ impl Join<'_, '_> {
         Ok(match *op {
             Op::Each { search, index, pattern } => {
                 let (table, key) = self.key(search);
-                let row = match index {
-                    Some(index) => table.first(index, &self.scratch.registers, key),
-                    None => (table.bound() > 0).then_some(0),
-                };
+                let row = table.first_in(index, &self.scratch.registers, key);
                 if row.is_some() {
                     self.scratch.choices.push(Choice { next, rank, rest: Rest::Rows { search, index, pattern, row } });
                 }
+                false
+            }
+            Op::Fork(ref fork) => {
+                self.fork(fork, rank);
                 false
             }
             Op::Present(search) => {
@@ -320,7 +322,7 @@ impl Join<'_, '_> {
                     );
                     while let Some(id) = *row {
                         self.meter.work -= 1;
-                        *row = index.map_or((id + 1 < table.bound()).then_some(id + 1), |index| table.next(index, id));
+                        *row = table.next_in(*index, id);
                         if sees(sight, table.flags(id)) && fits(*pattern, table.words(id), self.code, registers) {
                             let own_rank = if search.role.recursive { ranks::rank(table, id) } else { 0 };
                             return Some((*next, own_rank.max(*rank)));
@@ -335,6 +337,27 @@ impl Join<'_, '_> {
     #[inline]
     fn key(&self, search: Search) -> (&Table, &[Register]) {
         (table(search.source, &self.store, &self.reader, self.lent_views), self.code.numbers(search.key))
+    }
+
+    /// The rows that the search at this place would read.
+    #[inline(always)]
+    fn branch(&self, at: u32) -> Branch<'_> {
+        let Op::Each { search, index, .. } = self.code.ops[at as usize] else { unreachable!("a branch is a search") };
+        let (table, key) = self.key(search);
+        Branch { at, table, index, first: table.first_in(index, &self.scratch.registers, key) }
+    }
+
+    /// Leaves a choice among the rows of the branch that is best for the values at hand.
+    #[inline(always)]
+    fn fork(&mut self, fork: &Fork, rank: i64) {
+        let usual = self.branch(fork.usual);
+        let (Branch { at, first: row, .. }, work) =
+            if usual.is_short() { (usual, 0) } else { fork.choose(self.code, usual, |at| self.branch(at)) };
+        self.meter.work -= work as i64;
+        if let (Op::Each { search, index, pattern }, Some(_)) = (self.code.ops[at as usize], row) {
+            let rest = Rest::Rows { search, index, pattern, row };
+            self.scratch.choices.push(Choice { next: at as usize + 1, rank, rest });
+        }
     }
 
     #[inline(never)]

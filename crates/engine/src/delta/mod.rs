@@ -8,7 +8,7 @@
 //!
 //! From the bottom up:
 //! - `words`, `table` and `codec` hold rows, and `store` adds the projections and aggregates of tables.
-//! - `split`, `order` and `planner` turn a plan into the `code` that `join` runs.
+//! - `split`, `order` and `planner` turn a plan into the `code` that `join` runs. At a `fork`, the rows choose the order.
 //! - `spread` has threads do the reading for a large join.
 //! - `derived` runs the strata in turn, and `ranks` keeps a cycle from supporting itself.
 //! - `program` runs that on what each `feed` brings. `tenant` runs it on `views`, through `reads`, within a `budget`.
@@ -21,6 +21,7 @@ mod derived;
 mod excerpt;
 mod feed;
 mod fold;
+mod fork;
 mod join;
 mod order;
 mod planner;

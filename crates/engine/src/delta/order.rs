@@ -2,11 +2,12 @@
 //!
 //! A plan has no statistics, so the choice is greedy and by shape: first what can only narrow the result, then the
 //! atom that is most closely tied to what is known. An atom that is tied to nothing comes last, so there is no cross
-//! product where a join exists. Among equals, the plan's order stands.
+//! product where a join exists. Among equals, the plan's order stands. Where another atom might well be the better one,
+//! the join gets a `fork`.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeSet};
 
-use cutwater_datalog::plan::{Atom, Expression, Literal, RelationId, Term, Test};
+use cutwater_datalog::plan::{Atom, Expression, Literal, Term, Test, Variable};
 
 use super::budget::{Meter, Metered};
 
@@ -42,7 +43,20 @@ enum Merit {
 }
 
 /// Which variables of a rule are known, at some point of a join.
-pub(super) struct Known(Vec<bool>);
+pub(super) struct Known(pub Vec<bool>);
+
+/// The atoms that a fork offers in place of the usual one, by their places in the body.
+#[derive(Default)]
+pub(super) struct Alternatives {
+    pub rivals: Vec<usize>,
+    pub asides: Vec<usize>,
+}
+
+impl Alternatives {
+    pub fn is_empty(&self) -> bool {
+        self.rivals.is_empty() && self.asides.is_empty()
+    }
+}
 
 impl Known {
     pub fn nothing(variables: usize) -> Known {
@@ -54,19 +68,19 @@ impl Known {
         literal.visit_variables(&mut |variable| self.0[variable.0] = true);
     }
 
-    /// Puts literals, given by their places in `body`, in a good order to run from here.
+    /// Puts literals, given by their places in `body`, in a good order to run from here. Each atom has an origin.
     pub fn order(
         mut self,
         body: &[Literal],
         mut left: Vec<usize>,
-        origin: impl Fn(RelationId) -> Origin,
+        origins: &[Option<Origin>],
         meter: &mut Meter,
     ) -> Metered<Vec<usize>> {
         let mut order = Vec::with_capacity(left.len());
         while !left.is_empty() {
             let mut work = left.len();
             let merits = left.iter().enumerate().filter_map(|(at, &literal)| {
-                self.merit(&body[literal], &origin, &mut work).map(|merit| (merit, Reverse(at)))
+                self.merit(&body[literal], origins[literal], &mut work).map(|merit| (merit, Reverse(at)))
             });
             let (_, Reverse(best)) = merits.max().expect("a plan's rules are grounded");
             meter.spend(work)?;
@@ -76,8 +90,42 @@ impl Known {
         Ok(order)
     }
 
+    /// What a join could take in place of the first of these literals.
+    pub fn alternatives(&self, body: &[Literal], left: &[usize]) -> Alternatives {
+        // Of an atom that would be searched: its known variables, and its unknown ones.
+        let searched = |at: usize| {
+            let Literal::Present(atom) = &body[at] else { return None };
+            let (known, unknown): (BTreeSet<_>, BTreeSet<_>) = atom.variables().partition(|it| self.0[it.0]);
+            (!unknown.is_empty()).then_some((known, unknown))
+        };
+        let mut found = Alternatives::default();
+        let Some((key, sought)) = searched(left[0]).filter(|(key, _)| !key.is_empty()) else { return found };
+        let linked = self.linked(sought.clone(), body, left);
+        for (at, (known, unknown)) in left[1..].iter().filter_map(|&at| Some((at, searched(at)?))) {
+            // A mere part of the same key, such as a tenant's name, is not worth an index. A scan needs none.
+            let is_vaguer = known.len() < key.len() && known.is_subset(&key);
+            if linked.is_disjoint(&unknown) {
+                found.asides.extend((!known.is_empty()).then_some(at));
+            } else if !is_vaguer || known.is_empty() && unknown == sought {
+                found.rivals.push(at);
+            }
+        }
+        found
+    }
+
+    /// These unknown variables, and all that the literals link to them by way of unknown ones.
+    fn linked(&self, mut linked: BTreeSet<Variable>, body: &[Literal], left: &[usize]) -> BTreeSet<Variable> {
+        let joins = left.iter().filter(|&&at| matches!(body[at], Literal::Present(_) | Literal::Let(..)));
+        let unknown = |&at: &usize| Vec::from_iter(body[at].variables().into_iter().filter(|it| !self.0[it.0]));
+        let mut links: Vec<_> = joins.map(unknown).collect();
+        while let Some(at) = links.iter().position(|link| link.iter().any(|it| linked.contains(it))) {
+            linked.extend(links.swap_remove(at));
+        }
+        linked
+    }
+
     /// `None` if the literal needs a variable that is not known.
-    fn merit(&self, literal: &Literal, origin: impl Fn(RelationId) -> Origin, work: &mut usize) -> Option<Merit> {
+    fn merit(&self, literal: &Literal, origin: Option<Origin>, work: &mut usize) -> Option<Merit> {
         let terms = literal.atom().map_or(&[][..], |atom| &atom.terms);
         *work += terms.len();
         let constants = terms.iter().filter(|term| matches!(term, Term::Constant(_))).count();
@@ -86,9 +134,9 @@ impl Known {
         let (known, unknown) = (count(true), count(false));
         match literal {
             Literal::Present(_) | Literal::Absent(_) if unknown == 0 => Some(Merit::Lookup),
-            Literal::Present(atom) if known == 0 => Some(Merit::Untied { origin: origin(atom.relation), constants }),
-            Literal::Present(atom) => {
-                let is_own = origin(atom.relation) != Origin::Public;
+            Literal::Present(_) if known == 0 => Some(Merit::Untied { origin: origin?, constants }),
+            Literal::Present(_) => {
+                let is_own = origin != Some(Origin::Public);
                 Some(Merit::Tied { is_own, known: known + constants, unknown: Reverse(unknown) })
             }
             Literal::Absent(_) => None,

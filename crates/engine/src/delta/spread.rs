@@ -86,8 +86,7 @@ impl Join<'_, '_> {
     }
 
     fn only_reads(&self, trigger: &Trigger) -> bool {
-        let mut line = self.code.ops[trigger.start as usize..].iter().take_while(|op| !matches!(op, Op::Derive(_)));
-        line.all(|op| match op {
+        self.code.ops[trigger.ops.range()].iter().all(|op| match op {
             Op::Read { .. } | Op::Apply { .. } => false,
             Op::Test { a, .. } => a.kind == Type::Number,
             _ => true,

@@ -44,6 +44,27 @@ fn a_small_change_costs_the_same_however_large_the_views() {
     }
 }
 
+/// All machines are in zone 0, and few are linked.
+#[test]
+fn a_join_goes_round_a_hub_however_it_is_written() {
+    for (rules, rows) in [
+        ("answer(a) :- score(a, z), score(b, z), link(a, b).", ["-vm1,0", "+vm3,7"]),
+        ("answer(a) :- score(a, z), link(a, b), score(b, z).", ["-vm2,0", "+vm4,7"]),
+        (
+            "answer(cat(b, c)) :- link(a, _), score(a, z), score(b, z), step(z, n), c = to_string(n).",
+            ["-vm1,0", "-vm3,0"],
+        ),
+    ] {
+        let work_among = |machines| {
+            let mut tenant = tenant_with(Budget::default(), "vm: symbol", rules);
+            write(&mut tenant, LINK, ["+vm1,vm2", "+vm3,vm4"]);
+            write(&mut tenant, SCORE, (0..machines).map(|n| format!("+vm{n},0")));
+            work_of(&mut tenant, SCORE, &rows)
+        };
+        assert_eq!(work_among(100), work_among(2000), "{rules}");
+    }
+}
+
 #[test]
 fn memory_is_level_under_churn_of_symbols_that_never_return() {
     let rules = r#"answer(cat(a, "!"), m) :- link(a, b), !link(b, a), m = max c : { link(a, c) }."#;

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use cutwater_datalog::{File, compile};
-use cutwater_engine::{Dataflow, DeltaRules, Evaluator, Grain};
+use cutwater_engine::{Dataflow, DeltaRules, Grain};
 
 use super::*;
 
@@ -59,15 +59,10 @@ fn programs_and_queries_agree_with_the_dataflow_through_storms() {
             let changes = [LINK, SCORE].map(|view| churn(&mut rows[view], step, view, &mut random));
             let of_input = |name: &str| changes[usize::from(name == "score")].clone();
             let transaction: Vec<_> = plan.inputs().map(|(id, input)| (id, of_input(&input.name))).collect();
-            let step_of = |evaluator: &mut dyn Evaluator| {
-                let pieces = evaluator.step(vec![transaction.clone()]).remove(0);
-                let changes: Changes = pieces.iter().flat_map(|(_, changes)| changes.iter()).collect();
-                Vec::from_iter((!pieces.is_empty()).then(|| format!("0: {}", written(&changes))))
-            };
-            let expected = step_of(&mut dataflow);
-            assert_eq!(step_of(&mut program), expected, "step {step} of {rules}");
+            let expected = step_of(&mut dataflow, &transaction);
+            assert_eq!(step_of(&mut program, &transaction), expected, "step {step} of {rules}");
 
-            assert_eq!(step_of(&mut spread), expected, "step {step} of {rules}, in lanes");
+            assert_eq!(step_of(&mut spread, &transaction), expected, "step {step} of {rules}, in lanes");
 
             for tenant in [&mut tenant, &mut spread_tenant] {
                 [LINK, SCORE].into_iter().for_each(|view| tenant.change(view, &changes[view]));

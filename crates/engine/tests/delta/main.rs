@@ -3,11 +3,12 @@
 mod budgets;
 mod costs;
 mod exactness;
+mod joins;
 mod public;
 mod queries;
 
 use cutwater_datalog::{Plan, compile_query, plan::Column};
-use cutwater_engine::{Budget, Interest, Outcome, PublicView, Tenant};
+use cutwater_engine::{Budget, Evaluator, Interest, Outcome, PublicView, Tenant, Transaction};
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Type, Value};
 
 /// The views of every tenant here, by number.
@@ -75,6 +76,13 @@ fn told(outcomes: Vec<(u64, Outcome)>) -> Vec<String> {
 
 fn commit(tenant: &mut Tenant) -> Vec<String> {
     told(tenant.commit(u64::MAX).unwrap())
+}
+
+/// What a transaction does to a program's one output, told as if that were query 0.
+fn step_of(evaluator: &mut dyn Evaluator, transaction: &Transaction) -> Vec<String> {
+    let pieces = evaluator.step(vec![transaction.clone()]).remove(0);
+    let changes: Changes = pieces.iter().flat_map(|(_, changes)| changes.iter()).collect();
+    Vec::from_iter((!pieces.is_empty()).then(|| format!("0: {}", written(&changes))))
 }
 
 /// Changes one view, and commits.

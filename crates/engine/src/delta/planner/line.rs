@@ -1,28 +1,32 @@
-//! Writes the code of one join, once the order of its literals is settled.
+//! Writes the code of one join, a literal at a time.
+
+use std::collections::BTreeMap;
 
 use cutwater_datalog::plan::{self, Constant, Expression, Literal, Term, Test, Variable};
 use cutwater_rows::Type;
 
-use super::{Inputs, Planner, Reading};
+use super::{Body, Inputs, Planner, Reading, course::Course};
 use crate::delta::{
     budget::Metered,
-    code::{Bounds, Op, Operand, Pattern, Register, Role, Search, Seed, Source, Span, Trigger},
+    code::{Bounds, Fork, Op, Operand, Pattern, Register, Role, Search, Seed, Source, Span, Trigger},
     fold,
     table::{IndexId, Table},
     words::{split_words, width},
 };
 
 pub(super) struct Line<'l, 'a, 'i> {
-    planner: &'l mut Planner<'a, 'i>,
-    rule: &'l plan::Rule,
-    /// For each literal of the rule that has an atom.
-    readings: &'l [Option<Reading<'l>>],
+    pub planner: &'l mut Planner<'a, 'i>,
+    pub body: &'l Body<'l>,
     /// The literal whose changes the join starts from. Without one it starts from scratch.
     seed: Option<usize>,
     /// Where each variable is, once it is known.
-    registers: Vec<Option<Register>>,
+    pub registers: Vec<Option<Register>>,
+    /// Where an atom puts each variable, which is the same on every branch.
+    homes: Vec<Option<Register>>,
     /// How many of the planner's temporaries are taken.
     temporaries: usize,
+    /// The forks so far, by the literals that are left and the registers. Branches that meet again share what follows.
+    pub forks: BTreeMap<(Vec<usize>, Vec<Option<Register>>), Fork>,
 }
 
 /// The words of a row, sorted by what is known of them: each an offset and a register.
@@ -35,43 +39,63 @@ struct Words {
 }
 
 impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
-    pub fn new(
+    /// Writes a join, and the trigger of its seed. Returns the join's first step.
+    pub fn write(
         planner: &'l mut Planner<'a, 'i>,
-        rule: &'l plan::Rule,
-        readings: &'l [Option<Reading<'l>>],
+        body: &'l Body<'l>,
         seed: Option<usize>,
-    ) -> Self {
-        Line { planner, rule, readings, seed, registers: vec![None; rule.variables.len()], temporaries: 0 }
+        course: Course,
+    ) -> Metered<u32> {
+        let (start, bytes) = (planner.code.ops.len(), planner.code.bytes());
+        let [registers, homes] = [(); 2].map(|()| vec![None; body.rule.variables.len()]);
+        let mut line = Line { planner, body, seed, registers, homes, temporaries: 0, forks: BTreeMap::new() };
+        let trigger = seed.map(|seed| line.trigger(seed));
+        line.follow(course)?;
+        let ops = Span::new(start..planner.code.ops.len());
+        planner.code.triggers.extend(trigger.map(|trigger| Trigger { ops, ..trigger }));
+        planner.charge(bytes)?;
+        Ok(start as u32)
     }
 
-    /// Writes the join of these literals, and the seed's trigger. Returns the join's first step.
-    pub fn finish(mut self, order: &[usize]) -> Metered<u32> {
-        let (start, bytes) = (self.planner.code.ops.len() as u32, self.planner.code.bytes());
-        if let Some(seed) = self.seed {
-            self.trigger(seed, start);
+    pub fn literal(&mut self, at: usize) -> Metered {
+        match &self.body.rule.body[at] {
+            Literal::Let(variable, value) => self.equation(&Expression::Variable(*variable), value),
+            Literal::Test(Test::Equal, a, b) => self.equation(a, b),
+            Literal::Test(test, a, b) => self.test(*test, a, b),
+            Literal::Range(range) => self.range(range),
+            Literal::Present(_) | Literal::Absent(_) | Literal::Aggregate(_) => self.search(at)?,
         }
-        for &at in order {
-            match &self.rule.body[at] {
-                Literal::Let(variable, value) => self.equation(&Expression::Variable(*variable), value),
-                Literal::Test(Test::Equal, a, b) => self.equation(a, b),
-                Literal::Test(test, a, b) => self.test(*test, a, b),
-                Literal::Range(range) => self.range(range),
-                Literal::Present(_) | Literal::Absent(_) | Literal::Aggregate(_) => self.search(at)?,
-            }
-        }
-        let head =
-            self.words(Source::Own(self.rule.head.relation.0 as u32), &self.rule.head.terms.iter().collect::<Vec<_>>());
+        Ok(())
+    }
+
+    /// If a literal reads a view, records a search of that for as much of a key as is known.
+    pub fn read(&mut self, at: usize) -> Metered {
+        let Some(Reading { source: Source::View(table), ref terms, trigger, .. }) = self.body.readings[at] else {
+            return Ok(());
+        };
+        let registers = self.registers.clone();
+        let Words { known, .. } = self.words(Source::View(table), terms);
+        self.registers = registers;
+        let Planner { inputs: Inputs::Viewed { views, leases, .. }, meter, .. } = self.planner else { return Ok(()) };
+        let (path, _) = views.lease_path(table, &offsets(&known), true, leases, meter)?;
+        let key = self.registers_of(&known);
+        self.push(Op::Read { path, key, trigger });
+        Ok(())
+    }
+
+    pub fn derive(&mut self) {
+        let head = &self.body.rule.head;
+        let head = self.words(Source::Own(head.relation.0 as u32), &Vec::from_iter(&head.terms));
         let head = self.registers_of(&head.known);
         self.push(Op::Derive(head));
-        self.planner.charge(bytes)?;
-        Ok(start)
     }
 
-    fn trigger(&mut self, at: usize, start: u32) {
+    /// A trigger that has no steps as yet.
+    fn trigger(&mut self, at: usize) -> Trigger {
         let &Reading { source, recursive, ref terms, .. } = self.reading(at);
         let words = self.words(source, terms);
         let pattern = self.pattern(&words.unknown, &[words.known, words.repeated].concat());
-        let seed = match &self.rule.body[at] {
+        let seed = match &self.body.rule.body[at] {
             Literal::Aggregate(aggregate) => {
                 let result = self.temporary();
                 self.bind(aggregate.result, result);
@@ -80,7 +104,7 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
             Literal::Absent(_) => Seed::Absent,
             _ => Seed::Present,
         };
-        self.planner.code.triggers.push(Trigger { source, recursive, seed, pattern, start });
+        Trigger { source, recursive, seed, pattern, ops: Span::default() }
     }
 
     fn search(&mut self, at: usize) -> Metered {
@@ -94,10 +118,9 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
             words.repeated.append(&mut words.known);
         }
 
-        let offsets: Vec<u32> = words.known.iter().map(|&[offset, _]| offset).collect();
         let search = Search { source, role: Role { earlier, recursive }, key: self.registers_of(&words.known) };
-        let index = self.index(search, &offsets, (!earlier).then_some(trigger))?;
-        match &self.rule.body[at] {
+        let index = self.index(source, &offsets(&words.known))?;
+        match &self.body.rule.body[at] {
             Literal::Aggregate(aggregate) => {
                 let result = self.temporary();
                 self.push(Op::Fold { search, zero_over_nothing: fold::zero_over_nothing(aggregate.fold), result });
@@ -113,16 +136,12 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
         Ok(())
     }
 
-    /// The index that a search needs, if any. A search of a view is recorded for `reader`, if there is one.
-    fn index(&mut self, search: Search, offsets: &[u32], reader: Option<u32>) -> Metered<Option<IndexId>> {
+    /// The index that a search needs, if any.
+    fn index(&mut self, source: Source, offsets: &[u32]) -> Metered<Option<IndexId>> {
         let Planner { inputs, store, meter, .. } = self.planner;
-        match (search.source, inputs) {
+        match (source, inputs) {
             (Source::View(table), Inputs::Viewed { views, leases, .. }) => {
-                let (path, index) = views.lease_path(table, offsets, reader.is_some(), leases, meter)?;
-                if let Some(trigger) = reader {
-                    self.push(Op::Read { path, key: search.key, trigger });
-                }
-                Ok(index)
+                Ok(views.lease_path(table, offsets, false, leases, meter)?.1)
             }
             (Source::Own(table) | Source::View(table), _) => {
                 let table = &mut store.tables[table as usize];
@@ -200,7 +219,8 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
                     }
                     Some(register) => (&mut words.known, register),
                     None => {
-                        let register = self.temporary();
+                        let register = self.homes[variable.0].unwrap_or_else(|| self.temporary());
+                        self.homes[variable.0] = Some(register);
                         (&mut words.unknown, *self.registers[variable.0].insert(register))
                     }
                 },
@@ -220,7 +240,7 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
     }
 
     fn variable(&self, variable: Variable) -> Option<Operand> {
-        Some(Operand { register: self.registers[variable.0]?, kind: self.rule.variables[variable.0] })
+        Some(Operand { register: self.registers[variable.0]?, kind: self.body.rule.variables[variable.0] })
     }
 
     fn constant(&mut self, constant: &Constant) -> Operand {
@@ -252,7 +272,7 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
     }
 
     fn reading(&self, at: usize) -> &'l Reading<'l> {
-        self.readings[at].as_ref().expect("a literal with an atom")
+        self.body.readings[at].as_ref().expect("a literal with an atom")
     }
 
     fn table(&self, source: Source) -> &Table {
@@ -262,7 +282,11 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
         }
     }
 
-    fn push(&mut self, op: Op) {
+    pub fn push(&mut self, op: Op) {
         self.planner.code.ops.push(op);
     }
+}
+
+fn offsets(words: &[[u32; 2]]) -> Vec<u32> {
+    words.iter().map(|&[offset, _]| offset).collect()
 }

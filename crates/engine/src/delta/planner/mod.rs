@@ -1,9 +1,8 @@
 //! From a plan to code: which table each atom reads, and a join from each atom of each rule.
 //!
-//! Each rule has one order for running from scratch. A program's join from a changed atom then takes the other
-//! literals in whatever order is best. A query's first takes those that come before the atom, and then the rest in
-//! their order. So it meets each gained or lost *prefix* of a derivation exactly once, which is what `reads` counts.
+//! Each rule has one order for running from scratch. The `course` of each join follows from that, and `line` writes it.
 
+mod course;
 mod line;
 
 use std::collections::BTreeMap;
@@ -13,7 +12,7 @@ use cutwater_datalog::{
     plan::{self, Atom, Constant, Literal, RelationId, Term},
 };
 
-use self::line::Line;
+use self::{course::Course, line::Line};
 use super::{
     budget::{Meter, Metered, Size},
     code::{Code, Keeping, Register, Rule, Source, Span, Stratum},
@@ -108,6 +107,13 @@ struct Planner<'a, 'i> {
     temporaries: Vec<Register>,
 }
 
+/// A rule, and what is known of each of its literals that has an atom.
+struct Body<'a> {
+    rule: &'a plan::Rule,
+    origins: Vec<Option<Origin>>,
+    readings: Vec<Option<Reading<'a>>>,
+}
+
 /// The table that an atom reads.
 struct Reading<'a> {
     source: Source,
@@ -174,7 +180,8 @@ impl Planner<'_, '_> {
         is_input && self.uses[relation.0] < Use::Whole && matches!(self.inputs, Inputs::Fed(_))
     }
 
-    fn rule(&mut self, rule: &plan::Rule, stratum: &[RelationId]) -> Metered {
+    /// The origin of each literal's atom.
+    fn origins(&self, rule: &plan::Rule, stratum: &[RelationId]) -> Vec<Option<Origin>> {
         let plan = self.plan;
         let public: Vec<_> = match &self.inputs {
             Inputs::Fed(_) => Vec::new(),
@@ -191,32 +198,38 @@ impl Planner<'_, '_> {
             false if stratum.contains(&relation) => Origin::Recursive,
             false => Origin::Derived,
         };
+        rule.body.iter().map(|literal| literal.atom().map(|atom| origin(atom.relation))).collect()
+    }
+
+    fn rule(&mut self, rule: &plan::Rule, stratum: &[RelationId]) -> Metered {
+        let readings = rule.body.iter().map(|_| None).collect();
+        let mut body = Body { rule, origins: self.origins(rule, stratum), readings };
         let nothing = || Known::nothing(rule.variables.len());
-        let forward = nothing().order(&rule.body, (0..rule.body.len()).collect(), origin, self.meter)?;
+        let forward = body.order(nothing(), (0..rule.body.len()).collect(), self.meter)?;
 
         let first_trigger = self.code.triggers.len();
-        let mut readings: Vec<_> = rule.body.iter().map(|_| None).collect();
         let atoms = forward.iter().filter_map(|&at| Some((at, rule.body[at].atom()?)));
         for (trigger, (at, atom)) in (first_trigger as u32..).zip(atoms) {
-            let recursive = origin(atom.relation) == Origin::Recursive;
+            let recursive = body.origins[at] == Some(Origin::Recursive);
             let (source, columns) = self.source(rule, &rule.body[at], atom, recursive)?;
             let terms = columns.iter().map(|&column| &atom.terms[column]).collect();
-            readings[at] = Some(Reading { source, recursive, terms, trigger });
+            body.readings[at] = Some(Reading { source, recursive, terms, trigger });
         }
 
-        let start = Line::new(self, rule, &readings, None).finish(&forward)?;
-        for (place, &seed) in forward.iter().enumerate().filter(|&(_, &at)| readings[at].is_some()) {
-            let (earlier, later) = (&forward[..place], &forward[place + 1..]);
-            let (mut free, fixed) = match self.inputs {
-                Inputs::Fed(_) => ([earlier, later].concat(), &[][..]),
-                Inputs::Viewed { .. } => (earlier.to_vec(), later),
+        let (fixed, loose) = forward.split_at(match self.inputs {
+            Inputs::Fed(_) => 0,
+            Inputs::Viewed { .. } => body.fixed(&forward),
+        });
+        let start = Line::write(self, &body, None, Course { free: &[], fixed, loose })?;
+        for (place, &seed) in forward.iter().enumerate().filter(|&(_, &at)| body.readings[at].is_some()) {
+            let (free, rest) = match fixed.get(place + 1..) {
+                Some(later) => (fixed[..place].to_vec(), Course { free: &[], fixed: later, loose }),
+                None => ([&forward[..place], &forward[place + 1..]].concat(), Course::default()),
             };
-            free.sort_unstable();
             let mut known = nothing();
             known.learn(&rule.body[seed]);
-            let mut order = known.order(&rule.body, free, origin, self.meter)?;
-            order.extend(fixed);
-            Line::new(self, rule, &readings, Some(seed)).finish(&order)?;
+            let free = body.order(known, free, self.meter)?;
+            Line::write(self, &body, Some(seed), Course { free: &free, ..rest })?;
         }
         let triggers = Span::new(first_trigger..self.code.triggers.len());
         self.code.rules.push(Rule { head: rule.head.relation.0 as TableId, start, triggers });

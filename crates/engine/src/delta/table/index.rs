@@ -60,6 +60,20 @@ impl Table {
         Some(self.records[self.links(index, id) + 1]).filter(|&next| next != NO_ROW)
     }
 
+    /// The same two with an index, and without one, the first and the next of all records.
+    #[inline(always)]
+    pub fn first_in(&self, index: Option<IndexId>, values: &[u32], places: &[u32]) -> Option<RowId> {
+        match index {
+            Some(index) => self.first(index, values, places),
+            None => (self.bound > 0).then_some(0),
+        }
+    }
+
+    #[inline(always)]
+    pub fn next_in(&self, index: Option<IndexId>, id: RowId) -> Option<RowId> {
+        index.map_or((id + 1 < self.bound).then_some(id + 1), |index| self.next(index, id))
+    }
+
     /// A row joins its chain in second place, so the hash table changes only for a new key.
     #[inline]
     pub(super) fn link(&mut self, index: IndexId, id: RowId, words: &[u32]) {

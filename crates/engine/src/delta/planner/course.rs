@@ -1,0 +1,131 @@
+//! The course of a join through the literals of its rule, and the places at which it forks.
+//!
+//! A program's join takes the literals in whatever order is best. A query's has to meet each gained or lost *prefix* of
+//! a derivation exactly once, as that is what `reads` counts. So its rule begins with literals whose order is fixed:
+//! a join from one of them first takes those before it, in any order, and then those after it in theirs.
+//!
+//! As a rule all the literals of a query are fixed. But the last few are loose if they are the branches of one fork.
+//! Their reads are recorded together, with the keys that the fixed ones give, so that the order of their searches is free.
+
+use cutwater_datalog::plan::{Atom, Literal};
+
+use super::{Body, line::Line};
+use crate::delta::{
+    budget::{Meter, Metered},
+    code::{Fork, Op, Source},
+    order::{Alternatives, Known, Origin},
+};
+
+/// A join has no more forks than this, and a rule with more literals than this has none.
+const MAX_FORKS: usize = 64;
+const MAX_FORKED_LITERALS: usize = 24;
+
+/// Literals, by their places in the body. The three parts are taken in turn.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Course<'c> {
+    /// In the usual order, from which a fork may depart.
+    pub free: &'c [usize],
+    pub fixed: &'c [usize],
+    pub loose: &'c [usize],
+}
+
+impl Body<'_> {
+    /// Puts literals in a good order to run from here.
+    pub fn order(&self, known: Known, mut left: Vec<usize>, meter: &mut Meter) -> Metered<Vec<usize>> {
+        left.sort_unstable();
+        known.order(&self.rule.body, left, &self.origins, meter)
+    }
+
+    /// How many literals of a query's rule are fixed, in this order from scratch.
+    pub fn fixed(&self, forward: &[usize]) -> usize {
+        let mut known = Known::nothing(self.rule.variables.len());
+        let is_loose = |place: usize| {
+            let Alternatives { rivals, asides } = self.alternatives(&known, &forward[place..]);
+            let is_view =
+                |&&at: &&usize| self.readings[at].as_ref().is_some_and(|it| matches!(it.source, Source::View(_)));
+            // Any other view would be read by too little of its key, and wake the query for rows that are nothing to it.
+            let has_key = |at: &usize| {
+                let mut variables = self.rule.body[*at].atom().into_iter().flat_map(Atom::variables);
+                (rivals.contains(at) || asides.contains(at)) && variables.any(|it| known.0[it.0])
+            };
+            let forks = !(rivals.is_empty() && asides.is_empty());
+            let is_loose = forks && forward[place + 1..].iter().filter(is_view).all(has_key);
+            known.learn(&self.rule.body[forward[place]]);
+            is_loose
+        };
+        (0..forward.len()).position(is_loose).unwrap_or(forward.len())
+    }
+
+    /// A tenant holds only those rows of a public view that the fixed order finds.
+    fn alternatives(&self, known: &Known, left: &[usize]) -> Alternatives {
+        let body: &[Literal] = &self.rule.body;
+        let may_fork = body.len() <= MAX_FORKED_LITERALS && !self.origins.contains(&Some(Origin::Public));
+        if may_fork && left.len() > 1 { known.alternatives(body, left) } else { Alternatives::default() }
+    }
+}
+
+impl Line<'_, '_, '_> {
+    /// Writes the rest of a join.
+    pub fn follow(&mut self, course: Course) -> Metered {
+        for (place, &at) in course.free.iter().enumerate() {
+            if self.fork(Course { free: &course.free[place..], ..course })? {
+                return Ok(());
+            }
+            self.literal(at)?;
+        }
+        for &at in course.fixed {
+            self.read(at)?;
+            self.literal(at)?;
+        }
+        if course.loose.is_empty() {
+            self.derive();
+            return Ok(());
+        }
+        course.loose.iter().try_for_each(|&at| self.read(at))?;
+        self.follow(Course { free: course.loose, ..Course::default() })
+    }
+
+    /// Writes the rest of a join as a fork, if there is a choice here. Returns whether there was.
+    fn fork(&mut self, course: Course) -> Metered<bool> {
+        let alternatives = self.body.alternatives(&self.known(), course.free);
+        if alternatives.is_empty() {
+            return Ok(false);
+        }
+        let mut state = (course.free.to_vec(), self.registers.clone());
+        state.0.sort_unstable();
+        if let Some(&fork) = self.forks.get(&state) {
+            self.push(Op::Fork(fork));
+            return Ok(true);
+        }
+        if self.forks.len() == MAX_FORKS {
+            return Ok(false);
+        }
+        // It counts, and has its place, before its branches are written.
+        let (place, mut fork) = (self.planner.code.ops.len(), Fork::default());
+        self.forks.insert(state.clone(), fork);
+        self.push(Op::Fork(fork));
+        fork.usual = self.branch(course.free[0], course)?;
+        for (span, literals) in [(&mut fork.rivals, alternatives.rivals), (&mut fork.asides, alternatives.asides)] {
+            let places: Vec<_> = literals.into_iter().map(|at| self.branch(at, course)).collect::<Metered<_>>()?;
+            *span = self.planner.code.add_numbers(places);
+        }
+        self.forks.insert(state, fork);
+        self.planner.code.ops[place] = Op::Fork(fork);
+        Ok(true)
+    }
+
+    /// Writes the rest of a join, beginning with one of the free literals. Returns its first step.
+    fn branch(&mut self, first: usize, course: Course) -> Metered<u32> {
+        let (start, registers) = (self.planner.code.ops.len(), self.registers.clone());
+        self.literal(first)?;
+        let left = course.free.iter().copied().filter(|&at| at != first).collect();
+        let free = self.body.order(self.known(), left, self.planner.meter)?;
+        self.follow(Course { free: &free, ..course })?;
+        self.registers = registers;
+        Ok(start as u32)
+    }
+
+    fn known(&self) -> Known {
+        Known(self.registers.iter().map(Option::is_some).collect())
+    }
+}

@@ -1,0 +1,81 @@
+//! Random joins of many atoms, on rows so skewed that forks take all their branches, against the dataflow evaluator.
+
+use std::collections::BTreeSet;
+
+use cutwater_datalog::{File, compile};
+use cutwater_engine::{Dataflow, DeltaRules, Grain};
+use fastrand::Rng;
+
+use super::*;
+
+const SEEDS: u64 = 300;
+const STEPS: usize = 12;
+const VARIABLES: [&str; 5] = ["a", "b", "c", "d", "e"];
+
+/// Each atom has a variable of those before it. Some are recursive, and some conditions follow.
+fn rule(random: &mut Rng) -> String {
+    let (mut body, mut known) = (vec!["step(a, b)".to_owned()], 2);
+    for _ in 0..random.usize(1..5) {
+        let x = VARIABLES[random.usize(..known)];
+        let is_new = known < VARIABLES.len() && random.u8(..3) > 0;
+        let y = VARIABLES[if is_new { known } else { random.usize(..known) }];
+        known += usize::from(is_new);
+        body.push(match random.u8(..9) {
+            0 => format!("answer({x}, {y})"),
+            1 => format!("step({x}, _), few({y})"),
+            2..5 => format!("step({x}, {y})"),
+            _ => format!("step({y}, {x})"),
+        });
+    }
+    for _ in 0..random.usize(..3) {
+        let [x, y, z] = [(); 3].map(|()| VARIABLES[random.usize(..known)]);
+        body.push(match random.u8(..7) {
+            0 => format!("!step({x}, {y})"),
+            1 => format!("{x} != count : {{ step({y}, _) }}"),
+            2 => format!("step({x} + 1, {y})"),
+            3 => format!("{x} <= {y}, {y} <= {z}"),
+            4 => format!("{x} < {y}, {y} - {x} < 4"),
+            5 => format!("{x} - 2 <= {y} + {z}, -{y} >= -({x} + 3)"),
+            _ => format!("few({x})"),
+        });
+    }
+    random.shuffle(&mut body);
+    let head = [(); 2].map(|()| VARIABLES[random.usize(..known)]).join(", ");
+    format!(
+        ".decl few(n: number)\nfew(n) :- step(n, n).\nanswer(n, 0) :- few(n).\nanswer({head}) :- {}.",
+        body.join(", ")
+    )
+}
+
+/// Some rows go and some come. Half of the numbers are one of two hubs.
+fn churn(rows: &mut BTreeSet<String>, random: &mut Rng) -> Changes {
+    let (goes, comes) = if rows.len() < 20 { (0.0, 70) } else { (random.f64().powi(4), 6) };
+    let mut written: Vec<_> = rows.extract_if(.., |_| random.f64() < goes).map(|row| format!("-{row}")).collect();
+    for _ in 0..comes {
+        let [a, b] = [(); 2].map(|()| if random.bool() { random.i8(0..2) } else { random.i8(-5..20) });
+        written.extend(rows.insert(format!("{a},{b}")).then(|| format!("+{a},{b}")));
+    }
+    changes(written)
+}
+
+#[test]
+fn programs_and_queries_agree_with_the_dataflow_in_whatever_order_they_join() {
+    for seed in 0..SEEDS {
+        let random = &mut Rng::with_seed(seed);
+        let (columns, rules) = ("a: number, b: number", rule(random));
+        let text = format!(".decl step({columns})\n.input step\n.decl answer({columns})\n.output answer\n{rules}");
+        let plan = compile(&[File::new("join.dl", text)]).unwrap_or_else(|errors| panic!("{errors}"));
+        let grain = Grain { work: 1 << random.usize(4..16), threads: 1 };
+        let (mut dataflow, mut program) = (Dataflow::new(&plan, &[]), DeltaRules::with_grain(&plan, grain));
+        let (mut tenant, mut rows) = (Tenant::with_grain(Budget::default(), grain), BTreeSet::new());
+        add(&mut tenant, 0, columns, &rules);
+        for step in 0..STEPS {
+            let changes = churn(&mut rows, random);
+            let transaction = vec![(plan.inputs().next().unwrap().0, changes.clone())];
+            let expected = step_of(&mut dataflow, &transaction);
+            assert_eq!(step_of(&mut program, &transaction), expected, "step {step} of {rules}");
+            tenant.change(STEP, &changes);
+            assert_eq!(commit(&mut tenant), expected, "step {step} of the query {rules}");
+        }
+    }
+}
