@@ -183,6 +183,14 @@ impl Literal {
         }
     }
 
+    /// How many terms and operators it has.
+    pub fn size(&self) -> usize {
+        fn nodes(expression: &Expression) -> usize {
+            1 + if let Expression::Apply(_, arguments) = expression { arguments.iter().map(nodes).sum() } else { 0 }
+        }
+        1 + self.atom().map_or(0, |atom| atom.terms.len()) + self.expressions().map(nodes).sum::<usize>()
+    }
+
     /// The variables that it needs or binds.
     pub fn variables(&self) -> BTreeSet<Variable> {
         let mut variables = BTreeSet::new();

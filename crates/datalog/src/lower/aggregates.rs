@@ -18,7 +18,7 @@ impl Lowering<'_> {
         aggregate: &check::Aggregate,
         context: &[Literal],
     ) -> Result<Vec<Literal>, Problem> {
-        self.budget.spend(0, context.iter().map(variables::size).sum(), self.span)?;
+        self.budget.spend(0, context.iter().map(Literal::size).sum(), self.span)?;
         let mut body = self.body(&aggregate.body, context)?;
         let target = match expression(&aggregate.target) {
             _ if aggregate.summary == Summary::Count => None,

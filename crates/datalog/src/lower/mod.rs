@@ -145,7 +145,7 @@ impl Lowering<'_> {
 
     /// Pays for a pass over these literals.
     fn spend(&mut self, body: &[Literal]) -> Result<(), Problem> {
-        let size = body.iter().map(variables::size).sum::<usize>();
+        let size = body.iter().map(Literal::size).sum::<usize>();
         self.budget.spend(body.len(), size + self.types.len() / 8, self.span)
     }
 

@@ -4,14 +4,6 @@ use petgraph::unionfind::UnionFind;
 
 use crate::plan::{Atom, Expression, Literal, Range, Term, Variable};
 
-/// How many terms and operators the literal has.
-pub(super) fn size(literal: &Literal) -> usize {
-    fn nodes(expression: &Expression) -> usize {
-        1 + if let Expression::Apply(_, arguments) = expression { arguments.iter().map(nodes).sum() } else { 0 }
-    }
-    1 + literal.atom().map_or(0, |atom| atom.terms.len()) + literal.expressions().map(nodes).sum::<usize>()
-}
-
 /// The variables of an expression.
 pub(super) fn of_expression(expression: &Expression) -> Vec<Variable> {
     let mut variables = Vec::new();

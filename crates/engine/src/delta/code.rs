@@ -95,7 +95,11 @@ pub(super) struct Fork {
 pub(super) enum Op {
     /// Holds for each row that fits the pattern: among those with the key in the index, or without one, among all.
     Each { search: Search, index: Option<IndexId>, pattern: Pattern },
-    /// Goes on with one of several steps of that kind, each of which has the rest of the join behind it.
+    /// The same with an ordered index. The last two registers of the key hold the edges of a window.
+    Near { search: Search, index: IndexId, pattern: Pattern },
+    /// Adds and subtracts the numbers in some registers. A sum that does not fit becomes the nearest that does.
+    Edge { added: Span, subtracted: Span, result: Register },
+    /// Goes on with one of several steps of the kind `Each`, which all have the rest of the join behind them.
     Fork(Fork),
     /// Holds if the key is a row.
     Present(Search),

@@ -14,7 +14,7 @@ use cutwater_rows::{Type, Value};
 
 use super::{
     budget::{BYTES_PER_WORK, COUNT_WORK, Limit, Meter, Metered, Size},
-    code::{Bounds, Code, Fork, Keeping, Op, Operand, Pattern, Register, Role, Search, Seed, Source, Trigger},
+    code::{Bounds, Code, Fork, Keeping, Op, Operand, Pattern, Register, Role, Search, Seed, Source, Span, Trigger},
     codec::{self, Pieces},
     fold,
     fork::Branch,
@@ -99,6 +99,8 @@ pub(super) struct Scratch {
     /// The derivations that have yet to be counted.
     pub derived: Batch,
     choices: Vec<Choice>,
+    /// The rows that searches of ordered indexes have found, and that have yet to be tried.
+    listed: Vec<RowId>,
     text: Vec<u8>,
 }
 
@@ -120,8 +122,22 @@ struct Choice {
 }
 
 enum Rest {
-    Rows { search: Search, index: Option<IndexId>, pattern: Pattern, row: Option<RowId> },
-    Numbers { steps: Steps, result: Register },
+    Rows {
+        search: Search,
+        index: Option<IndexId>,
+        pattern: Pattern,
+        row: Option<RowId>,
+    },
+    /// Those of [`Scratch::listed`] from this place on.
+    Listed {
+        search: Search,
+        pattern: Pattern,
+        first: usize,
+    },
+    Numbers {
+        steps: Steps,
+        result: Register,
+    },
 }
 
 /// Everything that the joins of one rule work on.
@@ -247,6 +263,12 @@ impl Join<'_, '_> {
                 }
                 false
             }
+            Op::Near { search, index, pattern } => {
+                let rest = Rest::Listed { search, pattern, first: self.list(search, index)? };
+                self.scratch.choices.push(Choice { next, rank, rest });
+                false
+            }
+            Op::Edge { added, subtracted, result } => self.assign(result, Some(self.edge(added, subtracted))),
             Op::Fork(ref fork) => {
                 self.fork(fork, rank);
                 false
@@ -305,7 +327,7 @@ impl Join<'_, '_> {
     /// Takes the next way in which the latest choice holds. Returns the step to go on with, and the rank so far.
     #[inline(always)]
     fn backtrack(&mut self) -> Option<(usize, i64)> {
-        let Scratch { choices, registers, .. } = self.scratch;
+        let Scratch { choices, listed, registers, .. } = self.scratch;
         loop {
             let Choice { next, rank, rest } = choices.last_mut()?;
             match rest {
@@ -316,22 +338,51 @@ impl Join<'_, '_> {
                     }
                 }
                 Rest::Rows { search, index, pattern, row } => {
-                    let (table, sight) = (
-                        table(search.source, &self.store, &self.reader, self.lent_views),
-                        self.pass.sight(search.role),
-                    );
+                    let table = table(search.source, &self.store, &self.reader, self.lent_views);
+                    let sight = self.pass.sight(search.role);
                     while let Some(id) = *row {
                         self.meter.work -= 1;
                         *row = table.next_in(*index, id);
                         if sees(sight, table.flags(id)) && fits(*pattern, table.words(id), self.code, registers) {
-                            let own_rank = if search.role.recursive { ranks::rank(table, id) } else { 0 };
-                            return Some((*next, own_rank.max(*rank)));
+                            let resumed = (*next, rank_with(*rank, search.role, table, id));
+                            if row.is_none() {
+                                choices.pop();
+                            }
+                            return Some(resumed);
+                        }
+                    }
+                }
+                Rest::Listed { search, pattern, first } => {
+                    let table = table(search.source, &self.store, &self.reader, self.lent_views);
+                    let sight = self.pass.sight(search.role);
+                    while listed.len() > *first {
+                        let id = listed.pop()?;
+                        if sees(sight, table.flags(id)) && fits(*pattern, table.words(id), self.code, registers) {
+                            return Some((*next, rank_with(*rank, search.role, table, id)));
                         }
                     }
                 }
             }
             choices.pop();
         }
+    }
+
+    /// Lists the rows that an ordered index has near a window. Returns where they begin.
+    #[inline(never)]
+    fn list(&mut self, search: Search, index: IndexId) -> Metered<usize> {
+        let (key, edges) = self.code.numbers(search.key).split_last_chunk().expect("a window after the key");
+        let window = edges.map(|edge| self.number(edge));
+        let Scratch { listed, registers, .. } = self.scratch;
+        let (table, first) = (table(search.source, &self.store, &self.reader, self.lent_views), listed.len());
+        let runs = table.ordered(index).search(gather(registers, key), window, listed);
+        self.meter.spend(COUNT_WORK * runs + listed.len() - first)?;
+        Ok(first)
+    }
+
+    #[inline(never)]
+    fn edge(&self, added: Span, subtracted: Span) -> i64 {
+        let sum = |terms| self.code.numbers(terms).iter().map(|&term| i128::from(self.number(term))).sum::<i128>();
+        (sum(added) - sum(subtracted)).clamp(i64::MIN.into(), i64::MAX.into()) as i64
     }
 
     #[inline]
@@ -431,6 +482,12 @@ impl Join<'_, '_> {
     fn number(&self, register: Register) -> i64 {
         join_words(&self.scratch.registers[register as usize..])
     }
+}
+
+/// The highest rank of a derivation, once this row has joined it.
+#[inline(always)]
+fn rank_with(rank: i64, role: Role, table: &Table, id: RowId) -> i64 {
+    if role.recursive { rank.max(ranks::rank(table, id)) } else { rank }
 }
 
 #[inline]

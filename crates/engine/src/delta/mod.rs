@@ -8,7 +8,7 @@
 //!
 //! From the bottom up:
 //! - `words`, `table` and `codec` hold rows, and `store` adds the projections and aggregates of tables.
-//! - `split`, `order` and `planner` turn a plan into the `code` that `join` runs. At a `fork`, the rows choose the order.
+//! - `split`, `order`, `window` and `planner` turn a plan into the `code` that `join` runs. At a `fork`, the rows choose the order.
 //! - `spread` has threads do the reading for a large join.
 //! - `derived` runs the strata in turn, and `ranks` keeps a cycle from supporting itself.
 //! - `program` runs that on what each `feed` brings. `tenant` runs it on `views`, through `reads`, within a `budget`.
@@ -37,6 +37,7 @@ mod sweep;
 mod table;
 mod tenant;
 mod views;
+mod window;
 mod words;
 
 pub use budget::{Budget, OverBudget, Usage};

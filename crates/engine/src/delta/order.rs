@@ -7,9 +7,15 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use cutwater_datalog::plan::{Atom, Expression, Literal, Term, Test, Variable};
+use cutwater_datalog::plan::{Atom, Expression, Literal, Rule, Term, Test, Variable};
 
-use super::budget::{Meter, Metered};
+use super::{
+    budget::{Meter, Metered},
+    window::{self, Comparison},
+};
+
+/// A rule with more terms and operators gets no forks and no windows, as the search for them is not metered.
+const MAX_STUDIED_SIZE: usize = 160;
 
 /// How many rows to expect of an atom that shares no variable with those before it: the fewest last.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +37,8 @@ enum Merit {
         constants: usize,
     },
     Range,
+    /// An atom that only comparisons tie to what is known.
+    Window,
     Tied {
         is_own: bool,
         known: usize,
@@ -40,6 +48,25 @@ enum Merit {
     Computation,
     Lookup,
     Test,
+}
+
+/// A rule, with what bears on the order of its literals.
+pub(super) struct Outline<'r> {
+    pub rule: &'r Rule,
+    /// For each literal that has an atom.
+    pub origins: Vec<Option<Origin>>,
+    pub comparisons: Vec<Comparison<'r>>,
+    may_fork: bool,
+}
+
+impl<'r> Outline<'r> {
+    pub fn new(rule: &'r Rule, origins: Vec<Option<Origin>>) -> Outline<'r> {
+        let is_studied = rule.body.iter().map(Literal::size).sum::<usize>() <= MAX_STUDIED_SIZE;
+        let comparisons = rule.body.iter().filter(|_| is_studied).filter_map(window::comparison).collect();
+        // A tenant holds only those rows of a public view that the usual order finds.
+        let may_fork = is_studied && !origins.contains(&Some(Origin::Public));
+        Outline { rule, origins, comparisons, may_fork }
+    }
 }
 
 /// Which variables of a rule are known, at some point of a join.
@@ -68,20 +95,16 @@ impl Known {
         literal.visit_variables(&mut |variable| self.0[variable.0] = true);
     }
 
-    /// Puts literals, given by their places in `body`, in a good order to run from here. Each atom has an origin.
-    pub fn order(
-        mut self,
-        body: &[Literal],
-        mut left: Vec<usize>,
-        origins: &[Option<Origin>],
-        meter: &mut Meter,
-    ) -> Metered<Vec<usize>> {
-        let mut order = Vec::with_capacity(left.len());
+    /// Puts literals, given by their places in the body, in a good order to run from here.
+    pub fn order(mut self, outline: &Outline, mut left: Vec<usize>, meter: &mut Meter) -> Metered<Vec<usize>> {
+        left.sort_unstable();
+        let (body, mut order) = (&outline.rule.body, Vec::with_capacity(left.len()));
         while !left.is_empty() {
             let mut work = left.len();
-            let merits = left.iter().enumerate().filter_map(|(at, &literal)| {
-                self.merit(&body[literal], origins[literal], &mut work).map(|merit| (merit, Reverse(at)))
-            });
+            let merits = left
+                .iter()
+                .enumerate()
+                .filter_map(|(at, &literal)| self.merit(outline, literal, &mut work).map(|merit| (merit, Reverse(at))));
             let (_, Reverse(best)) = merits.max().expect("a plan's rules are grounded");
             meter.spend(work)?;
             self.learn(&body[left[best]]);
@@ -91,16 +114,19 @@ impl Known {
     }
 
     /// What a join could take in place of the first of these literals.
-    pub fn alternatives(&self, body: &[Literal], left: &[usize]) -> Alternatives {
-        // Of an atom that would be searched: its known variables, and its unknown ones.
+    pub fn alternatives(&self, outline: &Outline, left: &[usize]) -> Alternatives {
+        // Of an atom that would be searched along a chain: its known variables, and its unknown ones.
         let searched = |at: usize| {
-            let Literal::Present(atom) = &body[at] else { return None };
+            let Literal::Present(atom) = &outline.rule.body[at] else { return None };
             let (known, unknown): (BTreeSet<_>, BTreeSet<_>) = atom.variables().partition(|it| self.0[it.0]);
-            (!unknown.is_empty()).then_some((known, unknown))
+            (!unknown.is_empty() && self.window(outline, at).is_none()).then_some((known, unknown))
         };
         let mut found = Alternatives::default();
+        if left.len() < 2 || !outline.may_fork {
+            return found;
+        }
         let Some((key, sought)) = searched(left[0]).filter(|(key, _)| !key.is_empty()) else { return found };
-        let linked = self.linked(sought.clone(), body, left);
+        let linked = self.linked(sought.clone(), &outline.rule.body, left);
         for (at, (known, unknown)) in left[1..].iter().filter_map(|&at| Some((at, searched(at)?))) {
             // A mere part of the same key, such as a tenant's name, is not worth an index. A scan needs none.
             let is_vaguer = known.len() < key.len() && known.is_subset(&key);
@@ -124,8 +150,10 @@ impl Known {
         linked
     }
 
-    /// `None` if the literal needs a variable that is not known.
-    fn merit(&self, literal: &Literal, origin: Option<Origin>, work: &mut usize) -> Option<Merit> {
+    /// `None` if the literal at this place needs a variable that is not known.
+    fn merit(&self, outline: &Outline, at: usize, work: &mut usize) -> Option<Merit> {
+        let (literal, origin) = (&outline.rule.body[at], outline.origins[at]);
+        let is_own = origin != Some(Origin::Public);
         let terms = literal.atom().map_or(&[][..], |atom| &atom.terms);
         *work += terms.len();
         let constants = terms.iter().filter(|term| matches!(term, Term::Constant(_))).count();
@@ -134,11 +162,11 @@ impl Known {
         let (known, unknown) = (count(true), count(false));
         match literal {
             Literal::Present(_) | Literal::Absent(_) if unknown == 0 => Some(Merit::Lookup),
-            Literal::Present(_) if known == 0 => Some(Merit::Untied { origin: origin?, constants }),
-            Literal::Present(_) => {
-                let is_own = origin != Some(Origin::Public);
+            Literal::Present(_) if known > 0 => {
                 Some(Merit::Tied { is_own, known: known + constants, unknown: Reverse(unknown) })
             }
+            Literal::Present(_) if is_own && self.window(outline, at).is_some() => Some(Merit::Window),
+            Literal::Present(_) => Some(Merit::Untied { origin: origin?, constants }),
             Literal::Absent(_) => None,
             Literal::Aggregate(_) => (unknown == 0).then_some(Merit::Aggregate),
             Literal::Let(variable, value) => self.equation(&Expression::Variable(*variable), value, work),
@@ -167,7 +195,7 @@ impl Known {
         }
     }
 
-    fn has(&self, expression: &Expression, work: &mut usize) -> bool {
+    pub fn has(&self, expression: &Expression, work: &mut usize) -> bool {
         *work += 1;
         match expression {
             Expression::Variable(variable) => self.0[variable.0],

@@ -62,7 +62,7 @@ impl Default for Reads {
     fn default() -> Reads {
         // The words are no symbols, but as wide.
         let mut table = Table::new([Type::Symbol; 4].into(), 0);
-        assert_eq!([table.index(&[PATH, HASH]), table.index(&[SEAT])], [BY_KEY, BY_SEAT]);
+        assert_eq!([table.index(&[PATH, HASH], None), table.index(&[SEAT], None)], [BY_KEY, BY_SEAT]);
         Reads(table)
     }
 }

@@ -34,6 +34,9 @@ fn a_small_change_costs_the_same_however_large_the_views() {
         "answer(a) :- step(a, _), !step(2 * a, _).",
         "answer(9). answer(b) :- answer(a), step(a - 1 + 1, b).",
         "answer(9). answer(b) :- answer(a), step(a, b).",
+        "answer(a) :- step(a, _), step(b, _), a < b, b - a <= 3.",
+        "answer(a) :- step(a, _), step(first, last), first <= a, a < last.",
+        "answer(a) :- step(a, b), step(c, d), a <= d, c <= b.",
     ] {
         let work_among = |rows| {
             let mut tenant = tenant_with(Budget::default(), "n: number", rules);

@@ -29,13 +29,14 @@ fn rule(random: &mut Rng) -> String {
     }
     for _ in 0..random.usize(..3) {
         let [x, y, z] = [(); 3].map(|()| VARIABLES[random.usize(..known)]);
-        body.push(match random.u8(..7) {
+        body.push(match random.u8(..8) {
             0 => format!("!step({x}, {y})"),
             1 => format!("{x} != count : {{ step({y}, _) }}"),
             2 => format!("step({x} + 1, {y})"),
             3 => format!("{x} <= {y}, {y} <= {z}"),
             4 => format!("{x} < {y}, {y} - {x} < 4"),
             5 => format!("{x} - 2 <= {y} + {z}, -{y} >= -({x} + 3)"),
+            6 => format!("{x} <= {y} + 9223372036854775800, {x} + 9223372036854775800 > {z}"),
             _ => format!("few({x})"),
         });
     }

@@ -7,18 +7,17 @@
 //! As a rule all the literals of a query are fixed. But the last few are loose if they are the branches of one fork.
 //! Their reads are recorded together, with the keys that the fixed ones give, so that the order of their searches is free.
 
-use cutwater_datalog::plan::{Atom, Literal};
+use cutwater_datalog::plan::Atom;
 
 use super::{Body, line::Line};
 use crate::delta::{
-    budget::{Meter, Metered},
+    budget::Metered,
     code::{Fork, Op, Source},
-    order::{Alternatives, Known, Origin},
+    order::{Alternatives, Known},
 };
 
-/// A join has no more forks than this, and a rule with more literals than this has none.
-const MAX_FORKS: usize = 64;
-const MAX_FORKED_LITERALS: usize = 24;
+/// A join has no more forks than this.
+const MAX_FORKS: usize = 32;
 
 /// Literals, by their places in the body. The three parts are taken in turn.
 #[derive(Clone, Copy, Default)]
@@ -30,37 +29,24 @@ pub(super) struct Course<'c> {
 }
 
 impl Body<'_> {
-    /// Puts literals in a good order to run from here.
-    pub fn order(&self, known: Known, mut left: Vec<usize>, meter: &mut Meter) -> Metered<Vec<usize>> {
-        left.sort_unstable();
-        known.order(&self.rule.body, left, &self.origins, meter)
-    }
-
     /// How many literals of a query's rule are fixed, in this order from scratch.
     pub fn fixed(&self, forward: &[usize]) -> usize {
-        let mut known = Known::nothing(self.rule.variables.len());
+        let mut known = Known::nothing(self.outline.rule.variables.len());
         let is_loose = |place: usize| {
-            let Alternatives { rivals, asides } = self.alternatives(&known, &forward[place..]);
+            let Alternatives { rivals, asides } = known.alternatives(&self.outline, &forward[place..]);
             let is_view =
                 |&&at: &&usize| self.readings[at].as_ref().is_some_and(|it| matches!(it.source, Source::View(_)));
             // Any other view would be read by too little of its key, and wake the query for rows that are nothing to it.
             let has_key = |at: &usize| {
-                let mut variables = self.rule.body[*at].atom().into_iter().flat_map(Atom::variables);
+                let mut variables = self.outline.rule.body[*at].atom().into_iter().flat_map(Atom::variables);
                 (rivals.contains(at) || asides.contains(at)) && variables.any(|it| known.0[it.0])
             };
             let forks = !(rivals.is_empty() && asides.is_empty());
             let is_loose = forks && forward[place + 1..].iter().filter(is_view).all(has_key);
-            known.learn(&self.rule.body[forward[place]]);
+            known.learn(&self.outline.rule.body[forward[place]]);
             is_loose
         };
         (0..forward.len()).position(is_loose).unwrap_or(forward.len())
-    }
-
-    /// A tenant holds only those rows of a public view that the fixed order finds.
-    fn alternatives(&self, known: &Known, left: &[usize]) -> Alternatives {
-        let body: &[Literal] = &self.rule.body;
-        let may_fork = body.len() <= MAX_FORKED_LITERALS && !self.origins.contains(&Some(Origin::Public));
-        if may_fork && left.len() > 1 { known.alternatives(body, left) } else { Alternatives::default() }
     }
 }
 
@@ -87,7 +73,7 @@ impl Line<'_, '_, '_> {
 
     /// Writes the rest of a join as a fork, if there is a choice here. Returns whether there was.
     fn fork(&mut self, course: Course) -> Metered<bool> {
-        let alternatives = self.body.alternatives(&self.known(), course.free);
+        let alternatives = self.known().alternatives(&self.body.outline, course.free);
         if alternatives.is_empty() {
             return Ok(false);
         }
@@ -119,13 +105,13 @@ impl Line<'_, '_, '_> {
         let (start, registers) = (self.planner.code.ops.len(), self.registers.clone());
         self.literal(first)?;
         let left = course.free.iter().copied().filter(|&at| at != first).collect();
-        let free = self.body.order(self.known(), left, self.planner.meter)?;
+        let free = self.known().order(&self.body.outline, left, self.planner.meter)?;
         self.follow(Course { free: &free, ..course })?;
         self.registers = registers;
         Ok(start as u32)
     }
 
-    fn known(&self) -> Known {
+    pub fn known(&self) -> Known {
         Known(self.registers.iter().map(Option::is_some).collect())
     }
 }

@@ -10,7 +10,8 @@ use crate::delta::{
     budget::Metered,
     code::{Bounds, Fork, Op, Operand, Pattern, Register, Role, Search, Seed, Source, Span, Trigger},
     fold,
-    table::{IndexId, Table},
+    table::{Ends, IndexId, Table},
+    window::{Edge, Window},
     words::{split_words, width},
 };
 
@@ -47,7 +48,7 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
         course: Course,
     ) -> Metered<u32> {
         let (start, bytes) = (planner.code.ops.len(), planner.code.bytes());
-        let [registers, homes] = [(); 2].map(|()| vec![None; body.rule.variables.len()]);
+        let [registers, homes] = [(); 2].map(|()| vec![None; body.outline.rule.variables.len()]);
         let mut line = Line { planner, body, seed, registers, homes, temporaries: 0, forks: BTreeMap::new() };
         let trigger = seed.map(|seed| line.trigger(seed));
         line.follow(course)?;
@@ -58,7 +59,7 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
     }
 
     pub fn literal(&mut self, at: usize) -> Metered {
-        match &self.body.rule.body[at] {
+        match &self.body.outline.rule.body[at] {
             Literal::Let(variable, value) => self.equation(&Expression::Variable(*variable), value),
             Literal::Test(Test::Equal, a, b) => self.equation(a, b),
             Literal::Test(test, a, b) => self.test(*test, a, b),
@@ -77,14 +78,14 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
         let Words { known, .. } = self.words(Source::View(table), terms);
         self.registers = registers;
         let Planner { inputs: Inputs::Viewed { views, leases, .. }, meter, .. } = self.planner else { return Ok(()) };
-        let (path, _) = views.lease_path(table, &offsets(&known), true, leases, meter)?;
+        let (path, _) = views.lease_path(table, (&offsets(&known), None), true, leases, meter)?;
         let key = self.registers_of(&known);
         self.push(Op::Read { path, key, trigger });
         Ok(())
     }
 
     pub fn derive(&mut self) {
-        let head = &self.body.rule.head;
+        let head = &self.body.outline.rule.head;
         let head = self.words(Source::Own(head.relation.0 as u32), &Vec::from_iter(&head.terms));
         let head = self.registers_of(&head.known);
         self.push(Op::Derive(head));
@@ -95,7 +96,7 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
         let &Reading { source, recursive, ref terms, .. } = self.reading(at);
         let words = self.words(source, terms);
         let pattern = self.pattern(&words.unknown, &[words.known, words.repeated].concat());
-        let seed = match &self.body.rule.body[at] {
+        let seed = match &self.body.outline.rule.body[at] {
             Literal::Aggregate(aggregate) => {
                 let result = self.temporary();
                 self.bind(aggregate.result, result);
@@ -110,6 +111,10 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
     fn search(&mut self, at: usize) -> Metered {
         let &Reading { source, recursive, ref terms, trigger } = self.reading(at);
         let earlier = self.seed.is_some_and(|seed| trigger < self.reading(seed).trigger);
+        let role = Role { earlier, recursive };
+        if let Some(window) = self.known().window(&self.body.outline, at) {
+            return self.search_window(self.reading(at), role, &window);
+        }
         let is_first = self.registers.iter().all(Option::is_none);
         let mut words = self.words(source, terms);
         let is_whole = words.known.len() == self.table(source).width();
@@ -118,9 +123,9 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
             words.repeated.append(&mut words.known);
         }
 
-        let search = Search { source, role: Role { earlier, recursive }, key: self.registers_of(&words.known) };
-        let index = self.index(source, &offsets(&words.known))?;
-        match &self.body.rule.body[at] {
+        let search = Search { source, role, key: self.registers_of(&words.known) };
+        let index = self.index(source, &offsets(&words.known), None)?;
+        match &self.body.outline.rule.body[at] {
             Literal::Aggregate(aggregate) => {
                 let result = self.temporary();
                 self.push(Op::Fold { search, zero_over_nothing: fold::zero_over_nothing(aggregate.fold), result });
@@ -136,16 +141,40 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
         Ok(())
     }
 
+    fn search_window(&mut self, &Reading { source, ref terms, .. }: &Reading, role: Role, window: &Window) -> Metered {
+        let edges = [&window.low, &window.high].map(|edge| self.edge(edge));
+        let words = self.words(source, terms);
+        let ends = [&window.high, &window.low].map(|edge| {
+            let column = terms.iter().position(|&term| *term == Term::Variable(edge.variable));
+            self.table(source).offsets(column.expect("a variable of the atom")).start
+        });
+        let index = self.index(source, &offsets(&words.known), Some(ends))?.expect("an index for a window");
+        let key = self.planner.code.add_numbers(words.known.iter().map(|&[_, register]| register).chain(edges));
+        let pattern = self.pattern(&words.unknown, &[words.known, words.repeated].concat());
+        self.push(Op::Near { search: Search { source, role, key }, index, pattern });
+        Ok(())
+    }
+
+    fn edge(&mut self, edge: &Edge) -> Register {
+        let [added, subtracted] = [&edge.added, &edge.subtracted].map(|terms| {
+            let registers: Vec<_> = terms.iter().map(|term| self.compute(term).register).collect();
+            self.planner.code.add_numbers(registers)
+        });
+        let result = self.temporary();
+        self.push(Op::Edge { added, subtracted, result });
+        result
+    }
+
     /// The index that a search needs, if any.
-    fn index(&mut self, source: Source, offsets: &[u32]) -> Metered<Option<IndexId>> {
+    fn index(&mut self, source: Source, offsets: &[u32], ends: Option<Ends>) -> Metered<Option<IndexId>> {
         let Planner { inputs, store, meter, .. } = self.planner;
         match (source, inputs) {
             (Source::View(table), Inputs::Viewed { views, leases, .. }) => {
-                Ok(views.lease_path(table, offsets, false, leases, meter)?.1)
+                Ok(views.lease_path(table, (offsets, ends), false, leases, meter)?.1)
             }
             (Source::Own(table) | Source::View(table), _) => {
                 let table = &mut store.tables[table as usize];
-                Ok(table.needs_index(offsets).then(|| table.index(offsets)))
+                Ok(table.needs_index(offsets, ends).then(|| table.index(offsets, ends)))
             }
         }
     }
@@ -240,7 +269,7 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
     }
 
     fn variable(&self, variable: Variable) -> Option<Operand> {
-        Some(Operand { register: self.registers[variable.0]?, kind: self.body.rule.variables[variable.0] })
+        Some(Operand { register: self.registers[variable.0]?, kind: self.body.outline.rule.variables[variable.0] })
     }
 
     fn constant(&mut self, constant: &Constant) -> Operand {

@@ -18,7 +18,7 @@ use super::{
     code::{Code, Keeping, Register, Rule, Source, Span, Stratum},
     derived::Derived,
     feed::Feed,
-    order::{Known, Origin},
+    order::{Known, Origin, Outline},
     ranks,
     store::{Shape, Store, TableId},
     table::Table,
@@ -107,10 +107,9 @@ struct Planner<'a, 'i> {
     temporaries: Vec<Register>,
 }
 
-/// A rule, and what is known of each of its literals that has an atom.
+/// A rule, and the table that each of its atoms reads.
 struct Body<'a> {
-    rule: &'a plan::Rule,
-    origins: Vec<Option<Origin>>,
+    outline: Outline<'a>,
     readings: Vec<Option<Reading<'a>>>,
 }
 
@@ -203,14 +202,14 @@ impl Planner<'_, '_> {
 
     fn rule(&mut self, rule: &plan::Rule, stratum: &[RelationId]) -> Metered {
         let readings = rule.body.iter().map(|_| None).collect();
-        let mut body = Body { rule, origins: self.origins(rule, stratum), readings };
+        let mut body = Body { outline: Outline::new(rule, self.origins(rule, stratum)), readings };
         let nothing = || Known::nothing(rule.variables.len());
-        let forward = body.order(nothing(), (0..rule.body.len()).collect(), self.meter)?;
+        let forward = nothing().order(&body.outline, (0..rule.body.len()).collect(), self.meter)?;
 
         let first_trigger = self.code.triggers.len();
         let atoms = forward.iter().filter_map(|&at| Some((at, rule.body[at].atom()?)));
         for (trigger, (at, atom)) in (first_trigger as u32..).zip(atoms) {
-            let recursive = body.origins[at] == Some(Origin::Recursive);
+            let recursive = body.outline.origins[at] == Some(Origin::Recursive);
             let (source, columns) = self.source(rule, &rule.body[at], atom, recursive)?;
             let terms = columns.iter().map(|&column| &atom.terms[column]).collect();
             body.readings[at] = Some(Reading { source, recursive, terms, trigger });
@@ -228,7 +227,7 @@ impl Planner<'_, '_> {
             };
             let mut known = nothing();
             known.learn(&rule.body[seed]);
-            let free = body.order(known, free, self.meter)?;
+            let free = known.order(&body.outline, free, self.meter)?;
             Line::write(self, &body, Some(seed), Course { free: &free, ..rest })?;
         }
         let triggers = Span::new(first_trigger..self.code.triggers.len());

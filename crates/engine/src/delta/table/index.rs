@@ -2,8 +2,13 @@
 //!
 //! So a group costs no allocation, and leaving one is as cheap as joining it, however large it is. A row joins behind
 //! the first, and none leaves during a step, so a search can walk a chain while rows are added.
+//!
+//! An index that is `ordered` has no chains.
 
-use super::{NO_ROW, STATE_WORDS, Table};
+use super::{
+    NO_ROW, STATE_WORDS, Table,
+    ordered::{Ends, Ordered},
+};
 use crate::{
     delta::words::gather,
     slots::{RowId, Slots, hash},
@@ -12,45 +17,73 @@ use crate::{
 /// An index's place in its table.
 pub type IndexId = u32;
 
+#[derive(Default)]
 pub(super) struct Index {
-    /// The offsets of the key's words in a row. Empty if the index was dropped, and its links are free for another.
+    /// The offsets of the key's words in a row. Empty if the index is ordered, or was dropped.
     key: Box<[u32]>,
     /// The first row of each chain.
-    pub heads: Slots,
+    heads: Slots,
+    ordered: Option<Box<Ordered>>,
+}
+
+impl Index {
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.heads.bytes() + self.ordered.as_ref().map_or(0, |ordered| ordered.bytes())
+    }
+
+    pub fn clear(&mut self) {
+        self.heads = Slots::default();
+        self.ordered.iter_mut().for_each(|ordered| ordered.clear());
+    }
+
+    fn is(&self, key: &[u32], ends: Option<Ends>) -> bool {
+        match &self.ordered {
+            Some(ordered) => *ordered.key == *key && Some(ordered.ends) == ends,
+            None => *self.key == *key && ends.is_none(),
+        }
+    }
 }
 
 impl Table {
-    /// Whether a search by the words at these offsets needs an index: whether they are neither none nor all.
-    pub fn needs_index(&self, key: &[u32]) -> bool {
-        !key.is_empty() && key.len() < self.width()
+    /// Whether a search by the words at these offsets needs an index: if they are neither none nor all, or it has a window.
+    pub fn needs_index(&self, key: &[u32], ends: Option<Ends>) -> bool {
+        ends.is_some() || !key.is_empty() && key.len() < self.width()
     }
 
-    /// The index on these offsets, which is made if it is new. Only between steps.
-    pub fn index(&mut self, key: &[u32]) -> IndexId {
-        let position = |key: &[u32]| self.indexes.iter().position(|index| *index.key == *key);
-        if let Some(index) = position(key) {
-            return index as IndexId;
+    /// The index on these offsets, which is made if it is new. With ends, it is ordered. Only between steps.
+    pub fn index(&mut self, key: &[u32], ends: Option<Ends>) -> IndexId {
+        if let Some(known) = self.indexes.iter().position(|index| index.is(key, ends)) {
+            return known as IndexId;
         }
-        let index = position(&[]).unwrap_or(self.indexes.len());
-        if index == self.indexes.len() {
-            self.indexes.reserve_exact(1);
-            self.indexes.push(Index { key: key.into(), heads: Slots::default() });
-            self.rebuild(self.stride + 2);
-        } else {
-            self.indexes[index].key = key.into();
+        let index = match ends {
+            Some(ends) => Index { ordered: Some(Box::new(Ordered::new(key, ends))), ..Index::default() },
+            None => Index { key: key.into(), ..Index::default() },
+        };
+        if let Some(dropped) = self.indexes.iter().position(|index| index.is(&[], None)) {
+            self.indexes[dropped] = index;
             self.rebuild(self.stride);
+            return dropped as IndexId;
         }
-        index as IndexId
+        self.indexes.reserve_exact(1);
+        self.indexes.push(index);
+        self.rebuild(self.stride + 2);
+        self.indexes.len() as IndexId - 1
     }
 
+    /// Its links are then free for another.
     pub fn drop_index(&mut self, index: IndexId) {
-        self.indexes[index as usize] = Index { key: Box::default(), heads: Slots::default() };
+        self.indexes[index as usize] = Index::default();
+    }
+
+    pub fn ordered(&self, index: IndexId) -> &Ordered {
+        self.indexes[index as usize].ordered.as_ref().expect("an ordered index")
     }
 
     /// The first of the rows, present or not, whose key is at these places among the values.
     #[inline(always)]
     pub fn first(&self, index: IndexId, values: &[u32], places: &[u32]) -> Option<RowId> {
-        let Index { key, heads } = &self.indexes[index as usize];
+        let Index { key, heads, .. } = &self.indexes[index as usize];
         self.search(heads, |at| key[at] as usize, values, places)
     }
 
@@ -79,7 +112,7 @@ impl Table {
     pub(super) fn link(&mut self, index: IndexId, id: RowId, words: &[u32]) {
         let offsets = &self.indexes[index as usize].key;
         if offsets.is_empty() {
-            return;
+            return self.indexes[index as usize].ordered.iter_mut().for_each(|ordered| ordered.insert(id, words));
         }
         match self.first(index, words, offsets) {
             Some(head) => {
@@ -98,7 +131,8 @@ impl Table {
     pub(super) fn unlink(&mut self, index: IndexId, id: RowId) {
         let offsets = &self.indexes[index as usize].key;
         if offsets.is_empty() {
-            return;
+            let words = &self.records[self.start(id) + STATE_WORDS..];
+            return self.indexes[index as usize].ordered.iter_mut().for_each(|ordered| ordered.remove(id, words));
         }
         let links = self.links(index, id);
         let (previous, next) = (self.records[links], self.records[links + 1]);

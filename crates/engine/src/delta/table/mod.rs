@@ -8,12 +8,13 @@
 
 mod batches;
 mod index;
+mod ordered;
 
 use cutwater_rows::Type;
 use smallvec::SmallVec;
 
 use self::index::Index;
-pub(super) use self::index::IndexId;
+pub(super) use self::{index::IndexId, ordered::Ends};
 use super::words::{BATCH_ROWS, join_words, same, split_words, unrolled, width};
 use crate::slots::{RowId, Slots, hash};
 
@@ -108,7 +109,7 @@ impl Table {
 
     /// The memory in use.
     pub fn bytes(&self) -> usize {
-        let slots = self.rows.bytes() + self.indexes.iter().map(|index| index.heads.bytes()).sum::<usize>();
+        let slots = self.rows.bytes() + self.indexes.iter().map(Index::bytes).sum::<usize>();
         size_of::<Table>() + size_of::<u32>() * (self.records.len() + self.touched.len()) + slots
     }
 
@@ -248,7 +249,7 @@ impl Table {
 
     /// Forgets every row, and frees their memory. Returns their records.
     pub fn clear(&mut self) -> Vec<u32> {
-        self.indexes.iter_mut().for_each(|index| index.heads = Slots::default());
+        self.indexes.iter_mut().for_each(Index::clear);
         self.rows = Slots::default();
         self.touched = Vec::new();
         (self.bound, self.first_vacant, self.present) = (0, NO_ROW, 0);
