@@ -137,7 +137,11 @@ impl<'a> Parser<'a> {
 #[inline]
 fn replace_symbols(rows: &mut [u32], offsets: &[u32], width: usize, replace: impl Fn(u32) -> u32) {
     for &offset in offsets {
-        rows[offset as usize..].iter_mut().step_by(width).for_each(|word| *word = replace(*word));
+        let mut at = offset as usize;
+        while let Some(word) = rows.get_mut(at) {
+            *word = replace(*word);
+            at += width;
+        }
     }
 }
 

@@ -46,29 +46,28 @@ const BOTH: u32 = OLD | NEW;
 pub(super) struct Pass {
     /// 1 or -1.
     pub change: i64,
-    /// The flags that a row of a lower stratum needs, in an atom before the changed one, and in one after it.
-    earlier: u32,
-    later: u32,
+    /// By whether an atom is recursive, and then by whether it is before the changed one.
+    sights: [[u32; 2]; 2],
 }
 
 impl Pass {
-    pub const FROM_SCRATCH: Pass = Pass { change: 1, earlier: NEW, later: NEW };
+    pub const FROM_SCRATCH: Pass = Pass::new(1, NEW, NEW);
     /// From the changes of lower strata.
-    pub const LOSE: Pass = Pass { change: -1, earlier: BOTH, later: OLD };
-    pub const GAIN: Pass = Pass { change: 1, earlier: BOTH, later: NEW };
+    pub const LOSE: Pass = Pass::new(-1, BOTH, OLD);
+    pub const GAIN: Pass = Pass::new(1, BOTH, NEW);
     /// From the frontier of a recursion, once the passes from below have counted their derivations.
-    pub const FALL: Pass = Pass { change: -1, earlier: BOTH, later: BOTH };
+    pub const FALL: Pass = Pass::new(-1, BOTH, BOTH);
     pub const RISE: Pass = Pass::FROM_SCRATCH;
+
+    /// `earlier` and `later` are the flags that a row of a lower stratum needs, before the changed atom and after it.
+    const fn new(change: i64, earlier: u32, later: u32) -> Pass {
+        Pass { change, sights: [[later, earlier], [NEW, NEW | FRONTIER]] }
+    }
 
     /// The flags that decide whether an atom sees a row. It needs all of them but `FRONTIER`, which it must not have.
     #[inline]
-    fn sight(self, role: Role) -> u32 {
-        match (role.recursive, role.earlier) {
-            (false, true) => self.earlier,
-            (false, false) => self.later,
-            (true, true) => NEW | FRONTIER,
-            (true, false) => NEW,
-        }
+    fn sight(&self, role: Role) -> u32 {
+        self.sights[usize::from(role.recursive)][usize::from(role.earlier)]
     }
 }
 

@@ -122,7 +122,7 @@ impl Known {
             (!unknown.is_empty() && self.window(outline, at).is_none()).then_some((known, unknown))
         };
         let mut found = Alternatives::default();
-        if left.len() < 2 || !outline.may_fork {
+        if !outline.may_fork || !left[1..].iter().any(|&at| matches!(outline.rule.body[at], Literal::Present(_))) {
             return found;
         }
         let Some((key, sought)) = searched(left[0]).filter(|(key, _)| !key.is_empty()) else { return found };

@@ -39,7 +39,9 @@ impl Sweeper {
         constants.for_each(|&word| in_use[word as usize] = true);
         for table in tables {
             let offsets = table.symbol_offsets();
-            table.ids().flat_map(|id| gather(table.words(id), &offsets)).for_each(|word| in_use[word as usize] = true);
+            for id in table.ids() {
+                gather(table.words(id), &offsets).for_each(|word| in_use[word as usize] = true);
+            }
         }
         symbols.retain(|word| in_use[word as usize]);
         *self = Sweeper { symbol_bytes: symbols.bytes(), table_bytes };

@@ -57,9 +57,7 @@ impl Batch {
     /// Adds a row. Returns whether that has filled the batch, which should then be drained.
     #[inline(always)]
     pub fn push(&mut self, words: impl Iterator<Item = u32>, number: i64) -> bool {
-        for word in words {
-            self.words.push(word);
-        }
+        self.words.extend(words);
         self.numbers.push(number);
         self.numbers.len() == BATCH_ROWS
     }
