@@ -7,7 +7,10 @@
 use std::{collections::BTreeMap, fmt::Write as _, io::Write as _};
 
 use cutwater_rows::{Type, Value};
-use regex_automata::meta::Regex;
+use regex_automata::{
+    Input,
+    meta::{Cache, Regex},
+};
 use regex_syntax::hir::{Class, Hir, HirKind, Look};
 
 use crate::plan::{Functor, Test};
@@ -22,8 +25,10 @@ const MAX_PATTERN_DEPTH: u32 = 32;
 const MAX_AUTOMATON_BYTES: usize = 64 << 10;
 /// Trying a byte against this many ranges of a class takes as long as following a state.
 const RANGES_PER_STATE: usize = 8;
-/// At this many compiled patterns, a cache starts again.
-const MAX_CACHED_PATTERNS: usize = 64;
+/// At this size, a cache of compiled patterns starts again.
+const MAX_CACHED_BYTES: usize = 8 << 20;
+/// About what a compiled pattern takes beyond its automata.
+const PATTERN_BYTES: usize = 4 << 10;
 
 impl Functor {
     /// The type of the result, given that of the first argument.
@@ -156,12 +161,15 @@ fn is_within(part: &[u8], whole: &[u8]) -> bool {
 #[derive(Debug, Default)]
 pub struct Patterns {
     cache: BTreeMap<Box<[u8]>, Option<Automaton>>,
+    bytes: usize,
     compiled: usize,
 }
 
 #[derive(Debug)]
 struct Automaton {
     regex: Regex,
+    /// What matching has remembered.
+    memory: Cache,
     states: usize,
 }
 
@@ -177,22 +185,31 @@ impl Patterns {
     }
 
     fn matches(&mut self, pattern: &[u8], text: &[u8]) -> Option<bool> {
-        self.with_automaton(pattern, |automaton| automaton.regex.is_match(text))
+        let (matches, growth) = self.with_automaton(pattern, |Automaton { regex, memory, .. }| {
+            let before = memory.memory_usage();
+            let found = regex.search_half_with(memory, &Input::new(text).earliest(true));
+            (found.is_some(), memory.memory_usage() as isize - before as isize)
+        })?;
+        self.bytes = self.bytes.saturating_add_signed(growth);
+        Some(matches)
     }
 
     /// None if the pattern is bad.
-    fn with_automaton<T>(&mut self, pattern: &[u8], task: impl FnOnce(&Automaton) -> T) -> Option<T> {
+    fn with_automaton<T>(&mut self, pattern: &[u8], task: impl FnOnce(&mut Automaton) -> T) -> Option<T> {
         if pattern.len() > MAX_PATTERN_BYTES {
             return None;
         }
-        if let Some(known) = self.cache.get(pattern) {
-            return known.as_ref().map(task);
+        if self.bytes > MAX_CACHED_BYTES {
+            (self.cache, self.bytes) = Default::default();
         }
-        if self.cache.len() == MAX_CACHED_PATTERNS {
-            self.cache.clear();
+        if let Some(known) = self.cache.get_mut(pattern) {
+            return known.as_mut().map(task);
         }
+        let automaton = compile(pattern);
         self.compiled += 1;
-        self.cache.entry(pattern.into()).or_insert(compile(pattern)).as_ref().map(task)
+        self.bytes +=
+            PATTERN_BYTES + automaton.as_ref().map_or(0, |it| it.regex.memory_usage() + it.memory.memory_usage());
+        self.cache.entry(pattern.into()).or_insert(automaton).as_mut().map(task)
     }
 }
 
@@ -211,7 +228,7 @@ fn compile(pattern: &[u8]) -> Option<Automaton> {
         .nfa_size_limit(Some(MAX_AUTOMATON_BYTES))
         .hybrid_cache_capacity(MAX_AUTOMATON_BYTES);
     let regex = Regex::builder().configure(config).build_from_hir(&whole).ok()?;
-    Some(Automaton { regex, states: states(&whole) })
+    Some(Automaton { memory: regex.create_cache(), regex, states: states(&whole) })
 }
 
 /// The size of a pattern with its counted repetitions written out. No automaton has more states than bytes.
@@ -310,6 +327,17 @@ mod tests {
         assert_eq!([matches("a|ab", "ab"), matches("..", "é"), matches(r"é\d+\b", "é12")], [Some(true); 3]);
         assert_eq!([matches("a", "ab"), matches("(.*a*)*b", &"a".repeat(999))], [Some(false); 2]);
         assert_eq!([matches("(", ""), matches("a)|(b", "a"), matches("((a{1000}){1000}){1000}", "a")], [None; 3]);
+    }
+
+    #[test]
+    fn hundreds_of_small_patterns_are_compiled_once_but_not_any_number() {
+        for (count, are_kept) in [(300, true), (3000, false)] {
+            let mut patterns = Patterns::default();
+            for n in (0..count).chain(0..count) {
+                assert_eq!(patterns.matches(format!("vm-{n}-[a-z]+").as_bytes(), b"vm-7-web"), Some(n == 7));
+            }
+            assert_eq!(patterns.compiled() == count, are_kept);
+        }
     }
 
     #[test]
