@@ -28,6 +28,7 @@ use crate::{
 pub(crate) fn lower(program: Program, role: Role<'_>) -> Result<Plan, Report> {
     let Program { relations, clauses, strata, .. } = program;
     let mut lowering = Lowering {
+        is_query: role.is_query(),
         limits: role.limits(),
         budget: Budget::new(role.limits()),
         strata: &strata,
@@ -54,6 +55,7 @@ pub(crate) fn lower(program: Program, role: Role<'_>) -> Result<Plan, Report> {
 }
 
 struct Lowering<'p> {
+    is_query: bool,
     limits: &'static Limits,
     budget: Budget,
     strata: &'p Strata,
@@ -164,6 +166,7 @@ impl Lowering<'_> {
         simplify::unify(&mut head, &mut body, self.types.len());
         simplify::drop_unused(&head, &mut body, self.types.len());
         self.detach_conditions(&head, &mut body)?;
+        self.detach_branches(&head, &mut body)?;
         let mut ordered = self.order(body)?;
         while self.join_on_computed_key(&mut ordered.body)? {
             simplify::drop_unused(&head, &mut ordered.body, self.types.len());

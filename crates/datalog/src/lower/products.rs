@@ -3,6 +3,9 @@
 //! In `r(x) :- a(x), b(y), c(y)`, all that matters of `b` and `c` is whether they meet. That becomes a relation without
 //! columns.
 //!
+//! In `r(x) :- a(x, g), b(g, y), c(y)`, all that matters of them is for which `g` they meet. That becomes a relation too,
+//! which is no larger than `b`, or each `x` would be paired with each `y` of its `g`.
+//!
 //! In `a(x), b(y), x / 256 = y / 256`, there is a join, but only columns can be indexed.
 //! So `b` is copied into a relation that has `y / 256` as a further column, and the rule joins with that.
 
@@ -15,7 +18,7 @@ use super::{
     variables::{self, Part},
 };
 use crate::{
-    plan::{Atom, Constant, Expression, Literal, Test},
+    plan::{Atom, Constant, Expression, Literal, Test, Variable},
     problem::Problem,
 };
 
@@ -27,6 +30,13 @@ struct Product {
     /// The side of the equation that is known before the atom, and the side that the atom alone decides.
     known: Expression,
     key: Expression,
+}
+
+/// An atom that has no variable of the head, with the literals that only filter it.
+struct Branch {
+    /// The atom's variables that the rest of the body has too, and those that only the filters have.
+    shared: BTreeSet<Variable>,
+    own: BTreeSet<Variable>,
 }
 
 impl Lowering<'_> {
@@ -49,6 +59,20 @@ impl Lowering<'_> {
         for part in detached.into_values() {
             let holds = self.add_relation("holds", &[]);
             self.emit(holds.clone(), part)?;
+            body.push(Literal::Present(holds));
+        }
+        Ok(())
+    }
+
+    /// Replaces each branch of a body by the values for which it holds. Not in a query, which would then read all of a
+    /// view where it needs a few keys.
+    pub(super) fn detach_branches(&mut self, head: &Atom, body: &mut Vec<Literal>) -> Result<(), Problem> {
+        while !self.is_query && body.len() > 2 {
+            self.spend(body)?;
+            let Some(Branch { shared, own }) = branch(head, body) else { break };
+            let literals = body.extract_if(.., |literal| !literal.variables().is_disjoint(&own)).collect();
+            let holds = self.add_relation("holds", &Vec::from_iter(shared));
+            self.emit(holds.clone(), literals)?;
             body.push(Literal::Present(holds));
         }
         Ok(())
@@ -79,6 +103,19 @@ impl Lowering<'_> {
             Expression::Apply(functor, arguments) => functor.result(self.type_of(&arguments[0])),
         }
     }
+}
+
+fn branch(head: &Atom, body: &[Literal]) -> Option<Branch> {
+    let mentioned: Vec<_> = body.iter().map(Literal::variables).collect();
+    body.iter().zip(&mentioned).find_map(|(literal, variables)| {
+        if !matches!(literal, Literal::Present(_)) || head.variables().any(|it| variables.contains(&it)) {
+            return None;
+        }
+        let others = mentioned.iter().filter(|other| !other.is_subset(variables));
+        let shared: BTreeSet<_> = others.flat_map(|other| other.intersection(variables)).copied().collect();
+        let own = variables - &shared;
+        (!shared.is_empty() && !own.is_empty()).then_some(Branch { shared, own })
+    })
 }
 
 fn product(body: &[Literal]) -> Option<Product> {
