@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Result, anyhow, bail, ensure};
 use cpu_time::ProcessTime;
-use cutwater_datalog::{File, Plan, compile};
+use cutwater_datalog::{File, Plan, compile, compile_query};
 use cutwater_engine::{Budget, Engine, Outcome, Tenant, Transaction};
 use cutwater_rows::{Changes, Sign};
 
@@ -34,7 +34,7 @@ fn main() -> Result<()> {
     let [_, evaluator, path] = &Vec::from_iter(std::env::args())[..] else { bail!("name an evaluator and a case") };
     let text = std::fs::read_to_string(path)?;
     let plan = compile(&[File::new(path, &text)]).map_err(|errors| anyhow!("{errors}"))?;
-    let (mut data, mut step) = (Data::new(&text, &plan)?, start(evaluator, &plan)?);
+    let (mut data, mut step) = (Data::new(&text, &plan)?, start(evaluator, &text, &plan)?);
     let (mut sum, mut changed) = (0u64, Vec::new());
     let mut timed = |transaction| {
         let began = ProcessTime::now();
@@ -48,7 +48,7 @@ fn main() -> Result<()> {
     let updates = (0..UPDATES).take_while(|_| began.elapsed() < PATIENCE);
     let mut costs: Vec<_> = updates.map(|_| timed(data.update())).collect();
     costs.sort();
-    ensure!(sum == digest(&start(evaluator, &plan)?(data.all())), "the changes do not add up to the answer");
+    ensure!(sum == digest(&start(evaluator, &text, &plan)?(data.all())), "the changes do not add up to the answer");
 
     let (count, mean) = (costs.len(), costs.iter().sum::<Duration>() / costs.len() as u32);
     let (rows, changes) = (changed[0], changed[1..].iter().sum::<usize>() / count);
@@ -57,14 +57,20 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-/// An engine by its name, or a tenant that has the plan as a query, and its inputs as views.
-fn start(evaluator: &str, plan: &Plan) -> Result<Step> {
+/// An engine by its name, or a tenant that has the case as a query, and its inputs as views.
+fn start(evaluator: &str, text: &str, plan: &Plan) -> Result<Step> {
     if evaluator != "query" {
         let mut program = evaluator.parse::<Engine>()?.start(plan, &[]);
         return Ok(Box::new(move |rows| program.step(vec![rows]).concat().into_iter().map(|it| it.1).collect()));
     }
+    let input = |name: &str| plan.inputs().find(|(_, input)| input.name == name);
+    let declares_input = |line: &str| line.starts_with('.') && line.split([' ', '(']).nth(1).and_then(input).is_some();
+    let text = Vec::from_iter(text.lines().filter(|line| !declares_input(line))).join("\n");
+    let query =
+        compile_query(&text, &|name| Some(&input(name)?.1.columns[..])).map_err(|errors| anyhow!("{errors}"))?;
+    let views: Vec<_> = query.inputs().filter_map(|(_, view)| input(&view.name)).map(|(id, _)| id.0).collect();
     let mut tenant = Tenant::new(Budget::default());
-    tenant.add(0, plan, &Vec::from_iter(plan.inputs().map(|(input, _)| input.0)));
+    tenant.add(0, &query, &views);
     Ok(Box::new(move |rows| {
         rows.iter().for_each(|(input, changes)| tenant.change(input.0, changes));
         match tenant.commit(u64::MAX).expect("plenty of fuel").pop() {

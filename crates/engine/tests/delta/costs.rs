@@ -53,6 +53,7 @@ fn a_join_goes_round_a_hub_however_it_is_written() {
     for (rules, rows) in [
         ("answer(a) :- score(a, z), score(b, z), link(a, b).", ["-vm1,0", "+vm3,7"]),
         ("answer(a) :- score(a, z), link(a, b), score(b, z).", ["-vm2,0", "+vm4,7"]),
+        (r#"answer(b) :- score("vm1", z), score(b, z), link("vm1", b)."#, ["-vm1,0", "+vm1,7"]),
         (
             "answer(cat(b, c)) :- link(a, _), score(a, z), score(b, z), step(z, n), c = to_string(n).",
             ["-vm1,0", "-vm3,0"],

@@ -1,4 +1,4 @@
-//! Random joins of many atoms, on rows so skewed that forks take all their branches, against the dataflow evaluator.
+//! Random joins of many atoms, on rows so skewed that forks take all their branches, and with windows, against the dataflow evaluator.
 
 use std::collections::BTreeSet;
 
@@ -20,10 +20,11 @@ fn rule(random: &mut Rng) -> String {
         let is_new = known < VARIABLES.len() && random.u8(..3) > 0;
         let y = VARIABLES[if is_new { known } else { random.usize(..known) }];
         known += usize::from(is_new);
-        body.push(match random.u8(..9) {
+        body.push(match random.u8(..10) {
             0 => format!("answer({x}, {y})"),
             1 => format!("step({x}, _), few({y})"),
-            2..5 => format!("step({x}, {y})"),
+            2 => format!("step({x}, {y}), step({y}, 3)"),
+            3..6 => format!("step({x}, {y})"),
             _ => format!("step({y}, {x})"),
         });
     }

@@ -7,13 +7,13 @@
 //! As a rule all the literals of a query are fixed. But the last few are loose if they are the branches of one fork.
 //! Their reads are recorded together, with the keys that the fixed ones give, so that the order of their searches is free.
 
-use cutwater_datalog::plan::Atom;
+use cutwater_datalog::plan::Term;
 
-use super::{Body, line::Line};
+use super::{Body, Reading, line::Line};
 use crate::delta::{
     budget::Metered,
     code::{Fork, Op, Source},
-    order::{Alternatives, Known},
+    order::Known,
 };
 
 /// A join has no more forks than this.
@@ -32,21 +32,31 @@ impl Body<'_> {
     /// How many literals of a query's rule are fixed, in this order from scratch.
     pub fn fixed(&self, forward: &[usize]) -> usize {
         let mut known = Known::nothing(self.outline.rule.variables.len());
-        let is_loose = |place: usize| {
-            let Alternatives { rivals, asides } = known.alternatives(&self.outline, &forward[place..]);
-            let is_view =
-                |&&at: &&usize| self.readings[at].as_ref().is_some_and(|it| matches!(it.source, Source::View(_)));
-            // Any other view would be read by too little of its key, and wake the query for rows that are nothing to it.
-            let has_key = |at: &usize| {
-                let mut variables = self.outline.rule.body[*at].atom().into_iter().flat_map(Atom::variables);
-                (rivals.contains(at) || asides.contains(at)) && variables.any(|it| known.0[it.0])
-            };
-            let forks = !(rivals.is_empty() && asides.is_empty());
-            let is_loose = forks && forward[place + 1..].iter().filter(is_view).all(has_key);
-            known.learn(&self.outline.rule.body[forward[place]]);
-            is_loose
+        for (place, &at) in forward.iter().enumerate() {
+            if self.are_loose(&known, &forward[place..]) {
+                return place;
+            }
+            known.learn(&self.outline.rule.body[at]);
+        }
+        forward.len()
+    }
+
+    /// Whether there is a fork here whose branches search all the views that are left, and each by a key. With less of a
+    /// key, a read would wake the query for rows that are nothing to it.
+    fn are_loose(&self, known: &Known, left: &[usize]) -> bool {
+        let alternatives = known.alternatives(&self.outline, left);
+        let is_key = |term: &&Term| match term {
+            Term::Variable(variable) => known.0[variable.0],
+            Term::Constant(_) => true,
+            Term::Any => false,
         };
-        (0..forward.len()).position(is_loose).unwrap_or(forward.len())
+        let is_keyed = |at: &usize| match &self.readings[*at] {
+            Some(Reading { source: Source::View(_), terms, .. }) => {
+                (alternatives.rivals.contains(at) || alternatives.asides.contains(at)) && terms.iter().any(is_key)
+            }
+            _ => true,
+        };
+        !alternatives.is_empty() && left[1..].iter().all(is_keyed)
     }
 }
 
