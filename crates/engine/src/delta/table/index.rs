@@ -37,6 +37,13 @@ impl Index {
         self.ordered.iter_mut().for_each(|ordered| ordered.clear());
     }
 
+    /// Adds a row to an index that has no chains.
+    #[cold]
+    #[inline(never)]
+    fn enter(&mut self, id: RowId, words: &[u32]) {
+        self.ordered.iter_mut().for_each(|ordered| ordered.insert(id, words));
+    }
+
     fn is(&self, key: &[u32], ends: Option<Ends>) -> bool {
         match &self.ordered {
             Some(ordered) => *ordered.key == *key && Some(ordered.ends) == ends,
@@ -112,7 +119,7 @@ impl Table {
     pub(super) fn link(&mut self, index: IndexId, id: RowId, words: &[u32]) {
         let offsets = &self.indexes[index as usize].key;
         if offsets.is_empty() {
-            return self.indexes[index as usize].ordered.iter_mut().for_each(|ordered| ordered.insert(id, words));
+            return self.indexes[index as usize].enter(id, words);
         }
         match self.first(index, words, offsets) {
             Some(head) => {

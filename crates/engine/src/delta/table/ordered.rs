@@ -43,7 +43,6 @@ impl Ordered {
         *self = Ordered::new(&self.key, self.ends);
     }
 
-    #[inline(never)]
     pub fn insert(&mut self, id: RowId, words: &[u32]) {
         let entry = self.entry(id, words);
         self.scales |= 1 << entry.1;
