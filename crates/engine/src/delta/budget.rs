@@ -8,6 +8,8 @@ use std::ops::{Add, Sub};
 pub(super) const BYTES_PER_WORK: usize = 32;
 /// The work of counting a row in a table, which is a search and often an insertion.
 pub(super) const COUNT_WORK: usize = 3;
+/// The work of finding a place in an ordered index.
+pub(super) const SEEK_WORK: usize = 12;
 /// The longest row of an answer, which goes in one piece to a gateway, and perhaps to the registry. Any row that was
 /// written fits.
 pub(super) const MAX_ROW_BYTES: usize = 128 << 20;

@@ -52,11 +52,11 @@ impl Branch<'_> {
 }
 
 impl Fork {
-    /// The branch to take, and the work of looking at the others.
+    /// The branch to take, and the work of finding it.
     #[inline(never)]
     pub fn choose<'t>(self, code: &Code, usual: Branch<'t>, open: impl Fn(u32) -> Branch<'t>) -> (Branch<'t>, usize) {
         let [rivals, asides] = [self.rivals, self.asides].map(|places| code.numbers(places));
-        let mut work = rivals.len() + asides.len();
+        let mut work = FEW_ROWS + rivals.len() + asides.len();
         if let Some(aside) = asides.iter().map(|&at| open(at)).find(|it| it.after(it.first, ASIDE_ROWS).is_none()) {
             return (aside, work);
         }
@@ -67,7 +67,7 @@ impl Fork {
         }
         let mut usual_row = usual.first.filter(|_| !racing.is_empty());
         while usual_row.is_some() {
-            work += racing.len();
+            work += racing.len() + RIVAL_HANDICAP;
             for (rival, row) in &mut racing {
                 *row = rival.after(*row, 1);
                 if row.is_none() {

@@ -13,7 +13,7 @@ use cutwater_datalog::{
 use cutwater_rows::{Type, Value};
 
 use super::{
-    budget::{BYTES_PER_WORK, COUNT_WORK, Limit, Meter, Metered, Size},
+    budget::{BYTES_PER_WORK, COUNT_WORK, Limit, Meter, Metered, SEEK_WORK, Size},
     code::{Bounds, Code, Fork, Keeping, Op, Operand, Pattern, Register, Role, Search, Seed, Source, Span, Trigger},
     codec::{self, Pieces},
     fold,
@@ -374,7 +374,7 @@ impl Join<'_, '_> {
         let Scratch { listed, registers, .. } = self.scratch;
         let (table, first) = (table(search.source, &self.store, &self.reader, self.lent_views), listed.len());
         let runs = table.ordered(index).search(gather(registers, key), window, listed);
-        self.meter.spend(COUNT_WORK * runs + listed.len() - first)?;
+        self.meter.spend(SEEK_WORK * runs + listed.len() - first)?;
         Ok(first)
     }
 

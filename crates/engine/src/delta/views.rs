@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, hash::BuildHasher};
 use cutwater_rows::{Changes, Type};
 
 use super::{
-    budget::{COUNT_WORK, Limit, Meter, Metered, Size},
+    budget::{COUNT_WORK, Limit, Meter, Metered, SEEK_WORK, Size},
     codec,
     excerpt::{Excerpt, Interest},
     public::{Columns, PublicView},
@@ -238,13 +238,16 @@ impl Views {
 
     fn add_path(&mut self, id: TableId, offsets: &[u32], ends: Option<Ends>, meter: &mut Meter) -> Metered<PathId> {
         let indexes = self.paths().filter(|(_, path)| path.table == id && path.index.is_some()).count();
+        let ordered = self.paths().filter(|(_, path)| path.table == id && path.ends.is_some()).count();
         let table = &mut self.store.tables[id as usize];
         let mut index = None;
         if table.needs_index(offsets, ends) {
             if indexes == MAX_INDEXES {
                 return Err(Limit::Indexes);
             }
-            meter.spend(table.present() * (COUNT_WORK + indexes))?;
+            meter.spend(
+                table.present() * (COUNT_WORK + indexes + SEEK_WORK * (ordered + usize::from(ends.is_some()))),
+            )?;
             index = Some(table.index(offsets, ends));
         }
         let symbols = table.symbol_offsets();
