@@ -30,6 +30,7 @@ pub struct Symbols {
     words: Slots,
     hasher: RandomState,
     long_bytes: usize,
+    longest: usize,
 }
 
 #[derive(Debug)]
@@ -106,6 +107,11 @@ impl Symbols {
         self.words.len() * ENTRY_BYTES + self.long_bytes
     }
 
+    /// The length of the longest text that it has ever had.
+    pub fn longest(&self) -> usize {
+        self.longest
+    }
+
     /// Frees every symbol that is not `in_use`. Takes time in proportion to [`Symbols::bound`].
     pub fn retain(&mut self, mut in_use: impl FnMut(u32) -> bool) {
         let Symbols { texts, free, words, long_bytes, .. } = self;
@@ -154,6 +160,7 @@ impl Symbols {
         });
         self.texts[word as usize] = Text::new(text);
         self.long_bytes += self.texts[word as usize].long_bytes();
+        self.longest = self.longest.max(text.len());
         self.words.insert(hash, word);
         word
     }

@@ -91,6 +91,9 @@ impl Query {
     pub fn changes(&self, context: &Context, meter: &mut Meter) -> Metered<(Vec<Changes>, i64)> {
         let (table, mut lists, mut growth) = (self.answer_table(), Vec::new(), 0);
         let (symbols, grain) = (&context.symbols, context.grain);
+        if self.gains_too_long_a_row(symbols) {
+            return Err(Limit::Row);
+        }
         for sign in [-1, 1] {
             let mut lanes = Lanes::new(table.touched().len());
             while !lanes.is_empty() {
@@ -107,10 +110,6 @@ impl Query {
                 }
             }
         }
-        let long_lists = lists.iter().filter(|list| list.size() > MAX_ROW_BYTES);
-        if long_lists.flat_map(Changes::iter).any(|(_, row)| row.as_bytes().len() > MAX_ROW_BYTES) {
-            return Err(Limit::Row);
-        }
         Ok((lists, growth))
     }
 
@@ -124,6 +123,17 @@ impl Query {
     pub fn measure(&mut self) -> Size {
         let size = self.derived.store.size() + Size::of_bytes(size_of::<Query>() + self.derived.code.bytes());
         size - std::mem::replace(&mut self.size, size)
+    }
+
+    /// Rows are measured before they are encoded, as one could take gigabytes. Unless some symbol is long, none need be.
+    fn gains_too_long_a_row(&self, symbols: &Symbols) -> bool {
+        let table = self.answer_table();
+        if table.kinds().len() * symbols.longest() < MAX_ROW_BYTES {
+            return false;
+        }
+        let offsets = table.symbol_offsets();
+        let bytes = |words: &[u32]| offsets.iter().map(|&at| symbols.text(words[at as usize]).len()).sum::<usize>();
+        table.touched().iter().any(|&row| table.change(row) > 0 && bytes(table.words(row)) >= MAX_ROW_BYTES)
     }
 
     fn answer_table(&self) -> &Table {

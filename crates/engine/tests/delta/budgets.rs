@@ -108,6 +108,17 @@ fn a_row_of_an_answer_has_a_limit_of_its_own() {
     assert!(told == ["0: Row(134217728)"]);
 }
 
+/// Had it been encoded, it would have met the budget of bytes first.
+#[test]
+fn too_long_a_row_is_never_encoded() {
+    let columns = Vec::from_iter((0..64).map(|column| format!("c{column}: symbol"))).join(", ");
+    let rules = format!("answer({}) :- link(a, _).", ["a"; 64].join(", "));
+    let mut tenant = tenant_with(Budget { bytes: 64 << 20, ..Budget::default() }, &columns, &rules);
+    assert_eq!(write(&mut tenant, LINK, [format!("+a,{}", "b".repeat(3 << 20))]).len(), 1);
+    let told = write(&mut tenant, LINK, [format!("+{},b", "a".repeat(3 << 20))]);
+    assert_eq!(told, ["0: Row(134217728)"]);
+}
+
 #[test]
 fn it_is_the_growing_query_that_fails() {
     let mut tenant = tenant_with(SMALL, "n: number", "answer(n) :- n = range(0, 9000).");
