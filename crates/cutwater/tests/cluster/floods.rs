@@ -190,3 +190,41 @@ fn strangers_leave_a_node_files_for_its_peers() {
     model.write(&[], &[(1, 2), (2, 3)]);
     model.subscribe().catch_up();
 }
+
+#[test]
+fn only_so_many_long_pages_wait_for_readers_that_have_stopped() {
+    let (cramped, source) = (Cramped::start(), Some("source:cloud"));
+    let long = format!(r#"{{"delete": {{"edge": [["{}", 1, 2]]}}}}"#, "x".repeat(32 << 20));
+    assert_eq!(cramped.call(source, "POST /v1/sources/cloud/transactions", &long).0, 200);
+    let read = |subject| cramped.call(subject, "GET /v1/sources/cloud/transactions", "");
+    let (statuses, stopped): (Vec<_>, Vec<_>) = (0..9).map(|_| read(source)).unzip();
+    assert_eq!(statuses, [200, 200, 200, 200, 200, 200, 200, 200, 503]);
+    assert_eq!(read(Some("operator")).0, 200);
+    drop(stopped);
+    wait_for("room for a page", || (read(source).0 == 200).then_some(()));
+}
+
+#[test]
+fn only_so_many_long_rows_wait_for_readers_that_have_stopped() {
+    let cramped = Cramped::start();
+    let columns = Vec::from_iter((0..32).map(|column| format!("c{column}: symbol"))).join(", ");
+    let long = format!(
+        ".decl text(t: symbol) text(\"x\"). text(cat(t, t)) :- text(t), strlen(t) < 1048576.
+         .decl answer({columns}) .output answer answer({}) :- text(t), strlen(t) = 1048576.",
+        ["t"; 32].join(", ")
+    );
+    for tenant in ["tenant:mal", "tenant:acme"] {
+        cramped.0.client(tenant, &["gateway-0"]).add_query("long", &long).unwrap();
+    }
+    // A stream whose snapshot has begun, unless its last chunk comes first.
+    let watch = |tenant| {
+        let (_, stream) = cramped.call(Some(tenant), "GET /v1/watch?queries=long", "");
+        let mut lines = BufReader::new(&stream).lines().map(Result::unwrap);
+        (lines.find(|line| line == "0" || line == "event: snapshot").unwrap() != "0").then_some(stream)
+    };
+    let stopped = Vec::from_iter((0..12).map_while(|_| watch("tenant:mal")));
+    assert_eq!(stopped.len(), 8);
+    assert!(watch("tenant:acme").is_some());
+    drop(stopped);
+    wait_for("room for a row", || watch("tenant:mal"));
+}

@@ -22,7 +22,11 @@ use tokio::sync::{
     oneshot,
 };
 
-use super::{doorkeeper::Streaming, lines::Lines};
+use super::{
+    doorkeeper::Streaming,
+    hoard::{Reader, Room},
+    lines::Lines,
+};
 use crate::{Gateway, Reply, Request, Ticket, Watch};
 
 /// What the opening or the end of a stream counts for in its tenant's turn.
@@ -39,13 +43,17 @@ enum Order {
 enum Recipient {
     Once(oneshot::Sender<Reply>),
     Stream {
-        feed: UnboundedSender<Reply>,
+        feed: UnboundedSender<Delivery>,
         /// The hash of its name.
         tenant: u64,
+        reader: Reader,
         /// Kept here, so that it goes when the role ends the stream, even if the client never reads that far.
         _streaming: Option<Streaming>,
     },
 }
+
+/// A reply to a watch, with the room that it takes.
+pub(super) type Delivery = (Reply, Room);
 
 /// An [`Order`] on the role's side.
 enum Command {
@@ -163,17 +171,19 @@ fn note(recipients: &mut HashMap<Ticket, Recipient>, ticket: Ticket, order: Orde
     }
 }
 
-/// A recipient that has gone wants no reply, and its cancellation is on the way.
+/// A recipient that has gone wants no reply, and its cancellation is on the way. A piece without room interrupts its watch.
 fn deliver(
     recipients: &mut HashMap<Ticket, Recipient>,
-    lines: &mut Lines<(UnboundedSender<Reply>, Reply)>,
+    lines: &mut Lines<(UnboundedSender<Delivery>, Delivery)>,
     ticket: Ticket,
     reply: Reply,
 ) {
-    if let Some(Recipient::Stream { feed, tenant, .. }) = recipients.get(&ticket) {
+    if let Some(Recipient::Stream { feed, tenant, reader, .. }) = recipients.get(&ticket) {
         let weight = if let Reply::Piece(_, piece) = &reply { piece.weight() } else { NOTICE_WEIGHT };
+        let (reply, room) =
+            reader.take_room(weight).map_or((Reply::Interrupted, Room::default()), |room| (reply, room));
         let is_last = matches!(reply, Reply::Refused(_) | Reply::Interrupted);
-        lines.join(*tenant, weight, (feed.clone(), reply));
+        lines.join(*tenant, weight, (feed.clone(), (reply, room)));
         if is_last {
             recipients.remove(&ticket);
         }
@@ -201,10 +211,10 @@ impl Courier {
     }
 
     /// Starts a watch, which has many replies.
-    pub(super) fn open(&self, watch: Watch, streaming: Option<Streaming>) -> Feed {
+    pub(super) fn open(&self, watch: Watch, reader: Reader, streaming: Option<Streaming>) -> Feed {
         let (feed, replies) = unbounded_channel();
         let tenant = self.hasher.hash_one(&watch.tenant);
-        let recipient = Recipient::Stream { feed, tenant, _streaming: streaming };
+        let recipient = Recipient::Stream { feed, tenant, reader, _streaming: streaming };
         Feed { claim: self.submit(Request::Watch(watch), recipient), replies }
     }
 
@@ -240,16 +250,16 @@ impl Drop for Claim {
 /// The replies to a watch. Dropping it cancels the watch.
 pub(super) struct Feed {
     claim: Claim,
-    replies: UnboundedReceiver<Reply>,
+    replies: UnboundedReceiver<Delivery>,
 }
 
 impl Feed {
-    pub(super) fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Reply> {
-        self.replies.poll_recv(context).map(|reply| reply.unwrap_or(Reply::Interrupted))
+    pub(super) fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Delivery> {
+        self.replies.poll_recv(context).map(|reply| reply.unwrap_or((Reply::Interrupted, Room::default())))
     }
 
     pub(super) async fn next(&mut self) -> Reply {
-        std::future::poll_fn(|context| self.poll_next(context)).await
+        std::future::poll_fn(|context| self.poll_next(context)).await.0
     }
 
     pub(super) fn credit(&self, weight: usize) {

@@ -10,6 +10,7 @@ mod courier;
 mod document;
 mod doorkeeper;
 mod extract;
+mod hoard;
 mod intake;
 mod lines;
 mod listener;
@@ -41,7 +42,8 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use self::{
     courier::{Courier, Served},
-    doorkeeper::{Capacity, Doorkeeper},
+    doorkeeper::{Capacity, Doorkeeper, Guest},
+    hoard::{Hoard, Reader},
     intake::Intake,
     metrics::Metrics,
     pacer::Pacer,
@@ -49,7 +51,7 @@ use self::{
     tour::Guide,
 };
 pub use self::{document::openapi, listener::Tls};
-use crate::{Code, Gateway, Refusal, Reply, Request, token::Verifier};
+use crate::{Code, Gateway, Refusal, Reply, Request, Subject, token::Verifier};
 
 /// There is an HTTP thread for each so many cores.
 const CORES_A_THREAD: usize = 4;
@@ -69,6 +71,7 @@ pub struct Options {
 struct Desk {
     network: Arc<Network>,
     layout: Arc<Layout>,
+    hoard: Arc<Hoard>,
     intake: Arc<Intake>,
     metrics: Arc<Metrics>,
     pacer: Arc<Pacer>,
@@ -98,6 +101,7 @@ fn start(
     let capacity = Capacity::new(open_file_limit(), &layout);
     let gateway = Gateway::new(process, network.clone(), layout.clone(), me, &options.secret)?;
     let mut served = Served::new(gateway.with_room_for_streams(capacity.streams()));
+    let hoard = Arc::<Hoard>::default();
     let intake = Arc::new(Intake::new());
     let metrics = Arc::new(Metrics::new());
     let pacer = Arc::<Pacer>::default();
@@ -108,6 +112,7 @@ fn start(
         let desk = Desk {
             network: network.clone(),
             layout: layout.clone(),
+            hoard: hoard.clone(),
             intake: intake.clone(),
             metrics: metrics.clone(),
             pacer: pacer.clone(),
@@ -162,6 +167,10 @@ fn router(desk: Desk) -> Router {
 }
 
 impl Desk {
+    fn reader(&self, subject: Subject, guest: Arc<Guest>) -> Reader {
+        Reader { hoard: self.hoard.clone(), subject, guest }
+    }
+
     /// Makes a request whose reply is [`Reply::Done`].
     async fn carry_out(&self, request: Request) -> Result<(), Refusal> {
         match self.courier.call(request).await {

@@ -4,8 +4,8 @@
 //! of another's. So each request books the next free moment of its tenant, and sleeps until then, which costs nothing.
 //! A crowd of honest streams that all come at once is thus spread out and not refused.
 //!
-//! A request costs the registry in proportion to its size, so a long one takes several turns. The size of a listing is
-//! not known until the registry has made it, so a tenant may be fetching only a few pages at a time.
+//! A request costs the registry in proportion to its size, so a long one takes several turns. The size of a page is
+//! not known until a log has made it, so only a few of one tenant's queries, or of one source, are fetched at a time.
 //!
 //! At most `PATIENCE / INTERVAL` requests of a tenant wait. A source's are not paced: its log bounds those in flight.
 
@@ -26,7 +26,7 @@ use crate::{Code, Refusal, Subject};
 const INTERVAL: Duration = Duration::from_micros(250);
 /// A request takes one turn, and one more for each so many bytes of its target or of its body.
 const TURN_BYTES: usize = 512;
-/// How many pages of listings a tenant may be fetching from the registry.
+/// How many pages of one tenant's queries, or of one source's log, may be on their way from that log.
 const PAGES: usize = 4;
 /// How much unused time a tenant may save, and then spend at once.
 const BURST: Duration = Duration::from_millis(250);
@@ -56,12 +56,12 @@ impl Pacer {
         self.wait(subject, bytes / TURN_BYTES).await
     }
 
-    /// Waits until a tenant may fetch one more page, which it may for as long as it keeps the permit.
+    /// Waits until one more of a subject's pages may be fetched, which it may for as long as the permit is kept.
     pub(super) async fn admit_page(&self, subject: &Subject) -> Result<OwnedSemaphorePermit, Refusal> {
         let pages = account(&mut self.tenants(), subject, Instant::now()).pages.clone();
         let permit = timeout(PATIENCE, pages.acquire_owned()).await.ok().and_then(Result::ok);
-        // It may as well be the registry that is slow, as the tenant that is greedy.
-        permit.ok_or_else(|| Code::Unavailable.because("this tenant's earlier listings are still being fetched"))
+        // It may as well be the log that is slow, as the client that is greedy.
+        permit.ok_or_else(|| Code::Unavailable.because(format!("earlier pages of `{subject}` are still being fetched")))
     }
 
     async fn wait(&self, subject: &Subject, turns: usize) -> Result<(), Refusal> {

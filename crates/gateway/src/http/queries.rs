@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::{Json, body::Body, extract::State, http::StatusCode, response::Response};
+use axum::{Extension, Json, body::Body, extract::State, http::StatusCode, response::Response};
 use cutwater_datalog::{Diagnostic, Diagnostics, File, plan};
 use cutwater_network::{Audience, Network, Shard};
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,7 @@ use utoipa::ToSchema;
 
 use super::{
     Desk,
+    doorkeeper::Guest,
     extract::{Owner, Segment, query_name, query_names},
     pages::Pages,
     problem::Problem,
@@ -85,8 +86,13 @@ struct Query<'a> {
     get, path = "/v1/queries", tag = "queries",
     responses((status = OK, description = "The queries, in the order of their names", body = Vec<Query>)),
 )]
-pub(super) async fn list_queries(State(desk): State<Arc<Desk>>, owner: Owner) -> Result<Response, Problem> {
-    Ok(Listing { desk, owner, after: None }.respond("application/json").await?)
+pub(super) async fn list_queries(
+    State(desk): State<Arc<Desk>>,
+    owner: Owner,
+    Extension(guest): Extension<Arc<Guest>>,
+) -> Result<Response, Problem> {
+    let reader = desk.reader(owner.subject.clone(), guest);
+    Ok(Listing { desk, owner, after: None }.respond(reader, "application/json").await?)
 }
 
 struct Listing {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::{
-    Json,
+    Extension, Json,
     body::Body,
     extract::State,
     response::{IntoResponse, Response},
@@ -15,6 +15,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Desk, document,
+    doorkeeper::Guest,
     extract::{Parameters, Segment, source_named},
     pages::Pages,
     problem::Problem,
@@ -101,12 +102,14 @@ pub(super) async fn read_log(
     grant: Grant,
     Segment(name): Segment,
     Parameters(LogParameters { after, limit }): Parameters<LogParameters>,
+    Extension(guest): Extension<Arc<Guest>>,
 ) -> Result<Response, Problem> {
+    let reader = desk.reader(grant.subject.clone(), guest);
     let subject =
         if grant.subject == Subject::Operator { Subject::Source(name.as_str().into()) } else { grant.subject };
     let source = own_source(&desk, &subject, &name)?;
     let log = Log { desk, source, after: after.unwrap_or(0), limit: limit.unwrap_or(DEFAULT_LIMIT) };
-    Ok(log.respond("application/x-ndjson").await?)
+    Ok(log.respond(reader, "application/x-ndjson").await?)
 }
 
 fn own_source(desk: &Desk, subject: &Subject, name: &str) -> Result<SourceId, Refusal> {
@@ -126,6 +129,8 @@ struct Log {
 impl Pages for Log {
     async fn turn(self) -> Result<(Vec<u8>, Option<Log>), Refusal> {
         let Log { desk, source, after, limit } = self;
+        let name = &desk.network.sources[source.0].name;
+        let _permit = desk.pacer.admit_page(&Subject::Source(name.as_str().into())).await?;
         let page = match desk.courier.call(Request::Read { source, after: Position(after), limit }).await {
             Reply::Transactions(page) => page,
             other => return Err(other.into_refusal()),
@@ -138,7 +143,7 @@ impl Pages for Log {
             }
             out
         };
-        let text = desk.intake.work(&desk.network.sources[source.0].name, render).await;
+        let text = desk.intake.work(name, render).await;
         let rest = || Log { desk, source, after: after + count as u64, limit: limit - count };
         Ok((text, (0 < count && count < limit).then(rest)))
     }

@@ -34,6 +34,7 @@ use super::{
     document,
     doorkeeper::{Guest, Streaming},
     extract::{Owner, Parameters, Segment, query_name, query_names, source_named},
+    hoard::Reader,
     problem::Problem,
     render::{Answer, COMMENT, Events, Positions},
 };
@@ -59,13 +60,14 @@ pub(super) struct AnswerParameters {
 )]
 pub(super) async fn read_answer(
     State(desk): State<Arc<Desk>>,
-    Owner { tenant, .. }: Owner,
+    Owner { subject, tenant, .. }: Owner,
     Segment(name): Segment,
     Parameters(parameters): Parameters<AnswerParameters>,
+    Extension(guest): Extension<Arc<Guest>>,
 ) -> Result<Response, Problem> {
     let begin = Begin::Answer { at_least: at_least(&desk.network, parameters.at_least.as_deref())? };
     let watch = Watch { tenant, queries: vec![query_name(&name)?], begin, progress: Duration::MAX };
-    let (pieces, positions) = Pieces::open(&desk, watch, None).await?;
+    let (pieces, positions) = Pieces::open(&desk, watch, desk.reader(subject, guest), None).await?;
     let body = AnswerBody { pieces, answer: Answer::new(positions), over: false };
     Ok(([(header::CONTENT_TYPE, "application/json")], Body::new(body)).into_response())
 }
@@ -102,7 +104,7 @@ pub(super) struct WatchParameters {
 )]
 pub(super) async fn watch_queries(
     State(desk): State<Arc<Desk>>,
-    Owner { tenant, expires, .. }: Owner,
+    Owner { subject, tenant, expires }: Owner,
     Parameters(parameters): Parameters<WatchParameters>,
     Extension(guest): Extension<Arc<Guest>>,
     headers: HeaderMap,
@@ -123,7 +125,8 @@ pub(super) async fn watch_queries(
     };
     drop(headers);
     let watch = Watch { tenant, queries: queries.clone(), begin, progress: Duration::from_millis(progress_ms) };
-    let (pieces, positions) = Pieces::open(&desk, watch, Some(guest.streaming())).await?;
+    let reader = desk.reader(subject, guest.clone());
+    let (pieces, positions) = Pieces::open(&desk, watch, reader, Some(guest.streaming())).await?;
     let body = EventBody::new(desk, pieces, Events::new(positions, queries), expires);
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store")];
     Ok((headers, Body::new(body)).into_response())
@@ -147,8 +150,13 @@ struct Pieces {
 }
 
 impl Pieces {
-    async fn open(desk: &Desk, watch: Watch, streaming: Option<Streaming>) -> Result<(Pieces, Positions), Refusal> {
-        let mut feed = desk.courier.open(watch, streaming);
+    async fn open(
+        desk: &Desk,
+        watch: Watch,
+        reader: Reader,
+        streaming: Option<Streaming>,
+    ) -> Result<(Pieces, Positions), Refusal> {
+        let mut feed = desk.courier.open(watch, reader, streaming);
         match feed.next().await {
             Reply::Opened(sources) => {
                 Ok((Pieces { feed, taken: 0 }, Positions { network: desk.network.clone(), sources }))
@@ -165,8 +173,8 @@ impl Pieces {
     }
 }
 
-fn frame<E>(bytes: impl Into<Bytes>) -> Option<Result<Frame<Bytes>, E>> {
-    Some(Ok(Frame::data(bytes.into())))
+fn frame<E>(bytes: Bytes) -> Option<Result<Frame<Bytes>, E>> {
+    Some(Ok(Frame::data(bytes)))
 }
 
 struct AnswerBody {
@@ -184,12 +192,12 @@ impl hyper::body::Body for AnswerBody {
             return Poll::Ready(None);
         }
         // An error breaks the connection off, so that part of an answer cannot pass for all of it.
-        let Reply::Piece(caption, piece) = ready!(self.pieces.feed.poll_next(context)) else {
+        let (Reply::Piece(caption, piece), room) = ready!(self.pieces.feed.poll_next(context)) else {
             return Poll::Ready(Some(Err(io::ErrorKind::Interrupted.into())));
         };
         self.pieces.took(&piece);
         self.over = piece.last;
-        Poll::Ready(frame(self.answer.render(&caption, &piece)))
+        Poll::Ready(frame(room.fill(self.answer.render(&caption, &piece))))
     }
 }
 
@@ -229,14 +237,14 @@ impl EventBody {
         Poll::Ready(match reply {
             _ if now >= self.expires => self.end(&TokenError::Expired.into()),
             Poll::Pending => Some(Bytes::from_static(COMMENT)),
-            Poll::Ready(Reply::Piece(caption, piece)) => {
+            Poll::Ready((Reply::Piece(caption, piece), room)) => {
                 self.pieces.took(&piece);
                 if piece.last && piece.kind == Kind::Diff && caption.taken() > self.opened {
                     self.desk.metrics.note_diff(caption.taken().elapsed().unwrap_or_default());
                 }
-                Some(self.events.render(&caption, &piece).into())
+                Some(room.fill(self.events.render(&caption, &piece)))
             }
-            Poll::Ready(Reply::Refused(refusal)) => self.end(&refusal),
+            Poll::Ready((Reply::Refused(refusal), _)) => self.end(&refusal),
             Poll::Ready(_) => None,
         })
     }

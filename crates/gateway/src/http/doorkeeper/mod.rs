@@ -23,7 +23,7 @@ use std::{
 use cutwater_network::{Duty, Layout};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::{
-    task::JoinHandle,
+    task::{AbortHandle, JoinHandle},
     time::{sleep, timeout},
 };
 
@@ -84,15 +84,17 @@ pub(super) struct Guest {
     /// How many [`Streaming`]s it has. One may outlive its stream by a moment.
     streams: AtomicU32,
     dismissed: AtomicBool,
+    /// The task that has its socket.
+    task: OnceLock<AbortHandle>,
 }
 
-/// Keeps a connection from being dismissed, for as long as the role counts its stream.
+/// Keeps the doorkeeper from dismissing a connection, for as long as the role counts its stream.
 pub(super) struct Streaming(Arc<Guest>);
 
 impl Guest {
     pub(super) fn new(visit: Visit, address: IpAddr, arrived: Instant) -> Arc<Guest> {
-        let (heard, greeted, subject, last_asked, streams, dismissed) = Default::default();
-        Arc::new(Guest { visit, address, arrived, heard, greeted, subject, last_asked, streams, dismissed })
+        let (heard, greeted, subject, last_asked, streams, dismissed, task) = Default::default();
+        Arc::new(Guest { visit, address, arrived, heard, greeted, subject, last_asked, streams, dismissed, task })
     }
 
     /// Has the conversation with this guest, and notes when it has had its hearing.
@@ -118,6 +120,12 @@ impl Guest {
     pub(super) fn streaming(self: Arc<Self>) -> Streaming {
         self.streams.fetch_add(1, Relaxed);
         Streaming(self)
+    }
+
+    /// Has its connection reset.
+    pub(super) fn dismiss(&self) {
+        self.dismissed.store(true, Relaxed);
+        self.task.get().inspect(|task| task.abort());
     }
 
     pub(super) fn is_dismissed(&self) -> bool {
@@ -166,11 +174,10 @@ impl Doorkeeper {
             self.forget_those_who_left();
             let guests = self.guests.iter().map(|(guest, _)| &**guest);
             let chosen = dismissal::choose(guests, self.capacity, Instant::now());
-            chosen.iter().for_each(|guest| guest.dismissed.store(true, Relaxed));
+            chosen.iter().for_each(|guest| guest.dismiss());
             let dismissed = Vec::from_iter(self.guests.extract_if(.., |(guest, _)| guest.is_dismissed()));
             let count = dismissed.len();
             self.metrics.dismissed.inc_by(count as u64);
-            dismissed.iter().for_each(|(_, task)| task.abort());
             for (_, task) in dismissed {
                 drop(task.await);
             }
@@ -187,6 +194,7 @@ impl Doorkeeper {
         if self.guests.len() as i64 > 2 * self.metrics.connections.get() {
             self.forget_those_who_left();
         }
+        guest.task.get_or_init(|| task.abort_handle());
         self.guests.push((guest, task));
     }
 
