@@ -12,7 +12,7 @@ use cutwater_stream::Outlet;
 
 use crate::{
     Report, Reporter,
-    consensus::{Condition, Gossip, Heard, LogHead, Note, Peers, TICK},
+    consensus::{Condition, Fullness, Gossip, Heard, LogHead, Note, Peers, TICK},
     cutter::{Cutter, STEPS},
     machine::Machine,
     protocol::{Command, Overload, Reply, Request},
@@ -41,7 +41,7 @@ pub struct Settings {
     /// The least time between two cuts. If not given, it follows from the size of the network.
     pub pace: Option<Duration>,
     /// Writes and new queries are refused once the disk has less room than this, beyond what new snapshots need. It lets
-    /// the floor rise.
+    /// the floor rise. Acknowledgements may use half of it.
     pub reserve_bytes: u64,
 }
 
@@ -70,7 +70,7 @@ pub struct LogServer {
     clients: BTreeMap<Link, u64>,
     /// The replica that is being compacted, or was last.
     compacting: usize,
-    disk_is_full: bool,
+    fullness: Fullness,
     next_tick: Moment,
     next_inspection: Moment,
     next_checkpoint: Moment,
@@ -102,7 +102,7 @@ impl LogServer {
             layout,
             clients: BTreeMap::new(),
             compacting: 0,
-            disk_is_full: false,
+            fullness: Fullness::Roomy,
             next_tick: Moment::START,
             next_inspection: Moment::START,
             next_checkpoint: Moment::START,
@@ -213,10 +213,17 @@ impl LogServer {
 
     /// Why a request is not taken now, if it isn't. Whatever the floor needs in order to rise always is.
     fn overload(&self, replica: &Replica, request: &Request) -> Option<Overload> {
-        let is_full = |(&peer, gossip): (_, &Gossip)| gossip.disk_is_full && replica.group.members.contains(peer);
-        let lacks_room = || self.disk_is_full || self.gossip.iter().any(is_full);
+        let members = self.gossip.iter().filter(|&(&peer, _)| replica.group.members.contains(peer));
+        let fullness = members.map(|(_, gossip)| gossip.fullness).fold(self.fullness, Fullness::max);
+        let (lacks_room, is_spent) = (fullness >= Fullness::Full, fullness == Fullness::Spent);
+        let exists = |tenant, name| matches!(replica.machine(), Some(Machine::Registry(all)) if all.has(tenant, name));
         match request {
-            Request::Write { .. } | Request::Change(Command::Register(_)) if lacks_room() => Some(Overload::Disk),
+            Request::Write { .. } | Request::Change(Command::Register(_)) if lacks_room => Some(Overload::Disk),
+            // An acknowledgement spares the saving of an answer, but any number of them may come.
+            Request::Change(Command::Acknowledge { .. }) if is_spent => Some(Overload::Disk),
+            Request::Change(Command::Delete { tenant, name }) if is_spent && !exists(tenant, name) => {
+                Some(Overload::Disk)
+            }
             Request::Write { .. } if self.wal.is_backed_up() => Some(Overload::InFlight),
             Request::Write { .. } if self.timeline.is_lagging() => Some(Overload::Lag),
             _ => None,
@@ -244,7 +251,7 @@ impl LogServer {
         let gossip = Gossip {
             heads: others.iter().map(head).collect(),
             leads_cuts: cuts.iter().any(|replica| replica.serves().is_some()),
-            disk_is_full: self.disk_is_full,
+            fullness: self.fullness,
         };
         self.observe_all(io.now(), &gossip.heads);
         self.peers.broadcast(&Note::Gossip(gossip));
@@ -259,7 +266,12 @@ impl LogServer {
         // A log's snapshot and its stream's are each written anew before the old one goes.
         let snapshots: u64 =
             self.replicas.iter().filter_map(|replica| replica.group.store().snapshot()).map(Snapshot::size).sum();
-        self.disk_is_full = io.disk().free_bytes()? < self.settings.reserve_bytes + 2 * snapshots;
+        let (free, reserve) = (io.disk().free_bytes()?, self.settings.reserve_bytes);
+        self.fullness = match free.saturating_sub(2 * snapshots) {
+            room if room >= reserve => Fullness::Roomy,
+            room if room >= reserve / 2 => Fullness::Full,
+            _ => Fullness::Spent,
+        };
         Ok(())
     }
 

@@ -62,7 +62,18 @@ pub(crate) enum Talk {
 pub(crate) struct Gossip {
     pub(crate) heads: Vec<LogHead>,
     pub(crate) leads_cuts: bool,
-    pub(crate) disk_is_full: bool,
+    pub(crate) fullness: Fullness,
+}
+
+/// How far a server's disk has filled.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Fullness {
+    #[default]
+    Roomy,
+    /// It is down to its reserve.
+    Full,
+    /// Half of that is gone too.
+    Spent,
 }
 
 /// How far one of a server's logs has come.

@@ -57,6 +57,10 @@ impl Registry {
         reply
     }
 
+    pub(crate) fn has(&self, tenant: &str, name: &str) -> bool {
+        self.find(tenant, name).is_some()
+    }
+
     pub(crate) fn lookup(&self, tenant: &str, names: &[String]) -> Reply {
         Reply::Found(names.iter().map(|name| self.find(tenant, name).map(|query| query.known.clone())).collect())
     }

@@ -216,3 +216,21 @@ fn new_queries_do_not_use_up_the_reserve_of_a_full_disk() {
     assert!(replies.iter().all(|reply| *reply == Reply::Overloaded(Overload::Disk)));
     assert_eq!(cluster.ask(delete("old")), Reply::Done);
 }
+
+#[test]
+fn acknowledgements_and_vain_deletions_leave_half_the_reserve_of_a_full_disk() {
+    let mut cluster = Cluster::of(1, 3, 1, Settings { reserve_bytes: 4 << 20, ..Settings::default() });
+    let (_, cut) = create(&mut cluster, "old");
+    cluster.servers.iter().for_each(|&server| cluster.world.disk(server).limit_free_bytes(Some(3 << 20)));
+    cluster.world.run_for(2 * SECOND);
+    assert_eq!(acknowledge(&mut cluster, &["old"], cut), Reply::Done);
+    let long = "x".repeat(32 << 10);
+    let mut replies = Vec::new();
+    for _ in 0..100 {
+        replies = vec![acknowledge(&mut cluster, &[&long], cut), cluster.ask(delete(&long))];
+        cluster.world.run_for(SECOND / 4);
+        assert_eq!(cluster.world.stops(), []);
+    }
+    assert_eq!(replies, [Reply::Overloaded(Overload::Disk), Reply::Overloaded(Overload::Disk)]);
+    assert_eq!(cluster.ask(delete("old")), Reply::Done);
+}
