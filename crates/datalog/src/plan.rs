@@ -38,6 +38,15 @@ impl Plan {
         self.numbered().filter(|(_, relation)| relation.output)
     }
 
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        let columns = |relation: &Relation| {
+            size_of_val(&*relation.columns) + relation.columns.iter().map(|column| column.name.len()).sum::<usize>()
+        };
+        let relations = self.relations.iter().map(|relation| size_of::<Relation>() + columns(relation));
+        relations.chain(self.strata.iter().flat_map(|stratum| &stratum.rules).map(Rule::bytes)).sum()
+    }
+
     fn numbered(&self) -> impl Iterator<Item = (RelationId, &Relation)> {
         self.relations.iter().enumerate().map(|(index, relation)| (RelationId(index), relation))
     }
@@ -87,6 +96,15 @@ pub struct Rule {
     pub body: Vec<Literal>,
     /// The type of each variable.
     pub variables: Vec<Type>,
+}
+
+impl Rule {
+    fn bytes(&self) -> usize {
+        let atoms =
+            self.body.iter().filter_map(Literal::atom).chain([&self.head]).map(|atom| size_of_val(&*atom.terms));
+        let arguments = self.body.iter().flat_map(Literal::expressions).map(Expression::argument_bytes);
+        size_of::<Rule>() + size_of_val(&*self.body) + atoms.chain(arguments).sum::<usize>()
+    }
 }
 
 /// A relation with a term for each column.
@@ -288,6 +306,11 @@ impl Expression {
             Expression::Constant(_) => {}
             Expression::Apply(_, arguments) => arguments.iter().for_each(|argument| argument.visit_variables(visit)),
         }
+    }
+
+    fn argument_bytes(&self) -> usize {
+        let Expression::Apply(_, arguments) = self else { return 0 };
+        size_of_val(&**arguments) + arguments.iter().map(Expression::argument_bytes).sum::<usize>()
     }
 }
 

@@ -63,6 +63,9 @@ pub(super) struct Tenant {
     inputs: BTreeMap<ViewId, Input>,
     uncompiled: BTreeMap<(Cut, Position), Text>,
     unstarted: BTreeMap<(Cut, Position), Arc<Compiled>>,
+    /// What the plans of its live queries leave of the budget of bytes. The engine counts a query only once it starts, and
+    /// any number may wait for that. Those that have started still count here, as a restart has them all wait at once.
+    plan_room: usize,
     /// The queries that the engine has yet to drop.
     removed: Vec<Position>,
     stamina: Stamina,
@@ -82,6 +85,7 @@ pub(super) struct Query {
     /// The whole answer at the acknowledged cut.
     pub(super) saved: Option<Changes>,
     answer_bytes: usize,
+    plan_bytes: usize,
     /// The present answer, for as long as somebody is reading it.
     answer: Weak<Changes>,
 }
@@ -156,6 +160,7 @@ impl Tenant {
             inputs: BTreeMap::new(),
             uncompiled: BTreeMap::new(),
             unstarted: BTreeMap::new(),
+            plan_room: budget.bytes as usize,
             removed: Vec::new(),
             stamina: Stamina::new(budget),
         }
@@ -185,7 +190,10 @@ impl Tenant {
 
     /// Stops evaluating a query: one that is given up for a reason, or else deleted. Returns whether it was live.
     pub(super) fn end(&mut self, id: Position, failure: Option<&str>, history: &mut History) -> bool {
-        let Some(Query { registered, failure: earlier, .. }) = self.queries.remove(&id) else { return false };
+        let Some(Query { registered, failure: earlier, plan_bytes, .. }) = self.queries.remove(&id) else {
+            return false;
+        };
+        self.plan_room += plan_bytes;
         if let Some(reason) = failure {
             self.queries.insert(id, Query { failure: Some(reason.to_owned()), ..Query::default() });
         }
@@ -368,7 +376,10 @@ impl Tenant {
 
     /// A query has been compiled, so the views that it waits for are known.
     fn prepare(&mut self, id: Position, compiled: Compiled, news: &mut Vec<News>) {
-        let Some(cut) = self.live(id).map(|query| query.registered) else { return };
+        let Some(query) = self.queries.get_mut(&id).filter(|query| query.failure.is_none()) else { return };
+        let cut = query.registered;
+        query.plan_bytes = compiled.plan_bytes;
+        self.plan_room -= compiled.plan_bytes;
         for &view in &compiled.views {
             self.input(view).readers.insert((cut, id));
             news.push(News::Reads(view, cut));
@@ -383,6 +394,7 @@ impl Tenant {
         let horizons = self.inputs.values().filter_map(horizon);
         work.through = horizons.fold(limit, Cut::min);
         work.texts = self.uncompiled.iter().map(|(&(_, query), text)| (query, text.clone())).collect();
+        work.plan_room = self.plan_room;
         work.removed = std::mem::take(&mut self.removed);
         let starts = self.unstarted.iter().take_while(|((cut, _), _)| *cut <= work.through);
         work.starts =

@@ -40,6 +40,8 @@ const STAGED_ENTRIES: usize = 180;
 /// A ration is this much fuel, and so much more for each row that the tenant has and each byte that the turn reads.
 const RATION_FUEL: u64 = 2_000_000;
 const RATION_FUEL_PER_ITEM: u64 = 8;
+/// Why a query is given up when there is no room for its plan.
+const TOO_MANY_RULES: &str = "the query's rules, multiplied out, took its tenant beyond the budget of bytes";
 
 pub(super) struct Turn {
     pub(super) engine: Box<Engine>,
@@ -59,6 +61,8 @@ pub(super) struct Work {
     /// The last cut to apply.
     pub(super) through: Cut,
     pub(super) texts: Vec<(Position, Text)>,
+    /// How many bytes their plans may take together.
+    pub(super) plan_room: usize,
     pub(super) recollections: Vec<Recollection>,
     pub(super) removed: Vec<Position>,
     pub(super) publics: Vec<(ViewId, PublicView)>,
@@ -99,6 +103,7 @@ pub(super) struct Text {
 /// A query that is ready to start.
 pub(super) struct Compiled {
     plan: Plan,
+    pub(super) plan_bytes: usize,
     is_restored: bool,
     /// The view of each of the plan's inputs.
     pub(super) views: Vec<ViewId>,
@@ -164,7 +169,7 @@ impl Turn {
     /// Returns false if a commit needed more than `fuel`. Applies no further cut after `enough` work.
     fn run(&mut self, fuel: u64, enough: u64) -> io::Result<bool> {
         for (query, text) in std::mem::take(&mut self.work.texts) {
-            match text.compile() {
+            match text.compile(&mut self.work.plan_room) {
                 Ok(compiled) => self.done.compiled.push((query, compiled)),
                 Err(reason) => self.done.failures.push((query, reason)),
             }
@@ -290,9 +295,11 @@ impl Diff {
 
 impl Text {
     /// The gateway has checked the rules, but what a tenant may read is decided here as well.
-    fn compile(&self) -> Result<Compiled, String> {
+    fn compile(&self, room: &mut usize) -> Result<Compiled, String> {
         let (plan, views) = (self.network.compile_query(&self.rules, self.is_operator))
             .map_err(|errors| format!("the query does not compile: {errors}"))?;
-        Ok(Compiled { plan, views, is_restored: self.is_restored })
+        let plan_bytes = plan.bytes();
+        *room = room.checked_sub(plan_bytes).ok_or(TOO_MANY_RULES)?;
+        Ok(Compiled { plan, plan_bytes, views, is_restored: self.is_restored })
     }
 }

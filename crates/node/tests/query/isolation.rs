@@ -327,3 +327,20 @@ fn tenants_queries_and_watches_that_come_and_go_leave_nothing_behind() {
         assert_eq!(stage.counter(COPIES[0], counter), 0, "{counter}");
     }
 }
+
+#[test]
+fn queries_that_wait_to_start_are_held_to_the_budget_too() {
+    let mut stage = Stage::with_budget(8, Budget { bytes: 5 << 20, ..Budget::default() });
+    let alternatives = format!("links(_, x){}", ", (x != \"a\"; x != \"b\")".repeat(8));
+    stage.hold(LINKS);
+    let queries = Vec::from_iter((0..100).map(|_| stage.register("ann", &alternatives)));
+    stage.cut();
+    let [first, last] = [0, 99].map(|nth| stage.watch("ann", &[queries[nth]], Start::Snapshot));
+    stage.settle();
+    assert!(!has_failed(&mut stage, first) && has_failed(&mut stage, last));
+
+    queries.into_iter().for_each(|query| _ = stage.delete("ann", query));
+    let anew = stage.register("ann", &alternatives);
+    let watch = stage.cut().release(LINKS).watch("ann", &[anew], Start::Snapshot);
+    stage.expect(watch, &["accepted", "snapshot 3"]);
+}
