@@ -26,7 +26,7 @@ as the design planned.
 
 The dataflow stays, for two reasons. It shares nothing with the delta rules below the plan, so each checks the other on random
 programs and in the simulation. And it keeps the partial results of a join, where delta rules compute them again in an order chosen
-without statistics; for a program on which that goes badly, `--engine dataflow` is the way out. No such program has been found yet.
+without statistics; for a program on which that goes badly, `--engine dataflow` is the way out. [other-shapes.md](other-shapes.md) looks for such programs.
 
 ## What is left
 A storm took its hops one after another, on one thread each, and a hop started only when all of its input had come.
