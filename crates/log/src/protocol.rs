@@ -16,8 +16,17 @@ use crate::Report;
 pub const FOLLOWS_PATIENCE: Duration = Duration::from_secs(30);
 /// How many queries one tenant may have.
 pub const QUERIES_PER_TENANT: usize = 10_000;
+/// How large one tenant's saved answers may be together, by [`saved_size`]. All that its budget allows at one cut fits.
+pub const SAVED_BYTES_PER_TENANT: u64 = 2 << 30;
+/// What a saved row takes in a log server's memory beyond its own bytes.
+const SAVED_ROW_BYTES: u64 = 64;
 /// A page of transactions or of queries ends with the one that takes it to this size.
 pub const PAGE_BYTES: usize = 256 << 10;
+
+/// What an answer of so many rows and bytes counts for when it is saved.
+pub fn saved_size(rows: u64, bytes: u64) -> u64 {
+    rows * SAVED_ROW_BYTES + bytes
+}
 
 /// A request to the leader of one log. A tenant is a name, or `Shard::OPERATOR`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -164,6 +173,7 @@ pub enum Command {
     },
     /// Saves part of a query's answer at its acknowledged cut, unless that has moved or is not below the seal:
     /// [`Reply::Done`]. Pieces may come in any order, overlap, and be sent by every copy of the evaluator.
+    /// A query whose answer would take its tenant beyond [`SAVED_BYTES_PER_TENANT`] is given up instead.
     Save {
         /// Whose.
         tenant: String,
@@ -175,6 +185,8 @@ pub enum Command {
         rows: Changes,
         /// How many rows the whole answer has. An empty answer needs one piece too.
         total: u64,
+        /// How many bytes the whole answer has.
+        bytes: u64,
     },
     /// From the cut log: refuses acknowledgements below a cut from now on. [`Reply::Sealed`].
     Seal {

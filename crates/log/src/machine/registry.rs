@@ -3,6 +3,9 @@
 //! An acknowledged cut stays good for as long as its query exists, but the floor must move on. So the cut log first seals
 //! a cut here, after which nothing is acknowledged below it, and waits until the answer of every query that already is has
 //! been saved. Both are entries of this one log, so an acknowledgement is either refused or waited for.
+//!
+//! Each of a tenant's queries may be acknowledged at a cut where it alone took the whole budget. So what is saved has a
+//! limit of its own, and the query that would cross it is given up before a row of it is kept.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +15,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Effects, rows::RowSet};
 use crate::{
-    protocol::{Command, PAGE_BYTES, QUERIES_PER_TENANT, Query, QueryId, Registration, Reply},
+    protocol::{
+        Command, PAGE_BYTES, QUERIES_PER_TENANT, Query, QueryId, Registration, Reply, SAVED_BYTES_PER_TENANT,
+        saved_size,
+    },
     registry::{About, Fact},
 };
 
@@ -26,6 +32,8 @@ pub(crate) struct Registry {
     seal: Option<Cursor>,
     /// The acknowledged cursors whose answers would have to be saved, were the floor to pass them.
     unsaved: BTreeSet<(Cursor, QueryId)>,
+    /// The size of each tenant's saved answers. None is 0.
+    saved_sizes: BTreeMap<String, u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -35,6 +43,8 @@ struct Registered {
     text: String,
     known: Query,
     saved: RowSet,
+    /// The size that the saved answer has once it is whole; `None` until its first piece.
+    saved_size: Option<u64>,
     whole: bool,
 }
 
@@ -48,7 +58,10 @@ impl Registry {
                 self.acknowledge(&tenant, names, (epoch, cut), registry, effects)
             }
             Command::Fail { tenant, id, reason } => self.fail(&tenant, id, reason, effects),
-            Command::Save { tenant, id, cut, rows, total } => self.save(&tenant, id, cut, &rows, total, effects),
+            Command::Save { tenant, id, cut, rows, total, bytes } => {
+                self.make_room(&tenant, id, cut, saved_size(total, bytes), effects);
+                self.save(&tenant, id, cut, &rows, total, effects)
+            }
             Command::Seal { epoch, cut } => self.seal((epoch, cut), effects),
         };
         if effects.entry_had_effect() {
@@ -101,7 +114,7 @@ impl Registry {
         }
         names.insert(name.clone(), id);
         let known = Query { id, views, acked: None, failure: None };
-        let query = Registered { tenant, name, text, known, saved: RowSet::default(), whole: false };
+        let query = Registered { tenant, name, text, known, saved: RowSet::default(), saved_size: None, whole: false };
         query.note_all(effects, Sign::Insert);
         self.queries.insert(id, query);
         Reply::Created(id)
@@ -153,6 +166,23 @@ impl Registry {
         Reply::Done
     }
 
+    /// Counts an answer against its tenant when its first piece comes, or gives its query up.
+    fn make_room(&mut self, tenant: &str, id: QueryId, cut: Cut, size: u64, effects: &mut Effects) {
+        let query = self.queries.get_mut(&id).filter(|query| query.is_live_for(tenant) && query.saved_size.is_none());
+        let Some(query) = query.filter(|query| size > 0 && query.sealed_at(cut, self.seal).is_some()) else { return };
+        let sum = self.saved_sizes.get(tenant).unwrap_or(&0) + size;
+        if sum <= SAVED_BYTES_PER_TENANT {
+            query.saved_size = Some(size);
+            self.saved_sizes.insert(tenant.to_owned(), sum);
+        } else {
+            let reason = format!(
+                "the query took its tenant beyond the budget of {SAVED_BYTES_PER_TENANT} bytes for answers at cursors \
+                 that were acknowledged longer ago than the retention"
+            );
+            self.fail(tenant, id, reason, effects);
+        }
+    }
+
     fn save(
         &mut self,
         tenant: &str,
@@ -163,7 +193,7 @@ impl Registry {
         effects: &mut Effects,
     ) -> Reply {
         if let Some(query) = self.queries.get_mut(&id).filter(|query| query.is_live_for(tenant) && !query.whole)
-            && let Some(acked) = query.known.acked.filter(|&acked| acked.1 == cut && Some(acked) < self.seal)
+            && let Some(acked) = query.sealed_at(cut, self.seal)
         {
             for (_, row) in rows.iter() {
                 if query.saved.change(Sign::Insert, row) {
@@ -204,6 +234,11 @@ impl Registry {
         if let Some(old) = std::mem::replace(&mut query.known.acked, cursor) {
             self.unsaved.remove(&(old, id));
         }
+        if let Some(size) = query.saved_size.take()
+            && let Some(rest @ 1..) = self.saved_sizes.remove(&query.tenant).map(|sum| sum - size)
+        {
+            self.saved_sizes.insert(query.tenant.clone(), rest);
+        }
         query.saved = RowSet::default();
         query.whole = false;
         query.note_cursor(effects, Sign::Insert);
@@ -218,6 +253,11 @@ impl Registry {
 impl Registered {
     fn is_live_for(&self, tenant: &str) -> bool {
         self.tenant == tenant && self.known.failure.is_none()
+    }
+
+    /// Its acknowledged cursor, if that is at this cut and below the seal.
+    fn sealed_at(&self, cut: Cut, seal: Option<Cursor>) -> Option<Cursor> {
+        self.known.acked.filter(|&acked| acked.1 == cut && Some(acked) < seal)
     }
 
     fn note_all(&self, effects: &mut Effects, sign: Sign) {

@@ -2,7 +2,9 @@
 
 use cutwater_log::{
     Settings,
-    protocol::{Command, Overload, QUERIES_PER_TENANT, Query, QueryId, Registration, Reply, Request},
+    protocol::{
+        Command, Overload, QUERIES_PER_TENANT, Query, QueryId, Registration, Reply, Request, SAVED_BYTES_PER_TENANT,
+    },
     registry::{About, Fact, RELATIONS},
 };
 use cutwater_network::{Producer, ViewId};
@@ -23,6 +25,11 @@ fn register(name: &str, text: &str) -> Request {
 
 fn delete(name: &str) -> Request {
     Request::Change(Command::Delete { tenant: TENANT.to_owned(), name: name.to_owned() })
+}
+
+/// Two of the three rows of an answer that has so many bytes.
+fn save(id: QueryId, cut: Cut, piece: [i64; 2], bytes: u64) -> Request {
+    Request::Change(Command::Save { tenant: TENANT.to_owned(), id, cut, rows: rows(piece), total: 3, bytes })
 }
 
 /// Registers a query, and returns it with a cut that has it.
@@ -170,7 +177,7 @@ fn the_floor_passes_an_acknowledged_cut_only_once_its_answer_is_saved_whole() {
         cluster.world.run_for(10 * SECOND);
         assert!(cluster.status().floor <= cut);
         assert!(cluster.status().seal_is_overdue);
-        cluster.ask(Request::Change(Command::Save { tenant: TENANT.to_owned(), id, cut, rows: rows(piece), total: 3 }));
+        cluster.ask(save(id, cut, piece, 30));
     }
     cluster.until(|user| user.chain.floor() > cut);
     assert!(!cluster.status().seal_is_overdue);
@@ -190,6 +197,31 @@ fn the_floor_passes_an_acknowledged_cut_only_once_its_answer_is_saved_whole() {
     let latest = cluster.user().chain.latest().unwrap();
     acknowledge(&mut cluster, &["a"], latest);
     cluster.until(|user| facts(user).iter().filter(is_saved).count() == 0);
+}
+
+#[test]
+fn a_tenants_saved_answers_have_a_budget_together() {
+    let mut cluster = Cluster::keeping(5 * SECOND);
+    let names = ["kept", "moved", "deleted", "too_much", "later", "last"];
+    let queries = names.map(|name| create(&mut cluster, name));
+    let cut = queries[5].1;
+    acknowledge(&mut cluster, &names, cut);
+    cluster.until(|user| seal(user) > Some(cut));
+    // Three of these answers fit. Each counts once, from its first piece on.
+    let is_saved = |cluster: &mut Cluster, query: usize| {
+        for piece in [[1, 2], [2, 3]] {
+            cluster.ask(save(queries[query].0, cut, piece, SAVED_BYTES_PER_TENANT / 4));
+        }
+        lookup(cluster, TENANT, names[query]).unwrap().failure.is_none()
+    };
+    assert_eq!([0, 1, 2, 3].map(|query| is_saved(&mut cluster, query)), [true, true, true, false]);
+
+    let latest = cluster.user().chain.latest().unwrap();
+    acknowledge(&mut cluster, &["moved"], latest);
+    cluster.ask(delete("deleted"));
+    assert!([4, 5].into_iter().all(|query| is_saved(&mut cluster, query)));
+    cluster.until(|user| user.chain.floor() > cut);
+    assert_eq!(acked(&mut cluster, "kept"), Some(cut));
 }
 
 #[test]

@@ -53,6 +53,7 @@ enum Errand {
 struct Save {
     answer: Unsaved,
     total: u64,
+    bytes: u64,
     page: Changes,
     rest: Changes,
 }
@@ -102,10 +103,10 @@ impl Registrar {
         }
         let answer = Unsaved { tenant, query, cut };
         let mut rest = parts.first().map(|part| Changes::clone(&part.rows)).unwrap_or_default();
-        let total = rest.iter().count() as u64;
+        let (total, bytes) = (rest.iter().count() as u64, rest.size() as u64);
         let page = rest.split_front(PAGE_BYTES);
         self.sending += 1;
-        self.errands.push_front((Moment::START, Errand::Save(Save { answer, total, page, rest })));
+        self.errands.push_front((Moment::START, Errand::Save(Save { answer, total, bytes, page, rest })));
     }
 
     pub(super) fn poll(&mut self, io: &mut dyn Io, tenants: &mut Tenants) -> Moment {
@@ -151,6 +152,7 @@ impl Errand {
                 cut: save.answer.cut,
                 rows: save.page.clone(),
                 total: save.total,
+                bytes: save.bytes,
             }),
             Errand::Save(_) => None,
         }
