@@ -14,6 +14,7 @@
 
 mod aside;
 mod backlog;
+mod curb;
 mod feeds;
 mod news;
 mod registrar;
@@ -166,11 +167,10 @@ impl Role for QueryEvaluator {
             self.watches.beat(io, self.heartbeat());
         }
         if io.now() >= self.next_report {
-            self.tenants.curb_histories(&*io.disk())?;
             let report = self.report(io);
             self.next_report = self.reporter.poll(io, || report);
         }
-        let is_spilling = self.tenants.backlog.spool.spill()? | self.tenants.history.spill()?;
+        let is_spilling = self.tenants.spill()?;
         let has_more = is_spilling || self.tenants.has_more() || self.feeds.has_more();
         Ok(if has_more { Moment::START } else { deadline.min(self.next_beat).min(self.next_report) })
     }

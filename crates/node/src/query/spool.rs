@@ -2,12 +2,13 @@
 //!
 //! What a held-back tenant has yet to apply, and every answer's history, can be far larger than memory, but most of it
 //! is read at once or never. So a queue's newest entries stay in memory until the spool is full, and then go as blocks
-//! into segment files that all queues share. A segment is removed with the last block in it.
+//! into segment files that all queues share. A segment is removed with the last block in it, and
+//! [`Spool::sweep`] can hasten that.
 //!
 //! Once [`Spool::spill`] has caught up, at most `RESIDENT_BYTES` are in memory, besides a few words for each block.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     hash::Hash,
     io,
     sync::{Arc, Weak},
@@ -69,8 +70,9 @@ pub(super) struct Spool<K> {
     stored: usize,
     /// The place of the queue to spill next. They take turns, so that each has had time to gather a worthwhile block.
     spilling: usize,
-    open: Weak<Segment>,
-    segments: u64,
+    /// Its files, by their numbers. The last is being written.
+    segments: BTreeMap<u64, Weak<Segment>>,
+    last_number: u64,
 }
 
 #[derive(Default)]
@@ -94,6 +96,7 @@ struct Block {
 
 struct Segment {
     disk: Arc<dyn Disk>,
+    number: u64,
     name: String,
     file: Arc<dyn File>,
 }
@@ -108,18 +111,28 @@ impl Drop for Segment {
 
 impl<K: Copy + Hash + Eq> Spool<K> {
     pub(super) fn new(disk: Arc<dyn Disk>, name: &'static str) -> Self {
-        let (queues, open) = (IndexMap::default(), Weak::new());
-        Spool { disk, name, queues, resident: 0, stored: 0, spilling: 0, open, segments: 0 }
+        let (queues, segments) = Default::default();
+        Spool { disk, name, queues, resident: 0, stored: 0, spilling: 0, segments, last_number: 0 }
     }
 
-    /// How many bytes all queues have on disk.
-    pub(super) fn stored(&self) -> usize {
-        self.stored
+    /// How many bytes all queues have, in memory and on disk.
+    pub(super) fn size(&self) -> usize {
+        self.resident + self.stored
     }
 
-    /// How many bytes one queue has on disk.
-    pub(super) fn stored_of(&self, key: K) -> usize {
-        self.queues.get(&key).map_or(0, |queue| queue.stored)
+    /// The same for one queue.
+    pub(super) fn size_of(&self, key: K) -> usize {
+        self.queues.get(&key).map_or(0, |queue| queue.resident + queue.stored)
+    }
+
+    /// How many bytes are in memory.
+    pub(super) fn resident(&self) -> usize {
+        self.resident
+    }
+
+    /// The size of its files, with the blocks in them that have been dropped.
+    pub(super) fn on_disk(&self) -> usize {
+        self.segments.values().filter_map(Weak::upgrade).map(|segment| segment.file.size() as usize).sum()
     }
 
     /// Adds an entry, of the queue's last cut or a later one.
@@ -232,19 +245,54 @@ impl<K: Copy + Hash + Eq> Spool<K> {
         Ok(self.resident > RESIDENT_BYTES)
     }
 
+    /// Frees the emptiest segments by moving the blocks that are left in them, of at most `free` bytes. Returns false
+    /// if there is none to free that is at least half empty.
+    pub(super) fn sweep(&mut self, free: usize) -> io::Result<bool> {
+        let mut left = BTreeMap::<u64, usize>::new();
+        for block in self.queues.values().flat_map(|queue| &queue.blocks) {
+            *left.entry(block.segment.number).or_default() += block.length as usize;
+        }
+        left.retain(|&number, &mut bytes| number != self.last_number && bytes as u64 <= SEGMENT_BYTES / 2);
+        let mut emptiest = Vec::from_iter(left.into_iter().map(|(number, bytes)| (bytes, number)));
+        emptiest.sort_unstable();
+        let (mut doomed, mut moved) = (Vec::new(), 0);
+        for (bytes, number) in emptiest {
+            if moved < SPILL_BYTES && moved + bytes <= free {
+                moved += bytes;
+                doomed.push(number);
+            }
+        }
+        if doomed.is_empty() {
+            return Ok(false);
+        }
+        let (segment, mut out) = (self.open_segment()?, Vec::with_capacity(moved));
+        let blocks = self.queues.values_mut().flat_map(|queue| &mut queue.blocks);
+        for block in blocks.filter(|block| doomed.contains(&block.segment.number)) {
+            let record = block.segment.file.read(block.offset.into(), block.length as usize)?;
+            block.offset = segment.file.size() as u32 + out.len() as u32;
+            block.segment = segment.clone();
+            out.put(record);
+        }
+        segment.file.append(&out)?;
+        Ok(true)
+    }
+
     /// A queue, if it has an entry at or after a place.
     fn reaching(&self, key: K, from: Mark) -> Option<&Queue> {
         self.queues.get(&key).filter(|queue| queue.last >= Some(from))
     }
 
     fn open_segment(&mut self) -> io::Result<Arc<Segment>> {
-        if let Some(segment) = self.open.upgrade().filter(|segment| segment.file.size() < SEGMENT_BYTES) {
+        let last = self.segments.get(&self.last_number).and_then(Weak::upgrade);
+        if let Some(segment) = last.filter(|segment| segment.file.size() < SEGMENT_BYTES) {
             return Ok(segment);
         }
-        self.segments += 1;
-        let name = format!("{}-{}{SUFFIX}", self.name, self.segments);
-        let segment = Arc::new(Segment { file: self.disk.open(&name)?, disk: self.disk.clone(), name });
-        self.open = Arc::downgrade(&segment);
+        self.last_number += 1;
+        let number = self.last_number;
+        let name = format!("{}-{number}{SUFFIX}", self.name);
+        let segment = Arc::new(Segment { file: self.disk.open(&name)?, disk: self.disk.clone(), number, name });
+        self.segments.retain(|_, segment| segment.strong_count() > 0);
+        self.segments.insert(number, Arc::downgrade(&segment));
         Ok(segment)
     }
 }

@@ -17,6 +17,7 @@ use cutwater_engine::{Budget, Interest, Tenant as Engine, Usage};
 use cutwater_log::registry::About;
 use cutwater_network::ViewId;
 use cutwater_rows::{Changes, ChangesBuilder, Sign};
+use cutwater_shell::Moment;
 use cutwater_stream::{Cut, Position};
 
 use super::{
@@ -46,7 +47,7 @@ pub(super) type History = Spool<Position>;
 pub(super) struct TenantId(pub(super) u64);
 
 pub(super) struct Tenant {
-    id: TenantId,
+    pub(super) id: TenantId,
     pub(super) name: Arc<str>,
     /// `None` during a turn.
     engine: Option<Box<Engine>>,
@@ -69,6 +70,10 @@ pub(super) struct Tenant {
     /// The queries that the engine has yet to drop.
     removed: Vec<Position>,
     stamina: Stamina,
+    /// Whether it may take no further cut, as there is no room for its diffs.
+    is_held: bool,
+    /// When it was first held back, unless it has caught up since.
+    pub(super) behind_since: Option<Moment>,
 }
 
 /// What is known of a query besides its answer.
@@ -163,6 +168,8 @@ impl Tenant {
             plan_room: budget.bytes as usize,
             removed: Vec::new(),
             stamina: Stamina::new(budget),
+            is_held: false,
+            behind_since: None,
         }
     }
 
@@ -222,6 +229,7 @@ impl Tenant {
             return Step::Rest;
         }
         let Outlook { pending, limit, slowest } = self.catch_up(backlog);
+        let limit = if self.is_held { limit.min(self.cut) } else { limit };
         let mut work = Work { cut: self.cut, ..Work::default() };
         let mut done = Done::default();
         self.take_wishes(history, &mut work, &mut done, news);
@@ -231,6 +239,7 @@ impl Tenant {
             return Step::Turn(Box::new(Turn::new(self.engine.take().expect("checked above"), work, done)));
         }
         self.stamina.rest();
+        self.behind_since.take_if(|_| !self.is_held);
         let wished = self.wishes.keys().next().map(|&(cut, _)| cut);
         match earliest(pending, wished) {
             Some(cut) => Step::Wait(slowest, cut),
@@ -276,20 +285,26 @@ impl Tenant {
         Ok(())
     }
 
-    /// Gives up the queries with the longest histories, until the rest have no more than `limit` bytes on disk.
-    /// Returns whether there were any.
-    pub(super) fn curb_history(&mut self, limit: usize, history: &mut History, news: &mut Vec<News>) -> bool {
-        let mut stored: Vec<_> = self.queries.keys().map(|&query| (history.stored_of(query), query)).collect();
-        let mut total: usize = stored.iter().map(|&(bytes, _)| bytes).sum();
-        if total <= limit {
-            return false;
-        }
-        stored.sort_unstable();
-        while let Some((bytes, query)) = stored.pop_if(|_| total > limit) {
+    /// How many bytes of the history are its own.
+    pub(super) fn history_size(&self, history: &History) -> usize {
+        self.queries.keys().map(|&query| history.size_of(query)).sum()
+    }
+
+    /// Holds it back at its cut, or lets it go on. Its answers can be read all the same.
+    pub(super) fn hold(&mut self, is_held: bool, now: Moment) {
+        self.is_held = is_held;
+        self.behind_since = self.behind_since.or(is_held.then_some(now));
+    }
+
+    /// Gives up the queries with the longest histories, until the rest have no more than `limit` bytes.
+    pub(super) fn curb_history(&mut self, limit: usize, history: &mut History, news: &mut Vec<News>) {
+        let mut total = self.history_size(history);
+        let mut sizes: Vec<_> = self.queries.keys().map(|&query| (history.size_of(query), query)).collect();
+        sizes.sort_unstable();
+        while let Some((bytes, query)) = sizes.pop_if(|_| total > limit) {
             total -= bytes;
             self.give_up(query, FILLING_THE_DISK.to_owned(), history, news);
         }
-        true
     }
 
     /// Adds a turn's diffs to the history, but for those of queries that have ended meanwhile.

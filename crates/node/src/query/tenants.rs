@@ -16,7 +16,7 @@ use cutwater_engine::Budget;
 use cutwater_log::registry::{About, Fact};
 use cutwater_network::{Network, Shard, ViewId};
 use cutwater_rows::Sign;
-use cutwater_shell::{Disk, Io};
+use cutwater_shell::Io;
 use cutwater_stream::{Cut, Delta, Position};
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
@@ -24,6 +24,7 @@ use indexmap::IndexMap;
 use super::{
     aside::Aside,
     backlog::{Backlog, Upstream},
+    curb::Curb,
     feeds::{Origin, Prepared},
     news::{Asker, News, Unsaved, Wish},
     spool::Spool,
@@ -50,6 +51,7 @@ pub(super) struct Tenants {
     /// The tenants that wait for a stream to reach a cut.
     waiting: BTreeSet<(Upstream, Cut, TenantId)>,
     aside: Aside,
+    curb: Curb,
     floor: Cut,
     /// The expressions without a value of tenants that have left.
     undefined: u64,
@@ -83,6 +85,7 @@ impl Tenants {
             round: 0,
             waiting: BTreeSet::new(),
             aside: Aside::default(),
+            curb: Curb::new(budget),
             floor: Cut(0),
             undefined: 0,
         }
@@ -134,9 +137,10 @@ impl Tenants {
         !self.stirred.is_empty()
     }
 
-    /// The least cut of the tenants that are in the middle of a turn.
+    /// The least cut of the tenants that are in the middle of a turn, or held back.
     pub(super) fn slowest_busy(&self) -> Option<Cut> {
-        self.aside.tenants().map(|id| self.seats[&id].tenant.cut).min()
+        let busy = self.aside.tenants().chain(self.curb.held.iter().copied());
+        busy.filter_map(|id| self.get(id)).map(|tenant| tenant.cut).min()
     }
 
     /// Takes a view's next delta.
@@ -208,22 +212,18 @@ impl Tenants {
             self.step(id)?;
         }
         self.aside.start(io);
-        Ok(())
-    }
-
-    /// Keeps any one tenant from filling the disk. Its history may outgrow its budget of bytes only while at least as
-    /// much again is free. Once a second is enough.
-    pub(super) fn curb_histories(&mut self, disk: &dyn Disk) -> io::Result<()> {
-        if self.history.stored() as u64 <= self.budget.bytes {
-            return Ok(());
-        }
-        let limit = disk.free_bytes()?.max(self.budget.bytes) as usize;
-        for id in self.seats.keys().copied().collect::<Vec<_>>() {
-            if self.seats[&id].tenant.curb_history(limit, &mut self.history, &mut self.news) {
+        if self.curb.is_due(io.now(), &self.history) {
+            let tenants = self.seats.values_mut().map(|seat| &mut seat.tenant);
+            for id in self.curb.look(io, &mut self.history, tenants, &mut self.news)? {
                 self.stir(id);
             }
         }
         Ok(())
+    }
+
+    /// Moves to the disk some of what does not fit in memory. Returns whether there is more to do at once.
+    pub(super) fn spill(&mut self) -> io::Result<bool> {
+        Ok(self.backlog.spool.spill()? | self.curb.spill(&mut self.history)?)
     }
 
     /// Looks at every tenant, and lets go of what all have passed of the public views. Once a second is enough.
@@ -238,6 +238,7 @@ impl Tenants {
         let counters = vec![
             ("tenants", self.seats.len() as u64),
             ("busy_tenants", self.aside.tenants().count() as u64),
+            ("held_tenants", self.curb.held.len() as u64),
             ("queries", sum(|tenant| tenant.queries.len() as u64)),
             ("view_rows", sum(|tenant| tenant.usage.view_rows)),
             ("derived_rows", sum(|tenant| tenant.usage.rows)),

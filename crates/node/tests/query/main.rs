@@ -2,6 +2,7 @@
 
 mod cursors;
 mod cuts;
+mod disk;
 mod isolation;
 mod listener;
 mod random;
