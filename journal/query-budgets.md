@@ -83,10 +83,39 @@ simulated world, with a small disk, the evaluator then stopped for lack of space
 
 - **Dropping the oldest diffs** would void cursors within the retention, and could lose an acknowledged answer before it was saved.
 - **A fixed limit** would have to suit every retention and every disk, or it would end honest queries that the disk could bear.
-- **Taken:** beyond its budget of bytes, a tenant's history may take as much as is still free. Past that, the queries with the longest
-  histories are given up, which is logged like any failure. It is looked at once a second, and only while the whole history is over one budget.
+- **Built first** (8274b9a): beyond its budget of bytes, a tenant's history may take as much as is still free, and past that a query is given up at once.
+  It had three faults. Many tenants, each within its budget, were never looked at. A deleted query's diffs stayed on the disk, as each file also has
+  some of another tenant's. And a disk that was short for one second cost an honest tenant its query, for both copies.
+- **A share of the disk's whole size** would not mind what else is on it, and for that very reason would not protect a disk that is mostly in use.
+- **Taken** (`curb.rs`): once the *whole* history is over one budget, each tenant may have as much as is free beyond a reserve. So *n* greedy tenants get one part
+  in *n* + 1 each. One that has more is only held back, which costs time, and so can be decided at once and on little evidence. The longest loses queries when
+  it has been behind for 80 s, unless the disk is quite full, which histories never cause. Files that are half empty are swept when their waste is more than the room.
+
+On real processes: one host, with all nodes on one file system of 3,500 MiB. Four writes a second each replace every answer, and after each write six
+modest tenants read theirs. Single runs.
+
+| the load | the first rule | now |
+|---|---|---|
+| 16 tenants with 2 MB each | 77 MiB left within 20 s, and all writes refused from then on: 144 of 200 | 614 MiB left; none of 500 refused; the 16 are given up within 100 s |
+| one with 16 MB, registered anew every 6 s | 114 MiB left; 86 of 480 writes refused | 1,388 MiB left; none refused, nobody given up |
+| one with 16 MB and 1.2 GiB of diffs, while a file leaves 400 MiB free for 4 s | given up | goes on |
+| one with 16 MB, and both copies on that disk | not run | 1,403 MiB left; given up within 100 s |
+| a storm: 85 MB come and are replaced, on a disk of 700 MiB | not run | not given up |
+
+No modest tenant waited more than 0.3 s. The harm was not the one expected: on a shared disk the logs refuse writes before an evaluator stops.
+Hence the reserve of 512 MiB, twice a log server's.
 
 As with a tenant that never catches up, the verdict depends on the machine, and one copy's holds for both.
+
+## What a tenant keeps in the registry
+Its texts come to at most 10,000 times 64 KiB, which is 640 MiB and less than its budget of bytes, so they need no limit of their own.
+Its saved answers had no bound but 10,000 budgets: each query can be acknowledged at a cut where it alone is large. This was found by reading.
+
+- **Refusing the acknowledgement** is too early, as few are ever saved, and the gateway does not know the answer's size.
+- **Counting at the evaluator** is not exact: it hears of what is saved only later, and has 16 answers on their way.
+- **Counting rows as they come** would let each of 10,000 queries write a gigabyte to the log before it failed, while the floor waits.
+- **Taken:** each piece names the size of its whole answer, and the registry counts that at the first. The query that would take its tenant beyond 2 GiB is
+  given up. A row counts for 64 bytes more, so all that a budget allows at one cut, 1 GiB in 12 million rows, fits.
 
 ## What is left open
 That reckoning takes a query's work from scratch to be no more than that of the commits that grew it. The two use different

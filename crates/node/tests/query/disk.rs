@@ -67,6 +67,8 @@ fn the_diffs_of_deleted_queries_do_not_stay_on_the_disk_among_those_of_others() 
         queries.into_iter().for_each(|query| _ = stage.delete("mal", query));
     }
     assert_eq!(stage.counter(COPIES[0], "given_up_queries_total"), 0);
+    let used = stage.cut().settle().world.disk(COPIES[0]).used_bytes();
+    assert!(used < 50 * MIB, "{used} bytes are left on the disk");
 
     // What was moved out of their way is still whole.
     let wanted = stage.subscription("ann", &[Position(1)], Start::After(Cut(2)));
