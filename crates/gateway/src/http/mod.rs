@@ -106,8 +106,11 @@ fn start(
     let metrics = Arc::new(Metrics::new());
     let pacer = Arc::<Pacer>::default();
     let mut threads = Vec::new();
-    for index in 0..thread::available_parallelism()?.get().div_ceil(CORES_A_THREAD).min(MOST_THREADS) {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let cores = thread::available_parallelism()?.get();
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.worker_threads(cores.div_ceil(CORES_A_THREAD).min(2 * MOST_THREADS)).thread_name("http").enable_all();
+    let runtime = &*Box::leak(Box::new(runtime.build()?));
+    for _ in 0..cores.div_ceil(CORES_A_THREAD).min(MOST_THREADS) {
         let (courier, carrying) = served.hire(process.waker());
         let desk = Desk {
             network: network.clone(),
@@ -121,9 +124,7 @@ fn start(
             guide: Guide::new(&layout, me, tls.is_some()),
         };
         threads.push((runtime.handle().clone(), router(desk)));
-        // As a task, the courier takes its turn behind the handlers that are ready.
-        let run = move || drop(runtime.block_on(runtime.spawn(carrying)));
-        thread::Builder::new().name(format!("http-{index}")).spawn(run)?;
+        runtime.spawn(carrying);
     }
     let address = SocketAddr::new(listening_address(&layout.node(me).host), layout.node(me).port);
     // Making room takes a look at every connection, which no request should wait for.
