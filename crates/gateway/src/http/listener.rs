@@ -54,6 +54,11 @@ const BUFFER_BYTES: usize = 128 << 10;
 /// The pause after a failure to accept, as when the whole machine is out of files or memory.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
+/// So many threads are always in use, if there are as many.
+const LEAST_THREADS: usize = 3;
+/// Beyond those, one is in use for each so many connections.
+const CONNECTIONS_A_THREAD: usize = 1500;
+
 /// What answers the requests of one connection.
 type Service = AddExtension<Router, Arc<Guest>>;
 
@@ -96,17 +101,18 @@ pub(super) fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-/// Deals connections to the threads in turn, for ever.
+/// Deals connections to the threads that are in use, in turn and for ever.
 pub(super) async fn accept(
     listener: TcpListener,
     tls: Option<Arc<ServerConfig>>,
     threads: Vec<(Handle, Router)>,
     mut doorkeeper: Doorkeeper,
 ) {
-    for (thread, router) in threads.iter().cycle() {
+    for turn in 0.. {
         match listener.accept().await.and_then(|(socket, from)| Ok((socket.into_std()?, from))) {
             Ok((socket, from)) => {
                 let place = doorkeeper.make_room().await;
+                let (thread, router) = &threads[turn % in_use(threads.len(), doorkeeper.connections())];
                 let guest = Guest::new(Visit::new(socket.as_raw_fd()), from.ip(), Instant::now());
                 let task = thread.spawn(open(socket, guest.clone(), place, tls.clone(), router.clone()));
                 doorkeeper.admit(guest, task);
@@ -118,6 +124,11 @@ pub(super) async fn accept(
             }
         }
     }
+}
+
+/// Few threads are cheaper, as each is then woken for more at once. But a burst from many clients needs more.
+fn in_use(threads: usize, connections: usize) -> usize {
+    connections.div_ceil(CONNECTIONS_A_THREAD).max(LEAST_THREADS).min(threads)
 }
 
 /// A socket that is reset if its guest is dismissed, so that no client takes part of an answer for all of it.

@@ -55,8 +55,8 @@ use crate::{Code, Gateway, Refusal, Reply, Request, Subject, token::Verifier};
 
 /// There is an HTTP thread for each so many cores.
 const CORES_A_THREAD: usize = 4;
-/// There are no more HTTP threads than this. The more there are, the smaller are their batches.
-const MOST_THREADS: usize = 3;
+/// There are no more HTTP threads than this, of which the listener uses as many as it needs.
+const MOST_THREADS: usize = 6;
 
 /// How a gateway meets its clients.
 #[derive(Clone)]
@@ -106,11 +106,8 @@ fn start(
     let metrics = Arc::new(Metrics::new());
     let pacer = Arc::<Pacer>::default();
     let mut threads = Vec::new();
-    let cores = thread::available_parallelism()?.get();
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    runtime.worker_threads(cores.div_ceil(CORES_A_THREAD).min(2 * MOST_THREADS)).thread_name("http").enable_all();
-    let runtime = &*Box::leak(Box::new(runtime.build()?));
-    for _ in 0..cores.div_ceil(CORES_A_THREAD).min(MOST_THREADS) {
+    for index in 0..thread::available_parallelism()?.get().div_ceil(CORES_A_THREAD).min(MOST_THREADS) {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (courier, carrying) = served.hire(process.waker());
         let desk = Desk {
             network: network.clone(),
@@ -124,7 +121,9 @@ fn start(
             guide: Guide::new(&layout, me, tls.is_some()),
         };
         threads.push((runtime.handle().clone(), router(desk)));
-        runtime.spawn(carrying);
+        // As a task, the courier takes its turn behind the handlers that are ready.
+        let run = move || drop(runtime.block_on(runtime.spawn(carrying)));
+        thread::Builder::new().name(format!("http-{index}")).spawn(run)?;
     }
     let address = SocketAddr::new(listening_address(&layout.node(me).host), layout.node(me).port);
     // Making room takes a look at every connection, which no request should wait for.

@@ -167,9 +167,13 @@ impl Doorkeeper {
         Doorkeeper { capacity, guests: Vec::new(), metrics, warned: None }
     }
 
+    pub(super) fn connections(&self) -> usize {
+        self.metrics.connections.get() as usize
+    }
+
     /// Returns once one more connection fits.
     pub(super) async fn make_room(&mut self) -> Place {
-        while self.metrics.connections.get() >= self.capacity.0 as i64 {
+        while self.connections() >= self.capacity.0 {
             self.warn();
             self.forget_those_who_left();
             let guests = self.guests.iter().map(|(guest, _)| &**guest);
@@ -191,7 +195,7 @@ impl Doorkeeper {
 
     /// Takes note of a connection, which ends when its task does.
     pub(super) fn admit(&mut self, guest: Arc<Guest>, task: JoinHandle<io::Result<()>>) {
-        if self.guests.len() as i64 > 2 * self.metrics.connections.get() {
+        if self.guests.len() > 2 * self.connections() {
             self.forget_those_who_left();
         }
         guest.task.get_or_init(|| task.abort_handle());
