@@ -66,6 +66,19 @@ its own tests and those on real processes do.
 - Not waking a program whose sources have not moved was worked out on paper: perhaps 40% of the wake-ups. Its readers would then
   have to infer progress from silence, which is the one thing that they must never do.
 
+## Cold code, looked at again
+Runs of 10 s at scale 1 in turn (853a0d5), without the oracle. The machine's speed drifts, so each figure is the programs' cores over those of all other nodes.
+
+| | programs / the rest | p99 |
+|---|---|---|
+| as it is | 0.81, 0.81, 0.82, 0.82 | 46, 44, 44, 42 ms |
+| the binary's code in huge pages | 0.81, 0.80 | 41, 43 ms |
+| every process at the same addresses (`setarch -R`) | 0.74, 0.74, 0.77 | 44, 44, 42 ms |
+| both | 0.74, 0.74, 0.73 | 45, 42, 43 ms |
+
+Once more the guess of the TLB was wrong. Equal addresses save a quarter of a core, perhaps because 400 processes can then share what the branch
+predictor has learnt. That would buy 2 or 3 ms, and cost the randomised addresses of processes that listen on a network, so it was not taken.
+
 ## The choice
 Mailboxes and huddling, mimalloc and three threads as before, and a pace of 8 µs for each input: 18 ms for the reference network on one host. That
 spends all that was saved, and keeps the cluster a little under five times the peer's CPU. A cut now costs about 34 ms. Shorter rests

@@ -97,6 +97,7 @@ These were tried and not kept, all at the small scale:
 - **More credit.** 4 MiB seemed to take 0.2 s off in one run and added more in another; 2 MiB with the larger sockets gained nothing. A fan-in
   that is held back would pay for it in memory.
 - **Lanes that fault in the pages of new records** beforehand: nothing, in two runs. **Ten lanes:** worse, in one disturbed run.
+- **Never giving freed memory back,** so that the restore finds its pages: 4.1 and 4.4 s against 3.8 and 3.6, for 1.4 GiB more (these at scale 1, on a busy machine).
 - **Picking a region's rows without a branch:** too small to tell from the noise.
 
 ## What is left
