@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! up.lock        held by the one `up` that may use the folder
-//! cluster.json   the network and layout that the data belongs to
+//! cluster.json   the format, network and layout that the data belongs to
 //! cluster.bin    the same, checked and packed, for the nodes of the `up` that is running
 //! secret         unless --secret-file names another
 //! nodes.json     this host's nodes, and their processes
@@ -20,7 +20,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use cutwater_network::{Definition, Duty, Layout, Network, Packed};
+use cutwater_network::{Definition, Duty, FORMAT, Layout, Network, Packed};
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,7 @@ pub struct Data(pub PathBuf);
 /// What a cluster was last started from.
 #[derive(Serialize, Deserialize)]
 pub struct Record {
+    pub format: u32,
     pub definition: Definition,
     pub layout: Layout,
     /// Which host of the layout has this folder.
@@ -54,6 +55,14 @@ pub struct Record {
     pub secret_file: PathBuf,
     /// Whether the gateways serve HTTPS.
     pub tls: bool,
+}
+
+/// The part of a [`Record`] that every version can read.
+#[derive(Deserialize)]
+struct Numbered {
+    /// The first versions wrote none.
+    #[serde(default)]
+    format: u32,
 }
 
 impl Record {
@@ -98,16 +107,24 @@ impl Data {
         self.0.join("nodes").join(name)
     }
 
-    /// Nothing, if no cluster has been started here.
+    /// Nothing, if no cluster has been started here. A folder of another [`FORMAT`] is refused.
     pub fn record(&self) -> Result<Option<Record>> {
         let path = self.0.join(RECORD);
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             read => read.with_context(|| format!("cannot read {}", path.display()))?,
         };
-        serde_json::from_slice(&bytes).with_context(|| {
-            format!("{} is damaged; if the network and the flags are unchanged, delete it", path.display())
-        })
+        let damaged = || {
+            format!("{} is damaged; if the version, the network and the flags are unchanged, delete it", path.display())
+        };
+        let Numbered { format } = serde_json::from_slice(&bytes).with_context(damaged)?;
+        ensure!(
+            format == FORMAT,
+            "the data in {} was written by another version of Cutwater, in format {format}, and this one reads only \
+             format {FORMAT}: use that version, or start afresh with another --data",
+            self.0.display()
+        );
+        serde_json::from_slice(&bytes).with_context(damaged)
     }
 
     /// The record, where there has to be one.

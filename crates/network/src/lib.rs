@@ -19,5 +19,5 @@ mod wiring;
 pub use definition::{Definition, LoadError};
 pub use layout::{Duty, Layout, Node, Shard};
 pub use network::{Audience, Network, Output, Producer, Program, ProgramId, Source, SourceId, View, ViewId};
-pub use packed::Packed;
+pub use packed::{FORMAT, Packed};
 pub use placement::{Host, Placement, PlacementError};

@@ -14,6 +14,10 @@ use sha2::{Digest, Sha256};
 
 use crate::{Layout, Network, Output, Program, Source, SourceId, View};
 
+/// Numbers the encoding of all that logs store and that nodes send one another. Any change to that must raise it, as bytes
+/// that cannot be decoded are taken for damage. Data of another format is refused, and so is a peer.
+pub const FORMAT: u32 = 1;
+
 /// A network and its layout.
 pub struct Packed(pub Vec<u8>);
 
@@ -54,9 +58,9 @@ impl Packed {
         Packed(postcard::to_stdvec(&parts).expect("every network can be encoded"))
     }
 
-    /// A digest on which two nodes agree only if they run the same plans and number everything alike.
+    /// A digest on which two nodes agree only if they have one [`FORMAT`], run the same plans and number everything alike.
     pub fn fingerprint(&self) -> [u8; 32] {
-        Sha256::digest(&self.0).into()
+        Sha256::new().chain_update(FORMAT.to_le_bytes()).chain_update(&self.0).finalize().into()
     }
 
     /// Nothing, if these are not such bytes.

@@ -9,6 +9,7 @@ use cutwater_network::{
     Definition, Duty, Host, Layout, Network, Packed, Placement, PlacementError, Producer, ProgramId, Shard, SourceId,
 };
 use cutwater_shell::NodeId;
+use sha2::{Digest, Sha256};
 
 /// Each source has a chain of five programs. Two more, with awkward names, read the ends of all the chains.
 fn network(sources: usize) -> Network {
@@ -145,6 +146,13 @@ fn a_packed_cluster_unpacks_to_the_same_one_and_only_that_has_its_fingerprint() 
     assert!(Arc::ptr_eq(&unpacked.programs[0].plan, &unpacked.programs[1].plan));
     assert_eq!(Packed::new(&unpacked, &layout).fingerprint(), packed.fingerprint());
     assert_ne!(Packed::new(&network, &Layout::plan(&network, &on(3, 1)).unwrap()).fingerprint(), packed.fingerprint());
+}
+
+/// Such a node would be let in, and could not decode what it was sent.
+#[test]
+fn the_fingerprint_is_not_that_of_a_version_whose_format_had_no_number() {
+    let packed = Packed::new(&network(3), &Layout::plan(&network(3), &on(2, 1)).unwrap());
+    assert_ne!(packed.fingerprint()[..], Sha256::digest(&packed.0)[..]);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use std::{path::PathBuf, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use cutwater_gateway::Tls;
-use cutwater_network::{Definition, Duty, Network, Node, Packed};
+use cutwater_network::{Definition, Duty, FORMAT, Network, Node, Packed};
 
 use self::supervisor::Supervisor;
 use crate::{
@@ -65,7 +65,7 @@ impl Up {
         let secret_file = self.secret_file(&data, elsewhere.is_empty())?;
         let secret = read_secret(&secret_file)?;
         let tls = self.settings.tls().is_some();
-        data.save_record(&Record { definition, layout: layout.clone(), host, secret_file, tls })?;
+        data.save_record(&Record { format: FORMAT, definition, layout: layout.clone(), host, secret_file, tls })?;
         let packed = Packed::new(&network, &layout);
         data.save_packed(&packed)?;
 

@@ -4,6 +4,7 @@ use std::{fs, net::TcpListener, os::unix::fs::PermissionsExt};
 
 use cutwater::Listing;
 use rustix::process::Signal;
+use serde_json::{Map, Value};
 
 use crate::{
     harness::{Cluster, printed, refused, wait_for},
@@ -55,6 +56,27 @@ fn data_belongs_to_one_up_and_one_network_and_one_placement_of_logs() {
     cluster.edit("far.dl", "!edge(t, a, b)", "!edge(t, b, a)");
     refused(&mut cluster.up_command(), "program `far` has other rules");
     cluster.edit("far.dl", "!edge(t, b, a)", "/* as it was */ !edge(t, a, b)");
+    cluster.up(&[]);
+}
+
+/// A log server would take a snapshot that it cannot decode for a damaged one, and all three would remove theirs.
+#[test]
+fn data_of_another_format_is_refused_and_left_as_it_is() {
+    let mut cluster = Cluster::start();
+    cluster.stop(Signal::TERM);
+    let (path, nodes) = (cluster.path("data/cluster.json"), cluster.nodes());
+    let ours = fs::read(&path).unwrap();
+    let mut record: Map<String, Value> = serde_json::from_slice(&ours).unwrap();
+    record.remove("format");
+    let unnumbered = serde_json::to_vec(&record).unwrap();
+    for theirs in [&unnumbered[..], br#"{"format": 1000}"#] {
+        fs::write(&path, theirs).unwrap();
+        // With its ports taken, an `up` that did not mind the format would end too.
+        let _taken = wait_for("a port", || TcpListener::bind(("127.0.0.1", cluster.port)).ok());
+        refused(&mut cluster.up_command(), "another version");
+        assert_eq!((&fs::read(&path).unwrap()[..], &cluster.nodes()), (theirs, &nodes));
+    }
+    fs::write(&path, ours).unwrap();
     cluster.up(&[]);
 }
 

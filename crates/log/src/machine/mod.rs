@@ -26,7 +26,7 @@ pub(crate) struct Head {
     pub(crate) position: Position,
 }
 
-/// All that a prefix of a log comes to. A snapshot holds one.
+/// All that a prefix of a log comes to. A snapshot holds one, so its fields are part of the [`cutwater_network::FORMAT`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct State {
     pub(crate) head: Head,

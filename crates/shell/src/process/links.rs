@@ -308,7 +308,7 @@ impl Links {
         let (host, port) = &self.addresses[link.peer.0];
         match error.kind() {
             ErrorKind::PermissionDenied => {
-                tracing::warn!(host, port, "a peer has another secret, network or placement")
+                tracing::warn!(host, port, "a peer has another secret, version, network or placement")
             }
             _ => tracing::debug!(host, port, %error, "a link closed"),
         }
