@@ -45,4 +45,5 @@ up running queries at a restart, when all wait at once. So the plans of all live
 
 **Saved answers.** A tenant acknowledged an answer of 200 MB and let the floor pass it. That took a log server to 974 MiB of memory and 776 MiB
 of disk. Moving the acknowledgement, which deletes all those rows in one cut, kept another tenant waiting for 1.5 s, for a write, its answer and a registration.
-The interface promises that an acknowledged cursor stays good, so the answer cannot simply be refused. A tenant's saved answers have [a limit together](query-budgets.md#what-a-tenant-keeps-in-the-registry).
+The interface promises that an acknowledged cursor stays good, so the answer cannot simply be refused. A tenant's saved answers have
+[a limit together](query-budgets.md#what-a-tenant-keeps-in-the-registry), 2 GiB, beyond which a query is given up. Nothing limits all tenants' together.
