@@ -51,6 +51,10 @@ That table has no query that was written to make its steps slow. Three kinds wer
 
 That weight is applied around the whole run, so that no step of an ordinary query has to ask how wide its row is.
 
+It also goes by indexes. Rules with windows can give one of a query's own tables an ordered index for each pair of its columns. With 200 of them,
+100,000 rows took 5.4 s for 1.2 million units: 126 times as long a unit as a plain join's. Now it is 6 times.
+Up to five ordered indexes on a table cost nothing more.
+
 ## A query that has grown slowly
 After a restart a query is evaluated from scratch. One that had grown to more than 500 million units of work then failed,
 although no single cut had cost that much, and the failure was logged for both copies. Nor did it need a restart:

@@ -17,6 +17,8 @@ use crate::{lanes::Lanes, symbols::Symbols};
 
 /// How many words of a row are hashed or copied for a unit of work. Planning can make rows of thousands.
 const WORDS_PER_WORK: usize = 64;
+/// So much [`Table::index_work`] for each row goes uncharged. Planning can give a table hundreds of indexes.
+const FREE_INDEX_WORK: usize = 64;
 
 /// A query that waits for the next commit.
 pub(super) struct Registration {
@@ -32,7 +34,7 @@ pub(super) struct Query {
     pub leases: Leases,
     pub uncounted: Uncounted,
     pub effort: Effort,
-    /// What each step of its joins counts for, going by its widest table.
+    /// What each step of its joins counts for, going by the table whose rows cost most.
     pub weight: i64,
     /// Its work since the busiest queries were last asked for.
     pub recent_work: u64,
@@ -63,14 +65,14 @@ impl Query {
             }
         };
         let (answer, _) = plan.outputs().next().expect("a query has an output");
-        let widest = derived.store.tables.iter().map(Table::width).fold(1, usize::max);
+        let weight = derived.store.tables.iter().map(weight).fold(1, usize::max) as i64;
         Ok(Query {
             id,
             derived,
             leases,
             uncounted: Uncounted::All,
             effort: *effort,
-            weight: widest.div_ceil(WORDS_PER_WORK) as i64,
+            weight,
             recent_work: 0,
             size: Size::default(),
             answer_bytes: 0,
@@ -139,4 +141,9 @@ impl Query {
     fn answer_table(&self) -> &Table {
         &self.derived.store.tables[self.answer as usize]
     }
+}
+
+/// What a step counts for, if it may make or look up a row of this table.
+fn weight(table: &Table) -> usize {
+    table.width().div_ceil(WORDS_PER_WORK).max(table.index_work().div_ceil(FREE_INDEX_WORK))
 }

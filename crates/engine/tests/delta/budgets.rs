@@ -79,6 +79,20 @@ fn a_derivation_costs_more_the_wider_its_row() {
     assert!(work_with(8) > 4 * work_with(1));
 }
 
+/// Each pair of columns that confines a number gives their table another ordered index, which every row has to enter.
+#[test]
+fn a_derivation_costs_more_the_more_indexes_its_table_has() {
+    let work_with = |windows: usize| {
+        let list = |kind, between| Vec::from_iter((0..8).map(|n| format!("x{n}{kind}"))).join(between);
+        let (columns, row, sum) = (list(": number", ", "), list("", ", "), list("", " + "));
+        let window = |n| format!("answer({sum}) :- none(a), w({row}), x{} <= a, a <= x{}.", n / 8, n % 8);
+        let windows = String::from_iter((0..windows).map(window));
+        let rows = format!("none(a) :- step(a, a). w({}) :- n = range(0, 20000).", ["n"; 8].join(", "));
+        work_of(&format!(".decl none(a: number) .decl w({columns}) {rows} {windows}"))
+    };
+    assert!(work_with(64) > 8 * work_with(1));
+}
+
 #[test]
 fn a_round_costs_more_the_more_atoms_wait_for_it() {
     let work_with = |atoms: usize| {

@@ -10,7 +10,7 @@ use super::{
     ordered::{Ends, Ordered},
 };
 use crate::{
-    delta::words::gather,
+    delta::{budget::SEEK_WORK, words::gather},
     slots::{RowId, Slots, hash},
 };
 
@@ -76,6 +76,11 @@ impl Table {
         self.indexes.push(index);
         self.rebuild(self.stride + 2);
         self.indexes.len() as IndexId - 1
+    }
+
+    /// The work of entering a row in all the indexes.
+    pub fn index_work(&self) -> usize {
+        self.indexes.iter().map(|index| if index.ordered.is_some() { SEEK_WORK } else { 1 }).sum()
     }
 
     /// Its links are then free for another.
