@@ -3,7 +3,10 @@
 //! A plan has no statistics, so the choice is greedy and by shape: first what can only narrow the result, then the
 //! atom that is most closely tied to what is known. An atom that is tied to nothing comes last, so there is no cross
 //! product where a join exists. Among equals, the plan's order stands. Where another atom might well be the better one,
-//! the join gets a `fork`.
+//! a program's join gets a `fork`.
+//!
+//! A query gets neither forks nor windows. They take indexes and code that it can do without, and what the planner
+//! chose by itself must not cost a query its budget.
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
@@ -14,7 +17,7 @@ use super::{
     window::{self, Comparison},
 };
 
-/// A rule with more terms and operators gets no forks and no windows, as the search for them is not metered.
+/// A rule with more terms and operators gets no forks and no windows, as the search for them would take long.
 const MAX_STUDIED_SIZE: usize = 160;
 
 /// How many rows to expect of an atom that shares no variable with those before it: the fewest last.
@@ -56,16 +59,15 @@ pub(super) struct Outline<'r> {
     /// For each literal that has an atom.
     pub origins: Vec<Option<Origin>>,
     pub comparisons: Vec<Comparison<'r>>,
-    may_fork: bool,
+    /// Whether it may have forks and windows.
+    is_studied: bool,
 }
 
 impl<'r> Outline<'r> {
-    pub fn new(rule: &'r Rule, origins: Vec<Option<Origin>>) -> Outline<'r> {
-        let is_studied = rule.body.iter().map(Literal::size).sum::<usize>() <= MAX_STUDIED_SIZE;
+    pub fn new(rule: &'r Rule, origins: Vec<Option<Origin>>, is_query: bool) -> Outline<'r> {
+        let is_studied = !is_query && rule.body.iter().map(Literal::size).sum::<usize>() <= MAX_STUDIED_SIZE;
         let comparisons = rule.body.iter().filter(|_| is_studied).filter_map(window::comparison).collect();
-        // A tenant holds only those rows of a public view that the usual order finds.
-        let may_fork = is_studied && !origins.contains(&Some(Origin::Public));
-        Outline { rule, origins, comparisons, may_fork }
+        Outline { rule, origins, comparisons, is_studied }
     }
 }
 
@@ -122,7 +124,7 @@ impl Known {
             (!unknown.is_empty() && self.window(outline, at).is_none()).then_some((known, unknown))
         };
         let mut found = Alternatives::default();
-        if !outline.may_fork || !left[1..].iter().any(|&at| matches!(outline.rule.body[at], Literal::Present(_))) {
+        if !outline.is_studied || !left[1..].iter().any(|&at| matches!(outline.rule.body[at], Literal::Present(_))) {
             return found;
         }
         let Some((key, sought)) = searched(left[0]).filter(|(key, _)| !key.is_empty()) else { return found };
@@ -165,7 +167,7 @@ impl Known {
             Literal::Present(_) if known > 0 => {
                 Some(Merit::Tied { is_own, known: known + constants, unknown: Reverse(unknown) })
             }
-            Literal::Present(_) if is_own && self.window(outline, at).is_some() => Some(Merit::Window),
+            Literal::Present(_) if self.window(outline, at).is_some() => Some(Merit::Window),
             Literal::Present(_) => Some(Merit::Untied { origin: origin?, constants }),
             Literal::Absent(_) => None,
             Literal::Aggregate(_) => (unknown == 0).then_some(Merit::Aggregate),

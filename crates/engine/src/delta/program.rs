@@ -41,6 +41,7 @@ pub struct DeltaRules {
     stage: Stage,
     /// Whether the rules have run since rows were last counted. Most cuts bring none, and then touch no table.
     is_settled: bool,
+    work: u64,
 }
 
 enum Stage {
@@ -79,7 +80,13 @@ impl DeltaRules {
             result: VecDeque::new(),
             stage: Stage::Counting,
             is_settled: false,
+            work: 0,
         }
+    }
+
+    /// All the work that its rules have done, in the units of a tenant's budget.
+    pub fn work(&self) -> u64 {
+        self.work
     }
 
     /// Counts the next rows of the input, as far as they are of one relation.
@@ -100,8 +107,10 @@ impl DeltaRules {
         for feed in feeds.iter_mut() {
             feed.finish(&mut derived.store);
         }
-        let run = Run { context, scratch, meter: &mut Meter::unlimited(), reader: None };
+        let meter = &mut Meter::unlimited();
+        let run = Run { context, scratch, meter, reader: None };
         derived.run(std::mem::replace(uncounted, Uncounted::Changes), run).expect("a program has no limits");
+        self.work += (Meter::PLENTY - meter.work) as u64;
         self.is_settled = true;
         Stage::Deriving
     }
@@ -112,8 +121,10 @@ impl DeltaRules {
         if scratch.postponed.is_empty() {
             return self.encode_from(0);
         }
-        let run = Run { context, scratch, meter: &mut Meter::unlimited(), reader: None };
+        let meter = &mut Meter::unlimited();
+        let run = Run { context, scratch, meter, reader: None };
         let output = RelationId(derived.resume(run).expect("a program has no limits") as usize);
+        self.work += (Meter::PLENTY - meter.work) as u64;
         result.extend(scratch.outputs[output.0].full.drain(..).map(|piece| Part::Rows(output, piece)));
         Stage::Deriving
     }

@@ -17,8 +17,8 @@ use crate::{lanes::Lanes, symbols::Symbols};
 
 /// How many words of a row are hashed or copied for a unit of work. Planning can make rows of thousands.
 const WORDS_PER_WORK: usize = 64;
-/// So much [`Table::index_work`] for each row goes uncharged. Planning can give a table hundreds of indexes.
-const FREE_INDEX_WORK: usize = 64;
+/// How many indexes a row enters for a unit of work. Planning can give a table hundreds.
+const INDEXES_PER_WORK: usize = 64;
 
 /// A query that waits for the next commit.
 pub(super) struct Registration {
@@ -145,5 +145,5 @@ impl Query {
 
 /// What a step counts for, if it may make or look up a row of this table.
 fn weight(table: &Table) -> usize {
-    table.width().div_ceil(WORDS_PER_WORK).max(table.index_work().div_ceil(FREE_INDEX_WORK))
+    table.width().div_ceil(WORDS_PER_WORK).max(table.index_count().div_ceil(INDEXES_PER_WORK))
 }

@@ -7,13 +7,13 @@ use std::{collections::BTreeMap, hash::BuildHasher};
 use cutwater_rows::{Changes, Type};
 
 use super::{
-    budget::{COUNT_WORK, Limit, Meter, Metered, SEEK_WORK, Size},
+    budget::{COUNT_WORK, Limit, Meter, Metered, Size},
     codec,
     excerpt::{Excerpt, Interest},
     public::{Columns, PublicView},
     reads::Reads,
     store::{Shape, Store, TableId, Uncounted},
-    table::{Ends, IndexId, Table},
+    table::{IndexId, Table},
 };
 use crate::{
     lanes::Grain,
@@ -21,7 +21,7 @@ use crate::{
     symbols::Symbols,
 };
 
-/// How many indexes one table may have. Five columns have no more keys.
+/// How many indexes one table may have. Five columns can need no more.
 pub(super) const MAX_INDEXES: usize = 30;
 
 /// A path's place among [`Views::paths`].
@@ -32,8 +32,6 @@ pub(super) struct Path {
     pub table: TableId,
     /// Where the words of the key are in a row.
     pub offsets: Box<[u32]>,
-    /// If it searches for a window, and so has an ordered index.
-    ends: Option<Ends>,
     /// Whether any query has recorded reads along it.
     pub is_read: bool,
     /// Which words of the key are symbols.
@@ -170,7 +168,7 @@ impl Views {
         let known = self.store.summaries.len();
         let summary = self.store.summary(shape);
         let table = self.store.summaries[summary].table;
-        self.lease_path(table, (&[], None), false, leases, meter)?;
+        self.lease_path(table, &[], false, leases, meter)?;
         if summary == known {
             self.store.refresh(summary, Uncounted::All, symbols, meter)?;
             self.store.tables[table as usize].commit();
@@ -182,13 +180,13 @@ impl Views {
     pub fn lease_path(
         &mut self,
         table: TableId,
-        (offsets, ends): (&[u32], Option<Ends>),
+        offsets: &[u32],
         is_read: bool,
         leases: &mut Leases,
         meter: &mut Meter,
     ) -> Metered<(PathId, Option<IndexId>)> {
-        let known = self.paths().find(|(_, path)| (path.table, &*path.offsets, path.ends) == (table, offsets, ends));
-        let id = known.map(|(id, _)| id).map_or_else(|| self.add_path(table, offsets, ends, meter), Ok)?;
+        let known = self.paths().find(|(_, path)| path.table == table && *path.offsets == *offsets).map(|(id, _)| id);
+        let id = known.map_or_else(|| self.add_path(table, offsets, meter), Ok)?;
         let path = self.paths[id as usize].as_mut().expect("a path in use");
         path.is_read |= is_read;
         if !leases.0.contains(&id) {
@@ -236,19 +234,16 @@ impl Views {
         Ok(Some((view, excerpt.view.index(&columns.collect::<Vec<_>>(), meter)?)))
     }
 
-    fn add_path(&mut self, id: TableId, offsets: &[u32], ends: Option<Ends>, meter: &mut Meter) -> Metered<PathId> {
+    fn add_path(&mut self, id: TableId, offsets: &[u32], meter: &mut Meter) -> Metered<PathId> {
         let indexes = self.paths().filter(|(_, path)| path.table == id && path.index.is_some()).count();
-        let ordered = self.paths().filter(|(_, path)| path.table == id && path.ends.is_some()).count();
         let table = &mut self.store.tables[id as usize];
         let mut index = None;
-        if table.needs_index(offsets, ends) {
+        if table.needs_index(offsets) {
             if indexes == MAX_INDEXES {
                 return Err(Limit::Indexes);
             }
-            meter.spend(
-                table.present() * (COUNT_WORK + indexes + SEEK_WORK * (ordered + usize::from(ends.is_some()))),
-            )?;
-            index = Some(table.index(offsets, ends));
+            meter.spend(table.present() * (COUNT_WORK + indexes))?;
+            index = Some(table.index(offsets, None));
         }
         let symbols = table.symbol_offsets();
         let is_symbol = offsets.iter().map(|offset| symbols.contains(offset)).collect();
@@ -260,7 +255,6 @@ impl Views {
         self.paths[free] = Some(Path {
             table: id,
             offsets: offsets.into(),
-            ends,
             is_read: false,
             is_symbol,
             index,

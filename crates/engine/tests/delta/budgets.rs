@@ -79,18 +79,59 @@ fn a_derivation_costs_more_the_wider_its_row() {
     assert!(work_with(8) > 4 * work_with(1));
 }
 
-/// Each pair of columns that confines a number gives their table another ordered index, which every row has to enter.
+/// Each set of columns by which a table is searched gives it another index, which every row has to enter.
 #[test]
 fn a_derivation_costs_more_the_more_indexes_its_table_has() {
-    let work_with = |windows: usize| {
-        let list = |kind, between| Vec::from_iter((0..8).map(|n| format!("x{n}{kind}"))).join(between);
-        let (columns, row, sum) = (list(": number", ", "), list("", ", "), list("", " + "));
-        let window = |n| format!("answer({sum}) :- none(a), w({row}), x{} <= a, a <= x{}.", n / 8, n % 8);
-        let windows = String::from_iter((0..windows).map(window));
-        let rows = format!("none(a) :- step(a, a). w({}) :- n = range(0, 20000).", ["n"; 8].join(", "));
-        work_of(&format!(".decl none(a: number) .decl w({columns}) {rows} {windows}"))
+    let work_with = |keys: usize| {
+        let list = |item: &dyn Fn(usize) -> String, between| Vec::from_iter((0..8).map(item)).join(between);
+        let search = |key: usize| {
+            let term = |n| if key >> n & 1 == 1 { "a".into() } else { format!("x{n}") };
+            format!("answer({}) :- w({}), none(a).", list(&term, " + "), list(&term, ", "))
+        };
+        let (columns, searches) = (list(&|n| format!("x{n}: number"), ", "), String::from_iter((1..=keys).map(search)));
+        let rules = format!("w({}) :- step(n, _). none(a) :- step(a, a). {searches}", ["n"; 8].join(", "));
+        let mut tenant =
+            tenant_with(Budget::default(), "n: number", &format!(".decl none(a: number) .decl w({columns}) {rules}"));
+        let before = tenant.usage().work;
+        write(&mut tenant, STEP, (0..2000).map(|n| format!("+{n},-1")));
+        (tenant.usage().work - before) / keys as u64
     };
-    assert!(work_with(64) > 8 * work_with(1));
+    assert!(work_with(250) > 3 * work_with(60));
+}
+
+/// Either condition leaves the same rows, but only the first would suit an ordered index.
+#[test]
+fn a_window_takes_none_of_a_querys_bytes() {
+    let bytes_with = |condition: &str| {
+        let pairs = ".decl p(x: number, y: number) p(x, y) :- step(x, _), step(y, _).";
+        let rules = ["p(k, n)", "p(n, k)"].map(|atom| format!("answer(k) :- step(k, 0), {atom}, {condition}."));
+        let mut tenant = tenant_with(Budget::default(), "k: number", &format!("{pairs} {}", rules.concat()));
+        write(&mut tenant, STEP, (0..200).map(|n| format!("+{n},0")));
+        tenant.usage().bytes
+    };
+    assert!(bytes_with("n > k, n < k + 3") <= bytes_with("n > k, n / 1 < k + 3"));
+}
+
+#[test]
+fn a_window_takes_none_of_a_views_indexes() {
+    let mut tenant = Tenant::new(SMALL);
+    for query in 0..36 {
+        let window = format!("x{} <= n, n <= x{}", query / 6, query % 6);
+        let rule =
+            format!("answer(x0 + x1 + x2 + x3 + x4 + x5) :- step(n, _), wide(x0, x1, x2, x3, x4, x5), {window}.");
+        add(&mut tenant, query, "n: number", &rule);
+    }
+    assert_eq!(commit(&mut tenant), NOTHING);
+}
+
+/// The atoms of a star could be joined in any order, and a plan with all of those would be many times as large.
+#[test]
+fn a_hundredth_of_the_bytes_holds_a_hundred_joins_of_ten_atoms() {
+    let mut tenant = Tenant::new(Budget { bytes: Budget::default().bytes / 100, ..Budget::default() });
+    let list = |item: fn(usize) -> String, between| Vec::from_iter((0..10).map(item)).join(between);
+    let star = format!("answer({}) :- {}.", list(|n| format!("x{n}"), " + "), list(|n| format!("step(k, x{n})"), ", "));
+    (0..100).for_each(|query| add(&mut tenant, query, "n: number", &star));
+    assert_eq!(commit(&mut tenant), NOTHING);
 }
 
 #[test]

@@ -1,5 +1,8 @@
 //! Work follows the change, and memory follows the rows. Both as the meter counts them, so these are exact.
 
+use cutwater_datalog::{File, compile};
+use cutwater_engine::DeltaRules;
+
 use super::*;
 
 /// The work of a write.
@@ -7,6 +10,21 @@ fn work_of(tenant: &mut Tenant, view: usize, rows: &[&str]) -> u64 {
     let before = tenant.usage().work;
     write(tenant, view, rows);
     tenant.usage().work - before
+}
+
+/// The work of a program's last write. Each write names its input.
+fn work_of_program(columns: &str, rules: &str, writes: &[(&str, Changes)]) -> u64 {
+    let inputs = ".decl link(a: symbol, b: symbol) .decl score(a: symbol, n: number) .decl step(a: number, b: number)";
+    let text = format!("{inputs}\n.input link, score, step\n.decl answer({columns})\n.output answer\n{rules}");
+    let plan = compile(&[File::new("costs.dl", text)]).unwrap_or_else(|errors| panic!("{errors}"));
+    let (mut program, mut before) = (DeltaRules::new(&plan), 0);
+    for (name, changes) in writes {
+        let input = plan.inputs().filter(|(_, input)| input.name == *name);
+        before = program.work();
+        program.step(vec![input.map(|(input, _)| (input, changes.clone())).collect()]);
+    }
+    assert!(program.work() > before);
+    program.work() - before
 }
 
 #[test]
@@ -34,9 +52,6 @@ fn a_small_change_costs_the_same_however_large_the_views() {
         "answer(a) :- step(a, _), !step(2 * a, _).",
         "answer(9). answer(b) :- answer(a), step(a - 1 + 1, b).",
         "answer(9). answer(b) :- answer(a), step(a, b).",
-        "answer(a) :- step(a, _), step(b, _), a < b, b - a <= 3.",
-        "answer(a) :- step(a, _), step(first, last), first <= a, a < last.",
-        "answer(a) :- step(a, b), step(c, d), a <= d, c <= b.",
     ] {
         let work_among = |rows| {
             let mut tenant = tenant_with(Budget::default(), "n: number", rules);
@@ -47,9 +62,24 @@ fn a_small_change_costs_the_same_however_large_the_views() {
     }
 }
 
+#[test]
+fn a_program_reads_only_the_rows_in_a_window() {
+    for rules in [
+        "answer(a) :- step(a, _), step(b, _), a < b, b - a <= 3.",
+        "answer(a) :- step(a, _), step(first, last), first <= a, a < last.",
+        "answer(a) :- step(a, b), step(c, d), a <= d, c <= b.",
+    ] {
+        let work_among = |rows| {
+            let steps = changes((0..rows).map(|n| format!("+{n},{}", n + 1)));
+            work_of_program("n: number", rules, &[("step", steps), ("step", changes(["-0,1", "+20,-1"]))])
+        };
+        assert_eq!(work_among(100), work_among(10_000), "{rules}");
+    }
+}
+
 /// All machines are in zone 0, and few are linked.
 #[test]
-fn a_join_goes_round_a_hub_however_it_is_written() {
+fn a_programs_join_goes_round_a_hub_however_it_is_written() {
     for (rules, rows) in [
         ("answer(a) :- score(a, z), score(b, z), link(a, b).", ["-vm1,0", "+vm3,7"]),
         ("answer(a) :- score(a, z), link(a, b), score(b, z).", ["-vm2,0", "+vm4,7"]),
@@ -60,10 +90,9 @@ fn a_join_goes_round_a_hub_however_it_is_written() {
         ),
     ] {
         let work_among = |machines| {
-            let mut tenant = tenant_with(Budget::default(), "vm: symbol", rules);
-            write(&mut tenant, LINK, ["+vm1,vm2", "+vm3,vm4"]);
-            write(&mut tenant, SCORE, (0..machines).map(|n| format!("+vm{n},0")));
-            work_of(&mut tenant, SCORE, &rows)
+            let (links, zones) =
+                (changes(["+vm1,vm2", "+vm3,vm4"]), changes((0..machines).map(|n| format!("+vm{n},0"))));
+            work_of_program("vm: symbol", rules, &[("link", links), ("score", zones), ("score", changes(rows))])
         };
         assert_eq!(work_among(100), work_among(2000), "{rules}");
     }

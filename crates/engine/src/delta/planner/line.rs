@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use cutwater_datalog::plan::{self, Constant, Expression, Literal, Term, Test, Variable};
 use cutwater_rows::Type;
 
-use super::{Body, Inputs, Planner, Reading, course::Course};
+use super::{Body, Inputs, Planner, Reading};
 use crate::delta::{
     budget::Metered,
     code::{Bounds, Fork, Op, Operand, Pattern, Register, Role, Search, Seed, Source, Span, Trigger},
     fold,
-    table::{Ends, IndexId, Table},
+    table::{IndexId, Table},
     window::{Edge, Window},
     words::{split_words, width},
 };
@@ -45,7 +45,7 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
         planner: &'l mut Planner<'a, 'i>,
         body: &'l Body<'l>,
         seed: Option<usize>,
-        course: Course,
+        course: &[usize],
     ) -> Metered<u32> {
         let (start, bytes) = (planner.code.ops.len(), planner.code.bytes());
         let [registers, homes] = [(); 2].map(|()| vec![None; body.outline.rule.variables.len()]);
@@ -66,21 +66,6 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
             Literal::Range(range) => self.range(range),
             Literal::Present(_) | Literal::Absent(_) | Literal::Aggregate(_) => self.search(at)?,
         }
-        Ok(())
-    }
-
-    /// If a literal reads a view, records a search of that for as much of a key as is known.
-    pub fn read(&mut self, at: usize) -> Metered {
-        let Some(Reading { source: Source::View(table), ref terms, trigger, .. }) = self.body.readings[at] else {
-            return Ok(());
-        };
-        let registers = self.registers.clone();
-        let Words { known, .. } = self.words(Source::View(table), terms);
-        self.registers = registers;
-        let Planner { inputs: Inputs::Viewed { views, leases, .. }, meter, .. } = self.planner else { return Ok(()) };
-        let (path, _) = views.lease_path(table, (&offsets(&known), None), true, leases, meter)?;
-        let key = self.registers_of(&known);
-        self.push(Op::Read { path, key, trigger });
         Ok(())
     }
 
@@ -113,7 +98,8 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
         let earlier = self.seed.is_some_and(|seed| trigger < self.reading(seed).trigger);
         let role = Role { earlier, recursive };
         if let Some(window) = self.known().window(&self.body.outline, at) {
-            return self.search_window(self.reading(at), role, &window);
+            self.search_window(self.reading(at), role, &window);
+            return Ok(());
         }
         let is_first = self.registers.iter().all(Option::is_none);
         let mut words = self.words(source, terms);
@@ -124,7 +110,7 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
         }
 
         let search = Search { source, role, key: self.registers_of(&words.known) };
-        let index = self.index(source, &offsets(&words.known), None)?;
+        let index = self.index(search, &offsets(&words.known), (!earlier).then_some(trigger))?;
         match &self.body.outline.rule.body[at] {
             Literal::Aggregate(aggregate) => {
                 let result = self.temporary();
@@ -141,18 +127,18 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
         Ok(())
     }
 
-    fn search_window(&mut self, &Reading { source, ref terms, .. }: &Reading, role: Role, window: &Window) -> Metered {
+    fn search_window(&mut self, &Reading { source, ref terms, .. }: &Reading, role: Role, window: &Window) {
+        let Source::Own(table) = source else { unreachable!("only a query has views, and it has no windows") };
         let edges = [&window.low, &window.high].map(|edge| self.edge(edge));
         let words = self.words(source, terms);
         let ends = [&window.high, &window.low].map(|edge| {
             let column = terms.iter().position(|&term| *term == Term::Variable(edge.variable));
             self.table(source).offsets(column.expect("a variable of the atom")).start
         });
-        let index = self.index(source, &offsets(&words.known), Some(ends))?.expect("an index for a window");
+        let index = self.planner.store.tables[table as usize].index(&offsets(&words.known), Some(ends));
         let key = self.planner.code.add_numbers(words.known.iter().map(|&[_, register]| register).chain(edges));
         let pattern = self.pattern(&words.unknown, &[words.known, words.repeated].concat());
         self.push(Op::Near { search: Search { source, role, key }, index, pattern });
-        Ok(())
     }
 
     fn edge(&mut self, edge: &Edge) -> Register {
@@ -165,16 +151,20 @@ impl<'l, 'a, 'i> Line<'l, 'a, 'i> {
         result
     }
 
-    /// The index that a search needs, if any.
-    fn index(&mut self, source: Source, offsets: &[u32], ends: Option<Ends>) -> Metered<Option<IndexId>> {
+    /// The index that a search needs, if any. A search of a view is recorded for `reader`, if there is one.
+    fn index(&mut self, search: Search, offsets: &[u32], reader: Option<u32>) -> Metered<Option<IndexId>> {
         let Planner { inputs, store, meter, .. } = self.planner;
-        match (source, inputs) {
+        match (search.source, inputs) {
             (Source::View(table), Inputs::Viewed { views, leases, .. }) => {
-                Ok(views.lease_path(table, (offsets, ends), false, leases, meter)?.1)
+                let (path, index) = views.lease_path(table, offsets, reader.is_some(), leases, meter)?;
+                if let Some(trigger) = reader {
+                    self.push(Op::Read { path, key: search.key, trigger });
+                }
+                Ok(index)
             }
             (Source::Own(table) | Source::View(table), _) => {
                 let table = &mut store.tables[table as usize];
-                Ok(table.needs_index(offsets, ends).then(|| table.index(offsets, ends)))
+                Ok(table.needs_index(offsets).then(|| table.index(offsets, None)))
             }
         }
     }

@@ -12,7 +12,7 @@ use cutwater_datalog::{
     plan::{self, Atom, Constant, Literal, RelationId, Term},
 };
 
-use self::{course::Course, line::Line};
+use self::line::Line;
 use super::{
     budget::{Meter, Metered, Size},
     code::{Code, Keeping, Register, Rule, Source, Span, Stratum},
@@ -202,7 +202,8 @@ impl Planner<'_, '_> {
 
     fn rule(&mut self, rule: &plan::Rule, stratum: &[RelationId]) -> Metered {
         let readings = rule.body.iter().map(|_| None).collect();
-        let mut body = Body { outline: Outline::new(rule, self.origins(rule, stratum)), readings };
+        let is_query = matches!(self.inputs, Inputs::Viewed { .. });
+        let mut body = Body { outline: Outline::new(rule, self.origins(rule, stratum), is_query), readings };
         let nothing = || Known::nothing(rule.variables.len());
         let forward = nothing().order(&body.outline, (0..rule.body.len()).collect(), self.meter)?;
 
@@ -215,20 +216,16 @@ impl Planner<'_, '_> {
             body.readings[at] = Some(Reading { source, recursive, terms, trigger });
         }
 
-        let (fixed, loose) = forward.split_at(match self.inputs {
-            Inputs::Fed(_) => 0,
-            Inputs::Viewed { .. } => body.fixed(&forward),
-        });
-        let start = Line::write(self, &body, None, Course { free: &[], fixed, loose })?;
+        let start = Line::write(self, &body, None, &forward)?;
         for (place, &seed) in forward.iter().enumerate().filter(|&(_, &at)| body.readings[at].is_some()) {
-            let (free, rest) = match fixed.get(place + 1..) {
-                Some(later) => (fixed[..place].to_vec(), Course { free: &[], fixed: later, loose }),
-                None => ([&forward[..place], &forward[place + 1..]].concat(), Course::default()),
-            };
+            let (earlier, later) = (&forward[..place], &forward[place + 1..]);
+            // A query takes the literals after the seed as it does from scratch, and so makes the same reads.
+            let (free, fixed) = if is_query { (earlier.to_vec(), later) } else { ([earlier, later].concat(), &[][..]) };
             let mut known = nothing();
             known.learn(&rule.body[seed]);
-            let free = known.order(&body.outline, free, self.meter)?;
-            Line::write(self, &body, Some(seed), Course { free: &free, ..rest })?;
+            let mut course = known.order(&body.outline, free, self.meter)?;
+            course.extend(fixed);
+            Line::write(self, &body, Some(seed), &course)?;
         }
         let triggers = Span::new(first_trigger..self.code.triggers.len());
         self.code.rules.push(Rule { head: rule.head.relation.0 as TableId, start, triggers });

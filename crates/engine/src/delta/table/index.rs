@@ -10,7 +10,7 @@ use super::{
     ordered::{Ends, Ordered},
 };
 use crate::{
-    delta::{budget::SEEK_WORK, words::gather},
+    delta::words::gather,
     slots::{RowId, Slots, hash},
 };
 
@@ -53,9 +53,9 @@ impl Index {
 }
 
 impl Table {
-    /// Whether a search by the words at these offsets needs an index: if they are neither none nor all, or it has a window.
-    pub fn needs_index(&self, key: &[u32], ends: Option<Ends>) -> bool {
-        ends.is_some() || !key.is_empty() && key.len() < self.width()
+    /// Whether a search by the words at these offsets needs an index: if they are neither none nor all.
+    pub fn needs_index(&self, key: &[u32]) -> bool {
+        !key.is_empty() && key.len() < self.width()
     }
 
     /// The index on these offsets, which is made if it is new. With ends, it is ordered. Only between steps.
@@ -78,9 +78,9 @@ impl Table {
         self.indexes.len() as IndexId - 1
     }
 
-    /// The work of entering a row in all the indexes.
-    pub fn index_work(&self) -> usize {
-        self.indexes.iter().map(|index| if index.ordered.is_some() { SEEK_WORK } else { 1 }).sum()
+    /// How many indexes a row has to enter.
+    pub fn index_count(&self) -> usize {
+        self.indexes.len()
     }
 
     /// Its links are then free for another.

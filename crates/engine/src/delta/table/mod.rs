@@ -14,7 +14,7 @@ use cutwater_rows::Type;
 use smallvec::SmallVec;
 
 use self::index::Index;
-pub(super) use self::{index::IndexId, ordered::Ends};
+pub(super) use self::index::IndexId;
 use super::words::{BATCH_ROWS, join_words, same, split_words, unrolled, width};
 use crate::slots::{RowId, Slots, hash};
 
