@@ -57,5 +57,5 @@ faster in one run and a fifth slower in another. That is within the noise of tha
 - A recursive row whose only remaining derivations are younger than itself falls and comes again, with all that stands on it.
   Such a change costs by that subtree, although the answer may not change at all.
 - Join orders are chosen by shape, with no statistics. Of two atoms that are tied equally, the one written first went first,
-  until [other-shapes.md](other-shapes.md).
+  until [other-shapes.md](other-shapes.md). In a query it still does.
 - A step ran on one thread, and started only when its whole input had arrived, until [storms.md](storms.md).

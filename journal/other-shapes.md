@@ -17,32 +17,32 @@ load of 5 to 25, and above a millisecond they are rounded to whole ones. A facto
 ## The cases that changed
 | case | delta rules before | now | a query before | now | dataflow |
 |---|---|---|---|---|---|
-| `same-zone` | not loaded in 100 s | 0.19; 3 / 4 / 44 | over budget | 0.29; 4 / 5 / 41 | over 12 GB |
-| `ten-atoms` | 1.6; 6 / 24,000 / 2,000,000 | 0.53; 5 / 8,000 / 134,000 | 3.3; 8 / 84,000 / 827,000 | 2.8; 5 / 63,000 / 783,000 | 1.2; 66 / 18,000 / 386,000 |
-| `late-filter` | 0.37; 15 / 629 / 9,000 | 0.31; 8 / 44 / 322 | 0.38; 6 / 529 / 8,000 | 0.45; 4 / 20 / 655 | 0.25; 17 / 21 / 135 |
-| `triangles` | 0.24; 4 / 5 / 271 | 0.22; 4 / 5 / 41 | 1.1; 9 / 12 / 712 | 0.34; 5 / 6 / 93 | 0.47; 36 / 39 / 528 |
-| `intervals` | 44.5; 2,000 / 2,000 / 6,000 | 0.18; 5 / 7 / 69 | over budget | 0.19; 5 / 7 / 75 | 23.0; 4,000 / 3,000 / 10,000 |
-| `window` | 7.5; 23 / 80 / 514 | 0.06; 3 / 4 / 62 | over budget | 0.07; 3 / 3 / 35 | 5.4; 43 / 137 / 1,000 |
-| `sessions` | 0.28; 4 / 4 / 105 | 0.32; 5 / 5 / 67 | 0.43; 5 / 5 / 104 | 0.44; 5 / 5 / 81 | 0.15; 12 / 13 / 83 |
-| `any-witness` | 2.8; 18 / 805 / 11,000 | 0.18; 3 / 10 / 262 | 7.7; 79 / 405 / 5,000 | 3.8; 98 / 803 / 9,000 | 0.11; 17 / 20 / 228 |
-| `patterns` | 2.1; 1,000 / 1,000 / 3,000 | 0.04; 111 / 109 / 551 | over budget | 0.04; 98 / 93 / 279 | 0.02; 108 / 93 / 248 |
+| `same-zone` | not loaded in 100 s | 0.19; 3 / 4 / 44 | over budget | over budget | over 12 GB |
+| `ten-atoms` | 1.6; 6 / 24,000 / 2,000,000 | 0.53; 5 / 8,000 / 134,000 | 3.3; 8 / 84,000 / 827,000 | 3.6; 8 / 86,000 / 919,000 | 1.2; 66 / 18,000 / 386,000 |
+| `late-filter` | 0.37; 15 / 629 / 9,000 | 0.31; 8 / 44 / 322 | 0.38; 6 / 529 / 8,000 | 0.43; 8 / 521 / 7,000 | 0.25; 17 / 21 / 135 |
+| `triangles` | 0.24; 4 / 5 / 271 | 0.22; 4 / 5 / 41 | 1.1; 9 / 12 / 712 | 1.3; 11 / 14 / 1,000 | 0.47; 36 / 39 / 528 |
+| `intervals` | 44.5; 2,000 / 2,000 / 6,000 | 0.18; 5 / 7 / 69 | over budget | over budget | 23.0; 4,000 / 3,000 / 10,000 |
+| `window` | 7.5; 23 / 80 / 514 | 0.06; 3 / 4 / 62 | over budget | over budget | 5.4; 43 / 137 / 1,000 |
+| `sessions` | 0.28; 4 / 4 / 105 | 0.32; 5 / 5 / 67 | 0.43; 5 / 5 / 104 | 0.36; 4 / 5 / 82 | 0.15; 12 / 13 / 83 |
+| `any-witness` | 2.8; 18 / 805 / 11,000 | 0.18; 3 / 10 / 262 | 7.7; 79 / 405 / 5,000 | 5.2; 101 / 745 / 9,000 | 0.11; 17 / 20 / 228 |
+| `patterns` | 2.1; 1,000 / 1,000 / 3,000 | 0.04; 111 / 109 / 551 | over budget | 0.05; 136 / 138 / 323 | 0.02; 108 / 93 / 248 |
 
 ## The others
 | case | rows; changed by an update | delta rules | a query | dataflow |
 |---|---|---|---|---|
-| `andersen` | 362,242; 18 | 0.73; 6 / 51 / 2,000 | 1.1; 8 / 55 / 2,000 | 0.96; 255 / 736 / 13,000 |
-| `cspa` | 516,474; 21 | 1.0; 15 / 43 / 2,000 | 1.4; 26 / 73 / 3,000 | 1.2; 415 / 675 / 10,000 |
-| `same-generation` | 225,363; 12 | 0.17; 7 / 11 / 282 | 0.26; 8 / 13 / 410 | 0.21; 94 / 142 / 15,000 |
-| `roles` | 791,580; 63 | 0.27; 6 / 26 / 4,000 | 0.64; 10 / 57 / 9,000 | 0.49; 94 / 152 / 8,000 |
-| `distances` | 62,182; 4 | 0.35; 3 / 20 / 8,000 | 0.33; 3 / 21 / 9,000 | 0.23; 29 / 85 / 9,000 |
-| `computed-keys` | 2,658; 0 | 0.26; 5 / 5 / 78 | 0.40; 5 / 5 / 58 | 0.32; 30 / 30 / 190 |
-| `texts` | 210; 0 | 0.10; 50 / 86 / 2,000 | 0.12; 59 / 94 / 2,000 | 0.10; 65 / 76 / 351 |
-| `extremes` | 100; 2 | 4.7; 11 / 12 / 88 | 4.1; 13 / 18 / 7,000 | 1.4; 59 / 62 / 355 |
-| `top-three` | 6,001; 0 | 1.1; 31 / 32 / 123 | 1.1; 38 / 40 / 108 | 0.45; 94 / 102 / 326 |
-| `closure-linear` | 876,142; 130 | 0.47; 285 / 455 / 5,000 | 0.37; 282 / 515 / 5,000 | 0.91; 5,000 / 7,000 / 43,000 |
-| `closure-nonlinear` | 142,510; 50 | 4.9; 86 / 14,000 / 291,000 | 4.8; 68 / 13,000 / 276,000 | 3.4; 30,000 / 38,000 / 194,000 |
-| `reach-deep` | 100,008; 0 | 0.18; 2 / 221 / 115,000 | 0.35; 4 / 289 / 145,000 | 0.63; 53 / 2,000 / 688,000 |
-| `above-average` | 2,147; 0 | 0.19; 1,000 / 3,000 / 15,000 | 0.23; 2,000 / 5,000 / 22,000 | 0.78; 11,000 / 20,000 / 103,000 |
+| `andersen` | 362,242; 18 | 0.73; 6 / 51 / 2,000 | 1.0; 9 / 71 / 3,000 | 0.96; 255 / 736 / 13,000 |
+| `cspa` | 516,474; 21 | 1.0; 15 / 43 / 2,000 | 1.5; 25 / 65 / 3,000 | 1.2; 415 / 675 / 10,000 |
+| `same-generation` | 225,363; 12 | 0.17; 7 / 11 / 282 | 0.28; 9 / 15 / 527 | 0.21; 94 / 142 / 15,000 |
+| `roles` | 791,580; 63 | 0.27; 6 / 26 / 4,000 | 0.73; 11 / 63 / 9,000 | 0.49; 94 / 152 / 8,000 |
+| `distances` | 62,182; 4 | 0.35; 3 / 20 / 8,000 | 0.56; 4 / 28 / 12,000 | 0.23; 29 / 85 / 9,000 |
+| `computed-keys` | 2,658; 0 | 0.26; 5 / 5 / 78 | 0.44; 5 / 5 / 52 | 0.32; 30 / 30 / 190 |
+| `texts` | 210; 0 | 0.10; 50 / 86 / 2,000 | 0.17; 88 / 121 / 2,000 | 0.10; 65 / 76 / 351 |
+| `extremes` | 100; 2 | 4.7; 11 / 12 / 88 | 3.4; 10 / 11 / 101 | 1.4; 59 / 62 / 355 |
+| `top-three` | 6,001; 0 | 1.1; 31 / 32 / 123 | 1.5; 47 / 49 / 159 | 0.45; 94 / 102 / 326 |
+| `closure-linear` | 876,142; 130 | 0.47; 285 / 455 / 5,000 | 0.45; 334 / 673 / 7,000 | 0.91; 5,000 / 7,000 / 43,000 |
+| `closure-nonlinear` | 142,510; 50 | 4.9; 86 / 14,000 / 291,000 | 5.3; 91 / 15,000 / 162,000 | 3.4; 30,000 / 38,000 / 194,000 |
+| `reach-deep` | 100,008; 0 | 0.18; 2 / 221 / 115,000 | 0.44; 4 / 371 / 196,000 | 0.63; 53 / 2,000 / 688,000 |
+| `above-average` | 2,147; 0 | 0.19; 1,000 / 3,000 / 15,000 | 0.26; 3,000 / 6,000 / 20,000 | 0.78; 11,000 / 20,000 / 103,000 |
 | `prefixes` | 51,834; 2 | 15.2; 1,000 / 735 / 1,000 | over budget | 37.7; 5,000 / 4,000 / 12,000 |
 
 Recursion, negation and aggregates held up. The cliffs were in joins.
@@ -61,14 +61,30 @@ Taking the shortest chain every time would make new cliffs: an atom that has not
 cost. So such an atom goes first only if it has two rows at most. Looking at the others from three rows on, and not nine, gained nothing
 on the reference workload.
 
-A query records its reads in a fixed order, so it forks only before the changed atom, and among its last atoms if each has a key. Those are then read
-by shorter keys. That is fewer reads to keep, but more changes wake the query.
-
 ## Ranges and time windows
 `first <= ip, ip <= last` was a cross product. Rewriting the rule to join on buckets of several sizes would have served both engines,
 but holds each address once for each size, even where there are only five ranges. So the delta rules got an ordered index
 (`delta/table/ordered.rs`), which a search uses if comparisons confine it from both sides. Where a key already leaves only a few rows,
 as in `sessions`, it gains nothing. Side by side, that case took 1.5 to 1.7 times as long as before.
+
+## Why a query gets neither
+At first queries had forks and windows too. `same-zone`, `intervals` and `window` then loaded in 0.3 s or less, and an update of
+`late-filter` took 20 µs in the mean. But a query pays for its indexes and its code, and some that had fitted the default budgets no longer did:
+
+| | without | with forks and windows |
+|---|---|---|
+| two windows on 9,985,600 derived rows of two numbers | answered in 4 s | given up for bytes: an ordered index takes 40 for each row |
+| 10,000 queries that each join a star of ten atoms | all answered | 6,420 given up for bytes: the plan has many orders |
+| 36 queries with different windows on one view | all answered | 6 given up, as a view has 30 indexes at most |
+
+1. **Not counting what is optional.** A tenant's memory would have no useful bound.
+2. **A small allowance for each query.** That suits code, but an index grows with its table, long after the plan was made.
+3. **Only on views, while there is room.** Who gets an index then depends on who came first. A query that needs it to fit its work
+   could lose it in a restart, and be given up.
+4. **Planning again without them, once a budget is met.** It has the same fault, and a query could fail for another's index unless all were planned again.
+5. **Only programs get them**, as those have no budget. This was chosen, and a query is joined as it was before.
+
+The price is in the first table: those three cases are over budget again as queries. Such a join belongs in a program, which publishes its result as a view.
 
 ## Two smaller ones
 - In `exposed(vm) :- member(vm, g), allow(g, port), risky(port)`, each machine was counted once for each risky port. A program now keeps the groups that
@@ -77,8 +93,9 @@ as in `sessions`, it gains nothing. Side by side, that case took 1.5 to 1.7 time
 
 ## What it costs the reference workload
 Millions of instructions of `cutwater-bench` at scale 0.05, counted by cachegrind. Runs of one binary differ by about 0.2%.
+They were counted while queries still had forks and windows.
 
-| | before | with forks and windows | as it is |
+| | before | with forks and windows | and with plainer loops |
 |---|---|---|---|
 | the programs, 60 s of traffic | 7,382 | 7,493 | 7,408 |
 | with the queries | 9,125 | 9,272 | 9,183 |
@@ -101,6 +118,7 @@ reference evaluator passed on 70,000 programs, 25,000 of them with forks made to
   remaining derivations, and so joins from the head.
 - **A non-linear closure** of a large component counts every triple. Written a link at a time, one six times as large is thirty times cheaper to update.
 - **A comparison on one side only** reads its whole group (`above-average`). A rank keeps a row for each pair of its group.
-- **A query** keeps its fixed order in a long cycle (`ten-atoms`) and wherever it reads a public view, and counts every witness (`any-witness`).
+- **A query** has neither forks nor windows, so it reads a whole hub (`same-zone`, `late-filter`) and pairs every row with every range
+  (`intervals`, `window`). It also counts every witness (`any-witness`).
 - **`min` and `max`** over a million rows load three times slower than in the dataflow.
 - The dataflow has neither forks nor windows.

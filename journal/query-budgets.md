@@ -51,9 +51,8 @@ That table has no query that was written to make its steps slow. Three kinds wer
 
 That weight is applied around the whole run, so that no step of an ordinary query has to ask how wide its row is.
 
-It also goes by indexes. Rules with windows can give one of a query's own tables an ordered index for each pair of its columns. With 200 of them,
-100,000 rows took 5.4 s for 1.2 million units: 126 times as long a unit as a plain join's. Now it is 6 times.
-Up to five ordered indexes on a table cost nothing more.
+It also goes by indexes: a step counts once for every 64 on one of the query's own tables. While queries had ordered indexes, 200 of those made
+a unit 126 times as long as a plain join's. They [no longer get any](other-shapes.md), but rules can still search a table by hundreds of keys.
 
 ## A query that has grown slowly
 After a restart a query is evaluated from scratch. One that had grown to more than 500 million units of work then failed,

@@ -1,4 +1,5 @@
-//! Random joins of many atoms, on rows so skewed that forks take all their branches, and with windows, against the dataflow evaluator.
+//! Random joins of many atoms, with windows, against the dataflow evaluator. The rows are so skewed that a program's
+//! forks take all their branches.
 
 use std::collections::BTreeSet;
 
