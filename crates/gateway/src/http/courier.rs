@@ -178,10 +178,11 @@ fn deliver(
     ticket: Ticket,
     reply: Reply,
 ) {
-    if let Some(Recipient::Stream { feed, tenant, reader, .. }) = recipients.get(&ticket) {
-        let weight = if let Reply::Piece(_, piece) = &reply { piece.weight() } else { NOTICE_WEIGHT };
+    if let Some(Recipient::Stream { feed, tenant, reader, .. }) = recipients.get_mut(&ticket) {
+        let (weight, ends_event) =
+            if let Reply::Piece(_, piece) = &reply { (piece.weight(), piece.last) } else { (NOTICE_WEIGHT, true) };
         let (reply, room) =
-            reader.take_room(weight).map_or((Reply::Interrupted, Room::default()), |room| (reply, room));
+            reader.take_room(weight, ends_event).map_or((Reply::Interrupted, Room::default()), |room| (reply, room));
         let is_last = matches!(reply, Reply::Refused(_) | Reply::Interrupted);
         lines.join(*tenant, weight, (feed.clone(), (reply, room)));
         if is_last {

@@ -168,7 +168,7 @@ fn router(desk: Desk) -> Router {
 
 impl Desk {
     fn reader(&self, subject: Subject, guest: Arc<Guest>) -> Reader {
-        Reader { hoard: self.hoard.clone(), subject, guest }
+        Reader::new(self.hoard.clone(), subject, guest)
     }
 
     /// Makes a request whose reply is [`Reply::Done`].

@@ -160,5 +160,19 @@ mod tests {
         assert_eq!(first_to_go("+10.0.0.1", "-10.0.0.1"), 1);
         assert_eq!(first_to_go("-10.0.0.1", "+10.0.0.1"), 1);
         assert_eq!(first_to_go("+10.0.0.1", "+10.0.0.1"), 0);
+        assert_eq!(first_to_go("-0:0:a00:1::", "-10.0.0.1"), 1);
+    }
+
+    #[test]
+    fn the_widest_network_that_has_most_goes_first_even_if_no_address_in_it_has() {
+        let many = Vec::from_iter((1..=30).map(|nth| format!("-11.{nth}.0.1")));
+        let guests = Vec::from_iter(["-10.0.0.1"; 10].into_iter().chain(many.iter().map(String::as_str)));
+        assert_eq!(chosen(&guests, &[], GRACE / 2), [10, 11, 12, 13]);
+    }
+
+    #[test]
+    fn the_subject_that_has_most_goes_first_even_if_another_is_quieter() {
+        let guests = [vec!["tenant:ann"; 3], vec!["tenant:mal"; 5]].concat();
+        assert_eq!(chosen(&guests, &[], GRACE), [3, 4, 0, 5]);
     }
 }
