@@ -27,6 +27,27 @@ second, one gateway took 37,700, at 38 µs each.
 
 Timing requests in a middleware was suspected as well. It costs about 3%, and stays.
 
+## Bursts
+The second workload doubles to 80,000 writes a second for one second in ten, and that second is its p99. No thread looked saturated, at 75% of a core
+at most, but the HTTP threads (three by now) spent a further fifth of their time waiting for one. Runs of 15 s without the oracle, in turn, on machines
+that ran nothing else. Each row is one machine. The p99 of diffs, in milliseconds:
+
+| | three threads | six | six that steal work (a333d4d) |
+|---|---|---|---|
+| a quiet host | 300, 193 | 137, 163 | |
+| a busier one | 814, 531, 589 | 687, 369, 417 | 536, 386, 281 |
+| the gateways' cores there, and at the reference load | 4.0, and 1.56 | 4.6, and 1.76 | 4.6, and 1.68 |
+
+Six log servers and not three were no better (343, 237 ms on the quiet host). Nor was anything that told the scheduler what to do: against 555 ms, keeping the
+servers off the programs' cores gave 632, shorter time slices 521, a core for each busy thread 553, and those two together 467, in one run each.
+
+So more threads help, and stealing helps most, but either takes the reference load past five times the peer's CPU. **The choice** (7d7ebcd) is to start six
+and to use three, and one more for each 1,500 connections beyond 4,500. The reference load never has that many at a gateway. Its weakness: a connection stays where it
+was dealt, so a few very busy ones, or those that came first, get only three threads.
+
+A first comparison of it with three threads says nothing, as the host was starved by turns: 17,800, 753 and 584 ms against 441, 2,910 and 4,020. All six fall
+in the order of how long the processors waited for their host. [The benchmarks](../docs/benchmarks.md#latency-against-load) have the second.
+
 ## Who goes first
 Credit keeps one stream from holding much, and the evaluator serves tenants in turn. That seemed enough, and the probe
 agreed. But its 10,000 streams are idle. With one tenant's 10,000 streams at `progress_ms=10`, which the interface allows,

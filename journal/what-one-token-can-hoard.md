@@ -23,6 +23,17 @@ tried on a cluster of real processes with one source and one view, by one token.
 The choice is the third, with the second for a reader that has had a minute for one piece (`gateway/src/http/hoard.rs`). A piece
 of ordinary rows costs one comparison. A reader's own pieces never count against it, or one very long row would keep out the next.
 
+**That first form (796ca55) harmed honest readers,** as a check from outside found. It took room anew for each piece, so a reader in the middle of an event
+was a newcomer again, and began from the start. And a minute is too short for a long row on a slow link. Now (670d67c) a reader keeps a seat to the end of its event,
+has time in proportion to the length, and is not counted against rows of less than an eighth of that. The table above is of the first form.
+
+| single runs | no limit | first form | seats |
+|---|---|---|---|
+| 100 readers at 4 MiB/s each want 20 rows of 8 MiB | all in 40 s | 1 in 200 s, with 22 GiB sent | all in 158 s, with no byte sent twice |
+| beside 16 slow readers of 20 MiB, a watch of a row of 200 KiB is cut off | 0 of 46 times | 81 of 95 | 0 of 91 |
+
+Readers of long rows still wait for one another. To end that, a row would have to travel in parts, each on its own credit. That was not built.
+
 ## Acknowledgements on a full disk
 Refusing them all would be safe only at first sight: the answer at an acknowledged cut is saved when the floor passes it, so an honest
 acknowledgement spares the disk more than it takes. A ration for each tenant bounds nothing, as there are any number of tenants.
