@@ -6,7 +6,7 @@
 //!
 //! Beyond [`HOARD_BYTES`] it is the newcomer that is refused, while a seat is kept to the end of an event or a response.
 //! So a crowd of honest readers gets through in turn. Readers that have stopped make way in time, and those of much
-//! longer pieces are in nobody's way.
+//! longer pieces are in nobody's way. But whatever the lengths, no seat is given or grows beyond [`MOST_BYTES`] in all.
 
 use std::{
     collections::BTreeMap,
@@ -25,8 +25,10 @@ use crate::{Code, Refusal, Subject};
 const SHORT_BYTES: usize = 128 << 10;
 /// A reader gets no seat while its subject's other connections have this much.
 const HOARD_BYTES: usize = 256 << 20;
-/// Seats do not count against a piece if they are over so many times as long.
+/// That leaves out the seats that were given for pieces of over so many times the length of its own.
 const MUCH_LONGER: usize = 8;
+/// The limit with none left out. It holds for growth too, as a piece's text can be six times as long as the piece.
+const MOST_BYTES: usize = 3 * HOARD_BYTES;
 /// A seat will do for pieces of so many times the length that it was given for.
 const LEEWAY: usize = 2;
 /// While another needs its seat, a reader may take this long over a piece, and a second more for each [`SHORT_BYTES`].
@@ -37,6 +39,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub(super) struct Hoard(Mutex<HashMap<Subject, BTreeMap<u64, Item>>>);
 
 struct Item {
+    given_for: usize,
     /// The longest piece or text that the seat has had.
     bytes: usize,
     /// When it got its latest piece.
@@ -90,7 +93,7 @@ impl Reader {
             seat => seat,
         };
         if let Some(seat) = &seat {
-            seat.note(bytes);
+            seat.hold(bytes)?;
             self.seat = Arc::downgrade(seat);
         }
         self.kept = seat.clone().filter(|_| !is_last);
@@ -101,33 +104,48 @@ impl Reader {
         let Reader { hoard, subject, guest, .. } = self;
         let (mut subjects, now) = (hoard.subjects(), Instant::now());
         let items = subjects.entry(subject.clone()).or_default();
-        let others = items.values().filter(|item| !Arc::ptr_eq(&item.guest, guest) && !item.guest.is_dismissed());
-        let rivals = others.filter(|item| item.bytes <= MUCH_LONGER * bytes);
-        let mut held: usize = rivals.clone().map(|item| item.bytes).sum();
-        for item in rivals.filter(|item| item.is_overdue(now)) {
-            if held >= HOARD_BYTES {
-                item.guest.dismiss();
-                held -= item.bytes;
-            }
-        }
-        if held >= HOARD_BYTES {
-            return Err(
-                Code::Unavailable.because(format!("too much waits for other readers of `{subject}`; ask again"))
-            );
+        let rivals = others(items, guest).filter(|item| item.given_for <= MUCH_LONGER * bytes);
+        if !(make_way(rivals, HOARD_BYTES, now) && make_way(others(items, guest), MOST_BYTES, now)) {
+            return Err(no_room(subject));
         }
         let number = items.last_key_value().map_or(0, |(last, _)| last + 1);
-        items.insert(number, Item { bytes, since: now, guest: guest.clone() });
+        items.insert(number, Item { given_for: bytes, bytes, since: now, guest: guest.clone() });
         Ok(Seat { hoard: hoard.clone(), subject: subject.clone(), number, given_for: bytes })
     }
 }
 
+/// The seats of the other connections that are staying.
+fn others<'a>(items: &'a BTreeMap<u64, Item>, guest: &'a Arc<Guest>) -> impl Iterator<Item = &'a Item> + Clone {
+    items.values().filter(|item| !Arc::ptr_eq(&item.guest, guest) && !item.guest.is_dismissed())
+}
+
+/// Dismisses the overdue among some seats until they hold less than a limit. Returns whether they then do.
+fn make_way<'a>(items: impl Iterator<Item = &'a Item> + Clone, limit: usize, now: Instant) -> bool {
+    let mut held: usize = items.clone().map(|item| item.bytes).sum();
+    for item in items.filter(|item| item.is_overdue(now)) {
+        if held >= limit {
+            item.guest.dismiss();
+            held -= item.bytes;
+        }
+    }
+    held < limit
+}
+
+fn no_room(subject: &Subject) -> Refusal {
+    Code::Unavailable.because(format!("too much waits for other readers of `{subject}`; ask again"))
+}
+
 impl Seat {
-    /// Its reader has got on to a piece or a text of this length.
-    fn note(&self, bytes: usize) {
-        let mut subjects = self.hoard.subjects();
-        let item = subjects.get_mut(&self.subject).and_then(|items| items.get_mut(&self.number)).expect("its item");
-        item.bytes = item.bytes.max(bytes);
-        item.since = Instant::now();
+    /// Its reader goes on to a piece or a text of this length, unless the seat would have to grow and cannot.
+    fn hold(&self, bytes: usize) -> Result<(), Refusal> {
+        let (mut subjects, now) = (self.hoard.subjects(), Instant::now());
+        let items = subjects.get_mut(&self.subject).expect("its item's subject");
+        let own = &items[&self.number];
+        if bytes > own.bytes && !make_way(others(items, &own.guest), MOST_BYTES, now) {
+            return Err(no_room(&self.subject));
+        }
+        items.entry(self.number).and_modify(|own| (own.bytes, own.since) = (own.bytes.max(bytes), now));
+        Ok(())
     }
 }
 
@@ -144,10 +162,10 @@ impl Drop for Seat {
 
 impl Room {
     /// Gives the room to the text, which may be longer than what it was taken for. It is free once that has been sent.
-    pub(super) fn fill(self, text: Vec<u8>) -> Bytes {
-        let Some(seat) = self.0 else { return text.into() };
-        seat.note(text.len());
-        Bytes::from_owner(Filled { text, _seat: seat })
+    pub(super) fn fill(self, text: Vec<u8>) -> Result<Bytes, Refusal> {
+        let Some(seat) = self.0 else { return Ok(text.into()) };
+        seat.hold(text.len())?;
+        Ok(Bytes::from_owner(Filled { text, _seat: seat }))
     }
 }
 
@@ -175,12 +193,11 @@ mod tests {
     }
 
     #[test]
-    fn a_full_hoard_refuses_only_its_subjects_other_readers_of_pieces_about_as_long() {
+    fn a_full_hoard_refuses_only_what_is_long_and_for_its_subjects_other_readers() {
         let hoard = Arc::default();
         let [mut first, mut second, mut other] = ["tenant:mal", "tenant:mal", "tenant:ann"].map(|s| reader(&hoard, s));
-        let text = first.take_room(SHORT_BYTES + 1, true).unwrap().fill(vec![0; HOARD_BYTES]);
-        let about_as_long = HOARD_BYTES / MUCH_LONGER;
-        assert!(second.take_room(about_as_long, true).is_err() && second.take_room(about_as_long - 1, true).is_ok());
+        let text = first.take_room(SHORT_BYTES + 1, true).unwrap().fill(vec![0; HOARD_BYTES]).unwrap();
+        assert!(second.take_room(SHORT_BYTES + 1, true).is_err() && second.take_room(SHORT_BYTES, true).is_ok());
         assert!(first.take_room(HOARD_BYTES, true).is_ok() && other.take_room(HOARD_BYTES, true).is_ok());
         drop(text);
         assert!(second.take_room(HOARD_BYTES, true).is_ok());
@@ -188,11 +205,24 @@ mod tests {
     }
 
     #[test]
-    fn a_short_piece_needs_no_seat() {
+    fn much_shorter_pieces_have_room_of_their_own_up_to_the_limit_on_all() {
         let hoard = Arc::default();
         let take = |bytes| reader(&hoard, "tenant:ann").take_room(bytes, true).ok();
-        let rooms = Vec::from_iter((0..HOARD_BYTES / SHORT_BYTES + 1).map_while(|_| take(SHORT_BYTES + 1)));
-        assert!(rooms.len() == HOARD_BYTES / SHORT_BYTES && take(SHORT_BYTES).is_some());
+        let fill = |bytes| Vec::from_iter(std::iter::from_fn(|| take(bytes)));
+        let tiers = [256 << 20, 32 << 20, 16 << 20, 1 << 20, SHORT_BYTES + 1].map(fill);
+        assert_eq!(tiers.each_ref().map(Vec::len), [1, 0, 16, 256, 0]);
+
+        drop(tiers);
+        let _grown = take(256 << 20).unwrap().fill(vec![0; MOST_BYTES]).unwrap();
+        assert!(take(SHORT_BYTES + 1).is_none());
+    }
+
+    #[test]
+    fn seats_grow_only_up_to_the_limit_on_all() {
+        let (hoard, length) = (Arc::default(), HOARD_BYTES / 8);
+        let rooms = [(); 8].map(|()| reader(&hoard, "tenant:mal").take_room(length, true).unwrap());
+        let texts = rooms.map(|room| room.fill(vec![0; 6 * length]));
+        assert_eq!(texts.iter().flatten().count(), 4);
     }
 
     #[test]

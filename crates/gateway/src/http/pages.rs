@@ -25,7 +25,7 @@ pub(super) trait Pages: Sized + Send + 'static {
         async move {
             let (text, rest) = self.turn().await?;
             let room = reader.take_room(text.len(), rest.is_none())?;
-            Ok((room.fill(text), rest.map(|rest| (rest, reader))))
+            Ok((room.fill(text)?, rest.map(|rest| (rest, reader))))
         }
     }
 

@@ -196,8 +196,9 @@ impl hyper::body::Body for AnswerBody {
             return Poll::Ready(Some(Err(io::ErrorKind::Interrupted.into())));
         };
         self.pieces.took(&piece);
+        let text = room.fill(self.answer.render(&caption, &piece)).map_err(|_| io::ErrorKind::Interrupted)?;
         self.over = piece.last;
-        Poll::Ready(frame(room.fill(self.answer.render(&caption, &piece))))
+        Poll::Ready(frame(text))
     }
 }
 
@@ -242,7 +243,10 @@ impl EventBody {
                 if piece.last && piece.kind == Kind::Diff && caption.taken() > self.opened {
                     self.desk.metrics.note_diff(caption.taken().elapsed().unwrap_or_default());
                 }
-                Some(room.fill(self.events.render(&caption, &piece)))
+                // Without room the stream ends here, and an event that is cut off never happened.
+                let text = room.fill(self.events.render(&caption, &piece)).ok();
+                self.over = text.is_none();
+                text
             }
             Poll::Ready((Reply::Refused(refusal), _)) => self.end(&refusal),
             Poll::Ready(_) => None,
