@@ -32,6 +32,10 @@ has time in proportion to the length, and is not counted against rows of less th
 | 100 readers at 4 MiB/s each want 20 rows of 8 MiB | all in 40 s | 1 in 200 s, with 22 GiB sent | all in 158 s, with no byte sent twice |
 | beside 16 slow readers of 20 MiB, a watch of a row of 200 KiB is cut off | 0 of 46 times | 81 of 95 | 0 of 91 |
 
+**The next check broke that in turn.** A seat would do for a piece twice as long, whose text, of control characters, was six times longer again. It then no longer
+counted against the next reader: 349 of them took 8 GiB, with no end in sight. The guess had been that lengths fall into a few tiers, each with its limit, and it forgot that a seat
+can change tiers. So a seat stays in the tier that it was given for, and all seats together have one limit, which also holds when one grows (e290bc4).
+
 Readers of long rows still wait for one another. To end that, a row would have to travel in parts, each on its own credit. That was not built.
 
 ## Acknowledgements on a full disk
