@@ -42,7 +42,7 @@ struct Item {
     given_for: usize,
     /// The longest piece or text that the seat has had.
     bytes: usize,
-    /// When it got its latest piece.
+    /// When its reader last took a piece. Those that only queue up say nothing of the reader.
     since: Instant,
     guest: Arc<Guest>,
 }
@@ -65,7 +65,7 @@ struct Seat {
     given_for: usize,
 }
 
-/// Keeps a seat for one piece or page. A short one needs none.
+/// Keeps a seat for one piece or page. A short one at the end of an event needs none.
 #[derive(Default)]
 pub(super) struct Room(Option<Arc<Seat>>);
 
@@ -93,11 +93,11 @@ impl Reader {
             seat => seat,
         };
         if let Some(seat) = &seat {
-            seat.hold(bytes)?;
+            seat.hold(bytes, false)?;
             self.seat = Arc::downgrade(seat);
         }
         self.kept = seat.clone().filter(|_| !is_last);
-        Ok(Room(seat.filter(|_| bytes > SHORT_BYTES)))
+        Ok(Room(seat.filter(|_| bytes > SHORT_BYTES || !is_last)))
     }
 
     fn take_seat(&self, bytes: usize) -> Result<Seat, Refusal> {
@@ -136,15 +136,19 @@ fn no_room(subject: &Subject) -> Refusal {
 }
 
 impl Seat {
-    /// Its reader goes on to a piece or a text of this length, unless the seat would have to grow and cannot.
-    fn hold(&self, bytes: usize) -> Result<(), Refusal> {
+    /// Holds a piece that has come, or a text that is taken, unless the seat would have to grow and cannot.
+    fn hold(&self, bytes: usize, is_taken: bool) -> Result<(), Refusal> {
         let (mut subjects, now) = (self.hoard.subjects(), Instant::now());
         let items = subjects.get_mut(&self.subject).expect("its item's subject");
         let own = &items[&self.number];
         if bytes > own.bytes && !make_way(others(items, &own.guest), MOST_BYTES, now) {
             return Err(no_room(&self.subject));
         }
-        items.entry(self.number).and_modify(|own| (own.bytes, own.since) = (own.bytes.max(bytes), now));
+        let own = items.get_mut(&self.number).expect("its item");
+        own.bytes = own.bytes.max(bytes);
+        if is_taken {
+            own.since = now;
+        }
         Ok(())
     }
 }
@@ -164,7 +168,7 @@ impl Room {
     /// Gives the room to the text, which may be longer than what it was taken for. It is free once that has been sent.
     pub(super) fn fill(self, text: Vec<u8>) -> Result<Bytes, Refusal> {
         let Some(seat) = self.0 else { return Ok(text.into()) };
-        seat.hold(text.len())?;
+        seat.hold(text.len(), true)?;
         Ok(Bytes::from_owner(Filled { text, _seat: seat }))
     }
 }
@@ -213,8 +217,30 @@ mod tests {
         assert_eq!(tiers.each_ref().map(Vec::len), [1, 0, 16, 256, 0]);
 
         drop(tiers);
-        let _grown = take(256 << 20).unwrap().fill(vec![0; MOST_BYTES]).unwrap();
+        let longest = take(256 << 20).unwrap();
+        assert!(take((32 << 20) - 1).is_some());
+        let _grown = longest.fill(vec![0; MOST_BYTES]).unwrap();
         assert!(take(SHORT_BYTES + 1).is_none());
+    }
+
+    #[test]
+    fn a_short_piece_needs_no_seat() {
+        let hoard = Arc::default();
+        let take = |bytes| reader(&hoard, "tenant:ann").take_room(bytes, true).ok();
+        let rooms = Vec::from_iter((0..HOARD_BYTES / SHORT_BYTES + 1).map_while(|_| take(SHORT_BYTES + 1)));
+        assert!(rooms.len() == HOARD_BYTES / SHORT_BYTES && take(SHORT_BYTES).is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_piece_that_is_taken_buys_time_and_one_that_only_queues_up_does_not() {
+        let hoard = Arc::default();
+        let [mut steady, mut stopped, mut newcomer] = [(); 3].map(|()| reader(&hoard, "tenant:ann"));
+        let _rooms = [&mut steady, &mut stopped].map(|reader| reader.take_room(HOARD_BYTES / 2, false).unwrap());
+        tokio::time::sleep(PATIENCE + Duration::from_secs((HOARD_BYTES / 2 / SHORT_BYTES) as u64)).await;
+        steady.take_room(1, false).unwrap().fill(vec![0]).unwrap();
+        let _queued = stopped.take_room(1, true).unwrap();
+        assert!(newcomer.take_room(HOARD_BYTES, true).is_ok());
+        assert!(stopped.guest.is_dismissed() && !steady.guest.is_dismissed());
     }
 
     #[test]

@@ -158,7 +158,7 @@ async fn open(
     // Boxed, so that a plain connection's task is not as large as one with TLS.
     match tls {
         Some(tls) => guest.hear(Box::pin(converse_securely(socket, guest, tls, service)).as_mut()).await,
-        None => guest.hear(pin!(converse(socket, service))).await,
+        None => guest.hear(pin!(converse(socket, guest, service))).await,
     }
 }
 
@@ -173,17 +173,44 @@ async fn converse_securely(
         guest.greets();
         hello.into_stream(tls).await
     };
-    converse(timeout(HANDSHAKE_TIMEOUT, handshake).await??, service).await
+    converse(timeout(HANDSHAKE_TIMEOUT, handshake).await??, guest, service).await
 }
 
-async fn converse(mut socket: impl AsyncRead + AsyncWrite + Unpin, service: Service) -> io::Result<()> {
+async fn converse(mut socket: impl AsyncRead + AsyncWrite + Unpin, guest: &Guest, service: Service) -> io::Result<()> {
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEAD_TIMEOUT)
         .max_buf_size(BUFFER_BYTES)
         .serve_connection(TokioIo::new(&mut socket), TowerToHyperService::new(service))
         .await
+        .inspect_err(|error| {
+            // A body has been broken off, and over HTTP/1.0 an orderly close would pass for its end.
+            if error.is_user() {
+                guest.dismiss();
+            }
+        })
         .map_err(io::Error::other)?;
     // Closing on unread bytes resets the connection, and a client that is still sending would never see its refusal.
     timeout(LINGER, copy(&mut socket, &mut sink())).await?.map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{body::Body, routing::get};
+    use futures_util::stream;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+    use crate::http::{doorkeeper::Capacity, metrics::Metrics};
+
+    #[tokio::test]
+    async fn a_body_that_is_broken_off_never_passes_for_whole() {
+        let broken = async || Body::from_stream(stream::iter([Ok("a line\n"), Err(io::Error::other("no more"))]));
+        let listener = bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let threads = vec![(Handle::current(), Router::new().route("/", get(broken)))];
+        tokio::spawn(accept(listener, None, threads, Doorkeeper::new(Capacity(32), Arc::new(Metrics::new()))));
+        client.write_all(b"GET / HTTP/1.0\r\n\r\n").await.unwrap();
+        assert_eq!(client.read_to_end(&mut Vec::new()).await.unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    }
 }
