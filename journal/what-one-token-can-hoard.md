@@ -36,6 +36,9 @@ has time in proportion to the length, and is not counted against rows of less th
 counted against the next reader: 349 of them took 8 GiB, with no end in sight. The guess had been that lengths fall into a few tiers, each with its limit, and it forgot that a seat
 can change tiers. So a seat stays in the tier that it was given for, and all seats together have one limit, which also holds when one grows (e290bc4).
 
+The attack then took 331 MiB. The worst of the others took 3.4 GiB, as a seat counts only its longest piece, and a text is made before it is refused. That third check found two more faults
+(fixed in 4af3bec). Progress that queued behind a stopped stream renewed its time. And a log that was broken off passed for whole over HTTP/1.0, as the connection was closed in order.
+
 Readers of long rows still wait for one another. To end that, a row would have to travel in parts, each on its own credit. That was not built.
 
 ## Acknowledgements on a full disk
@@ -57,6 +60,8 @@ up running queries at a restart, when all wait at once. So the plans of all live
 | is a tenant's, and leaves a stream or an answer of ordinary rows unread | 3.5 GiB | 1.5 GiB |
 | the same, with rows of control characters | 4.7 GiB | 1.6 GiB |
 | is a tenant's, and sends most of a body of 256 KiB | 6.4 GiB | next to nothing |
+
+The worst was found later: rows of 127 KiB of control characters need no seat, but their text is six times as long. 5,000 unread answers took 4.7 GiB.
 
 **Saved answers.** A tenant acknowledged an answer of 200 MB and let the floor pass it. That took a log server to 974 MiB of memory and 776 MiB
 of disk. Moving the acknowledgement, which deletes all those rows in one cut, kept another tenant waiting for 1.5 s, for a write, its answer and a registration.
