@@ -25,7 +25,7 @@ pub(crate) fn slot(log: Producer) -> usize {
 }
 
 /// What a cut names.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Point {
     /// When it was taken, in milliseconds since 1970.
     pub time: u64,

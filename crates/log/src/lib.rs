@@ -2,7 +2,7 @@
 //!
 //! Other roles use them through four helpers, none of which does I/O of its own: a [`Client`] sends the requests of
 //! [`protocol`], a [`Chain`] follows the cuts, a [`Reporter`] says how far its node has come, and [`registry`] reads the
-//! rows of the registry's stream.
+//! rows of the registry's stream. What is read back of a source comes in [`pages`].
 //!
 //! The rest is the [`LogServer`]. From the bottom up:
 //!
@@ -21,6 +21,7 @@ mod consensus;
 mod cutter;
 mod dialer;
 mod machine;
+pub mod pages;
 pub mod protocol;
 pub mod registry;
 mod replica;

@@ -10,7 +10,10 @@ use cutwater_shell::NodeId;
 use cutwater_stream::{Cut, Epoch, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::Report;
+use crate::{
+    Report,
+    pages::{Bookmark, Page},
+};
 
 /// How long a write waits for the positions that it follows.
 pub const FOLLOWS_PATIENCE: Duration = Duration::from_secs(30);
@@ -20,7 +23,7 @@ pub const QUERIES_PER_TENANT: usize = 10_000;
 pub const SAVED_BYTES_PER_TENANT: u64 = 2 << 30;
 /// What a saved row takes in a log server's memory beyond its own bytes.
 const SAVED_ROW_BYTES: u64 = 64;
-/// A page of transactions or of queries ends with the one that takes it to this size.
+/// The largest page that should be asked for.
 pub const PAGE_BYTES: usize = 256 << 10;
 
 /// What an answer of so many rows and bytes counts for when it is saved.
@@ -38,14 +41,16 @@ pub enum Request {
         /// Its rows must fit the source's schema: the log does not check them.
         transaction: Transaction,
     },
-    /// Reads a source back: [`Reply::Transactions`] or [`Reply::Gone`].
+    /// Reads a source back: [`Reply::Page`] or [`Reply::Gone`].
     Read {
         /// The source.
         source: SourceId,
-        /// The first transaction wanted is the one after this position.
-        after: Position,
-        /// How many are wanted at most.
+        /// Where the page is to begin.
+        from: Bookmark,
+        /// How many transactions may end in it.
         limit: usize,
+        /// How large it may be.
+        bytes: usize,
     },
     /// Changes the registry.
     Change(Command),
@@ -62,6 +67,8 @@ pub enum Request {
         tenant: String,
         /// The last name of the page before.
         after: Option<String>,
+        /// How large the page may be, unless it has only one query.
+        bytes: usize,
     },
     /// Asks what the cut log knows of the cluster: [`Reply::Status`].
     Status,
@@ -90,7 +97,7 @@ impl Request {
     }
 }
 
-/// A write to a source, as it was sent.
+/// A write to a source, as it was sent. The [`Parser`](crate::pages::Parser) knows the order of its fields.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transaction {
     /// Makes a retry safe.
@@ -206,8 +213,8 @@ pub enum Reply {
     Conflict,
     /// Nothing was written: no cut came to hold the positions to follow within [`FOLLOWS_PATIENCE`].
     TimedOut,
-    /// The transactions at the positions that follow, in order: a page of them, and none only at the log's end.
-    Transactions(Vec<Transaction>),
+    /// Some of a source's log.
+    Page(Page),
     /// Nothing changed: what was named is too old.
     Gone,
     /// The query is new.

@@ -56,6 +56,16 @@ impl Changes {
         &self.0
     }
 
+    /// The encoding, without a copy.
+    pub fn into_bytes(self) -> Bytes {
+        self.0
+    }
+
+    /// The sign of the first entry, given no more of an encoding than its first byte.
+    pub fn first_sign(bytes: &[u8]) -> Sign {
+        if bytes[0] & 1 == 1 { Sign::Insert } else { Sign::Delete }
+    }
+
     /// The size of the encoding, in bytes.
     pub fn size(&self) -> usize {
         self.0.len()

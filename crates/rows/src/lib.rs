@@ -9,8 +9,10 @@
 mod changes;
 mod row;
 mod tally;
+mod unpacker;
 mod varint;
 
 pub use changes::{Changes, ChangesBuilder, Sign};
 pub use row::{Row, Type, Value};
 pub use tally::Tally;
+pub use unpacker::{Fragment, Unpacker};

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::varint;
 
-const NUMBER_TAG: u64 = 1;
+pub(crate) const NUMBER_TAG: u64 = 1;
 
 /// What a column holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -49,6 +49,13 @@ impl Value<'_> {
                 varint::put(row, ((number << 1) ^ (number >> 63)) as u64);
             }
         }
+    }
+
+    /// Reads what follows the tag of a number.
+    #[inline]
+    pub(crate) fn take_number(bytes: &mut &[u8]) -> i64 {
+        let zigzag = varint::take(bytes);
+        (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)
     }
 }
 
@@ -114,10 +121,7 @@ impl<'a> Row<'a> {
         let mut rest = self.0;
         std::iter::from_fn(move || {
             (!rest.is_empty()).then(|| match varint::take(&mut rest) {
-                NUMBER_TAG => {
-                    let zigzag = varint::take(&mut rest);
-                    Value::Number((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
-                }
+                NUMBER_TAG => Value::Number(Value::take_number(&mut rest)),
                 tag => Value::Symbol(rest.split_off(..tag as usize / 2).expect("a whole symbol")),
             })
         })

@@ -9,6 +9,12 @@ pub(crate) fn put(out: &mut Vec<u8>, mut number: u64) {
     out.push(number as u8);
 }
 
+/// Whether the bytes begin with all of an integer.
+#[inline]
+pub(crate) fn is_whole(bytes: &[u8]) -> bool {
+    bytes.iter().any(|&byte| byte < 0x80)
+}
+
 #[inline]
 pub(crate) fn take(bytes: &mut &[u8]) -> u64 {
     if let [byte @ ..0x80, rest @ ..] = *bytes {

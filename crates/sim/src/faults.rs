@@ -263,8 +263,13 @@ impl Storm<'_> {
         let reply = Exchange::at(cluster, other, request.expect("a sound query")).next(self.end).await;
         cluster.world().resume(deposed);
         if let Some(Reply::Registered { .. }) = reply {
-            let watch =
-                Watch { tenant: query.tenant.into(), queries: vec![name], begin: Begin::Acked, progress: GLANCE };
+            let watch = Watch {
+                tenant: query.tenant.into(),
+                queries: vec![name],
+                begin: Begin::Acked,
+                progress: GLANCE,
+                window: usize::from(u16::MAX),
+            };
             let reply = Exchange::at(cluster, misled, Request::Watch(watch)).next(self.end).await;
             assert_ne!(reply.as_ref().and_then(code), Some(Code::UnknownQuery), "a new query is not honoured");
         }

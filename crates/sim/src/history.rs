@@ -11,11 +11,19 @@ use cutwater_stream::{Cut, Epoch, Position};
 
 use crate::blueprint::Query;
 
+/// Some pages of a log, as they were read back.
+pub(crate) struct Reading {
+    pub(crate) source: SourceId,
+    pub(crate) after: Position,
+    /// The last transaction that they are said to have whole.
+    pub(crate) through: Position,
+    pub(crate) bytes: Vec<u8>,
+}
+
 #[derive(Default)]
 pub(crate) struct History {
     pub(crate) writes: Vec<Write>,
-    /// Pages of the logs, as they were read back: each after which position.
-    pub(crate) pages: Vec<(SourceId, Position, Vec<Transaction>)>,
+    pub(crate) readings: Vec<Reading>,
     pub(crate) events: Vec<Event>,
     pub(crate) lapses: Vec<Lapse>,
     /// Each tenant's listings: the texts.

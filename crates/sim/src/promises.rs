@@ -12,7 +12,7 @@ use cutwater_stream::{Cut, Position};
 
 use crate::{
     blueprint::Blueprint,
-    history::{Event, History, Write},
+    history::{Event, History, Reading, Write},
     oracle::Oracle,
 };
 
@@ -75,9 +75,14 @@ fn nothing_lost_or_doubled(history: &History, source: SourceId, included: Positi
         write.unwrap_or_else(|| panic!("promise 1: no write accounts for position {position} of {source:?}"))
     };
     let log = Vec::from_iter((1..=included.max(history.position(source)).0).map(write_at));
-    for (_, after, page) in history.pages.iter().filter(|(read, ..)| *read == source) {
-        let sent = log.iter().skip(after.0 as usize).take(page.len()).map(|write| &write.transaction);
-        assert!(sent.eq(page), "promise 1: {source:?} reads otherwise than it was written, after {after:?}");
+    for Reading { after, through, bytes, .. } in history.readings.iter().filter(|reading| reading.source == source) {
+        let encode = |write: &&Write| postcard::to_stdvec(&write.transaction).expect("any transaction can be encoded");
+        let mut sent = log.iter().skip(after.0 as usize).map(encode);
+        let whole = Vec::from_iter(sent.by_ref().take((through.0 - after.0) as usize)).concat();
+        let begun =
+            |rest: &[u8]| rest.is_empty() || sent.next().is_some_and(|next| next[..next.len() - 1].starts_with(rest));
+        let is_same = through.0 as usize <= log.len() && bytes.strip_prefix(&whole[..]).is_some_and(begun);
+        assert!(is_same, "promise 1: {source:?} reads otherwise than it was written, after {after:?}");
     }
     log
 }

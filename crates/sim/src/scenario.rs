@@ -59,6 +59,11 @@ pub(crate) fn span(rng: &mut Rng, longest: Duration) -> Duration {
     (longest / (1 << rng.u8(..8))).mul_f64(0.5 + rng.f64() / 2.0)
 }
 
+/// What a client lets be on its way to it. With the smaller ones, rows and transactions come in parts.
+pub(crate) fn any_window(rng: &mut Rng) -> usize {
+    [100, 5_000, 1_000_000][rng.usize(..3)]
+}
+
 async fn direct(cluster: &Cluster, mut rng: Rng) {
     let padding = "x".repeat(if rng.u8(..10) == 0 { LONG_SYMBOL_BYTES } else { 0 });
     let symbols = ["0", "1", &format!("2{padding}")].map(|symbol| Constant::Symbol(symbol.into()));

@@ -8,7 +8,7 @@ use std::{rc::Rc, time::Duration};
 use cutwater_datalog::reference::{Rows, owned};
 use cutwater_gateway::{Begin, Code, Cursor, Reply, Request, Watch};
 use cutwater_network::SourceId;
-use cutwater_node::watch::{Kind, Piece};
+use cutwater_node::watch::{Kind, Piece, Run};
 use cutwater_rows::Sign;
 use cutwater_stream::Position;
 use fastrand::Rng;
@@ -18,7 +18,7 @@ use crate::{
     cluster::Cluster,
     desk::{Exchange, attempt, back_off, code, insist, is_inconclusive},
     history::{Event, Holding, Lapse},
-    scenario::span,
+    scenario::{any_window, span},
 };
 
 /// The longest that it stays with one stream, and that it stays away.
@@ -160,7 +160,7 @@ impl<'a> Subscriber<'a> {
         let mut queries: Vec<(String, String)> = Vec::new();
         loop {
             let after = queries.last().map(|(name, _)| name.clone());
-            let request = Request::List { tenant: self.tenant.into(), after };
+            let request = Request::List { tenant: self.tenant.into(), after, bytes: any_window(&mut self.rng) };
             let Some(reply) = attempt(self.cluster, &mut self.rng, request).await else { return };
             let Reply::Listed { queries: page, more } = reply else { panic!("a listing is answered with {reply:?}") };
             queries.extend(page);
@@ -294,10 +294,10 @@ impl<'a> Subscriber<'a> {
             after.answers.clone_from(&before.answers);
         }
         let mut redundant = false;
-        for run in stream.pieces.drain(..).flat_map(|piece| piece.runs) {
-            for row in run.rows.iter().map(|(_, row)| owned(row)) {
-                let answer = &mut after.answers[run.query];
-                redundant |= !if run.sign == Sign::Insert { answer.insert(row) } else { answer.remove(&row) };
+        for (query, sign, rows) in Run::join(stream.pieces.drain(..)) {
+            for row in rows.iter().map(|(_, row)| owned(row)) {
+                let answer = &mut after.answers[query];
+                redundant |= !if sign == Sign::Insert { answer.insert(row) } else { answer.remove(&row) };
             }
         }
         let (queries, sources, at_least) = (self.queries.clone(), stream.sources.clone(), stream.at_least.clone());
@@ -327,7 +327,13 @@ impl<'a> Subscriber<'a> {
     fn watch(&mut self, begin: Begin) -> Request {
         let progress =
             Duration::from_millis(if self.cluster.closing.get() { 10 } else { [10, 1000, 5000][self.rng.usize(..3)] });
-        Request::Watch(Watch { tenant: self.tenant.into(), queries: self.names(), begin, progress })
+        Request::Watch(Watch {
+            tenant: self.tenant.into(),
+            queries: self.names(),
+            begin,
+            progress,
+            window: any_window(&mut self.rng),
+        })
     }
 
     fn names(&self) -> Vec<String> {

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use cutwater_datalog::plan::Constant;
 use cutwater_gateway::{Code, Reply, Request};
-use cutwater_log::protocol::{Stamp, Transaction};
+use cutwater_log::{
+    pages::Bookmark,
+    protocol::{Stamp, Transaction},
+};
 use cutwater_network::SourceId;
 use cutwater_rows::{Changes, ChangesBuilder, Sign};
 use cutwater_stream::Position;
@@ -14,8 +17,8 @@ use crate::{
     blueprint::RELATIONS,
     cluster::Cluster,
     desk::{attempt, code, insist},
-    history::{Edit, Write},
-    scenario::{TENANTS, span},
+    history::{Edit, Reading, Write},
+    scenario::{TENANTS, any_window, span},
 };
 
 /// The longest pause between two writes.
@@ -91,14 +94,21 @@ impl Writer<'_> {
     async fn read_back(&mut self) {
         let (source, end) = (self.source, self.cluster.history().position(self.source));
         let after = Position(end.0.saturating_sub(self.rng.u64(1..12)));
-        match attempt(self.cluster, &mut self.rng, Request::Read { source, after, limit: 20 }).await {
-            Some(Reply::Transactions(page)) => {
-                assert!(!page.is_empty(), "{source:?} ends at {after:?}, though {end:?} was acknowledged");
-                self.cluster.history().pages.push((source, after, page));
+        let (mut from, mut read) = (Bookmark::after(after), Vec::new());
+        for _ in 0..self.rng.usize(1..5) {
+            let request = Request::Read { source, from, limit: 20, bytes: any_window(&mut self.rng) };
+            match attempt(self.cluster, &mut self.rng, request).await {
+                Some(Reply::Page(page)) => {
+                    let is_short = page.bytes.is_empty() && from.position() < end;
+                    assert!(!is_short, "{source:?} ends at {from:?}, though {end:?} was acknowledged");
+                    read.extend(page.bytes);
+                    from = page.next;
+                }
+                Some(reply) => assert_eq!(code(&reply), Some(Code::LogGone), "a read is answered with {reply:?}"),
+                None => break,
             }
-            Some(reply) => assert_eq!(code(&reply), Some(Code::LogGone), "a read is answered with {reply:?}"),
-            None => {}
         }
+        self.cluster.history().readings.push(Reading { source, after, through: from.position(), bytes: read });
     }
 
     /// Any rows, whether they are there or not; now and then many, or none.

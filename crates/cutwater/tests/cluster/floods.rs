@@ -10,6 +10,7 @@ use std::{
 
 use cutwater_gateway::mint;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde_json::{Value, json};
 use socket2::{Domain, Socket, Type};
 
 use crate::{
@@ -73,6 +74,33 @@ impl Cramped {
         assert_eq!(self.call(Some("source:cloud"), "POST /v1/sources/cloud/transactions", "{}").0, 200);
         assert_eq!(self.call(Some("operator"), "GET /v1/status", "").0, 200);
         assert_eq!(self.call(Some("tenant:acme"), "GET /v1/queries", "").0, 200);
+    }
+
+    /// Leaves a hundred responses unread for each target, all of which together must take the gateway less than two
+    /// would if it held them whole. Then reads on in the last of those for the first target.
+    fn read_beside_stopped_readers(&self, subject: &str, targets: &[&str]) -> Value {
+        let before = self.peak_bytes();
+        let stop = |target: &&str| {
+            let socket = self.send(Some(subject), &format!("GET {target}"), 0);
+            assert_eq!(status(&socket, target), 200);
+            socket
+        };
+        let mut stopped = Vec::from_iter(targets.iter().flat_map(|target| [target; 100]).map(stop));
+        // Its chunks, as they alternate with their lengths.
+        let lines = BufReader::new(stopped.swap_remove(99)).split(b'\r').map(Result::unwrap);
+        let body = lines.skip_while(|line| line != b"\n").skip(1).take_while(|line| line != b"\n0");
+        let body = Vec::from_iter(body.skip(1).step_by(2).flat_map(|chunk| chunk.into_iter().skip(1)));
+        let grown = self.peak_bytes() - before;
+        assert!(grown < 64 << 20, "the gateway has grown by {} MiB", grown >> 20);
+        assert!(stopped.iter().all(|socket| socket.take_error().unwrap().is_none()));
+        serde_json::from_slice(&body).unwrap()
+    }
+
+    /// The most memory that the gateway has had.
+    fn peak_bytes(&self) -> usize {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.0.node("gateway-0").pid.unwrap())).unwrap();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+        peak.unwrap().trim().parse::<usize>().unwrap() << 10
     }
 
     fn metric(&self, name: &str) -> usize {
@@ -192,39 +220,26 @@ fn strangers_leave_a_node_files_for_its_peers() {
 }
 
 #[test]
-fn only_so_many_long_pages_wait_for_readers_that_have_stopped() {
-    let (cramped, source) = (Cramped::start(), Some("source:cloud"));
-    let long = format!(r#"{{"delete": {{"edge": [["{}", 1, 2]]}}}}"#, "x".repeat(32 << 20));
-    assert_eq!(cramped.call(source, "POST /v1/sources/cloud/transactions", &long).0, 200);
-    let read = |subject| cramped.call(subject, "GET /v1/sources/cloud/transactions", "");
-    let (statuses, stopped): (Vec<_>, Vec<_>) = (0..9).map(|_| read(source)).unzip();
-    assert_eq!(statuses, [200, 200, 200, 200, 200, 200, 200, 200, 503]);
-    assert_eq!(read(Some("operator")).0, 200);
-    drop(stopped);
-    wait_for("room for a page", || (read(source).0 == 200).then_some(()));
+fn readers_that_stop_within_a_long_transaction_hold_little_and_keep_nobody_out() {
+    let cramped = Cramped::start();
+    let changes = json!({"delete": {"edge": [["x\u{1}".repeat(8 << 20), 1, 2]]}});
+    let writer = cramped.0.client("source:cloud", &["gateway-1"]);
+    writer.write("cloud", serde_json::from_value(changes.clone()).unwrap()).unwrap();
+    let log = cramped.read_beside_stopped_readers("source:cloud", &["/v1/sources/cloud/transactions"]);
+    assert!(log["delete"] == changes["delete"]);
 }
 
 #[test]
-fn only_so_many_long_rows_wait_for_readers_that_have_stopped() {
+fn readers_that_stop_within_a_long_row_hold_little_and_keep_nobody_out() {
     let cramped = Cramped::start();
     let columns = Vec::from_iter((0..32).map(|column| format!("c{column}: symbol"))).join(", ");
     let long = format!(
-        ".decl text(t: symbol) text(\"x\"). text(cat(t, t)) :- text(t), strlen(t) < 1048576.
+        ".decl text(t: symbol) text(\"x\\t\"). text(cat(t, t)) :- text(t), strlen(t) < 1048576.
          .decl answer({columns}) .output answer answer({}) :- text(t), strlen(t) = 1048576.",
         ["t"; 32].join(", ")
     );
-    for tenant in ["tenant:mal", "tenant:acme"] {
-        cramped.0.client(tenant, &["gateway-0"]).add_query("long", &long).unwrap();
-    }
-    // A stream whose snapshot has begun, unless its last chunk comes first.
-    let watch = |tenant| {
-        let (_, stream) = cramped.call(Some(tenant), "GET /v1/watch?queries=long", "");
-        let mut lines = BufReader::new(&stream).lines().map(Result::unwrap);
-        (lines.find(|line| line == "0" || line == "event: snapshot").unwrap() != "0").then_some(stream)
-    };
-    let stopped = Vec::from_iter((0..12).map_while(|_| watch("tenant:mal")));
-    assert_eq!(stopped.len(), 8);
-    assert!(watch("tenant:acme").is_some());
-    drop(stopped);
-    wait_for("room for a row", || watch("tenant:mal"));
+    cramped.0.client("tenant:mal", &["gateway-0"]).add_query("long", &long).unwrap();
+    let answer =
+        cramped.read_beside_stopped_readers("tenant:mal", &["/v1/queries/long/answer", "/v1/watch?queries=long"]);
+    assert!(answer["rows"] == json!([vec!["x\t".repeat(1 << 19); 32]]));
 }

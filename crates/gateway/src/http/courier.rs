@@ -22,11 +22,7 @@ use tokio::sync::{
     oneshot,
 };
 
-use super::{
-    doorkeeper::Streaming,
-    hoard::{Reader, Room},
-    lines::Lines,
-};
+use super::{doorkeeper::Streaming, lines::Lines};
 use crate::{Gateway, Reply, Request, Ticket, Watch};
 
 /// What the opening or the end of a stream counts for in its tenant's turn.
@@ -43,17 +39,13 @@ enum Order {
 enum Recipient {
     Once(oneshot::Sender<Reply>),
     Stream {
-        feed: UnboundedSender<Delivery>,
+        feed: UnboundedSender<Reply>,
         /// The hash of its name.
         tenant: u64,
-        reader: Reader,
         /// Kept here, so that it goes when the role ends the stream, even if the client never reads that far.
         _streaming: Option<Streaming>,
     },
 }
-
-/// A reply to a watch, with the room that it takes.
-pub(super) type Delivery = (Reply, Room);
 
 /// An [`Order`] on the role's side.
 enum Command {
@@ -171,20 +163,17 @@ fn note(recipients: &mut HashMap<Ticket, Recipient>, ticket: Ticket, order: Orde
     }
 }
 
-/// A recipient that has gone wants no reply, and its cancellation is on the way. A piece without room interrupts its watch.
+/// A recipient that has gone wants no reply, and its cancellation is on the way.
 fn deliver(
     recipients: &mut HashMap<Ticket, Recipient>,
-    lines: &mut Lines<(UnboundedSender<Delivery>, Delivery)>,
+    lines: &mut Lines<(UnboundedSender<Reply>, Reply)>,
     ticket: Ticket,
     reply: Reply,
 ) {
-    if let Some(Recipient::Stream { feed, tenant, reader, .. }) = recipients.get_mut(&ticket) {
-        let (weight, ends_event) =
-            if let Reply::Piece(_, piece) = &reply { (piece.weight(), piece.last) } else { (NOTICE_WEIGHT, true) };
-        let (reply, room) =
-            reader.take_room(weight, ends_event).map_or((Reply::Interrupted, Room::default()), |room| (reply, room));
+    if let Some(Recipient::Stream { feed, tenant, .. }) = recipients.get(&ticket) {
+        let weight = if let Reply::Piece(_, piece) = &reply { piece.weight() } else { NOTICE_WEIGHT };
         let is_last = matches!(reply, Reply::Refused(_) | Reply::Interrupted);
-        lines.join(*tenant, weight, (feed.clone(), (reply, room)));
+        lines.join(*tenant, weight, (feed.clone(), reply));
         if is_last {
             recipients.remove(&ticket);
         }
@@ -212,10 +201,10 @@ impl Courier {
     }
 
     /// Starts a watch, which has many replies.
-    pub(super) fn open(&self, watch: Watch, reader: Reader, streaming: Option<Streaming>) -> Feed {
+    pub(super) fn open(&self, watch: Watch, streaming: Option<Streaming>) -> Feed {
         let (feed, replies) = unbounded_channel();
         let tenant = self.hasher.hash_one(&watch.tenant);
-        let recipient = Recipient::Stream { feed, tenant, reader, _streaming: streaming };
+        let recipient = Recipient::Stream { feed, tenant, _streaming: streaming };
         Feed { claim: self.submit(Request::Watch(watch), recipient), replies }
     }
 
@@ -251,16 +240,16 @@ impl Drop for Claim {
 /// The replies to a watch. Dropping it cancels the watch.
 pub(super) struct Feed {
     claim: Claim,
-    replies: UnboundedReceiver<Delivery>,
+    replies: UnboundedReceiver<Reply>,
 }
 
 impl Feed {
-    pub(super) fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Delivery> {
-        self.replies.poll_recv(context).map(|reply| reply.unwrap_or((Reply::Interrupted, Room::default())))
+    pub(super) fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Reply> {
+        self.replies.poll_recv(context).map(|reply| reply.unwrap_or(Reply::Interrupted))
     }
 
     pub(super) async fn next(&mut self) -> Reply {
-        std::future::poll_fn(|context| self.poll_next(context)).await.0
+        std::future::poll_fn(|context| self.poll_next(context)).await
     }
 
     pub(super) fn credit(&self, weight: usize) {

@@ -10,8 +10,8 @@ mod courier;
 mod document;
 mod doorkeeper;
 mod extract;
-mod hoard;
 mod intake;
+mod json;
 mod lines;
 mod listener;
 mod metrics;
@@ -24,7 +24,9 @@ mod sources;
 mod status;
 mod tour;
 mod transaction;
+mod transcript;
 mod watch;
+mod window;
 
 use std::{
     net::SocketAddr,
@@ -42,8 +44,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use self::{
     courier::{Courier, Served},
-    doorkeeper::{Capacity, Doorkeeper, Guest},
-    hoard::{Hoard, Reader},
+    doorkeeper::{Capacity, Doorkeeper},
     intake::Intake,
     metrics::Metrics,
     pacer::Pacer,
@@ -51,7 +52,7 @@ use self::{
     tour::Guide,
 };
 pub use self::{document::openapi, listener::Tls};
-use crate::{Code, Gateway, Refusal, Reply, Request, Subject, token::Verifier};
+use crate::{Code, Gateway, Refusal, Reply, Request, token::Verifier};
 
 /// There is an HTTP thread for each so many cores.
 const CORES_A_THREAD: usize = 4;
@@ -71,7 +72,6 @@ pub struct Options {
 struct Desk {
     network: Arc<Network>,
     layout: Arc<Layout>,
-    hoard: Arc<Hoard>,
     intake: Arc<Intake>,
     metrics: Arc<Metrics>,
     pacer: Arc<Pacer>,
@@ -101,7 +101,6 @@ fn start(
     let capacity = Capacity::new(open_file_limit(), &layout);
     let gateway = Gateway::new(process, network.clone(), layout.clone(), me, &options.secret)?;
     let mut served = Served::new(gateway.with_room_for_streams(capacity.streams()));
-    let hoard = Arc::<Hoard>::default();
     let intake = Arc::new(Intake::new());
     let metrics = Arc::new(Metrics::new());
     let pacer = Arc::<Pacer>::default();
@@ -112,7 +111,6 @@ fn start(
         let desk = Desk {
             network: network.clone(),
             layout: layout.clone(),
-            hoard: hoard.clone(),
             intake: intake.clone(),
             metrics: metrics.clone(),
             pacer: pacer.clone(),
@@ -167,10 +165,6 @@ fn router(desk: Desk) -> Router {
 }
 
 impl Desk {
-    fn reader(&self, subject: Subject, guest: Arc<Guest>) -> Reader {
-        Reader::new(self.hoard.clone(), subject, guest)
-    }
-
     /// Makes a request whose reply is [`Reply::Done`].
     async fn carry_out(&self, request: Request) -> Result<(), Refusal> {
         match self.courier.call(request).await {

@@ -4,8 +4,8 @@
 //! of another's. So each request books the next free moment of its tenant, and sleeps until then, which costs nothing.
 //! A crowd of honest streams that all come at once is thus spread out and not refused.
 //!
-//! A request costs the registry in proportion to its size, so a long one takes several turns. The size of a page is
-//! not known until a log has made it, so only a few of one tenant's queries, or of one source, are fetched at a time.
+//! A request costs the registry in proportion to its size, so a long one takes several turns. A page costs its log
+//! far more than the request for it, so only a few of one tenant's queries, or of one source, are fetched at a time.
 //!
 //! At most `PATIENCE / INTERVAL` requests of a tenant wait. A source's are not paced: its log bounds those in flight.
 
@@ -20,6 +20,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
+use super::window::{Window, Windows};
 use crate::{Code, Refusal, Subject};
 
 /// The time that each turn uses up.
@@ -43,6 +44,23 @@ struct Account {
     /// The moment until which the tenant's time is used up.
     used_until: Instant,
     pages: Arc<Semaphore>,
+    streams: Windows,
+    /// Its other responses count apart, so that streams by the thousand do not slow a lone reader of an answer.
+    readings: Windows,
+}
+
+impl Account {
+    fn new(now: Instant) -> Account {
+        let (streams, readings) = Default::default();
+        Account { used_until: now, pages: Semaphore::new(PAGES).into(), streams, readings }
+    }
+
+    fn is_idle(&self, now: Instant) -> bool {
+        self.used_until <= now
+            && Arc::strong_count(&self.pages) == 1
+            && self.streams.is_empty()
+            && self.readings.is_empty()
+    }
 }
 
 impl Pacer {
@@ -62,6 +80,16 @@ impl Pacer {
         let permit = timeout(PATIENCE, pages.acquire_owned()).await.ok().and_then(Result::ok);
         // It may as well be the log that is slow, as the client that is greedy.
         permit.ok_or_else(|| Code::Unavailable.because(format!("earlier pages of `{subject}` are still being fetched")))
+    }
+
+    /// The window for one more of a subject's streams.
+    pub(super) fn open_stream(&self, subject: &Subject) -> Window {
+        account(&mut self.tenants(), subject, Instant::now()).streams.open()
+    }
+
+    /// The same for an answer, a log or a listing.
+    pub(super) fn open_reading(&self, subject: &Subject) -> Window {
+        account(&mut self.tenants(), subject, Instant::now()).readings.open()
     }
 
     async fn wait(&self, subject: &Subject, turns: usize) -> Result<(), Refusal> {
@@ -101,11 +129,11 @@ impl Pacer {
 fn account<'a>(tenants: &'a mut HashMap<Subject, Account>, subject: &Subject, now: Instant) -> &'a mut Account {
     // Idle tenants are forgotten when the table would have to grow, and then half of it is left free.
     if tenants.len() == tenants.capacity() {
-        tenants.retain(|_, account| account.used_until > now || Arc::strong_count(&account.pages) > 1);
+        tenants.retain(|_, account| !account.is_idle(now));
         let busy = tenants.len();
         tenants.reserve(busy);
     }
-    tenants.entry(subject.clone()).or_insert_with(|| Account { used_until: now, pages: Semaphore::new(PAGES).into() })
+    tenants.entry(subject.clone()).or_insert_with(|| Account::new(now))
 }
 
 #[cfg(test)]

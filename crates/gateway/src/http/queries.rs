@@ -1,8 +1,8 @@
 //! A tenant's queries: making, listing, deleting and acknowledging them, and the views that they may use.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
-use axum::{Extension, Json, body::Body, extract::State, http::StatusCode, response::Response};
+use axum::{Json, body::Body, extract::State, http::StatusCode, response::Response};
 use cutwater_datalog::{Diagnostic, Diagnostics, File, plan};
 use cutwater_network::{Audience, Network, Shard};
 use serde::{Deserialize, Serialize};
@@ -10,13 +10,15 @@ use utoipa::ToSchema;
 
 use super::{
     Desk,
-    doorkeeper::Guest,
     extract::{Owner, Segment, query_name, query_names},
-    pages::Pages,
+    json::{put_json, put_text},
+    pages::{Pages, Pause},
     problem::Problem,
-    render::put_json,
 };
 use crate::{Code, Refusal, Reply, Request};
+
+/// A query's text is written so many bytes at a time.
+const TEXT_BYTES: usize = 1 << 10;
 
 /// Register a query
 ///
@@ -86,45 +88,60 @@ struct Query<'a> {
     get, path = "/v1/queries", tag = "queries",
     responses((status = OK, description = "The queries, in the order of their names", body = Vec<Query>)),
 )]
-pub(super) async fn list_queries(
-    State(desk): State<Arc<Desk>>,
-    owner: Owner,
-    Extension(guest): Extension<Arc<Guest>>,
-) -> Result<Response, Problem> {
-    let reader = desk.reader(owner.subject.clone(), guest);
-    Ok(Listing { desk, owner, after: None }.respond(reader, "application/json").await?)
+pub(super) async fn list_queries(State(desk): State<Arc<Desk>>, owner: Owner) -> Result<Response, Problem> {
+    let window = desk.pacer.open_reading(&owner.subject);
+    let listing = Listing { desk, owner, page: VecDeque::new(), more: true, after: None, written: None };
+    Ok(listing.respond(window, "application/json").await?)
 }
 
 struct Listing {
     desk: Arc<Desk>,
     owner: Owner,
-    /// The last name that was sent.
+    /// The names and texts that have yet to be written, and whether there are more than those.
+    page: VecDeque<(String, String)>,
+    more: bool,
+    /// The last name that was written whole.
     after: Option<String>,
+    /// How much of the next text has been written, once it has begun.
+    written: Option<usize>,
 }
 
 impl Pages for Listing {
-    async fn turn(mut self) -> Result<(Vec<u8>, Option<Listing>), Refusal> {
+    async fn turn(&mut self, bytes: usize) -> Result<(), Refusal> {
         let _permit = self.desk.pacer.admit_page(&self.owner.subject).await?;
-        let request = Request::List { tenant: self.owner.tenant.clone(), after: self.after.clone() };
-        let (queries, more) = match self.desk.courier.call(request).await {
-            Reply::Listed { queries, more } => (queries, more),
+        let request = Request::List { tenant: self.owner.tenant.clone(), after: self.after.clone(), bytes };
+        (self.page, self.more) = match self.desk.courier.call(request).await {
+            Reply::Listed { queries, more } => (queries.into(), more),
             other => return Err(other.into_refusal()),
         };
-        let mut out = Vec::new();
-        if self.after.is_none() {
-            out.push(b'[');
-        }
-        for (name, text) in queries {
-            if self.after.is_some() {
-                out.push(b',');
+        Ok(())
+    }
+
+    fn render(&mut self, out: &mut Vec<u8>, enough: usize) -> Pause {
+        while let Some((name, text)) = self.page.front() {
+            if out.len() >= enough {
+                return Pause::Full;
             }
-            put_json(&mut out, &Query { name: &name, text: &text });
-            self.after = Some(name);
+            let start = self.written.take().unwrap_or_else(|| {
+                out.extend_from_slice(if self.after.is_none() { b"[{\"name\":" } else { b",{\"name\":" });
+                put_json(out, name);
+                out.extend_from_slice(b",\"text\":\"");
+                0
+            });
+            let end = text.floor_char_boundary(start + TEXT_BYTES);
+            put_text(out, &text.as_bytes()[start..end]);
+            if end < text.len() {
+                self.written = Some(end);
+            } else {
+                out.extend_from_slice(b"\"}");
+                self.after = self.page.pop_front().map(|(name, _)| name);
+            }
         }
-        if !more {
-            out.push(b']');
+        if self.more {
+            return Pause::Spent;
         }
-        Ok((out, more.then_some(self)))
+        out.extend_from_slice(if self.after.is_none() { b"[]" } else { b"]" });
+        Pause::Over
     }
 }
 

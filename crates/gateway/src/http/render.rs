@@ -1,21 +1,21 @@
-//! Events and answers as JSON, rendered piece by piece.
+//! Events and answers as JSON, rendered a frame at a time.
 //!
-//! An event may have millions of rows, so none is ever held whole: each piece becomes text as it arrives, and all that
-//! is remembered between two pieces is which list of which query is open.
+//! An event may have millions of rows, and a row millions of characters, so neither is ever held whole. All that is
+//! remembered between two frames is the rest of one piece, which list of which query is open, and where in a row.
 //!
-//! In a stream, the text of every piece ends with a line, so that a comment can follow it.
+//! In a stream, every frame ends with a line, so that a comment can follow it; unless it ends within a long row.
 
-use std::{io::Write, sync::Arc};
+use std::{io::Write, sync::Arc, vec};
 
 use cutwater_network::{Network, SourceId};
-use cutwater_node::watch::{Kind, Piece};
-use cutwater_rows::{Row, Sign, Value};
-use serde::Serialize;
+use cutwater_node::watch::{Kind, Piece, Run};
+use cutwater_rows::{Sign, Unpacker};
 
+use super::json::{Rows, put_each, put_json, put_key};
 use crate::{Caption, Refusal};
 
 /// What an idle stream carries. It has no blank line, which would end an event that is under way.
-pub(super) const COMMENT: &[u8] = b": idle\n";
+const COMMENT: &[u8] = b": idle\n";
 /// A `data:` line ends with the row that takes it to this size, as many clients limit the length of a line.
 const LINE_BYTES: usize = 16 << 10;
 /// About what an event takes without its rows.
@@ -43,46 +43,88 @@ impl Positions {
     }
 }
 
+/// A piece that is being rendered.
+pub(super) struct Draft {
+    caption: Arc<Caption>,
+    kind: Kind,
+    runs: vec::IntoIter<Run>,
+    pub(super) last: bool,
+    pub(super) weight: usize,
+    /// Whether all of it has been rendered.
+    pub(super) is_done: bool,
+}
+
+impl Draft {
+    pub(super) fn new(caption: Arc<Caption>, piece: Piece) -> Draft {
+        let (weight, Piece { kind, runs, last, .. }) = (piece.weight(), piece);
+        Draft { caption, kind, runs: runs.into_iter(), last, weight, is_done: false }
+    }
+
+    fn buffer(&self, enough: usize) -> Vec<u8> {
+        let size: usize = self.runs.as_slice().iter().map(|run| run.bytes.len()).sum();
+        Vec::with_capacity(HEADING_BYTES + enough.min(2 * size))
+    }
+}
+
 /// Renders the events of one watch.
 pub(super) struct Events {
     positions: Positions,
     queries: Vec<String>,
     /// Whether an event has begun and not ended.
     under_way: bool,
-    /// The query and the sign of the last row of that event.
+    /// The query and the sign of the last run of that event.
     list: Option<(usize, Sign)>,
+    unpacker: Unpacker,
+    rows: Rows,
 }
 
 impl Events {
     pub(super) fn new(positions: Positions, queries: Vec<String>) -> Self {
-        Events { positions, queries, under_way: false, list: None }
+        let (unpacker, rows) = Default::default();
+        Events { positions, queries, under_way: false, list: None, unpacker, rows }
     }
 
-    pub(super) fn render(&mut self, caption: &Caption, piece: &Piece) -> Vec<u8> {
-        let mut out = buffer_for(piece);
-        if self.under_way {
+    /// Renders a piece until that is done, or the text is long enough.
+    pub(super) fn render(&mut self, draft: &mut Draft, enough: usize) -> Vec<u8> {
+        let mut out = draft.buffer(enough);
+        if !std::mem::replace(&mut self.under_way, true) {
+            self.put_heading(&mut out, &draft.caption, draft.kind);
+        } else if !self.rows.is_within_row() {
             out.extend_from_slice(b"data: ");
-        } else {
-            self.put_heading(&mut out, caption, piece.kind);
         }
-        let mut line_start = 0;
-        for run in &piece.runs {
-            for (_, row) in run.rows.iter() {
-                if out.len() - line_start >= LINE_BYTES {
-                    out.extend_from_slice(b"\ndata: ");
-                    line_start = out.len();
-                }
-                self.enter(&mut out, run.query, run.sign);
-                put_row(&mut out, row);
+        let mut line_end = LINE_BYTES;
+        loop {
+            if let Some(fragment) = self.unpacker.take() {
+                self.rows.put(&mut out, fragment);
+            } else if let Some(Run { query, sign, bytes }) = draft.runs.next() {
+                self.enter(&mut out, query, sign);
+                self.unpacker.feed(bytes);
+            } else {
+                draft.is_done = true;
+                break;
+            }
+            if out.len() >= enough {
+                break;
+            }
+            if out.len() >= line_end && !self.rows.is_within_row() {
+                out.extend_from_slice(b"\ndata: ");
+                line_end = out.len() + LINE_BYTES;
             }
         }
-        self.under_way = !piece.last;
-        if piece.last {
+        if draft.is_done && draft.last {
+            self.under_way = false;
             self.leave(&mut out);
             out.extend_from_slice(b"}}\n");
         }
-        out.push(b'\n');
+        if !self.rows.is_within_row() {
+            out.push(b'\n');
+        }
         out
+    }
+
+    /// What keeps an idle stream alive. Within a row that is nothing, as a line cannot break within a string.
+    pub(super) fn comment(&self) -> &'static [u8] {
+        if self.rows.is_within_row() { b"" } else { COMMENT }
     }
 
     /// The event that ends the stream. Within another event there can be none, as it would seem to complete that one.
@@ -110,12 +152,12 @@ impl Events {
         out.extend_from_slice(b",\"changes\":{");
     }
 
-    /// Writes what comes between the last row and one of this query and sign.
+    /// Writes what comes between the last run and one of this query and sign.
     fn enter(&mut self, out: &mut Vec<u8>, query: usize, sign: Sign) {
         if self.list == Some((query, sign)) {
-            out.push(b',');
             return;
         }
+        self.rows = Rows::default();
         if self.list != Some((query, Sign::Insert)) {
             if self.leave(out) {
                 out.push(b',');
@@ -141,71 +183,94 @@ impl Events {
 pub(super) struct Answer {
     /// Until the first piece.
     positions: Option<Positions>,
-    has_rows: bool,
+    unpacker: Unpacker,
+    rows: Rows,
 }
 
 impl Answer {
     pub(super) fn new(positions: Positions) -> Self {
-        Answer { positions: Some(positions), has_rows: false }
+        Answer { positions: Some(positions), unpacker: Unpacker::default(), rows: Rows::default() }
     }
 
-    pub(super) fn render(&mut self, caption: &Caption, piece: &Piece) -> Vec<u8> {
-        let mut out = buffer_for(piece);
+    /// Renders a piece until that is done, or the text is long enough.
+    pub(super) fn render(&mut self, draft: &mut Draft, enough: usize) -> Vec<u8> {
+        let mut out = draft.buffer(enough);
         if let Some(positions) = self.positions.take() {
-            write!(out, "{{\"cursor\":\"{}\",", caption.cursor).expect("a vector takes any write");
-            positions.put_caption(&mut out, caption);
+            write!(out, "{{\"cursor\":\"{}\",", draft.caption.cursor).expect("a vector takes any write");
+            positions.put_caption(&mut out, &draft.caption);
             out.extend_from_slice(b",\"rows\":[");
         }
-        for (_, row) in piece.runs.iter().flat_map(|run| run.rows.iter()) {
-            if std::mem::replace(&mut self.has_rows, true) {
-                out.push(b',');
+        while out.len() < enough && !draft.is_done {
+            if let Some(fragment) = self.unpacker.take() {
+                self.rows.put(&mut out, fragment);
+            } else if let Some(run) = draft.runs.next() {
+                self.unpacker.feed(run.bytes);
+            } else {
+                draft.is_done = true;
             }
-            put_row(&mut out, row);
         }
-        if piece.last {
+        if draft.is_done && draft.last {
             out.extend_from_slice(b"]}\n");
         }
         out
     }
 }
 
-fn buffer_for(piece: &Piece) -> Vec<u8> {
-    Vec::with_capacity(HEADING_BYTES + piece.runs.iter().map(|run| 2 * run.rows.size()).sum::<usize>())
-}
+#[cfg(test)]
+mod tests {
+    use cutwater_log::Point;
+    use cutwater_network::Definition;
+    use cutwater_stream::Cut;
+    use fastrand::Rng;
+    use serde_json::{Value, json};
 
-pub(super) fn put_row(out: &mut Vec<u8>, row: Row<'_>) {
-    out.push(b'[');
-    put_each(out, row.values(), |out, value| match value {
-        Value::Number(number) => put_json(out, &number),
-        Value::Symbol(text) if needs_escapes(text) => put_json(out, &String::from_utf8_lossy(text)),
-        Value::Symbol(text) => {
-            out.push(b'"');
-            out.extend_from_slice(text);
-            out.push(b'"');
+    use super::*;
+    use crate::http::json::tests::{any_rows, any_split};
+
+    const QUERIES: [&str; 3] = ["a", "b", "c"];
+
+    /// The pieces of an event, cut anywhere, and its changes.
+    fn any_event(rng: &mut Rng) -> (Vec<Piece>, Value) {
+        let piece = || Piece { cut: Cut(1), kind: Kind::Diff, runs: Vec::new(), last: false };
+        let (mut pieces, mut changes) = (vec![piece()], json!({}));
+        for (query, name) in QUERIES.into_iter().enumerate() {
+            let [inserts, deletes] = [Sign::Insert, Sign::Delete].map(|sign| {
+                let (rows, expected) = any_rows(rng, sign);
+                for bytes in any_split(rng, rows.into_bytes()) {
+                    pieces.last_mut().unwrap().runs.push(Run { query, sign, bytes });
+                    pieces.extend(rng.bool().then(piece));
+                }
+                expected
+            });
+            if inserts.len() + deletes.len() > 0 {
+                changes[name] = json!({"insert": inserts, "delete": deletes});
+            }
         }
-    });
-    out.push(b']');
-}
-
-fn needs_escapes(text: &[u8]) -> bool {
-    text.iter().any(|&byte| byte < b' ' || byte == b'"' || byte == b'\\')
-}
-
-/// Writes items with commas between them.
-pub(super) fn put_each<T>(out: &mut Vec<u8>, items: impl IntoIterator<Item = T>, mut put: impl FnMut(&mut Vec<u8>, T)) {
-    for (index, item) in items.into_iter().enumerate() {
-        if index > 0 {
-            out.push(b',');
-        }
-        put(out, item);
+        pieces.last_mut().unwrap().last = true;
+        (pieces, changes)
     }
-}
 
-pub(super) fn put_key(out: &mut Vec<u8>, key: &str) {
-    put_json(out, key);
-    out.push(b':');
-}
-
-pub(super) fn put_json(out: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {
-    serde_json::to_writer(out, value).expect("a vector takes any write");
+    #[test]
+    fn an_event_is_the_same_however_it_is_cut_into_pieces_and_frames_with_comments_between() {
+        let definition = Definition::new("sources.s.schema = 's.dl'", [("s.dl", ".decl flag()")]);
+        let positions = Positions { network: Network::check(&definition).unwrap().into(), sources: Vec::new() };
+        let mut events = Events::new(positions, QUERIES.map(String::from).into());
+        let caption =
+            Arc::new(Caption { cut: Cut(1), cursor: "c".into(), time: "t".into(), point: Arc::<Point>::default() });
+        for mut rng in (0..300).map(Rng::with_seed) {
+            let ((pieces, changes), enough, mut text) = (any_event(&mut rng), 1 << rng.u8(..17), String::new());
+            for mut draft in pieces.into_iter().map(|piece| Draft::new(caption.clone(), piece)) {
+                while !draft.is_done {
+                    text += str::from_utf8(events.comment()).unwrap();
+                    let frame = events.render(&mut draft, enough);
+                    assert!(frame.len() < enough + (7 << 10));
+                    text += str::from_utf8(&frame).unwrap();
+                }
+            }
+            let lines = Vec::from_iter(text.strip_suffix("\n\n").unwrap().split('\n').filter(|&line| line != ": idle"));
+            assert_eq!(lines[..2], ["event: diff", "id: c"]);
+            let data = Vec::from_iter(lines[2..].iter().map(|line| line.strip_prefix("data: ").unwrap())).join("\n");
+            assert!(serde_json::from_str::<Value>(&data).unwrap()["changes"] == changes);
+        }
+    }
 }

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use axum::{
-    Extension, Json,
+    Json,
     body::Body,
     extract::State,
     response::{IntoResponse, Response},
 };
+use cutwater_log::pages::Bookmark;
 use cutwater_network::SourceId;
 use cutwater_stream::Position;
 use serde::{Deserialize, Serialize};
@@ -15,12 +16,12 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Desk, document,
-    doorkeeper::Guest,
     extract::{Parameters, Segment, source_named},
-    pages::Pages,
+    pages::{Pages, Pause},
     problem::Problem,
     tour::Tourist,
     transaction,
+    transcript::Transcript,
 };
 use crate::{Code, Refusal, Reply, Request, Subject, token::Grant};
 
@@ -102,14 +103,15 @@ pub(super) async fn read_log(
     grant: Grant,
     Segment(name): Segment,
     Parameters(LogParameters { after, limit }): Parameters<LogParameters>,
-    Extension(guest): Extension<Arc<Guest>>,
 ) -> Result<Response, Problem> {
-    let reader = desk.reader(grant.subject.clone(), guest);
+    let window = desk.pacer.open_reading(&grant.subject);
     let subject =
         if grant.subject == Subject::Operator { Subject::Source(name.as_str().into()) } else { grant.subject };
     let source = own_source(&desk, &subject, &name)?;
-    let log = Log { desk, source, after: after.unwrap_or(0), limit: limit.unwrap_or(DEFAULT_LIMIT) };
-    Ok(log.respond(reader, "application/x-ndjson").await?)
+    let (after, limit) = (Position(after.unwrap_or(0)), limit.unwrap_or(DEFAULT_LIMIT));
+    let transcript = Transcript::new(desk.network.clone(), source, after);
+    let log = Log { desk, subject, source, from: Bookmark::after(after), limit, transcript };
+    Ok(log.respond(window, "application/x-ndjson").await?)
 }
 
 fn own_source(desk: &Desk, subject: &Subject, name: &str) -> Result<SourceId, Refusal> {
@@ -121,30 +123,34 @@ fn own_source(desk: &Desk, subject: &Subject, name: &str) -> Result<SourceId, Re
 
 struct Log {
     desk: Arc<Desk>,
+    /// The source's own, whoever reads.
+    subject: Subject,
     source: SourceId,
-    after: u64,
+    from: Bookmark,
+    /// How many transactions are yet to end; 0 at the log's end.
     limit: usize,
+    transcript: Transcript,
 }
 
 impl Pages for Log {
-    async fn turn(self) -> Result<(Vec<u8>, Option<Log>), Refusal> {
-        let Log { desk, source, after, limit } = self;
-        let name = &desk.network.sources[source.0].name;
-        let _permit = desk.pacer.admit_page(&Subject::Source(name.as_str().into())).await?;
-        let page = match desk.courier.call(Request::Read { source, after: Position(after), limit }).await {
-            Reply::Transactions(page) => page,
+    async fn turn(&mut self, bytes: usize) -> Result<(), Refusal> {
+        let Log { source, from, limit, .. } = *self;
+        let _permit = self.desk.pacer.admit_page(&self.subject).await?;
+        let page = match self.desk.courier.call(Request::Read { source, from, limit, bytes }).await {
+            Reply::Page(page) => page,
             other => return Err(other.into_refusal()),
         };
-        let (count, network) = (page.len(), desk.network.clone());
-        let render = move || {
-            let mut out = Vec::new();
-            for (transaction, offset) in page.iter().zip(1..) {
-                transaction::put(&mut out, &network, source, after + offset, transaction);
-            }
-            out
-        };
-        let text = desk.intake.work(name, render).await;
-        let rest = || Log { desk, source, after: after + count as u64, limit: limit - count };
-        Ok((text, (0 < count && count < limit).then(rest)))
+        let ended = (page.next.position().0 - from.position().0) as usize;
+        (self.from, self.limit) = (page.next, if page.bytes.is_empty() { 0 } else { limit - ended });
+        self.transcript.feed(page.bytes);
+        Ok(())
+    }
+
+    fn render(&mut self, out: &mut Vec<u8>, enough: usize) -> Pause {
+        match (self.transcript.render(out, enough), self.limit) {
+            (true, _) => Pause::Full,
+            (false, 0) => Pause::Over,
+            (false, _) => Pause::Spent,
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! Transactions in JSON, both ways.
+//! Transactions, as they come in JSON.
 //!
 //! A body is read against its source's schema, straight into the rows' encoding: there is no tree in between, and no
 //! nesting that the schema does not ask for. This is the only place where rows are checked, so it lets nothing pass.
@@ -15,10 +15,7 @@ use serde::{
     de::{DeserializeSeed, Error, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor},
 };
 
-use super::{
-    extract::source_named,
-    render::{put_each, put_json, put_key, put_row},
-};
+use super::extract::source_named;
 use crate::{Code, Refusal};
 
 /// The longest name of a producer. The log remembers every one.
@@ -29,47 +26,6 @@ pub(super) fn parse(network: &Network, source: SourceId, body: &[u8]) -> Result<
     let mut json = serde_json::Deserializer::from_str(std::str::from_utf8(body).map_err(|error| refuse(&error))?);
     let transaction = Seed(Whole { network, relations: &network.sources[source.0].relations }).deserialize(&mut json);
     transaction.and_then(|transaction| json.end().map(|()| transaction)).map_err(|error| refuse(&error))
-}
-
-/// Writes a transaction and its position as one line.
-pub(super) fn put(out: &mut Vec<u8>, network: &Network, source: SourceId, position: u64, transaction: &Transaction) {
-    let member = |out: &mut Vec<u8>, name| {
-        out.push(b',');
-        put_key(out, name);
-    };
-    out.extend_from_slice(b"{\"position\":");
-    put_json(out, &position);
-    if let Some(Stamp { producer, seq }) = &transaction.stamp {
-        member(out, "producer");
-        put_json(out, producer);
-        member(out, "seq");
-        put_json(out, seq);
-    }
-    if !transaction.follows.is_empty() {
-        member(out, "follows");
-        put_object(out, &transaction.follows, |out, (other, position)| {
-            put_key(out, &network.sources[other.0].name);
-            put_json(out, position);
-        });
-    }
-    for (name, changes) in [("delete", &transaction.deletes), ("insert", &transaction.inserts)] {
-        if !changes.is_empty() {
-            member(out, name);
-            put_object(out, changes, |out, (relation, rows)| {
-                put_key(out, &network.sources[source.0].relations[*relation].name);
-                out.push(b'[');
-                put_each(out, rows.iter(), |out, (_, row)| put_row(out, row));
-                out.push(b']');
-            });
-        }
-    }
-    out.extend_from_slice(b"}\n");
-}
-
-fn put_object<T>(out: &mut Vec<u8>, members: &[T], put: impl FnMut(&mut Vec<u8>, &T)) {
-    out.push(b'{');
-    put_each(out, members, put);
-    out.push(b'}');
 }
 
 /// Reads the next value with a visitor that knows something, such as the schema.
@@ -287,19 +243,44 @@ impl Visitor<'_> for Cell<'_> {
 #[cfg(test)]
 mod tests {
     use cutwater_network::Definition;
+    use fastrand::Rng;
 
     use super::*;
+    use crate::http::{json::tests::any_split, transcript::Transcript};
 
-    /// The body as the log would give it back, or the refusal's detail.
+    /// The body as the log would give it back, in pages that end anywhere; or the refusal's detail.
     fn check(body: &str) -> String {
         let schema = [("s.dl", ".decl link(a: symbol, n: number)\n.decl flag()")];
         let network = "sources.north.schema = 's.dl'\nsources.south.schema = 's.dl'";
-        let (network, mut out) = (Network::check(&Definition::new(network, schema)).unwrap(), Vec::new());
-        match parse(&network, SourceId(0), body.as_bytes()) {
-            Ok(transaction) => put(&mut out, &network, SourceId(0), 1, &transaction),
+        let network = std::sync::Arc::new(Network::check(&Definition::new(network, schema)).unwrap());
+        let twice = match parse(&network, SourceId(0), body.as_bytes()) {
+            Ok(transaction) => postcard::to_stdvec(&[&transaction; 2]).unwrap(),
             Err(refusal) => return refusal.detail,
-        }
-        String::from_utf8(out).unwrap().replace("{\"position\":1,", "{").trim_end().into()
+        };
+        let read = |seed| {
+            let (mut transcript, mut out) = (Transcript::new(network.clone(), SourceId(0), Position(6)), Vec::new());
+            for page in any_split(&mut Rng::with_seed(seed), twice.clone().into()) {
+                transcript.feed(page);
+                let mut enough = out.len() + 1;
+                while transcript.render(&mut out, enough) {
+                    enough = out.len() + 1;
+                }
+            }
+            String::from_utf8(out).unwrap()
+        };
+        let text = read(0);
+        let line = text.lines().next().unwrap();
+        assert_eq!(text, format!("{line}\n{}\n", line.replacen('7', "8", 1)));
+        assert!((1..20).all(|seed| read(seed) == text));
+        line.replace("{\"position\":7,", "{")
+    }
+
+    #[test]
+    fn long_rows_come_back_as_they_were_sent() {
+        let rows = serde_json::json!([["a", 1], ["\u{1}é🌊".repeat(2000), 2], ["b", 3]]);
+        let body = format!(r#"{{"delete":{{"link":{rows},"flag":[]}},"insert":{{"link":{rows}}}}}"#);
+        assert_eq!(check(&body), body);
+        assert_eq!(check("{}"), r#"{"position":7}"#);
     }
 
     #[test]

@@ -1,7 +1,8 @@
 //! Answers and streams of events.
 //!
-//! A response's body is asked for more only when the socket has taken what came before, and only then is a piece
-//! rendered and its credit given back. So a reader that stops, stops its own watch at the evaluator and nothing else.
+//! A response's body goes on only when the socket has taken what came before, and only then is more
+//! rendered. A piece's credit is given back once all of it has been. So a reader that stops, stops its own watch at the
+//! evaluator and nothing else.
 
 use std::{
     convert::Infallible,
@@ -21,7 +22,7 @@ use axum::{
 };
 use bytes::Bytes;
 use cutwater_network::{Network, SourceId};
-use cutwater_node::watch::{Kind, Piece};
+use cutwater_node::watch::Kind;
 use cutwater_stream::Position;
 use hyper::body::Frame;
 use serde::Deserialize;
@@ -34,11 +35,11 @@ use super::{
     document,
     doorkeeper::{Guest, Streaming},
     extract::{Owner, Parameters, Segment, query_name, query_names, source_named},
-    hoard::Reader,
     problem::Problem,
-    render::{Answer, COMMENT, Events, Positions},
+    render::{Answer, Draft, Events, Positions},
+    window::{self, Window},
 };
-use crate::{Begin, Code, LEAST_CREDIT, Refusal, Reply, TokenError, Watch};
+use crate::{Begin, Code, Refusal, Reply, TokenError, Watch};
 
 const DEFAULT_PROGRESS_MS: u64 = 1000;
 const LEAST_PROGRESS_MS: u64 = 10;
@@ -63,11 +64,12 @@ pub(super) async fn read_answer(
     Owner { subject, tenant, .. }: Owner,
     Segment(name): Segment,
     Parameters(parameters): Parameters<AnswerParameters>,
-    Extension(guest): Extension<Arc<Guest>>,
 ) -> Result<Response, Problem> {
     let begin = Begin::Answer { at_least: at_least(&desk.network, parameters.at_least.as_deref())? };
-    let watch = Watch { tenant, queries: vec![query_name(&name)?], begin, progress: Duration::MAX };
-    let (pieces, positions) = Pieces::open(&desk, watch, desk.reader(subject, guest), None).await?;
+    let window = desk.pacer.open_reading(&subject);
+    let watch =
+        Watch { tenant, queries: vec![query_name(&name)?], begin, progress: Duration::MAX, window: window.bytes };
+    let (pieces, positions) = Pieces::open(&desk, watch, window, None).await?;
     let body = AnswerBody { pieces, answer: Answer::new(positions), over: false };
     Ok(([(header::CONTENT_TYPE, "application/json")], Body::new(body)).into_response())
 }
@@ -124,9 +126,9 @@ pub(super) async fn watch_queries(
         Some(cursor) => Begin::After(cursor.parse()?),
     };
     drop(headers);
-    let watch = Watch { tenant, queries: queries.clone(), begin, progress: Duration::from_millis(progress_ms) };
-    let reader = desk.reader(subject, guest.clone());
-    let (pieces, positions) = Pieces::open(&desk, watch, reader, Some(guest.streaming())).await?;
+    let (window, progress) = (desk.pacer.open_stream(&subject), Duration::from_millis(progress_ms));
+    let watch = Watch { tenant, queries: queries.clone(), begin, progress, window: window.bytes };
+    let (pieces, positions) = Pieces::open(&desk, watch, window, Some(guest.streaming())).await?;
     let body = EventBody::new(desk, pieces, Events::new(positions, queries), expires);
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store")];
     Ok((headers, Body::new(body)).into_response())
@@ -145,7 +147,10 @@ fn at_least(network: &Network, list: Option<&str>) -> Result<Vec<(SourceId, Posi
 /// The pieces of a watch that has opened.
 struct Pieces {
     feed: Feed,
-    /// The weight of those that were taken since credit was last given.
+    window: Window,
+    /// The one that has been rendered in part.
+    draft: Option<Draft>,
+    /// The weight of those that were rendered since credit was last given.
     taken: usize,
 }
 
@@ -153,23 +158,31 @@ impl Pieces {
     async fn open(
         desk: &Desk,
         watch: Watch,
-        reader: Reader,
+        window: Window,
         streaming: Option<Streaming>,
     ) -> Result<(Pieces, Positions), Refusal> {
-        let mut feed = desk.courier.open(watch, reader, streaming);
+        let mut feed = desk.courier.open(watch, streaming);
         match feed.next().await {
-            Reply::Opened(sources) => {
-                Ok((Pieces { feed, taken: 0 }, Positions { network: desk.network.clone(), sources }))
-            }
+            Reply::Opened(sources) => Ok((
+                Pieces { feed, window, draft: None, taken: 0 },
+                Positions { network: desk.network.clone(), sources },
+            )),
             other => Err(other.into_refusal()),
         }
     }
 
-    fn took(&mut self, piece: &Piece) {
-        self.taken += piece.weight();
-        if self.taken >= LEAST_CREDIT / 2 {
+    /// Makes a frame of a piece. Keeps the rest for the next, or else gives credit for it.
+    fn render(&mut self, mut draft: Draft, render: impl FnOnce(&mut Draft, usize) -> Vec<u8>) -> Bytes {
+        let text = render(&mut draft, self.window.frame_bytes());
+        if draft.is_done {
+            self.taken += draft.weight;
+        } else {
+            self.draft = Some(draft);
+        }
+        if self.taken >= window::LEAST_BYTES / 2 {
             self.feed.credit(std::mem::take(&mut self.taken));
         }
+        self.window.send(text)
     }
 }
 
@@ -188,16 +201,19 @@ impl hyper::body::Body for AnswerBody {
     type Error = io::Error;
 
     fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
-        if self.over {
-            return Poll::Ready(None);
-        }
-        // An error breaks the connection off, so that part of an answer cannot pass for all of it.
-        let (Reply::Piece(caption, piece), room) = ready!(self.pieces.feed.poll_next(context)) else {
-            return Poll::Ready(Some(Err(io::ErrorKind::Interrupted.into())));
+        let AnswerBody { pieces, answer, over } = &mut *self;
+        ready!(pieces.window.poll_sent(context));
+        let draft = match pieces.draft.take() {
+            Some(draft) => draft,
+            None if *over => return Poll::Ready(None),
+            None => match ready!(pieces.feed.poll_next(context)) {
+                Reply::Piece(caption, piece) => Draft::new(caption, piece),
+                // An error breaks the connection off, so that part of an answer cannot pass for all of it.
+                _ => return Poll::Ready(Some(Err(io::ErrorKind::Interrupted.into()))),
+            },
         };
-        self.pieces.took(&piece);
-        let text = room.fill(self.answer.render(&caption, &piece)).map_err(|_| io::ErrorKind::Interrupted)?;
-        self.over = piece.last;
+        *over = draft.last;
+        let text = pieces.render(draft, |draft, enough| answer.render(draft, enough));
         Poll::Ready(frame(text))
     }
 }
@@ -228,7 +244,15 @@ impl EventBody {
         self.events.render_error(refusal).map(Bytes::from)
     }
 
+    fn render(&mut self, draft: Draft) -> Option<Bytes> {
+        Some(self.pieces.render(draft, |draft, enough| self.events.render(draft, enough)))
+    }
+
     fn poll_text(&mut self, context: &mut Context<'_>) -> Poll<Option<Bytes>> {
+        ready!(self.pieces.window.poll_sent(context));
+        if let Some(draft) = self.pieces.draft.take() {
+            return Poll::Ready(self.render(draft));
+        }
         let reply = self.pieces.feed.poll_next(context);
         if reply.is_pending() {
             ready!(self.alarm.as_mut().poll(context));
@@ -237,18 +261,14 @@ impl EventBody {
         self.alarm.as_mut().reset(self.expires.min(now + SILENCE));
         Poll::Ready(match reply {
             _ if now >= self.expires => self.end(&TokenError::Expired.into()),
-            Poll::Pending => Some(Bytes::from_static(COMMENT)),
-            Poll::Ready((Reply::Piece(caption, piece), room)) => {
-                self.pieces.took(&piece);
+            Poll::Pending => Some(Bytes::from_static(self.events.comment())),
+            Poll::Ready(Reply::Piece(caption, piece)) => {
                 if piece.last && piece.kind == Kind::Diff && caption.taken() > self.opened {
                     self.desk.metrics.note_diff(caption.taken().elapsed().unwrap_or_default());
                 }
-                // Without room the stream ends here, and an event that is cut off never happened.
-                let text = room.fill(self.events.render(&caption, &piece)).ok();
-                self.over = text.is_none();
-                text
+                self.render(Draft::new(caption, piece))
             }
-            Poll::Ready((Reply::Refused(refusal), _)) => self.end(&refusal),
+            Poll::Ready(Reply::Refused(refusal)) => self.end(&refusal),
             Poll::Ready(_) => None,
         })
     }

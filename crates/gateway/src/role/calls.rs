@@ -48,7 +48,7 @@ pub(super) fn interpret(purpose: Purpose, reply: protocol::Reply) -> Reply {
     match reply {
         protocol::Reply::Done => Reply::Done,
         protocol::Reply::Written(position) => Reply::Written(position),
-        protocol::Reply::Transactions(page) => Reply::Transactions(page),
+        protocol::Reply::Page(page) => Reply::Page(page),
         protocol::Reply::Created(_) => Reply::Registered { created: true },
         protocol::Reply::Same(_) => Reply::Registered { created: false },
         protocol::Reply::Listed { queries, more } => Reply::Listed { queries, more },

@@ -35,7 +35,7 @@ use self::{
 pub use self::{
     cuts::Caption,
     request::{Begin, Reply, Request, Ticket, Watch},
-    watches::{LEAST_CREDIT, STREAMS_PER_TENANT, WATCHED_PER_TENANT},
+    watches::{STREAMS_PER_TENANT, WATCHED_PER_TENANT},
 };
 use crate::{Code, Refusal};
 
@@ -106,7 +106,7 @@ impl Gateway {
         }
     }
 
-    /// Lets a watch go on: its client has used pieces of this weight. It may keep back half of [`LEAST_CREDIT`].
+    /// Lets a watch go on: its client has used pieces of this weight. It may keep back half of its window.
     pub fn credit(&mut self, io: &mut dyn Io, ticket: Ticket, weight: usize) {
         self.watches.credit(io, ticket, weight);
     }
@@ -132,16 +132,16 @@ impl Gateway {
                 cluster.logs.submit(io, call, protocol::Request::Write { source, transaction }, patience);
             }
             Request::Write { .. } => return Err(no_cuts()),
-            Request::Read { source, after, limit } => {
-                cluster.call(io, ticket, Purpose::Source, protocol::Request::Read { source, after, limit });
+            Request::Read { source, from, limit, bytes } => {
+                cluster.call(io, ticket, Purpose::Source, protocol::Request::Read { source, from, limit, bytes });
             }
             _ if !self.hearing => return Err(no_cuts()),
             Request::Ready if ready => cluster.replies.push((ticket, Reply::Done)),
             Request::Ready => return Err(Code::Unavailable.because("some logs or query evaluators are still starting")),
             Request::Register(registration) => cluster.change(io, ticket, Command::Register(registration)),
             Request::Delete { tenant, name } => cluster.change(io, ticket, Command::Delete { tenant, name }),
-            Request::List { tenant, after } => {
-                cluster.call(io, ticket, Purpose::Registry, protocol::Request::List { tenant, after });
+            Request::List { tenant, after, bytes } => {
+                cluster.call(io, ticket, Purpose::Registry, protocol::Request::List { tenant, after, bytes });
             }
             Request::Acknowledge { tenant, queries, cursor } => match cluster.cuts.named_by(cursor) {
                 Some(cut) => {

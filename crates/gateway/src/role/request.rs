@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use cutwater_datalog::Diagnostics;
-use cutwater_log::protocol::{Registration, Status, Transaction};
+use cutwater_log::{
+    pages::{Bookmark, Page},
+    protocol::{Registration, Status, Transaction},
+};
 use cutwater_network::{Network, Shard, SourceId};
 use cutwater_node::watch::{Piece, Start};
 use cutwater_stream::Position;
@@ -29,14 +32,16 @@ pub enum Request {
         /// Its rows must fit the source's schema.
         transaction: Transaction,
     },
-    /// Reads a source back: [`Reply::Transactions`].
+    /// Reads a source back: [`Reply::Page`].
     Read {
         /// The source.
         source: SourceId,
-        /// The first transaction wanted is the one after this position.
-        after: Position,
-        /// How many are wanted at most.
+        /// Where the page is to begin.
+        from: Bookmark,
+        /// How many transactions may end in it.
         limit: usize,
+        /// How large it may be.
+        bytes: usize,
     },
     /// Makes a query: [`Reply::Registered`]. See [`Request::register`].
     Register(Registration),
@@ -53,6 +58,8 @@ pub enum Request {
         tenant: String,
         /// The last name of the page before.
         after: Option<String>,
+        /// How large the page may be, unless it has only one query.
+        bytes: usize,
     },
     /// Acknowledges a cursor for some queries: [`Reply::Done`].
     Acknowledge {
@@ -89,6 +96,8 @@ pub struct Watch {
     pub begin: Begin,
     /// After this long without an event, an advance of the cut is an event too.
     pub progress: Duration,
+    /// The weight of the pieces that may be on their way to the client.
+    pub window: usize,
 }
 
 /// How a watch begins.
@@ -128,8 +137,8 @@ pub enum Reply {
     Done,
     /// The transaction is durable, at this position.
     Written(Position),
-    /// The transactions at the positions that follow, in order: a page of them, and none only at the log's end.
-    Transactions(Vec<Transaction>),
+    /// Some of a source's log.
+    Page(Page),
     /// The query exists, with this text.
     Registered {
         /// Whether it is new.

@@ -34,6 +34,8 @@ const LOOK_AGAIN: Duration = Duration::from_millis(50);
 /// The evaluator tells of progress at least this often, even if the client wants less. Otherwise the cut after which a
 /// quiet watch would go on at another copy could fall below the floor.
 const LONGEST_PROGRESS: Duration = Duration::from_secs(1);
+/// An event of up to this size is never divided for lack of credit. A window may be overdrawn by as much.
+const LEAST_PIECE_BYTES: usize = 2 << 10;
 
 /// What a watch works with.
 pub(super) struct Around<'a> {
@@ -89,8 +91,6 @@ pub(super) struct Watching {
     start: Start,
     /// What the evaluator has said, and the chain has not reached or the next poll will pass on.
     heard: VecDeque<watch::Reply>,
-    /// The weight that may be on its way to the client.
-    window: usize,
     /// The weight that is with the client now.
     with_client: usize,
     /// Whether the client has had [`Reply::Opened`].
@@ -102,7 +102,7 @@ pub(super) struct Watching {
 }
 
 impl Watching {
-    pub(super) fn new(around: &mut Around, ticket: Ticket, wanted: Watch, start: Start, window: usize) -> Self {
+    pub(super) fn new(around: &mut Around, ticket: Ticket, wanted: Watch, start: Start) -> Self {
         let watching = Watching {
             ticket,
             wanted,
@@ -111,7 +111,6 @@ impl Watching {
             sources: Vec::new(),
             start,
             heard: VecDeque::new(),
-            window,
             with_client: 0,
             opened: false,
             under_way: false,
@@ -267,7 +266,8 @@ impl Watching {
             not_before,
             start: self.start,
             progress: self.wanted.progress.min(LONGEST_PROGRESS),
-            credit: self.window.saturating_sub(self.with_client),
+            credit: self.wanted.window.saturating_sub(self.with_client),
+            least_piece: LEAST_PIECE_BYTES,
         };
         let seat = around.evaluators.subscribe(around.io, self.ticket, subscription);
         self.stage = Stage::Subscribed { seat, since: around.io.now() };

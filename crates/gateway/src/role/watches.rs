@@ -24,12 +24,6 @@ use crate::{Code, Refusal};
 pub const STREAMS_PER_TENANT: usize = 10_000;
 /// How many queries those streams may name together. Each costs memory here, and work at the evaluator for each diff.
 pub const WATCHED_PER_TENANT: usize = 200_000;
-/// Every watch may have at least this weight of pieces on the way to its client.
-pub const LEAST_CREDIT: usize = 16 << 10;
-/// No watch may have more.
-const MOST_CREDIT: usize = 1 << 20;
-/// A tenant's nth watch gets an nth of this. So a few are fast, and thousands that nobody reads hold little.
-const TENANT_CREDIT: usize = 4 << 20;
 
 pub(super) struct Watches {
     evaluators: Evaluators,
@@ -104,9 +98,8 @@ impl Watches {
         if !quota.of_answers {
             self.room.take(nth - 1, io.now())?;
         }
-        let window = (TENANT_CREDIT / nth).clamp(LEAST_CREDIT, MOST_CREDIT);
         let around = &mut Around { io, cluster, evaluators: &mut self.evaluators };
-        self.watches.insert(ticket, Box::new(Watching::new(around, ticket, watch, start, window)));
+        self.watches.insert(ticket, Box::new(Watching::new(around, ticket, watch, start)));
         self.held.insert(quota, Held { watches: nth, queries });
         Ok(())
     }

@@ -91,17 +91,40 @@ fn a_large_event_of_several_queries_is_one_document_in_short_lines() {
 }
 
 #[test]
+fn long_rows_of_any_characters_come_whole_in_diffs_snapshots_and_answers() {
+    let text = r#".decl text(t: symbol) text("é\t\"🌊a"). text(cat(t, t)) :- text(t), strlen(t) < 300000.
+        .decl answer(a: symbol, n: number, b: symbol) .output answer answer(t, n, t) :- text(t), items(_, n)."#;
+    assert_eq!(call("tenant:tall", "PUT /v1/queries/q", text).0, 201);
+    let is_whole = |rows: &Value| {
+        let mut rows = rows.as_array().unwrap().clone();
+        rows.sort_by_key(|row| row[0].as_str().unwrap().len());
+        rows.into_iter().eq((0..=16).map(|power| "é\t\"🌊a".repeat(1 << power)).map(|text| json!([text, -7, text])))
+    };
+    let watch = || Events::new(send("tenant:tall", "GET /v1/watch?queries=q", ""));
+    let mut events = watch();
+    assert_eq!(events.next().unwrap().0, "snapshot");
+    write(json!({"insert": items("tall", -7..-6)}));
+    assert!(is_whole(&events.next().unwrap().1["changes"]["q"]["insert"]));
+    assert!(is_whole(&watch().next().unwrap().1["changes"]["q"]["insert"]));
+    assert!(is_whole(&call("tenant:tall", "GET /v1/queries/q/answer", "").1["rows"]));
+    write(json!({"delete": items("tall", -7..-6)}));
+    assert!(is_whole(&events.next().unwrap().1["changes"]["q"]["delete"]));
+}
+
+#[test]
 fn a_log_and_a_listing_that_take_many_pages_come_whole() {
     let padded = |seq: u64| json!({"producer": "p", "seq": seq, "insert": {"item": [["x".repeat(50_000), 1]]}});
+    let text = format!("{ITEMS}\n// {}", "x\"€".repeat(10_000));
     for seq in 1..=20 {
         assert_eq!(call("source:south", "POST /v1/sources/south/transactions", padded(seq)).1["position"], seq);
-        let text = format!("{ITEMS}\n// {}", "x".repeat(50_000));
-        assert_eq!(call("tenant:wordy", &format!("PUT /v1/queries/q{seq}"), text).0, 201);
+        assert_eq!(call("tenant:wordy", &format!("PUT /v1/queries/q{seq}"), &text).0, 201);
     }
     let (_, log) = call("operator", "GET /v1/sources/south/transactions?after=2&limit=17", "");
     let positions = log.as_array().unwrap().iter().map(|line| (line["position"].as_u64(), line["seq"].as_u64()));
     assert!(positions.eq((3..20).map(|seq| (Some(seq), Some(seq)))));
-    assert_eq!(call("tenant:wordy", "GET /v1/queries", "").1.as_array().unwrap().len(), 20);
+    let (_, listing) = call("tenant:wordy", "GET /v1/queries", "");
+    assert!(listing.as_array().unwrap().iter().map(|query| &query["text"]).eq([&json!(text); 20]));
+    assert_eq!(call("tenant:terse", "GET /v1/queries", "").1, json!([]));
     assert_eq!(call("source:south", "POST /v1/sources/south/transactions", padded(1)).1["code"], "seq_conflict");
 }
 

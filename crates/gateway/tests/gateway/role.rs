@@ -11,7 +11,7 @@ use cutwater_stream::Position;
 
 use crate::{
     ITEMS,
-    simulated::{Cluster, NORTH, RETENTION, watch, write},
+    simulated::{Cluster, NORTH, RETENTION, WINDOW, watch, write},
 };
 
 /// Ten thousand rows for each item, so that a few items are more than any watch has credit for.
@@ -237,7 +237,7 @@ fn a_slow_reader_holds_little_and_delays_no_other() {
     cluster.insert("ann", 0..40);
     assert_eq!(cluster.event(quick), Ok((Kind::Diff, 400_000)));
     cluster.world.run_for(Duration::from_secs(1));
-    assert!((1..1200 << 10).contains(&cluster.untaken(slow)));
+    assert!((1..WINDOW + (4 << 10)).contains(&cluster.untaken(slow)));
     assert_eq!(cluster.event(slow), Ok((Kind::Diff, 400_000)));
 }
 
@@ -323,7 +323,13 @@ fn a_tenants_streams_together_name_only_so_many_queries() {
     ["ann", "bob"].into_iter().for_each(|tenant| cluster.register(tenant, ITEMS));
     let half = || {
         let queries = (0..WATCHED_PER_TENANT / 2).map(|query| query.to_string()).collect();
-        Request::Watch(Watch { tenant: "ann".into(), queries, begin: snapshot(), progress: Duration::MAX })
+        Request::Watch(Watch {
+            tenant: "ann".into(),
+            queries,
+            begin: snapshot(),
+            progress: Duration::MAX,
+            window: WINDOW,
+        })
     };
     let tickets = [cluster.submit(half()), cluster.submit(half())];
     let [refused, other] = ["ann", "bob"].map(|tenant| cluster.submit(watch(tenant, snapshot())));

@@ -10,7 +10,10 @@ use std::{
 use cutwater_gateway::{Begin, Gateway, Reply, Request, Ticket, Watch};
 use cutwater_log::{LogServer, Settings, protocol::Transaction};
 use cutwater_network::{Duty, Layout, Network, Shard, SourceId};
-use cutwater_node::{Budget, QueryEvaluator, watch::Kind};
+use cutwater_node::{
+    Budget, QueryEvaluator,
+    watch::{Kind, Piece, Run},
+};
 use cutwater_rows::{ChangesBuilder, Sign};
 use cutwater_shell::{Event, Io, Link, Moment, NodeId, Role, Service, Stop, simulated::World};
 
@@ -160,21 +163,28 @@ impl Cluster {
 
     /// The kind of the next whole event and how many rows it has, or else what came in its place.
     pub fn event(&mut self, ticket: Ticket) -> Result<(Kind, usize), Reply> {
-        let mut rows = 0;
+        let mut pieces = Vec::new();
         loop {
             let reply = self.next(ticket);
             let Reply::Piece(_, piece) = reply else { return Err(reply) };
-            rows += piece.runs.iter().map(|run| run.rows.iter().count()).sum::<usize>();
-            if piece.last {
-                return Ok((piece.kind, rows));
+            if let &mut Piece { kind, last: true, .. } = pieces.push_mut(piece) {
+                return Ok((kind, Run::join(pieces).iter().map(|(.., rows)| rows.iter().count()).sum()));
             }
         }
     }
 }
 
+pub const WINDOW: usize = 1 << 20;
+
 /// A watch of `q` that wants no progress.
 pub fn watch(tenant: &str, begin: Begin) -> Request {
-    Request::Watch(Watch { tenant: tenant.into(), queries: vec!["q".into()], begin, progress: Duration::MAX })
+    Request::Watch(Watch {
+        tenant: tenant.into(),
+        queries: vec!["q".into()],
+        begin,
+        progress: Duration::MAX,
+        window: WINDOW,
+    })
 }
 
 pub fn write(tenant: &str, items: Range<i64>) -> Request {

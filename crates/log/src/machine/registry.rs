@@ -15,10 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Effects, rows::RowSet};
 use crate::{
-    protocol::{
-        Command, PAGE_BYTES, QUERIES_PER_TENANT, Query, QueryId, Registration, Reply, SAVED_BYTES_PER_TENANT,
-        saved_size,
-    },
+    protocol::{Command, QUERIES_PER_TENANT, Query, QueryId, Registration, Reply, SAVED_BYTES_PER_TENANT, saved_size},
     registry::{About, Fact},
 };
 
@@ -78,13 +75,14 @@ impl Registry {
         Reply::Found(names.iter().map(|name| self.find(tenant, name).map(|query| query.known.clone())).collect())
     }
 
-    pub(crate) fn list(&self, tenant: &str, after: Option<String>) -> Reply {
+    pub(crate) fn list(&self, tenant: &str, after: Option<String>, room: usize) -> Reply {
         use std::ops::Bound::{Excluded, Unbounded};
         let range = (after.map_or(Unbounded, Excluded), Unbounded);
         let mut ids = self.names.get(tenant).into_iter().flat_map(|names| names.range(range.clone())).peekable();
         let (mut queries, mut bytes) = (Vec::new(), 0);
-        while let Some((name, id)) = ids.next_if(|_| bytes < PAGE_BYTES) {
-            bytes += name.len() + self.queries[id].text.len();
+        let size = |(name, id): &(&String, &QueryId)| name.len() + self.queries[id].text.len();
+        while let Some(query @ (name, id)) = ids.next_if(|query| bytes == 0 || bytes + size(query) <= room) {
+            bytes += size(&query);
             queries.push((name.clone(), self.queries[id].text.clone()));
         }
         Reply::Listed { queries, more: ids.peek().is_some() }

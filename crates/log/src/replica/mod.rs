@@ -325,11 +325,15 @@ impl Replica {
                 (Request::Read { .. } | Request::List { .. }, _) if io.unsent(asker.link) >= UNSENT_BYTES => {
                     Reply::Overloaded(Overload::InFlight)
                 }
-                (Request::Read { after, limit, .. }, _) => self.history.read(self.group.store(), after, limit)?,
+                (Request::Read { from, limit, bytes, .. }, _) => {
+                    self.history.read(self.group.store(), from, limit, bytes)?
+                }
                 (Request::Lookup { tenant, names }, Some(Machine::Registry(registry))) => {
                     registry.lookup(&tenant, &names)
                 }
-                (Request::List { tenant, after }, Some(Machine::Registry(registry))) => registry.list(&tenant, after),
+                (Request::List { tenant, after, bytes }, Some(Machine::Registry(registry))) => {
+                    registry.list(&tenant, after, bytes)
+                }
                 (Request::Epoch, Some(Machine::Cuts(cuts))) => cuts.epoch.map_or(Reply::Unknown, Reply::Epoch),
                 (request, _) => panic!("{:?} cannot answer {request:?}", self.log),
             };

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use cutwater_log::{
     LogServer, Settings,
+    pages::Bookmark,
     protocol::{Reply, Request, Stamp, Status, Transaction},
 };
 use cutwater_network::{Duty, Layout, Network, Node, Producer, ProgramId, Source, SourceId};
@@ -198,4 +199,21 @@ pub fn ballast(number: i64, bytes: usize) -> Changes {
 
 pub fn stamp(producer: &str, seq: u64) -> Option<Stamp> {
     Some(Stamp { producer: producer.to_owned(), seq })
+}
+
+/// Asks for one page of [`SOURCE`], however large.
+pub fn read_after(position: u64, limit: usize) -> Request {
+    Request::Read { source: SOURCE, from: Bookmark::after(Position(position)), limit, bytes: usize::MAX }
+}
+
+/// The transactions of such a page.
+pub fn transactions(reply: Reply) -> Vec<Transaction> {
+    let Reply::Page(page) = reply else { panic!("{reply:?} is no page") };
+    let (mut rest, mut transactions) = (&page.bytes[..], Vec::new());
+    while !rest.is_empty() {
+        let transaction;
+        (transaction, rest) = postcard::take_from_bytes(rest).unwrap();
+        transactions.push(transaction);
+    }
+    transactions
 }

@@ -10,7 +10,7 @@ use cutwater_network::Producer;
 use cutwater_stream::Cut;
 
 use crate::{
-    cluster::{Cluster, SECOND, SOURCE, ballast},
+    cluster::{Cluster, SECOND, SOURCE, ballast, read_after, transactions},
     user::{Account, User},
 };
 
@@ -81,8 +81,7 @@ fn replacing_all_three_disks_in_turn_loses_no_history_above_the_floor() {
     }
     let floor = cluster.status().floor;
     let after = cluster.user().chain.at(floor).unwrap().position(SOURCE);
-    let page = cluster.ask(Request::Read { source: SOURCE, after, limit: 1000 });
-    assert!(matches!(page, Reply::Transactions(transactions) if transactions.len() > 50));
+    assert!(transactions(cluster.ask(read_after(after.0, 1000))).len() > 50);
 
     cluster.with_user(User::read_afresh);
     cluster.settle();

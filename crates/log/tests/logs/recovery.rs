@@ -13,7 +13,7 @@ use cutwater_shell::{
 use cutwater_stream::Position;
 
 use crate::{
-    cluster::{Cluster, LOG, SECOND, SOURCE},
+    cluster::{Cluster, LOG, SECOND, SOURCE, read_after, transactions},
     ledger::MARKS,
     user::User,
 };
@@ -171,7 +171,7 @@ fn an_empty_replica_fetches_a_snapshot_of_many_pieces_even_if_its_links_keep_bre
     let mut cluster = Cluster::keeping(2 * SECOND);
     write_much(&mut cluster);
     cluster.world.run_for(10 * SECOND);
-    assert_eq!(cluster.ask(Request::Read { source: SOURCE, after: Position(0), limit: 1 }), Reply::Gone);
+    assert_eq!(cluster.ask(read_after(0, 1)), Reply::Gone);
 
     let [_, follower, _] = cluster.leader_first(LOG);
     cluster.restart_on(follower, None);
@@ -213,8 +213,7 @@ fn a_trusted_disk_starts_a_new_epoch_in_which_a_replica_that_was_given_up_starts
 
     // The log is kept for the retention all the same, so that its writers can find out what was lost.
     cluster.world.run_for(5 * SECOND);
-    let read = cluster.ask(Request::Read { source: SOURCE, after: Position(0), limit: 10 });
-    assert!(matches!(&read, Reply::Transactions(log) if log.len() == 2), "{read:?}");
+    assert_eq!(transactions(cluster.ask(read_after(0, 10))).len(), 2);
 
     cluster.world.heal();
     cluster.world.resume(gone);

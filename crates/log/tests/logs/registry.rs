@@ -99,7 +99,7 @@ fn a_tenant_has_so_many_queries_at_most_and_they_are_listed_in_pages() {
 
     let (mut listed, mut pages) = (Vec::<String>::new(), 0);
     loop {
-        let request = Request::List { tenant: TENANT.to_owned(), after: listed.last().cloned() };
+        let request = Request::List { tenant: TENANT.to_owned(), after: listed.last().cloned(), bytes: 100_000 };
         let Reply::Listed { queries, more } = cluster.ask(request) else { panic!("no list") };
         listed.extend(queries.into_iter().map(|(name, _)| name));
         pages += 1;

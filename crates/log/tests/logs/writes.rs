@@ -2,6 +2,7 @@
 
 use cutwater_log::{
     LogServer, Settings,
+    pages::Bookmark,
     protocol::{Overload, Reply, Request, Transaction},
 };
 use cutwater_network::SourceId;
@@ -12,17 +13,14 @@ use cutwater_shell::{
 };
 use cutwater_stream::Position;
 
-use crate::cluster::{Cluster, LOG, SECOND, SOURCE, ballast, rows, stamp};
+use crate::cluster::{Cluster, LOG, SECOND, SOURCE, ballast, read_after, rows, stamp, transactions};
 
 fn write(cluster: &mut Cluster, transaction: &Transaction) -> Reply {
     cluster.ask(Request::Write { source: SOURCE, transaction: transaction.clone() })
 }
 
 fn read(cluster: &mut Cluster, after: u64, limit: usize) -> Vec<Transaction> {
-    match cluster.ask(Request::Read { source: SOURCE, after: Position(after), limit }) {
-        Reply::Transactions(page) => page,
-        other => panic!("{other:?}"),
-    }
+    transactions(cluster.ask(read_after(after, limit)))
 }
 
 #[test]
@@ -73,9 +71,31 @@ fn the_log_reads_back_as_sent_in_pages_whatever_took_no_position() {
     for after in 0..12 {
         assert_eq!(read(&mut cluster, after as u64, 1), sent[after..=after]);
     }
-    let page = read(&mut cluster, 0, usize::MAX);
-    assert!((2..12).contains(&page.len()) && sent.starts_with(&page));
+    assert_eq!(read(&mut cluster, 0, usize::MAX), sent);
     assert_eq!(read(&mut cluster, 12, 10), []);
+}
+
+#[test]
+fn pages_have_the_size_that_is_asked_for_and_end_anywhere_in_transactions_of_any_size() {
+    let (mut cluster, mut sent) = (Cluster::small(), Vec::new());
+    for (number, size) in [10, 700_000, 300_000, 20, 100_000, 30].into_iter().enumerate() {
+        let mut transaction = cluster.transaction();
+        transaction.deletes.push((1, ballast(number as i64, size)));
+        assert!(matches!(write(&mut cluster, &transaction), Reply::Written(_)));
+        sent.extend(postcard::to_stdvec(&transaction).unwrap());
+    }
+    for bytes in [9_999, 128 << 10, 500_000] {
+        let (mut from, mut read) = (Bookmark::after(Position(0)), Vec::new());
+        while from.position() < Position(6) {
+            let Reply::Page(page) = cluster.ask(Request::Read { source: SOURCE, from, limit: 6, bytes }) else {
+                panic!("no page")
+            };
+            assert!((1..=bytes).contains(&page.bytes.len()));
+            read.extend(page.bytes);
+            from = page.next;
+        }
+        assert!(read == sent);
+    }
 }
 
 #[test]
@@ -271,7 +291,7 @@ fn a_flood_of_reads_is_refused_once_many_pages_wait_for_their_client() {
     let large = cluster.send_write(SOURCE, 8 << 20);
     cluster.reply(large);
     cluster.world.block(cluster.leader_first(LOG)[0], cluster.user);
-    let reads = [(); 20].map(|()| cluster.send(Request::Read { source: SOURCE, after: Position(0), limit: 1 }));
+    let reads = [(); 20].map(|()| cluster.send(read_after(0, 1)));
     cluster.world.run_for(SECOND);
     cluster.world.heal();
     let refused = reads.iter().filter(|&&read| cluster.reply(read) == Reply::Overloaded(Overload::InFlight));

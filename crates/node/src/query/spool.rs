@@ -23,6 +23,8 @@ use indexmap::IndexMap;
 
 /// An entry should end with the row that takes it to this size.
 pub(super) const ENTRY_BYTES: usize = cutwater_engine::PIECE_BYTES;
+/// A longer list may be divided, into entries of half this size. No list of short rows is that long.
+const UNDIVIDED_BYTES: usize = 48 << 10;
 const RESIDENT_BYTES: usize = 8 << 20;
 /// What an entry in memory counts for beyond its rows: its slot, its buffer's header, and the slack of both.
 const OVERHEAD_BYTES: usize = 192;
@@ -57,7 +59,20 @@ impl Mark {
     }
 }
 
-type Entry = (Mark, Changes);
+/// A list of rows, or some of one.
+#[derive(Clone)]
+pub(super) struct Entry {
+    pub(super) mark: Mark,
+    pub(super) bytes: Bytes,
+    /// Whether the next entry has more of the list.
+    pub(super) goes_on: bool,
+}
+
+impl Entry {
+    fn weight(&self) -> usize {
+        OVERHEAD_BYTES + self.bytes.len()
+    }
+}
 
 pub(super) struct Spool<K> {
     disk: Arc<dyn Disk>,
@@ -137,13 +152,29 @@ impl<K: Copy + Hash + Eq> Spool<K> {
 
     /// Adds an entry, of the queue's last cut or a later one.
     pub(super) fn push(&mut self, key: K, cut: Cut, rows: Changes) {
+        self.push_bytes(key, cut, rows.into_bytes(), false);
+    }
+
+    /// The same, but as several entries if it has a long row. So nobody need read or hold all of that for some of it.
+    pub(super) fn push_divided(&mut self, key: K, cut: Cut, rows: Changes) {
+        if rows.size() <= UNDIVIDED_BYTES {
+            return self.push(key, cut, rows);
+        }
+        // These are copies, or the last that is in memory would keep all of them there.
+        let mut parts = rows.as_bytes().chunks(UNDIVIDED_BYTES / 2).peekable();
+        while let Some(part) = parts.next() {
+            self.push_bytes(key, cut, Bytes::copy_from_slice(part), parts.peek().is_some());
+        }
+    }
+
+    fn push_bytes(&mut self, key: K, cut: Cut, bytes: Bytes, goes_on: bool) {
         let queue = self.queues.entry(key).or_default();
         let last = queue.last;
         assert!(last.is_none_or(|last| last.cut <= cut), "rows of cut {cut} after those of a later one");
         let mark = last.filter(|last| last.cut == cut).map_or(Mark::start(cut), Mark::next);
-        queue.resident += weight(&rows);
-        self.resident += weight(&rows);
-        queue.tail.push_back((mark, rows));
+        let weight = queue.tail.push_back_mut(Entry { mark, bytes, goes_on }).weight();
+        queue.resident += weight;
+        self.resident += weight;
         queue.last = Some(mark);
     }
 
@@ -151,7 +182,7 @@ impl<K: Copy + Hash + Eq> Spool<K> {
     pub(super) fn next(&self, key: K, from: Mark) -> io::Result<Option<Entry>> {
         let Some(queue) = self.reaching(key, from) else { return Ok(None) };
         match queue.blocks_from(from).next() {
-            Some(block) => Ok(block.read()?.find(|entry| entry.0 >= from)),
+            Some(block) => Ok(block.read()?.find(|entry| entry.mark >= from)),
             None => Ok(queue.tail_from(from).next().cloned()),
         }
     }
@@ -162,8 +193,8 @@ impl<K: Copy + Hash + Eq> Spool<K> {
         let Some(queue) = self.reaching(key, from) else { return Ok(None) };
         Ok(match queue.blocks_from(from).next() {
             Some(block) if block.first >= from.cut => Some(block.first),
-            Some(block) => block.read()?.find(|entry| entry.0 >= from).map(|entry| entry.0.cut),
-            None => queue.tail_from(from).next().map(|entry| entry.0.cut),
+            Some(block) => block.read()?.find(|entry| entry.mark >= from).map(|entry| entry.mark.cut),
+            None => queue.tail_from(from).next().map(|entry| entry.mark.cut),
         })
     }
 
@@ -173,7 +204,7 @@ impl<K: Copy + Hash + Eq> Spool<K> {
         let from = Mark::start(from);
         let mut sum = 0;
         let blocks = queue.blocks_from(from).map(|block| (block.last, block.length as usize));
-        let mut sizes = blocks.chain(queue.tail_from(from).map(|(mark, rows)| (*mark, weight(rows))));
+        let mut sizes = blocks.chain(queue.tail_from(from).map(|entry| (entry.mark, entry.weight())));
         let full = sizes.find(|&(_, size)| {
             sum += size;
             sum >= bytes
@@ -187,7 +218,7 @@ impl<K: Copy + Hash + Eq> Spool<K> {
         if let Some(queue) = self.queues.get(&key) {
             let from = Mark::start(from);
             extract.blocks.extend(queue.blocks_from(from).take_while(|block| block.first <= through).cloned());
-            extract.tail.extend(queue.tail_from(from).take_while(|entry| entry.0.cut <= through).cloned());
+            extract.tail.extend(queue.tail_from(from).take_while(|entry| entry.mark.cut <= through).cloned());
         }
         extract
     }
@@ -202,10 +233,10 @@ impl<K: Copy + Hash + Eq> Spool<K> {
             self.stored -= block.length as usize;
             lost = Some(block.last.cut);
         }
-        while let Some((mark, rows)) = queue.tail.pop_front_if(|entry| entry.0.cut <= cut) {
-            queue.resident -= weight(&rows);
-            self.resident -= weight(&rows);
-            lost = Some(mark.cut);
+        while let Some(entry) = queue.tail.pop_front_if(|entry| entry.mark.cut <= cut) {
+            queue.resident -= entry.weight();
+            self.resident -= entry.weight();
+            lost = Some(entry.mark.cut);
         }
         if queue.blocks.is_empty() && queue.tail.is_empty() {
             self.queues.swap_remove(&key);
@@ -297,10 +328,6 @@ impl<K: Copy + Hash + Eq> Spool<K> {
     }
 }
 
-fn weight(rows: &Changes) -> usize {
-    OVERHEAD_BYTES + rows.size()
-}
-
 impl Queue {
     fn blocks_from(&self, from: Mark) -> impl Iterator<Item = &Block> {
         self.blocks.range(self.blocks.partition_point(|block| block.last < from)..)
@@ -308,9 +335,9 @@ impl Queue {
 
     fn tail_from(&self, from: Mark) -> impl Iterator<Item = &Entry> {
         // As a rule only the newest entry is wanted, and a search would pass through cold memory.
-        let start = match self.tail.iter().rev().take(2).position(|entry| entry.0 < from) {
+        let start = match self.tail.iter().rev().take(2).position(|entry| entry.mark < from) {
             Some(wanted) => self.tail.len() - wanted,
-            None => self.tail.partition_point(|entry| entry.0 < from),
+            None => self.tail.partition_point(|entry| entry.mark < from),
         };
         self.tail.range(start..)
     }
@@ -318,17 +345,18 @@ impl Queue {
     /// Moves the oldest entries of the tail into `out`, which is to be appended to the segment.
     /// Returns the memory freed.
     fn write_block(&mut self, segment: &Arc<Segment>, out: &mut Vec<u8>) -> usize {
-        let first = self.tail[0].0;
+        let first = self.tail[0].mark;
         let mut payload = Vec::new();
         let mut freed = 0;
         let mut last = first;
-        while let Some((mark, rows)) = self.tail.pop_front_if(|_| payload.len() < BLOCK_BYTES) {
-            payload.put_u64_le(mark.cut.0);
-            payload.put_u32_le(mark.part);
-            payload.put_u32_le(rows.size() as u32);
-            payload.put_slice(rows.as_bytes());
-            last = mark;
-            freed += weight(&rows);
+        while let Some(entry) = self.tail.pop_front_if(|_| payload.len() < BLOCK_BYTES) {
+            payload.put_u64_le(entry.mark.cut.0);
+            payload.put_u32_le(entry.mark.part);
+            payload.put_u8(entry.goes_on.into());
+            payload.put_u32_le(entry.bytes.len() as u32);
+            payload.put_slice(&entry.bytes);
+            last = entry.mark;
+            freed += entry.weight();
         }
         let start = out.len();
         record::put(out, &payload);
@@ -347,8 +375,8 @@ impl Block {
         Ok(std::iter::from_fn(move || {
             rest.has_remaining().then(|| {
                 let mark = Mark { cut: Cut(rest.get_u64_le()), part: rest.get_u32_le() };
-                let size = rest.get_u32_le() as usize;
-                (mark, Changes::from_bytes(rest.split_to(size)))
+                let (goes_on, size) = (rest.get_u8() != 0, rest.get_u32_le() as usize);
+                Entry { mark, bytes: rest.split_to(size), goes_on }
             })
         }))
     }
@@ -368,7 +396,7 @@ pub(super) struct Extract {
 impl Extract {
     /// About how many bytes are left.
     pub(super) fn size(&self) -> usize {
-        let resident = self.ahead.iter().chain(&self.tail).map(|(_, rows)| weight(rows));
+        let resident = self.ahead.iter().chain(&self.tail).map(Entry::weight);
         resident.chain(self.blocks.iter().map(|block| block.length as usize)).sum()
     }
 
@@ -379,21 +407,29 @@ impl Extract {
                 std::mem::swap(&mut self.ahead, &mut self.tail);
                 break;
             };
-            self.ahead.extend(block.read()?.filter(|entry| (self.from..=self.through).contains(&entry.0.cut)));
+            self.ahead.extend(block.read()?.filter(|entry| (self.from..=self.through).contains(&entry.mark.cut)));
         }
-        Ok(self.ahead.front().map(|entry| entry.0.cut))
+        Ok(self.ahead.front().map(|entry| entry.mark.cut))
     }
 
-    /// Hands over the entries up to a cut.
+    /// Hands over the lists up to a cut, each whole.
     pub(super) fn drain_through(&mut self, cut: Cut, mut take: impl FnMut(&Changes)) -> io::Result<()> {
+        let mut divided = Vec::new();
         while self.peek()?.is_some_and(|next| next <= cut) {
-            let (_, rows) = self.ahead.pop_front().expect("an entry that was just seen");
-            take(&rows);
+            let Entry { mut bytes, goes_on, .. } = self.ahead.pop_front().expect("an entry that was just seen");
+            if goes_on || !divided.is_empty() {
+                divided.extend_from_slice(&bytes);
+                if goes_on {
+                    continue;
+                }
+                bytes = std::mem::take(&mut divided).into();
+            }
+            take(&Changes::from_bytes(bytes));
         }
         Ok(())
     }
 
-    /// Hands over all entries.
+    /// Hands over all lists.
     pub(super) fn drain(mut self, take: impl FnMut(&Changes)) -> io::Result<()> {
         self.drain_through(self.through, take)
     }
@@ -414,9 +450,10 @@ mod tests {
         for now in (kept..6 * kept).map(Cut) {
             for _ in 0..8 {
                 let (key, mut rows) = (rng.usize(..40).min(rng.usize(..40)), ChangesBuilder::default());
-                rows.push_values(Sign::Insert, [Value::Symbol(&vec![rng.u8(..); rng.usize(..4000)])]);
+                let most = if rng.u16(..1000) == 0 { 4 * UNDIVIDED_BYTES } else { 4000 };
+                rows.push_values(Sign::Insert, [Value::Symbol(&vec![rng.u8(..); rng.usize(..most)])]);
                 let rows = rows.finish();
-                spool.push(key, now, rows.clone());
+                spool.push_divided(key, now, rows.clone());
                 model[key].push((now, rows));
             }
             while spool.spill().unwrap() {}

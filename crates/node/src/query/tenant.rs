@@ -316,7 +316,7 @@ impl Tenant {
             query.answer = Weak::new();
             query.answer_bytes = query.answer_bytes.strict_add_signed(diff.growth);
             for entry in diff.entries {
-                history.push(diff.query, diff.cut, entry);
+                history.push_divided(diff.query, diff.cut, entry);
             }
             news.push(News::Changed(diff.query));
         }

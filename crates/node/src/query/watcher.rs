@@ -2,10 +2,12 @@
 //!
 //! All that a watch keeps of the diffs is its place in the history, so a live subscriber, one that resumes and one that
 //! is slow are served by the same code, from the same bytes. Only a snapshot or a merged diff is made for the occasion.
+//!
+//! Pieces are cut from those bytes without regard to rows, so a long row costs a watch no more than as many short ones.
 
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
-use cutwater_rows::Changes;
+use cutwater_rows::{Changes, Sign};
 use cutwater_shell::Moment;
 use cutwater_stream::{Cut, Position};
 
@@ -29,6 +31,7 @@ pub(super) struct Watcher {
     cut: Cut,
     not_before: Cut,
     progress: Duration,
+    least_piece: usize,
     last_event: Moment,
     is_once: bool,
     state: State,
@@ -41,8 +44,25 @@ enum State {
     Recalled { kind: Kind, cut: Cut, runs: VecDeque<Run>, held: Vec<Arc<Changes>> },
     /// It is between events.
     Following,
-    /// It is sending a diff, and goes on at this query and this place in its history.
-    Diff { query: usize, mark: Mark },
+    /// It is sending a diff, and goes on at this place.
+    Diff(Place),
+}
+
+/// A byte of a diff.
+#[derive(Clone, Copy)]
+struct Place {
+    query: usize,
+    /// An entry of that query's history, and how much of it has been sent.
+    mark: Mark,
+    offset: usize,
+    /// The sign of the entry, if it goes on with a list that an earlier one began.
+    sign: Option<Sign>,
+}
+
+impl Place {
+    fn start(query: usize, cut: Cut) -> Place {
+        Place { query, mark: Mark::start(cut), offset: 0, sign: None }
+    }
 }
 
 /// What to do about a subscription.
@@ -85,6 +105,7 @@ impl Watcher {
             cut: Cut(0),
             not_before: wanted.not_before,
             progress: wanted.progress,
+            least_piece: wanted.least_piece,
             last_event: now,
             is_once: wanted.start == Start::Answer,
             state: State::Wishing(Kind::Snapshot),
@@ -118,7 +139,11 @@ impl Watcher {
     /// A merged diff is sent even if all cancels out: silence would say that nothing had changed.
     pub(super) fn receive(&mut self, Recalled { cut, parts, .. }: Recalled) {
         let State::Wishing(kind) = self.state else { panic!("rows for a watch that wished for none") };
-        let run = |Part { query, sign, rows }: &Part| Run { query: *query, sign: *sign, rows: Changes::clone(rows) };
+        let run = |Part { query, sign, rows }: &Part| Run {
+            query: *query,
+            sign: *sign,
+            bytes: Changes::clone(rows).into_bytes(),
+        };
         let runs = parts.iter().map(run).collect();
         let held = parts.into_iter().map(|part| part.rows).collect();
         self.state = State::Recalled { kind, cut, runs, held };
@@ -136,12 +161,13 @@ impl Watcher {
 
     /// Goes on, as far as its credit allows.
     pub(super) fn next(&mut self, now: Moment, tenants: &mut Tenants) -> io::Result<Next> {
+        let room = (self.credit.max(0) as usize).clamp(self.least_piece, PIECE_BYTES);
         let piece = match self.state {
             State::Following if self.is_once => return Ok(Next::Over),
             State::Wishing(_) => return Ok(Next::Nothing),
             _ if self.credit <= 0 => return Ok(Next::Nothing),
             State::Recalled { kind, cut, ref mut runs, .. } => {
-                Piece { cut, kind, runs: split_front(runs), last: runs.is_empty() }
+                Piece { cut, kind, runs: split_front(runs, room), last: runs.is_empty() }
             }
             State::Following if self.is_current && now < self.last_event + self.progress => {
                 return Ok(Next::ProgressAt(self.last_event + self.progress));
@@ -156,14 +182,14 @@ impl Watcher {
             }
             State::Following if self.is_outrun(tenants) => return Ok(Next::Ended(Ending::Gone)),
             State::Following => match self.next_diff(tenants)? {
-                Some(cut) => self.read_diff(0, Mark::start(cut), tenants)?,
+                Some(cut) => self.read_diff(Place::start(0, cut), room, tenants)?,
                 None => {
                     self.is_current = true;
                     return self.next(now, tenants);
                 }
             },
-            State::Diff { .. } if self.is_outrun(tenants) => return Ok(Next::Ended(Ending::Stalled)),
-            State::Diff { query, mark } => self.read_diff(query, mark, tenants)?,
+            State::Diff(_) if self.is_outrun(tenants) => return Ok(Next::Ended(Ending::Stalled)),
+            State::Diff(place) => self.read_diff(place, room, tenants)?,
         };
         self.credit -= piece.weight() as isize;
         if piece.last {
@@ -188,25 +214,29 @@ impl Watcher {
         Ok(next)
     }
 
-    /// One piece of the diff at a mark's cut, from that query and that mark on.
-    fn read_diff(&mut self, mut query: usize, mut mark: Mark, tenants: &Tenants) -> io::Result<Piece> {
-        let (cut, mut runs, mut size) = (mark.cut, Vec::new(), 0);
-        while let Some(&id) = self.queries.get(query) {
-            let Some((_, rows)) = tenants.history.next(id, mark)?.filter(|(found, _)| found.cut == cut) else {
-                query += 1;
-                mark = Mark::start(cut);
+    /// One piece of a diff, from a place on.
+    fn read_diff(&mut self, mut at: Place, mut room: usize, tenants: &Tenants) -> io::Result<Piece> {
+        let (cut, mut runs) = (at.mark.cut, Vec::new());
+        while let Some(&id) = self.queries.get(at.query) {
+            let Some(entry) = tenants.history.next(id, at.mark)?.filter(|entry| entry.mark.cut == cut) else {
+                at = Place::start(at.query + 1, cut);
                 continue;
             };
-            if size >= PIECE_BYTES {
-                self.state = State::Diff { query, mark };
+            if room == 0 {
                 break;
             }
-            let (sign, _) = rows.iter().next().expect("no entry of the history is empty");
-            size += rows.size();
-            mark = mark.next();
-            runs.push(Run { query, sign, rows });
+            let sign = at.sign.unwrap_or_else(|| Changes::first_sign(&entry.bytes));
+            let (length, end) = (entry.bytes.len(), entry.bytes.len().min(at.offset + room));
+            let bytes = if end - at.offset == length { entry.bytes } else { entry.bytes.slice(at.offset..end) };
+            room = room.saturating_sub(runs.push_mut(Run { query: at.query, sign, bytes }).weight());
+            if end < length {
+                at.offset = end;
+                break;
+            }
+            at = Place { mark: at.mark.next(), offset: 0, sign: entry.goes_on.then_some(sign), ..at };
         }
-        Ok(Piece { cut, kind: Kind::Diff, runs, last: query == self.queries.len() })
+        self.state = State::Diff(at);
+        Ok(Piece { cut, kind: Kind::Diff, runs, last: at.query == self.queries.len() })
     }
 }
 
@@ -220,13 +250,12 @@ fn live<'a>(tenants: &'a Tenants, tenant: TenantId, queries: &[Position]) -> Res
 }
 
 /// Takes one piece's worth off the front.
-fn split_front(runs: &mut VecDeque<Run>) -> Vec<Run> {
-    let (mut front, mut size) = (Vec::new(), 0);
-    while let Some(run) = runs.front_mut().filter(|_| size < PIECE_BYTES) {
-        let rows = run.rows.split_front(PIECE_BYTES - size);
-        size += rows.size();
-        front.push(Run { rows, ..*run });
-        runs.pop_front_if(|run| run.rows.is_empty());
+fn split_front(runs: &mut VecDeque<Run>, mut room: usize) -> Vec<Run> {
+    let mut front = Vec::new();
+    while let Some(run) = runs.front_mut().filter(|_| room > 0) {
+        let bytes = run.bytes.split_to(room.min(run.bytes.len()));
+        room = room.saturating_sub(front.push_mut(Run { bytes, ..*run }).weight());
+        runs.pop_front_if(|run| run.bytes.is_empty());
     }
     front
 }

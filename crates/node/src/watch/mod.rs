@@ -19,15 +19,18 @@ mod copies;
 
 use std::time::Duration;
 
+use bytes::Bytes;
 pub use copies::{Copies, HEARTBEAT, Heartbeat};
 use cutwater_rows::{Changes, Sign};
 use cutwater_stream::{Cut, Epoch, Position};
 use serde::{Deserialize, Serialize};
 
-/// A piece ends with the row that takes it to this size.
+/// A piece ends at this size, or sooner with its watch's credit, even within a row.
 pub const PIECE_BYTES: usize = 32 << 10;
 /// What a piece counts for beyond its rows: about what it takes to render an event without any.
 const PIECE_OVERHEAD_BYTES: usize = 512;
+/// The same for a run: about what it takes to hold one.
+const RUN_OVERHEAD_BYTES: usize = 96;
 
 /// A gateway's name for a watch. It is never used twice on one link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -66,6 +69,8 @@ pub struct Subscription {
     pub progress: Duration,
     /// The first credit. A piece is sent while any credit is left, so the last one may overdraw it.
     pub credit: usize,
+    /// A piece may be this large however little credit is left.
+    pub least_piece: usize,
 }
 
 /// How a watch begins.
@@ -110,7 +115,7 @@ pub struct Piece {
 impl Piece {
     /// How much credit it uses.
     pub fn weight(&self) -> usize {
-        PIECE_OVERHEAD_BYTES + self.runs.iter().map(|run| run.rows.size()).sum::<usize>()
+        PIECE_OVERHEAD_BYTES + self.runs.iter().map(Run::weight).sum::<usize>()
     }
 }
 
@@ -134,8 +139,24 @@ pub struct Run {
     pub query: usize,
     /// The sign of each row.
     pub sign: Sign,
-    /// The rows.
-    pub rows: Changes,
+    /// Their encoding, which may begin and end anywhere. Joined, an event's runs of one query and sign are a list.
+    pub bytes: Bytes,
+}
+
+impl Run {
+    /// The lists that all pieces of an event come to, for a reader that can hold them: each with its query and sign.
+    pub fn join(pieces: impl IntoIterator<Item = Piece>) -> Vec<(usize, Sign, Changes)> {
+        let runs = Vec::from_iter(pieces.into_iter().flat_map(|piece| piece.runs));
+        let list = |runs: &[Run]| {
+            let bytes = Vec::from_iter(runs.iter().map(|run| &run.bytes[..])).concat();
+            (runs[0].query, runs[0].sign, Changes::from_bytes(bytes.into()))
+        };
+        runs.chunk_by(|one, next| (one.query, one.sign) == (next.query, next.sign)).map(list).collect()
+    }
+
+    pub(crate) fn weight(&self) -> usize {
+        RUN_OVERHEAD_BYTES + self.bytes.len()
+    }
 }
 
 /// Why a watch is over. A query is given as an index into [`Subscription::queries`].

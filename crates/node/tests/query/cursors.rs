@@ -63,6 +63,25 @@ fn no_diff_is_sent_that_the_gateway_could_not_describe() {
 }
 
 #[test]
+fn long_rows_come_in_parts_from_memory_and_from_disk_and_are_merged_whole() {
+    let mut stage = Stage::new(7);
+    let query = stage.register("ann", "links(_, x)");
+    // Together they are more than the history keeps in memory.
+    let [a, b, c] = [400_000, 700_000, 1_000_000].map(|count| String::from_iter((0..count).map(|n| n.to_string())));
+    stage.cut().tell(Sign::Insert, "ann", query, About::Acked(EPOCH, Cut(2)));
+    stage.write(LINKS, &format!("+ann:{a} +ann:x")).cut();
+    stage.write(LINKS, &format!("+ann:{b} +ann:{c} -ann:{a}")).cut().settle();
+    let diffs = [format!("diff 3 +0:{a} +0:x"), format!("diff 4 +0:{b} +0:{c} -0:{a}")];
+    let [watch, answer] = [Start::After(Cut(2)), Start::Answer].map(|start| stage.watch("ann", &[query], start));
+    assert!(stage.settle().lines(watch)[1..] == diffs);
+    assert!(stage.lines(answer)[1..] == [format!("snapshot 4 +0:{b} +0:{c} +0:x")]);
+
+    stage.tell(Sign::Insert, "ann", query, About::Whole(Cut(2))).raise_floor(Cut(3)).settle();
+    let watch = stage.watch("ann", &[query], Start::After(Cut(2)));
+    assert!(stage.settle().lines(watch)[1..] == [diffs[0].replace("diff", "merged"), diffs[1].clone()]);
+}
+
+#[test]
 fn the_floor_passes_a_quiet_watch_without_harm() {
     let (mut stage, query) = with_history(5);
     let watch = stage.watch("ann", &[query], Start::After(Cut(5)));

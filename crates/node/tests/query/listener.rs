@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cutwater_node::watch::{Heartbeat, Kind, Piece, Reply, Request, Subscription, WatchId};
+use cutwater_node::watch::{Heartbeat, Kind, PIECE_BYTES, Piece, Reply, Request, Run, Subscription, WatchId};
 use cutwater_rows::Sign;
 use cutwater_shell::{Event, Io, Link, Moment, NodeId, Role, Service, Stop, decode};
 
@@ -36,21 +36,21 @@ impl Heard {
     /// Once an event is whole, it becomes a line such as `diff 7 +0:x -1:y`.
     fn take(&mut self, piece: Piece) {
         let (cut, kind, last) = (piece.cut, piece.kind, piece.last);
+        assert!(piece.runs.iter().all(|run| !run.bytes.is_empty()));
+        assert!(piece.runs.iter().map(|run| run.bytes.len()).sum::<usize>() <= PIECE_BYTES);
         self.pieces.push(piece);
         if !last {
             return;
         }
         assert!(self.pieces.iter().all(|piece| (piece.cut, piece.kind) == (cut, kind)));
-        let runs: Vec<_> = self.pieces.drain(..).flat_map(|piece| piece.runs).collect();
-        assert!(runs.is_sorted_by_key(|run| (run.query, -run.sign)));
-        assert!(!runs.is_empty() || matches!(kind, Kind::Snapshot | Kind::Progress));
+        let lists = Run::join(self.pieces.drain(..));
+        assert!(lists.is_sorted_by_key(|&(query, sign, _)| (query, -sign)));
+        assert!(!lists.is_empty() || matches!(kind, Kind::Snapshot | Kind::Progress));
         let mut words = Vec::new();
-        for run in &runs {
-            assert!(!run.rows.is_empty() && run.rows.iter().all(|(sign, _)| sign == run.sign));
-            let sign = if run.sign == Sign::Insert { '+' } else { '-' };
-            words.extend(
-                run.rows.iter().map(|(_, row)| format!(" {sign}{}:{}", run.query, row.values().next().unwrap())),
-            );
+        for (query, sign, rows) in lists {
+            assert!(rows.iter().all(|(own, _)| own == sign));
+            let sign = if sign == Sign::Insert { '+' } else { '-' };
+            words.extend(rows.iter().map(|(_, row)| format!(" {sign}{query}:{}", row.values().next().unwrap())));
         }
         words.sort();
         self.lines.push(format!("{kind:?} {cut}").to_lowercase() + &words.concat());

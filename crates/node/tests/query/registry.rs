@@ -9,7 +9,7 @@ use cutwater_log::{
 use cutwater_network::{Definition, Duty, Layout, Network, Placement, Shard, SourceId, ViewId};
 use cutwater_node::{
     Budget, QueryEvaluator,
-    watch::{Start, Subscription},
+    watch::{PIECE_BYTES, Start, Subscription},
 };
 use cutwater_rows::{ChangesBuilder, Sign, Value};
 use cutwater_shell::{Event, Io, Link, Moment, NodeId, Role, Stop, simulated::World};
@@ -137,7 +137,17 @@ fn an_acknowledged_answer_is_saved_in_pages_so_that_the_floor_can_pass_it() {
     cluster.world.restart(cluster.evaluators[1]);
     for evaluator in cluster.evaluators.clone() {
         let (tenant, queries, start, progress) = ("ann".into(), vec![id], Start::After(cut), Duration::MAX);
-        let wanted = Subscription { tenant, queries, epoch, known, not_before: floor, start, progress, credit: 1 };
+        let wanted = Subscription {
+            tenant,
+            queries,
+            epoch,
+            known,
+            not_before: floor,
+            start,
+            progress,
+            credit: 1,
+            least_piece: PIECE_BYTES,
+        };
         let watch = cluster
             .world
             .with(cluster.listener, |listener: &mut Listener, io| listener.subscribe(io, evaluator, wanted));

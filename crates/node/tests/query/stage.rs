@@ -10,7 +10,7 @@ use cutwater_log::{
 use cutwater_network::{Definition, Duty, Layout, Network, Node, Producer, Shard, SourceId};
 use cutwater_node::{
     Budget, QueryEvaluator,
-    watch::{Heartbeat, Request, Start, Subscription, WatchId},
+    watch::{Heartbeat, PIECE_BYTES, Request, Start, Subscription, WatchId},
 };
 use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Value};
 use cutwater_shell::{Event, Io, Link, Moment, NodeId, Role, Service, Stop, decode, simulated::World};
@@ -203,7 +203,17 @@ impl Stage {
     /// A subscription as of the last cut, without progress.
     pub fn subscription(&self, tenant: &str, queries: &[Position], start: Start) -> Subscription {
         let (tenant, queries, progress) = (tenant.to_owned(), queries.to_vec(), Duration::MAX);
-        Subscription { tenant, queries, epoch: EPOCH, known: self.cut, not_before: Cut(0), start, progress, credit: 1 }
+        Subscription {
+            tenant,
+            queries,
+            epoch: EPOCH,
+            known: self.cut,
+            not_before: Cut(0),
+            start,
+            progress,
+            credit: 1,
+            least_piece: PIECE_BYTES,
+        }
     }
 
     /// Watches at the first copy of the tenant's evaluator.

@@ -1,0 +1,89 @@
+//! A source's log as JSON: a line for each transaction, as it was sent, with its position.
+//!
+//! It is written as its pages come, and may stop anywhere. Only a whole transaction ends with a newline.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cutwater_log::{
+    pages::{Item, Parser},
+    protocol::Stamp,
+};
+use cutwater_network::{Network, SourceId};
+use cutwater_rows::{Sign, Unpacker};
+use cutwater_stream::Position;
+
+use super::json::{Rows, put_each, put_json, put_key};
+
+pub(super) struct Transcript {
+    network: Arc<Network>,
+    source: SourceId,
+    /// That of the last transaction that has begun.
+    position: u64,
+    parser: Parser,
+    unpacker: Unpacker,
+    /// The sign of the relation that is open, and its rows.
+    list: Option<Sign>,
+    rows: Rows,
+}
+
+impl Transcript {
+    pub(super) fn new(network: Arc<Network>, source: SourceId, Position(position): Position) -> Self {
+        let (parser, unpacker, rows) = Default::default();
+        Transcript { network, source, position, parser, unpacker, list: None, rows }
+    }
+
+    pub(super) fn feed(&mut self, page: Bytes) {
+        self.parser.feed(page);
+    }
+
+    /// Writes until `out` is long enough. Returns false if it needs another page before that.
+    pub(super) fn render(&mut self, out: &mut Vec<u8>, enough: usize) -> bool {
+        while out.len() < enough {
+            if let Some(fragment) = self.unpacker.take() {
+                self.rows.put(out, fragment);
+                continue;
+            }
+            match self.parser.take() {
+                Some(Item::Begin(stamp, follows)) => self.begin(out, stamp, &follows),
+                Some(Item::Relation(sign, relation)) => self.enter(out, sign, relation),
+                Some(Item::Rows(bytes)) => self.unpacker.feed(bytes),
+                Some(Item::End) => out.extend_from_slice(if self.list.take().is_some() { b"]}}\n" } else { b"}\n" }),
+                None => return false,
+            }
+        }
+        true
+    }
+
+    fn begin(&mut self, out: &mut Vec<u8>, stamp: Option<Stamp>, follows: &[(SourceId, Position)]) {
+        self.position += 1;
+        out.extend_from_slice(b"{\"position\":");
+        put_json(out, &self.position);
+        if let Some(Stamp { producer, seq }) = stamp {
+            out.extend_from_slice(b",\"producer\":");
+            put_json(out, &producer);
+            out.extend_from_slice(b",\"seq\":");
+            put_json(out, &seq);
+        }
+        if !follows.is_empty() {
+            out.extend_from_slice(b",\"follows\":{");
+            put_each(out, follows, |out, (other, position)| {
+                put_key(out, &self.network.sources[other.0].name);
+                put_json(out, position);
+            });
+            out.push(b'}');
+        }
+    }
+
+    fn enter(&mut self, out: &mut Vec<u8>, sign: Sign, relation: usize) {
+        out.extend_from_slice(match (self.list.replace(sign), sign) {
+            (None, Sign::Delete) => b",\"delete\":{",
+            (None, Sign::Insert) => b",\"insert\":{",
+            (Some(Sign::Delete), Sign::Insert) => b"]},\"insert\":{",
+            (Some(_), _) => b"],",
+        });
+        put_key(out, &self.network.sources[self.source.0].relations[relation].name);
+        out.push(b'[');
+        self.rows = Rows::default();
+    }
+}
