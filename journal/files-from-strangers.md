@@ -1,20 +1,27 @@
 # A Unix socket takes no files from strangers
 
 ## The problem
-A node's Unix socket has an abstract name, which any user of the host can reach. Such a user was turned away by closing its connection.
+A node's Unix socket had an abstract name, which any user of the host can reach. Such a user was turned away by closing its connection.
 But closing a Unix socket closes the files that wait in it. It was tried: the user `nobody` filled a TCP socket that nobody read,
 set it to linger for 7 s, sent it along with one byte, and closed its own copy. The node's `accept` took 7.2 s. The sender chooses the time.
 
 ## The options
-Only the last was built.
-
 1. **Close strangers on another thread.** Each can hold a thread for ever, so at any limit on threads the stall is back.
-2. **Sockets in a folder that only the nodes' user may enter.** It works on every kernel. But in the data folder it needs a file system
-   that has sockets, and a path of under 108 bytes. In a temporary folder, whatever tidies that would part the nodes, and a killed `up` would leave it behind.
-3. **`SO_PASSRIGHTS`.** The kernel refuses the sender, so there is nothing to close. A connection that waits to be accepted inherits it from
-   the listener. It takes an `unsafe` block, as neither `socket2` nor `rustix` offers the option, and Linux 6.16.
+2. **`SO_PASSRIGHTS`,** by which the kernel refuses the sender. This was built first. It takes an `unsafe` block and Linux 6.16, and on
+   older kernels the stall stayed. Using TCP there would have cost most hosts their [mailboxes](mailboxes.md).
+3. **Abstract names that cannot be guessed.** `/proc/net/unix` lists them.
+4. **Sockets in a temporary folder.** A killed `up` would leave it behind, and whatever tidies that would take it from a running one.
+5. **Sockets in each node's folder.** That may be deleted, copied or replaced at any time.
+6. **Sockets in a folder of their own, `DIR/up.sockets`, that only the nodes' user may enter.** `up` holds the lock on `DIR`, so no other cluster has those names.
 
 ## The choice
-The third, for dialers too, since another user can take the name of a node that is down. An accepted socket takes files once its peer is
-known to be the same user, which is before a [mailbox's](mailboxes.md) key is sent. `no_file_can_be_sent_to_a_node_but_by_…` failed without it.
-An older kernel does not know the option, and there the stall is still possible.
+The last, which works on every kernel and needs no `unsafe`. It was first turned down for two reasons, and both had an answer. A socket's path has at most
+107 bytes, but `/proc/self/fd/N/PORT` is always short. And a file system may be full or have no sockets, but every node has a TCP port too, so one without
+a name in the folder is dialed there. `up` removes the folder when it stops, as some tools cannot copy a socket.
+
+A node that is merely down must keep its name, or a link that is dialed just as it starts stays on TCP. So `up` puts an empty file in each place, and a node
+renames its socket over what is there. The first version removed the old name and then bound the new, in the belief that nobody would dial in between.
+After one kill of all nodes, one link of about 90 was on TCP.
+
+On a real cluster the user `nobody` could connect to 11 of 11 abstract names. It now reaches none of the sockets, by their paths or through `/proc`.
+With the folder deleted and half of the nodes killed, 90 links came back on TCP, and the answer was right.

@@ -7,6 +7,7 @@
 //! secret         unless --secret-file names another
 //! nodes.json     this host's nodes, and their processes
 //! nodes/NAME/    all that one node stores
+//! up.sockets/    the nodes' Unix sockets, while `up` runs
 //! ```
 //!
 //! Each file is replaced in one step, so a reader never sees part of one.
@@ -105,6 +106,11 @@ impl Data {
     /// Where a node stores what it stores.
     pub fn node_dir(&self, name: &str) -> PathBuf {
         self.0.join("nodes").join(name)
+    }
+
+    /// Where the nodes have their Unix sockets.
+    pub fn sockets(&self) -> PathBuf {
+        self.0.join("up.sockets")
     }
 
     /// Nothing, if no cluster has been started here. A folder of another [`FORMAT`] is refused.

@@ -111,6 +111,7 @@ impl RunNode {
             secret: secret.clone(),
             fingerprint,
             dir: data.node_dir(&self.name),
+            sockets: data.sockets(),
         })
         .context("cannot open its folder or its port")?;
         let mut role: Box<dyn Role> = match duty {

@@ -4,12 +4,13 @@ use std::{
     collections::VecDeque,
     io::Write,
     net::{TcpListener, TcpStream},
+    path::{Path, PathBuf},
     thread,
 };
 
 use cutwater_shell::{
     Event, Io, Link, Moment, NodeId, Role, Service, Stop,
-    process::{Config, Process},
+    process::{Config, Process, SocketFolder},
 };
 
 /// Sends back whatever it gets.
@@ -50,11 +51,17 @@ fn process(me: usize, port: u16, host: &str, secret: &str) -> Process {
     let dir = tempfile::tempdir().unwrap();
     let addresses = vec![("127.0.0.1".to_owned(), port), (host.to_owned(), 0)];
     let (secret, dir) = (secret.into(), dir.path().to_owned());
-    Process::new(Config { me: NodeId(me), addresses, listen: me == 0, secret, fingerprint: [0; 32], dir }).unwrap()
+    let (listen, sockets) = (me == 0, sockets(port));
+    Process::new(Config { me: NodeId(me), addresses, listen, secret, fingerprint: [0; 32], dir, sockets }).unwrap()
+}
+
+fn sockets(port: u16) -> PathBuf {
+    Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("sockets-{port}"))
 }
 
 fn start_echo() -> u16 {
     let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    std::mem::forget(SocketFolder::make(sockets(port), [port]).unwrap());
     let mut echo = process(0, port, "127.0.0.1", "secret");
     thread::spawn(move || echo.run(&mut Echo));
     port
@@ -73,6 +80,15 @@ fn messages_of_any_size_arrive_whole_and_in_order() {
     let port = start_echo();
     assert_eq!(call(port, "127.0.0.1", "secret"), "all came back");
     assert_eq!(call(port, "another-host", "secret"), "all came back");
+}
+
+#[test]
+fn a_node_whose_socket_is_gone_is_reached_all_the_same() {
+    let port = start_echo();
+    std::fs::remove_file(sockets(port).join(port.to_string())).unwrap();
+    assert_eq!(call(port, "127.0.0.1", "secret"), "all came back");
+    std::fs::remove_dir(sockets(port)).unwrap();
+    assert_eq!(call(port, "127.0.0.1", "secret"), "all came back");
 }
 
 /// Sends messages of random sizes, a few at a time, and expects each back in its turn.

@@ -12,6 +12,7 @@ use std::{path::PathBuf, time::Instant};
 use anyhow::{Context, Result, ensure};
 use cutwater_gateway::Tls;
 use cutwater_network::{Definition, Duty, FORMAT, Network, Node, Packed};
+use cutwater_shell::process::SocketFolder;
 
 use self::supervisor::Supervisor;
 use crate::{
@@ -68,6 +69,8 @@ impl Up {
         data.save_record(&Record { format: FORMAT, definition, layout: layout.clone(), host, secret_file, tls })?;
         let packed = Packed::new(&network, &layout);
         data.save_packed(&packed)?;
+        let _sockets = SocketFolder::make(data.sockets(), here.iter().map(|node| node.port))
+            .with_context(|| format!("cannot make {}", data.sockets().display()))?;
 
         let briefing = Briefing::new(secret, packed.fingerprint(), self.settings);
         let listings = here.iter().map(|node| Listing::new(node, &network, tls)).collect();

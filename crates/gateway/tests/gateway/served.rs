@@ -16,7 +16,7 @@ use cutwater_network::{Duty, Layout, Network};
 use cutwater_node::{Budget, QueryEvaluator};
 use cutwater_shell::{
     NodeId, Stop,
-    process::{Config, Process},
+    process::{Config, Process, SocketFolder},
 };
 use reqwest::blocking::{Client, RequestBuilder, Response};
 use serde_json::{Value, json};
@@ -46,6 +46,7 @@ impl Cluster {
         let (network, mut layout) = plan();
         let free: Vec<_> = layout.nodes.iter().map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
         layout.nodes.iter_mut().zip(free).for_each(|(node, free)| node.port = free.local_addr().unwrap().port());
+        std::mem::forget(SocketFolder::make(dir.join("sockets"), layout.nodes.iter().map(|node| node.port)).unwrap());
         let layout = Arc::new(layout);
         for me in (0..layout.nodes.len()).map(NodeId) {
             let (network, layout, dir, tls) = (network.clone(), layout.clone(), dir.clone(), tls.clone());
@@ -76,6 +77,7 @@ fn run(network: Arc<Network>, layout: Arc<Layout>, me: NodeId, dir: &Path, tls: 
         secret: SECRET.into(),
         fingerprint: [0; 32],
         dir: dir.join(&node.name),
+        sockets: dir.join("sockets"),
     })?;
     match node.duty {
         Duty::Log { .. } => LogServer::new(&mut process, network, layout, me, Settings::default())

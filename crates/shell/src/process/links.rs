@@ -17,6 +17,7 @@ use super::{
     Config,
     connection::Connection,
     handshake::Credentials,
+    local::Local,
     mailbox::Doorbell,
     socket::{Dialer, Listener, open_file_limit},
 };
@@ -74,7 +75,8 @@ impl Links {
         let doorbell = Doorbell::new()?;
         poll.registry().register(&mut SourceFd(&doorbell.counter().as_raw_fd()), WAKER, Interest::READABLE)?;
         let (host, port) = &config.addresses[config.me.0];
-        let mut listener = config.listen.then(|| Listener::bind(host, *port)).transpose()?;
+        let local = Local::open(&config.sockets);
+        let mut listener = config.listen.then(|| Listener::bind(host, *port, local.as_ref())).transpose()?;
         if let Some(listener) = &mut listener {
             listener.register(poll.registry(), LISTENER)?;
         }
@@ -82,7 +84,7 @@ impl Links {
             poll,
             readiness: Events::with_capacity(EVENTS_PER_TURN),
             credentials: Credentials::new(config.me, &config.secret, &config.fingerprint),
-            dialer: Dialer::new(host),
+            dialer: Dialer::new(host, local),
             doorbell,
             addresses: config.addresses,
             listener,
@@ -106,9 +108,10 @@ impl Links {
         let link = Link { serial: self.serial(), peer, service, dialed: true };
         let (host, port) = &self.addresses[peer.0];
         let socket = self.dialer.dial(host, *port);
+        let carries_files = socket.as_ref().is_ok_and(|socket| socket.carries_files());
         match socket.and_then(|socket| Connection::new(socket, link.serial, Some(link), self.poll.registry())) {
             Ok(mut connection) => {
-                if self.dialer.is_local(host)
+                if carries_files
                     && let Some(inbox) =
                         self.doorbell.add_inbox(link.serial, |last| self.connections.contains_key(&last))
                 {
@@ -236,7 +239,6 @@ impl Links {
                     self.strangers.push_back((serial, Instant::now()));
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return None,
-                Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
                 Err(error) => {
                     tracing::warn!(%error, "could not accept a connection");
                     return Some(ACCEPT_RETRY);

@@ -1,93 +1,125 @@
-//! The Unix sockets of a host's nodes, which all have one user.
+//! The Unix sockets of a host's nodes, in a folder that only their user may enter.
 //!
-//! Their names are abstract: like a port, such a name belongs to the network namespace and goes with its process. But any
-//! user can reach or take one, and send files over it. Closing a socket closes the files that wait in it, which takes as
-//! long as their sender likes. So a socket takes no files until its other end is known to be this user's.
+//! Whoever can reach a Unix socket can send files to it. Closing it closes those too, which takes as long as their sender
+//! likes. So it is not enough to turn another user away: it must not get that far.
+//!
+//! The folder is only a short cut. A node that has no name in it is dialed by TCP, so a file system that is full, or has no
+//! sockets, costs some speed and nothing else.
 
 use std::{
+    fs::{self, DirBuilder, File},
     io::{self, ErrorKind},
-    os::fd::{AsRawFd, RawFd},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{DirBuilderExt, MetadataExt},
+    },
+    path::{Path, PathBuf},
 };
 
-use linux_raw_sys::net::SO_PASSRIGHTS;
 use mio::net::{UnixListener, UnixStream};
-use rustix::{net::sockopt::socket_peercred, process::geteuid};
+use rustix::process::geteuid;
 use socket2::{Domain, SockAddr, Socket, Type};
 
-pub(super) fn listen(host: &str, port: u16, backlog: i32) -> io::Result<UnixListener> {
-    let socket = new_socket()?;
-    socket.bind(&address(host, port)?)?;
-    socket.listen(backlog)?;
-    Ok(UnixListener::from_std(socket.into()))
+const PRIVATE: u32 = 0o700;
+const PERMISSIONS: u32 = 0o777;
+
+/// The folder of a host's sockets, for as long as its nodes run. Dropping this removes it, as some tools cannot copy a socket.
+pub struct SocketFolder(PathBuf);
+
+impl SocketFolder {
+    /// Makes it anew. An empty file stands in for each port's socket, so that a node is not dialed by TCP while it starts.
+    pub fn make(path: PathBuf, ports: impl IntoIterator<Item = u16>) -> io::Result<SocketFolder> {
+        unless_absent(fs::remove_dir_all(&path))?;
+        DirBuilder::new().mode(PRIVATE).create(&path)?;
+        ports.into_iter().try_for_each(|port| fs::write(path.join(port.to_string()), []))?;
+        Ok(SocketFolder(path))
+    }
 }
 
-/// Another user's connection is closed, and comes as an error of kind `PermissionDenied`.
-pub(super) fn accept(listener: &UnixListener) -> io::Result<UnixStream> {
-    let stream = of_this_user(listener.accept()?.0)?;
-    // The dialer sends its mailbox's key, but only once it has been answered.
-    take_files(stream.as_raw_fd(), true);
-    Ok(stream)
+impl Drop for SocketFolder {
+    fn drop(&mut self) {
+        fs::remove_dir_all(&self.0).ok();
+    }
 }
 
-pub(super) fn dial(host: &str, port: u16) -> io::Result<UnixStream> {
-    let socket = new_socket()?;
-    socket.connect(&address(host, port)?)?;
-    of_this_user(UnixStream::from_std(socket.into()))
+/// A node's way to the sockets in a [`SocketFolder`].
+pub(super) struct Local(File);
+
+impl Local {
+    /// `None` if there is no such folder, or if another user could enter it.
+    pub(super) fn open(path: &Path) -> Option<Local> {
+        let folder = File::open(path).ok()?;
+        let found = folder.metadata().ok()?;
+        (found.uid() == geteuid().as_raw() && found.mode() & PERMISSIONS == PRIVATE).then_some(Local(folder))
+    }
+
+    /// Takes the name of a TCP port that this process has. If no socket can be made, it leaves that name absent.
+    pub(super) fn listen(&self, port: u16, backlog: i32) -> io::Result<Option<UnixListener>> {
+        let (name, socket) = (self.name(port), new_socket()?);
+        // If the name were absent for a moment, a link that was dialed then would stay on TCP.
+        let draft = format!("{name}.draft");
+        fs::remove_file(&draft).ok();
+        if let Err(error) = socket.bind(&SockAddr::unix(&draft)?).and_then(|()| fs::rename(&draft, &name)) {
+            tracing::warn!(%error, "no Unix socket can be made, so the nodes of this host will dial this one by TCP");
+            return unless_absent(fs::remove_file(&name)).map(|_| None);
+        }
+        socket.listen(backlog)?;
+        Ok(Some(UnixListener::from_std(socket.into())))
+    }
+
+    /// `None` if that node has no name here.
+    pub(super) fn dial(&self, port: u16) -> io::Result<Option<UnixStream>> {
+        let socket = new_socket()?;
+        let connected = unless_absent(socket.connect(&SockAddr::unix(self.name(port))?))?;
+        Ok(connected.map(|()| UnixStream::from_std(socket.into())))
+    }
+
+    /// A socket's path may have only 107 bytes, and the folder's own could be longer.
+    fn name(&self, port: u16) -> String {
+        format!("/proc/self/fd/{}/{port}", self.0.as_raw_fd())
+    }
 }
 
-/// A socket that takes no files. If it listens, neither do those that wait to be accepted.
 fn new_socket() -> io::Result<Socket> {
-    let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;
-    take_files(socket.as_raw_fd(), false);
-    Ok(socket)
+    Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)
 }
 
-fn address(host: &str, port: u16) -> io::Result<SockAddr> {
-    SockAddr::unix(format!("\0cutwater {:08x} {port}", crc32c::crc32c(host.as_bytes())))
-}
-
-fn of_this_user(stream: UnixStream) -> io::Result<UnixStream> {
-    if socket_peercred(&stream)?.uid == geteuid() { Ok(stream) } else { Err(ErrorKind::PermissionDenied.into()) }
-}
-
-/// Says whether files may be sent to a socket, and returns whether the kernel lets that be said: Linux does from 6.16 on.
-#[expect(
-    unsafe_code,
-    reason = "no library that is used here offers SO_PASSRIGHTS; see journal/files-from-strangers.md"
-)]
-fn take_files(socket: RawFd, allowed: bool) -> bool {
-    let allowed = libc::c_int::from(allowed);
-    let size = size_of_val(&allowed) as libc::socklen_t;
-    // SAFETY: The kernel only reads `size` bytes, which are those of `allowed`.
-    unsafe { libc::setsockopt(socket, libc::SOL_SOCKET, SO_PASSRIGHTS as _, (&raw const allowed).cast(), size) == 0 }
+fn unless_absent(result: io::Result<()>) -> io::Result<Option<()>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::{io::IoSlice, mem::MaybeUninit, os::fd::AsFd};
-
-    use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+    use std::os::unix::fs::PermissionsExt;
 
     use super::*;
 
-    fn can_send_a_file(socket: &UnixStream) -> bool {
-        let file = tempfile::tempfile().unwrap();
-        let files = [file.as_fd()];
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let mut control = SendAncillaryBuffer::new(&mut space);
-        control.push(SendAncillaryMessage::ScmRights(&files));
-        sendmsg(socket, &[IoSlice::new(b"!")], &mut control, SendFlags::NOSIGNAL).is_ok()
+    #[test]
+    fn a_socket_is_only_ever_in_a_folder_that_no_other_user_can_enter() {
+        let data = tempfile::tempdir().unwrap();
+        let folder = SocketFolder::make(data.path().join("long".repeat(50)), [1]).unwrap();
+        let listener = Local::open(&folder.0).unwrap().listen(1, 1).unwrap().unwrap();
+        assert!(listener.local_addr().unwrap().as_pathname().is_some());
+        assert_eq!(fs::metadata(&folder.0).unwrap().mode() & 0o077, 0);
+
+        fs::set_permissions(&folder.0, fs::Permissions::from_mode(0o701)).unwrap();
+        assert!(Local::open(&folder.0).is_none());
     }
 
     #[test]
-    fn no_file_can_be_sent_to_a_node_but_by_a_dialer_that_it_has_accepted() {
-        let kernel_can_refuse = take_files(UnixStream::pair().unwrap().0.as_raw_fd(), false);
-        let host = format!("test {}", std::process::id());
-        let listener = listen(&host, 1, 1).unwrap();
-        let dialed = dial(&host, 1).unwrap();
-        assert_eq!(can_send_a_file(&dialed), !kernel_can_refuse);
-        let accepted = accept(&listener).unwrap();
-        assert_eq!(can_send_a_file(&accepted), !kernel_can_refuse);
-        assert!(can_send_a_file(&dialed));
+    fn a_node_that_is_down_refuses_and_only_one_without_a_name_is_left_to_tcp() {
+        let data = tempfile::tempdir().unwrap();
+        let folder = SocketFolder::make(data.path().join("sockets"), [1]).unwrap();
+        let local = Local::open(&folder.0).unwrap();
+        for _life in 0..2 {
+            assert_eq!(local.dial(1).unwrap_err().kind(), ErrorKind::ConnectionRefused);
+            let _listener = local.listen(1, 1).unwrap();
+            assert!(local.dial(1).unwrap().is_some());
+        }
+        drop(folder);
+        assert!(local.listen(1, 1).unwrap().is_none() && local.dial(1).unwrap().is_none());
     }
 }

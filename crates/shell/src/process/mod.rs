@@ -31,6 +31,7 @@ use std::{
 pub use self::{
     folder::Folder,
     huddle::Crowd,
+    local::SocketFolder,
     socket::{listening_address, open_file_limit},
 };
 use self::{huddle::Huddle, links::Links, throttle::Throttle, workers::Workers};
@@ -53,6 +54,8 @@ pub struct Config {
     pub fingerprint: [u8; 32],
     /// Its folder, which is made if need be.
     pub dir: PathBuf,
+    /// Its host's [`SocketFolder`]. Without one, all its links are TCP.
+    pub sockets: PathBuf,
 }
 
 /// Runs one role.

@@ -22,7 +22,7 @@ use mio::{
 use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, SockRef, TcpKeepalive, Type};
 
-use super::local;
+use super::local::Local;
 
 const DIALER_PROBES_EVERY: Duration = Duration::from_secs(1);
 const DIALER_GIVES_UP_AFTER: Duration = Duration::from_secs(3);
@@ -33,36 +33,50 @@ const BACKLOG: i32 = 4096;
 const LOOKUP_LASTS: Duration = Duration::from_secs(5);
 
 /// A connection that never blocks.
-pub(super) trait Socket: Read + Write + Source + AsFd + Send {}
+pub(super) trait Socket: Read + Write + Source + AsFd + Send {
+    /// Whether a mailbox's key can be sent over it.
+    fn carries_files(&self) -> bool;
+}
 
-impl Socket for TcpStream {}
-impl Socket for UnixStream {}
+impl Socket for TcpStream {
+    fn carries_files(&self) -> bool {
+        false
+    }
+}
+
+impl Socket for UnixStream {
+    fn carries_files(&self) -> bool {
+        true
+    }
+}
 
 /// Where other nodes reach this one.
 pub(super) struct Listener {
     remote: TcpListener,
-    local: UnixListener,
+    local: Option<UnixListener>,
 }
 
 impl Listener {
-    pub(super) fn bind(host: &str, port: u16) -> io::Result<Listener> {
+    pub(super) fn bind(host: &str, port: u16, local: Option<&Local>) -> io::Result<Listener> {
         let address = SocketAddr::new(listening_address(host), port);
         let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_reuse_address(true)?;
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
-        Ok(Listener { remote: TcpListener::from_std(socket.into()), local: local::listen(host, port, BACKLOG)? })
+        let local = local.map_or(Ok(None), |local| local.listen(port, BACKLOG))?;
+        Ok(Listener { remote: TcpListener::from_std(socket.into()), local })
     }
 
     pub(super) fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         registry.register(&mut self.remote, token, Interest::READABLE)?;
-        registry.register(&mut self.local, token, Interest::READABLE)
+        self.local.iter_mut().try_for_each(|local| registry.register(local, token, Interest::READABLE))
     }
 
     pub(super) fn accept(&self) -> io::Result<Box<dyn Socket>> {
-        match local::accept(&self.local) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-            accepted => return Ok(Box::new(accepted?)),
+        match self.local.as_ref().map(UnixListener::accept) {
+            Some(Ok((stream, _))) => return Ok(Box::new(stream)),
+            Some(Err(error)) if error.kind() != ErrorKind::WouldBlock => return Err(error),
+            Some(Err(_)) | None => {}
         }
         let (stream, _) = self.remote.accept()?;
         tune(&stream, LISTENER_PROBES_EVERY)?;
@@ -83,6 +97,7 @@ pub fn open_file_limit() -> usize {
 /// Opens connections, without ever waiting for a name to be looked up.
 pub(super) struct Dialer {
     own_host: String,
+    local: Option<Local>,
     lookups: BTreeMap<String, Lookup>,
 }
 
@@ -92,18 +107,15 @@ struct Lookup {
 }
 
 impl Dialer {
-    pub(super) fn new(own_host: &str) -> Self {
-        Dialer { own_host: own_host.to_owned(), lookups: BTreeMap::new() }
-    }
-
-    /// Whether a host is this one, and so is dialed by a Unix socket.
-    pub(super) fn is_local(&self, host: &str) -> bool {
-        host == self.own_host
+    pub(super) fn new(own_host: &str, local: Option<Local>) -> Self {
+        Dialer { own_host: own_host.to_owned(), local, lookups: BTreeMap::new() }
     }
 
     pub(super) fn dial(&mut self, host: &str, port: u16) -> io::Result<Box<dyn Socket>> {
-        if self.is_local(host) {
-            return Ok(Box::new(local::dial(host, port)?));
+        if let Some(local) = self.local.as_ref().filter(|_| host == self.own_host)
+            && let Some(stream) = local.dial(port)?
+        {
+            return Ok(Box::new(stream));
         }
         let address = host.parse().ok().or_else(|| self.look_up(host)).ok_or(ErrorKind::HostUnreachable)?;
         let stream = TcpStream::connect(SocketAddr::new(address, port))?;
