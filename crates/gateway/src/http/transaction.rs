@@ -5,7 +5,10 @@
 
 use std::fmt;
 
-use cutwater_datalog::plan::{Column, Relation};
+use cutwater_datalog::{
+    plan::{Column, Relation},
+    value::MAX_CAT_BYTES,
+};
 use cutwater_log::protocol::{Stamp, Transaction};
 use cutwater_network::{Network, SourceId};
 use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Type, Value};
@@ -25,7 +28,22 @@ pub(super) fn parse(network: &Network, source: SourceId, body: &[u8]) -> Result<
     let refuse = |error: &dyn fmt::Display| Code::BadBody.because(error.to_string());
     let mut json = serde_json::Deserializer::from_str(std::str::from_utf8(body).map_err(|error| refuse(&error))?);
     let transaction = Seed(Whole { network, relations: &network.sources[source.0].relations }).deserialize(&mut json);
-    transaction.and_then(|transaction| json.end().map(|()| transaction)).map_err(|error| refuse(&error))
+    let transaction = transaction.and_then(|whole| json.end().map(|()| whole)).map_err(|error| refuse(&error))?;
+    if body.len() > MAX_CAT_BYTES {
+        check_symbols(&transaction, network.longest_symbol(source))?;
+    }
+    Ok(transaction)
+}
+
+/// A program can neither send too long a row nor leave it out, so the write that might lead to one is refused.
+fn check_symbols(transaction: &Transaction, limit: usize) -> Result<(), Refusal> {
+    let lists = transaction.inserts.iter().map(|(_, rows)| rows).filter(|rows| rows.size() > limit);
+    let mut values = lists.flat_map(Changes::iter).flat_map(|(_, row)| row.values());
+    if values.any(|value| matches!(value, Value::Symbol(text) if text.len() > limit)) {
+        let reason = "as an output that depends on it has so many columns";
+        return Err(Code::BodyTooLarge.because(format!("a symbol of this source may be {limit} bytes, {reason}")));
+    }
+    Ok(())
 }
 
 /// Reads the next value with a visitor that knows something, such as the schema.
@@ -298,6 +316,28 @@ mod tests {
             check(r#"{"insert": {"flag": [[]], "link": [["\u0061", 1]]}, "delete": null, "seq": 1, "producer": "p"}"#),
             r#"{"producer":"p","seq":1,"insert":{"link":[["a",1]],"flag":[[]]}}"#
         );
+    }
+
+    #[test]
+    fn no_symbol_is_written_that_a_wide_output_could_repeat_beyond_a_record() {
+        let columns = Vec::from_iter((0..1024).map(|column| format!("c{column}: symbol"))).join(", ");
+        let copy = ".decl s(x: symbol) .input s .decl t(x: symbol) .output t t(x) :- s(x).";
+        let wide =
+            format!(".decl t(x: symbol) .input t .decl w({columns}) .output w w({}) :- t(x).", ["x"; 1024].join(","));
+        let network = "sources = { north.schema = 's.dl', south.schema = 's.dl' }
+            programs.copy = { rules = 'copy.dl', inputs.s = ['north.s'] }
+            programs.wide = { rules = 'wide.dl', inputs.t = ['copy.t'] }";
+        let files = [("s.dl", ".decl s(x: symbol)"), ("copy.dl", copy), ("wide.dl", &wide)];
+        let network = Network::check(&Definition::new(network, files)).unwrap();
+        let refusal = |source, member, bytes| {
+            let body = format!(r#"{{"{member}": {{"s": [["a"], ["{}"]]}}}}"#, "x".repeat(bytes));
+            parse(&network, SourceId(source), body.as_bytes()).err().map(|refusal| refusal.code)
+        };
+        let limit = 2 * MAX_CAT_BYTES;
+        assert_eq!(refusal(0, "insert", limit), None);
+        assert_eq!(refusal(0, "insert", limit + 1), Some(Code::BodyTooLarge));
+        assert_eq!(refusal(0, "delete", limit + 1), None);
+        assert_eq!(refusal(1, "insert", limit + 1), None);
     }
 
     #[test]
