@@ -110,6 +110,24 @@ Hence the reserve of 512 MiB, twice a log server's.
 
 As with a tenant that never catches up, the verdict depends on the machine, and one copy's holds for both.
 
+### A small disk
+That rule did not look at the disk until the history had 1 GiB, so that no short history would be given up for a disk that something else had filled.
+But then one tenant could fill any smaller disk.
+
+- **The same rule from the first byte** would end the storm of the last row above, and every query on a disk with under 512 MiB free.
+- **A reserve in proportion to the disk** does not protect the logs, whose own is fixed.
+- **Taken:** the reserve is always left free, and the rest waits in memory. There is room there until the whole history has two budgets, so no tenant is held
+  back before it has one, as before. With one budget of memory, a tenant would have been held back at half of it, and the test of a nearly full disk failed.
+
+All nodes on one file system of 900 MiB, and a tenant whose answer of 8 MB each write replaces. Single runs.
+
+| | least free | writes refused | the query | an evaluator's memory |
+|---|---|---|---|---|
+| before | 158 MiB | 565 of 590 | goes on | 0.1 GiB |
+| now | 497 MiB | 0 of 447 | given up after 90 s | 0.55 GiB |
+
+A modest tenant waited 0.08 s at most.
+
 ## What a tenant keeps in the registry
 Its texts come to at most 10,000 times 64 KiB, which is 640 MiB and less than its budget of bytes, so they need no limit of their own.
 Its saved answers had no bound but 10,000 budgets: each query can be acknowledged at a cut where it alone is large. This was found by reading.

@@ -1,11 +1,11 @@
 //! Keeps the history from filling the disk.
 //!
-//! The budget of bytes counts what a tenant has now, but its diffs are kept for the retention. So once the whole history
-//! is larger than one budget, a tenant may have only as much of it as the disk still has room for. However many tenants
-//! there are, some room is then left, and those with short histories never notice.
+//! The budget of bytes counts what a tenant has now, but its diffs are kept for the retention. So the history leaves a reserve
+//! free on a disk of any size, and what does not fit there waits in memory. A tenant may have only as much of it as there is
+//! still room for. However many tenants there are, some room is then left, and those with short histories never notice.
 //!
 //! A tenant that has more is held back at once, which costs only time: the disk may be full for a moment, or of something
-//! else. A query is given up only when that has lasted. Meanwhile the history waits in memory and leaves a reserve free.
+//! else. A query is given up only when that has lasted.
 
 use std::{io, time::Duration};
 
@@ -22,6 +22,9 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const STEPS_PER_BUDGET: usize = 64;
 /// The reserve is more than a log server's, which may be on the same disk.
 const RESERVES_PER_BUDGET: usize = 2;
+/// On a small or full disk, there is room in memory until the whole history comes to so many budgets. A lone tenant may have
+/// as much as it leaves, so none is held back before the history has one.
+const MEMORY_BUDGETS: usize = 2;
 /// How long a tenant may be kept behind before it loses a query. A runaway must end within two minutes.
 const PATIENCE: Duration = Duration::from_secs(80);
 
@@ -62,9 +65,10 @@ impl Curb {
         news: &mut Vec<News>,
     ) -> io::Result<Vec<TenantId>> {
         let (on_disk, resident) = (history.on_disk(), history.resident());
-        let free = if on_disk + resident > self.budget { io.disk().free_bytes()? as usize } else { usize::MAX };
+        let free = io.disk().free_bytes()? as usize;
         let reserve = self.budget / RESERVES_PER_BUDGET;
-        let room = free.saturating_sub(reserve + resident);
+        let room_in_memory = (MEMORY_BUDGETS * self.budget).saturating_sub(on_disk + resident);
+        let room = free.saturating_sub(reserve + resident).max(room_in_memory);
         self.may_spill = free > reserve;
         self.next_look = io.now() + INTERVAL;
         self.seen = (history.size(), resident);

@@ -91,3 +91,30 @@ fn a_disk_that_something_else_has_filled_costs_time_and_no_query() {
         assert!(is_current(&mut stage, watch));
     }
 }
+
+#[test]
+fn a_disk_smaller_than_the_budget_is_not_filled_and_delays_no_modest_tenant() {
+    // The reserve is 20 MiB, which the second disk never had.
+    for (disk, may_take) in [(30, 12), (15, 0)] {
+        let mut stage = stage(40 * MIB, disk * MIB);
+        let (_, greedy) = register(&mut stage, "mal", 500);
+        let (_, modest) = register(&mut stage, "ann", 20);
+        for note in 0..75 {
+            churn(&mut stage, note..note + 1);
+            assert!(stage.world.disk(COPIES[0]).used_bytes() <= may_take * MIB, "at note {note}");
+            assert!(is_current(&mut stage, modest), "at note {note}");
+        }
+        assert!(stage.lines(greedy).last().unwrap().contains("could not be kept"));
+        assert_eq!(stage.world.stops(), []);
+    }
+}
+
+#[test]
+fn a_history_within_the_budget_goes_on_however_long_the_disk_is_nearly_full() {
+    let mut stage = stage(40 * MIB, 500 * MIB);
+    let (_, watch) = register(&mut stage, "ann", 150);
+    churn(&mut stage, 0..50);
+    stage.world.disk(COPIES[0]).limit_free_bytes(Some(2 * MIB));
+    churn(&mut stage, 50..85);
+    assert!(is_current(&mut stage, watch));
+}
