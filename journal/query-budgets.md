@@ -7,8 +7,8 @@ not for a long life, not for a restart, and not for its neighbour's sake.
 ## The options
 **Work.** A sum over a query's life fails every query in the end. A sum over the tenant's queries in one commit fails a restart,
 which evaluates 10,000 good queries at once, and lets one runaway spend what the others need. So the limit is on one query in
-one commit. That alone lets 10,000 runaways take 10,000 times as long, so each costly failure halves the limit for the rest of
-that commit, down to a thousandth.
+one commit. That alone lets 10,000 runaways take 10,000 times as long, so each costly failure halves the limit
+[until the tenant has caught up](#within-two-minutes).
 
 **Rows and bytes** are summed over the tenant, and checked as a query grows, every 64 rows. The query that crosses the line
 fails. Losses are applied before gains, so a query at the limit can replace all its rows. Bytes are computed from lengths, never
@@ -60,10 +60,41 @@ although no single cut had cost that much, and the failure was logged for both c
 a small tenant's query that runs out of fuel starts from scratch too.
 
 With no limit after a restart, a tenant could grow a query for days and then hold the floor for hours. A larger limit alone
-only moves the line, and leaves the verdict to the next fault. So the running evaluator finds out for itself. Whenever a query
-has done four budgets of work, it is evaluated afresh, and fails if that takes more than four. It cannot then cost more than
-nine, and a restart allows twelve. The trials at most double a heavy query's work, and one that has never done two billion
+only moves the line, and leaves the verdict to the next fault. So the running evaluator finds out for itself. Whenever a query's
+last evaluation from scratch and all its work since come to three budgets, it is evaluated afresh, and fails if that takes more than two. It cannot then
+cost more than four, and a restart allows five. The trials at most triple a heavy query's work, and one that has never done 1.5 billion
 units has none. A new query, and any single cut, still has one budget.
+
+## Within two minutes
+Those multiples were at first four and twelve, which by the table above could take 5 and 14 minutes. Some forty queries were then written to make their steps slow.
+These are seconds of one thread for 500 million units, scaled from runs of 3 to 200 million on a busy machine, where a repetition can differ by half.
+
+| query | before | after | what is charged now |
+|---|---|---|---|
+| two nested ranges | 8 | | |
+| a product of 10 million rows, which needs 72 million units before and after | 13 | 10 | |
+| the slowest of six patterns; 60 lookups in a small table; idle atoms | 29; 32; 16 | | |
+| 60 lookups at random among 10 million rows | 75 | 24 | 2 more for a lookup, or a row found by an index, in a table of over half a million |
+| rows that enter 15, 60 and 250 indexes | 533; 1,880; 2,186 | 18; 16; 2 | 4 for each row and index beyond the second |
+| chains of lookups among 10 million rows, and among 4 | 52; not run | 49; 63 | the same; both meet the limit of rows within 9 s |
+
+The guess was that patterns and wide rows were the dearest. They were not: memory is.
+
+- **A clock** would end honest queries on a slow or paused machine, for both copies.
+- **Charging until all steps are alike** would take as much from an honest query of 10 million rows, whose lookups are often near one another.
+- **Taken:** the two charges above, and smaller multiples. A query that the trial now ends needs twice the work with which it could be registered.
+
+**One tenant's crowd.** Failures halved the limit only within one commit, and queries that are registered one after another each have their own. Nor did a
+failure count that had done little work, as one does that spends 12 s on indexes. Now failures add up, and count until the tenant has nothing left to do, down to
+a 4,096th of the budget. The first is not held against later commits. So a heavy query that waits behind several of its own tenant's runaways may fail with them, and
+whether it waits depends on the machine. On real processes, in a debug build:
+
+| runaways of one tenant | before | now |
+|---|---|---|
+| 100, registered in 3 s | 18 ended within 133 s | all within 23 s |
+| 9,990, registered in 48 s | not run | all within 62 s of the first |
+
+A query of 10 million rows then got its answer. A tenant has one turn at a time, so it takes 32 tenants to make another wait for a thread.
 
 ## A tenant that never catches up
 The independent check found, by reading, that a query may stay within its budget at every cut and still take longer than the time between
@@ -140,5 +171,5 @@ Its saved answers had no bound but 10,000 budgets: each query can be acknowledge
 
 ## What is left open
 That reckoning takes a query's work from scratch to be no more than that of the commits that grew it. The two use different
-orders of joins, so for some rules it may be more than the third that is spare. And a runaway that was never judged, because
-it came just before a new epoch, gets the twelve budgets: by the first table up to 90 s, and by the second a quarter of an hour.
+orders of joins, so for some rules it may be more than the quarter that is spare. And a runaway that was never judged, because
+it came just before a new epoch, gets the five budgets: 40 s with plain steps, and about 150 with the slowest.

@@ -10,14 +10,27 @@ pub(super) const BYTES_PER_WORK: usize = 32;
 pub(super) const COUNT_WORK: usize = 3;
 /// The work of finding a place in an ordered index.
 pub(super) const SEEK_WORK: usize = 12;
+/// What it costs more to find a row in a table that no cache holds, and from how many rows on that is so.
+const FAR_WORK: i64 = 2;
+const FAR_ROWS: u32 = 1 << 19;
+/// The work of entering a row in an index, beyond those few that are part of counting it.
+const INDEX_WORK: usize = 4;
+const COUNTED_INDEXES: usize = 2;
 /// The longest row of an answer, which goes in one piece to a gateway, and perhaps to the registry. Any row that was
 /// written fits.
 pub(super) const MAX_ROW_BYTES: usize = 128 << 20;
-/// How many times [`Budget::work`] it may take to evaluate a running query afresh. That is tried whenever the query has
-/// done as much work again, so it cannot grow far beyond this unnoticed.
-const AFRESH_BUDGETS: u64 = 4;
-/// The same after a restart: more than a query can come to between two of those trials.
-const RESTORED_BUDGETS: u64 = 3 * AFRESH_BUDGETS;
+/// How many times [`Budget::work`] it may take to evaluate a running query afresh.
+const AFRESH_BUDGETS: u64 = 2;
+/// That is tried once the query's last evaluation from scratch and all commits since come to so many, so it cannot grow far
+/// beyond that unnoticed.
+const TRIAL_BUDGETS: u64 = AFRESH_BUDGETS + 1;
+/// The same after a restart: what a query can come to with one more cut, and a budget to spare.
+const RESTORED_BUDGETS: u64 = TRIAL_BUDGETS + 2;
+
+/// A crowd of runaways halves a query's work this many times at most.
+const MAX_HALVINGS: u32 = 12;
+/// Failed queries have cost the others something once they have done what one of them may, divided by this.
+const COSTLY_SHARE: i64 = 8;
 
 /// The limits of one tenant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +41,7 @@ pub struct Budget {
     /// size of all its answers has the same limit.
     pub bytes: u64,
     /// The work of one query in one commit. A unit is about one lookup, or one row visited. Over many commits a query
-    /// may grow until evaluating it afresh takes four times as much.
+    /// may grow until evaluating it afresh takes twice as much.
     pub work: u64,
 }
 
@@ -54,7 +67,7 @@ impl Effort {
 
     /// Whether it is time to find out whether the query can still be evaluated afresh.
     pub fn is_due_for_trial(self, budget: Budget) -> bool {
-        matches!(self, Effort::Known { since, .. } if since / AFRESH_BUDGETS > budget.work)
+        matches!(self, Effort::Known { afresh, since } if (afresh + since) / TRIAL_BUDGETS > budget.work)
     }
 
     /// The work that the query may do in its next run.
@@ -73,6 +86,36 @@ impl Effort {
         match self {
             Effort::Known { since, .. } if !from_scratch => *since += work,
             _ => *self = Effort::Known { afresh: work, since: 0 },
+        }
+    }
+}
+
+/// The failures since a tenant last had nothing to do. Each costly one halves the work that the next query may do, so a crowd
+/// of runaways ends in not much more time than three, however it falls into commits.
+#[derive(Default)]
+pub(super) struct Strikes {
+    count: u32,
+    halvings: u32,
+    /// The work of the failures that have yet to be counted.
+    wasted: i64,
+}
+
+impl Strikes {
+    /// One failure is not held against later commits: they may bring the same query, mended.
+    pub fn end_commit(&mut self) {
+        self.halvings = self.count.saturating_sub(1);
+    }
+
+    /// What is left of an allowance of work.
+    pub fn leave(&self, allowance: i64) -> i64 {
+        allowance >> self.halvings.min(MAX_HALVINGS)
+    }
+
+    /// Takes note of a query that has failed after some of the work that it was allowed.
+    pub fn note(&mut self, work: i64, allowed: i64) {
+        self.wasted += work;
+        if self.wasted > allowed / COSTLY_SHARE {
+            *self = Strikes { count: self.count + 1, halvings: self.halvings + 1, wasted: 0 };
         }
     }
 }
@@ -176,6 +219,20 @@ impl Meter {
     pub fn spend(&mut self, work: usize) -> Metered {
         self.work -= work as i64;
         if self.work < 0 { Err(Limit::Work) } else { Ok(()) }
+    }
+
+    /// Pays for the way to a row of a table with so many records. The next step notices if that was too much.
+    #[inline(always)]
+    pub fn spend_on_reaching(&mut self, records: u32) {
+        if records > FAR_ROWS {
+            self.work -= FAR_WORK;
+        }
+    }
+
+    /// Pays for some rows that enter or leave a table with this many indexes.
+    #[inline]
+    pub fn spend_on_indexes(&mut self, rows: usize, indexes: usize) -> Metered {
+        self.spend(INDEX_WORK * rows * indexes.saturating_sub(COUNTED_INDEXES))
     }
 
     /// Does a task whose every unit of work counts `weight` times.

@@ -236,7 +236,7 @@ impl Join<'_, '_> {
         let (Access::Write(store), false) = (&mut self.store, derived.is_empty()) else { return Ok(()) };
         let (head, change) = (self.head as usize, self.pass.change);
         let table = &mut store.tables[head];
-        let before = size_of_table(table);
+        let (before, touched) = (size_of_table(table), table.touched().len());
         match self.keeping {
             Keeping::Counts => table.drain(derived, |table, id, _| table.add(id, change)),
             Keeping::Ranks => table.drain(derived, |table, id, rank| {
@@ -246,6 +246,7 @@ impl Join<'_, '_> {
             }),
             Keeping::Nothing => outputs[head].add_batch(derived, change, table, &self.context.symbols),
         }
+        self.meter.spend_on_indexes(table.touched().len() - touched, table.index_count())?;
         self.meter.grow(size_of_table(table) - before)
     }
 
@@ -255,6 +256,7 @@ impl Join<'_, '_> {
         let rank = *highest_rank;
         Ok(match *op {
             Op::Each { search, index, pattern } => {
+                self.reach(search);
                 let (table, key) = self.key(search);
                 let row = table.first_in(index, &self.scratch.registers, key);
                 if row.is_some() {
@@ -273,6 +275,7 @@ impl Join<'_, '_> {
                 false
             }
             Op::Present(search) => {
+                self.reach(search);
                 let (table, key) = self.key(search);
                 let found = table
                     .find(&self.scratch.registers, key)
@@ -283,6 +286,7 @@ impl Join<'_, '_> {
                 found.is_some()
             }
             Op::Absent(search) => {
+                self.reach(search);
                 let (table, key) = self.key(search);
                 table
                     .find(&self.scratch.registers, key)
@@ -341,6 +345,7 @@ impl Join<'_, '_> {
                     let sight = self.pass.sight(search.role);
                     while let Some(id) = *row {
                         self.meter.work -= 1;
+                        self.meter.spend_on_reaching(index.map_or(0, |_| table.bound()));
                         *row = table.next_in(*index, id);
                         if sees(sight, table.flags(id)) && fits(*pattern, table.words(id), self.code, registers) {
                             let resumed = (*next, rank_with(*rank, search.role, table, id));
@@ -389,6 +394,11 @@ impl Join<'_, '_> {
         (table(search.source, &self.store, &self.reader, self.lent_views), self.code.numbers(search.key))
     }
 
+    #[inline(always)]
+    fn reach(&mut self, search: Search) {
+        self.meter.spend_on_reaching(self.key(search).0.bound());
+    }
+
     /// The rows that the search at this place would read.
     #[inline(always)]
     fn branch(&self, at: u32) -> Branch<'_> {
@@ -412,6 +422,7 @@ impl Join<'_, '_> {
 
     #[inline(never)]
     fn fold(&mut self, search: Search, zero_over_nothing: bool, result: Register) -> bool {
+        self.reach(search);
         let (groups, key) = self.key(search);
         let group = groups.find(&self.scratch.registers, key);
         let value = |time| fold::value(groups, group, time, zero_over_nothing);

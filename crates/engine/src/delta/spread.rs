@@ -97,8 +97,9 @@ impl Join<'_, '_> {
     fn turn_in_lanes(&mut self, trigger: &Trigger, rows: &[RowId], lanes: &mut Lanes) -> Metered {
         let (mut found, head) = (self.search_in_lanes(trigger, rows, lanes), self.head as usize);
         let table = &mut self.store.tables[head];
-        let before = size_of_table(table);
+        let (before, touched) = (size_of_table(table), table.touched().len());
         table.admit(&mut Vec::from_iter(found.iter_mut().map(|found| &mut found.batch)), self.context.grain);
+        self.meter.spend_on_indexes(table.touched().len() - touched, table.index_count())?;
         self.meter.grow(size_of_table(table) - before)?;
         for Found { batch, encoded, work, undefined, mut given_up } in found {
             self.meter.spend(work)?;

@@ -12,7 +12,7 @@ use cutwater_datalog::{Plan, value::MAX_CAT_BYTES};
 use cutwater_rows::{Changes, Type, Value};
 
 use super::{
-    budget::{Budget, COUNT_WORK, Effort, Limit, MAX_ROW_BYTES, Meter, Metered, OverBudget, Size, Usage},
+    budget::{Budget, COUNT_WORK, Effort, Limit, MAX_ROW_BYTES, Meter, Metered, OverBudget, Size, Strikes, Usage},
     derived::Run,
     excerpt::Interest,
     join::{Context, Scratch},
@@ -27,10 +27,6 @@ use super::{
     words::Batch,
 };
 use crate::lanes::Grain;
-
-/// Each query that fails in a commit halves the work that the next may do, this many times at most. So a crowd of
-/// runaways ends in not much more time than two.
-const MAX_HALVINGS: u32 = 10;
 
 /// What a commit did to a query.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,6 +60,7 @@ pub struct Tenant {
     views_size: Size,
     summary_bytes: i64,
     work: u64,
+    strikes: Strikes,
 }
 
 /// How far a commit has come.
@@ -75,7 +72,6 @@ struct Commit {
     /// The queries that have yet to run, the next one last.
     waiting: Vec<Seat>,
     outcomes: Vec<(u64, Outcome)>,
-    failures: u32,
     scratch: Scratch,
     reads: Batch,
 }
@@ -164,8 +160,14 @@ impl Tenant {
         }
         self.sweep();
         self.views.lose_interest(&self.reads);
+        self.strikes.end_commit();
         commit.outcomes.sort_by_key(|&(query, _)| query);
         Some(commit.outcomes)
+    }
+
+    /// Says that no commit is waiting. Until then, the queries that have failed leave less work to those behind them.
+    pub fn rest(&mut self) {
+        self.strikes = Strikes::default();
     }
 
     /// A query's answer at the last commit, as inserts. An unknown query's is empty.
@@ -336,7 +338,7 @@ impl Tenant {
         allowance: u64,
         task: impl FnOnce(&mut Tenant, &mut Commit, &mut Meter) -> Metered<T>,
     ) -> Result<Option<T>, Interrupted> {
-        let allowed = at_most_plenty(allowance) >> commit.failures.min(MAX_HALVINGS);
+        let allowed = self.strikes.leave(at_most_plenty(allowance));
         let work = allowed.min(commit.fuel);
         let mut meter = Meter { work, room: self.room() };
         let result = task(self, commit, &mut meter);
@@ -356,8 +358,7 @@ impl Tenant {
             Limit::Row => OverBudget::Row(MAX_ROW_BYTES as u64),
             Limit::Indexes => OverBudget::Indexes(MAX_INDEXES as u64),
         };
-        // A query that fails cheaply has taken nothing from the others.
-        commit.failures += u32::from(work - meter.work > allowed / 8);
+        self.strikes.note(work - meter.work, allowed);
         commit.outcomes.push((query, Outcome::Failed(reason)));
         Ok(None)
     }

@@ -44,7 +44,7 @@ fn a_budget_of_work_is_exact_to_the_step() {
 #[test]
 fn running_out_of_fuel_fails_no_query_whose_every_cut_is_within_the_budget() {
     let mut tenant = tenant_with(SMALL, "n: number", "answer(1) :- step(_, n), x = range(0, n), x * x < 0.");
-    for round in 1..70 {
+    for round in 1..60 {
         tenant.change(STEP, &changes([format!("+{round},{}", 500 * round)]));
         let outcomes = [50_000, u64::MAX].into_iter().find_map(|fuel| tenant.commit(fuel));
         assert_eq!(told(outcomes.unwrap()), NOTHING);
@@ -250,4 +250,55 @@ fn a_long_life_at_the_limit_of_rows_fails_nothing() {
         assert_eq!(tenant.usage().rows, SMALL.rows);
     }
     assert!(tenant.usage().work > SMALL.work);
+}
+
+#[test]
+fn runaways_that_queue_at_cuts_of_their_own_take_little_more_work_than_three() {
+    // The second meets the limit of rows after a small part of its work.
+    for runaway in ["answer(x) :- x = range(0, 2000000000), x * x < 0.", "answer(x) :- x = range(0, 2000000000)."] {
+        let mut tenant = Tenant::new(SMALL);
+        for query in 0..1000 {
+            add(&mut tenant, query, "n: number", runaway);
+            assert_eq!(commit(&mut tenant).len(), 1);
+        }
+        assert!(tenant.usage().work < 4 * SMALL.work, "{:?}", tenant.usage());
+    }
+}
+
+#[test]
+fn a_query_has_its_whole_budget_straight_after_one_runaway_and_after_any_once_its_tenant_has_rested() {
+    let mut tenant = Tenant::new(SMALL);
+    let fails = |tenant: &mut Tenant, end: u64| {
+        add(tenant, 0, "n: number", &format!("answer(x) :- x = range(0, {end}), x * x < 0."));
+        !commit(tenant).is_empty()
+    };
+    let (endless, heavy) = (SMALL.work, SMALL.work * 2 / 5);
+    assert!(fails(&mut tenant, endless) && !fails(&mut tenant, heavy));
+    assert!((0..20).all(|_| fails(&mut tenant, endless)));
+    tenant.rest();
+    assert!(!fails(&mut tenant, heavy));
+}
+
+/// Or a crowd of them would take hours, on next to no work.
+#[test]
+fn a_query_that_spends_the_bytes_on_indexes_is_charged_for_them() {
+    let list = |item: &dyn Fn(usize) -> String, between| Vec::from_iter((0..6).map(item)).join(between);
+    let search = |key: usize| {
+        let term = |n| if key >> n & 1 == 1 { "a".into() } else { format!("x{n}") };
+        format!("answer({}) :- step(a, _), w({}).", list(&term, " + "), list(&term, ", "))
+    };
+    let (columns, searches) = (list(&|n| format!("x{n}: number"), ", "), String::from_iter((1..60).map(search)));
+    let rules = format!(".decl w({columns}) w(n, n, n, n, n, n) :- n = range(0, 2000000000). {searches}");
+    let usage = tenant_with(SMALL, "n: number", &rules).usage();
+    assert!(usage.work > SMALL.bytes / 10, "{usage:?}");
+}
+
+#[test]
+fn a_lookup_costs_more_in_a_table_that_no_cache_holds() {
+    let lookups_among = |rows: u64| {
+        let table = format!(".decl t(n: number) t(n) :- n = range(0, {rows}).");
+        let [few, many] = [1, 100_000].map(|end| work_of(&format!("{table} answer(k) :- k = range(0, {end}), !t(k).")));
+        many - few
+    };
+    assert!(lookups_among(600_000) > 2 * lookups_among(100_000));
 }

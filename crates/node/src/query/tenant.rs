@@ -239,6 +239,7 @@ impl Tenant {
             return Step::Turn(Box::new(Turn::new(self.engine.take().expect("checked above"), work, done)));
         }
         self.stamina.rest();
+        self.engine.iter_mut().for_each(|engine| engine.rest());
         self.behind_since.take_if(|_| !self.is_held);
         let wished = self.wishes.keys().next().map(|&(cut, _)| cut);
         match earliest(pending, wished) {

@@ -291,6 +291,19 @@ fn no_number_of_runaways_keeps_another_tenant_waiting() {
 }
 
 #[test]
+fn a_tenant_that_has_seen_its_runaways_off_has_its_whole_budget_again() {
+    let mut stage = Stage::with_budget(12, Budget { work: 200_000, ..Budget::default() });
+    let mut register = |end: u64| {
+        let query = stage.register("ann", &format!("i = range(0, {end}), i * i = 1, x = \"\""));
+        stage.cut().settle();
+        query
+    };
+    let [.., heavy] = [1 << 30, 1 << 30, 1 << 30, 1 << 30, 50_000].map(&mut register);
+    let watch = stage.watch("ann", &[heavy], Start::Answer);
+    stage.expect(watch, &["accepted", "snapshot 6 +0:"]);
+}
+
+#[test]
 fn a_query_that_grew_slowly_past_the_work_of_one_cut_outlives_a_restart() {
     let mut stage = Stage::with_budget(11, Budget { work: 200_000, ..Budget::default() });
     // Each link costs a good part of the budget, and more than a light turn has.
