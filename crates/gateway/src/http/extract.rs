@@ -1,4 +1,4 @@
-//! What handlers take from a request's head: who is asking, and parameters that fail with a problem document.
+//! What handlers take from a request: who is asking, and parameters that fail with a problem document.
 
 use std::{
     sync::Arc,
@@ -6,11 +6,12 @@ use std::{
 };
 
 use axum::{
-    body::{Body, Bytes},
-    extract::{FromRequestParts, Path, Query},
+    body::Bytes,
+    extract::{FromRequest, FromRequestParts, Path, Query, Request},
     http::{header, request::Parts},
 };
 use cutwater_network::{Network, Shard, SourceId};
+use futures_util::{FutureExt, future::try_join};
 use serde::de::DeserializeOwned;
 
 use super::{Desk, doorkeeper::Guest, problem::Problem};
@@ -49,15 +50,6 @@ pub(super) struct Owner {
     pub(super) expires: SystemTime,
 }
 
-impl Owner {
-    /// Reads the body of its request, and waits for the turns that this takes.
-    pub(super) async fn read(&self, desk: &Desk, body: Body) -> Result<Bytes, Refusal> {
-        let body = desk.intake.read_small(body).await?;
-        desk.pacer.admit_body(&self.subject, body.len()).await?;
-        Ok(body)
-    }
-}
-
 impl FromRequestParts<Arc<Desk>> for Owner {
     type Rejection = Problem;
 
@@ -68,6 +60,23 @@ impl FromRequestParts<Arc<Desk>> for Owner {
             Subject::Operator => Ok(Owner { tenant: Shard::OPERATOR.into(), subject, expires }),
             Subject::Source(_) => Err(Code::Forbidden.because("this needs a tenant's token, or the operator's").into()),
         }
+    }
+}
+
+/// An owner and the body of its request, once they have had the turns that they take.
+pub(super) struct Sent(pub(super) Owner, pub(super) Bytes);
+
+impl FromRequest<Arc<Desk>> for Sent {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, desk: &Arc<Desk>) -> Result<Self, Problem> {
+        let (mut parts, body) = request.into_parts();
+        // It is read while the head waits for its turn, as a socket that is left unread counts as full.
+        let reading = desk.intake.read_small(body).map(Ok);
+        let (owner, body) = try_join(Owner::from_request_parts(&mut parts, desk), reading).await?;
+        let body = body?;
+        desk.pacer.admit_body(&owner.subject, body.len()).await?;
+        Ok(Sent(owner, body))
     }
 }
 
@@ -121,6 +130,7 @@ pub(super) fn query_names<'a>(names: impl Iterator<Item = &'a str>) -> Result<Ve
     let mut names = names.map(query_name).collect::<Result<Vec<_>, _>>()?;
     names.sort_unstable();
     names.dedup();
+    names.shrink_to_fit();
     if names.is_empty() { Err(Code::BadRequest.because("name at least one query")) } else { Ok(names) }
 }
 

@@ -1,7 +1,7 @@
 //! Connections: accepting them, TLS, and dealing them out to the HTTP threads.
 //!
 //! A connection stays on one thread for life. Whatever a client sends or withholds costs one connection, for a
-//! bounded time and a bounded buffer. The [`Doorkeeper`] bounds their number.
+//! bounded time. The [`Doorkeeper`] bounds their number, and the sum of what their [`Meter`]s show.
 
 use std::{
     io,
@@ -13,12 +13,22 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{Extension, Router, middleware::AddExtension};
-use hyper::server::conn::http1;
+use axum::Router;
+use futures_util::{
+    TryFutureExt,
+    future::{Either, select},
+};
+use hyper::{
+    Request,
+    body::Incoming,
+    server::conn::http1,
+    service::{Service, service_fn},
+};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use socket2::SockRef;
 use tokio::{
     io::{AsyncRead, AsyncWrite, copy, sink},
     net::{TcpListener, TcpSocket, TcpStream},
@@ -34,10 +44,10 @@ use tokio_rustls::{
         server::Acceptor,
     },
 };
-use tower_layer::Layer;
 
 use super::{
     doorkeeper::{Doorkeeper, Guest, Place},
+    meter::{Meter, MeteredSocket, QUEUE_BYTES},
     tour::Visit,
 };
 
@@ -49,8 +59,10 @@ const HEAD_TIMEOUT: Duration = Duration::from_secs(75);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the rest of a request is read and dropped, once its connection is done with.
 const LINGER: Duration = Duration::from_secs(5);
-/// The most that a connection buffers each way, and so the longest head of a request.
-const BUFFER_BYTES: usize = 128 << 10;
+/// The longest head of a request.
+const HEAD_BYTES: usize = 128 << 10;
+/// The kernel takes no more for a client while it has this much that it could not yet send. What is on its way is extra.
+const UNSENT_BYTES: u32 = 16 << 10;
 /// The pause after a failure to accept, as when the whole machine is out of files or memory.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
@@ -58,9 +70,6 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 const LEAST_THREADS: usize = 3;
 /// Beyond those, one is in use for each so many connections.
 const CONNECTIONS_A_THREAD: usize = 1500;
-
-/// What answers the requests of one connection.
-type Service = AddExtension<Router, Arc<Guest>>;
 
 /// The files with which a gateway serves HTTPS, and no plain HTTP.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -97,6 +106,7 @@ impl Tls {
 pub(super) fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
+    SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }
@@ -108,13 +118,19 @@ pub(super) async fn accept(
     threads: Vec<(Handle, Router)>,
     mut doorkeeper: Doorkeeper,
 ) {
+    let scales = doorkeeper.scales();
     for turn in 0.. {
-        match listener.accept().await.and_then(|(socket, from)| Ok((socket.into_std()?, from))) {
+        let Either::Right((accepted, _)) = select(pin!(scales.tip()), pin!(listener.accept())).await else {
+            doorkeeper.lighten().await;
+            continue;
+        };
+        match accepted.and_then(|(socket, from)| Ok((socket.into_std()?, from))) {
             Ok((socket, from)) => {
                 let place = doorkeeper.make_room().await;
                 let (thread, router) = &threads[turn % in_use(threads.len(), doorkeeper.connections())];
                 let guest = Guest::new(Visit::new(socket.as_raw_fd()), from.ip(), Instant::now());
-                let task = thread.spawn(open(socket, guest.clone(), place, tls.clone(), router.clone()));
+                let meter = Meter::new(guest.clone(), scales.clone());
+                let task = thread.spawn(open(socket, meter, place, tls.clone(), router.clone()));
                 doorkeeper.admit(guest, task);
             }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
@@ -131,57 +147,55 @@ fn in_use(threads: usize, connections: usize) -> usize {
     connections.div_ceil(CONNECTIONS_A_THREAD).max(LEAST_THREADS).min(threads)
 }
 
-/// A socket that is reset if its guest is dismissed, so that no client takes part of an answer for all of it.
-struct Connection {
-    socket: TcpStream,
-    guest: Arc<Guest>,
-}
-
-impl Drop for Connection {
-    fn drop(&mut self) {
-        if self.guest.is_dismissed() {
-            drop(self.socket.set_zero_linger());
-        }
-    }
-}
-
 async fn open(
     socket: std::net::TcpStream,
-    guest: Arc<Guest>,
+    meter: Arc<Meter>,
     _place: Place,
     tls: Option<Arc<ServerConfig>>,
     router: Router,
 ) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    let service = Extension(guest.clone()).layer(router);
-    let Connection { socket, guest } = &mut Connection { socket: TcpStream::from_std(socket)?, guest };
-    // Boxed, so that a plain connection's task is not as large as one with TLS.
-    match tls {
-        Some(tls) => guest.hear(Box::pin(converse_securely(socket, guest, tls, service)).as_mut()).await,
-        None => guest.hear(pin!(converse(socket, guest, service))).await,
-    }
+    let socket = &mut MeteredSocket::new(TcpStream::from_std(socket)?, &meter);
+    let conversation = pin!(async {
+        match tls {
+            // Boxed, so that a plain connection's task is not as large as one with TLS.
+            Some(tls) => Box::pin(converse_securely(socket, &meter, tls, router)).await,
+            None => converse(socket, &meter, router).await,
+        }
+    });
+    meter.guest.hear(pin!(meter.weigh(conversation))).await
 }
 
 async fn converse_securely(
-    socket: &mut TcpStream,
-    guest: &Guest,
+    socket: &mut MeteredSocket<'_>,
+    meter: &Arc<Meter>,
     tls: Arc<ServerConfig>,
-    service: Service,
+    router: Router,
 ) -> io::Result<()> {
     let handshake = async {
         let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
-        guest.greets();
-        hello.into_stream(tls).await
+        meter.guest.greets();
+        hello.into_stream_with(tls, |session| session.set_buffer_limit(Some(QUEUE_BYTES))).await
     };
-    converse(timeout(HANDSHAKE_TIMEOUT, handshake).await??, guest, service).await
+    converse(timeout(HANDSHAKE_TIMEOUT, handshake).await??, meter, router).await
 }
 
-async fn converse(mut socket: impl AsyncRead + AsyncWrite + Unpin, guest: &Guest, service: Service) -> io::Result<()> {
+async fn converse(
+    mut socket: impl AsyncRead + AsyncWrite + Unpin,
+    meter: &Arc<Meter>,
+    router: Router,
+) -> io::Result<()> {
+    let (guest, router) = (&meter.guest, TowerToHyperService::new(router));
+    let answer = |mut request: Request<Incoming>| {
+        guest.load.head_ends();
+        request.extensions_mut().insert(guest.clone());
+        router.call(request).map_ok(|response| response.map(|body| meter.clone().answer(body)))
+    };
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEAD_TIMEOUT)
-        .max_buf_size(BUFFER_BYTES)
-        .serve_connection(TokioIo::new(&mut socket), TowerToHyperService::new(service))
+        .max_buf_size(HEAD_BYTES)
+        .serve_connection(TokioIo::new(&mut socket), service_fn(answer))
         .await
         .inspect_err(|error| {
             // A body has been broken off, and over HTTP/1.0 an orderly close would pass for its end.
@@ -191,6 +205,7 @@ async fn converse(mut socket: impl AsyncRead + AsyncWrite + Unpin, guest: &Guest
         })
         .map_err(io::Error::other)?;
     // Closing on unread bytes resets the connection, and a client that is still sending would never see its refusal.
+    guest.load.excuse();
     timeout(LINGER, copy(&mut socket, &mut sink())).await?.map(drop)
 }
 

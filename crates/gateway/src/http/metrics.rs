@@ -99,7 +99,11 @@ impl Metrics {
         registry.register_with_unit("diff_delay", help, Unit::Seconds, diffs.clone());
         registry.register("open_streams", "How many streams this gateway is serving", streams.clone());
         registry.register("open_connections", "How many connections it has, streams included", connections.clone());
-        registry.register("most_connections", "How many connections it has open files for", most_connections.clone());
+        registry.register(
+            "most_connections",
+            "How many connections it has open files and memory for",
+            most_connections.clone(),
+        );
         registry.register("dismissed_connections", "How many it has closed to make room", dismissed.clone());
         Metrics { registry, requests, diffs, streams, connections, most_connections, dismissed }
     }

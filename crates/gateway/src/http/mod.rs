@@ -14,6 +14,7 @@ mod intake;
 mod json;
 mod lines;
 mod listener;
+mod meter;
 mod metrics;
 mod pacer;
 mod pages;
@@ -38,7 +39,7 @@ use axum::{Router, http::Method, middleware};
 use cutwater_network::{Layout, Network};
 use cutwater_shell::{
     NodeId, Stop,
-    process::{Process, listening_address, open_file_limit},
+    process::{Process, listening_address, memory_limit, open_file_limit},
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -98,10 +99,10 @@ fn start(
 ) -> Result<Served, Stop> {
     let tls = options.tls.as_ref().map(Tls::config).transpose().map_err(Stop::new)?;
     let verifier = Verifier::new(&options.secret).map_err(Stop::new)?;
-    let capacity = Capacity::new(open_file_limit(), &layout);
+    let capacity = Capacity::new(open_file_limit(), memory_limit(), &layout);
     let gateway = Gateway::new(process, network.clone(), layout.clone(), me, &options.secret)?;
     let mut served = Served::new(gateway.with_room_for_streams(capacity.streams()));
-    let intake = Arc::new(Intake::new());
+    let intake = Arc::new(Intake::new(network.sources.len()));
     let metrics = Arc::new(Metrics::new());
     let pacer = Arc::<Pacer>::default();
     let mut threads = Vec::new();

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use axum::{Json, body::Body, extract::State, http::StatusCode, response::Response};
+use axum::{Json, extract::State, http::StatusCode, response::Response};
 use cutwater_datalog::{Diagnostic, Diagnostics, File, plan};
 use cutwater_network::{Audience, Network, Shard};
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 
 use super::{
     Desk,
-    extract::{Owner, Segment, query_name, query_names},
+    extract::{Owner, Segment, Sent, query_name, query_names},
     json::{put_json, put_text},
     pages::{Pages, Pause},
     problem::Problem,
@@ -35,12 +35,10 @@ const TEXT_BYTES: usize = 1 << 10;
 )]
 pub(super) async fn register_query(
     State(desk): State<Arc<Desk>>,
-    owner: Owner,
-    Segment(name): Segment,
-    body: Body,
+    name: Result<Segment, Problem>,
+    Sent(owner, body): Sent,
 ) -> Result<StatusCode, Problem> {
-    let name = query_name(&name)?;
-    let body = owner.read(&desk, body).await?;
+    let name = query_name(&name?.0)?;
     let (network, tenant) = (desk.network.clone(), owner.tenant.clone());
     let check = move || Request::register(&network, tenant, name, text(&body)?);
     let request = desk.intake.work(&owner.tenant, check).await?;
@@ -163,13 +161,9 @@ struct Acknowledgement {
     request_body = Acknowledgement,
     responses((status = NO_CONTENT, description = "The acknowledgement is durable")),
 )]
-pub(super) async fn acknowledge(
-    State(desk): State<Arc<Desk>>,
-    owner: Owner,
-    body: Body,
-) -> Result<StatusCode, Problem> {
-    let Acknowledgement { queries, cursor } = serde_json::from_slice(&owner.read(&desk, body).await?)
-        .map_err(|error| Code::BadBody.because(error.to_string()))?;
+pub(super) async fn acknowledge(State(desk): State<Arc<Desk>>, Sent(owner, body): Sent) -> Result<StatusCode, Problem> {
+    let Acknowledgement { queries, cursor } =
+        serde_json::from_slice(&body).map_err(|error| Code::BadBody.because(error.to_string()))?;
     let queries = query_names(queries.iter().map(String::as_str))?;
     desk.carry_out(Request::Acknowledge { tenant: owner.tenant, queries, cursor: cursor.parse()? }).await?;
     Ok(StatusCode::NO_CONTENT)

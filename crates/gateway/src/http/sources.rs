@@ -56,10 +56,11 @@ pub(super) async fn write_transaction(
     grant: Grant,
     Segment(name): Segment,
     tourist: Tourist,
+    Extension(guest): Extension<Arc<Guest>>,
     body: Body,
 ) -> Result<Response, Problem> {
     let source = own_source(&desk, &grant.subject, &name)?;
-    let (body, _share) = desk.intake.read(body, BODY_BYTES).await?;
+    let (body, _share) = desk.intake.read(source, &guest.load, body, BODY_BYTES).await?;
     if let Some(redirect) = tourist.onward(&desk, source) {
         return Ok(redirect.into_response());
     }

@@ -34,7 +34,7 @@ impl Room {
         let Room { streams, free, .. } = *self;
         if now >= self.quiet_until {
             self.quiet_until = now + WARNING_INTERVAL;
-            tracing::warn!(streams, free, "refusing streams; add gateways, or raise the limit on open files");
+            tracing::warn!(streams, free, "refusing streams; add gateways, or give them more open files and memory");
         }
         Err(if held > streams / 2 {
             Code::TooManyStreams.because("this tenant has most of the streams that fit this gateway; close some")

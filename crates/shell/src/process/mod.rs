@@ -14,6 +14,7 @@ mod huddle;
 mod links;
 mod local;
 mod mailbox;
+mod memory;
 mod socket;
 mod throttle;
 mod workers;
@@ -32,6 +33,7 @@ pub use self::{
     folder::Folder,
     huddle::Crowd,
     local::SocketFolder,
+    memory::memory_limit,
     socket::{listening_address, open_file_limit},
 };
 use self::{huddle::Huddle, links::Links, throttle::Throttle, workers::Workers};

@@ -5,16 +5,20 @@
 //!
 //! | while strangers are within their share | when they are beyond it, and so a crowd |
 //! |---|---|
-//! | subjects with more than a few | strangers who have had their [`GRACE`] |
-//! | strangers who have had their [`GRACE`] | subjects with more than the crowd |
-//! | whoever has gone longest without a request | strangers who have had only a hearing |
+//! | subjects with more than a few | subjects with more than the crowd |
+//! | strangers who have had their [`GRACE`] | strangers who have had a hearing |
+//! | whoever has gone longest without a request | |
 //!
 //! Of a crowd, only the less deserving half is ever chosen. So a flood displaces itself, however fast it is, and not a
 //! slow client that can be told from it. A stream is never chosen.
+//!
+//! When it is memory that is short, the same rule goes by weight, and all strangers count as one subject. A connection that
+//! weighs nothing is never chosen then, and a stream only after its subject's other connections.
 
 use std::{
     cmp::Reverse,
     hash::Hash,
+    mem,
     net::IpAddr,
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
@@ -34,14 +38,15 @@ const GRACE: Duration = Duration::from_millis(500);
 const NETWORKS: u32 = 4;
 
 /// At most one batch of the guests of a full gateway, who are given in the order of their arrival.
-pub(super) fn choose<'a>(guests: impl Iterator<Item = &'a Guest>, capacity: Capacity, now: Instant) -> Vec<&'a Guest> {
-    let unstreamed = guests.filter(|guest| guest.streams.load(Relaxed) == 0);
+pub(super) fn choose(guests: Vec<&Guest>, capacity: Capacity, now: Instant) -> Vec<&Guest> {
+    let unstreamed = guests.into_iter().filter(|guest| guest.streams.load(Relaxed) == 0);
     let (mut known, strangers): (Vec<_>, Vec<_>) = unstreamed.partition(|guest| guest.subject.get().is_some());
     let is_crowd = strangers.len() > capacity.share(STRANGERS_SHARE);
     let allowance = if is_crowd { strangers.len() } else { capacity.share(FEW_SHARE) };
 
     known.sort_by_cached_key(|guest| guest.last_asked());
-    let excess = rank(known, |guest| guest.subject.get()).map(|(nth, guest)| (nth.saturating_sub(allowance), guest));
+    let excess =
+        rank(known, |guest| guest.subject.get(), |_| 1).map(|(nth, guest)| (nth.saturating_sub(allowance), guest));
     let (greedy, modest): (Vec<_>, Vec<_>) = excess.partition(|&(excess, _)| excess > 0);
     let (greedy, modest) = (highest_first(greedy), highest_first(modest));
 
@@ -50,18 +55,29 @@ pub(super) fn choose<'a>(guests: impl Iterator<Item = &'a Guest>, capacity: Capa
         strangers.truncate(strangers.len() / 2);
     }
     strangers.retain(|stranger| stranger.heard.load(Relaxed));
-    let overdue = strangers.iter().take_while(|stranger| stranger.arrived + GRACE <= now).count();
-    let (overdue, recent) = strangers.split_at(overdue);
+    let due = strangers.into_iter().take_while(|stranger| is_crowd || stranger.arrived + GRACE <= now);
+    greedy.into_iter().chain(due).chain(modest.into_iter().filter(|_| !is_crowd)).take(capacity.batch()).collect()
+}
 
-    let order = if is_crowd { [overdue, &greedy, recent] } else { [&greedy, overdue, &modest] };
-    order.into_iter().flatten().copied().take(capacity.batch()).collect()
+/// Guests who together weigh as much as the excess. They are given in the order of their arrival.
+pub(super) fn choose_by_weight(guests: Vec<&Guest>, mut excess: usize) -> Vec<&Guest> {
+    let heavy = guests.into_iter().filter(|guest| guest.load.weight() > 0);
+    let (mut line, strangers): (Vec<_>, Vec<_>) = heavy.partition(|guest| guest.subject.get().is_some());
+    line.sort_by_cached_key(|guest| (guest.streams.load(Relaxed), guest.last_asked()));
+    line.extend(line_up(strangers));
+    let line = highest_first(rank(line, |guest| guest.subject.get(), |guest| guest.load.weight()));
+    let is_needed = |guest: &&Guest| {
+        let left = excess.saturating_sub(guest.load.weight());
+        mem::replace(&mut excess, left) > 0
+    };
+    line.into_iter().take_while(is_needed).collect()
 }
 
 /// Puts the widest network that has most strangers first, within it the narrower one that has most, and so on down to
 /// one address. There those who have greeted are set against those who have not, and among equals the oldest is first.
 fn line_up(strangers: Vec<&Guest>) -> Vec<&Guest> {
-    let line = highest_first(rank(strangers, |guest| (network(guest.address, 0), guest.greeted.load(Relaxed))));
-    (0..NETWORKS).fold(line, |line, width| highest_first(rank(line, |guest| network(guest.address, width))))
+    let line = highest_first(rank(strangers, |guest| (network(guest.address, 0), guest.greeted.load(Relaxed)), |_| 1));
+    (0..NETWORKS).fold(line, |line, width| highest_first(rank(line, |guest| network(guest.address, width), |_| 1)))
 }
 
 /// From the narrowest: a /32, /24, /16 or /8, or in IPv6, where one host may have a whole /64, a /64, /48, /32 or /16.
@@ -72,13 +88,18 @@ fn network(address: IpAddr, width: u32) -> (bool, u64) {
     }
 }
 
-/// Gives each guest the number that its party would have left, if those before it in the line were gone.
+/// Gives each guest the amount that its party would have left, if those before it in the line were gone.
 fn rank<'a, Party: Hash + Eq>(
     line: Vec<&'a Guest>,
     party: impl Fn(&'a Guest) -> Party,
+    amount: impl Fn(&Guest) -> usize,
 ) -> impl Iterator<Item = (usize, &'a Guest)> {
-    let mut counts = HashMap::default();
-    let count = |guest| (*counts.entry(party(guest)).and_modify(|count| *count += 1).or_insert(1), guest);
+    let mut sums = HashMap::default();
+    let count = |guest| {
+        let sum = sums.entry(party(guest)).or_insert(0);
+        *sum += amount(guest);
+        (*sum, guest)
+    };
     Vec::from_iter(line.into_iter().rev().map(count)).into_iter().rev()
 }
 
@@ -92,14 +113,14 @@ fn highest_first<'a>(ranked: impl IntoIterator<Item = (usize, &'a Guest)>) -> Ve
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::http::tour::Visit;
+    use crate::http::{doorkeeper::Scales, tour::Visit};
 
     /// Dismisses 4 at a time. A few are 2, and the strangers' share is 32.
     const CAPACITY: Capacity = Capacity(512);
 
     /// Guests arrive a millisecond apart: these subjects, and strangers who have been heard (`-`), have greeted too
     /// (`+`), or neither (`?`). An address may follow the sign. The chosen are named by their places.
-    fn chosen(guests: &[&str], streams: &[usize], after: Duration) -> Vec<u128> {
+    fn places(guests: &[&str], streams: &[usize], choose: impl Fn(Vec<&Guest>, Instant) -> Vec<&Guest>) -> Vec<u128> {
         let began = Instant::now();
         let arrive = |(text, place): (&&str, u64)| {
             let address = text[1..].parse().unwrap_or(IpAddr::from([10, 0, 0, 1]));
@@ -111,8 +132,27 @@ mod tests {
         };
         let guests = Vec::from_iter(guests.iter().zip(0..).map(arrive));
         let _streams = Vec::from_iter(streams.iter().map(|&place| guests[place].clone().streaming()));
-        let chosen = choose(guests.iter().map(|guest| &**guest), CAPACITY, began + after);
+        let chosen = choose(guests.iter().map(|guest| &**guest).collect(), began);
         chosen.iter().map(|guest| (guest.arrived - began).as_millis()).collect()
+    }
+
+    fn chosen(guests: &[&str], streams: &[usize], after: Duration) -> Vec<u128> {
+        places(guests, streams, |guests, began| choose(guests, CAPACITY, began + after))
+    }
+
+    #[test]
+    fn whoever_weighs_most_goes_first_with_its_streams_last_and_strangers_weigh_together() {
+        let [ann, mal] = ["tenant:ann", "tenant:mal"];
+        let guests = [ann, mal, mal, mal, mal, "-11.0.0.1", "-", "-"];
+        let chosen = |mebibytes: [usize; 8], excess: usize| {
+            places(&guests, &[1], |guests, _| {
+                guests.iter().zip(mebibytes).for_each(|(guest, size)| Scales::default().weigh(&guest.load, size << 20));
+                choose_by_weight(guests, excess << 19)
+            })
+        };
+        assert_eq!(chosen([3, 2, 0, 2, 2, 0, 0, 0], 1), [3]);
+        assert_eq!(chosen([3, 2, 0, 2, 2, 0, 0, 0], 100), [3, 4, 0, 1]);
+        assert_eq!(chosen([3, 0, 0, 0, 0, 2, 2, 2], 5), [6, 5]);
     }
 
     #[test]
@@ -138,10 +178,10 @@ mod tests {
     }
 
     #[test]
-    fn a_crowd_displaces_whoever_has_more_than_it_before_its_own_that_are_not_overdue() {
+    fn a_crowd_displaces_whoever_has_more_than_it_before_its_own() {
         let guests = [vec!["operator"], vec!["tenant:mal"; 35], vec!["-"; 33]].concat();
         assert_eq!(chosen(&guests, &[], GRACE / 2), [1, 2, 36, 37]);
-        assert_eq!(chosen(&guests, &[], 2 * GRACE), [36, 37, 38, 39]);
+        assert_eq!(chosen(&guests, &[], 2 * GRACE), [1, 2, 36, 37]);
     }
 
     #[test]
