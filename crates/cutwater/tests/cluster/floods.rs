@@ -1,4 +1,4 @@
-//! More connections than a node may have open files: whoever opens them, everybody else is still served.
+//! More connections than a node has open files or memory for: whoever opens them, everybody else is still served.
 
 use std::{
     fs,
@@ -30,12 +30,16 @@ struct Cramped(Cluster);
 
 impl Cramped {
     fn start() -> Cramped {
+        Cramped::with_files(FILES)
+    }
+
+    fn with_files(files: usize) -> Cramped {
         let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
         let mut cluster = Cluster::prepare();
         let up = cluster.up_command();
         let mut shell = Command::new("sh");
-        shell.args(["-c", &format!("ulimit -n {FILES} && exec \"$@\""), "sh"]).arg(up.get_program());
+        shell.args(["-c", &format!("ulimit -n {files} && exec \"$@\""), "sh"]).arg(up.get_program());
         cluster.run(shell.args(up.get_args()).current_dir(cluster.path("")));
         Cramped(cluster)
     }
@@ -201,6 +205,35 @@ fn streams_leave_room_for_other_tenants_and_for_other_requests() {
 
     drop(most);
     wait_for("room for a stream", || (cramped.call(Some("tenant:acme"), WATCH, "").0 == 200).then_some(()));
+}
+
+#[test]
+fn whoever_makes_a_gateway_hold_too_much_displaces_only_itself() {
+    /// The gateway has files for them all, but room for only 2,200 bodies, or 1,100 sockets that are left unread.
+    const MANY: usize = 2500;
+    let cramped = Cramped::with_files(MANY + FILES);
+    let spaces = " ".repeat(250_000);
+    let half_sent = |subject, request| {
+        let mut socket = cramped.send(Some(subject), request, spaces.len() + 2);
+        drop(socket.write_all(spaces.as_bytes()));
+        socket
+    };
+    let pipelined = || {
+        let mut socket = connect(cramped.0.port);
+        drop(socket.write_all("GET /openapi.json HTTP/1.1\r\n\r\n".repeat(1000).as_bytes()));
+        socket
+    };
+    let floods: [&dyn Fn() -> TcpStream; 2] = [&|| half_sent("tenant:mal", "POST /v1/acks"), &pipelined];
+    for flood in floods {
+        let mut honest = half_sent("source:cloud", "POST /v1/sources/cloud/transactions");
+        let flood = Vec::from_iter((0..MANY).map(|_| flood()));
+        wait_for("some to be reset", || flood.iter().find(|socket| socket.take_error().unwrap().is_some()));
+        cramped.serves_newcomers();
+        honest.write_all(b"{}").unwrap();
+        assert_eq!(status(&honest, "the slow write"), 200);
+        drop(flood);
+        wait_for("the flood to be gone", || (cramped.metric("cutwater_open_connections") < FILES / 4).then_some(()));
+    }
 }
 
 #[test]

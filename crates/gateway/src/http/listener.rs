@@ -46,8 +46,8 @@ use tokio_rustls::{
 };
 
 use super::{
-    doorkeeper::{Doorkeeper, Guest, Place},
-    meter::{Meter, MeteredSocket, QUEUE_BYTES},
+    doorkeeper::{Doorkeeper, Guest, Place, Scales},
+    meter::{Meter, QUEUE_BYTES},
     tour::Visit,
 };
 
@@ -129,8 +129,8 @@ pub(super) async fn accept(
                 let place = doorkeeper.make_room().await;
                 let (thread, router) = &threads[turn % in_use(threads.len(), doorkeeper.connections())];
                 let guest = Guest::new(Visit::new(socket.as_raw_fd()), from.ip(), Instant::now());
-                let meter = Meter::new(guest.clone(), scales.clone());
-                let task = thread.spawn(open(socket, meter, place, tls.clone(), router.clone()));
+                let task =
+                    thread.spawn(open(socket, guest.clone(), scales.clone(), place, tls.clone(), router.clone()));
                 doorkeeper.admit(guest, task);
             }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
@@ -149,31 +149,27 @@ fn in_use(threads: usize, connections: usize) -> usize {
 
 async fn open(
     socket: std::net::TcpStream,
-    meter: Arc<Meter>,
+    guest: Arc<Guest>,
+    scales: Arc<Scales>,
     _place: Place,
     tls: Option<Arc<ServerConfig>>,
     router: Router,
 ) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    let socket = &mut MeteredSocket::new(TcpStream::from_std(socket)?, &meter);
+    let meter = Meter::new(TcpStream::from_std(socket)?, guest, scales);
     let conversation = pin!(async {
         match tls {
             // Boxed, so that a plain connection's task is not as large as one with TLS.
-            Some(tls) => Box::pin(converse_securely(socket, &meter, tls, router)).await,
-            None => converse(socket, &meter, router).await,
+            Some(tls) => Box::pin(converse_securely(&meter, tls, router)).await,
+            None => converse(&*meter, &meter, router).await,
         }
     });
     meter.guest.hear(pin!(meter.weigh(conversation))).await
 }
 
-async fn converse_securely(
-    socket: &mut MeteredSocket<'_>,
-    meter: &Arc<Meter>,
-    tls: Arc<ServerConfig>,
-    router: Router,
-) -> io::Result<()> {
+async fn converse_securely(meter: &Arc<Meter>, tls: Arc<ServerConfig>, router: Router) -> io::Result<()> {
     let handshake = async {
-        let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        let hello = LazyConfigAcceptor::new(Acceptor::default(), &**meter).await?;
         meter.guest.greets();
         hello.into_stream_with(tls, |session| session.set_buffer_limit(Some(QUEUE_BYTES))).await
     };
@@ -211,20 +207,46 @@ async fn converse(
 
 #[cfg(test)]
 mod tests {
+    use std::{
+        future::ready,
+        sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    };
+
     use axum::{body::Body, routing::get};
-    use futures_util::stream;
+    use futures_util::{StreamExt, stream};
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
     use crate::http::{doorkeeper::Capacity, metrics::Metrics};
 
+    /// A connection to a server that answers `GET /` with such a body.
+    async fn connect(body: impl Fn() -> Body + Clone + Send + Sync + 'static) -> TcpStream {
+        let listener = bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let threads = vec![(Handle::current(), Router::new().route("/", get(move || ready(body()))))];
+        tokio::spawn(accept(listener, None, threads, Doorkeeper::new(Capacity(32), Arc::new(Metrics::new()))));
+        client
+    }
+
+    #[tokio::test]
+    async fn little_more_of_a_response_is_made_than_its_client_has_room_for() {
+        const PART: &[u8] = &[b' '; QUEUE_BYTES];
+        static MADE: AtomicUsize = AtomicUsize::new(0);
+        let parts = || stream::repeat(PART).inspect(|part| _ = MADE.fetch_add(part.len(), Relaxed));
+        let mut client = connect(move || Body::from_stream(parts().map(io::Result::Ok))).await;
+        SockRef::from(&client).set_recv_buffer_size(32 << 10).unwrap();
+        client.write_all(b"GET / HTTP/1.0\r\n\r\n").await.unwrap();
+        for read in (1..=100).map(|parts| parts * PART.len()) {
+            client.read_exact(&mut [0; PART.len()]).await.unwrap();
+            tokio::task::yield_now().await;
+            assert!(MADE.load(Relaxed) < read + (192 << 10), "{MADE:?} bytes were made, and {read} read");
+        }
+    }
+
     #[tokio::test]
     async fn a_body_that_is_broken_off_never_passes_for_whole() {
-        let broken = async || Body::from_stream(stream::iter([Ok("a line\n"), Err(io::Error::other("no more"))]));
-        let listener = bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let threads = vec![(Handle::current(), Router::new().route("/", get(broken)))];
-        tokio::spawn(accept(listener, None, threads, Doorkeeper::new(Capacity(32), Arc::new(Metrics::new()))));
+        let broken = || Body::from_stream(stream::iter([Ok("a line\n"), Err(io::Error::other("no more"))]));
+        let mut client = connect(broken).await;
         client.write_all(b"GET / HTTP/1.0\r\n\r\n").await.unwrap();
         assert_eq!(client.read_to_end(&mut Vec::new()).await.unwrap_err().kind(), io::ErrorKind::ConnectionReset);
     }

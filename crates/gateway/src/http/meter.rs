@@ -7,11 +7,9 @@
 use std::{
     future::poll_fn,
     io::{self, IoSlice},
+    mem,
     pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex, MutexGuard},
     task::{Context, Poll, ready},
 };
 
@@ -26,37 +24,38 @@ use tokio::{
 use super::doorkeeper::{Guest, Scales};
 
 /// The most that is read at once. The library doubles its buffer of 16 KiB if a read fills it.
-const READ_BYTES: usize = 15 << 10;
+const READ_BYTES: u64 = 15 << 10;
 /// No more of a response is made while this much of it waits for the socket.
 pub(super) const QUEUE_BYTES: usize = 16 << 10;
 /// What Linux takes in for a socket that is not read, unless fast reading has made it allow more.
 const RECEIVE_BYTES: usize = 128 << 10;
+/// A byte in the kernel counts for so many, as all the sockets of a machine share a tenth of its memory.
+const KERNEL_WEIGHT: usize = 4;
 
-/// What a connection's socket and its responses know of one another. Only its own task uses it.
+/// A guest's socket. It is reset if the guest is dismissed, so that no client takes part of an answer for all of it.
 pub(super) struct Meter {
     pub(super) guest: Arc<Guest>,
     scales: Arc<Scales>,
-    /// Whether this turn has left the task waiting for the socket to bring more.
-    listening: AtomicBool,
-    /// What the kernel will take in if it has not.
-    receive_bytes: AtomicUsize,
+    /// Only the connection's own task takes the lock.
+    line: Mutex<Line>,
+}
+
+struct Line {
+    socket: TcpStream,
     /// What responses have yielded since the socket last had it all.
-    queued: AtomicUsize,
+    queued: usize,
 }
 
 impl Meter {
-    pub(super) fn new(guest: Arc<Guest>, scales: Arc<Scales>) -> Arc<Meter> {
-        let (listening, queued) = Default::default();
-        Arc::new(Meter { guest, scales, listening, receive_bytes: RECEIVE_BYTES.into(), queued })
+    pub(super) fn new(socket: TcpStream, guest: Arc<Guest>, scales: Arc<Scales>) -> Arc<Meter> {
+        Arc::new(Meter { guest, scales, line: Mutex::new(Line { socket, queued: 0 }) })
     }
 
     /// Has a conversation, and weighs its load after each turn.
     pub(super) async fn weigh<T>(&self, mut conversation: Pin<&mut impl Future<Output = T>>) -> T {
         poll_fn(|context| {
-            self.listening.store(false, Relaxed);
             let outcome = conversation.as_mut().poll(context);
-            let unread = if self.listening.load(Relaxed) { 0 } else { self.receive_bytes.load(Relaxed) };
-            self.scales.weigh(&self.guest.load, unread);
+            self.scales.weigh(&self.guest.load, self.unread(context));
             outcome
         })
         .await
@@ -67,74 +66,59 @@ impl Meter {
         self.guest.load.answered(body.size_hint().lower() as usize);
         MeteredBody { body, meter: self }
     }
-}
 
-/// A socket that is reset if its guest is dismissed, so that no client takes part of an answer for all of it.
-pub(super) struct MeteredSocket<'a> {
-    socket: TcpStream,
-    meter: &'a Meter,
-    /// What has been read since the kernel was asked how much it takes in.
-    unchecked: usize,
-}
-
-impl<'a> MeteredSocket<'a> {
-    pub(super) fn new(socket: TcpStream, meter: &'a Meter) -> Self {
-        MeteredSocket { socket, meter, unchecked: 0 }
-    }
-
-    fn note_read(&mut self, bytes: usize) -> io::Result<()> {
-        self.meter.guest.load.read(bytes);
-        self.unchecked += bytes;
-        // A source's buffers grow by right, and its large bodies are left in them until there is room.
-        if self.unchecked >= RECEIVE_BYTES && !self.meter.guest.is_source() {
-            self.unchecked = 0;
-            self.meter.receive_bytes.store(SockRef::from(&self.socket).recv_buffer_size()?, Relaxed);
+    /// A socket in which anything is left counts as full, since it can fill without waking the task again.
+    fn unread(&self, context: &mut Context<'_>) -> usize {
+        let socket = &self.line().socket;
+        if socket.poll_read_ready(context).is_pending() {
+            0
+        } else if self.guest.is_source() {
+            // Its large bodies wait there by right, however far the kernel has let its buffer grow.
+            RECEIVE_BYTES
+        } else {
+            KERNEL_WEIGHT * SockRef::from(socket).recv_buffer_size().unwrap_or(RECEIVE_BYTES)
         }
-        Ok(())
+    }
+
+    fn line(&self) -> MutexGuard<'_, Line> {
+        self.line.lock().expect("no panic is survived")
     }
 }
 
-impl Drop for MeteredSocket<'_> {
+impl Drop for Meter {
     fn drop(&mut self) {
-        self.meter.scales.remove(&self.meter.guest.load);
-        if self.meter.guest.is_dismissed() {
-            drop(self.socket.set_zero_linger());
+        self.scales.remove(&self.guest.load);
+        if self.guest.is_dismissed() {
+            drop(self.line().socket.set_zero_linger());
         }
     }
 }
 
-impl AsyncRead for MeteredSocket<'_> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let meter = self.meter;
-        meter.listening.store(false, Relaxed);
-        if !meter.scales.allow(&meter.guest.load) {
+impl AsyncRead for &Meter {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        if !self.scales.allow(&self.guest.load) {
             // Those who have to go are gone within a round of the tasks.
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
         let before = buffer.filled().len();
-        let read = Pin::new(&mut (&mut self.socket).take(READ_BYTES as u64)).poll_read(context, buffer);
-        meter.listening.store(read.is_pending(), Relaxed);
-        ready!(read)?;
-        Poll::Ready(self.note_read(buffer.filled().len() - before))
+        ready!(Pin::new(&mut (&mut self.line().socket).take(READ_BYTES)).poll_read(context, buffer))?;
+        self.guest.load.read(buffer.filled().len() - before);
+        Poll::Ready(Ok(()))
     }
 }
 
-impl AsyncWrite for MeteredSocket<'_> {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(context, bytes)
+impl AsyncWrite for &Meter {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.line().socket).poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        Pin::new(&mut self.line().socket).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -143,16 +127,15 @@ impl AsyncWrite for MeteredSocket<'_> {
 
     /// Those above flush only once they have written all that they had.
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if self.meter.queued.load(Relaxed) >= QUEUE_BYTES {
+        if mem::take(&mut self.line().queued) >= QUEUE_BYTES {
             context.waker().wake_by_ref();
         }
-        self.meter.queued.store(0, Relaxed);
-        self.meter.guest.load.sent();
+        self.guest.load.sent();
         Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(context)
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.line().socket).poll_shutdown(context)
     }
 }
 
@@ -170,12 +153,11 @@ impl HttpBody for MeteredBody {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
-        let queued = self.meter.queued.load(Relaxed);
-        if queued >= QUEUE_BYTES {
+        if self.meter.line().queued >= QUEUE_BYTES {
             return Poll::Pending;
         }
         Pin::new(&mut self.body).poll_frame(context).map_ok(|frame| {
-            self.meter.queued.store(queued + frame.data_ref().map_or(0, Bytes::len), Relaxed);
+            self.meter.line().queued += frame.data_ref().map_or(0, Bytes::len);
             frame
         })
     }

@@ -5,9 +5,9 @@
 //!
 //! | while strangers are within their share | when they are beyond it, and so a crowd |
 //! |---|---|
-//! | subjects with more than a few | subjects with more than the crowd |
-//! | strangers who have had their [`GRACE`] | strangers who have had a hearing |
-//! | whoever has gone longest without a request | |
+//! | subjects with more than a few | strangers who have had their [`GRACE`] |
+//! | strangers who have had their [`GRACE`] | subjects with more than the crowd |
+//! | whoever has gone longest without a request | strangers who have had only a hearing |
 //!
 //! Of a crowd, only the less deserving half is ever chosen. So a flood displaces itself, however fast it is, and not a
 //! slow client that can be told from it. A stream is never chosen.
@@ -32,8 +32,8 @@ use super::{Capacity, Guest};
 const STRANGERS_SHARE: usize = 16;
 /// A subject with no more than one connection in so many has only a few.
 const FEW_SHARE: usize = 256;
-/// How long a stranger may take over its handshake and the head of a request, before it is overdue.
-const GRACE: Duration = Duration::from_millis(500);
+/// How long a stranger may take over its handshake and the head of a request, before it is overdue: two long round trips.
+const GRACE: Duration = Duration::from_secs(2);
 /// How many networks an address is in, each within the next.
 const NETWORKS: u32 = 4;
 
@@ -55,8 +55,11 @@ pub(super) fn choose(guests: Vec<&Guest>, capacity: Capacity, now: Instant) -> V
         strangers.truncate(strangers.len() / 2);
     }
     strangers.retain(|stranger| stranger.heard.load(Relaxed));
-    let due = strangers.into_iter().take_while(|stranger| is_crowd || stranger.arrived + GRACE <= now);
-    greedy.into_iter().chain(due).chain(modest.into_iter().filter(|_| !is_crowd)).take(capacity.batch()).collect()
+    let overdue = strangers.iter().take_while(|stranger| stranger.arrived + GRACE <= now).count();
+    let (overdue, recent) = strangers.split_at(overdue);
+
+    let order = if is_crowd { [overdue, &greedy, recent] } else { [&greedy, overdue, &modest] };
+    order.into_iter().flatten().copied().take(capacity.batch()).collect()
 }
 
 /// Guests who together weigh as much as the excess. They are given in the order of their arrival.
@@ -178,10 +181,10 @@ mod tests {
     }
 
     #[test]
-    fn a_crowd_displaces_whoever_has_more_than_it_before_its_own() {
+    fn a_crowd_displaces_whoever_has_more_than_it_before_its_own_that_are_not_overdue() {
         let guests = [vec!["operator"], vec!["tenant:mal"; 35], vec!["-"; 33]].concat();
         assert_eq!(chosen(&guests, &[], GRACE / 2), [1, 2, 36, 37]);
-        assert_eq!(chosen(&guests, &[], 2 * GRACE), [1, 2, 36, 37]);
+        assert_eq!(chosen(&guests, &[], 2 * GRACE), [36, 37, 38, 39]);
     }
 
     #[test]
