@@ -4,17 +4,19 @@
 
 use std::{
     collections::BTreeMap,
+    pin::Pin,
     sync::Arc,
+    task::{Context, Poll},
     time::{Duration, Instant},
 };
 
 use axum::{
     extract::{MatchedPath, Request, State},
-    http::{Method, header},
-    middleware::Next,
+    http::{Method, StatusCode, header},
     response::{IntoResponse, Response},
 };
 use cutwater_log::protocol;
+use futures_util::TryFutureExt;
 use prometheus_client::{
     encoding::{
         EncodeLabelSet, LabelSetEncoder,
@@ -28,6 +30,7 @@ use prometheus_client::{
     },
     registry::{Registry, Unit},
 };
+use tower_service::Service;
 
 use super::{
     Desk,
@@ -113,21 +116,29 @@ impl Metrics {
     }
 }
 
-/// Times a request whose path is known.
-pub(super) async fn measure(
-    State(desk): State<Arc<Desk>>,
-    route: MatchedPath,
-    request: Request,
-    next: Next,
-) -> Response {
-    let method = request.method().clone();
-    let began = Instant::now();
-    let response = next.run(request).await;
-    if response.status() != axum::http::StatusCode::METHOD_NOT_ALLOWED {
-        let outcome = Outcome { method, route, code: response.status().as_u16() };
-        desk.metrics.requests.get_or_create(&outcome).observe(began.elapsed().as_secs_f64());
+/// A route whose requests are timed. As a function, it would be boxed and cloned several times for each.
+#[derive(Clone)]
+pub(super) struct Timed<Route>(pub(super) Route, pub(super) Arc<Desk>);
+
+impl<Route: Service<Request, Response = Response, Future: Send + 'static>> Service<Request> for Timed<Route> {
+    type Response = Response;
+    type Error = Route::Error;
+    type Future = Pin<Box<dyn Future<Output = Result<Response, Route::Error>> + Send>>;
+
+    fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Route::Error>> {
+        self.0.poll_ready(context)
     }
-    response
+
+    fn call(&mut self, request: Request) -> Self::Future {
+        let route = request.extensions().get::<MatchedPath>().expect("a route has a path").clone();
+        let (method, desk, began) = (request.method().clone(), self.1.clone(), Instant::now());
+        Box::pin(self.0.call(request).inspect_ok(move |response| {
+            if response.status() != StatusCode::METHOD_NOT_ALLOWED {
+                let outcome = Outcome { method, route, code: response.status().as_u16() };
+                desk.metrics.requests.get_or_create(&outcome).observe(began.elapsed().as_secs_f64());
+            }
+        }))
+    }
 }
 
 /// Read the metrics

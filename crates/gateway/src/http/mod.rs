@@ -35,19 +35,20 @@ use std::{
     thread,
 };
 
-use axum::{Router, http::Method, middleware};
+use axum::{Router, http::Method};
 use cutwater_network::{Layout, Network};
 use cutwater_shell::{
     NodeId, Stop,
     process::{Process, listening_address, memory_limit, open_file_limit},
 };
+use tower_layer::layer_fn;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use self::{
     courier::{Courier, Served},
     doorkeeper::{Capacity, Doorkeeper},
     intake::Intake,
-    metrics::Metrics,
+    metrics::{Metrics, Timed},
     pacer::Pacer,
     problem::Problem,
     tour::Guide,
@@ -157,8 +158,9 @@ fn router(desk: Desk) -> Router {
     let unknown_path = async || Problem::from(Code::UnknownPath.because("nothing is here; /openapi.json says what is"));
     let wrong_method = async |method: Method| Problem::from(Code::WrongMethod.because(format!("no {method} here")));
     let desk = Arc::new(desk);
+    let timing = desk.clone();
     Router::from(api())
-        .route_layer(middleware::from_fn_with_state(desk.clone(), metrics::measure))
+        .route_layer(layer_fn(move |route| Timed(route, timing.clone())))
         .merge(console::routes())
         .fallback(unknown_path)
         .method_not_allowed_fallback(wrong_method)
