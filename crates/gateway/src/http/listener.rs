@@ -219,10 +219,12 @@ mod tests {
     use super::*;
     use crate::http::{doorkeeper::Capacity, metrics::Metrics};
 
-    /// A connection to a server that answers `GET /` with such a body.
+    /// A connection with a small buffer, to a server that answers `GET /` with such a body.
     async fn connect(body: impl Fn() -> Body + Clone + Send + Sync + 'static) -> TcpStream {
         let listener = bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let client = TcpSocket::new_v4().unwrap();
+        client.set_recv_buffer_size(8 << 10).unwrap();
+        let client = client.connect(listener.local_addr().unwrap()).await.unwrap();
         let threads = vec![(Handle::current(), Router::new().route("/", get(move || ready(body()))))];
         tokio::spawn(accept(listener, None, threads, Doorkeeper::new(Capacity(32), Arc::new(Metrics::new()))));
         client
@@ -234,12 +236,11 @@ mod tests {
         static MADE: AtomicUsize = AtomicUsize::new(0);
         let parts = || stream::repeat(PART).inspect(|part| _ = MADE.fetch_add(part.len(), Relaxed));
         let mut client = connect(move || Body::from_stream(parts().map(io::Result::Ok))).await;
-        SockRef::from(&client).set_recv_buffer_size(32 << 10).unwrap();
         client.write_all(b"GET / HTTP/1.0\r\n\r\n").await.unwrap();
         for read in (1..=100).map(|parts| parts * PART.len()) {
             client.read_exact(&mut [0; PART.len()]).await.unwrap();
             tokio::task::yield_now().await;
-            assert!(MADE.load(Relaxed) < read + (192 << 10), "{MADE:?} bytes were made, and {read} read");
+            assert!(MADE.load(Relaxed) < read + HEAD_BYTES, "{MADE:?} bytes were made, and {read} read");
         }
     }
 
