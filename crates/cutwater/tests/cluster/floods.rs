@@ -165,7 +165,7 @@ fn a_tenant_that_fills_a_gateway_displaces_only_itself() {
 
 #[test]
 fn strangers_at_the_door_of_a_gateway_that_a_tenant_has_filled_keep_nobody_out() {
-    /// Most of what the kernel lets wait. With half a second of grace for each, the last would wait for a minute.
+    /// Most of what the kernel lets wait. If each had its grace, the last would wait for minutes.
     const QUEUE: usize = 3500;
     let cramped = Cramped::start();
     let (_, idle) = cramped.call(Some("tenant:acme"), "GET /v1/queries", "");

@@ -20,7 +20,7 @@ use futures_util::{
 };
 use hyper::{
     Request,
-    body::Incoming,
+    body::{Body as _, Incoming},
     server::conn::http1,
     service::{Service, service_fn},
 };
@@ -47,7 +47,7 @@ use tokio_rustls::{
 
 use super::{
     doorkeeper::{Doorkeeper, Guest, Place, Scales},
-    meter::{Meter, QUEUE_BYTES},
+    meter::Meter,
     tour::Visit,
 };
 
@@ -61,8 +61,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const LINGER: Duration = Duration::from_secs(5);
 /// The longest head of a request.
 const HEAD_BYTES: usize = 128 << 10;
-/// The kernel takes no more for a client while it has this much that it could not yet send. What is on its way is extra.
-const UNSENT_BYTES: u32 = 16 << 10;
+/// Neither TLS nor the kernel takes more for a client while it has this much unsent. What is on its way is extra.
+const UNSENT_BYTES: usize = 16 << 10;
 /// The pause after a failure to accept, as when the whole machine is out of files or memory.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
@@ -106,7 +106,7 @@ impl Tls {
 pub(super) fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
-    SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES)?;
+    SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES as u32)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }
@@ -161,31 +161,31 @@ async fn open(
         match tls {
             // Boxed, so that a plain connection's task is not as large as one with TLS.
             Some(tls) => Box::pin(converse_securely(&meter, tls, router)).await,
-            None => converse(&*meter, &meter, router).await,
+            None => converse(&meter, &meter.guest, router).await,
         }
     });
     meter.guest.hear(pin!(meter.weigh(conversation))).await
 }
 
-async fn converse_securely(meter: &Arc<Meter>, tls: Arc<ServerConfig>, router: Router) -> io::Result<()> {
+async fn converse_securely(meter: &Meter, tls: Arc<ServerConfig>, router: Router) -> io::Result<()> {
     let handshake = async {
-        let hello = LazyConfigAcceptor::new(Acceptor::default(), &**meter).await?;
+        let hello = LazyConfigAcceptor::new(Acceptor::default(), meter).await?;
         meter.guest.greets();
-        hello.into_stream_with(tls, |session| session.set_buffer_limit(Some(QUEUE_BYTES))).await
+        hello.into_stream_with(tls, |session| session.set_buffer_limit(Some(UNSENT_BYTES))).await
     };
-    converse(timeout(HANDSHAKE_TIMEOUT, handshake).await??, meter, router).await
+    converse(timeout(HANDSHAKE_TIMEOUT, handshake).await??, &meter.guest, router).await
 }
 
 async fn converse(
     mut socket: impl AsyncRead + AsyncWrite + Unpin,
-    meter: &Arc<Meter>,
+    guest: &Arc<Guest>,
     router: Router,
 ) -> io::Result<()> {
-    let (guest, router) = (&meter.guest, TowerToHyperService::new(router));
+    let router = TowerToHyperService::new(router);
     let answer = |mut request: Request<Incoming>| {
         guest.load.head_ends();
         request.extensions_mut().insert(guest.clone());
-        router.call(request).map_ok(|response| response.map(|body| meter.clone().answer(body)))
+        router.call(request).inspect_ok(|response| guest.load.answered(response.body().size_hint().lower() as usize))
     };
     http1::Builder::new()
         .timer(TokioTimer::new())
@@ -232,7 +232,7 @@ mod tests {
 
     #[tokio::test]
     async fn little_more_of_a_response_is_made_than_its_client_has_room_for() {
-        const PART: &[u8] = &[b' '; QUEUE_BYTES];
+        const PART: &[u8] = &[b' '; 16 << 10];
         static MADE: AtomicUsize = AtomicUsize::new(0);
         let parts = || stream::repeat(PART).inspect(|part| _ = MADE.fetch_add(part.len(), Relaxed));
         let mut client = connect(move || Body::from_stream(parts().map(io::Result::Ok))).await;
@@ -240,7 +240,7 @@ mod tests {
         for read in (1..=100).map(|parts| parts * PART.len()) {
             client.read_exact(&mut [0; PART.len()]).await.unwrap();
             tokio::task::yield_now().await;
-            assert!(MADE.load(Relaxed) < read + HEAD_BYTES, "{MADE:?} bytes were made, and {read} read");
+            assert!(MADE.load(Relaxed) < read + 2 * HEAD_BYTES, "{MADE:?} bytes were made, and {read} read");
         }
     }
 

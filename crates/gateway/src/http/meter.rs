@@ -1,20 +1,17 @@
 //! What stands between a socket and the HTTP library, to keep a connection's buffers small and its load known.
 //!
-//! The library has one limit for a head, for what it reads ahead and for what it queues to write, and long heads need
-//! that to be large. So it is given only a little of the socket at a time, and a little of a response. What a client
-//! can still make it hold is noted in the connection's `Load`, which is weighed whenever its task has had a turn.
+//! The library has one limit for a head and for what it reads ahead, and long heads need that to be large. So it is given
+//! only a little of the socket at a time. What a client can still make it hold is noted in the connection's `Load`,
+//! which is weighed whenever its task has had a turn.
 
 use std::{
     future::poll_fn,
     io::{self, IoSlice},
-    mem,
     pin::Pin,
     sync::{Arc, Mutex, MutexGuard},
     task::{Context, Poll, ready},
 };
 
-use axum::body::{Body, Bytes, HttpBody};
-use hyper::body::{Frame, SizeHint};
 use socket2::SockRef;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
@@ -25,8 +22,6 @@ use super::doorkeeper::{Guest, Scales};
 
 /// The most that is read at once. The library doubles its buffer of 16 KiB if a read fills it.
 const READ_BYTES: u64 = 15 << 10;
-/// No more of a response is made while this much of it waits for the socket.
-pub(super) const QUEUE_BYTES: usize = 16 << 10;
 /// What Linux takes in for a socket that is not read, unless fast reading has made it allow more.
 const RECEIVE_BYTES: usize = 128 << 10;
 /// A byte in the kernel counts for so many, as all the sockets of a machine share a tenth of its memory.
@@ -37,18 +32,12 @@ pub(super) struct Meter {
     pub(super) guest: Arc<Guest>,
     scales: Arc<Scales>,
     /// Only the connection's own task takes the lock.
-    line: Mutex<Line>,
-}
-
-struct Line {
-    socket: TcpStream,
-    /// What responses have yielded since the socket last had it all.
-    queued: usize,
+    socket: Mutex<TcpStream>,
 }
 
 impl Meter {
-    pub(super) fn new(socket: TcpStream, guest: Arc<Guest>, scales: Arc<Scales>) -> Arc<Meter> {
-        Arc::new(Meter { guest, scales, line: Mutex::new(Line { socket, queued: 0 }) })
+    pub(super) fn new(socket: TcpStream, guest: Arc<Guest>, scales: Arc<Scales>) -> Meter {
+        Meter { guest, scales, socket: Mutex::new(socket) }
     }
 
     /// Has a conversation, and weighs its load after each turn.
@@ -61,15 +50,9 @@ impl Meter {
         .await
     }
 
-    /// Takes note of a response.
-    pub(super) fn answer(self: Arc<Self>, body: Body) -> MeteredBody {
-        self.guest.load.answered(body.size_hint().lower() as usize);
-        MeteredBody { body, meter: self }
-    }
-
     /// A socket in which anything is left counts as full, since it can fill without waking the task again.
     fn unread(&self, context: &mut Context<'_>) -> usize {
-        let socket = &self.line().socket;
+        let socket = &*self.socket();
         if socket.poll_read_ready(context).is_pending() {
             0
         } else if self.guest.is_source() {
@@ -80,8 +63,8 @@ impl Meter {
         }
     }
 
-    fn line(&self) -> MutexGuard<'_, Line> {
-        self.line.lock().expect("no panic is survived")
+    fn socket(&self) -> MutexGuard<'_, TcpStream> {
+        self.socket.lock().expect("no panic is survived")
     }
 }
 
@@ -89,7 +72,7 @@ impl Drop for Meter {
     fn drop(&mut self) {
         self.scales.remove(&self.guest.load);
         if self.guest.is_dismissed() {
-            drop(self.line().socket.set_zero_linger());
+            drop(self.socket().set_zero_linger());
         }
     }
 }
@@ -102,7 +85,7 @@ impl AsyncRead for &Meter {
             return Poll::Pending;
         }
         let before = buffer.filled().len();
-        ready!(Pin::new(&mut (&mut self.line().socket).take(READ_BYTES)).poll_read(context, buffer))?;
+        ready!(Pin::new(&mut (&mut *self.socket()).take(READ_BYTES)).poll_read(context, buffer))?;
         self.guest.load.read(buffer.filled().len() - before);
         Poll::Ready(Ok(()))
     }
@@ -110,7 +93,7 @@ impl AsyncRead for &Meter {
 
 impl AsyncWrite for &Meter {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.line().socket).poll_write(context, bytes)
+        Pin::new(&mut *self.socket()).poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -118,7 +101,7 @@ impl AsyncWrite for &Meter {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.line().socket).poll_write_vectored(context, slices)
+        Pin::new(&mut *self.socket()).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -126,47 +109,12 @@ impl AsyncWrite for &Meter {
     }
 
     /// Those above flush only once they have written all that they had.
-    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if mem::take(&mut self.line().queued) >= QUEUE_BYTES {
-            context.waker().wake_by_ref();
-        }
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.guest.load.sent();
         Poll::Ready(Ok(()))
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.line().socket).poll_shutdown(context)
-    }
-}
-
-/// A response's body, which is not asked for more while [`QUEUE_BYTES`] of it wait. Its socket's flush wakes it.
-pub(super) struct MeteredBody {
-    body: Body,
-    meter: Arc<Meter>,
-}
-
-impl HttpBody for MeteredBody {
-    type Data = Bytes;
-    type Error = axum::Error;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
-        if self.meter.line().queued >= QUEUE_BYTES {
-            return Poll::Pending;
-        }
-        Pin::new(&mut self.body).poll_frame(context).map_ok(|frame| {
-            self.meter.line().queued += frame.data_ref().map_or(0, Bytes::len);
-            frame
-        })
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        self.body.size_hint()
+        Pin::new(&mut *self.socket()).poll_shutdown(context)
     }
 }

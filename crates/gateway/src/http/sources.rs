@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::{
-    Json,
+    Extension, Json,
     body::Body,
     extract::State,
     response::{IntoResponse, Response},
@@ -16,6 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Desk, document,
+    doorkeeper::Guest,
     extract::{Parameters, Segment, source_named},
     pages::{Pages, Pause},
     problem::Problem,
