@@ -8,7 +8,10 @@ use std::{
     future::poll_fn,
     io::{self, IoSlice},
     pin::Pin,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Poll, ready},
 };
 
@@ -33,16 +36,19 @@ pub(super) struct Meter {
     scales: Arc<Scales>,
     /// Only the connection's own task takes the lock.
     socket: Mutex<TcpStream>,
+    /// Whether the socket was read in this turn.
+    was_read: AtomicBool,
 }
 
 impl Meter {
     pub(super) fn new(socket: TcpStream, guest: Arc<Guest>, scales: Arc<Scales>) -> Meter {
-        Meter { guest, scales, socket: Mutex::new(socket) }
+        Meter { guest, scales, socket: Mutex::new(socket), was_read: false.into() }
     }
 
     /// Has a conversation, and weighs its load after each turn.
     pub(super) async fn weigh<T>(&self, mut conversation: Pin<&mut impl Future<Output = T>>) -> T {
         poll_fn(|context| {
+            self.was_read.store(false, Relaxed);
             let outcome = conversation.as_mut().poll(context);
             self.scales.weigh(&self.guest.load, self.unread(context));
             outcome
@@ -50,10 +56,13 @@ impl Meter {
         .await
     }
 
-    /// A socket in which anything is left counts as full, since it can fill without waking the task again.
+    /// A socket in which anything is left for a whole turn counts as full, since it can fill without waking the task again.
     fn unread(&self, context: &mut Context<'_>) -> usize {
         let socket = &*self.socket();
         if socket.poll_read_ready(context).is_pending() {
+            0
+        } else if self.was_read.load(Relaxed) {
+            context.waker().wake_by_ref();
             0
         } else if self.guest.is_source() {
             // Its large bodies wait there by right, however far the kernel has let its buffer grow.
@@ -86,6 +95,7 @@ impl AsyncRead for &Meter {
         }
         let before = buffer.filled().len();
         ready!(Pin::new(&mut (&mut *self.socket()).take(READ_BYTES)).poll_read(context, buffer))?;
+        self.was_read.store(true, Relaxed);
         self.guest.load.read(buffer.filled().len() - before);
         Poll::Ready(Ok(()))
     }
@@ -116,5 +126,33 @@ impl AsyncWrite for &Meter {
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut *self.socket()).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{future::pending, pin::pin, time::Instant};
+
+    use futures_util::FutureExt;
+    use tokio::{io::AsyncWriteExt, net::TcpListener};
+
+    use super::*;
+    use crate::http::tour::Visit;
+
+    #[tokio::test]
+    async fn what_is_left_in_a_socket_counts_only_once_it_is_no_longer_being_read() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (socket, from) = listener.accept().await.unwrap();
+        client.write_all(b"two").await.unwrap();
+        socket.readable().await.unwrap();
+        let meter = Meter::new(socket, Guest::new(Visit::new(0), from.ip(), Instant::now()), Arc::default());
+        let conversation = pin!(async {
+            (&meter).read_u8().await.unwrap();
+            pending::<()>().await
+        });
+        let mut weighing = pin!(meter.weigh(conversation));
+        let mut turn = || weighing.as_mut().now_or_never().is_none() && meter.guest.load.weight() > 0;
+        assert_eq!([turn(), turn()], [false, true]);
     }
 }

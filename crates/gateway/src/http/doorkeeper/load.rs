@@ -57,7 +57,7 @@ impl Load {
         self.response.store(0, Relaxed);
     }
 
-    pub(super) fn weight(&self) -> usize {
+    pub(in crate::http) fn weight(&self) -> usize {
         self.weight.load(Relaxed)
     }
 }
