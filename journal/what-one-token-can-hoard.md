@@ -51,7 +51,7 @@ The engine counts a query from its start, and the plans of those that wait were 
 up running queries at a restart, when all wait at once. So the plans of all live queries have a sum of their own, held to the same budget.
 
 ## What is left
-**Connections.** 15,000 of them at one gateway, without TLS, and with clients that have small buffers:
+**Connections,** which have [since been bounded](weighing-connections.md). 15,000 of them at one gateway, without TLS, and with clients that have small buffers:
 
 | each connection | the gateway | the kernel's sockets |
 |---|---|---|
