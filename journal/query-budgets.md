@@ -84,6 +84,8 @@ The guess was that patterns and wide rows were the dearest. They were not: memor
 - **Charging until all steps are alike** would take as much from an honest query of 10 million rows, whose lookups are often near one another.
 - **Taken:** the two charges above, and smaller multiples. A query that the trial now ends needs twice the work with which it could be registered.
 
+Programs run the same joins. Side by side on one core, three times, the reference workload's programs took the same CPU time as before to within about 1%, and its queries to within 2%.
+
 **One tenant's crowd.** Failures halved the limit only within one commit, and queries that are registered one after another each have their own. Nor did a
 failure count that had done little work, as one does that spends 12 s on indexes. Now failures add up, and count until the tenant has nothing left to do, down to
 a 4,096th of the budget. The first is not held against later commits. So a heavy query that waits behind several of its own tenant's runaways may fail with them, and
