@@ -171,6 +171,8 @@ Its saved answers had no bound but 10,000 budgets: each query can be acknowledge
 - **Taken:** each piece names the size of its whole answer, and the registry counts that at the first. The query that would take its tenant beyond 2 GiB is
   given up. A row counts for 64 bytes more, so all that a budget allows at one cut, 1 GiB in 12 million rows, fits.
 
+That limit has since given way to [a share of the room for all tenants](saved-answers.md#sharing-the-room).
+
 ## What is left open
 That reckoning takes a query's work from scratch to be no more than that of the commits that grew it. The two use different
 orders of joins, so for some rules it may be more than the quarter that is spare. And a runaway that was never judged, because

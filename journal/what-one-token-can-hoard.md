@@ -45,6 +45,7 @@ Readers of long rows still wait for one another. To end that, a row would have t
 Refusing them all would be safe only at first sight: the answer at an acknowledged cut is saved when the floor passes it, so an honest
 acknowledgement spares the disk more than it takes. A ration for each tenant bounds nothing, as there are any number of tenants.
 So they may use half of the reserve. Beyond that a deletion is still taken if its query exists, which can happen only once for each.
+One tenant could use up that half for all, so each now has [a ration within it](saved-answers.md#a-full-disk) as well.
 
 ## Plans
 The engine counts a query from its start, and the plans of those that wait were counted by nobody. A limit on only those that wait would give
@@ -65,5 +66,4 @@ The worst was found later: rows of 127 KiB of control characters need no seat, b
 
 **Saved answers.** A tenant acknowledged an answer of 200 MB and let the floor pass it. That took a log server to 974 MiB of memory and 776 MiB
 of disk. Moving the acknowledgement, which deletes all those rows in one cut, kept another tenant waiting for 1.5 s, for a write, its answer and a registration.
-The interface promises that an acknowledged cursor stays good, so the answer cannot simply be refused. A tenant's saved answers have
-[a limit together](query-budgets.md#what-a-tenant-keeps-in-the-registry), 2 GiB, beyond which a query is given up. Nothing limits all tenants' together.
+That has [since been changed](saved-answers.md).

@@ -13,6 +13,7 @@
 //! | `machine` | what entries mean: a source's rows, the registry's queries, the cut log's cuts |
 //! | `replica` | one log at one server: its requests, its state, its stream |
 //! | `cutter` | when to take a cut, when to raise the floor, and when to refuse writes |
+//! | `room` | who may use how much of the disk |
 //! | `server` | the loop that drives them all |
 
 mod chain;
@@ -26,6 +27,7 @@ pub mod protocol;
 pub mod registry;
 mod replica;
 mod report;
+mod room;
 mod server;
 mod startup;
 mod storage;

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use cutwater_network::{Producer, SourceId, ViewId};
 use cutwater_rows::Changes;
 use cutwater_shell::NodeId;
@@ -19,17 +20,8 @@ use crate::{
 pub const FOLLOWS_PATIENCE: Duration = Duration::from_secs(30);
 /// How many queries one tenant may have.
 pub const QUERIES_PER_TENANT: usize = 10_000;
-/// How large one tenant's saved answers may be together, by [`saved_size`]. All that its budget allows at one cut fits.
-pub const SAVED_BYTES_PER_TENANT: u64 = 2 << 30;
-/// What a saved row takes in a log server's memory beyond its own bytes.
-const SAVED_ROW_BYTES: u64 = 64;
 /// The largest page that should be asked for.
 pub const PAGE_BYTES: usize = 256 << 10;
-
-/// What an answer of so many rows and bytes counts for when it is saved.
-pub fn saved_size(rows: u64, bytes: u64) -> u64 {
-    rows * SAVED_ROW_BYTES + bytes
-}
 
 /// A request to the leader of one log. A tenant is a name, or `Shard::OPERATOR`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +62,13 @@ pub enum Request {
         /// How large the page may be, unless it has only one query.
         bytes: usize,
     },
+    /// Reads a piece of an answer that has been saved whole: [`Reply::Fetched`] or [`Reply::Gone`].
+    Fetch {
+        /// Which.
+        answer: AnswerId,
+        /// Where the piece before it ended.
+        offset: u64,
+    },
     /// Asks what the cut log knows of the cluster: [`Reply::Status`].
     Status,
     /// Asks for the epoch, which is no earlier than that of any cut that anyone had heard of before: [`Reply::Epoch`].
@@ -81,7 +80,9 @@ impl Request {
     pub(crate) fn log(&self) -> Producer {
         match self {
             Request::Write { source, .. } | Request::Read { source, .. } => Producer::Source(*source),
-            Request::Change(_) | Request::Lookup { .. } | Request::List { .. } => Producer::Registry,
+            Request::Change(_) | Request::Lookup { .. } | Request::List { .. } | Request::Fetch { .. } => {
+                Producer::Registry
+            }
             Request::Status | Request::Epoch => Producer::Cuts,
         }
     }
@@ -143,6 +144,30 @@ pub struct Registration {
     pub views: Vec<ViewId>,
 }
 
+/// Names a query's answer at its acknowledged cut.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AnswerId {
+    /// Whose.
+    pub tenant: String,
+    /// Which.
+    pub query: QueryId,
+    /// The acknowledged cursor's epoch.
+    pub epoch: Epoch,
+    /// Its cut.
+    pub cut: Cut,
+}
+
+/// The room for all tenants' saved answers, in their bytes. It is part of an entry, so that all replicas decide alike.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    pub(crate) memory: u64,
+    pub(crate) disk: u64,
+    /// What a tenant may have of the disk in any case.
+    pub(crate) ration: u64,
+    /// If not, there is none even for the rest of an answer that has been begun.
+    pub(crate) takes_pieces: bool,
+}
+
 /// A transaction on the registry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
@@ -178,22 +203,27 @@ pub enum Command {
         /// Why.
         reason: String,
     },
-    /// Saves part of a query's answer at its acknowledged cut, unless that has moved or is not below the seal:
-    /// [`Reply::Done`]. Pieces may come in any order, overlap, and be sent by every copy of the evaluator.
-    /// A query whose answer would take its tenant beyond [`SAVED_BYTES_PER_TENANT`] is given up instead.
-    Save {
-        /// Whose.
-        tenant: String,
+    /// Begins to save an answer, or asks how far that has come: [`Reply::Saving`] or [`Reply::NoRoom`]; or
+    /// [`Reply::Done`] if it is whole, or if its cut is not acknowledged below the seal.
+    MakeRoom {
         /// Which.
-        id: QueryId,
-        /// The acknowledged cut.
-        cut: Cut,
-        /// Some rows of the answer; about [`PAGE_BYTES`] at most.
-        rows: Changes,
-        /// How many rows the whole answer has. An empty answer needs one piece too.
-        total: u64,
-        /// How many bytes the whole answer has.
-        bytes: u64,
+        answer: AnswerId,
+        /// How many bytes it has.
+        size: u64,
+        /// Whether its query is to be given up if there is no room: [`Reply::Done`].
+        or_give_up: bool,
+        /// The leader fills this in.
+        room: Room,
+    },
+    /// Saves the next piece of an answer: [`Reply::Saving`] or [`Reply::Done`] as above, or [`Reply::Conflict`] if it is
+    /// not the next. Any copy of the evaluator may go on where another has stopped, so all must have the same bytes.
+    Save {
+        /// Which.
+        answer: AnswerId,
+        /// Where the piece begins.
+        offset: u64,
+        /// About [`PAGE_BYTES`] at most. It may end within a row.
+        piece: Bytes,
     },
     /// From the cut log: refuses acknowledgements below a cut from now on. [`Reply::Sealed`].
     Seal {
@@ -209,7 +239,8 @@ pub enum Command {
 pub enum Reply {
     /// The transaction is durable, at this position.
     Written(Position),
-    /// Nothing changed: the `seq` is old or was used for other changes, or the name is that of another text.
+    /// Nothing changed: the `seq` is old or was used for other changes, the name is that of another text, or the
+    /// piece is not the next.
     Conflict,
     /// Nothing was written: no cut came to hold the positions to follow within [`FOLLOWS_PATIENCE`].
     TimedOut,
@@ -227,6 +258,12 @@ pub enum Reply {
     NoSuchQuery(String),
     /// The command is durable.
     Done,
+    /// The answer has room, and so many of its bytes are durable.
+    Saving(u64),
+    /// Nothing changed: the answer is too large for what its tenant may have now.
+    NoRoom,
+    /// A piece of a saved answer.
+    Fetched(Bytes),
     /// The seal is durable.
     Sealed {
         /// Whether the answer of every query that is acknowledged below it has been saved.

@@ -1,7 +1,8 @@
 //! The rows of the registry's stream, from which a query evaluator learns what to evaluate and what to save.
 //!
 //! Every relation but `seal` has the tenant in its first column, so that an evaluator reads only its own shard. Deleting a
-//! query deletes all its rows. Moving its acknowledged cut, or giving it up, deletes its saved answer.
+//! query deletes all its rows. Moving its acknowledged cut, or giving it up, drops its saved answer. The stream
+//! only says that there is one: an evaluator that needs it [fetches](crate::protocol::Request::Fetch) it.
 
 use cutwater_network::Shard;
 use cutwater_rows::{Row, Value};
@@ -10,14 +11,13 @@ use cutwater_stream::{Cut, Epoch, Selection};
 use crate::protocol::QueryId;
 
 /// How many relations the stream has.
-pub const RELATIONS: usize = 6;
+pub const RELATIONS: usize = 5;
 
 const QUERY: usize = 0;
 const ACKED: usize = 1;
 const FAILED: usize = 2;
 const SAVED: usize = 3;
-const WHOLE: usize = 4;
-const SEAL: usize = 5;
+const SEAL: usize = 4;
 
 /// What the evaluator of a shard reads. Relation `r` comes under the label `first_label + r`.
 pub fn selections(shard: Shard, first_label: usize) -> impl Iterator<Item = Selection> {
@@ -58,10 +58,8 @@ pub enum About<'a> {
     Acked(Epoch, Cut),
     /// It was given up, for this reason.
     Failed(&'a str),
-    /// One row of its answer at its acknowledged cut.
-    Saved(Cut, Row<'a>),
-    /// Every row of its answer at its acknowledged cut has been saved.
-    Whole(Cut),
+    /// Its answer at its acknowledged cut has been saved whole, and has so many bytes.
+    Saved(Cut, u64),
 }
 
 impl<'a> Fact<'a> {
@@ -77,8 +75,7 @@ impl<'a> Fact<'a> {
             QUERY => About::Registered { name: columns.text(), text: columns.text() },
             ACKED => About::Acked(Epoch { began: columns.number(), nonce: columns.number() }, Cut(columns.number())),
             FAILED => About::Failed(columns.text()),
-            SAVED => About::Saved(Cut(columns.number()), Row::from_bytes(columns.bytes())),
-            WHOLE => About::Whole(Cut(columns.number())),
+            SAVED => About::Saved(Cut(columns.number()), columns.number()),
             _ => panic!("the registry has no relation {relation}"),
         };
         Fact::Query { tenant, id, about }
@@ -95,8 +92,7 @@ impl<'a> Fact<'a> {
             About::Registered { name, text } => (QUERY, &[name.into(), text.into()]),
             About::Acked(epoch, cut) => (ACKED, &[number(epoch.began), number(epoch.nonce), number(cut.0)]),
             About::Failed(reason) => (FAILED, &[reason.into()]),
-            About::Saved(cut, row) => (SAVED, &[number(cut.0), Value::Symbol(row.as_bytes())]),
-            About::Whole(cut) => (WHOLE, &[number(cut.0)]),
+            About::Saved(cut, size) => (SAVED, &[number(cut.0), number(size)]),
         };
         (relation, Row::encode([tenant.into(), number(id.0)].iter().chain(rest).copied()))
     }
@@ -111,12 +107,8 @@ impl<'a, I: Iterator<Item = Value<'a>>> Columns<I> {
         number as u64
     }
 
-    fn bytes(&mut self) -> &'a [u8] {
-        let Some(Value::Symbol(bytes)) = self.0.next() else { panic!("a row of the registry lacks a symbol") };
-        bytes
-    }
-
     fn text(&mut self) -> &'a str {
-        std::str::from_utf8(self.bytes()).expect("text that was a string")
+        let Some(Value::Symbol(bytes)) = self.0.next() else { panic!("a row of the registry lacks a symbol") };
+        std::str::from_utf8(bytes).expect("text that was a string")
     }
 }

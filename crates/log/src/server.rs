@@ -12,13 +12,14 @@ use cutwater_stream::Outlet;
 
 use crate::{
     Report, Reporter,
-    consensus::{Condition, Fullness, Gossip, Heard, LogHead, Note, Peers, TICK},
+    consensus::{Condition, Gossip, Heard, LogHead, Note, Peers, TICK},
     cutter::{Cutter, STEPS},
     machine::Machine,
     protocol::{Command, Overload, Reply, Request},
     replica::{Asker, Replica},
+    room::{Reserve, Space},
     startup,
-    storage::{Snapshot, Wal},
+    storage::Wal,
     timeline::Timeline,
     wire::{Call, Notice},
 };
@@ -41,13 +42,15 @@ pub struct Settings {
     /// The least time between two cuts. If not given, it follows from the size of the network.
     pub pace: Option<Duration>,
     /// Writes and new queries are refused once the disk has less room than this, beyond what new snapshots need. It lets
-    /// the floor rise. Acknowledgements may use half of it.
+    /// the floor rise. Acknowledgements and small answers may use part of it.
     pub reserve_bytes: u64,
+    /// How large all tenants' saved answers may be together. The registry's replicas keep them in memory.
+    pub saved_bytes: u64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Settings { retention: Duration::from_secs(600), pace: None, reserve_bytes: 256 << 20 }
+        Settings { retention: Duration::from_secs(600), pace: None, reserve_bytes: 256 << 20, saved_bytes: 4 << 30 }
     }
 }
 
@@ -70,7 +73,8 @@ pub struct LogServer {
     clients: BTreeMap<Link, u64>,
     /// The replica that is being compacted, or was last.
     compacting: usize,
-    fullness: Fullness,
+    space: Space,
+    reserve: Reserve,
     next_tick: Moment,
     next_inspection: Moment,
     next_checkpoint: Moment,
@@ -102,7 +106,8 @@ impl LogServer {
             layout,
             clients: BTreeMap::new(),
             compacting: 0,
-            fullness: Fullness::Roomy,
+            space: Space::default(),
+            reserve: Reserve::new(settings),
             next_tick: Moment::START,
             next_inspection: Moment::START,
             next_checkpoint: Moment::START,
@@ -193,37 +198,49 @@ impl LogServer {
         Ok(())
     }
 
-    fn take(&mut self, io: &mut dyn Io, asker: Asker, term: u64, request: Request) -> Result<(), Stop> {
+    fn take(&mut self, io: &mut dyn Io, asker: Asker, term: u64, mut request: Request) -> Result<(), Stop> {
         let at = self.find(request.log())?;
         if self.replicas[at].serves() != Some(term) {
             asker.turn_away(io);
         } else if let (Request::Status, Some(cutter)) = (&request, &self.cutter) {
             let status = cutter.status(io.now(), &self.replicas[at], &self.timeline);
             asker.reply(io, status);
-        } else if let Some(overload) = self.overload(&self.replicas[at], &request) {
+        } else if let Some(overload) = self.overload(io.now(), at, &request) {
             asker.reply(io, Reply::Overloaded(overload));
         } else {
             if let Request::Write { .. } = request {
                 self.replicas[at].group.count_write(|replica| self.layout.are_near(replica, asker.link.peer));
+            }
+            if let Request::Change(Command::MakeRoom { room, .. }) = &mut request {
+                *room = self.reserve.room(self.least_space(at));
             }
             self.replicas[at].take(io, asker, request, self.timeline.latest());
         }
         Ok(())
     }
 
-    /// Why a request is not taken now, if it isn't. Whatever the floor needs in order to rise always is.
-    fn overload(&self, replica: &Replica, request: &Request) -> Option<Overload> {
-        let members = self.gossip.iter().filter(|&(&peer, _)| replica.group.members.contains(peer));
-        let fullness = members.map(|(_, gossip)| gossip.fullness).fold(self.fullness, Fullness::max);
-        let (lacks_room, is_spent) = (fullness >= Fullness::Full, fullness == Fullness::Spent);
-        let exists = |tenant, name| matches!(replica.machine(), Some(Machine::Registry(all)) if all.has(tenant, name));
-        match request {
-            Request::Write { .. } | Request::Change(Command::Register(_)) if lacks_room => Some(Overload::Disk),
+    /// What is left on the fullest disk among the replicas of a log.
+    fn least_space(&self, at: usize) -> Space {
+        let members = self.gossip.iter().filter(|&(&peer, _)| self.replicas[at].group.members.contains(peer));
+        members.map(|(_, gossip)| gossip.space).fold(self.space, Space::least)
+    }
+
+    /// Why a request is not taken now, if it isn't. A seal always is, and so is all that ends the floor's wait for a query.
+    fn overload(&mut self, now: Moment, at: usize, request: &Request) -> Option<Overload> {
+        let (space, machine, reserve) = (self.least_space(at), self.replicas[at].machine(), &mut self.reserve);
+        let exists = |tenant, name| matches!(machine, Some(Machine::Registry(all)) if all.has(tenant, name));
+        let has_room = match request {
+            Request::Write { .. } | Request::Change(Command::Register(_)) => !reserve.is_reached(space),
             // An acknowledgement spares the saving of an answer, but any number of them may come.
-            Request::Change(Command::Acknowledge { .. }) if is_spent => Some(Overload::Disk),
-            Request::Change(Command::Delete { tenant, name }) if is_spent && !exists(tenant, name) => {
-                Some(Overload::Disk)
+            Request::Change(Command::Acknowledge { tenant, names, .. }) => reserve.lets_in(now, space, tenant, names),
+            Request::Change(Command::Delete { tenant, name }) => {
+                exists(tenant, name) || reserve.lets_in(now, space, tenant, std::slice::from_ref(name))
             }
+            Request::Change(Command::Save { piece, .. }) => reserve.lets_in_piece(space, piece.len()),
+            _ => true,
+        };
+        match request {
+            _ if !has_room => Some(Overload::Disk),
             Request::Write { .. } if self.wal.is_backed_up() => Some(Overload::InFlight),
             Request::Write { .. } if self.timeline.is_lagging() => Some(Overload::Lag),
             _ => None,
@@ -251,7 +268,7 @@ impl LogServer {
         let gossip = Gossip {
             heads: others.iter().map(head).collect(),
             leads_cuts: cuts.iter().any(|replica| replica.serves().is_some()),
-            fullness: self.fullness,
+            space: self.space,
         };
         self.observe_all(io.now(), &gossip.heads);
         self.peers.broadcast(&Note::Gossip(gossip));
@@ -263,15 +280,8 @@ impl LogServer {
         if startup::is_trusted(&*io.disk())? {
             return Err(Stop::new("told to trust this disk, which takes a restart"));
         }
-        // A log's snapshot and its stream's are each written anew before the old one goes.
-        let snapshots: u64 =
-            self.replicas.iter().filter_map(|replica| replica.group.store().snapshot()).map(Snapshot::size).sum();
-        let (free, reserve) = (io.disk().free_bytes()?, self.settings.reserve_bytes);
-        self.fullness = match free.saturating_sub(2 * snapshots) {
-            room if room >= reserve => Fullness::Roomy,
-            room if room >= reserve / 2 => Fullness::Full,
-            _ => Fullness::Spent,
-        };
+        self.space = Space::new(io.disk().free_bytes()?, self.replicas.iter().map(Replica::snapshot_size).sum());
+        self.reserve.inspected(io.now());
         Ok(())
     }
 
@@ -337,7 +347,7 @@ impl LogServer {
     /// Compacts one log at a time, each in turn, since a compaction holds a second copy of its log's rows.
     fn compact(&mut self, io: &mut dyn Io, ticked: bool) -> Result<(), Stop> {
         let was_running = self.replicas[self.compacting].is_compacting();
-        if self.replicas[self.compacting].go_on_compacting()? || !(ticked || was_running) {
+        if self.replicas[self.compacting].go_on_compacting(io)? || !(ticked || was_running) {
             return Ok(());
         }
         for _ in 0..self.replicas.len() {

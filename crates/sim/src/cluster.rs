@@ -29,6 +29,8 @@ use crate::{
 
 /// Some programs take a few rows for a large step, so that the ways of a storm are tried in most runs.
 const SMALL_STEP_BYTES: usize = 24;
+/// Evaluators save answers in up to so many pieces, so that faults fall within one, and another copy finishes it.
+const MOST_PIECES: usize = 32;
 
 /// The work that one query may do in one cut: far more than an honest one needs, and yet cheap to use up.
 const WORK: u64 = 20_000;
@@ -73,9 +75,10 @@ impl Cluster {
                     let node = ProgramNode::new(io, given().0, given().1, me, engine)?;
                     Ok(if draw.is_multiple_of(3) { node.with_steps_of(SMALL_STEP_BYTES) } else { node })
                 }),
-                Duty::Query { .. } => {
-                    world.add(name, move |io| QueryEvaluator::new(io, given().0, given().1, me, budget))
-                }
+                Duty::Query { .. } => world.add(name, move |io| {
+                    let pieces = 1 + io.random() as usize % MOST_PIECES;
+                    Ok(QueryEvaluator::new(io, given().0, given().1, me, budget)?.saving_in(pieces))
+                }),
                 Duty::Gateway => {
                     gateways.push(me);
                     let desk = move |gateway| Desk::new(gateway, mail.clone());

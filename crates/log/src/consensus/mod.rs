@@ -13,5 +13,5 @@ mod transfer;
 
 pub(crate) use group::{Condition, ConfirmedRead, Group, TICK};
 pub(crate) use members::Members;
-pub(crate) use peers::{Fullness, Gossip, Heard, LogHead, Note, Peers, Talk};
+pub(crate) use peers::{Gossip, Heard, LogHead, Note, Peers, Talk};
 pub(crate) use recovery::generation;

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     dialer::Dialer,
     machine::Head,
+    room::Space,
     storage::{End, Piece},
 };
 
@@ -62,18 +63,7 @@ pub(crate) enum Talk {
 pub(crate) struct Gossip {
     pub(crate) heads: Vec<LogHead>,
     pub(crate) leads_cuts: bool,
-    pub(crate) fullness: Fullness,
-}
-
-/// How far a server's disk has filled.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Fullness {
-    #[default]
-    Roomy,
-    /// It is down to its reserve.
-    Full,
-    /// Half of that is gone too.
-    Spent,
+    pub(crate) space: Space,
 }
 
 /// How far one of a server's logs has come.

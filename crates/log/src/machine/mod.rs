@@ -2,6 +2,7 @@
 //!
 //! Applying an entry gives its reply, and notes in [`Effects`] exactly which rows of the log's stream came and went.
 
+mod answers;
 mod cuts;
 mod effects;
 mod registry;
@@ -9,6 +10,7 @@ mod rows;
 pub(crate) mod slices;
 mod source;
 
+pub(crate) use answers::Saved;
 pub(crate) use cuts::{CutEntry, Cuts, head_of};
 pub(crate) use effects::Effects;
 
@@ -76,6 +78,11 @@ impl State {
             Machine::Registry(registry) => registry.apply(decode_entry(data), &mut self.head.position, effects),
             Machine::Cuts(cuts) => cuts.apply(decode_entry(data), end, effects),
         }
+    }
+
+    /// The size of the saved answers, which only the registry has.
+    pub(crate) fn saved(&self) -> Saved {
+        if let Machine::Registry(registry) = &self.machine { registry.saved() } else { Saved::default() }
     }
 
     /// Notes every row that its stream has, as an insert.

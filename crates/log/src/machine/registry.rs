@@ -4,20 +4,28 @@
 //! a cut here, after which nothing is acknowledged below it, and waits until the answer of every query that already is has
 //! been saved. Both are entries of this one log, so an acknowledgement is either refused or waited for.
 //!
-//! Each of a tenant's queries may be acknowledged at a cut where it alone took the whole budget. So what is saved has a
-//! limit of its own, and the query that would cross it is given up before a row of it is kept.
+//! An answer is given [room](super::answers) before a byte of it is logged. If there is none, the floor waits, until an
+//! evaluator has the query given up instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_rows::{Changes, Row, Sign};
+use bytes::Bytes;
+use cutwater_rows::{Row, Sign};
 use cutwater_stream::{Cut, Epoch, Position};
 use serde::{Deserialize, Serialize};
 
-use super::{Effects, rows::RowSet};
+use super::{
+    Effects,
+    answers::{Answer, Saved, Shares},
+};
 use crate::{
-    protocol::{Command, QUERIES_PER_TENANT, Query, QueryId, Registration, Reply, SAVED_BYTES_PER_TENANT, saved_size},
+    protocol::{AnswerId, Command, QUERIES_PER_TENANT, Query, QueryId, Registration, Reply, Room},
     registry::{About, Fact},
 };
+
+/// Why a query is given up when its answer cannot be saved.
+const NO_ROOM: &str =
+    "the query's cursor was acknowledged longer ago than the retention, and there was no room to keep its answer there";
 
 type Cursor = (Epoch, Cut);
 
@@ -29,8 +37,7 @@ pub(crate) struct Registry {
     seal: Option<Cursor>,
     /// The acknowledged cursors whose answers would have to be saved, were the floor to pass them.
     unsaved: BTreeSet<(Cursor, QueryId)>,
-    /// The size of each tenant's saved answers. None is 0.
-    saved_sizes: BTreeMap<String, u64>,
+    shares: Shares,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,10 +46,8 @@ struct Registered {
     name: String,
     text: String,
     known: Query,
-    saved: RowSet,
-    /// The size that the saved answer has once it is whole; `None` until its first piece.
-    saved_size: Option<u64>,
-    whole: bool,
+    /// Its answer at its acknowledged cut, once that has been given room.
+    answer: Option<Answer>,
 }
 
 impl Registry {
@@ -55,10 +60,13 @@ impl Registry {
                 self.acknowledge(&tenant, names, (epoch, cut), registry, effects)
             }
             Command::Fail { tenant, id, reason } => self.fail(&tenant, id, reason, effects),
-            Command::Save { tenant, id, cut, rows, total, bytes } => {
-                self.make_room(&tenant, id, cut, saved_size(total, bytes), effects);
-                self.save(&tenant, id, cut, &rows, total, effects)
+            Command::MakeRoom { answer, size, or_give_up, room } => {
+                match self.make_room(&answer, size, room, effects) {
+                    Reply::NoRoom if or_give_up => self.fail(&answer.tenant, answer.query, NO_ROOM.to_owned(), effects),
+                    reply => reply,
+                }
             }
+            Command::Save { answer, offset, piece } => self.save(&answer, offset, piece, effects),
             Command::Seal { epoch, cut } => self.seal((epoch, cut), effects),
         };
         if effects.entry_had_effect() {
@@ -88,6 +96,15 @@ impl Registry {
         Reply::Listed { queries, more: ids.peek().is_some() }
     }
 
+    pub(crate) fn fetch(&self, id: &AnswerId, offset: u64) -> Reply {
+        let answer = self.sealed(id).and_then(|_| self.queries[&id.query].saved());
+        answer.map_or(Reply::Gone, |answer| Reply::Fetched(answer.piece(offset)))
+    }
+
+    pub(super) fn saved(&self) -> Saved {
+        self.shares.saved()
+    }
+
     pub(super) fn list_rows(&self, rows: &mut Effects) {
         if let Some((_, cut)) = self.seal {
             note(rows, Sign::Insert, Fact::Seal(cut));
@@ -112,7 +129,7 @@ impl Registry {
         }
         names.insert(name.clone(), id);
         let known = Query { id, views, acked: None, failure: None };
-        let query = Registered { tenant, name, text, known, saved: RowSet::default(), saved_size: None, whole: false };
+        let query = Registered { tenant, name, text, known, answer: None };
         query.note_all(effects, Sign::Insert);
         self.queries.insert(id, query);
         Reply::Created(id)
@@ -164,46 +181,47 @@ impl Registry {
         Reply::Done
     }
 
-    /// Counts an answer against its tenant when its first piece comes, or gives its query up.
-    fn make_room(&mut self, tenant: &str, id: QueryId, cut: Cut, size: u64, effects: &mut Effects) {
-        let query = self.queries.get_mut(&id).filter(|query| query.is_live_for(tenant) && query.saved_size.is_none());
-        let Some(query) = query.filter(|query| size > 0 && query.sealed_at(cut, self.seal).is_some()) else { return };
-        let sum = self.saved_sizes.get(tenant).unwrap_or(&0) + size;
-        if sum <= SAVED_BYTES_PER_TENANT {
-            query.saved_size = Some(size);
-            self.saved_sizes.insert(tenant.to_owned(), sum);
+    /// The cursor of an answer, if its query is live and is acknowledged there, below the seal.
+    fn sealed(&self, id: &AnswerId) -> Option<Cursor> {
+        let query = self.queries.get(&id.query).filter(|query| query.is_live_for(&id.tenant))?;
+        query.known.acked.filter(|&acked| acked == (id.epoch, id.cut) && Some(acked) < self.seal)
+    }
+
+    /// The same, if the floor waits for it.
+    fn awaited(&self, id: &AnswerId) -> Option<Cursor> {
+        self.sealed(id).filter(|&acked| self.unsaved.contains(&(acked, id.query)))
+    }
+
+    fn make_room(&mut self, id: &AnswerId, size: u64, room: Room, effects: &mut Effects) -> Reply {
+        let Some(acked) = self.awaited(id) else { return Reply::Done };
+        let answer = &mut self.queries.get_mut(&id.query).expect("a query that is awaited").answer;
+        match answer {
+            _ if size > 0 && !room.takes_pieces => return Reply::NoRoom,
+            Some(_) => {}
+            None if self.shares.grant(&id.tenant, size, room) => *answer = Some(Answer::new(size)),
+            None => return Reply::NoRoom,
+        }
+        self.go_on_saving(id.query, acked, effects)
+    }
+
+    fn save(&mut self, id: &AnswerId, offset: u64, piece: Bytes, effects: &mut Effects) -> Reply {
+        let Some(acked) = self.awaited(id) else { return Reply::Done };
+        let answer = self.queries.get_mut(&id.query).and_then(|query| query.answer.as_mut());
+        if answer.is_some_and(|answer| answer.extend(offset, piece)) {
+            self.go_on_saving(id.query, acked, effects)
         } else {
-            let reason = format!(
-                "the query took its tenant beyond the budget of {SAVED_BYTES_PER_TENANT} bytes for answers at cursors \
-                 that were acknowledged longer ago than the retention"
-            );
-            self.fail(tenant, id, reason, effects);
+            Reply::Conflict
         }
     }
 
-    fn save(
-        &mut self,
-        tenant: &str,
-        id: QueryId,
-        cut: Cut,
-        rows: &Changes,
-        total: u64,
-        effects: &mut Effects,
-    ) -> Reply {
-        if let Some(query) = self.queries.get_mut(&id).filter(|query| query.is_live_for(tenant) && !query.whole)
-            && let Some(acked) = query.sealed_at(cut, self.seal)
-        {
-            for (_, row) in rows.iter() {
-                if query.saved.change(Sign::Insert, row) {
-                    query.note(effects, Sign::Insert, About::Saved(cut, row));
-                }
-            }
-            if query.saved.len() as u64 == total {
-                query.whole = true;
-                query.note(effects, Sign::Insert, About::Whole(cut));
-                self.unsaved.remove(&(acked, id));
-            }
-        }
+    /// Says where an answer goes on, or lets the floor pass it.
+    fn go_on_saving(&mut self, id: QueryId, acked: Cursor, effects: &mut Effects) -> Reply {
+        let query = &self.queries[&id];
+        let Some(answer) = query.saved() else {
+            return Reply::Saving(query.answer.as_ref().map_or(0, Answer::end));
+        };
+        query.note(effects, Sign::Insert, About::Saved(acked.1, answer.size));
+        self.unsaved.remove(&(acked, id));
         Reply::Done
     }
 
@@ -221,6 +239,7 @@ impl Registry {
                 note(effects, Sign::Delete, Fact::Seal(old));
             }
             note(effects, Sign::Insert, Fact::Seal(cut));
+            self.shares.age();
         }
         Reply::Sealed { settled: self.unsaved.first().is_none_or(|&(acked, _)| acked >= cursor) }
     }
@@ -232,13 +251,9 @@ impl Registry {
         if let Some(old) = std::mem::replace(&mut query.known.acked, cursor) {
             self.unsaved.remove(&(old, id));
         }
-        if let Some(size) = query.saved_size.take()
-            && let Some(rest @ 1..) = self.saved_sizes.remove(&query.tenant).map(|sum| sum - size)
-        {
-            self.saved_sizes.insert(query.tenant.clone(), rest);
+        if let Some(answer) = query.answer.take() {
+            self.shares.release(&query.tenant, &answer);
         }
-        query.saved = RowSet::default();
-        query.whole = false;
         query.note_cursor(effects, Sign::Insert);
         if let Some(cursor) = cursor
             && query.known.failure.is_none()
@@ -253,9 +268,9 @@ impl Registered {
         self.tenant == tenant && self.known.failure.is_none()
     }
 
-    /// Its acknowledged cursor, if that is at this cut and below the seal.
-    fn sealed_at(&self, cut: Cut, seal: Option<Cursor>) -> Option<Cursor> {
-        self.known.acked.filter(|&acked| acked.1 == cut && Some(acked) < seal)
+    /// Its answer, if all of that has come.
+    fn saved(&self) -> Option<&Answer> {
+        self.answer.as_ref().filter(|answer| answer.is_whole())
     }
 
     fn note_all(&self, effects: &mut Effects, sign: Sign) {
@@ -269,11 +284,8 @@ impl Registered {
     fn note_cursor(&self, effects: &mut Effects, sign: Sign) {
         let Some((epoch, cut)) = self.known.acked else { return };
         self.note(effects, sign, About::Acked(epoch, cut));
-        for row in self.saved.iter() {
-            self.note(effects, sign, About::Saved(cut, row));
-        }
-        if self.whole {
-            self.note(effects, sign, About::Whole(cut));
+        if let Some(answer) = self.saved() {
+            self.note(effects, sign, About::Saved(cut, answer.size));
         }
     }
 

@@ -29,10 +29,6 @@ impl RowSet {
         }
     }
 
-    pub(super) fn len(&self) -> usize {
-        self.0.iter().map(HashSet::len).sum()
-    }
-
     /// The rows, in an order that depends on them alone.
     pub(super) fn iter(&self) -> impl Iterator<Item = Row<'_>> {
         self.0.iter().flat_map(|part| {

@@ -18,16 +18,25 @@ const WORTH_COMPACTING: u64 = 8;
 pub(super) struct Compaction {
     head: Head,
     snapshot: Snapshot,
-    job: Job<io::Result<()>>,
+    job: Job<io::Result<u64>>,
+    /// The size of the saved answers in the new snapshot, once that is durable.
+    pub(super) answers: u64,
 }
 
 impl Compaction {
     /// Starts on the snapshot at a committed head, if that is worth it. `empty` is the state of an empty log.
-    pub(super) fn start(io: &mut dyn Io, store: &mut Store, empty: State, head: Head) -> io::Result<Option<Self>> {
+    /// The state is known to have shrunk by `shed` bytes, which small entries can do.
+    pub(super) fn start(
+        io: &mut dyn Io,
+        store: &mut Store,
+        empty: State,
+        head: Head,
+        shed: u64,
+    ) -> io::Result<Option<Self>> {
         let old = store.snapshot().cloned();
         let blocks = store.blocks_through(head.end.index)?;
         let saved: u64 = blocks.iter().map(|block| block.length as u64).sum();
-        if saved * WORTH_COMPACTING < old.as_ref().map_or(0, Snapshot::size) {
+        if (saved + shed) * WORTH_COMPACTING < old.as_ref().map_or(0, Snapshot::size) {
             return Ok(None);
         }
         let snapshot = Snapshot::create(&store.folder, head.end.index, io.random())?;
@@ -36,23 +45,26 @@ impl Compaction {
             let state = replay(old.map_or(Ok(empty), |old| old.read())?, &blocks, head.end.index)?;
             assert_eq!(state.head, head, "a replay ends where the cut says");
             assert!(state.unclosed.is_empty(), "no cut names a slice");
-            draft.write(&state)?;
-            draft.sync()
+            draft.write(&state).map(|()| state.saved().kept)
         });
-        Ok(Some(Compaction { head, snapshot, job }))
+        Ok(Some(Compaction { head, snapshot, job, answers: 0 }))
     }
 
     /// Whether the snapshot is durable. It says so once.
     pub(super) fn finished(&mut self) -> io::Result<bool> {
-        Ok(self.job.finished().transpose()?.is_some())
+        Ok(self.job.finished().transpose()?.map(|answers| self.answers = answers).is_some())
     }
 
     /// Starts the log at the new snapshot and returns its head, unless a later one has come from the leader meanwhile.
-    pub(super) fn adopt(self, store: &mut Store) -> io::Result<Option<Head>> {
+    pub(super) fn adopt(self, io: &mut dyn Io, store: &mut Store) -> io::Result<Option<Head>> {
         if store.base() >= self.head.end {
             return self.snapshot.remove().map(|()| None);
         }
-        store.rebase(self.snapshot, self.head.end).map(|()| Some(self.head))
+        // A file that is removed is freed when it is last closed, which takes as long as it is large.
+        let old = (store.snapshot().cloned(), store.blocks_through(self.head.end.index)?);
+        store.rebase(self.snapshot, self.head.end)?;
+        io.spawn(Box::new(move || drop(old)));
+        Ok(Some(self.head))
     }
 }
 

@@ -37,6 +37,7 @@ use crate::{
     consensus::{Group, generation},
     machine::{Cuts, Head, Machine, State, encode_entry},
     protocol::{Overload, Reply, Request},
+    storage::Snapshot,
 };
 
 /// A task takes entries until they come to this size.
@@ -65,6 +66,10 @@ pub(crate) struct Replica {
     compaction: Option<Compaction>,
     /// The index at the last floor for which compaction was considered.
     considered: u64,
+    /// The size of the saved answers in the snapshot.
+    answers_at_base: u64,
+    /// The most that they can come to in the next.
+    answers_held: u64,
 }
 
 enum Work {
@@ -88,6 +93,8 @@ impl Replica {
             rested: None,
             compaction: None,
             considered: 0,
+            answers_at_base: 0,
+            answers_held: 0,
         };
         replica.start_from(state);
         replica
@@ -126,6 +133,12 @@ impl Replica {
     /// The size of the requests that it has yet to answer.
     pub(crate) fn bytes_in_flight(&self) -> usize {
         self.requests.bytes()
+    }
+
+    /// The size of its snapshot, or of the next if saved answers are known to make that larger.
+    pub(crate) fn snapshot_size(&self) -> u64 {
+        let present = self.group.store().snapshot().map_or(0, Snapshot::size);
+        present + self.answers_held.saturating_sub(self.answers_at_base)
     }
 
     /// The marks, for the cut log's news.
@@ -198,7 +211,8 @@ impl Replica {
         let is_new = head.end.index > self.considered.max(self.group.store().base().index);
         if is_new && head.end.index <= applier.settled && !self.group.is_lending() && self.group.confirm(head.end) {
             self.considered = head.end.index;
-            self.compaction = Compaction::start(io, self.group.store_mut(), State::new(network, self.log), head)?;
+            let (empty, shed) = (State::new(network, self.log), self.answers_at_base.saturating_sub(self.answers_held));
+            self.compaction = Compaction::start(io, self.group.store_mut(), empty, head, shed)?;
         }
         Ok(self.compaction.is_some())
     }
@@ -208,18 +222,22 @@ impl Replica {
     }
 
     /// Adopts the new snapshot if it is ready, and returns whether one is still being made.
-    pub(crate) fn go_on_compacting(&mut self) -> io::Result<bool> {
+    pub(crate) fn go_on_compacting(&mut self, io: &mut dyn Io) -> io::Result<bool> {
         if self.compaction.as_mut().map_or(Ok(false), Compaction::finished)?
             && let Some(compaction) = self.compaction.take()
-            && let Some(base) = compaction.adopt(self.group.store_mut())?
+            && let answers = compaction.answers
+            && let Some(base) = compaction.adopt(io, self.group.store_mut())?
         {
             self.history.rebase(base);
+            self.answers_at_base = answers;
         }
         Ok(self.compaction.is_some())
     }
 
     fn start_from(&mut self, state: State) {
         self.whole = state.head;
+        self.answers_at_base = state.saved().kept;
+        self.answers_held = state.saved().held;
         let applier = Box::new(Applier::new(state));
         if let Some((epoch, mark)) = applier.latest_cut() {
             self.marks = Some(Marks::new(epoch, mark.cut, mark.head));
@@ -278,6 +296,7 @@ impl Replica {
     /// Answers the requests that a task has applied, and adds its cuts to the stream.
     fn conclude(&mut self, io: &mut dyn Io, outlet: &mut Outlet, outcome: Outcome) -> Result<(), Stop> {
         self.whole = outcome.whole.unwrap_or(self.whole);
+        self.answers_held = outcome.answers_held;
         for (head, reply) in outcome.replies {
             self.history.extend(head);
             self.requests.applied(io, head.end, reply);
@@ -322,7 +341,9 @@ impl Replica {
     fn answer_reads(&mut self, io: &mut dyn Io) -> io::Result<()> {
         while let Some((asker, request)) = self.requests.next_read(self.head().end.index) {
             let reply = match (request, self.machine()) {
-                (Request::Read { .. } | Request::List { .. }, _) if io.unsent(asker.link) >= UNSENT_BYTES => {
+                (Request::Read { .. } | Request::List { .. } | Request::Fetch { .. }, _)
+                    if io.unsent(asker.link) >= UNSENT_BYTES =>
+                {
                     Reply::Overloaded(Overload::InFlight)
                 }
                 (Request::Read { from, limit, bytes, .. }, _) => {
@@ -333,6 +354,9 @@ impl Replica {
                 }
                 (Request::List { tenant, after, bytes }, Some(Machine::Registry(registry))) => {
                     registry.list(&tenant, after, bytes)
+                }
+                (Request::Fetch { answer, offset }, Some(Machine::Registry(registry))) => {
+                    registry.fetch(&answer, offset)
                 }
                 (Request::Epoch, Some(Machine::Cuts(cuts))) => cuts.epoch.map_or(Reply::Unknown, Reply::Epoch),
                 (request, _) => panic!("{:?} cannot answer {request:?}", self.log),

@@ -12,6 +12,8 @@ use super::{Folder, malformed};
 
 const KIND: &str = "state";
 const PIECE_BYTES: usize = 256 << 10;
+/// A snapshot is synced after each so many pieces, since the write-ahead log's fsync waits behind whatever is being synced.
+const SYNCED_PIECES: usize = 32;
 const RECORD_BYTES: u64 = (record::HEADER_BYTES + PIECE_BYTES) as u64;
 
 /// A snapshot's file.
@@ -64,10 +66,14 @@ impl Snapshot {
         self.file.size()
     }
 
-    /// Fills an empty file.
+    /// Fills an empty file, and makes it durable.
     pub(crate) fn write(&self, state: &impl Serialize) -> io::Result<()> {
         let bytes = postcard::to_stdvec(state).expect("every state can be encoded");
-        bytes.chunks(PIECE_BYTES).try_for_each(|piece| self.append_bytes(piece))
+        for pieces in bytes.chunks(SYNCED_PIECES * PIECE_BYTES) {
+            pieces.chunks(PIECE_BYTES).try_for_each(|piece| self.append_bytes(piece))?;
+            self.file.sync()?;
+        }
+        self.folder.disk.sync_names()
     }
 
     pub(crate) fn read<T: DeserializeOwned>(&self) -> io::Result<T> {

@@ -3,7 +3,7 @@
 use cutwater_log::{
     Settings,
     protocol::{
-        Command, Overload, QUERIES_PER_TENANT, Query, QueryId, Registration, Reply, Request, SAVED_BYTES_PER_TENANT,
+        AnswerId, Command, Overload, PAGE_BYTES, QUERIES_PER_TENANT, Query, QueryId, Registration, Reply, Request, Room,
     },
     registry::{About, Fact, RELATIONS},
 };
@@ -12,7 +12,7 @@ use cutwater_shell::simulated::Pace;
 use cutwater_stream::{Cut, Position};
 
 use crate::{
-    cluster::{Cluster, SECOND, rows},
+    cluster::{Cluster, SECOND, SOURCE},
     user::User,
 };
 
@@ -27,9 +27,50 @@ fn delete(name: &str) -> Request {
     Request::Change(Command::Delete { tenant: TENANT.to_owned(), name: name.to_owned() })
 }
 
-/// Two of the three rows of an answer that has so many bytes.
-fn save(id: QueryId, cut: Cut, piece: [i64; 2], bytes: u64) -> Request {
-    Request::Change(Command::Save { tenant: TENANT.to_owned(), id, cut, rows: rows(piece), total: 3, bytes })
+fn make_room(answer: &AnswerId, size: usize, or_give_up: bool) -> Request {
+    Request::Change(Command::MakeRoom { answer: answer.clone(), size: size as u64, or_give_up, room: Room::default() })
+}
+
+fn save(answer: &AnswerId, offset: usize, piece: &[u8]) -> Request {
+    Request::Change(Command::Save { answer: answer.clone(), offset: offset as u64, piece: piece.to_vec().into() })
+}
+
+/// Saves an answer of so many pages as far as that goes, and returns the last reply.
+fn save_pages(cluster: &mut Cluster, answer: &AnswerId, pages: usize) -> Reply {
+    let mut reply = cluster.ask(make_room(answer, pages * PAGE_BYTES, false));
+    while let Reply::Saving(offset) = reply {
+        reply = cluster.ask(save(answer, offset as usize, &[0; PAGE_BYTES]));
+    }
+    reply
+}
+
+/// Gives each of these tenants a query, named by its place among them, whose answer the floor then waits for.
+fn awaited(cluster: &mut Cluster, tenants: &[&str]) -> Vec<AnswerId> {
+    let mut queries = Vec::new();
+    for (name, tenant) in tenants.iter().enumerate() {
+        let (tenant, name) = (tenant.to_string(), name.to_string());
+        let query = Registration { tenant: tenant.clone(), name: name.clone(), text: String::new(), views: Vec::new() };
+        let Reply::Created(id) = cluster.ask(Request::Change(Command::Register(query))) else { panic!("no query") };
+        queries.push((tenant, name, id));
+    }
+    cluster.settle();
+    let (epoch, cut) = cluster.user().chain.epoch().zip(cluster.user().chain.latest()).unwrap();
+    for (tenant, name, id) in queries.clone() {
+        let ack = Command::Acknowledge { tenant, names: vec![name], epoch, cut, registry: id.position() };
+        assert_eq!(cluster.ask(Request::Change(ack)), Reply::Done);
+    }
+    cluster.until(|user| seal(user) > Some(cut));
+    queries.into_iter().map(|(tenant, _, query)| AnswerId { tenant, query, epoch, cut }).collect()
+}
+
+/// A cluster with a short retention and a reserve of 4 MiB.
+fn small_disks() -> Cluster {
+    Cluster::of(1, 3, 1, Settings { retention: 5 * SECOND, reserve_bytes: 4 << 20, ..Settings::default() })
+}
+
+fn leave_free(cluster: &mut Cluster, bytes: u64) {
+    cluster.servers.iter().for_each(|&server| cluster.world.disk(server).limit_free_bytes(Some(bytes)));
+    cluster.world.run_for(2 * SECOND);
 }
 
 /// Registers a query, and returns it with a cut that has it.
@@ -41,9 +82,13 @@ fn create(cluster: &mut Cluster, name: &str) -> (QueryId, Cut) {
 }
 
 fn acknowledge(cluster: &mut Cluster, names: &[&str], cut: Cut) -> Reply {
+    acknowledge_as(cluster, TENANT, names, cut)
+}
+
+fn acknowledge_as(cluster: &mut Cluster, tenant: &str, names: &[&str], cut: Cut) -> Reply {
     let chain = &cluster.user().chain;
     let (epoch, registry) = (chain.epoch().unwrap(), chain.at(cut).map_or(Position(0), |point| point.registry()));
-    let (tenant, names) = (TENANT.to_owned(), names.iter().map(|&name| name.to_owned()).collect());
+    let (tenant, names) = (tenant.to_owned(), names.iter().map(|&name| name.to_owned()).collect());
     cluster.ask(Request::Change(Command::Acknowledge { tenant, names, epoch, cut, registry }))
 }
 
@@ -173,11 +218,22 @@ fn the_floor_passes_an_acknowledged_cut_only_once_its_answer_is_saved_whole() {
     // The cut is still above the floor, but an acknowledgement there could no longer be waited for.
     cluster.until(|user| seal(user) > Some(cut));
     assert_eq!(acknowledge(&mut cluster, &["late"], cut), Reply::Gone);
-    for piece in [[1, 2], [2, 1], [3, 2]] {
+    let answer = AnswerId { tenant: TENANT.to_owned(), query: id, epoch: cluster.status().epoch, cut };
+    let fetch = |offset| Request::Fetch { answer: answer.clone(), offset };
+    let steps = [
+        (make_room(&answer, 5, false), Reply::Saving(0)),
+        (save(&answer, 0, b"ab"), Reply::Saving(2)),
+        (save(&answer, 0, b"abc"), Reply::Conflict),
+        (save(&answer, 3, b"de"), Reply::Conflict),
+        (fetch(0), Reply::Gone),
+        (make_room(&answer, 5, false), Reply::Saving(2)),
+        (save(&answer, 2, b"cde"), Reply::Done),
+    ];
+    for (request, reply) in steps {
         cluster.world.run_for(10 * SECOND);
         assert!(cluster.status().floor <= cut);
         assert!(cluster.status().seal_is_overdue);
-        cluster.ask(save(id, cut, piece, 30));
+        assert_eq!(cluster.ask(request), reply);
     }
     cluster.until(|user| user.chain.floor() > cut);
     assert!(!cluster.status().seal_is_overdue);
@@ -190,38 +246,107 @@ fn the_floor_passes_an_acknowledged_cut_only_once_its_answer_is_saved_whole() {
     }
     cluster.with_user(User::read_afresh);
     cluster.settle();
-    let is_saved = |fact: &&Fact| matches!(fact, Fact::Query { about: About::Saved(..) | About::Whole(_), .. });
-    assert_eq!(facts(cluster.user()).iter().filter(is_saved).count(), 4);
+    let is_saved = |fact: &&Fact| matches!(fact, Fact::Query { about: About::Saved(..), .. });
+    assert_eq!(facts(cluster.user()).iter().filter(is_saved).count(), 1);
+    for (offset, piece) in [(0, "ab"), (2, "cde")] {
+        assert_eq!(cluster.ask(fetch(offset)), Reply::Fetched(piece.into()));
+    }
     assert_eq!(acknowledge(&mut cluster, &["a"], cut), Reply::Done);
 
     let latest = cluster.user().chain.latest().unwrap();
     acknowledge(&mut cluster, &["a"], latest);
     cluster.until(|user| facts(user).iter().filter(is_saved).count() == 0);
+    assert_eq!(cluster.ask(fetch(0)), Reply::Gone);
 }
 
 #[test]
 fn a_tenants_saved_answers_have_a_budget_together() {
     let mut cluster = Cluster::keeping(5 * SECOND);
-    let names = ["kept", "moved", "deleted", "too_much", "later", "last"];
-    let queries = names.map(|name| create(&mut cluster, name));
-    let cut = queries[5].1;
-    acknowledge(&mut cluster, &names, cut);
-    cluster.until(|user| seal(user) > Some(cut));
-    // Three of these answers fit. Each counts once, from its first piece on.
-    let is_saved = |cluster: &mut Cluster, query: usize| {
-        for piece in [[1, 2], [2, 3]] {
-            cluster.ask(save(queries[query].0, cut, piece, SAVED_BYTES_PER_TENANT / 4));
+    let answers = awaited(&mut cluster, &[TENANT; 6]);
+    // Three of these answers fit. Each counts once, before any piece of it has come.
+    let size = Settings::default().saved_bytes as usize / 9;
+    let is_kept = |cluster: &mut Cluster, query: usize| {
+        for or_give_up in [false, true] {
+            cluster.ask(make_room(&answers[query], size, or_give_up));
         }
-        lookup(cluster, TENANT, names[query]).unwrap().failure.is_none()
+        lookup(cluster, TENANT, &query.to_string()).unwrap().failure.is_none()
     };
-    assert_eq!([0, 1, 2, 3].map(|query| is_saved(&mut cluster, query)), [true, true, true, false]);
+    assert_eq!([0, 1, 2, 3].map(|query| is_kept(&mut cluster, query)), [true, true, true, false]);
 
     let latest = cluster.user().chain.latest().unwrap();
-    acknowledge(&mut cluster, &["moved"], latest);
-    cluster.ask(delete("deleted"));
-    assert!([4, 5].into_iter().all(|query| is_saved(&mut cluster, query)));
-    cluster.until(|user| user.chain.floor() > cut);
-    assert_eq!(acked(&mut cluster, "kept"), Some(cut));
+    acknowledge(&mut cluster, &["1"], latest);
+    cluster.ask(delete("2"));
+    assert!([4, 5].into_iter().all(|query| is_kept(&mut cluster, query)));
+    assert_eq!(acked(&mut cluster, "0"), Some(answers[0].cut));
+}
+
+#[test]
+fn tenants_that_take_all_they_can_stay_within_the_whole_and_leave_room_for_a_modest_one() {
+    let mut cluster = Cluster::keeping(5 * SECOND);
+    let tenants = Vec::from_iter((0..30).map(|tenant| tenant.to_string()));
+    let answers = awaited(&mut cluster, &Vec::from_iter(tenants.iter().map(String::as_str)));
+    let whole = Settings::default().saved_bytes as usize;
+    let mut fits = |answer, size| cluster.ask(make_room(answer, size, false)) == Reply::Saving(0);
+    let largest = |answer| (0..20).map(|halvings| whole >> halvings).find(|&size| fits(answer, size)).unwrap();
+    assert!(answers[1..].iter().map(largest).sum::<usize>() < whole);
+    assert!(fits(&answers[0], 4 << 20));
+}
+
+#[test]
+fn a_tenant_that_saves_and_deletes_in_turn_leaves_the_disk_to_the_others() {
+    let mut cluster = small_disks();
+    let answers = awaited(&mut cluster, &[&[TENANT; 40][..], &["other"]].concat());
+    leave_free(&mut cluster, 32 << 20);
+    for (name, answer) in answers[..40].iter().enumerate() {
+        [8, 4, 2, 1].into_iter().find(|&pages| save_pages(&mut cluster, answer, pages) == Reply::Done);
+        cluster.ask(delete(&name.to_string()));
+        cluster.world.run_for(SECOND);
+        cluster.write(SOURCE);
+    }
+    assert_eq!(save_pages(&mut cluster, &answers[40], 2), Reply::Done);
+    assert_eq!(cluster.world.stops(), []);
+}
+
+#[test]
+fn a_disk_that_fills_in_the_middle_of_an_answer_costs_its_query_and_no_server() {
+    let mut cluster = small_disks();
+    let answer = &awaited(&mut cluster, &[TENANT])[0];
+    assert_eq!(cluster.ask(make_room(answer, 32 * PAGE_BYTES, false)), Reply::Saving(0));
+    leave_free(&mut cluster, 12 << 20);
+    while save_pages(&mut cluster, answer, 32) != Reply::NoRoom {
+        assert_eq!(cluster.world.stops(), []);
+        assert!(cluster.status().floor <= answer.cut);
+        cluster.world.run_for(SECOND / 5);
+    }
+    assert_eq!(cluster.ask(make_room(answer, 32 * PAGE_BYTES, true)), Reply::Done);
+    assert!(lookup(&mut cluster, TENANT, "0").unwrap().failure.is_some());
+    cluster.world.run_for(30 * SECOND);
+    cluster.write(SOURCE);
+    assert_eq!(cluster.world.stops(), []);
+}
+
+#[test]
+fn a_full_disk_takes_a_small_answer_and_no_large_one() {
+    let mut cluster = small_disks();
+    let answers = awaited(&mut cluster, &[TENANT, "other"]);
+    leave_free(&mut cluster, 3 << 19);
+    assert_eq!(save_pages(&mut cluster, &answers[0], 1), Reply::NoRoom);
+    assert_eq!(cluster.ask(make_room(&answers[1], 3, false)), Reply::Saving(0));
+    assert_eq!(cluster.ask(save(&answers[1], 0, b"abc")), Reply::Done);
+}
+
+#[test]
+fn an_answer_that_is_dropped_leaves_the_disk_though_little_else_is_logged() {
+    let mut cluster = small_disks();
+    let answer = &awaited(&mut cluster, &[TENANT])[0];
+    assert_eq!(save_pages(&mut cluster, answer, 16), Reply::Done);
+    cluster.world.run_for(20 * SECOND);
+    // With the answer in the snapshot, that leaves no room for the next.
+    leave_free(&mut cluster, 8 << 20);
+    assert_eq!(cluster.ask(register("new", "")), Reply::Overloaded(Overload::Disk));
+    cluster.ask(delete("0"));
+    cluster.world.run_for(30 * SECOND);
+    cluster.write(SOURCE);
 }
 
 #[test]
@@ -239,8 +364,7 @@ fn a_query_that_is_deleted_or_given_up_no_longer_holds_the_floor() {
 fn new_queries_do_not_use_up_the_reserve_of_a_full_disk() {
     let mut cluster = Cluster::of(1, 3, 1, Settings { reserve_bytes: 4 << 20, ..Settings::default() });
     create(&mut cluster, "old");
-    cluster.servers.iter().for_each(|&server| cluster.world.disk(server).limit_free_bytes(Some(3 << 20)));
-    cluster.world.run_for(2 * SECOND);
+    leave_free(&mut cluster, 3 << 20);
     let text = "x".repeat(64 << 10);
     let tickets = Vec::from_iter((0..100).map(|name| cluster.send(register(&name.to_string(), &text))));
     let replies = Vec::from_iter(tickets.into_iter().map(|ticket| cluster.reply(ticket)));
@@ -253,16 +377,30 @@ fn new_queries_do_not_use_up_the_reserve_of_a_full_disk() {
 fn acknowledgements_and_vain_deletions_leave_half_the_reserve_of_a_full_disk() {
     let mut cluster = Cluster::of(1, 3, 1, Settings { reserve_bytes: 4 << 20, ..Settings::default() });
     let (_, cut) = create(&mut cluster, "old");
-    cluster.servers.iter().for_each(|&server| cluster.world.disk(server).limit_free_bytes(Some(3 << 20)));
-    cluster.world.run_for(2 * SECOND);
+    leave_free(&mut cluster, 3 << 20);
     assert_eq!(acknowledge(&mut cluster, &["old"], cut), Reply::Done);
     let long = "x".repeat(32 << 10);
     let mut replies = Vec::new();
-    for _ in 0..100 {
-        replies = vec![acknowledge(&mut cluster, &[&long], cut), cluster.ask(delete(&long))];
+    for tenant in (0..100).map(|tenant| tenant.to_string()) {
+        let acknowledged = acknowledge_as(&mut cluster, &tenant, &[&long], cut);
+        replies = vec![acknowledged, cluster.ask(Request::Change(Command::Delete { tenant, name: long.clone() }))];
         cluster.world.run_for(SECOND / 4);
         assert_eq!(cluster.world.stops(), []);
     }
     assert_eq!(replies, [Reply::Overloaded(Overload::Disk), Reply::Overloaded(Overload::Disk)]);
     assert_eq!(cluster.ask(delete("old")), Reply::Done);
+}
+
+#[test]
+fn one_tenants_acknowledgements_leave_the_reserve_of_a_full_disk_to_the_others() {
+    let mut cluster = Cluster::of(1, 3, 1, Settings { reserve_bytes: 4 << 20, ..Settings::default() });
+    let (_, cut) = create(&mut cluster, "old");
+    leave_free(&mut cluster, 3 << 20);
+    let long = "x".repeat(32 << 10);
+    for _ in 0..100 {
+        acknowledge_as(&mut cluster, "greedy", &[&long], cut);
+        cluster.ask(Request::Change(Command::Delete { tenant: "greedy".to_owned(), name: long.clone() }));
+        cluster.world.run_for(SECOND / 4);
+    }
+    assert_eq!(acknowledge(&mut cluster, &["old"], cut), Reply::Done);
 }

@@ -4,7 +4,7 @@
 //!   registry ─┐                     ┌─ turn, here or aside ─┐
 //!   view ─────┼─▶ feeds ─▶ backlog ─┴─────── tenants ───────┴─▶ history ─▶ watches ══▶ gateways
 //!   view ─────┘            (spool)              │               (spool)
-//!                                               └─▶ registrar ══▶ failures and saved answers, to the registry
+//!                                               └─▶ registrar ◀═▶ the registry: failures and saved answers
 //! ```
 //!
 //! Each tenant moves through the cuts at its own pace, so a lagging view, a storm or a runaway query delays only those
@@ -84,6 +84,12 @@ impl QueryEvaluator {
         })
     }
 
+    /// The same evaluator, which saves even a small answer in so many pieces, as it would a large one.
+    pub fn saving_in(mut self, pieces: usize) -> Self {
+        self.registrar.pieces = pieces;
+        self
+    }
+
     /// Passes on what has happened. This comes before any watch is served, so that an ending is never behind progress.
     fn spread_news(&mut self, io: &mut dyn Io) {
         let QueryEvaluator { feeds, tenants, watches, registrar, .. } = self;
@@ -96,6 +102,7 @@ impl QueryEvaluator {
                 }
                 News::GaveUp { tenant, query, reason } => registrar.fail(&tenant, query, reason),
                 News::Sealed(unsaved) => registrar.seal(unsaved),
+                News::Wanted(answer) => registrar.fetch(answer),
                 News::Reads(view, cut) => feeds.open(view, cut, tenants),
                 News::Reached(key) => watches.granted(io.now(), key, None),
                 News::Recalled(recalled @ Recalled { asker: Asker::Watch(key), .. }) => {
@@ -158,8 +165,9 @@ impl Role for QueryEvaluator {
         }
         self.tenants.poll(io)?;
         self.spread_news(io);
-        let mut deadline = self.feeds.poll(io).min(self.registrar.poll(io, &mut self.tenants));
+        let mut deadline = self.feeds.poll(io);
         if let Some(origin) = self.feeds.origin() {
+            deadline = deadline.min(self.registrar.poll(io, origin.epoch, &mut self.tenants));
             deadline = deadline.min(self.watches.poll(io, origin, &mut self.tenants)?);
         }
         if io.now() >= self.next_beat {

@@ -45,7 +45,9 @@ pub(super) enum News {
     /// This evaluator has given a query up, and the registry has yet to hear of it.
     GaveUp { tenant: Arc<str>, query: Position, reason: String },
     /// These answers are to be saved, in place of any named before.
-    Sealed(Vec<Unsaved>),
+    Sealed(Vec<Acked>),
+    /// A watch waits for this saved answer.
+    Wanted(Acked),
     /// A query that starts at this cut reads this view.
     Reads(ViewId, Cut),
     /// The cut of a [`Wish::Notice`] has been reached.
@@ -54,9 +56,9 @@ pub(super) enum News {
     Recalled(Recalled),
 }
 
-/// A query's answer at its acknowledged cut, which the registry has yet to be given.
-#[derive(Clone, Copy)]
-pub(super) struct Unsaved {
+/// A query's answer at its acknowledged cut.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Acked {
     pub(super) tenant: TenantId,
     pub(super) query: Position,
     pub(super) cut: Cut,

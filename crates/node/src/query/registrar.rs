@@ -1,61 +1,77 @@
-//! What an evaluator writes to the registry: the queries that it gave up, and answers that the floor is about to pass.
+//! An evaluator's errands at the registry: it logs the queries that it gave up, saves the answers that the floor is about
+//! to pass, and fetches one back when a watch resumes there.
 //!
 //! Every copy writes the same, and writing it twice does no harm. So nothing is remembered across a restart, and each
-//! command is simply sent until it is done or is no longer needed.
+//! command is simply sent until it is done or is no longer needed. The registry says where in an answer to go on. A copy
+//! whose piece has come second waits a little, which leaves the work to the other.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
 
+use bytes::Bytes;
 use cutwater_log::{
     Client,
-    protocol::{Command, PAGE_BYTES, QueryId, Reply, Request},
+    protocol::{AnswerId, Command, PAGE_BYTES, QueryId, Reply, Request, Room},
 };
 use cutwater_network::Layout;
 use cutwater_rows::Changes;
 use cutwater_shell::{Event, Io, Link, Moment, Stop};
-use cutwater_stream::{Cut, Position};
+use cutwater_stream::{Cut, Epoch, Position};
 
 use super::{
-    news::{Asker, Part, Unsaved, Wish},
+    news::{Acked, Asker, Part, Wish},
     tenant::{Query, TenantId},
     tenants::Tenants,
 };
 
-/// How many answers are being saved at once, each a page at a time.
+/// How many answers are being saved at once, each a piece at a time.
 const SAVES: usize = 16;
-/// How long a command may go unanswered.
+/// How many of one tenant's are being fetched at once.
+const FETCHES: usize = 16;
+/// How long a request may go unanswered.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// The wait before a command is sent again.
+/// The wait before a request is sent again.
 const RETRY: Duration = Duration::from_millis(200);
+/// The wait before room is asked for again.
+const ROOM_RETRY: Duration = Duration::from_secs(1);
+/// For how long one step of the floor waits for room. After that, a query whose answer finds none is given up.
+const ROOM_PATIENCE: Duration = Duration::from_secs(80);
 
 pub(super) struct Registrar {
     client: Client<Errand>,
-    /// What is to be sent, and when.
+    /// What is to be sent, and when; in that order.
     errands: VecDeque<(Moment, Errand)>,
     /// The answers that wait to be saved.
-    unsaved: Vec<Unsaved>,
+    unsaved: Vec<Acked>,
     /// Those that have been wished for.
     wished: BTreeMap<(Position, Cut), TenantId>,
     /// How many are being sent.
     sending: usize,
+    /// For how long answers have found no room since the last seal, and when one last did.
+    cramped: (Duration, Moment),
+    /// The answers that are being fetched, or wait for that.
+    fetches: BTreeMap<TenantId, Fetches>,
+    /// An answer is saved in about so many pieces, or in more if they would be larger than a page.
+    pub(super) pieces: usize,
     /// How many queries this evaluator has given up.
     pub(super) given_up: u64,
 }
 
-enum Errand {
-    Fail(Command),
-    Save(Save),
+#[derive(Default)]
+struct Fetches {
+    running: BTreeSet<Acked>,
+    waiting: BTreeSet<Acked>,
 }
 
-struct Save {
-    answer: Unsaved,
-    total: u64,
-    bytes: u64,
-    page: Changes,
-    rest: Changes,
+enum Errand {
+    Fail(Command),
+    /// Sends the piece of these bytes at an offset, or without one, asks for room and where to go on.
+    Save(Acked, Bytes, Option<u64>),
+    /// Asks for the piece after these bytes.
+    Fetch(Acked, Vec<u8>),
 }
 
 impl Registrar {
@@ -67,6 +83,9 @@ impl Registrar {
             unsaved: Vec::new(),
             wished: BTreeMap::new(),
             sending: 0,
+            cramped: (Duration::ZERO, Moment::START),
+            fetches: BTreeMap::new(),
+            pieces: 1,
             given_up: 0,
         }
     }
@@ -85,8 +104,9 @@ impl Registrar {
     }
 
     /// Saves these answers, in place of any that still wait.
-    pub(super) fn seal(&mut self, unsaved: Vec<Unsaved>) {
+    pub(super) fn seal(&mut self, unsaved: Vec<Acked>) {
         self.unsaved = unsaved;
+        self.cramped.0 = Duration::ZERO;
     }
 
     /// A query has ended, so its answer will not come.
@@ -101,64 +121,113 @@ impl Registrar {
             // The history no longer reaches the cut. So the floor has passed it, and that waits until it is saved.
             return;
         }
-        let answer = Unsaved { tenant, query, cut };
-        let mut rest = parts.first().map(|part| Changes::clone(&part.rows)).unwrap_or_default();
-        let (total, bytes) = (rest.iter().count() as u64, rest.size() as u64);
-        let page = rest.split_front(PAGE_BYTES);
+        let bytes = parts.first().map(|part| Changes::clone(&part.rows).into_bytes()).unwrap_or_default();
         self.sending += 1;
-        self.errands.push_front((Moment::START, Errand::Save(Save { answer, total, bytes, page, rest })));
+        self.schedule(Moment::START, Errand::Save(Acked { tenant, query, cut }, bytes, None));
     }
 
-    pub(super) fn poll(&mut self, io: &mut dyn Io, tenants: &mut Tenants) -> Moment {
+    /// Gives a query its saved answer, in time.
+    pub(super) fn fetch(&mut self, answer: Acked) {
+        let fetches = self.fetches.entry(answer.tenant).or_default();
+        if fetches.running.len() < FETCHES && fetches.running.insert(answer) {
+            self.schedule(Moment::START, Errand::Fetch(answer, Vec::new()));
+        } else if !fetches.running.contains(&answer) {
+            fetches.waiting.insert(answer);
+        }
+    }
+
+    pub(super) fn poll(&mut self, io: &mut dyn Io, epoch: Epoch, tenants: &mut Tenants) -> Moment {
         while let Some((_, errand)) = self.errands.pop_front_if(|(due, _)| *due <= io.now()) {
-            match errand.command(tenants) {
-                Some(command) => self.client.submit(io, errand, Request::Change(command), PATIENCE),
-                None => self.sending -= 1,
+            match self.request(&errand, epoch, tenants) {
+                Some(request) => self.client.submit(io, errand, request, PATIENCE),
+                None => self.end(&errand),
             }
         }
         let deadline = self.client.poll(io);
         while let Some((errand, reply)) = self.client.take_reply() {
-            match (errand, reply) {
-                (Errand::Fail(_), Reply::Done) => {}
-                (Errand::Save(save), Reply::Done) if save.rest.is_empty() => self.sending -= 1,
-                (Errand::Save(mut save), Reply::Done) => {
-                    save.page = save.rest.split_front(PAGE_BYTES);
-                    self.errands.push_front((Moment::START, Errand::Save(save)));
-                }
-                (errand, _) => self.errands.push_back((io.now() + RETRY, errand)),
-            }
+            self.hear(io.now(), errand, reply, tenants);
         }
         while self.wished.len() + self.sending < SAVES
             && let Some(answer) = self.unsaved.pop()
         {
-            if is_needed(answer, tenants) {
-                let Unsaved { tenant, query, cut } = answer;
+            if is_named(answer, tenants, Query::unsaved) {
+                let Acked { tenant, query, cut } = answer;
                 self.wished.insert((query, cut), tenant);
                 tenants.wish(tenant, cut, Asker::Save(query, cut), Wish::Past([query].into(), Vec::new()));
             }
         }
         deadline.min(self.errands.front().map_or(Moment::NEVER, |&(due, _)| due))
     }
-}
 
-impl Errand {
-    /// What to send; `None` for a save that is no longer needed.
-    fn command(&self, tenants: &Tenants) -> Option<Command> {
-        match self {
-            Errand::Fail(command) => Some(command.clone()),
-            Errand::Save(save) if is_needed(save.answer, tenants) => Some(Command::Save {
-                tenant: tenants.get(save.answer.tenant)?.name.to_string(),
-                id: QueryId(save.answer.query.0),
-                cut: save.answer.cut,
-                rows: save.page.clone(),
-                total: save.total,
-                bytes: save.bytes,
+    /// What to send for an errand; `None` if it is no longer needed.
+    fn request(&self, errand: &Errand, epoch: Epoch, tenants: &Tenants) -> Option<Request> {
+        let id = |acked: Acked, wanted| {
+            let tenant = tenants.get(acked.tenant).filter(|_| is_named(acked, tenants, wanted))?.name.to_string();
+            Some(AnswerId { tenant, query: QueryId(acked.query.0), epoch, cut: acked.cut })
+        };
+        Some(match *errand {
+            Errand::Fail(ref command) => Request::Change(command.clone()),
+            Errand::Save(acked, ref bytes, None) => Request::Change(Command::MakeRoom {
+                answer: id(acked, Query::unsaved)?,
+                size: bytes.len() as u64,
+                or_give_up: self.cramped.0 >= ROOM_PATIENCE,
+                room: Room::default(),
             }),
-            Errand::Save(_) => None,
+            Errand::Save(acked, ref bytes, Some(offset)) => {
+                let end = offset as usize + bytes.len().div_ceil(self.pieces).min(PAGE_BYTES);
+                let piece = bytes.slice(offset as usize..end.min(bytes.len()));
+                Request::Change(Command::Save { answer: id(acked, Query::unsaved)?, offset, piece })
+            }
+            Errand::Fetch(acked, ref bytes) => {
+                Request::Fetch { answer: id(acked, Query::unfetched)?, offset: bytes.len() as u64 }
+            }
+        })
+    }
+
+    fn hear(&mut self, now: Moment, errand: Errand, reply: Reply, tenants: &mut Tenants) {
+        match (errand, reply) {
+            (errand, Reply::Done | Reply::Gone) => self.end(&errand),
+            (Errand::Save(acked, bytes, _), Reply::Saving(offset)) => {
+                self.schedule(Moment::START, Errand::Save(acked, bytes, Some(offset)));
+            }
+            (errand, Reply::NoRoom) => {
+                // The time for which the registry could not be reached does not count.
+                let (time, last) = self.cramped;
+                self.cramped = (time + (now - last).min(ROOM_RETRY), now);
+                self.schedule(now + ROOM_RETRY, errand);
+            }
+            (Errand::Save(acked, bytes, _), _) => self.schedule(now + RETRY, Errand::Save(acked, bytes, None)),
+            (Errand::Fetch(acked, mut bytes), Reply::Fetched(piece)) => {
+                tenants.take_saved(acked, &mut bytes, &piece);
+                self.schedule(Moment::START, Errand::Fetch(acked, bytes));
+            }
+            (errand, _) => self.schedule(now + RETRY, errand),
+        }
+    }
+
+    fn schedule(&mut self, due: Moment, errand: Errand) {
+        self.errands.insert(self.errands.partition_point(|&(other, _)| other < due), (due, errand));
+    }
+
+    /// An errand is over, which makes way for another.
+    fn end(&mut self, errand: &Errand) {
+        match errand {
+            Errand::Fail(_) => {}
+            Errand::Save(..) => self.sending -= 1,
+            Errand::Fetch(answer, _) => {
+                let fetches = self.fetches.get_mut(&answer.tenant).expect("a fetch that is running");
+                fetches.running.remove(answer);
+                if let Some(next) = fetches.waiting.pop_first() {
+                    self.fetch(next);
+                } else if fetches.running.is_empty() {
+                    self.fetches.remove(&answer.tenant);
+                }
+            }
         }
     }
 }
 
-fn is_needed(answer: Unsaved, tenants: &Tenants) -> bool {
-    tenants.query(answer.tenant, answer.query).and_then(Query::unsaved) == Some(answer.cut)
+/// Whether an answer is the one that its query has yet to have saved, or fetched.
+fn is_named(answer: Acked, tenants: &Tenants, wanted: fn(&Query) -> Option<Cut>) -> bool {
+    tenants.query(answer.tenant, answer.query).and_then(wanted) == Some(answer.cut)
 }

@@ -16,7 +16,7 @@ use std::{
 use cutwater_engine::{Budget, Interest, Tenant as Engine, Usage};
 use cutwater_log::registry::About;
 use cutwater_network::ViewId;
-use cutwater_rows::{Changes, ChangesBuilder, Sign};
+use cutwater_rows::{Changes, Sign};
 use cutwater_shell::Moment;
 use cutwater_stream::{Cut, Position};
 
@@ -85,9 +85,9 @@ pub(super) struct Query {
     pub(super) since: Cut,
     pub(super) failure: Option<String>,
     pub(super) acked: Option<Cut>,
-    /// What has come so far of the answer at the acknowledged cut.
-    saving: ChangesBuilder,
-    /// The whole answer at the acknowledged cut.
+    /// The size of the answer at the acknowledged cut, once the registry has it.
+    pub(super) saved_size: Option<usize>,
+    /// That answer, if it has been fetched or is empty.
     pub(super) saved: Option<Changes>,
     answer_bytes: usize,
     plan_bytes: usize,
@@ -131,7 +131,12 @@ pub(super) enum Step {
 impl Query {
     /// The acknowledged cut, unless the answer there has been saved.
     pub(super) fn unsaved(&self) -> Option<Cut> {
-        self.acked.filter(|_| self.saved.is_none() && self.failure.is_none())
+        self.acked.filter(|_| self.saved_size.is_none() && self.failure.is_none())
+    }
+
+    /// The acknowledged cut, if the answer there has been saved and is not at hand.
+    pub(super) fn unfetched(&self) -> Option<Cut> {
+        self.acked.filter(|_| self.saved_size.is_some() && self.saved.is_none())
     }
 
     /// Takes note of what the registry says of its acknowledgement.
@@ -139,12 +144,14 @@ impl Query {
         match (sign, about) {
             (Sign::Delete, About::Acked(..)) => {
                 self.acked = None;
-                self.saving = ChangesBuilder::default();
+                self.saved_size = None;
                 self.saved = None;
             }
             (Sign::Insert, About::Acked(_, cut)) => self.acked = Some(cut),
-            (Sign::Insert, About::Saved(cut, row)) if self.acked == Some(cut) => self.saving.push(sign, row),
-            (Sign::Insert, About::Whole(cut)) if self.acked == Some(cut) => self.saved = Some(self.saving.finish()),
+            (Sign::Insert, About::Saved(cut, size)) if self.acked == Some(cut) => {
+                self.saved_size = Some(size as usize);
+                self.saved = (size == 0).then(Changes::default);
+            }
             _ => {}
         }
     }

@@ -15,7 +15,7 @@ use std::{
 use cutwater_engine::Budget;
 use cutwater_log::registry::{About, Fact};
 use cutwater_network::{Network, Shard, ViewId};
-use cutwater_rows::Sign;
+use cutwater_rows::{Changes, Sign};
 use cutwater_shell::Io;
 use cutwater_stream::{Cut, Delta, Position};
 use foldhash::{HashMap, fast::RandomState};
@@ -26,7 +26,7 @@ use super::{
     backlog::{Backlog, Upstream},
     curb::Curb,
     feeds::{Origin, Prepared},
-    news::{Asker, News, Unsaved, Wish},
+    news::{Acked, Asker, News, Wish},
     spool::Spool,
     tenant::{History, Query, Step, Tenant, TenantId},
     turn::{Text, Turn},
@@ -127,14 +127,34 @@ impl Tenants {
         }
     }
 
+    /// The saved answers of some queries. Those that are not at hand are sent for.
+    pub(super) fn saved(&mut self, tenant: TenantId, ids: &[Position]) -> Option<Vec<Changes>> {
+        let queries = &self.seats.get(&tenant)?.tenant.queries;
+        let wanted = |&query: &Position| Some(News::Wanted(Acked { tenant, query, cut: queries[&query].unfetched()? }));
+        self.news.extend(ids.iter().filter_map(wanted));
+        ids.iter().map(|id| queries[id].saved.clone()).collect()
+    }
+
+    /// Adds a piece to what has been fetched of a saved answer. A whole one is taken, and kept while it is acknowledged.
+    pub(super) fn take_saved(&mut self, answer: Acked, bytes: &mut Vec<u8>, piece: &[u8]) {
+        let query = self.seats.get_mut(&answer.tenant).and_then(|seat| seat.tenant.queries.get_mut(&answer.query));
+        if let Some(query) = query.filter(|query| query.unfetched() == Some(answer.cut))
+            && let Some(size) = query.saved_size
+        {
+            bytes.reserve_exact(size - bytes.len());
+            bytes.extend_from_slice(piece);
+            query.saved = (bytes.len() == size).then(|| Changes::from_bytes(std::mem::take(bytes).into()));
+        }
+    }
+
     /// Whether the last round is over.
     pub(super) fn is_between_rounds(&self) -> bool {
         self.round == 0
     }
 
-    /// Whether [`Tenants::poll`] has more to do at once.
+    /// Whether there is more to do, or to tell, at once.
     pub(super) fn has_more(&self) -> bool {
-        !self.stirred.is_empty()
+        !self.stirred.is_empty() || !self.news.is_empty()
     }
 
     /// The least cut of the tenants that are in the middle of a turn, or held back.
@@ -176,7 +196,7 @@ impl Tenants {
                 for (sign, row) in changes.iter().filter(|&(sign, _)| sign == wanted) {
                     match (sign, Fact::decode(*relation, row)) {
                         (Sign::Insert, Fact::Seal(seal)) => self.seal(seal),
-                        (Sign::Delete, Fact::Seal(_) | Fact::Query { about: About::Saved(..), .. }) => {}
+                        (Sign::Delete, Fact::Seal(_)) => {}
                         (_, Fact::Query { about: About::Acked(other, _), .. }) if other != origin.epoch => {}
                         (_, Fact::Query { tenant, id, about }) => {
                             self.learn(tenant, id.position(), cut, origin, sign, about);
@@ -315,7 +335,7 @@ impl Tenants {
         for (&tenant, seat) in &self.seats {
             for (&id, query) in &seat.tenant.queries {
                 if let Some(cut) = query.unsaved().filter(|&acked| acked < seal) {
-                    unsaved.push(Unsaved { tenant, query: id, cut });
+                    unsaved.push(Acked { tenant, query: id, cut });
                 }
             }
         }

@@ -207,6 +207,12 @@ impl Turn {
             }
         }
         parts.retain(|part| !part.rows.is_empty());
+        if let (Asker::Save(..), Some(Part { rows, .. })) = (asker, parts.first_mut()) {
+            // One copy may go on saving where another has stopped, so the bytes must depend on the rows alone.
+            let mut sorted = Vec::from_iter(rows.iter());
+            sorted.sort_unstable_by_key(|&(_, row)| row);
+            *rows = Arc::new(sorted.into_iter().collect());
+        }
         self.done.recalled.push(Recalled { asker, cut, parts });
         Ok(())
     }

@@ -130,7 +130,7 @@ impl Watcher {
             return Ok(Verdict::Refuse(Ending::Gone));
         }
         // The floor has passed the cursor, so the answers have been saved, though perhaps at a cut that is yet to come.
-        let Some(saved) = queries.iter().map(|query| query.saved.clone()).collect() else { return Ok(Verdict::Later) };
+        let Some(saved) = tenants.saved(tenant, &ids) else { return Ok(Verdict::Later) };
         watcher.state = State::Wishing(Kind::Merged);
         Ok(Verdict::Accept(watcher, Some((first, Wish::Past(ids, saved)))))
     }

@@ -2,7 +2,7 @@
 
 use cutwater_log::registry::About;
 use cutwater_node::watch::{Start, Subscription};
-use cutwater_rows::{Row, Sign};
+use cutwater_rows::Sign;
 use cutwater_stream::{Cut, Epoch, Position};
 
 use crate::stage::*;
@@ -76,7 +76,7 @@ fn long_rows_come_in_parts_from_memory_and_from_disk_and_are_merged_whole() {
     assert!(stage.settle().lines(watch)[1..] == diffs);
     assert!(stage.lines(answer)[1..] == [format!("snapshot 4 +0:{b} +0:{c} +0:x")]);
 
-    stage.tell(Sign::Insert, "ann", query, About::Whole(Cut(2))).raise_floor(Cut(3)).settle();
+    stage.tell(Sign::Insert, "ann", query, About::Saved(Cut(2), 0)).raise_floor(Cut(3)).settle();
     let watch = stage.watch("ann", &[query], Start::After(Cut(2)));
     assert!(stage.settle().lines(watch)[1..] == [diffs[0].replace("diff", "merged"), diffs[1].clone()]);
 }
@@ -90,24 +90,19 @@ fn the_floor_passes_a_quiet_watch_without_harm() {
 }
 
 #[test]
-fn an_acknowledged_cursor_below_the_floor_gets_one_merged_diff_and_then_exact_ones() {
+fn an_acknowledged_cursor_below_the_floor_waits_for_its_answer_for_as_long_as_it_is_acknowledged() {
     let (mut stage, query) = with_history(6);
     stage.tell(Sign::Insert, "ann", query, About::Acked(EPOCH, Cut(2))).cut();
     // The floor may be heard of before the cut that holds the saved answer.
     stage.raise_floor(Cut(4)).settle().restart(COPIES[1]);
     let watches = COPIES.map(|copy| stage.subscribe(copy, stage.subscription("ann", &[query], Start::After(Cut(2)))));
-    for value in ["a", "b"] {
-        watches.into_iter().for_each(|watch| stage.expect(watch, &[]));
-        let row = Row::encode([value.into()]);
-        stage.tell(Sign::Insert, "ann", query, About::Saved(Cut(2), Row::from_bytes(&row))).cut();
-    }
-    stage.tell(Sign::Insert, "ann", query, About::Whole(Cut(2))).cut();
-    for watch in watches {
-        stage.expect(watch, &["accepted", "merged 4 +0:c -0:a", "diff 5 +0:e -0:c"]);
-    }
+    watches.into_iter().for_each(|watch| stage.expect(watch, &[]));
+    // Nobody here answers when it is fetched.
+    stage.tell(Sign::Insert, "ann", query, About::Saved(Cut(2), 6)).cut();
+    watches.into_iter().for_each(|watch| stage.expect(watch, &[]));
 
     stage.tell(Sign::Delete, "ann", query, About::Acked(EPOCH, Cut(2)));
     stage.tell(Sign::Insert, "ann", query, About::Acked(EPOCH, Cut(5))).cut();
-    let watch = stage.watch("ann", &[query], Start::After(Cut(2)));
-    stage.expect(watch, &["Gone"]);
+    let later = stage.watch("ann", &[query], Start::After(Cut(2)));
+    watches.into_iter().chain([later]).for_each(|watch| stage.expect(watch, &["Gone"]));
 }

@@ -1,4 +1,4 @@
-//! What an evaluator writes to the registry, with real logs.
+//! What an evaluator writes to the registry and fetches from it, with real logs.
 
 use std::{sync::Arc, time::Duration};
 
@@ -6,14 +6,14 @@ use cutwater_log::{
     Client, LogServer, Settings,
     protocol::{Command, Query, Registration, Reply, Request, Status, Transaction},
 };
-use cutwater_network::{Definition, Duty, Layout, Network, Placement, Shard, SourceId, ViewId};
+use cutwater_network::{Definition, Duty, Layout, Network, Placement, Producer, Shard, SourceId, ViewId};
 use cutwater_node::{
     Budget, QueryEvaluator,
     watch::{PIECE_BYTES, Start, Subscription},
 };
 use cutwater_rows::{ChangesBuilder, Sign, Value};
 use cutwater_shell::{Event, Io, Link, Moment, NodeId, Role, Stop, simulated::World};
-use cutwater_stream::Position;
+use cutwater_stream::{Cut, Position};
 
 use crate::listener::Listener;
 
@@ -42,6 +42,7 @@ struct Cluster {
     user: NodeId,
     listener: NodeId,
     evaluators: Vec<NodeId>,
+    servers: Vec<NodeId>,
 }
 
 impl Cluster {
@@ -68,7 +69,8 @@ impl Cluster {
             gateways.extend((node.duty == Duty::Gateway).then_some(me));
         }
         let evaluators = layout.evaluators(Shard::of(b"ann", layout.shards));
-        let mut cluster = Cluster { world, user: gateways[0], listener: gateways[1], evaluators };
+        let servers = layout.copies(Producer::Registry).to_vec();
+        let mut cluster = Cluster { world, user: gateways[0], listener: gateways[1], evaluators, servers };
         let text = format!(".decl answer(x: symbol)\n.output answer\n{rules}");
         cluster.ask(Request::Change(Command::Register(Registration {
             tenant: "ann".into(),
@@ -107,6 +109,24 @@ impl Cluster {
         let Reply::Found(mut found) = self.ask(lookup) else { panic!("no lookup") };
         found.remove(0).unwrap()
     }
+
+    /// Acknowledges the latest cut, and returns it.
+    fn acknowledge(&mut self) -> Cut {
+        let (id, Status { epoch, cut, .. }) = (self.query().id.position(), self.status());
+        let names = vec!["q".into()];
+        let ack = Command::Acknowledge { tenant: "ann".into(), names, epoch, cut, registry: Position(id.0) };
+        assert_eq!(self.ask(Request::Change(ack)), Reply::Done);
+        cut
+    }
+
+    fn leave_free(&mut self, bytes: Option<u64>) {
+        self.servers.iter().for_each(|&server| self.world.disk(server).limit_free_bytes(bytes));
+    }
+}
+
+/// So many notes of a kilobyte.
+fn bulk(count: usize) -> Vec<String> {
+    (0..count).map(|note| format!("{note:01000}")).collect()
 }
 
 #[test]
@@ -121,19 +141,16 @@ fn a_query_that_is_given_up_is_logged_as_failed() {
 #[test]
 fn an_acknowledged_answer_is_saved_in_pages_so_that_the_floor_can_pass_it() {
     let mut cluster = Cluster::new("answer(x) :- notes(x).");
-    let bulk: Vec<_> = (0..1000).map(|note| format!("{note:01000}")).collect();
-    cluster.write(&[], &[&bulk[..], &["old".into()]].concat());
-    let (id, Status { epoch, cut, .. }) = (cluster.query().id.position(), cluster.status());
-    let names = vec!["q".into()];
-    let ack = Command::Acknowledge { tenant: "ann".into(), names, epoch, cut, registry: Position(id.0) };
-    assert_eq!(cluster.ask(Request::Change(ack)), Reply::Done);
+    cluster.write(&[], &[bulk(1000), vec!["old".into()]].concat());
+    let (id, cut) = (cluster.query().id.position(), cluster.acknowledge());
     cluster.write(&["old".into()], &["brief".into()]);
     cluster.write(&["brief".into()], &["new".into()]);
 
     let changed = cluster.status().cut;
     cluster.world.run_for(4 * RETENTION);
-    let Status { cut: known, floor, .. } = cluster.status();
+    let Status { epoch, cut: known, floor, .. } = cluster.status();
     assert!(floor > changed);
+    cluster.write(&["new".into()], &["last".into()]);
     cluster.world.restart(cluster.evaluators[1]);
     for evaluator in cluster.evaluators.clone() {
         let (tenant, queries, start, progress) = ("ann".into(), vec![id], Start::After(cut), Duration::MAX);
@@ -145,15 +162,35 @@ fn an_acknowledged_answer_is_saved_in_pages_so_that_the_floor_can_pass_it() {
             not_before: floor,
             start,
             progress,
-            credit: 1,
+            credit: 1 << 20,
             least_piece: PIECE_BYTES,
         };
         let watch = cluster
             .world
             .with(cluster.listener, |listener: &mut Listener, io| listener.subscribe(io, evaluator, wanted));
         let lines = |world: &World| world.role::<Listener>(cluster.listener).watches[watch.0 as usize].lines.clone();
-        cluster.world.run_until(|world| lines(world).len() == 2);
-        let merged = &lines(&cluster.world)[1];
+        cluster.world.run_until(|world| lines(world).len() >= 3);
+        let [_, merged, exact, ..] = &lines(&cluster.world)[..] else { panic!("too few lines") };
         assert!(merged.starts_with("merged ") && merged.split(' ').skip(2).eq(["+0:new", "-0:old"]), "{merged:.99}");
+        assert!(exact.starts_with("diff ") && exact.split(' ').skip(2).eq(["+0:last", "-0:new"]), "{exact:.99}");
     }
+}
+
+#[test]
+fn an_answer_that_finds_no_room_holds_the_floor_for_a_while_and_then_costs_its_query() {
+    let mut cluster = Cluster::new("answer(x) :- notes(x).");
+    cluster.write(&[], &bulk(5000));
+    for room_comes in [true, false] {
+        let cut = cluster.acknowledge();
+        cluster.leave_free(Some(Settings::default().reserve_bytes + (30 << 20)));
+        cluster.world.run_for(Duration::from_secs(60));
+        assert!(cluster.status().floor <= cut);
+        if room_comes {
+            cluster.leave_free(None);
+        }
+        cluster.world.run_for(Duration::from_secs(40));
+        assert!(cluster.status().floor > cut);
+        assert_eq!(cluster.query().failure.is_none(), room_comes);
+    }
+    assert_eq!(cluster.world.stops(), []);
 }
