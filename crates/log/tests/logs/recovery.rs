@@ -2,6 +2,7 @@
 
 use cutwater_log::{
     LogServer,
+    pages::Bookmark,
     protocol::{Reply, Request},
     trust_disk,
 };
@@ -219,6 +220,26 @@ fn a_trusted_disk_starts_a_new_epoch_in_which_a_replica_that_was_given_up_starts
     cluster.world.resume(gone);
     cluster.settle();
     assert!(cluster.user().readers.iter().all(|reader| reader.log != LOG || reader.rows.of(MARKS).len() == 2));
+}
+
+#[test]
+fn a_reader_within_a_transaction_that_is_lost_is_not_given_the_rest_of_another() {
+    let mut cluster = Cluster::small();
+    cluster.write(SOURCE);
+    cluster.settle();
+    let [trusted, others @ ..] = cluster.leader_first(LOG);
+    let backup = cluster.world.disk(trusted).image();
+    cluster.write(SOURCE);
+    cluster.write(SOURCE);
+    let read = |from| Request::Read { source: SOURCE, from, limit: 1, bytes: 2 };
+    let Reply::Page(page) = cluster.ask(read(Bookmark::after(Position(2)))) else { panic!("no page") };
+
+    others.into_iter().for_each(|server| cluster.restart_on(server, None));
+    cluster.restart_on(trusted, Some(backup));
+    cluster.with_user(|user| user.ledger.forget_acknowledgements());
+    trust_disk(cluster.world.disk(trusted)).unwrap();
+    assert_eq!([cluster.write(SOURCE), cluster.write(SOURCE)], [Position(2), Position(3)]);
+    assert_eq!(cluster.ask(read(page.next)), Reply::Gone);
 }
 
 #[test]
