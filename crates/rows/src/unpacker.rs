@@ -32,12 +32,15 @@ pub enum Fragment<'a> {
 /// Turns the bytes of [`Changes`](crate::Changes) into fragments.
 #[derive(Debug, Default)]
 pub struct Unpacker {
+    /// What has come, and has not been given.
     bytes: Bytes,
-    /// How many of those have been read.
-    read: usize,
-    /// How many bytes are left of a long row, if one has begun.
-    row: Option<usize>,
-    /// The same for its symbol.
+    long_row: Option<LongRow>,
+}
+
+/// How many bytes are left of a long row, and of its symbol.
+#[derive(Debug)]
+struct LongRow {
+    left: usize,
     symbol: usize,
 }
 
@@ -45,55 +48,67 @@ impl Unpacker {
     /// Takes the next part.
     #[inline]
     pub fn feed(&mut self, part: Bytes) {
-        let rest = &self.bytes[std::mem::take(&mut self.read)..];
-        self.bytes = if rest.is_empty() { part } else { [rest, &part].concat().into() };
+        self.bytes = if self.bytes.is_empty() { part } else { [&self.bytes[..], &part].concat().into() };
     }
 
-    /// The next fragment, unless that needs another part.
+    /// Gives fragments for as long as `take` wants more. Returns false if it needs another part before that.
     #[inline]
-    pub fn take(&mut self) -> Option<Fragment<'_>> {
-        if self.row.is_some() {
-            return self.take_of_long_row();
+    pub fn unpack(&mut self, mut take: impl FnMut(Fragment<'_>) -> bool) -> bool {
+        if self.bytes.is_empty() && self.long_row.is_none() {
+            return false;
         }
-        if self.read == self.bytes.len() {
-            (self.bytes, self.read) = (Bytes::new(), 0);
-            return None;
-        }
-        let mut rest = &self.bytes[self.read..];
-        let length = varint::is_whole(rest).then(|| varint::take(&mut rest))? as usize / 2;
-        let start = self.bytes.len() - rest.len();
-        if length > SHORT_BYTES {
-            (self.read, self.row) = (start, Some(length));
-            return Some(Fragment::Begin);
-        }
-        let row = self.bytes.get(start..start + length)?;
-        self.read = start + length;
-        Some(Fragment::Row(Row::from_bytes(row)))
+        let mut rest = &self.bytes[..];
+        let is_sated = loop {
+            let fragment = match &mut self.long_row {
+                None => begin_row(&mut rest, &mut self.long_row),
+                Some(LongRow { left: 0, .. }) => self.long_row.take().map(|_| Fragment::End),
+                Some(row) => row.go_on(&mut rest),
+            };
+            let Some(fragment) = fragment else { break false };
+            if !take(fragment) {
+                break true;
+            }
+        };
+        // An idle reader must not keep its last part's buffer.
+        self.bytes = if rest.is_empty() { Bytes::new() } else { self.bytes.slice_ref(rest) };
+        is_sated
     }
+}
 
-    fn take_of_long_row(&mut self) -> Option<Fragment<'_>> {
-        let left = self.row.take().filter(|&left| left > 0);
-        let Some(left) = left else { return Some(Fragment::End) };
-        self.row = Some(left);
+#[inline]
+fn begin_row<'a>(bytes: &mut &'a [u8], long_row: &mut Option<LongRow>) -> Option<Fragment<'a>> {
+    let mut rest = *bytes;
+    let length = varint::is_whole(rest).then(|| varint::take(&mut rest))? as usize / 2;
+    let fragment = if length > SHORT_BYTES {
+        *long_row = Some(LongRow { left: length, symbol: 0 });
+        Fragment::Begin
+    } else {
+        Fragment::Row(Row::from_bytes(rest.split_off(..length)?))
+    };
+    *bytes = rest;
+    Some(fragment)
+}
+
+impl LongRow {
+    fn go_on<'a>(&mut self, bytes: &mut &'a [u8]) -> Option<Fragment<'a>> {
         // That is enough for any tag and number, and to see whether a character goes on beyond a text.
-        let ahead = self.bytes.get(self.read..self.read + left.min(SHORT_BYTES + 1))?;
-        let mut rest = ahead;
+        let ahead = bytes.get(..self.left.min(SHORT_BYTES + 1))?;
+        let before = bytes.len();
         let fragment = if self.symbol > 0 {
             let is_boundary = |&at: &usize| at == self.symbol || ahead[at] & 0xc0 != 0x80;
             let length = (1..=self.symbol.min(SHORT_BYTES)).rfind(is_boundary).expect("a symbol in UTF-8");
             self.symbol -= length;
-            Fragment::Text(rest.split_off(..length).expect("what is ahead"))
+            Fragment::Text(bytes.split_off(..length).expect("what is ahead"))
         } else {
-            match varint::take(&mut rest) {
-                NUMBER_TAG => Fragment::Number(Value::take_number(&mut rest)),
+            match varint::take(bytes) {
+                NUMBER_TAG => Fragment::Number(Value::take_number(bytes)),
                 tag => {
                     self.symbol = tag as usize / 2;
                     Fragment::Symbol
                 }
             }
         };
-        self.read += ahead.len() - rest.len();
-        self.row = Some(left - (ahead.len() - rest.len()));
+        self.left -= before - bytes.len();
         Some(fragment)
     }
 }

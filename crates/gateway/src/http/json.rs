@@ -3,25 +3,60 @@
 //! A control character takes six bytes of text, and a row may have millions. So rows are written a fragment at a time,
 //! and the writer may stop after any.
 
-use cutwater_rows::{Fragment, Row, Value};
+use bytes::Bytes;
+use cutwater_rows::{Fragment, Row, Unpacker, Value};
 use serde::Serialize;
 
-/// Writes the rows of a list, with commas between them.
+/// For each byte, whether a string cannot hold it as it is. Most of the work on a row is to find that it has none.
+const IS_ESCAPED: [bool; 256] = {
+    let mut table = [false; 256];
+    table.split_at_mut(0x20).0.copy_from_slice(&[true; 0x20]);
+    (table[b'"' as usize], table[b'\\' as usize]) = (true, true);
+    table
+};
+
+/// Writes the rows of a list, with commas between them, as its bytes come.
 #[derive(Default)]
 pub(super) struct Rows {
+    unpacker: Unpacker,
+    pen: Pen,
+}
+
+impl Rows {
+    pub(super) fn feed(&mut self, part: Bytes) {
+        self.unpacker.feed(part);
+    }
+
+    /// Writes a fragment, and more until `out` is long enough. Returns false if it needs another part before that.
+    #[inline]
+    pub(super) fn render(&mut self, out: &mut Vec<u8>, enough: usize) -> bool {
+        self.unpacker.unpack(|fragment| {
+            self.pen.put(out, fragment);
+            out.len() < enough
+        })
+    }
+
+    /// The next row is the first of another list.
+    pub(super) fn begin_list(&mut self) {
+        self.pen.has_any = false;
+    }
+
+    /// Whether it has stopped within a row, and so perhaps within a string.
+    pub(super) fn is_within_row(&self) -> bool {
+        self.pen.separator.is_some()
+    }
+}
+
+#[derive(Default)]
+struct Pen {
     has_any: bool,
     /// Within a long row, what must come before its next value.
     separator: Option<&'static [u8]>,
 }
 
-impl Rows {
-    /// Whether it has stopped within a row, and so perhaps within a string.
-    pub(super) fn is_within_row(&self) -> bool {
-        self.separator.is_some()
-    }
-
+impl Pen {
     #[inline]
-    pub(super) fn put(&mut self, out: &mut Vec<u8>, fragment: Fragment<'_>) {
+    fn put(&mut self, out: &mut Vec<u8>, fragment: Fragment<'_>) {
         let Some(separator) = self.separator else {
             if std::mem::replace(&mut self.has_any, true) {
                 out.push(b',');
@@ -72,7 +107,7 @@ fn put_values(out: &mut Vec<u8>, row: Row<'_>) {
 /// Writes whole characters of a string, without its quotes.
 #[inline]
 pub(super) fn put_text(out: &mut Vec<u8>, text: &[u8]) {
-    if text.iter().any(|&byte| byte < b' ' || byte == b'"' || byte == b'\\') {
+    if text.iter().any(|&byte| IS_ESCAPED[usize::from(byte)]) {
         let quote = out.len();
         put_json(out, &String::from_utf8_lossy(text));
         out.pop();
@@ -103,8 +138,7 @@ pub(super) fn put_json(out: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {
 
 #[cfg(test)]
 pub(super) mod tests {
-    use bytes::Bytes;
-    use cutwater_rows::{Changes, ChangesBuilder, Sign, Unpacker};
+    use cutwater_rows::{Changes, ChangesBuilder, Sign};
     use fastrand::Rng;
     use serde_json::json;
 
@@ -144,13 +178,13 @@ pub(super) mod tests {
     fn any_rows_cut_anywhere_are_written_as_if_they_were_whole() {
         for mut rng in (0..1000).map(Rng::with_seed) {
             let (changes, expected) = any_rows(&mut rng, Sign::Insert);
-            let (mut unpacker, mut rows, mut out) = (Unpacker::default(), Rows::default(), b"[".to_vec());
+            let (mut rows, mut out) = (Rows::default(), b"[".to_vec());
             for part in any_split(&mut rng, changes.into_bytes()) {
-                unpacker.feed(part);
-                while let Some(fragment) = unpacker.take() {
-                    let before = out.len();
-                    rows.put(&mut out, fragment);
-                    assert!(str::from_utf8(&out[before..]).unwrap().len() < 7 << 10);
+                rows.feed(part);
+                let mut fragment = Vec::new();
+                while rows.render(&mut fragment, 0) {
+                    assert!(str::from_utf8(&fragment).unwrap().len() < 7 << 10);
+                    out.append(&mut fragment);
                 }
             }
             assert_eq!(String::from_utf8(out).unwrap() + "]", serde_json::to_string(&expected).unwrap());

@@ -9,7 +9,7 @@ use std::{io::Write, sync::Arc, vec};
 
 use cutwater_network::{Network, SourceId};
 use cutwater_node::watch::{Kind, Piece, Run};
-use cutwater_rows::{Sign, Unpacker};
+use cutwater_rows::Sign;
 
 use super::json::{Rows, put_each, put_json, put_key};
 use crate::{Caption, Refusal};
@@ -74,14 +74,12 @@ pub(super) struct Events {
     under_way: bool,
     /// The query and the sign of the last run of that event.
     list: Option<(usize, Sign)>,
-    unpacker: Unpacker,
     rows: Rows,
 }
 
 impl Events {
     pub(super) fn new(positions: Positions, queries: Vec<String>) -> Self {
-        let (unpacker, rows) = Default::default();
-        Events { positions, queries, under_way: false, list: None, unpacker, rows }
+        Events { positions, queries, under_way: false, list: None, rows: Rows::default() }
     }
 
     /// Renders a piece until that is done, or the text is long enough.
@@ -94,14 +92,13 @@ impl Events {
         }
         let mut line_end = LINE_BYTES;
         loop {
-            if let Some(fragment) = self.unpacker.take() {
-                self.rows.put(&mut out, fragment);
-            } else if let Some(Run { query, sign, bytes }) = draft.runs.next() {
+            if !self.rows.render(&mut out, enough.min(line_end)) {
+                let Some(Run { query, sign, bytes }) = draft.runs.next() else {
+                    draft.is_done = true;
+                    break;
+                };
                 self.enter(&mut out, query, sign);
-                self.unpacker.feed(bytes);
-            } else {
-                draft.is_done = true;
-                break;
+                self.rows.feed(bytes);
             }
             if out.len() >= enough {
                 break;
@@ -157,7 +154,7 @@ impl Events {
         if self.list == Some((query, sign)) {
             return;
         }
-        self.rows = Rows::default();
+        self.rows.begin_list();
         if self.list != Some((query, Sign::Insert)) {
             if self.leave(out) {
                 out.push(b',');
@@ -183,13 +180,12 @@ impl Events {
 pub(super) struct Answer {
     /// Until the first piece.
     positions: Option<Positions>,
-    unpacker: Unpacker,
     rows: Rows,
 }
 
 impl Answer {
     pub(super) fn new(positions: Positions) -> Self {
-        Answer { positions: Some(positions), unpacker: Unpacker::default(), rows: Rows::default() }
+        Answer { positions: Some(positions), rows: Rows::default() }
     }
 
     /// Renders a piece until that is done, or the text is long enough.
@@ -200,13 +196,10 @@ impl Answer {
             positions.put_caption(&mut out, &draft.caption);
             out.extend_from_slice(b",\"rows\":[");
         }
-        while out.len() < enough && !draft.is_done {
-            if let Some(fragment) = self.unpacker.take() {
-                self.rows.put(&mut out, fragment);
-            } else if let Some(run) = draft.runs.next() {
-                self.unpacker.feed(run.bytes);
-            } else {
-                draft.is_done = true;
+        while !draft.is_done && !self.rows.render(&mut out, enough) {
+            match draft.runs.next() {
+                Some(run) => self.rows.feed(run.bytes),
+                None => draft.is_done = true,
             }
         }
         if draft.is_done && draft.last {

@@ -10,7 +10,7 @@ use cutwater_log::{
     protocol::Stamp,
 };
 use cutwater_network::{Network, SourceId};
-use cutwater_rows::{Sign, Unpacker};
+use cutwater_rows::Sign;
 use cutwater_stream::Position;
 
 use super::json::{Rows, put_each, put_json, put_key};
@@ -21,7 +21,6 @@ pub(super) struct Transcript {
     /// That of the last transaction that has begun.
     position: u64,
     parser: Parser,
-    unpacker: Unpacker,
     /// The sign of the relation that is open, and its rows.
     list: Option<Sign>,
     rows: Rows,
@@ -29,8 +28,7 @@ pub(super) struct Transcript {
 
 impl Transcript {
     pub(super) fn new(network: Arc<Network>, source: SourceId, Position(position): Position) -> Self {
-        let (parser, unpacker, rows) = Default::default();
-        Transcript { network, source, position, parser, unpacker, list: None, rows }
+        Transcript { network, source, position, parser: Parser::default(), list: None, rows: Rows::default() }
     }
 
     pub(super) fn feed(&mut self, page: Bytes) {
@@ -39,15 +37,11 @@ impl Transcript {
 
     /// Writes until `out` is long enough. Returns false if it needs another page before that.
     pub(super) fn render(&mut self, out: &mut Vec<u8>, enough: usize) -> bool {
-        while out.len() < enough {
-            if let Some(fragment) = self.unpacker.take() {
-                self.rows.put(out, fragment);
-                continue;
-            }
+        while out.len() < enough && !self.rows.render(out, enough) {
             match self.parser.take() {
                 Some(Item::Begin(stamp, follows)) => self.begin(out, stamp, &follows),
                 Some(Item::Relation(sign, relation)) => self.enter(out, sign, relation),
-                Some(Item::Rows(bytes)) => self.unpacker.feed(bytes),
+                Some(Item::Rows(bytes)) => self.rows.feed(bytes),
                 Some(Item::End) => out.extend_from_slice(if self.list.take().is_some() { b"]}}\n" } else { b"}\n" }),
                 None => return false,
             }
@@ -84,6 +78,6 @@ impl Transcript {
         });
         put_key(out, &self.network.sources[self.source.0].relations[relation].name);
         out.push(b'[');
-        self.rows = Rows::default();
+        self.rows.begin_list();
     }
 }

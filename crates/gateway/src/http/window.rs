@@ -54,12 +54,11 @@ impl Window {
     }
 
     /// Makes a frame of some text.
-    pub(super) fn send(&mut self, mut text: Vec<u8>) -> Bytes {
+    pub(super) fn send(&mut self, text: Vec<u8>) -> Bytes {
         self.unsent += text.len();
         if self.unsent < UNSENT_BYTES {
             return text.into();
         }
-        text.shrink_to_fit();
         let (_sent, receipt) = oneshot::channel();
         (self.unsent, self.receipt) = (0, Some(receipt));
         Bytes::from_owner(Frame { text, _sent })
