@@ -75,9 +75,14 @@ impl Pacer {
     }
 
     /// Waits until one more of a subject's pages may be fetched, which it may for as long as the permit is kept.
-    pub(super) async fn admit_page(&self, subject: &Subject) -> Result<OwnedSemaphorePermit, Refusal> {
+    pub(super) async fn await_page(&self, subject: &Subject) -> OwnedSemaphorePermit {
         let pages = account(&mut self.tenants(), subject, Instant::now()).pages.clone();
-        let permit = timeout(PATIENCE, pages.acquire_owned()).await.ok().and_then(Result::ok);
+        pages.acquire_owned().await.expect("it is never closed")
+    }
+
+    /// The same for the first page of a response, which is refused if that takes too long.
+    pub(super) async fn admit_page(&self, subject: &Subject) -> Result<OwnedSemaphorePermit, Refusal> {
+        let permit = timeout(PATIENCE, self.await_page(subject)).await.ok();
         // It may as well be the log that is slow, as the client that is greedy.
         permit.ok_or_else(|| Code::Unavailable.because(format!("earlier pages of `{subject}` are still being fetched")))
     }

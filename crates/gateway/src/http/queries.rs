@@ -86,15 +86,17 @@ struct Query<'a> {
     get, path = "/v1/queries", tag = "queries",
     responses((status = OK, description = "The queries, in the order of their names", body = Vec<Query>)),
 )]
-pub(super) async fn list_queries(State(desk): State<Arc<Desk>>, owner: Owner) -> Result<Response, Problem> {
-    let window = desk.pacer.open_reading(&owner.subject);
-    let listing = Listing { desk, owner, page: VecDeque::new(), more: true, after: None, written: None };
-    Ok(listing.respond(window, "application/json").await?)
+pub(super) async fn list_queries(
+    State(desk): State<Arc<Desk>>,
+    Owner { subject, tenant, .. }: Owner,
+) -> Result<Response, Problem> {
+    let window = desk.pacer.open_reading(&subject);
+    let listing = Listing { tenant, page: VecDeque::new(), more: true, after: None, written: None };
+    Ok(listing.respond(desk, subject, window, "application/json").await?)
 }
 
 struct Listing {
-    desk: Arc<Desk>,
-    owner: Owner,
+    tenant: String,
     /// The names and texts that have yet to be written, and whether there are more than those.
     page: VecDeque<(String, String)>,
     more: bool,
@@ -105,10 +107,9 @@ struct Listing {
 }
 
 impl Pages for Listing {
-    async fn turn(&mut self, bytes: usize) -> Result<(), Refusal> {
-        let _permit = self.desk.pacer.admit_page(&self.owner.subject).await?;
-        let request = Request::List { tenant: self.owner.tenant.clone(), after: self.after.clone(), bytes };
-        (self.page, self.more) = match self.desk.courier.call(request).await {
+    async fn turn(&mut self, desk: &Desk, bytes: usize) -> Result<(), Refusal> {
+        let request = Request::List { tenant: self.tenant.clone(), after: self.after.clone(), bytes };
+        (self.page, self.more) = match desk.courier.call(request).await {
             Reply::Listed { queries, more } => (queries.into(), more),
             other => return Err(other.into_refusal()),
         };

@@ -112,8 +112,8 @@ pub(super) async fn read_log(
     let source = own_source(&desk, &subject, &name)?;
     let (after, limit) = (Position(after.unwrap_or(0)), limit.unwrap_or(DEFAULT_LIMIT));
     let transcript = Transcript::new(desk.network.clone(), source, after);
-    let log = Log { desk, subject, source, from: Bookmark::after(after), limit, transcript };
-    Ok(log.respond(window, "application/x-ndjson").await?)
+    let log = Log { source, from: Bookmark::after(after), limit, transcript };
+    Ok(log.respond(desk, subject, window, "application/x-ndjson").await?)
 }
 
 fn own_source(desk: &Desk, subject: &Subject, name: &str) -> Result<SourceId, Refusal> {
@@ -124,9 +124,6 @@ fn own_source(desk: &Desk, subject: &Subject, name: &str) -> Result<SourceId, Re
 }
 
 struct Log {
-    desk: Arc<Desk>,
-    /// The source's own, whoever reads.
-    subject: Subject,
     source: SourceId,
     from: Bookmark,
     /// How many transactions are yet to end; 0 at the log's end.
@@ -135,10 +132,9 @@ struct Log {
 }
 
 impl Pages for Log {
-    async fn turn(&mut self, bytes: usize) -> Result<(), Refusal> {
+    async fn turn(&mut self, desk: &Desk, bytes: usize) -> Result<(), Refusal> {
         let Log { source, from, limit, .. } = *self;
-        let _permit = self.desk.pacer.admit_page(&self.subject).await?;
-        let page = match self.desk.courier.call(Request::Read { source, from, limit, bytes }).await {
+        let page = match desk.courier.call(Request::Read { source, from, limit, bytes }).await {
             Reply::Page(page) => page,
             other => return Err(other.into_refusal()),
         };
