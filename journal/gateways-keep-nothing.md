@@ -7,7 +7,7 @@ A fixed window for each watch has no good size. One stream of a storm wants a me
 four threads; a tenant's 10,000 streams that nobody reads would then hold 10 GiB. The options were a small window for all,
 one that grows as its reader drains it, or a share. A growing window fails just when it matters, as a reader can drain and
 then stop. So a tenant's nth watch gets an nth of 4 MiB, between 16 KiB and 1 MiB. Its first four are fast, and all 10,000
-come to 172 MiB, plus a piece each.
+come to 172 MiB, plus a piece each. [Later](rows-in-parts.md) that piece was bounded too.
 
 ## Half an event
 A watch changes copy after its last whole event. If the client already has part of one, the choices were to buffer whole

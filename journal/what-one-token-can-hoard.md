@@ -20,7 +20,7 @@ tried on a cluster of real processes with one source and one view, by one token.
 2. **Reset the oldest reader** when there is no room. A crowd of honest readers on a slow network would then reset one another for ever.
 3. **Refuse the newcomer.** Then a few readers that have stopped lock out their tenant's others, until their tokens expire.
 
-The choice is the third, with the second for a reader that has had a minute for one piece (`gateway/src/http/hoard.rs`). A piece
+The choice is the third, with the second for a reader that has had a minute for one piece (`gateway/src/http/hoard.rs`, since removed). A piece
 of ordinary rows costs one comparison. A reader's own pieces never count against it, or one very long row would keep out the next.
 
 **That first form (796ca55) harmed honest readers,** as a check from outside found. It took room anew for each piece, so a reader in the middle of an event
@@ -39,7 +39,7 @@ can change tiers. So a seat stays in the tier that it was given for, and all sea
 The attack then took 331 MiB. The worst of the others took 3.4 GiB, as a seat counts only its longest piece, and a text is made before it is refused. That third check found two more faults
 (fixed in 4af3bec). Progress that queued behind a stopped stream renewed its time. And a log that was broken off passed for whole over HTTP/1.0, as the connection was closed in order.
 
-Readers of long rows still wait for one another. To end that, a row would have to travel in parts, each on its own credit. That was not built.
+Readers of long rows still waited for one another. So now [a row travels in parts](rows-in-parts.md), each on its own credit, and there are no seats.
 
 ## Acknowledgements on a full disk
 Refusing them all would be safe only at first sight: the answer at an acknowledged cut is saved when the floor passes it, so an honest
@@ -62,7 +62,7 @@ up running queries at a restart, when all wait at once. So the plans of all live
 | the same, with rows of control characters | 4.7 GiB | 1.6 GiB |
 | is a tenant's, and sends most of a body of 256 KiB | 6.4 GiB | next to nothing |
 
-The worst was found later: rows of 127 KiB of control characters need no seat, but their text is six times as long. 5,000 unread answers took 4.7 GiB.
+The worst was found later: rows of 127 KiB of control characters need no seat, but their text is six times as long. 5,000 unread answers took 4.7 GiB, and take 232 MiB [now](rows-in-parts.md).
 
 **Saved answers.** A tenant acknowledged an answer of 200 MB and let the floor pass it. That took a log server to 974 MiB of memory and 776 MiB
 of disk. Moving the acknowledgement, which deletes all those rows in one cut, kept another tenant waiting for 1.5 s, for a write, its answer and a registration.
