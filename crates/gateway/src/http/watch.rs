@@ -5,6 +5,7 @@
 //! evaluator and nothing else.
 
 use std::{
+    collections::BTreeMap,
     convert::Infallible,
     io,
     pin::Pin,
@@ -45,6 +46,8 @@ const DEFAULT_PROGRESS_MS: u64 = 1000;
 const LEAST_PROGRESS_MS: u64 = 10;
 /// How long a stream may be silent: well within the 5 s that clients are promised.
 const SILENCE: Duration = Duration::from_secs(4);
+/// About what it takes to hold the name of a query, beyond its letters.
+const NAME_OVERHEAD_BYTES: usize = 48;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -128,12 +131,15 @@ pub(super) async fn watch_queries(
     drop(headers);
     let (window, progress) = (desk.pacer.open_stream(&subject), Duration::from_millis(progress_ms));
     let watch = Watch { tenant, queries: queries.clone(), begin, progress, window: window.bytes };
-    let (pieces, positions) = Pieces::open(&desk, watch, window, Some(guest.streaming())).await?;
+    let (pieces, positions) = Pieces::open(&desk, watch, window, Some(guest.clone().streaming())).await?;
+    // The role limits the names of its watches, but a body that is not read outlives its watch.
+    guest.load.keep(queries.len() * NAME_OVERHEAD_BYTES);
     let body = EventBody::new(desk, pieces, Events::new(positions, queries), expires);
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store")];
     Ok((headers, Body::new(body)).into_response())
 }
 
+/// The highest position that is listed for each source. A watch keeps this, so it must not grow with the list.
 fn at_least(network: &Network, list: Option<&str>) -> Result<Vec<(SourceId, Position)>, Refusal> {
     let parse = |item: &str| {
         let (name, position) = item.split_once(':')?;
@@ -141,7 +147,13 @@ fn at_least(network: &Network, list: Option<&str>) -> Result<Vec<(SourceId, Posi
     };
     let refuse =
         |item| Code::BadRequest.because(format!("`at_least` lists SOURCE:POSITION of known sources, not {item:?}"));
-    list.unwrap_or_default().split_terminator(',').map(|item| parse(item).ok_or_else(|| refuse(item))).collect()
+    let mut highest = BTreeMap::new();
+    for item in list.unwrap_or_default().split_terminator(',') {
+        let (source, position) = parse(item).ok_or_else(|| refuse(item))?;
+        let known = highest.entry(source).or_insert(position);
+        *known = position.max(*known);
+    }
+    Ok(highest.into_iter().collect())
 }
 
 /// The pieces of a watch that has opened.
@@ -289,5 +301,20 @@ impl hyper::body::Body for EventBody {
 impl Drop for EventBody {
     fn drop(&mut self) {
         self.desk.metrics.streams.dec();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_network::Definition;
+
+    use super::*;
+
+    #[test]
+    fn at_least_keeps_only_the_highest_position_of_each_source() {
+        let definition =
+            Definition::new("sources.a.schema = 's.dl'\nsources.b.schema = 's.dl'", [("s.dl", ".decl f()")]);
+        let kept = at_least(&Network::check(&definition).unwrap(), Some(&"b:2,a:0,b:7,b:3,".repeat(1000))).unwrap();
+        assert_eq!(kept, [(SourceId(0), Position(0)), (SourceId(1), Position(7))]);
     }
 }

@@ -41,6 +41,12 @@ impl Load {
         self.longest_head.store(self.longest_head.load(Relaxed).max(self.request.load(Relaxed)), Relaxed);
     }
 
+    /// Counts so many bytes that were made of this request's head as part of it.
+    pub(in crate::http) fn keep(&self, bytes: usize) {
+        self.read(bytes);
+        self.head_ends();
+    }
+
     /// Stops counting this request, as it has room elsewhere or is not kept.
     pub(in crate::http) fn excuse(&self) {
         self.excused.store(true, Relaxed);
@@ -129,6 +135,18 @@ mod tests {
         assert_eq!(weight(&load), 301);
         load.sent();
         assert_eq!(weight(&load), 1);
+    }
+
+    #[test]
+    fn what_is_kept_of_a_head_counts_with_it_and_not_again_for_the_next() {
+        let load = Load::default();
+        for _ in 0..2 {
+            load.read(FREE_BYTES);
+            load.head_ends();
+            load.keep(20);
+            load.answered(0);
+            assert_eq!(weight(&load), 20);
+        }
     }
 
     #[test]
