@@ -24,6 +24,9 @@ Only the last was built. It is the [doorkeeper's rule](too-many-connections.md) 
 - *A socket that the library is not waiting on can be counted as full.* A client that sends one more line break after its request looks the same: 4,500 of 9,000 such streams were reset.
 - *So count it if anything is left in it.* But a body is read over several turns. When 6,000 tenants each sent 40 KB at the same moment, 5,024 were reset.
   Now something has to be left for a whole turn in which nothing is read, and all 6,000 get `201`.
+- *What is made of a head is about as long as the head.* An `at_least` that repeated one source for 64 KB took 398 KiB for each stream. Now only a source's highest position is kept, and it takes 82.
+- *The role's limit on the names in a tenant's streams bounds them.* A tenant can end its unread streams by deleting a query, and their bodies keep the names: 3,560 that each named 10,000 took
+  2,425 MiB in 70 s, and rising. Now the names count with their head, and the same stays at 806 MiB.
 - *The library's queue of 128 KiB for writing needs a gate.* One was built, and taken out again: responses have windows of their own.
 
 ## Measured
