@@ -61,6 +61,10 @@ A disk that sources have filled can stay full, and refuses acknowledgements, so 
 acknowledgements have a ration too, a sixteenth of the reserve in each retention, after which the floor has taken them away. With the disks of 600 MiB, the large query now
 reads as `409` after 87 s, no server stops, no round of the other tenant fails, and its own cursor resumes.
 
+That was at first done on a disk that takes no piece at all, too. A check then left one replica of three 40 MiB: after 80 s every query with an acknowledged cursor was
+given up, even one of a single row. So an answer that has not been begun is now neither logged nor judged on such a disk, and its 80 s do not run. The price is that the floor
+stays until room is added, even if its rising would have made some.
+
 ## What is left
 - Neither the 4 GiB nor the reserve has a flag. A compaction holds the answers in memory three times over.
 - An answer is saved and fetched a page at a time, so between distant zones a large one takes minutes. The floor waits for the saving.

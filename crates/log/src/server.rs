@@ -225,16 +225,21 @@ impl LogServer {
         members.map(|(_, gossip)| gossip.space).fold(self.space, Space::least)
     }
 
-    /// Why a request is not taken now, if it isn't. A seal always is, and so is all that ends the floor's wait for a query.
+    /// Why a request is not taken now, if it isn't. A seal always is, and so is a query's deletion or failure.
     fn overload(&mut self, now: Moment, at: usize, request: &Request) -> Option<Overload> {
         let (space, machine, reserve) = (self.least_space(at), self.replicas[at].machine(), &mut self.reserve);
         let exists = |tenant, name| matches!(machine, Some(Machine::Registry(all)) if all.has(tenant, name));
+        let has_begun = |answer| matches!(machine, Some(Machine::Registry(all)) if all.has_begun(answer));
         let has_room = match request {
             Request::Write { .. } | Request::Change(Command::Register(_)) => !reserve.is_reached(space),
             // An acknowledgement spares the saving of an answer, but any number of them may come.
             Request::Change(Command::Acknowledge { tenant, names, .. }) => reserve.lets_in(now, space, tenant, names),
             Request::Change(Command::Delete { tenant, name }) => {
                 exists(tenant, name) || reserve.lets_in(now, space, tenant, std::slice::from_ref(name))
+            }
+            // A disk that takes no answer at all is no fault of one that has nothing on it. That waits, and is not judged.
+            Request::Change(Command::MakeRoom { answer, size: 1.., .. }) => {
+                reserve.room(space).takes_pieces || has_begun(answer)
             }
             Request::Change(Command::Save { piece, .. }) => reserve.lets_in_piece(space, piece.len()),
             _ => true,

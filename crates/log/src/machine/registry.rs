@@ -79,6 +79,11 @@ impl Registry {
         self.find(tenant, name).is_some()
     }
 
+    /// Whether an answer has been given room.
+    pub(crate) fn has_begun(&self, id: &AnswerId) -> bool {
+        self.queries.get(&id.query).is_some_and(|query| query.answer.is_some())
+    }
+
     pub(crate) fn lookup(&self, tenant: &str, names: &[String]) -> Reply {
         Reply::Found(names.iter().map(|name| self.find(tenant, name).map(|query| query.known.clone())).collect())
     }

@@ -194,3 +194,21 @@ fn an_answer_that_finds_no_room_holds_the_floor_for_a_while_and_then_costs_its_q
     }
     assert_eq!(cluster.world.stops(), []);
 }
+
+#[test]
+fn one_log_disk_that_something_else_has_filled_costs_time_and_no_query() {
+    let mut cluster = Cluster::new("answer(x) :- notes(x).");
+    cluster.write(&[], &bulk(5000));
+    let cut = cluster.acknowledge();
+    // Room comes back in two steps, of which the first is too little.
+    let reserve = Settings::default().reserve_bytes;
+    for (free, seconds) in [(reserve / 8, 150), (reserve, 20)] {
+        cluster.world.disk(cluster.servers[2]).limit_free_bytes(Some(free));
+        cluster.world.run_for(Duration::from_secs(seconds));
+        assert!(cluster.status().floor <= cut);
+    }
+    cluster.leave_free(None);
+    cluster.world.run_for(Duration::from_secs(20));
+    assert!(cluster.status().floor > cut);
+    assert_eq!(cluster.query().failure, None);
+}
