@@ -73,6 +73,8 @@ pub struct LogServer {
     clients: BTreeMap<Link, u64>,
     /// The replica that is being compacted, or was last.
     compacting: usize,
+    /// The next replica to archive its entries ahead of a checkpoint.
+    archiving: usize,
     space: Space,
     reserve: Reserve,
     next_tick: Moment,
@@ -106,6 +108,7 @@ impl LogServer {
             layout,
             clients: BTreeMap::new(),
             compacting: 0,
+            archiving: 0,
             space: Space::default(),
             reserve: Reserve::new(settings),
             next_tick: Moment::START,
@@ -364,18 +367,29 @@ impl LogServer {
         Ok(())
     }
 
-    fn checkpoint(&mut self, now: Moment) -> Result<(), Stop> {
-        if self.wal.wants_checkpoint(now >= self.next_checkpoint) {
-            self.next_checkpoint = now + CHECKPOINT.min(self.settings.retention / STEPS);
-            self.wal.checkpoint(|wal| {
-                let mut archives = Vec::new();
-                for replica in &mut self.replicas {
-                    archives.extend(replica.group.checkpoint(wal)?);
-                }
-                Ok(archives)
-            })?;
+    /// Goes on with a checkpoint, if one is due, and returns whether there is more to do at once.
+    ///
+    /// Archiving all the logs together would hold up a cut, so first each has a turn to archive what it has by then.
+    fn checkpoint(&mut self, now: Moment) -> Result<bool, Stop> {
+        if !self.wal.wants_checkpoint(now >= self.next_checkpoint) {
+            return Ok(false);
         }
-        Ok(())
+        if let Some(Replica { group, .. }) = self.replicas.get_mut(self.archiving) {
+            self.archiving += 1;
+            let committed = group.committed();
+            group.store_mut().archive_through(committed)?;
+            return Ok(true);
+        }
+        self.archiving = 0;
+        self.next_checkpoint = now + CHECKPOINT.min(self.settings.retention / STEPS);
+        self.wal.checkpoint(|wal| {
+            let mut archives = Vec::new();
+            for replica in &mut self.replicas {
+                archives.extend(replica.group.checkpoint(wal)?);
+            }
+            Ok(archives)
+        })?;
+        Ok(false)
     }
 
     fn report(&mut self, io: &mut dyn Io) -> Moment {
@@ -430,7 +444,9 @@ impl Role for LogServer {
             self.replicas[0].group.drive(&mut self.wal, &mut self.peers)?;
         }
         self.compact(io, ticked)?;
-        self.checkpoint(io.now())?;
+        if self.checkpoint(io.now())? {
+            deadline = Moment::START;
+        }
         self.wal.flush(io);
         if self.is_cutting() {
             io.hurry();

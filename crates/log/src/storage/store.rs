@@ -135,6 +135,14 @@ impl Store {
         Ok(())
     }
 
+    /// Moves all entries up to a committed index to the archive.
+    pub(crate) fn archive_through(&mut self, index: u64) -> io::Result<()> {
+        while self.archived < index {
+            self.archive_block(self.read_tail(self.archived, index, BLOCK_BYTES))?;
+        }
+        Ok(())
+    }
+
     /// Archives all that is committed. Gives the rest, which a new write-ahead log must restate, and the files to sync.
     pub(crate) fn checkpoint(&mut self, committed: u64) -> io::Result<(Run, Vec<Arc<dyn File>>)> {
         self.archive_through(committed)?;
@@ -170,13 +178,6 @@ impl Store {
         };
         let range = (after - self.archived) as usize..(through - self.archived) as usize;
         self.tail.range(range).take_while(wanted).cloned().collect()
-    }
-
-    fn archive_through(&mut self, index: u64) -> io::Result<()> {
-        while self.archived < index {
-            self.archive_block(self.read_tail(self.archived, index, BLOCK_BYTES))?;
-        }
-        Ok(())
     }
 
     fn archive_block(&mut self, entries: Vec<Entry>) -> io::Result<()> {
