@@ -13,7 +13,7 @@ use cutwater_stream::Outlet;
 use crate::{
     Report, Reporter,
     consensus::{Condition, Gossip, Heard, LogHead, Note, Peers, TICK},
-    cutter::{Cutter, STEPS},
+    cutter::{Cutter, Pace, STEPS},
     machine::Machine,
     protocol::{Command, Overload, Reply, Request},
     replica::{Asker, Replica},
@@ -67,6 +67,8 @@ pub struct LogServer {
     gossip: BTreeMap<NodeId, Gossip>,
     outlet: Outlet,
     timeline: Timeline,
+    /// Of the cuts as the timeline hears them.
+    pace: Pace,
     cutter: Option<Cutter>,
     reporter: Reporter,
     /// Each client's link, with its nonce.
@@ -101,6 +103,7 @@ impl LogServer {
             peers: Peers::new(&layout, me),
             gossip: BTreeMap::new(),
             outlet,
+            pace: Pace::new(settings.pace, &network, &layout),
             cutter: holds_cuts.then(|| Cutter::new(io, &network, &layout, &settings)),
             reporter: Reporter::new(&layout),
             timeline: Timeline::new(network.clone(), layout.clone(), me),
@@ -314,8 +317,9 @@ impl LogServer {
         Ok(())
     }
 
-    /// Lets each replica apply, answer and publish, and returns whether one has more to do.
-    fn apply(&mut self, io: &mut dyn Io) -> Result<bool, Stop> {
+    /// Lets each replica apply, answer and publish, and returns whether one has more to do. The readers of one begin
+    /// with a new cut while the others are still publishing it.
+    fn apply(&mut self, io: &mut dyn Io, has_new_cut: bool) -> Result<bool, Stop> {
         let mut threads = self.replicas.iter().filter(|replica| replica.uses_a_thread()).count();
         let mut unfinished = false;
         for replica in &mut self.replicas {
@@ -328,6 +332,9 @@ impl LogServer {
                 if !more {
                     break;
                 }
+            }
+            if has_new_cut {
+                self.outlet.send_now(io, replica.log)?;
             }
             let uses = usize::from(replica.uses_a_thread());
             threads = threads - used + uses;
@@ -434,9 +441,14 @@ impl Role for LogServer {
         if ticked {
             self.tick(io)?;
         }
+        let heard = self.timeline.progress();
         let mut deadline = self.next_tick.min(self.timeline.poll(io, &mut self.replicas));
+        let has_new_cut = self.timeline.progress() != heard;
+        if has_new_cut {
+            self.pace.note(io.now());
+        }
         self.replicate(io)?;
-        if self.apply(io)? {
+        if self.apply(io, has_new_cut)? {
             deadline = Moment::START;
         }
         if let Some(cutter) = &mut self.cutter {
@@ -448,7 +460,7 @@ impl Role for LogServer {
             deadline = Moment::START;
         }
         self.wal.flush(io);
-        if self.is_cutting() {
+        if self.is_cutting() || self.pace.is_in_run_up(io.now()) {
             io.hurry();
         }
         Ok(deadline.min(self.peers.flush(io)).min(self.outlet.poll(io)?).min(self.report(io)))

@@ -143,6 +143,17 @@ impl Outlet {
         self.offers.values().flat_map(|offer| offer.readers.values()).all(|reader| reader.caught_up)
     }
 
+    /// Sends what is new in a stream to the readers that wait for every cut, ahead of the poll.
+    pub fn send_now(&mut self, io: &mut dyn Io, producer: Producer) -> Result<(), Stop> {
+        let Offer { stream, readers, .. } = self.offers.get_mut(&producer).expect("a stream that is on offer");
+        let Some(content) = stream.content() else { return Ok(()) };
+        for (&link, reader) in readers.iter_mut().filter(|(_, reader)| reader.caught_up && !reader.in_batches) {
+            reader.serve(io, link, content)?;
+        }
+        io.flush();
+        Ok(())
+    }
+
     /// Serves the readers, and compacts.
     pub fn poll(&mut self, io: &mut dyn Io) -> Result<Moment, Stop> {
         let (now, mut deadline) = (io.now(), Moment::NEVER);

@@ -10,7 +10,7 @@ mod floor;
 mod health;
 mod pace;
 
-pub(crate) use floor::STEPS;
+pub(crate) use self::{floor::STEPS, pace::Pace};
 
 use std::{
     sync::Arc,
@@ -21,7 +21,7 @@ use cutwater_network::{Layout, Network, Producer};
 use cutwater_shell::{Io, Moment, NodeId};
 use cutwater_stream::{Cut, Epoch};
 
-use self::{floor::Floor, health::Health, pace::Pace};
+use self::{floor::Floor, health::Health};
 use crate::{
     Client, Progress, Report, Settings,
     chain::slot,
