@@ -114,6 +114,8 @@ impl RunNode {
             sockets: data.sockets(),
         })
         .context("cannot open its folder or its port")?;
+        // Or the allocator would give a large job's memory back some seconds later, on the role's thread and in the middle of a cut.
+        process.after_jobs(|| mimalloc::collect(true));
         let mut role: Box<dyn Role> = match duty {
             Duty::Log { .. } => Box::new(LogServer::new(&mut process, network, layout, me, settings.for_logs())?),
             Duty::Program { .. } => {

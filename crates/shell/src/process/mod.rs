@@ -129,6 +129,11 @@ impl Process {
         self.huddle = Huddle::join(crowd);
     }
 
+    /// Has each thread for jobs do a chore once it has run out of them.
+    pub fn after_jobs(&mut self, chore: fn()) {
+        self.workers.last_chore = Some(chore);
+    }
+
     /// Drives a role until it stops.
     pub fn run(&mut self, role: &mut dyn Role) -> Stop {
         loop {

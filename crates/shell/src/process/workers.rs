@@ -8,12 +8,16 @@ use std::{
 };
 
 /// A thread that has had no job for this long ends.
-const LINGER: Duration = Duration::from_secs(5);
+const LINGER: Duration = Duration::from_secs(1);
 
 type Work = Box<dyn FnOnce() + Send>;
 
 #[derive(Default)]
-pub(super) struct Workers(Arc<Shared>);
+pub(super) struct Workers {
+    shared: Arc<Shared>,
+    /// What a thread does before it ends.
+    pub(super) last_chore: Option<fn()>,
+}
 
 #[derive(Default)]
 struct Shared {
@@ -30,18 +34,21 @@ struct Queue {
 
 impl Workers {
     pub(super) fn run(&self, work: Work) {
-        let mut queue = self.0.queue.lock().expect("no panic under the lock");
+        let mut queue = self.shared.queue.lock().expect("no panic under the lock");
         if queue.work.len() < queue.idle {
             queue.work.push_back(work);
             drop(queue);
-            self.0.arrival.notify_one();
+            self.shared.arrival.notify_one();
         } else {
             drop(queue);
-            let shared = self.0.clone();
+            let (shared, last_chore) = (self.shared.clone(), self.last_chore);
             thread::spawn(move || {
                 work();
                 while let Some(work) = shared.next() {
                     work();
+                }
+                if let Some(chore) = last_chore {
+                    chore();
                 }
             });
         }
