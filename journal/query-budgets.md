@@ -8,7 +8,7 @@ not for a long life, not for a restart, and not for its neighbour's sake.
 **Work.** A sum over a query's life fails every query in the end. A sum over the tenant's queries in one commit fails a restart,
 which evaluates 10,000 good queries at once, and lets one runaway spend what the others need. So the limit is on one query in
 one commit. That alone lets 10,000 runaways take 10,000 times as long, so each costly failure halves the limit
-[until the tenant has caught up](#within-two-minutes).
+[for those that waited behind it](#within-two-minutes).
 
 **Rows and bytes** are summed over the tenant, and checked as a query grows, every 64 rows. The query that crosses the line
 fails. Losses are applied before gains, so a query at the limit can replace all its rows. Bytes are computed from lengths, never
@@ -60,16 +60,16 @@ although no single cut had cost that much, and the failure was logged for both c
 a small tenant's query that runs out of fuel starts from scratch too.
 
 With no limit after a restart, a tenant could grow a query for days and then hold the floor for hours. A larger limit alone
-only moves the line, and leaves the verdict to the next fault. So the running evaluator finds out for itself. Whenever a query's
-last evaluation from scratch and all its work since come to three budgets, it is evaluated afresh, and fails if that takes more than two. It cannot then
-cost more than four, and a restart allows five. The trials at most triple a heavy query's work, and one that has never done 1.5 billion
+only moves the line, and leaves the verdict to the next fault. So the running evaluator finds out for itself. Whenever a query has
+done four budgets of work since its last evaluation from scratch, it is evaluated afresh, and fails if that takes more than four. It cannot then
+cost more than nine, and a restart allows twelve. The trials at most double a heavy query's work, and one that has never done 2 billion
 units has none. A new query, and any single cut, still has one budget.
 
 ## Within two minutes
-Those multiples were at first four and twelve, which by the table above could take 5 and 14 minutes. Some forty queries were then written to make their steps slow.
+By the table above, four and twelve budgets could take 5 and 14 minutes. Some forty queries were then written to make their steps slow.
 These are seconds of one thread for 500 million units, scaled from runs of 3 to 200 million on a busy machine, where a repetition can differ by half.
 
-| query | before | after | what is charged now |
+| query | before | after | what the first attempt charged |
 |---|---|---|---|
 | two nested ranges | 8 | | |
 | a product of 10 million rows, which needs 72 million units before and after | 13 | 10 | |
@@ -80,18 +80,36 @@ These are seconds of one thread for 500 million units, scaled from runs of 3 to 
 
 The guess was that patterns and wide rows were the dearest. They were not: memory is.
 
-- **A clock** would end honest queries on a slow or paused machine, for both copies.
-- **Charging until all steps are alike** would take as much from an honest query of 10 million rows, whose lookups are often near one another.
-- **Taken:** the two charges above, and smaller multiples. A query that the trial now ends needs twice the work with which it could be registered.
+**The first attempt failed** (bf90803). It took those two charges, and cut the multiples to two and five. A check that ran heavy but honest queries on the builds before and
+after found a join of 9 million rows given up for work, which had taken 26 s. It also saw that the test of running out of fuel had been shortened from 69 rounds to 59 to fit
+the smaller multiple: that test had been right. And it read that a tenant which never catches up was never forgiven its failures.
 
-Programs run the same joins. Side by side on one core, three times, the reference workload's programs took the same CPU time as before to within about 1%, and its queries to within 2%.
+- **Counting alone** cannot do. A budget takes from 8 to 75 s, and an honest query of 10 million rows has the same steps as the slowest runaway.
+- **The wall clock** would end honest queries on a starved or paused machine, for both copies.
+- **Taken:** the multiples are four and twelve again, a far lookup costs no more than another, and indexes are charged only beyond the eighth. Behind the counts stands a limit of 90 s of the
+  thread's *processor* time for one run of a query (`stopwatch.rs`). The clock is first read after 2,048 units, and then at ever longer intervals, up to a million. A query that is being restored
+  is not timed. In the simulation the clock stands still.
+
+On real processes, in a release build, with two or three busy threads for each core. Single runs, in seconds on the wall.
+
+| query | before the first attempt | now |
+|---|---|---|
+| that join of 9 million rows | its answer, in 87 | its answer, in 97, and again after a restart |
+| 5 million rows that are searched by five keys; as many under two aggregates | 20; 14 | 22; 12 |
+| a new runaway with 64 lookups at random among 10 million rows | not run | ended for its time, in 116 |
+| 1,000 of those, registered in 19 s | not run | the first in 109, and all in 127 |
+| 9,990 plain runaways, registered in 204 s | not run | all within 11 of the last registration |
+
+So without a core to itself the crowd missed the two minutes. And processor time is not quite proof against neighbours: they slow every access to memory, so
+the honest join has less room below the limit than its 26 s suggest.
 
 **One tenant's crowd.** Failures halved the limit only within one commit, and queries that are registered one after another each have their own. Nor did a
-failure count that had done little work, as one does that spends 12 s on indexes. Now failures add up, and count until the tenant has nothing left to do, down to
-a 4,096th of the budget. The first is not held against later commits. So a heavy query that waits behind several of its own tenant's runaways may fail with them, and
-whether it waits depends on the machine. On real processes, in a debug build:
+failure count that had done little work, as one does that spends 12 s on indexes. Now failures add up, down to a 4,096th of the budget. Those of earlier commits take work
+only from new queries, and the first takes none. Their time adds up too: any query has nine tenths of what they left of 100 s. All is forgiven once the tenant is past the cuts
+that had come by the last failure. So a heavy query that waits behind several of its own tenant's runaways may fail with them, and
+whether it waits depends on the machine. On real processes, in a debug build of the first attempt:
 
-| runaways of one tenant | before | now |
+| runaways of one tenant | before | after |
 |---|---|---|
 | 100, registered in 3 s | 18 ended within 133 s | all within 23 s |
 | 9,990, registered in 48 s | not run | all within 62 s of the first |
@@ -109,7 +127,7 @@ two. Its tenant then holds the floor for ever, and the disks fill for all. Three
    each further behind than it began, loses the queries that did half of the last stretch's work. By the table above that takes
    a minute or two.
 
-Unlike every other limit, this depends on the machine, as keeping up must. A copy that is starved of processors for that long may end a
+Unlike the counted limits, this depends on the machine, as keeping up must. A copy that is starved of processors for that long may end a
 heavy query that the other could carry, and its verdict holds for both.
 
 ## Diffs that fill the disk
@@ -175,5 +193,6 @@ That limit has since given way to [a share of the room for all tenants](saved-an
 
 ## What is left open
 That reckoning takes a query's work from scratch to be no more than that of the commits that grew it. The two use different
-orders of joins, so for some rules it may be more than the quarter that is spare. And a runaway that was never judged, because
-it came just before a new epoch, gets the five budgets: 40 s with plain steps, and about 150 with the slowest.
+orders of joins, so for some rules it may be more than the third that is spare. And a runaway that was never judged, because
+it came just before a new epoch, gets the twelve budgets, untimed: 100 s with plain steps, and 15 minutes with the slowest.
+The stopwatch sees only the thread that runs the query, and not how long that waits for the lanes of a large join.

@@ -15,7 +15,10 @@ use cutwater_shell::{
     NodeId, Role,
     process::{Config, Crowd, Process},
 };
-use rustix::process::{Signal, set_parent_process_death_signal};
+use rustix::{
+    process::{Signal, set_parent_process_death_signal},
+    time::{ClockId, clock_gettime},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{data::Data, logging::Logging};
@@ -122,7 +125,10 @@ impl RunNode {
                 process.huddle(crowd_of(&layout, me));
                 Box::new(ProgramNode::new(&mut process, network, layout, me, settings.engine)?)
             }
-            Duty::Query { .. } => Box::new(QueryEvaluator::new(&mut process, network, layout, me, Budget::default())?),
+            Duty::Query { .. } => {
+                let budget = Budget { clock: processor_time, ..Budget::default() };
+                Box::new(QueryEvaluator::new(&mut process, network, layout, me, budget)?)
+            }
             Duty::Gateway => {
                 let options = Options { secret, tls: settings.tls() };
                 return Err(cutwater_gateway::serve(process, network, layout, me, options).into());
@@ -133,6 +139,11 @@ impl RunNode {
         mem::forget((role, process));
         Err(stop.into())
     }
+}
+
+/// How much the calling thread has used.
+fn processor_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a time that is not negative")
 }
 
 /// The programs on the host of one of them. Spare copies keep apart, as no tenant waits for them.

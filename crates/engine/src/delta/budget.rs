@@ -1,8 +1,14 @@
 //! What a tenant may use, and the meter that stops a query at that limit.
 //!
-//! Everything is counted and nothing is timed, so the same history fails the same queries on any machine.
+//! Rows, bytes and work are counted, so the same history fails the same queries on any machine. Only where counting would
+//! take a minute and a half to end a runaway does a [`Stopwatch`] end it first.
 
-use std::ops::{Add, Sub};
+use std::{
+    ops::{Add, Sub},
+    time::Duration,
+};
+
+use super::stopwatch::{Clock, Stopwatch};
 
 /// How many bytes of text are copied, compared or hashed for a unit of work.
 pub(super) const BYTES_PER_WORK: usize = 32;
@@ -10,30 +16,28 @@ pub(super) const BYTES_PER_WORK: usize = 32;
 pub(super) const COUNT_WORK: usize = 3;
 /// The work of finding a place in an ordered index.
 pub(super) const SEEK_WORK: usize = 12;
-/// What it costs more to find a row in a table that no cache holds, and from how many rows on that is so.
-const FAR_WORK: i64 = 2;
-const FAR_ROWS: u32 = 1 << 19;
-/// The work of entering a row in an index, beyond those few that are part of counting it.
+/// The work of entering a row in an index, beyond as many as an ordinary table may have.
 const INDEX_WORK: usize = 4;
-const COUNTED_INDEXES: usize = 2;
+const COUNTED_INDEXES: usize = 8;
 /// The longest row of an answer, which goes in one piece to a gateway, and perhaps to the registry. Any row that was
 /// written fits.
 pub(super) const MAX_ROW_BYTES: usize = 128 << 20;
-/// How many times [`Budget::work`] it may take to evaluate a running query afresh.
-const AFRESH_BUDGETS: u64 = 2;
-/// That is tried once the query's last evaluation from scratch and all commits since come to so many, so it cannot grow far
-/// beyond that unnoticed.
-const TRIAL_BUDGETS: u64 = AFRESH_BUDGETS + 1;
-/// The same after a restart: what a query can come to with one more cut, and a budget to spare.
-const RESTORED_BUDGETS: u64 = TRIAL_BUDGETS + 2;
+/// How many times [`Budget::work`] it may take to evaluate a running query afresh. That is tried whenever the query has
+/// done as much work again, so it cannot grow far beyond this unnoticed.
+const AFRESH_BUDGETS: u64 = 4;
+/// The same after a restart: more than a query can come to between two of those trials.
+const RESTORED_BUDGETS: u64 = 3 * AFRESH_BUDGETS;
 
+/// The processor time that one run of a query may take, and all of a crowd of runaways. Both are short of two minutes.
+const RUN_TIME: Duration = Duration::from_secs(90);
+const CROWD_TIME: Duration = Duration::from_secs(100);
 /// A crowd of runaways halves a query's work this many times at most.
 const MAX_HALVINGS: u32 = 12;
 /// Failed queries have cost the others something once they have done what one of them may, divided by this.
 const COSTLY_SHARE: i64 = 8;
 
 /// The limits of one tenant.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 pub struct Budget {
     /// The rows of all the relations of all its queries.
     pub rows: u64,
@@ -41,19 +45,21 @@ pub struct Budget {
     /// size of all its answers has the same limit.
     pub bytes: u64,
     /// The work of one query in one commit. A unit is about one lookup, or one row visited. Over many commits a query
-    /// may grow until evaluating it afresh takes twice as much.
+    /// may grow until evaluating it afresh takes four times as much.
     pub work: u64,
+    /// What a query's processor time is read from. By default it stands still, and only the counts decide.
+    pub clock: Clock,
 }
 
 impl Default for Budget {
     /// Ten million derived rows, with room for the relations that planning adds.
     fn default() -> Budget {
-        Budget { rows: 12_000_000, bytes: 1 << 30, work: 500_000_000 }
+        Budget { rows: 12_000_000, bytes: 1 << 30, work: 500_000_000, clock: Duration::default }
     }
 }
 
 /// The work that a query has done, which sets how much it may do when it is evaluated afresh.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Effort {
     /// It has run before a restart, and not since.
     Forgotten,
@@ -67,7 +73,7 @@ impl Effort {
 
     /// Whether it is time to find out whether the query can still be evaluated afresh.
     pub fn is_due_for_trial(self, budget: Budget) -> bool {
-        matches!(self, Effort::Known { afresh, since } if (afresh + since) / TRIAL_BUDGETS > budget.work)
+        matches!(self, Effort::Known { since, .. } if since / AFRESH_BUDGETS > budget.work)
     }
 
     /// The work that the query may do in its next run.
@@ -90,32 +96,44 @@ impl Effort {
     }
 }
 
-/// The failures since a tenant last had nothing to do. Each costly one halves the work that the next query may do, so a crowd
-/// of runaways ends in not much more time than three, however it falls into commits.
+/// A tenant's recent failures. Each leaves less work and less time to the queries that waited behind it, so a crowd of runaways
+/// ends in not much more work than three, and within [`CROWD_TIME`], however it falls into commits.
 #[derive(Default)]
 pub(super) struct Strikes {
-    count: u32,
-    halvings: u32,
+    /// How many costly ones there were in earlier commits, and in this.
+    earlier: u32,
+    present: u32,
     /// The work of the failures that have yet to be counted.
     wasted: i64,
+    /// The processor time of them all.
+    time: Duration,
 }
 
 impl Strikes {
-    /// One failure is not held against later commits: they may bring the same query, mended.
     pub fn end_commit(&mut self) {
-        self.halvings = self.count.saturating_sub(1);
+        self.earlier += std::mem::take(&mut self.present);
     }
 
-    /// What is left of an allowance of work.
-    pub fn leave(&self, allowance: i64) -> i64 {
-        allowance >> self.halvings.min(MAX_HALVINGS)
+    /// What is left of an allowance of work. Earlier commits count only against a new query, and one failure does not: this
+    /// may be the same query, mended.
+    pub fn leave(&self, allowance: i64, effort: Effort) -> i64 {
+        let earlier = if effort == Effort::NONE { self.earlier.saturating_sub(1) } else { 0 };
+        allowance >> (earlier + self.present).min(MAX_HALVINGS)
     }
 
-    /// Takes note of a query that has failed after some of the work that it was allowed.
-    pub fn note(&mut self, work: i64, allowed: i64) {
+    /// The time that a query may take. One that is being restored has outgrown nothing, and may take any.
+    pub fn leave_time(&self, effort: Effort) -> Duration {
+        let share = CROWD_TIME.saturating_sub(self.time).mul_f64(RUN_TIME.div_duration_f64(CROWD_TIME));
+        if effort == Effort::Forgotten { Duration::MAX } else { share }
+    }
+
+    /// Takes note of a query that has failed after some time, and some of the work that it was allowed.
+    pub fn note(&mut self, time: Duration, work: i64, allowed: i64) {
+        self.time += time;
         self.wasted += work;
         if self.wasted > allowed / COSTLY_SHARE {
-            *self = Strikes { count: self.count + 1, halvings: self.halvings + 1, wasted: 0 };
+            self.present += 1;
+            self.wasted = 0;
         }
     }
 }
@@ -147,6 +165,9 @@ pub enum OverBudget {
     /// See [`Budget::work`].
     #[error("the query needed more than its budget of {0} steps of work for one cut")]
     Work(u64),
+    /// Its steps were so slow that their count would have ended it too late. See [`Budget::clock`].
+    #[error("the query needed more than its budget of {0:.1?} of processor time for one cut")]
+    Time(Duration),
     /// The tenant's queries search one view by too many sets of columns.
     #[error("the query took its tenant beyond the budget of {0} indexes on one view")]
     Indexes(u64),
@@ -164,6 +185,7 @@ pub(super) enum Limit {
     Rows,
     Bytes,
     Work,
+    Time,
     Indexes,
     Symbol,
     Row,
@@ -205,28 +227,59 @@ impl Sub for Size {
 pub(super) struct Meter {
     pub work: i64,
     pub room: Size,
+    /// The work that will be left when the stopwatch is next read, or 0.
+    lap_end: i64,
+    stopwatch: Option<Stopwatch>,
 }
 
 impl Meter {
     /// More than can be used, and yet far from overflowing.
     pub const PLENTY: i64 = i64::MAX / 2;
 
+    pub fn new(work: i64, room: Size) -> Meter {
+        Meter { work, room, lap_end: 0, stopwatch: None }
+    }
+
+    pub fn of_work(work: i64) -> Meter {
+        Meter::new(work, Size { rows: Meter::PLENTY, bytes: Meter::PLENTY })
+    }
+
     pub fn unlimited() -> Meter {
-        Meter { work: Meter::PLENTY, room: Size { rows: Meter::PLENTY, bytes: Meter::PLENTY } }
+        Meter::of_work(Meter::PLENTY)
+    }
+
+    /// The same, with a limit on its time too.
+    pub fn timed(mut self, stopwatch: Stopwatch) -> Meter {
+        self.stopwatch = Some(stopwatch);
+        self.set_work(self.work);
+        self
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        self.stopwatch.as_ref().map_or(Duration::ZERO, Stopwatch::elapsed)
     }
 
     #[inline]
     pub fn spend(&mut self, work: usize) -> Metered {
         self.work -= work as i64;
-        if self.work < 0 { Err(Limit::Work) } else { Ok(()) }
+        if self.work < self.lap_end { self.end_lap() } else { Ok(()) }
     }
 
-    /// Pays for the way to a row of a table with so many records. The next step notices if that was too much.
-    #[inline(always)]
-    pub fn spend_on_reaching(&mut self, records: u32) {
-        if records > FAR_ROWS {
-            self.work -= FAR_WORK;
+    #[cold]
+    #[inline(never)]
+    fn end_lap(&mut self) -> Metered {
+        if self.work < 0 {
+            return Err(Limit::Work);
         }
+        let has_time = self.stopwatch.as_mut().is_none_or(Stopwatch::end_lap);
+        self.set_work(self.work);
+        if has_time { Ok(()) } else { Err(Limit::Time) }
+    }
+
+    /// Begins a lap with so much work left.
+    fn set_work(&mut self, work: i64) {
+        self.work = work;
+        self.lap_end = self.stopwatch.as_ref().map_or(0, |stopwatch| (work - stopwatch.lap()).max(0));
     }
 
     /// Pays for some rows that enter or leave a table with this many indexes.
@@ -238,9 +291,10 @@ impl Meter {
     /// Does a task whose every unit of work counts `weight` times.
     pub fn weighted<T>(&mut self, weight: i64, task: impl FnOnce(&mut Meter) -> T) -> T {
         let (before, given) = (self.work, self.work / weight);
-        self.work = given;
+        self.stopwatch.iter_mut().for_each(|stopwatch| stopwatch.weigh(weight));
+        self.set_work(given);
         let done = task(self);
-        self.work = before - weight * (given - self.work);
+        self.set_work(before - weight * (given - self.work));
         done
     }
 

@@ -256,7 +256,6 @@ impl Join<'_, '_> {
         let rank = *highest_rank;
         Ok(match *op {
             Op::Each { search, index, pattern } => {
-                self.reach(search);
                 let (table, key) = self.key(search);
                 let row = table.first_in(index, &self.scratch.registers, key);
                 if row.is_some() {
@@ -275,7 +274,6 @@ impl Join<'_, '_> {
                 false
             }
             Op::Present(search) => {
-                self.reach(search);
                 let (table, key) = self.key(search);
                 let found = table
                     .find(&self.scratch.registers, key)
@@ -286,7 +284,6 @@ impl Join<'_, '_> {
                 found.is_some()
             }
             Op::Absent(search) => {
-                self.reach(search);
                 let (table, key) = self.key(search);
                 table
                     .find(&self.scratch.registers, key)
@@ -345,7 +342,6 @@ impl Join<'_, '_> {
                     let sight = self.pass.sight(search.role);
                     while let Some(id) = *row {
                         self.meter.work -= 1;
-                        self.meter.spend_on_reaching(index.map_or(0, |_| table.bound()));
                         *row = table.next_in(*index, id);
                         if sees(sight, table.flags(id)) && fits(*pattern, table.words(id), self.code, registers) {
                             let resumed = (*next, rank_with(*rank, search.role, table, id));
@@ -394,11 +390,6 @@ impl Join<'_, '_> {
         (table(search.source, &self.store, &self.reader, self.lent_views), self.code.numbers(search.key))
     }
 
-    #[inline(always)]
-    fn reach(&mut self, search: Search) {
-        self.meter.spend_on_reaching(self.key(search).0.bound());
-    }
-
     /// The rows that the search at this place would read.
     #[inline(always)]
     fn branch(&self, at: u32) -> Branch<'_> {
@@ -422,7 +413,6 @@ impl Join<'_, '_> {
 
     #[inline(never)]
     fn fold(&mut self, search: Search, zero_over_nothing: bool, result: Register) -> bool {
-        self.reach(search);
         let (groups, key) = self.key(search);
         let group = groups.find(&self.scratch.registers, key);
         let value = |time| fold::value(groups, group, time, zero_over_nothing);

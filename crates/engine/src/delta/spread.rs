@@ -127,7 +127,7 @@ impl Join<'_, '_> {
             let (first, allowed) = (lane.start, (OVERRUN * grain.work) as i64);
             let (context, scratch) = (&mut Context { grain, ..Context::default() }, &mut Scratch::default());
             scratch.registers.clone_from(registers);
-            let (store, meter) = (Access::Read(store), &mut Meter { work: allowed, ..Meter::unlimited() });
+            let (store, meter) = (Access::Read(store), &mut Meter::of_work(allowed));
             let mut join = Join { code, store, context, scratch, meter, reader: None, lent_views, pass, head, keeping };
             if join.seed_some(trigger, rows, lane).is_err() {
                 return Found { given_up: first..lane.start, ..Found::default() };

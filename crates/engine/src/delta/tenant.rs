@@ -20,6 +20,7 @@ use super::{
     query::{Query, Registration},
     reads::{Reader, Reads, Routes, Seat},
     split::split,
+    stopwatch::Stopwatch,
     store::Uncounted,
     sweep::Sweeper,
     table::Table,
@@ -165,7 +166,7 @@ impl Tenant {
         Some(commit.outcomes)
     }
 
-    /// Says that no commit is waiting. Until then, the queries that have failed leave less work to those behind them.
+    /// Says that no commit is left that waited behind a failure. Until then, failed queries leave less work and time to others.
     pub fn rest(&mut self) {
         self.strikes = Strikes::default();
     }
@@ -214,7 +215,7 @@ impl Tenant {
             self.summarize(commit)?;
         }
         if commit.routes.is_none() {
-            let mut meter = Meter { work: commit.fuel, ..Meter::unlimited() };
+            let mut meter = Meter::of_work(commit.fuel);
             let routes = self.reads.route(&self.views, &self.context.symbols, &mut meter);
             self.burn(commit, commit.fuel - meter.work);
             commit.waiting = commit.routes.insert(routes.map_err(|_| Interrupted)?).seats();
@@ -222,7 +223,7 @@ impl Tenant {
         self.run_waiting(commit)?;
         self.commit_views();
         while let Some((id, registration)) = self.added.pop_first() {
-            let compiled = self.attempt(commit, id, self.budget.work, |tenant, _, meter| {
+            let compiled = self.attempt(commit, id, registration.effort, self.budget.work, |tenant, _, meter| {
                 Query::new(id, &registration, &mut tenant.views, &mut tenant.context.symbols, meter)
             });
             self.measure_views();
@@ -255,7 +256,7 @@ impl Tenant {
             return Err(Interrupted);
         }
         for summary in 0..store.summaries.len() {
-            let mut meter = Meter { room, ..Meter::unlimited() };
+            let mut meter = Meter::new(Meter::PLENTY, room);
             match store.refresh(summary, Uncounted::Changes, &self.context.symbols, &mut meter) {
                 Ok(()) => room = meter.room,
                 Err(_) => overgrown.push(store.abandon(summary)),
@@ -283,7 +284,7 @@ impl Tenant {
             let from_scratch = matches!(query.uncounted, Uncounted::All);
             let before = self.work;
             let allowance = query.effort.allowance(self.budget, from_scratch);
-            let ran = self.attempt(commit, query.id, allowance, |tenant, commit, meter| {
+            let ran = self.attempt(commit, query.id, query.effort, allowance, |tenant, commit, meter| {
                 meter.weighted(query.weight, |meter| tenant.run(&mut query, seat, commit, meter))
             });
             query.recent_work += self.work - before;
@@ -335,12 +336,14 @@ impl Tenant {
         &mut self,
         commit: &mut Commit,
         query: u64,
+        effort: Effort,
         allowance: u64,
         task: impl FnOnce(&mut Tenant, &mut Commit, &mut Meter) -> Metered<T>,
     ) -> Result<Option<T>, Interrupted> {
-        let allowed = self.strikes.leave(at_most_plenty(allowance));
+        let allowed = self.strikes.leave(at_most_plenty(allowance), effort);
+        let time = self.strikes.leave_time(effort);
         let work = allowed.min(commit.fuel);
-        let mut meter = Meter { work, room: self.room() };
+        let mut meter = Meter::new(work, self.room()).timed(Stopwatch::new(self.budget.clock, time));
         let result = task(self, commit, &mut meter);
         self.burn(commit, work - meter.work);
         let limit = match result {
@@ -352,13 +355,14 @@ impl Tenant {
         let reason = match limit {
             Limit::Work if work < allowed => return Err(Interrupted),
             Limit::Work => OverBudget::Work(allowed as u64),
+            Limit::Time => OverBudget::Time(time),
             Limit::Rows => OverBudget::Rows(self.budget.rows),
             Limit::Bytes => OverBudget::Bytes(self.budget.bytes),
             Limit::Symbol => OverBudget::Symbol(MAX_CAT_BYTES as u64),
             Limit::Row => OverBudget::Row(MAX_ROW_BYTES as u64),
             Limit::Indexes => OverBudget::Indexes(MAX_INDEXES as u64),
         };
-        self.strikes.note(work - meter.work, allowed);
+        self.strikes.note(meter.elapsed(), work - meter.work, allowed);
         commit.outcomes.push((query, Outcome::Failed(reason)));
         Ok(None)
     }

@@ -1,8 +1,10 @@
 //! A query beyond the budget fails alone, and one within it never does.
 
+use std::{cell::Cell, time::Duration};
+
 use super::*;
 
-const SMALL: Budget = Budget { rows: 10_000, bytes: 4 << 20, work: 1_000_000 };
+const SMALL: Budget = Budget { rows: 10_000, bytes: 4 << 20, work: 1_000_000, clock: Duration::default };
 
 /// Adds a runaway between two calm queries, and tells how it ended.
 fn end_of(rules: &str) -> String {
@@ -44,7 +46,7 @@ fn a_budget_of_work_is_exact_to_the_step() {
 #[test]
 fn running_out_of_fuel_fails_no_query_whose_every_cut_is_within_the_budget() {
     let mut tenant = tenant_with(SMALL, "n: number", "answer(1) :- step(_, n), x = range(0, n), x * x < 0.");
-    for round in 1..60 {
+    for round in 1..70 {
         tenant.change(STEP, &changes([format!("+{round},{}", 500 * round)]));
         let outcomes = [50_000, u64::MAX].into_iter().find_map(|fuel| tenant.commit(fuel));
         assert_eq!(told(outcomes.unwrap()), NOTHING);
@@ -294,11 +296,85 @@ fn a_query_that_spends_the_bytes_on_indexes_is_charged_for_them() {
 }
 
 #[test]
-fn a_lookup_costs_more_in_a_table_that_no_cache_holds() {
+fn a_lookup_costs_no_more_in_a_large_table() {
     let lookups_among = |rows: u64| {
         let table = format!(".decl t(n: number) t(n) :- n = range(0, {rows}).");
         let [few, many] = [1, 100_000].map(|end| work_of(&format!("{table} answer(k) :- k = range(0, {end}), !t(k).")));
         many - few
     };
-    assert!(lookups_among(600_000) > 2 * lookups_among(100_000));
+    assert!(lookups_among(600_000) < lookups_among(100_000) * 101 / 100);
+}
+
+const ENDLESS: &str = "answer(x) :- x = range(0, 2000000000), x * x < 0.";
+
+#[test]
+fn runaways_at_earlier_cuts_take_no_work_from_a_running_query() {
+    let mut tenant = tenant_with(SMALL, "a: number", COSTLY);
+    commit(&mut tenant);
+    for _ in 0..20 {
+        add(&mut tenant, 1, "n: number", ENDLESS);
+        assert_eq!(commit(&mut tenant).len(), 1);
+    }
+    assert_eq!(write(&mut tenant, STEP, ["+1,0"]), ["0: +1"]);
+}
+
+thread_local! {
+    /// The time on the clock of [`TIMED`], and how far each reading moves it.
+    static NOW: Cell<Duration> = Cell::default();
+    static TICK: Cell<Duration> = Cell::default();
+}
+
+const TIMED: Budget = Budget {
+    clock: || {
+        NOW.set(NOW.get() + TICK.get());
+        NOW.get()
+    },
+    ..SMALL
+};
+
+#[test]
+fn a_query_with_slow_steps_is_ended_by_its_time_but_not_while_it_is_restored() {
+    let rules = "answer(1) :- step(_, n), x = range(0, n), x * x < 0.";
+    let plan = plan(&format!(".decl answer(n: number)\n.output answer\n{rules}"));
+    TICK.set(Duration::from_secs(50));
+
+    let mut tenant = Tenant::new(TIMED);
+    tenant.add(0, &plan, &[STEP]);
+    assert_eq!(write(&mut tenant, STEP, ["+0,100000"]), ["0: Time(90s)"]);
+
+    let mut restarted = Tenant::new(TIMED);
+    restarted.restore(0, &plan, &[STEP]);
+    assert_eq!(write(&mut restarted, STEP, ["+0,100000"]), NOTHING);
+    assert_eq!(write(&mut restarted, STEP, ["+1,100000"]), ["0: Time(90s)"]);
+}
+
+#[test]
+fn a_trial_from_scratch_is_timed_too() {
+    let mut tenant = tenant_with(TIMED, "a: number", COSTLY);
+    // One row takes five readings or so, and a trial of forty over ten.
+    TICK.set(Duration::from_secs(12));
+    let mut told = (0..1000).flat_map(|row| write(&mut tenant, STEP, [format!("+{row},0")]));
+    assert_eq!(told.next().unwrap(), "0: +0");
+    assert_eq!(told.find(|told| !told.contains('+')).unwrap(), "0: Time(90s)");
+}
+
+#[test]
+fn a_crowd_of_runaways_shares_its_time_until_its_tenant_has_rested() {
+    let mut tenant = Tenant::new(Budget { work: u64::MAX, ..TIMED });
+    TICK.set(Duration::from_secs(4));
+    let mut end = |rests: bool| {
+        if rests {
+            tenant.rest();
+        }
+        add(&mut tenant, 0, "n: number", ENDLESS);
+        commit(&mut tenant).concat()
+    };
+    let ends = [false, false, false, true].map(&mut end);
+    assert_eq!(ends, ["0: Time(90s)", "0: Time(3.6s)", "0: Time(0ns)", "0: Time(90s)"]);
+}
+
+#[test]
+fn an_ordinary_commit_reads_no_clock() {
+    let mut tenant = tenant_with(Budget { clock: || panic!("a reading"), ..SMALL }, "vm: symbol", REACH);
+    assert_eq!(write(&mut tenant, LINK, ["+root,a"]), ["0: +a"]);
 }

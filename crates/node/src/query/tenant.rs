@@ -70,6 +70,8 @@ pub(super) struct Tenant {
     /// The queries that the engine has yet to drop.
     removed: Vec<Position>,
     stamina: Stamina,
+    /// The newest cut when a query last failed. Later ones did not wait for that, and it is not held against them.
+    struck_through: Cut,
     /// Whether it may take no further cut, as there is no room for its diffs.
     is_held: bool,
     /// When it was first held back, unless it has caught up since.
@@ -175,6 +177,7 @@ impl Tenant {
             plan_room: budget.bytes as usize,
             removed: Vec::new(),
             stamina: Stamina::new(budget),
+            struck_through: Cut(0),
             is_held: false,
             behind_since: None,
         }
@@ -273,6 +276,11 @@ impl Tenant {
             if stretch == Stretch::TooMuch {
                 done.failures.extend(busiest.into_iter().map(|query| (Position(query), FALLING_BEHIND.to_owned())));
             }
+        }
+        if !done.failures.is_empty() {
+            self.struck_through = backlog.registry;
+        } else if done.reached >= self.struck_through {
+            engine.rest();
         }
         self.engine = Some(engine);
         for (query, reason) in done.failures {

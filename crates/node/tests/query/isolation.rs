@@ -304,6 +304,23 @@ fn a_tenant_that_has_seen_its_runaways_off_has_its_whole_budget_again() {
 }
 
 #[test]
+fn a_tenant_that_never_rests_has_its_whole_budget_once_it_is_past_its_runaways() {
+    let mut stage = Stage::with_budget(12, Budget { work: 200_000, ..Budget::default() });
+    stage.settle().world.set_pace(SLOW_JOBS);
+    // Each turn outlasts several registrations, so there is always another to take.
+    let ends = [vec![1 << 30; 4], vec![2; 60], vec![50_000], vec![2; 20]].concat();
+    let queries = Vec::from_iter(ends.iter().map(|end| {
+        let query = stage.register("ann", &format!("i = range(0, {end}), i * i = 1, x = \"\""));
+        stage.cut().settle();
+        query
+    }));
+    stage.world.set_pace(Pace::CALM);
+    stage.world.run_for(SLOW_JOBS.job.end);
+    let watch = stage.watch("ann", &[queries[64]], Start::Answer);
+    stage.expect(watch, &["accepted", "snapshot 86 +0:"]);
+}
+
+#[test]
 fn a_query_that_grew_slowly_past_the_work_of_one_cut_outlives_a_restart() {
     let mut stage = Stage::with_budget(11, Budget { work: 200_000, ..Budget::default() });
     // Each link costs a good part of the budget, and more than a light turn has.

@@ -45,7 +45,7 @@ pub const GATEWAY: NodeId = NodeId(4);
 
 /// Long enough for all that can happen without the test to have happened.
 const QUIET: Duration = Duration::from_secs(3);
-const BUDGET: Budget = Budget { rows: 1_000_000, bytes: 1 << 30, work: 20_000_000 };
+const BUDGET: Budget = Budget { rows: 1_000_000, bytes: 1 << 30, work: 20_000_000, clock: Duration::default };
 
 /// Offers every stream, and hears the reports.
 #[derive(Default)]
