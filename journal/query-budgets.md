@@ -96,12 +96,13 @@ On real processes, in a release build, with two or three busy threads for each c
 |---|---|---|
 | that join of 9 million rows | its answer, in 87 | its answer, in 97, and again after a restart |
 | 5 million rows that are searched by five keys; as many under two aggregates | 20; 14 | 22; 12 |
-| a new runaway with 64 lookups at random among 10 million rows | not run | ended for its time, in 116 |
+| a new runaway that joins a table of 10 million rows 64 times | not run | ended for its time, in 116 |
 | 1,000 of those, registered in 19 s | not run | the first in 109, and all in 127 |
+| one with plain steps that grows by nearly a budget at each cut | not run | ended for its work at the fifth, in 28 |
 | 9,990 plain runaways, registered in 204 s | not run | all within 11 of the last registration |
 
 So without a core to itself the crowd missed the two minutes. And processor time is not quite proof against neighbours: they slow every access to memory, so
-the honest join has less room below the limit than its 26 s suggest.
+the honest join has less room below the limit than its 26 s suggest. A runaway that has both grown slowly and slow steps was tried only on a test's clock.
 
 **One tenant's crowd.** Failures halved the limit only within one commit, and queries that are registered one after another each have their own. Nor did a
 failure count that had done little work, as one does that spends 12 s on indexes. Now failures add up, down to a 4,096th of the budget. Those of earlier commits take work
