@@ -45,8 +45,8 @@ A saved answer is never taken back to make room, as its cursor was promised. So 
 | as much as it leaves | 2 GiB | 12 |
 | as great a part of what it leaves as that is of the whole (**taken**) | 1.5 GiB | 66 |
 
-The rule is applied twice: to 4 GiB, for memory, and to a quarter of what the fullest disk has beyond its reserve. Only the leader knows the disks, and only the
-state knows what has been promised. So the leader writes the room into the entry that asks for it, and each replica decides alike. Deciding at the leader would let 16 answers of each copy pass one check together.
+The rule is applied twice: to 4 GiB, for memory, and to an eighth of the size of the smallest disk, up to 8 GiB. Only the leader knows the disks, and only the
+state knows what has been promised. So the leader writes this allowance into the entry, and each replica decides alike. Deciding at the leader would let 16 answers of each copy pass one check together.
 
 Attacking that on paper found three holes, each of which has a test:
 - A tenant could save and delete in turn, and take its share of what was left each time. So a dropped answer counts against the disk for twelve more seals, about a retention.
@@ -54,16 +54,20 @@ Attacking that on paper found three holes, each of which has a test:
 - The disk can fill after room was given. So room for an answer's snapshot is kept from the moment it is promised, and each piece is let in on its own.
 
 ## A full disk
-To give a query up at once would cost honest tenants their queries for a moment's full disk. To wait for ever would hold the floor, which may be what frees the disk.
-So one step of the floor waits for 80 s in all, as for [diffs](query-budgets.md#diffs-that-fill-the-disk). The registry then gives the query up, unless the other copy has saved its answer meanwhile.
+**The first rule lost cursors.** It took the share of what the fullest disk had *free* beyond its reserve, with 4 MiB for each tenant in any case. An answer that found no room held
+the floor for 80 s and then cost its query. Its tests passed, as they asserted just that. Two checks by others, on real processes and beside the build from before the rule, showed what it came to:
+- With one replica of three left 40 MiB, every query with an acknowledged cursor was given up, even one of a single row. A first repair spared only a disk that took no piece at all.
+- A source filled disks of 600 MiB in a few seconds. An offline tenant's 6 MiB found no room, though 145 MiB were free and a rising floor would have freed 450. All writes were
+  refused for 80 s, and then the query was given up. The older build had recovered in 20 s and lost nothing. One replica left with 200 MiB cost that query too.
 
-A disk that sources have filled can stay full, and refuses acknowledgements, so every cursor ages. Each tenant may therefore save 4 MiB out of the reserve. Its
-acknowledgements have a ration too, a sixteenth of the reserve in each retention, after which the floor has taken them away. With the disks of 600 MiB, the large query now
-reads as `409` after 87 s, no server stops, no round of the other tenant fails, and its own cursor resumes.
+The mistake was to let one number answer two questions. They are now apart, and there is no clock:
+- **May the tenant have it?** That goes by the disks' size and the other saved answers. If not, its query is given up at once, so it holds no floor.
+- **Does it fit now?** It may use all but a quarter of the reserve. If it does not fit, it is not logged, and the floor waits.
 
-That was at first done on a disk that takes no piece at all, too. A check then left one replica of three 40 MiB: after 80 s every query with an acknowledged cursor was
-given up, even one of a single row. So an answer that has not been begun is now neither logged nor judged on such a disk, and its 80 s do not run. The price is that the floor
-stays until room is added, even if its rising would have made some.
+Waiting could last for ever if what only the floor can free had taken the answer's place. So writes leave room for the whole allowance, twice over: a quarter of the disk, up to 16 GiB.
+Always to keep that much would refuse every write on a laptop with 10 GiB free. So no more is set aside than the logs and streams themselves take, which on a disk of their own comes to enough.
+
+A full disk refuses acknowledgements too, so each tenant has a ration of them: a sixteenth of the reserve in each retention, after which the floor has taken them away.
 
 ## What is left
 - Neither the 4 GiB nor the reserve has a flag. A compaction holds the answers in memory three times over.

@@ -62,6 +62,14 @@ pub enum Request {
         /// How large the page may be, unless it has only one query.
         bytes: usize,
     },
+    /// Begins to save an answer, or asks how far that has come. The leader makes it a [`Command::Grant`], once the answer
+    /// fits on the disks.
+    BeginSaving {
+        /// Which.
+        answer: AnswerId,
+        /// How many bytes it has.
+        size: u64,
+    },
     /// Reads a piece of an answer that has been saved whole: [`Reply::Fetched`] or [`Reply::Gone`].
     Fetch {
         /// Which.
@@ -80,9 +88,11 @@ impl Request {
     pub(crate) fn log(&self) -> Producer {
         match self {
             Request::Write { source, .. } | Request::Read { source, .. } => Producer::Source(*source),
-            Request::Change(_) | Request::Lookup { .. } | Request::List { .. } | Request::Fetch { .. } => {
-                Producer::Registry
-            }
+            Request::Change(_)
+            | Request::BeginSaving { .. }
+            | Request::Lookup { .. }
+            | Request::List { .. }
+            | Request::Fetch { .. } => Producer::Registry,
             Request::Status | Request::Epoch => Producer::Cuts,
         }
     }
@@ -109,6 +119,13 @@ pub struct Transaction {
     pub deletes: Vec<(usize, Changes)>,
     /// The same, with rows to insert.
     pub inserts: Vec<(usize, Changes)>,
+}
+
+impl Transaction {
+    /// The size of the rows that it deletes and inserts.
+    pub(crate) fn row_bytes(&self) -> usize {
+        self.deletes.iter().chain(&self.inserts).map(|(_, rows)| rows.size()).sum()
+    }
 }
 
 /// Who sent a transaction, and which of theirs it is.
@@ -157,15 +174,13 @@ pub struct AnswerId {
     pub cut: Cut,
 }
 
-/// The room for all tenants' saved answers, in their bytes. It is part of an entry, so that all replicas decide alike.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Room {
+/// How large all tenants' saved answers may be together. It is part of an entry, so that all replicas decide alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allowance {
+    /// For those that the registry has.
     pub(crate) memory: u64,
+    /// For those, and the ones that it has lately dropped.
     pub(crate) disk: u64,
-    /// What a tenant may have of the disk in any case.
-    pub(crate) ration: u64,
-    /// If not, there is none even for the rest of an answer that has been begun.
-    pub(crate) takes_pieces: bool,
 }
 
 /// A transaction on the registry.
@@ -203,17 +218,15 @@ pub enum Command {
         /// Why.
         reason: String,
     },
-    /// Begins to save an answer, or asks how far that has come: [`Reply::Saving`] or [`Reply::NoRoom`]; or
-    /// [`Reply::Done`] if it is whole, or if its cut is not acknowledged below the seal.
-    MakeRoom {
+    /// What a leader makes of [`Request::BeginSaving`]: [`Reply::Saving`]; or [`Reply::Done`] if the answer is whole, if its
+    /// cut is not acknowledged below the seal, or if it is beyond its tenant's share, for which its query is given up.
+    Grant {
         /// Which.
         answer: AnswerId,
         /// How many bytes it has.
         size: u64,
-        /// Whether its query is to be given up if there is no room: [`Reply::Done`].
-        or_give_up: bool,
-        /// The leader fills this in.
-        room: Room,
+        /// What the share is of.
+        allowance: Allowance,
     },
     /// Saves the next piece of an answer: [`Reply::Saving`] or [`Reply::Done`] as above, or [`Reply::Conflict`] if it is
     /// not the next. Any copy of the evaluator may go on where another has stopped, so all must have the same bytes.
@@ -258,10 +271,8 @@ pub enum Reply {
     NoSuchQuery(String),
     /// The command is durable.
     Done,
-    /// The answer has room, and so many of its bytes are durable.
+    /// The answer is within its tenant's share, and so many of its bytes are durable.
     Saving(u64),
-    /// Nothing changed: the answer is too large for what its tenant may have now.
-    NoRoom,
     /// A piece of a saved answer.
     Fetched(Bytes),
     /// The seal is durable.

@@ -17,7 +17,7 @@ use crate::{
     machine::Machine,
     protocol::{Command, Overload, Reply, Request},
     replica::{Asker, Replica},
-    room::{Reserve, Space},
+    room::{Demand, Doorkeeper, Space},
     startup,
     storage::Wal,
     timeline::Timeline,
@@ -42,7 +42,7 @@ pub struct Settings {
     /// The least time between two cuts. If not given, it follows from the size of the network.
     pub pace: Option<Duration>,
     /// Writes and new queries are refused once the disk has less room than this, beyond what new snapshots need. It lets
-    /// the floor rise. Acknowledgements and small answers may use part of it.
+    /// the floor rise. Acknowledgements and answers may use part of it.
     pub reserve_bytes: u64,
     /// How large all tenants' saved answers may be together. The registry's replicas keep them in memory.
     pub saved_bytes: u64,
@@ -78,7 +78,7 @@ pub struct LogServer {
     /// The next replica to archive its entries ahead of a checkpoint.
     archiving: usize,
     space: Space,
-    reserve: Reserve,
+    doorkeeper: Doorkeeper,
     next_tick: Moment,
     next_inspection: Moment,
     next_checkpoint: Moment,
@@ -113,7 +113,7 @@ impl LogServer {
             compacting: 0,
             archiving: 0,
             space: Space::default(),
-            reserve: Reserve::new(settings),
+            doorkeeper: Doorkeeper::new(settings),
             next_tick: Moment::START,
             next_inspection: Moment::START,
             next_checkpoint: Moment::START,
@@ -206,19 +206,20 @@ impl LogServer {
 
     fn take(&mut self, io: &mut dyn Io, asker: Asker, term: u64, mut request: Request) -> Result<(), Stop> {
         let at = self.find(request.log())?;
+        if let Request::BeginSaving { answer, size } = request {
+            let allowance = self.doorkeeper.allowance(self.least_space(at));
+            request = Request::Change(Command::Grant { answer, size, allowance });
+        }
         if self.replicas[at].serves() != Some(term) {
             asker.turn_away(io);
         } else if let (Request::Status, Some(cutter)) = (&request, &self.cutter) {
             let status = cutter.status(io.now(), &self.replicas[at], &self.timeline);
             asker.reply(io, status);
-        } else if let Some(overload) = self.overload(io.now(), at, &request) {
+        } else if let Err(overload) = self.admit(io.now(), at, &request) {
             asker.reply(io, Reply::Overloaded(overload));
         } else {
             if let Request::Write { .. } = request {
                 self.replicas[at].group.count_write(|replica| self.layout.are_near(replica, asker.link.peer));
-            }
-            if let Request::Change(Command::MakeRoom { room, .. }) = &mut request {
-                *room = self.reserve.room(self.least_space(at));
             }
             self.replicas[at].take(io, asker, request, self.timeline.latest());
         }
@@ -231,31 +232,37 @@ impl LogServer {
         members.map(|(_, gossip)| gossip.space).fold(self.space, Space::least)
     }
 
-    /// Why a request is not taken now, if it isn't. A seal always is, and so is a query's deletion or failure.
-    fn overload(&mut self, now: Moment, at: usize, request: &Request) -> Option<Overload> {
-        let (space, machine, reserve) = (self.least_space(at), self.replicas[at].machine(), &mut self.reserve);
-        let exists = |tenant, name| matches!(machine, Some(Machine::Registry(all)) if all.has(tenant, name));
-        let has_begun = |answer| matches!(machine, Some(Machine::Registry(all)) if all.has_begun(answer));
+    /// Counts a request against the disks, or says why it is not taken now. A seal always is, and so is a query's deletion
+    /// or failure.
+    fn admit(&mut self, now: Moment, at: usize, request: &Request) -> Result<(), Overload> {
+        let (space, door) = (self.least_space(at), &mut self.doorkeeper);
+        let registry = if let Some(Machine::Registry(all)) = self.replicas[at].machine() { Some(all) } else { None };
         let has_room = match request {
-            Request::Write { .. } | Request::Change(Command::Register(_)) => !reserve.is_reached(space),
+            Request::Write { .. } | Request::Change(Command::Register(_)) => !door.is_full(space),
             // An acknowledgement spares the saving of an answer, but any number of them may come.
-            Request::Change(Command::Acknowledge { tenant, names, .. }) => reserve.lets_in(now, space, tenant, names),
+            Request::Change(Command::Acknowledge { tenant, names, .. }) => door.admit_names(now, space, tenant, names),
             Request::Change(Command::Delete { tenant, name }) => {
-                exists(tenant, name) || reserve.lets_in(now, space, tenant, std::slice::from_ref(name))
+                registry.is_some_and(|registry| registry.has(tenant, name))
+                    || door.admit_names(now, space, tenant, std::slice::from_ref(name))
             }
-            // A disk that takes no answer at all is no fault of one that has nothing on it. That waits, and is not judged.
-            Request::Change(Command::MakeRoom { answer, size: 1.., .. }) => {
-                reserve.room(space).takes_pieces || has_begun(answer)
-            }
-            Request::Change(Command::Save { piece, .. }) => reserve.lets_in_piece(space, piece.len()),
+            Request::Change(Command::Grant { answer, size: size @ 1.., allowance }) => match registry {
+                Some(registry) if registry.has_begun(answer) => door.fits_answer(space, 0),
+                // One that is too large has nothing to wait for.
+                Some(registry) if !registry.allows(answer, *size, *allowance) => true,
+                _ => door.fits_answer(space, *size),
+            },
+            Request::Change(Command::Save { piece, .. }) => door.admit_piece(space, piece.len()),
             _ => true,
         };
         match request {
-            _ if !has_room => Some(Overload::Disk),
-            Request::Write { .. } if self.wal.is_backed_up() => Some(Overload::InFlight),
-            Request::Write { .. } if self.timeline.is_lagging() => Some(Overload::Lag),
-            _ => None,
+            _ if !has_room => return Err(Overload::Disk),
+            Request::Write { .. } if self.wal.is_backed_up() => return Err(Overload::InFlight),
+            Request::Write { .. } if self.timeline.is_lagging() => return Err(Overload::Lag),
+            Request::Write { transaction, .. } => door.count_write(transaction.row_bytes()),
+            Request::Change(Command::Register(query)) => door.count_write(query.text.len()),
+            _ => {}
         }
+        Ok(())
     }
 
     /// After a pause, the ticks that were missed are not made up for: the peers were not silent, this server was deaf.
@@ -291,8 +298,9 @@ impl LogServer {
         if startup::is_trusted(&*io.disk())? {
             return Err(Stop::new("told to trust this disk, which takes a restart"));
         }
-        self.space = Space::new(io.disk().free_bytes()?, self.replicas.iter().map(Replica::snapshot_size).sum());
-        self.reserve.inspected(io.now());
+        let mut demand = Demand::default();
+        self.replicas.iter().for_each(|replica| replica.add_demand(&mut demand));
+        self.space = self.doorkeeper.inspected(io.now(), io.disk().total_bytes()?, io.disk().free_bytes()?, &demand);
         Ok(())
     }
 

@@ -1,9 +1,9 @@
-//! Saved answers: their bytes, and how the room for them is shared among tenants.
+//! Saved answers: their bytes, and how the allowance for them is shared among tenants.
 //!
 //! An answer is opaque here, and is no part of the registry's stream. So neither saving nor dropping one costs anybody
 //! more than a piece's worth of time at once, and only an evaluator that needs it ever reads it.
 //!
-//! Nothing that has been saved is taken back to make room, so room is given out sparingly: a tenant may have as great a
+//! Nothing that has been saved is taken back for another, so shares are given out sparingly: a tenant may have as great a
 //! part of what is left as that is of the whole. One alone gets 38%, and a hundred that take all they can leave 1%.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -11,12 +11,12 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{cutter::STEPS, protocol::Room};
+use crate::{cutter::STEPS, protocol::Allowance};
 
 /// A dropped answer is on the disks until the floor has passed that, which is at least so many seals later.
 const LINGERING_SEALS: usize = STEPS as usize + 2;
 
-/// An answer that has been given room.
+/// An answer that has been granted.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Answer {
     /// Its size, once it is whole.
@@ -26,10 +26,6 @@ pub(super) struct Answer {
 }
 
 impl Answer {
-    pub(super) fn new(size: u64) -> Self {
-        Answer { size, pieces: BTreeMap::new() }
-    }
-
     /// How many bytes have come.
     pub(super) fn end(&self) -> u64 {
         self.pieces.last_key_value().map_or(0, |(offset, piece)| offset + piece.len() as u64)
@@ -64,29 +60,22 @@ pub(super) struct Shares {
     lingering: VecDeque<Vec<(String, u64)>>,
 }
 
-/// The size of all tenants' answers.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Saved {
-    /// Those that the state has.
-    pub(crate) kept: u64,
-    /// Those, and the ones that the state at the floor may still have.
-    pub(crate) held: u64,
-}
-
 impl Shares {
-    pub(super) fn saved(&self) -> Saved {
-        Saved { kept: self.memory.total, held: self.disk.total }
+    /// The size of all tenants' answers, once they are whole.
+    pub(super) fn total(&self) -> u64 {
+        self.memory.total
     }
 
-    /// Gives a tenant room for an answer if it may have that, and returns whether it did.
-    pub(super) fn grant(&mut self, tenant: &str, size: u64, room: Room) -> bool {
-        let fits_disk = self.disk.allows(tenant, size, room.disk) || self.disk.of(tenant) + size <= room.ration;
-        let fits = size == 0 || fits_disk && self.memory.allows(tenant, size, room.memory);
-        if fits {
-            self.memory.add(tenant, size);
-            self.disk.add(tenant, size);
-        }
-        fits
+    /// Whether one more answer is within its tenant's share.
+    pub(super) fn allows(&self, tenant: &str, size: u64, allowance: Allowance) -> bool {
+        let fits_disk = self.disk.allows(tenant, size, allowance.disk);
+        size == 0 || fits_disk && self.memory.allows(tenant, size, allowance.memory)
+    }
+
+    pub(super) fn grant(&mut self, tenant: &str, size: u64) -> Answer {
+        self.memory.add(tenant, size);
+        self.disk.add(tenant, size);
+        Answer { size, pieces: BTreeMap::new() }
     }
 
     /// An answer has been dropped. What had come of it lingers.

@@ -10,7 +10,6 @@ mod rows;
 pub(crate) mod slices;
 mod source;
 
-pub(crate) use answers::Saved;
 pub(crate) use cuts::{CutEntry, Cuts, head_of};
 pub(crate) use effects::Effects;
 
@@ -80,9 +79,13 @@ impl State {
         }
     }
 
-    /// The size of the saved answers, which only the registry has.
-    pub(crate) fn saved(&self) -> Saved {
-        if let Machine::Registry(registry) = &self.machine { registry.saved() } else { Saved::default() }
+    /// About what its snapshot and its stream's take together. That of the cut log is next to nothing.
+    pub(crate) fn snapshot_bytes(&self) -> u64 {
+        match &self.machine {
+            Machine::Source(source) => source.snapshot_bytes(),
+            Machine::Registry(registry) => registry.snapshot_bytes(),
+            Machine::Cuts(_) => 0,
+        }
     }
 
     /// Notes every row that its stream has, as an insert.

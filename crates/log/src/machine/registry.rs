@@ -4,8 +4,8 @@
 //! a cut here, after which nothing is acknowledged below it, and waits until the answer of every query that already is has
 //! been saved. Both are entries of this one log, so an acknowledgement is either refused or waited for.
 //!
-//! An answer is given [room](super::answers) before a byte of it is logged. If there is none, the floor waits, until an
-//! evaluator has the query given up instead.
+//! An answer is held to its tenant's [share](super::answers) before a byte of it is logged. One that is beyond that costs
+//! its query. For any other the floor waits, however long the disks take to have room for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,16 +16,18 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Effects,
-    answers::{Answer, Saved, Shares},
+    answers::{Answer, Shares},
 };
 use crate::{
-    protocol::{AnswerId, Command, QUERIES_PER_TENANT, Query, QueryId, Registration, Reply, Room},
+    protocol::{Allowance, AnswerId, Command, QUERIES_PER_TENANT, Query, QueryId, Registration, Reply},
     registry::{About, Fact},
 };
 
 /// Why a query is given up when its answer cannot be saved.
-const NO_ROOM: &str =
-    "the query's cursor was acknowledged longer ago than the retention, and there was no room to keep its answer there";
+const TOO_LARGE: &str = "the query's cursor was acknowledged longer ago than the retention, and its answer there is larger \
+    than what is left of the tenant's share of saved answers";
+/// About what a query takes of a snapshot beyond its names and its text.
+const QUERY_BYTES: usize = 128;
 
 type Cursor = (Epoch, Cut);
 
@@ -38,6 +40,8 @@ pub(crate) struct Registry {
     /// The acknowledged cursors whose answers would have to be saved, were the floor to pass them.
     unsaved: BTreeSet<(Cursor, QueryId)>,
     shares: Shares,
+    /// What the queries take of a snapshot, without their answers.
+    query_bytes: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,7 +50,7 @@ struct Registered {
     name: String,
     text: String,
     known: Query,
-    /// Its answer at its acknowledged cut, once that has been given room.
+    /// Its answer at its acknowledged cut, once that has been granted.
     answer: Option<Answer>,
 }
 
@@ -60,12 +64,7 @@ impl Registry {
                 self.acknowledge(&tenant, names, (epoch, cut), registry, effects)
             }
             Command::Fail { tenant, id, reason } => self.fail(&tenant, id, reason, effects),
-            Command::MakeRoom { answer, size, or_give_up, room } => {
-                match self.make_room(&answer, size, room, effects) {
-                    Reply::NoRoom if or_give_up => self.fail(&answer.tenant, answer.query, NO_ROOM.to_owned(), effects),
-                    reply => reply,
-                }
-            }
+            Command::Grant { answer, size, allowance } => self.grant(&answer, size, allowance, effects),
             Command::Save { answer, offset, piece } => self.save(&answer, offset, piece, effects),
             Command::Seal { epoch, cut } => self.seal((epoch, cut), effects),
         };
@@ -79,9 +78,14 @@ impl Registry {
         self.find(tenant, name).is_some()
     }
 
-    /// Whether an answer has been given room.
+    /// Whether an answer has been granted.
     pub(crate) fn has_begun(&self, id: &AnswerId) -> bool {
         self.queries.get(&id.query).is_some_and(|query| query.answer.is_some())
+    }
+
+    /// Whether an answer that has yet to be granted is within its tenant's share.
+    pub(crate) fn allows(&self, id: &AnswerId, size: u64, allowance: Allowance) -> bool {
+        self.shares.allows(&id.tenant, size, allowance)
     }
 
     pub(crate) fn lookup(&self, tenant: &str, names: &[String]) -> Reply {
@@ -106,8 +110,9 @@ impl Registry {
         answer.map_or(Reply::Gone, |answer| Reply::Fetched(answer.piece(offset)))
     }
 
-    pub(super) fn saved(&self) -> Saved {
-        self.shares.saved()
+    /// The answers are not in the stream.
+    pub(super) fn snapshot_bytes(&self) -> u64 {
+        2 * self.query_bytes + self.shares.total()
     }
 
     pub(super) fn list_rows(&self, rows: &mut Effects) {
@@ -136,6 +141,7 @@ impl Registry {
         let known = Query { id, views, acked: None, failure: None };
         let query = Registered { tenant, name, text, known, answer: None };
         query.note_all(effects, Sign::Insert);
+        self.query_bytes += query.bytes();
         self.queries.insert(id, query);
         Reply::Created(id)
     }
@@ -148,7 +154,9 @@ impl Registry {
             self.names.remove(tenant);
         }
         self.move_cursor(id, None, effects);
-        self.queries.remove(&id).expect("a query that has a name").note_all(effects, Sign::Delete);
+        let query = self.queries.remove(&id).expect("a query that has a name");
+        query.note_all(effects, Sign::Delete);
+        self.query_bytes -= query.bytes();
         Reply::Done
     }
 
@@ -197,15 +205,13 @@ impl Registry {
         self.sealed(id).filter(|&acked| self.unsaved.contains(&(acked, id.query)))
     }
 
-    fn make_room(&mut self, id: &AnswerId, size: u64, room: Room, effects: &mut Effects) -> Reply {
+    fn grant(&mut self, id: &AnswerId, size: u64, allowance: Allowance, effects: &mut Effects) -> Reply {
         let Some(acked) = self.awaited(id) else { return Reply::Done };
-        let answer = &mut self.queries.get_mut(&id.query).expect("a query that is awaited").answer;
-        match answer {
-            _ if size > 0 && !room.takes_pieces => return Reply::NoRoom,
-            Some(_) => {}
-            None if self.shares.grant(&id.tenant, size, room) => *answer = Some(Answer::new(size)),
-            None => return Reply::NoRoom,
+        if !self.has_begun(id) && !self.allows(id, size, allowance) {
+            return self.fail(&id.tenant, id.query, TOO_LARGE.to_owned(), effects);
         }
+        let query = self.queries.get_mut(&id.query).expect("a query that is awaited");
+        query.answer.get_or_insert_with(|| self.shares.grant(&id.tenant, size));
         self.go_on_saving(id.query, acked, effects)
     }
 
@@ -269,6 +275,10 @@ impl Registry {
 }
 
 impl Registered {
+    fn bytes(&self) -> u64 {
+        (QUERY_BYTES + self.tenant.len() + 2 * self.name.len() + self.text.len()) as u64
+    }
+
     fn is_live_for(&self, tenant: &str) -> bool {
         self.tenant == tenant && self.known.failure.is_none()
     }

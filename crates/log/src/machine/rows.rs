@@ -13,25 +13,38 @@ use xxhash_rust::xxh3::xxh3_64;
 const PARTS: usize = 64;
 /// A row up to this size lies in its table, and costs no allocation and no cache miss of its own.
 const INLINE_BYTES: usize = 40;
+/// What a row of less than 8 KiB takes of a snapshot beyond its own bytes, at most.
+const HEADER_BYTES: u64 = 2;
 
-/// It has no parts until its first change.
 #[derive(Default)]
-pub(super) struct RowSet(Vec<HashSet<SmallVec<[u8; INLINE_BYTES]>>>);
+pub(super) struct RowSet {
+    /// There are none until its first change.
+    parts: Vec<HashSet<SmallVec<[u8; INLINE_BYTES]>>>,
+    bytes: u64,
+}
 
 impl RowSet {
     /// Inserts or deletes a row, and returns whether that changed the set.
     pub(super) fn change(&mut self, sign: Sign, row: Row<'_>) -> bool {
-        self.0.resize_with(PARTS, HashSet::default);
-        let part = &mut self.0[(xxh3_64(row.as_bytes()) as usize % (PARTS * PARTS)).isqrt()];
+        self.parts.resize_with(PARTS, HashSet::default);
+        let part = &mut self.parts[(xxh3_64(row.as_bytes()) as usize % (PARTS * PARTS)).isqrt()];
+        let bytes = HEADER_BYTES + row.as_bytes().len() as u64;
         match sign {
-            Sign::Insert => part.insert(SmallVec::from_slice(row.as_bytes())),
-            Sign::Delete => part.remove(row.as_bytes()),
+            Sign::Insert if part.insert(SmallVec::from_slice(row.as_bytes())) => self.bytes += bytes,
+            Sign::Delete if part.remove(row.as_bytes()) => self.bytes -= bytes,
+            _ => return false,
         }
+        true
+    }
+
+    /// About what it takes of a snapshot.
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
     }
 
     /// The rows, in an order that depends on them alone.
     pub(super) fn iter(&self) -> impl Iterator<Item = Row<'_>> {
-        self.0.iter().flat_map(|part| {
+        self.parts.iter().flat_map(|part| {
             let mut rows: Vec<_> = part.iter().map(|row| Row::from_bytes(row)).collect();
             rows.sort_unstable();
             rows

@@ -14,6 +14,9 @@ use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 use super::{Effects, rows::RowSet};
 use crate::protocol::{Reply, Transaction};
 
+/// About what a producer takes of a snapshot.
+const PRODUCER_BYTES: u64 = 40;
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Source {
     relations: BTreeMap<usize, RowSet>,
@@ -48,6 +51,11 @@ impl Source {
         }
         *position = next;
         Reply::Written(next)
+    }
+
+    /// The producers are not in the stream.
+    pub(super) fn snapshot_bytes(&self) -> u64 {
+        2 * self.relations.values().map(RowSet::bytes).sum::<u64>() + PRODUCER_BYTES * self.producers.len() as u64
     }
 
     pub(super) fn list_rows(&self, rows: &mut Effects) {

@@ -43,8 +43,8 @@ pub(super) struct Outcome {
     pub(super) whole: Option<Head>,
     /// The cuts that the entries made, if this is the cut log.
     pub(super) taken: Vec<(Epoch, Mark)>,
-    /// The size of the saved answers that are on the disk, or will be.
-    pub(super) answers_held: u64,
+    /// What snapshots of the state would take now.
+    pub(super) snapshot_bytes: u64,
     pub(super) snapshot: Option<(Epoch, Delta)>,
     pub(super) deltas: Vec<Delta>,
 }
@@ -68,7 +68,7 @@ impl Applier {
                 outcome.taken.push((epoch, mark));
             }
         }
-        outcome.answers_held = self.state.saved().held;
+        outcome.snapshot_bytes = self.state.snapshot_bytes();
         self.settled = self.settled.max(task.passed.min(self.state.head.end.index));
         self.effects.drop_through(self.settled);
         let Some(Publication { epoch, begin, marks }) = task.publication else { return outcome };

@@ -18,25 +18,24 @@ const WORTH_COMPACTING: u64 = 8;
 pub(super) struct Compaction {
     head: Head,
     snapshot: Snapshot,
-    job: Job<io::Result<u64>>,
-    /// The size of the saved answers in the new snapshot, once that is durable.
-    pub(super) answers: u64,
+    job: Job<io::Result<()>>,
 }
 
 impl Compaction {
     /// Starts on the snapshot at a committed head, if that is worth it. `empty` is the state of an empty log.
-    /// The state is known to have shrunk by `shed` bytes, which small entries can do.
+    /// The snapshot will take at most `peak` bytes, which may be far less than before: small entries can drop much.
     pub(super) fn start(
         io: &mut dyn Io,
         store: &mut Store,
         empty: State,
         head: Head,
-        shed: u64,
+        peak: u64,
     ) -> io::Result<Option<Self>> {
         let old = store.snapshot().cloned();
         let blocks = store.blocks_through(head.end.index)?;
         let saved: u64 = blocks.iter().map(|block| block.length as u64).sum();
-        if (saved + shed) * WORTH_COMPACTING < old.as_ref().map_or(0, Snapshot::size) {
+        let size = old.as_ref().map_or(0, Snapshot::size);
+        if (saved + size.saturating_sub(peak)) * WORTH_COMPACTING < size {
             return Ok(None);
         }
         let snapshot = Snapshot::create(&store.folder, head.end.index, io.random())?;
@@ -45,14 +44,14 @@ impl Compaction {
             let state = replay(old.map_or(Ok(empty), |old| old.read())?, &blocks, head.end.index)?;
             assert_eq!(state.head, head, "a replay ends where the cut says");
             assert!(state.unclosed.is_empty(), "no cut names a slice");
-            draft.write(&state).map(|()| state.saved().kept)
+            draft.write(&state)
         });
-        Ok(Some(Compaction { head, snapshot, job, answers: 0 }))
+        Ok(Some(Compaction { head, snapshot, job }))
     }
 
     /// Whether the snapshot is durable. It says so once.
     pub(super) fn finished(&mut self) -> io::Result<bool> {
-        Ok(self.job.finished().transpose()?.map(|answers| self.answers = answers).is_some())
+        Ok(self.job.finished().transpose()?.is_some())
     }
 
     /// Starts the log at the new snapshot and returns its head, unless a later one has come from the leader meanwhile.

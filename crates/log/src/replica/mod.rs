@@ -14,6 +14,7 @@ mod applier;
 mod compaction;
 mod history;
 mod marks;
+mod peak;
 mod requests;
 
 pub(crate) use marks::Marks;
@@ -30,6 +31,7 @@ use self::{
     compaction::Compaction,
     history::History,
     marks::{Anchor, Mark},
+    peak::Peak,
     requests::Requests,
 };
 use crate::{
@@ -37,6 +39,7 @@ use crate::{
     consensus::{Group, generation},
     machine::{Cuts, Head, Machine, State, encode_entry},
     protocol::{Overload, Reply, Request},
+    room::Demand,
     storage::Snapshot,
 };
 
@@ -50,6 +53,9 @@ const EFFECTS_BYTES: usize = 16 << 20;
 const BACKLOG_ENTRIES: u64 = 8192;
 /// A request for a page is refused while this much waits to be sent to its client. A page can hold a whole transaction.
 const UNSENT_BYTES: usize = 64 << 20;
+/// A segment of the archive, and one of the stream, stay until the floor has passed all of them. So new rows of this size
+/// may be there and in the snapshots as well.
+const STRADDLING_BYTES: u64 = 128 << 20;
 
 pub(crate) struct Replica {
     pub(crate) log: Producer,
@@ -66,10 +72,7 @@ pub(crate) struct Replica {
     compaction: Option<Compaction>,
     /// The index at the last floor for which compaction was considered.
     considered: u64,
-    /// The size of the saved answers in the snapshot.
-    answers_at_base: u64,
-    /// The most that they can come to in the next.
-    answers_held: u64,
+    peak: Peak,
 }
 
 enum Work {
@@ -93,8 +96,7 @@ impl Replica {
             rested: None,
             compaction: None,
             considered: 0,
-            answers_at_base: 0,
-            answers_held: 0,
+            peak: Peak::default(),
         };
         replica.start_from(state);
         replica
@@ -135,10 +137,14 @@ impl Replica {
         self.requests.bytes()
     }
 
-    /// The size of its snapshot, or of the next if saved answers are known to make that larger.
-    pub(crate) fn snapshot_size(&self) -> u64 {
-        let present = self.group.store().snapshot().map_or(0, Snapshot::size);
-        present + self.answers_held.saturating_sub(self.answers_at_base)
+    /// Adds what it takes of the disk, and will.
+    pub(crate) fn add_demand(&self, demand: &mut Demand) {
+        let (store, peak) = (self.group.store(), self.peak.bytes());
+        let growth = peak.saturating_sub(2 * store.snapshot().map_or(0, Snapshot::size));
+        demand.stored += store.bytes();
+        demand.next_snapshots += peak + growth.min(STRADDLING_BYTES);
+        demand.in_flight += self.bytes_in_flight() as u64;
+        demand.saves_answers |= self.log == Producer::Registry;
     }
 
     /// The marks, for the cut log's news.
@@ -211,8 +217,9 @@ impl Replica {
         let is_new = head.end.index > self.considered.max(self.group.store().base().index);
         if is_new && head.end.index <= applier.settled && !self.group.is_lending() && self.group.confirm(head.end) {
             self.considered = head.end.index;
-            let (empty, shed) = (State::new(network, self.log), self.answers_at_base.saturating_sub(self.answers_held));
-            self.compaction = Compaction::start(io, self.group.store_mut(), empty, head, shed)?;
+            self.peak.forget_before(head.end.index);
+            let empty = State::new(network, self.log);
+            self.compaction = Compaction::start(io, self.group.store_mut(), empty, head, self.peak.bytes())?;
         }
         Ok(self.compaction.is_some())
     }
@@ -225,19 +232,17 @@ impl Replica {
     pub(crate) fn go_on_compacting(&mut self, io: &mut dyn Io) -> io::Result<bool> {
         if self.compaction.as_mut().map_or(Ok(false), Compaction::finished)?
             && let Some(compaction) = self.compaction.take()
-            && let answers = compaction.answers
             && let Some(base) = compaction.adopt(io, self.group.store_mut())?
         {
             self.history.rebase(base);
-            self.answers_at_base = answers;
         }
         Ok(self.compaction.is_some())
     }
 
     fn start_from(&mut self, state: State) {
         self.whole = state.head;
-        self.answers_at_base = state.saved().kept;
-        self.answers_held = state.saved().held;
+        self.peak = Peak::default();
+        self.peak.extend(state.head.end.index, state.snapshot_bytes());
         let applier = Box::new(Applier::new(state));
         if let Some((epoch, mark)) = applier.latest_cut() {
             self.marks = Some(Marks::new(epoch, mark.cut, mark.head));
@@ -296,11 +301,11 @@ impl Replica {
     /// Answers the requests that a task has applied, and adds its cuts to the stream.
     fn conclude(&mut self, io: &mut dyn Io, outlet: &mut Outlet, outcome: Outcome) -> Result<(), Stop> {
         self.whole = outcome.whole.unwrap_or(self.whole);
-        self.answers_held = outcome.answers_held;
         for (head, reply) in outcome.replies {
             self.history.extend(head);
             self.requests.applied(io, head.end, reply);
         }
+        self.peak.extend(self.head().end.index, outcome.snapshot_bytes);
         for (epoch, Mark { cut, head }) in outcome.taken {
             match &mut self.marks {
                 Some(marks) if marks.epoch == epoch => marks.extend(cut, head),

@@ -116,6 +116,11 @@ impl Archive {
         Ok(())
     }
 
+    /// The size of its blocks.
+    pub(super) fn bytes(&self) -> u64 {
+        self.blocks.iter().map(|block| block.length as u64).sum()
+    }
+
     /// The files to sync before the write-ahead log may forget what they hold.
     pub(super) fn take_unsynced(&mut self) -> Vec<Arc<dyn File>> {
         std::mem::take(&mut self.unsynced)

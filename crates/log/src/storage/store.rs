@@ -68,6 +68,11 @@ impl Store {
         self.snapshot.as_ref()
     }
 
+    /// The size of its snapshot and its archive.
+    pub(crate) fn bytes(&self) -> u64 {
+        self.snapshot.as_ref().map_or(0, Snapshot::size) + self.archive.bytes()
+    }
+
     /// The last entry that is in the snapshot.
     pub(crate) fn base(&self) -> End {
         self.terms[0]

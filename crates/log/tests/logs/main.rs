@@ -10,5 +10,6 @@ mod ledger;
 mod random;
 mod recovery;
 mod registry;
+mod room;
 mod user;
 mod writes;

@@ -2,9 +2,7 @@
 
 use cutwater_log::{
     Settings,
-    protocol::{
-        AnswerId, Command, Overload, PAGE_BYTES, QUERIES_PER_TENANT, Query, QueryId, Registration, Reply, Request, Room,
-    },
+    protocol::{AnswerId, Command, QUERIES_PER_TENANT, Query, QueryId, Registration, Reply, Request},
     registry::{About, Fact, RELATIONS},
 };
 use cutwater_network::{Producer, ViewId};
@@ -12,40 +10,31 @@ use cutwater_shell::simulated::Pace;
 use cutwater_stream::{Cut, Position};
 
 use crate::{
-    cluster::{Cluster, SECOND, SOURCE},
+    cluster::{Cluster, SECOND},
     user::User,
 };
 
-const TENANT: &str = "acme";
+pub const TENANT: &str = "acme";
 
-fn register(name: &str, text: &str) -> Request {
+pub fn register(name: &str, text: &str) -> Request {
     let (tenant, name, text) = (TENANT.to_owned(), name.to_owned(), text.to_owned());
     Request::Change(Command::Register(Registration { tenant, name, text, views: vec![ViewId(3)] }))
 }
 
-fn delete(name: &str) -> Request {
+pub fn delete(name: &str) -> Request {
     Request::Change(Command::Delete { tenant: TENANT.to_owned(), name: name.to_owned() })
 }
 
-fn make_room(answer: &AnswerId, size: usize, or_give_up: bool) -> Request {
-    Request::Change(Command::MakeRoom { answer: answer.clone(), size: size as u64, or_give_up, room: Room::default() })
+pub fn begin(answer: &AnswerId, size: usize) -> Request {
+    Request::BeginSaving { answer: answer.clone(), size: size as u64 }
 }
 
-fn save(answer: &AnswerId, offset: usize, piece: &[u8]) -> Request {
+pub fn save(answer: &AnswerId, offset: usize, piece: &[u8]) -> Request {
     Request::Change(Command::Save { answer: answer.clone(), offset: offset as u64, piece: piece.to_vec().into() })
 }
 
-/// Saves an answer of so many pages as far as that goes, and returns the last reply.
-fn save_pages(cluster: &mut Cluster, answer: &AnswerId, pages: usize) -> Reply {
-    let mut reply = cluster.ask(make_room(answer, pages * PAGE_BYTES, false));
-    while let Reply::Saving(offset) = reply {
-        reply = cluster.ask(save(answer, offset as usize, &[0; PAGE_BYTES]));
-    }
-    reply
-}
-
 /// Gives each of these tenants a query, named by its place among them, whose answer the floor then waits for.
-fn awaited(cluster: &mut Cluster, tenants: &[&str]) -> Vec<AnswerId> {
+pub fn awaited(cluster: &mut Cluster, tenants: &[&str]) -> Vec<AnswerId> {
     let mut queries = Vec::new();
     for (name, tenant) in tenants.iter().enumerate() {
         let (tenant, name) = (tenant.to_string(), name.to_string());
@@ -63,29 +52,19 @@ fn awaited(cluster: &mut Cluster, tenants: &[&str]) -> Vec<AnswerId> {
     queries.into_iter().map(|(tenant, _, query)| AnswerId { tenant, query, epoch, cut }).collect()
 }
 
-/// A cluster with a short retention and a reserve of 4 MiB.
-fn small_disks() -> Cluster {
-    Cluster::of(1, 3, 1, Settings { retention: 5 * SECOND, reserve_bytes: 4 << 20, ..Settings::default() })
-}
-
-fn leave_free(cluster: &mut Cluster, bytes: u64) {
-    cluster.servers.iter().for_each(|&server| cluster.world.disk(server).limit_free_bytes(Some(bytes)));
-    cluster.world.run_for(2 * SECOND);
-}
-
 /// Registers a query, and returns it with a cut that has it.
-fn create(cluster: &mut Cluster, name: &str) -> (QueryId, Cut) {
+pub fn create(cluster: &mut Cluster, name: &str) -> (QueryId, Cut) {
     let Reply::Created(id) = cluster.ask(register(name, "rules")) else { panic!("{name} was not created") };
     let first = move |user: &User| user.chain.first_where(|point| point.registry() >= id.position());
     cluster.until(|user| first(user).is_some());
     (id, first(cluster.user()).unwrap())
 }
 
-fn acknowledge(cluster: &mut Cluster, names: &[&str], cut: Cut) -> Reply {
+pub fn acknowledge(cluster: &mut Cluster, names: &[&str], cut: Cut) -> Reply {
     acknowledge_as(cluster, TENANT, names, cut)
 }
 
-fn acknowledge_as(cluster: &mut Cluster, tenant: &str, names: &[&str], cut: Cut) -> Reply {
+pub fn acknowledge_as(cluster: &mut Cluster, tenant: &str, names: &[&str], cut: Cut) -> Reply {
     let chain = &cluster.user().chain;
     let (epoch, registry) = (chain.epoch().unwrap(), chain.at(cut).map_or(Position(0), |point| point.registry()));
     let (tenant, names) = (tenant.to_owned(), names.iter().map(|&name| name.to_owned()).collect());
@@ -221,12 +200,12 @@ fn the_floor_passes_an_acknowledged_cut_only_once_its_answer_is_saved_whole() {
     let answer = AnswerId { tenant: TENANT.to_owned(), query: id, epoch: cluster.status().epoch, cut };
     let fetch = |offset| Request::Fetch { answer: answer.clone(), offset };
     let steps = [
-        (make_room(&answer, 5, false), Reply::Saving(0)),
+        (begin(&answer, 5), Reply::Saving(0)),
         (save(&answer, 0, b"ab"), Reply::Saving(2)),
         (save(&answer, 0, b"abc"), Reply::Conflict),
         (save(&answer, 3, b"de"), Reply::Conflict),
         (fetch(0), Reply::Gone),
-        (make_room(&answer, 5, false), Reply::Saving(2)),
+        (begin(&answer, 5), Reply::Saving(2)),
         (save(&answer, 2, b"cde"), Reply::Done),
     ];
     for (request, reply) in steps {
@@ -266,9 +245,7 @@ fn a_tenants_saved_answers_have_a_budget_together() {
     // Three of these answers fit. Each counts once, before any piece of it has come.
     let size = Settings::default().saved_bytes as usize / 9;
     let is_kept = |cluster: &mut Cluster, query: usize| {
-        for or_give_up in [false, true] {
-            cluster.ask(make_room(&answers[query], size, or_give_up));
-        }
+        cluster.ask(begin(&answers[query], size));
         lookup(cluster, TENANT, &query.to_string()).unwrap().failure.is_none()
     };
     assert_eq!([0, 1, 2, 3].map(|query| is_kept(&mut cluster, query)), [true, true, true, false]);
@@ -283,70 +260,15 @@ fn a_tenants_saved_answers_have_a_budget_together() {
 #[test]
 fn tenants_that_take_all_they_can_stay_within_the_whole_and_leave_room_for_a_modest_one() {
     let mut cluster = Cluster::keeping(5 * SECOND);
-    let tenants = Vec::from_iter((0..30).map(|tenant| tenant.to_string()));
+    // Each tries ever smaller answers, of one query after another.
+    const TRIES: usize = 14;
+    let tenants = Vec::from_iter((0..30 * TRIES).map(|query| (query / TRIES).to_string()));
     let answers = awaited(&mut cluster, &Vec::from_iter(tenants.iter().map(String::as_str)));
     let whole = Settings::default().saved_bytes as usize;
-    let mut fits = |answer, size| cluster.ask(make_room(answer, size, false)) == Reply::Saving(0);
-    let largest = |answer| (0..20).map(|halvings| whole >> halvings).find(|&size| fits(answer, size)).unwrap();
-    assert!(answers[1..].iter().map(largest).sum::<usize>() < whole);
+    let mut fits = |answer: &AnswerId, size| cluster.ask(begin(answer, size)) == Reply::Saving(0);
+    let largest = |own: &[AnswerId]| whole >> (0..TRIES).find(|&at| fits(&own[at], whole >> at)).unwrap();
+    assert!(answers.chunks(TRIES).skip(1).map(largest).sum::<usize>() < whole);
     assert!(fits(&answers[0], 4 << 20));
-}
-
-#[test]
-fn a_tenant_that_saves_and_deletes_in_turn_leaves_the_disk_to_the_others() {
-    let mut cluster = small_disks();
-    let answers = awaited(&mut cluster, &[&[TENANT; 40][..], &["other"]].concat());
-    leave_free(&mut cluster, 32 << 20);
-    for (name, answer) in answers[..40].iter().enumerate() {
-        [8, 4, 2, 1].into_iter().find(|&pages| save_pages(&mut cluster, answer, pages) == Reply::Done);
-        cluster.ask(delete(&name.to_string()));
-        cluster.world.run_for(SECOND);
-        cluster.write(SOURCE);
-    }
-    assert_eq!(save_pages(&mut cluster, &answers[40], 2), Reply::Done);
-    assert_eq!(cluster.world.stops(), []);
-}
-
-#[test]
-fn a_disk_that_fills_in_the_middle_of_an_answer_costs_its_query_and_no_server() {
-    let mut cluster = small_disks();
-    let answer = &awaited(&mut cluster, &[TENANT])[0];
-    assert_eq!(cluster.ask(make_room(answer, 32 * PAGE_BYTES, false)), Reply::Saving(0));
-    leave_free(&mut cluster, 12 << 20);
-    while save_pages(&mut cluster, answer, 32) != Reply::NoRoom {
-        assert_eq!(cluster.world.stops(), []);
-        assert!(cluster.status().floor <= answer.cut);
-        cluster.world.run_for(SECOND / 5);
-    }
-    assert_eq!(cluster.ask(make_room(answer, 32 * PAGE_BYTES, true)), Reply::Done);
-    assert!(lookup(&mut cluster, TENANT, "0").unwrap().failure.is_some());
-    cluster.world.run_for(30 * SECOND);
-    cluster.write(SOURCE);
-    assert_eq!(cluster.world.stops(), []);
-}
-
-#[test]
-fn a_full_disk_takes_a_small_answer_and_no_large_one() {
-    let mut cluster = small_disks();
-    let answers = awaited(&mut cluster, &[TENANT, "other"]);
-    leave_free(&mut cluster, 3 << 19);
-    assert_eq!(save_pages(&mut cluster, &answers[0], 1), Reply::NoRoom);
-    assert_eq!(cluster.ask(make_room(&answers[1], 3, false)), Reply::Saving(0));
-    assert_eq!(cluster.ask(save(&answers[1], 0, b"abc")), Reply::Done);
-}
-
-#[test]
-fn an_answer_that_is_dropped_leaves_the_disk_though_little_else_is_logged() {
-    let mut cluster = small_disks();
-    let answer = &awaited(&mut cluster, &[TENANT])[0];
-    assert_eq!(save_pages(&mut cluster, answer, 16), Reply::Done);
-    cluster.world.run_for(20 * SECOND);
-    // With the answer in the snapshot, that leaves no room for the next.
-    leave_free(&mut cluster, 8 << 20);
-    assert_eq!(cluster.ask(register("new", "")), Reply::Overloaded(Overload::Disk));
-    cluster.ask(delete("0"));
-    cluster.world.run_for(30 * SECOND);
-    cluster.write(SOURCE);
 }
 
 #[test]
@@ -358,49 +280,4 @@ fn a_query_that_is_deleted_or_given_up_no_longer_holds_the_floor() {
     cluster.ask(delete("deleted"));
     cluster.ask(Request::Change(Command::Fail { tenant: TENANT.to_owned(), id, reason: String::new() }));
     cluster.until(|user| user.chain.floor() > cut);
-}
-
-#[test]
-fn new_queries_do_not_use_up_the_reserve_of_a_full_disk() {
-    let mut cluster = Cluster::of(1, 3, 1, Settings { reserve_bytes: 4 << 20, ..Settings::default() });
-    create(&mut cluster, "old");
-    leave_free(&mut cluster, 3 << 20);
-    let text = "x".repeat(64 << 10);
-    let tickets = Vec::from_iter((0..100).map(|name| cluster.send(register(&name.to_string(), &text))));
-    let replies = Vec::from_iter(tickets.into_iter().map(|ticket| cluster.reply(ticket)));
-    assert_eq!(cluster.world.stops(), []);
-    assert!(replies.iter().all(|reply| *reply == Reply::Overloaded(Overload::Disk)));
-    assert_eq!(cluster.ask(delete("old")), Reply::Done);
-}
-
-#[test]
-fn acknowledgements_and_vain_deletions_leave_half_the_reserve_of_a_full_disk() {
-    let mut cluster = Cluster::of(1, 3, 1, Settings { reserve_bytes: 4 << 20, ..Settings::default() });
-    let (_, cut) = create(&mut cluster, "old");
-    leave_free(&mut cluster, 3 << 20);
-    assert_eq!(acknowledge(&mut cluster, &["old"], cut), Reply::Done);
-    let long = "x".repeat(32 << 10);
-    let mut replies = Vec::new();
-    for tenant in (0..100).map(|tenant| tenant.to_string()) {
-        let acknowledged = acknowledge_as(&mut cluster, &tenant, &[&long], cut);
-        replies = vec![acknowledged, cluster.ask(Request::Change(Command::Delete { tenant, name: long.clone() }))];
-        cluster.world.run_for(SECOND / 4);
-        assert_eq!(cluster.world.stops(), []);
-    }
-    assert_eq!(replies, [Reply::Overloaded(Overload::Disk), Reply::Overloaded(Overload::Disk)]);
-    assert_eq!(cluster.ask(delete("old")), Reply::Done);
-}
-
-#[test]
-fn one_tenants_acknowledgements_leave_the_reserve_of_a_full_disk_to_the_others() {
-    let mut cluster = Cluster::of(1, 3, 1, Settings { reserve_bytes: 4 << 20, ..Settings::default() });
-    let (_, cut) = create(&mut cluster, "old");
-    leave_free(&mut cluster, 3 << 20);
-    let long = "x".repeat(32 << 10);
-    for _ in 0..100 {
-        acknowledge_as(&mut cluster, "greedy", &[&long], cut);
-        cluster.ask(Request::Change(Command::Delete { tenant: "greedy".to_owned(), name: long.clone() }));
-        cluster.world.run_for(SECOND / 4);
-    }
-    assert_eq!(acknowledge(&mut cluster, &["old"], cut), Reply::Done);
 }

@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use cutwater_log::{
     Client,
-    protocol::{AnswerId, Command, PAGE_BYTES, QueryId, Reply, Request, Room},
+    protocol::{AnswerId, Command, PAGE_BYTES, QueryId, Reply, Request},
 };
 use cutwater_network::Layout;
 use cutwater_rows::Changes;
@@ -35,10 +35,6 @@ const FETCHES: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// The wait before a request is sent again.
 const RETRY: Duration = Duration::from_millis(200);
-/// The wait before room is asked for again.
-const ROOM_RETRY: Duration = Duration::from_secs(1);
-/// For how long one step of the floor waits for room. After that, a query whose answer finds none is given up.
-const ROOM_PATIENCE: Duration = Duration::from_secs(80);
 
 pub(super) struct Registrar {
     client: Client<Errand>,
@@ -50,8 +46,6 @@ pub(super) struct Registrar {
     wished: BTreeMap<(Position, Cut), TenantId>,
     /// How many are being sent.
     sending: usize,
-    /// For how long answers have found no room since the last seal, and when one last did.
-    cramped: (Duration, Moment),
     /// The answers that are being fetched, or wait for that.
     fetches: BTreeMap<TenantId, Fetches>,
     /// An answer is saved in about so many pieces, or in more if they would be larger than a page.
@@ -68,7 +62,7 @@ struct Fetches {
 
 enum Errand {
     Fail(Command),
-    /// Sends the piece of these bytes at an offset, or without one, asks for room and where to go on.
+    /// Sends the piece of these bytes at an offset, or without one, asks where to go on.
     Save(Acked, Bytes, Option<u64>),
     /// Asks for the piece after these bytes.
     Fetch(Acked, Vec<u8>),
@@ -83,7 +77,6 @@ impl Registrar {
             unsaved: Vec::new(),
             wished: BTreeMap::new(),
             sending: 0,
-            cramped: (Duration::ZERO, Moment::START),
             fetches: BTreeMap::new(),
             pieces: 1,
             given_up: 0,
@@ -106,7 +99,6 @@ impl Registrar {
     /// Saves these answers, in place of any that still wait.
     pub(super) fn seal(&mut self, unsaved: Vec<Acked>) {
         self.unsaved = unsaved;
-        self.cramped.0 = Duration::ZERO;
     }
 
     /// A query has ended, so its answer will not come.
@@ -167,12 +159,9 @@ impl Registrar {
         };
         Some(match *errand {
             Errand::Fail(ref command) => Request::Change(command.clone()),
-            Errand::Save(acked, ref bytes, None) => Request::Change(Command::MakeRoom {
-                answer: id(acked, Query::unsaved)?,
-                size: bytes.len() as u64,
-                or_give_up: self.cramped.0 >= ROOM_PATIENCE,
-                room: Room::default(),
-            }),
+            Errand::Save(acked, ref bytes, None) => {
+                Request::BeginSaving { answer: id(acked, Query::unsaved)?, size: bytes.len() as u64 }
+            }
             Errand::Save(acked, ref bytes, Some(offset)) => {
                 let end = offset as usize + bytes.len().div_ceil(self.pieces).min(PAGE_BYTES);
                 let piece = bytes.slice(offset as usize..end.min(bytes.len()));
@@ -189,12 +178,6 @@ impl Registrar {
             (errand, Reply::Done | Reply::Gone) => self.end(&errand),
             (Errand::Save(acked, bytes, _), Reply::Saving(offset)) => {
                 self.schedule(Moment::START, Errand::Save(acked, bytes, Some(offset)));
-            }
-            (errand, Reply::NoRoom) => {
-                // The time for which the registry could not be reached does not count.
-                let (time, last) = self.cramped;
-                self.cramped = (time + (now - last).min(ROOM_RETRY), now);
-                self.schedule(now + ROOM_RETRY, errand);
             }
             (Errand::Save(acked, bytes, _), _) => self.schedule(now + RETRY, Errand::Save(acked, bytes, None)),
             (Errand::Fetch(acked, mut bytes), Reply::Fetched(piece)) => {

@@ -177,20 +177,21 @@ fn an_acknowledged_answer_is_saved_in_pages_so_that_the_floor_can_pass_it() {
 }
 
 #[test]
-fn an_answer_that_finds_no_room_holds_the_floor_for_a_while_and_then_costs_its_query() {
+fn only_an_answer_that_is_too_large_for_the_size_of_the_disks_costs_its_query() {
     let mut cluster = Cluster::new("answer(x) :- notes(x).");
     cluster.write(&[], &bulk(5000));
-    for room_comes in [true, false] {
+    for is_small in [false, true] {
         let cut = cluster.acknowledge();
-        cluster.leave_free(Some(Settings::default().reserve_bytes + (30 << 20)));
-        cluster.world.run_for(Duration::from_secs(60));
-        assert!(cluster.status().floor <= cut);
-        if room_comes {
-            cluster.leave_free(None);
+        if is_small {
+            cluster.world.disk(cluster.servers[2]).resize(64 << 20);
+        } else {
+            cluster.leave_free(Some(Settings::default().reserve_bytes / 2));
         }
-        cluster.world.run_for(Duration::from_secs(40));
+        cluster.world.run_for(Duration::from_secs(20));
         assert!(cluster.status().floor > cut);
-        assert_eq!(cluster.query().failure.is_none(), room_comes);
+        assert_eq!(cluster.query().failure.is_some(), is_small);
+        cluster.leave_free(None);
+        cluster.world.run_for(Duration::from_secs(2));
     }
     assert_eq!(cluster.world.stops(), []);
 }
@@ -202,7 +203,7 @@ fn one_log_disk_that_something_else_has_filled_costs_time_and_no_query() {
     let cut = cluster.acknowledge();
     // Room comes back in two steps, of which the first is too little.
     let reserve = Settings::default().reserve_bytes;
-    for (free, seconds) in [(reserve / 8, 150), (reserve, 20)] {
+    for (free, seconds) in [(reserve / 8, 150), (reserve / 4 + (15 << 20), 150)] {
         cluster.world.disk(cluster.servers[2]).limit_free_bytes(Some(free));
         cluster.world.run_for(Duration::from_secs(seconds));
         assert!(cluster.status().floor <= cut);

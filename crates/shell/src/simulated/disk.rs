@@ -31,6 +31,8 @@ struct State {
     synced_names: Names,
     /// Each change of names since then.
     renamings: Vec<Renaming>,
+    size: u64,
+    /// What others have left of that.
     capacity: u64,
     /// How many operations have changed something.
     operations: u64,
@@ -69,6 +71,7 @@ impl SimulatedDisk {
             names: Names::new(),
             synced_names: Names::new(),
             renamings: Vec::new(),
+            size: CAPACITY,
             capacity: CAPACITY,
             operations: 0,
             overtaken: 0..0,
@@ -121,10 +124,16 @@ impl SimulatedDisk {
         lock(&self.0).used_bytes()
     }
 
-    /// Lets only so many more bytes be written, or with `None` any number.
+    /// Makes it a disk of this size, which has nothing on it but these files.
+    pub fn resize(&self, bytes: u64) {
+        let mut state = lock(&self.0);
+        (state.size, state.capacity) = (bytes, bytes);
+    }
+
+    /// Lets only so many more bytes be written, as if something else had filled it; or with `None` as many as fit.
     pub fn limit_free_bytes(&self, free: Option<u64>) {
         let mut state = lock(&self.0);
-        state.capacity = free.map_or(CAPACITY, |free| state.used_bytes() + free);
+        state.capacity = free.map_or(state.size, |free| state.used_bytes() + free);
     }
 
     /// Makes the next [`File::sync`] fail, and lose what it should have saved.
@@ -141,7 +150,7 @@ impl SimulatedDisk {
     /// Takes back every fault that has yet to strike, and the limit on its size.
     pub fn repair(&self) {
         let mut state = lock(&self.0);
-        state.capacity = CAPACITY;
+        state.capacity = state.size;
         state.power_until = u64::MAX;
         state.next_sync_fails = false;
     }
@@ -266,6 +275,10 @@ impl Disk for SimulatedDisk {
 
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(lock(&self.0).free_bytes())
+    }
+
+    fn total_bytes(&self) -> io::Result<u64> {
+        Ok(lock(&self.0).size)
     }
 }
 

@@ -1,0 +1,197 @@
+//! What answers, queries and writes may take of a small disk, or of a full one.
+
+use cutwater_log::{
+    Settings,
+    protocol::{AnswerId, Command, Overload, PAGE_BYTES, Reply, Request},
+};
+use cutwater_network::SourceId;
+use cutwater_rows::Sign;
+
+use crate::{
+    cluster::{Cluster, SECOND, SOURCE, ballast},
+    registry::{TENANT, acknowledge, acknowledge_as, awaited, begin, create, delete, register, save},
+};
+
+/// Saves an answer of so many pages as far as that goes, and returns the last reply.
+fn save_pages(cluster: &mut Cluster, answer: &AnswerId, pages: usize) -> Reply {
+    let mut reply = cluster.ask(begin(answer, pages * PAGE_BYTES));
+    while let Reply::Saving(offset) = reply {
+        reply = cluster.ask(save(answer, offset as usize, &[0; PAGE_BYTES]));
+    }
+    reply
+}
+
+fn small_reserve() -> Settings {
+    Settings { reserve_bytes: 4 << 20, ..Settings::default() }
+}
+
+/// A cluster with a short retention and a small reserve.
+fn small_disks() -> Cluster {
+    Cluster::of(1, 3, 1, Settings { retention: 5 * SECOND, ..small_reserve() })
+}
+
+fn resize(cluster: &mut Cluster, bytes: u64) {
+    cluster.servers.iter().for_each(|&server| cluster.world.disk(server).resize(bytes));
+    cluster.world.run_for(2 * SECOND);
+}
+
+/// Writes a page at a time as fast as it can, until not even a pause makes room for more.
+fn fill(cluster: &mut Cluster, source: SourceId, sign: Sign) {
+    let mut has_paused = false;
+    for number in 0.. {
+        let mut transaction = cluster.transaction();
+        let rows = if sign == Sign::Insert { &mut transaction.inserts } else { &mut transaction.deletes };
+        rows.push((1, ballast(number, PAGE_BYTES)));
+        match cluster.ask(Request::Write { source, transaction }) {
+            Reply::Written(_) => has_paused = false,
+            Reply::Overloaded(Overload::Disk) if has_paused => return,
+            Reply::Overloaded(Overload::Disk) => {
+                cluster.world.run_for(3 * SECOND);
+                has_paused = true;
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+fn is_saved(cluster: &mut Cluster, answer: &AnswerId) -> bool {
+    matches!(cluster.ask(Request::Fetch { answer: answer.clone(), offset: 0 }), Reply::Fetched(_))
+}
+
+fn leave_free(cluster: &mut Cluster, bytes: u64) {
+    cluster.servers.iter().for_each(|&server| cluster.world.disk(server).limit_free_bytes(Some(bytes)));
+    cluster.world.run_for(2 * SECOND);
+}
+
+#[test]
+fn a_tenant_that_saves_and_deletes_in_turn_leaves_the_disk_to_the_others() {
+    let mut cluster = small_disks();
+    let answers = awaited(&mut cluster, &[&[TENANT; 40][..], &["other"]].concat());
+    resize(&mut cluster, 32 << 20);
+    for (name, answer) in answers[..40].iter().enumerate() {
+        assert_eq!(save_pages(&mut cluster, answer, 4), Reply::Done);
+        cluster.ask(delete(&name.to_string()));
+        cluster.world.run_for(SECOND);
+        cluster.write(SOURCE);
+    }
+    assert_eq!(save_pages(&mut cluster, &answers[40], 2), Reply::Done);
+    assert!(is_saved(&mut cluster, &answers[40]));
+    assert_eq!(cluster.world.stops(), []);
+}
+
+#[test]
+fn a_disk_that_fills_in_the_middle_of_an_answer_costs_time_and_no_server() {
+    let mut cluster = small_disks();
+    let answer = &awaited(&mut cluster, &[TENANT])[0];
+    assert_eq!(cluster.ask(begin(answer, 32 * PAGE_BYTES)), Reply::Saving(0));
+    leave_free(&mut cluster, 12 << 20);
+    for _ in 0..100 {
+        assert_eq!(save_pages(&mut cluster, answer, 32), Reply::Overloaded(Overload::Disk));
+        assert_eq!(cluster.world.stops(), []);
+        assert!(cluster.status().floor <= answer.cut);
+        cluster.world.run_for(SECOND / 5);
+    }
+    leave_free(&mut cluster, 1 << 30);
+    assert_eq!(save_pages(&mut cluster, answer, 32), Reply::Done);
+    assert!(is_saved(&mut cluster, answer));
+    cluster.world.run_for(30 * SECOND);
+    cluster.write(SOURCE);
+    assert_eq!(cluster.world.stops(), []);
+}
+
+#[test]
+fn a_full_disk_takes_a_small_answer_and_has_a_large_one_wait() {
+    let mut cluster = small_disks();
+    let answers = awaited(&mut cluster, &[TENANT, "other"]);
+    leave_free(&mut cluster, 3 << 19);
+    assert_eq!(save_pages(&mut cluster, &answers[0], 1), Reply::Overloaded(Overload::Disk));
+    assert_eq!(cluster.ask(begin(&answers[1], 3)), Reply::Saving(0));
+    assert_eq!(cluster.ask(save(&answers[1], 0, b"abc")), Reply::Done);
+}
+
+#[test]
+fn an_answer_within_its_share_is_saved_on_disks_that_a_source_has_filled() {
+    let mut cluster = small_disks();
+    let answer = &awaited(&mut cluster, &[TENANT])[0];
+    resize(&mut cluster, 64 << 20);
+    fill(&mut cluster, SOURCE, Sign::Delete);
+    for _ in 0..10 {
+        save_pages(&mut cluster, answer, 12);
+        cluster.world.run_for(SECOND);
+    }
+    assert!(is_saved(&mut cluster, answer));
+    cluster.world.run_for(30 * SECOND);
+    cluster.write(SOURCE);
+    assert_eq!(cluster.world.stops(), []);
+}
+
+#[test]
+fn new_rows_are_refused_while_their_snapshots_will_still_fit() {
+    // Without the registry, a disk has nothing set aside for answers.
+    let mut cluster = Cluster::of(1, 6, 4, Settings { retention: 60 * SECOND, ..small_reserve() });
+    resize(&mut cluster, 32 << 20);
+    fill(&mut cluster, SourceId(3), Sign::Insert);
+    let filled = cluster.status().cut;
+    cluster.world.run_for(90 * SECOND);
+    assert_eq!(cluster.world.stops(), []);
+    assert!(cluster.status().floor > filled);
+}
+
+#[test]
+fn an_answer_that_is_dropped_leaves_the_disk_though_little_else_is_logged() {
+    let mut cluster = small_disks();
+    let answer = &awaited(&mut cluster, &[TENANT])[0];
+    assert_eq!(save_pages(&mut cluster, answer, 16), Reply::Done);
+    cluster.world.run_for(20 * SECOND);
+    // With the answer in the snapshot, that leaves no room for the next.
+    leave_free(&mut cluster, 8 << 20);
+    assert_eq!(cluster.ask(register("new", "")), Reply::Overloaded(Overload::Disk));
+    cluster.ask(delete("0"));
+    cluster.world.run_for(30 * SECOND);
+    cluster.write(SOURCE);
+}
+
+#[test]
+fn new_queries_do_not_use_up_the_reserve_of_a_full_disk() {
+    let mut cluster = Cluster::of(1, 3, 1, small_reserve());
+    create(&mut cluster, "old");
+    leave_free(&mut cluster, 3 << 20);
+    let text = "x".repeat(64 << 10);
+    let tickets = Vec::from_iter((0..100).map(|name| cluster.send(register(&name.to_string(), &text))));
+    let replies = Vec::from_iter(tickets.into_iter().map(|ticket| cluster.reply(ticket)));
+    assert_eq!(cluster.world.stops(), []);
+    assert!(replies.iter().all(|reply| *reply == Reply::Overloaded(Overload::Disk)));
+    assert_eq!(cluster.ask(delete("old")), Reply::Done);
+}
+
+#[test]
+fn acknowledgements_and_vain_deletions_leave_half_the_reserve_of_a_full_disk() {
+    let mut cluster = Cluster::of(1, 3, 1, small_reserve());
+    let (_, cut) = create(&mut cluster, "old");
+    leave_free(&mut cluster, 3 << 20);
+    assert_eq!(acknowledge(&mut cluster, &["old"], cut), Reply::Done);
+    let long = "x".repeat(32 << 10);
+    let mut replies = Vec::new();
+    for tenant in (0..100).map(|tenant| tenant.to_string()) {
+        let acknowledged = acknowledge_as(&mut cluster, &tenant, &[&long], cut);
+        replies = vec![acknowledged, cluster.ask(Request::Change(Command::Delete { tenant, name: long.clone() }))];
+        cluster.world.run_for(SECOND / 4);
+        assert_eq!(cluster.world.stops(), []);
+    }
+    assert_eq!(replies, [Reply::Overloaded(Overload::Disk), Reply::Overloaded(Overload::Disk)]);
+    assert_eq!(cluster.ask(delete("old")), Reply::Done);
+}
+
+#[test]
+fn one_tenants_acknowledgements_leave_the_reserve_of_a_full_disk_to_the_others() {
+    let mut cluster = Cluster::of(1, 3, 1, small_reserve());
+    let (_, cut) = create(&mut cluster, "old");
+    leave_free(&mut cluster, 3 << 20);
+    let long = "x".repeat(32 << 10);
+    for _ in 0..100 {
+        acknowledge_as(&mut cluster, "greedy", &[&long], cut);
+        cluster.ask(Request::Change(Command::Delete { tenant: "greedy".to_owned(), name: long.clone() }));
+        cluster.world.run_for(SECOND / 4);
+    }
+    assert_eq!(acknowledge(&mut cluster, &["old"], cut), Reply::Done);
+}
