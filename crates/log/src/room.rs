@@ -9,8 +9,9 @@
 //! | half the reserve | all acknowledgements |
 //! | a quarter of it | answers, which wait |
 //!
-//! Refusing only ever costs time. What may cost a query is the [`Allowance`], which goes by a disk's size and never by its
-//! room. The floor waits for answers, so what the floor would free must not take their place: that is why room is set
+//! An answer also waits if it would take the room of writes. Refusing only ever costs time. What may cost a query is the
+//! [`Allowance`], which goes by a disk's size and never by its room.
+//! The floor waits for answers, so what the floor would free must not take their place: that is why room is set
 //! aside. A leader goes by the fullest and the smallest disk among a log's replicas.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -59,7 +60,7 @@ impl Space {
 /// What a server's logs take of its disk, and will.
 #[derive(Default)]
 pub(crate) struct Demand {
-    /// Their snapshots and archives.
+    /// Their snapshots and archives, but for the registry's: no room is set aside on account of the answers themselves.
     pub(crate) stored: u64,
     /// Their next snapshots, and their streams'.
     pub(crate) next_snapshots: u64,
@@ -125,6 +126,13 @@ impl Doorkeeper {
     /// Whether there is room to go on saving answers, and for so many bytes of new ones.
     pub(crate) fn fits_answer(&self, space: Space, bytes: u64) -> bool {
         self.left(space).room >= self.settings.reserve_bytes / 4 + SAVED_COPIES * bytes
+    }
+
+    /// Whether to begin an answer that brings its tenant's to this total. While writes are taken it must not be what stops
+    /// them, so a tenant may have only as much as it leaves them. Once they are refused, it is what lets the floor rise.
+    pub(crate) fn admits_answer(&self, space: Space, bytes: u64, tenants_total: u64) -> bool {
+        let spares_writes = !self.is_full(space.less(SAVED_COPIES * tenants_total));
+        self.fits_answer(space, bytes) && (spares_writes || self.is_full(space))
     }
 
     /// Lets in a piece of an answer, if it fits, and returns whether it does.

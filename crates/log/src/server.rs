@@ -249,7 +249,7 @@ impl LogServer {
                 Some(registry) if registry.has_begun(answer) => door.fits_answer(space, 0),
                 // One that is too large has nothing to wait for.
                 Some(registry) if !registry.allows(answer, *size, *allowance) => true,
-                _ => door.fits_answer(space, *size),
+                _ => door.admits_answer(space, *size, size + registry.map_or(0, |registry| registry.on_disk(answer))),
             },
             Request::Change(Command::Save { piece, .. }) => door.admit_piece(space, piece.len()),
             _ => true,

@@ -16,7 +16,7 @@ use crate::{Layout, Network, Output, Program, Source, SourceId, View};
 
 /// Numbers the encoding of all that logs store and that nodes send one another. Any change to that must raise it, as bytes
 /// that cannot be decoded are taken for damage. Data of another format is refused, and so is a peer.
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 3;
 
 /// A network and its layout.
 pub struct Packed(pub Vec<u8>);

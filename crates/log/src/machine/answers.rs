@@ -66,6 +66,11 @@ impl Shares {
         self.memory.total
     }
 
+    /// What a tenant's answers take of a disk, with those that linger.
+    pub(super) fn on_disk(&self, tenant: &str) -> u64 {
+        self.disk.of(tenant)
+    }
+
     /// Whether one more answer is within its tenant's share.
     pub(super) fn allows(&self, tenant: &str, size: u64, allowance: Allowance) -> bool {
         let fits_disk = self.disk.allows(tenant, size, allowance.disk);

@@ -88,6 +88,11 @@ impl Registry {
         self.shares.allows(&id.tenant, size, allowance)
     }
 
+    /// What the answers of an answer's tenant take of a disk.
+    pub(crate) fn on_disk(&self, id: &AnswerId) -> u64 {
+        self.shares.on_disk(&id.tenant)
+    }
+
     pub(crate) fn lookup(&self, tenant: &str, names: &[String]) -> Reply {
         Reply::Found(names.iter().map(|name| self.find(tenant, name).map(|query| query.known.clone())).collect())
     }

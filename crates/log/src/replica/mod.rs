@@ -141,7 +141,7 @@ impl Replica {
     pub(crate) fn add_demand(&self, demand: &mut Demand) {
         let (store, peak) = (self.group.store(), self.peak.bytes());
         let growth = peak.saturating_sub(2 * store.snapshot().map_or(0, Snapshot::size));
-        demand.stored += store.bytes();
+        demand.stored += if self.log == Producer::Registry { 0 } else { store.bytes() };
         demand.next_snapshots += peak + growth.min(STRADDLING_BYTES);
         demand.in_flight += self.bytes_in_flight() as u64;
         demand.saves_answers |= self.log == Producer::Registry;

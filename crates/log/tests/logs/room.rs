@@ -195,3 +195,32 @@ fn one_tenants_acknowledgements_leave_the_reserve_of_a_full_disk_to_the_others()
     }
     assert_eq!(acknowledge(&mut cluster, &["old"], cut), Reply::Done);
 }
+
+#[test]
+fn a_tenant_that_saves_and_deletes_in_turn_leaves_what_is_free_of_a_large_disk_to_the_others() {
+    let mut cluster = small_disks();
+    let answers = awaited(&mut cluster, &[&[TENANT; 40][..], &["other"]].concat());
+    leave_free(&mut cluster, 32 << 20);
+    for (name, answer) in answers[..40].iter().enumerate() {
+        [8, 4, 2, 1].into_iter().find(|&pages| save_pages(&mut cluster, answer, pages) == Reply::Done);
+        cluster.ask(delete(&name.to_string()));
+        cluster.world.run_for(SECOND);
+        cluster.write(SOURCE);
+    }
+    assert_eq!(save_pages(&mut cluster, &answers[40], 2), Reply::Done);
+    assert_eq!(cluster.world.stops(), []);
+}
+
+#[test]
+fn the_pieces_of_an_answer_stop_short_of_the_end_of_a_disk() {
+    let mut cluster = small_disks();
+    let answer = &awaited(&mut cluster, &[TENANT])[0];
+    let mut reply = cluster.ask(begin(answer, 32 * PAGE_BYTES));
+    leave_free(&mut cluster, 12 << 20);
+    cluster.ask(begin(answer, 32 * PAGE_BYTES));
+    while let Reply::Saving(offset) = reply {
+        reply = cluster.ask(save(answer, offset as usize, &[0; PAGE_BYTES]));
+    }
+    assert_eq!(reply, Reply::Overloaded(Overload::Disk));
+    assert_eq!(cluster.world.stops(), []);
+}
