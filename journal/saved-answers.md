@@ -76,3 +76,10 @@ A full disk refuses acknowledgements too, so each tenant has a ration of them: a
 - The merged diff is made for the cut at the floor. If the floor has moved on when it is ready, the gateway no longer knows that cut and asks again, as far as reading the code tells. With 850 MiB
   and a retention of 3 s, the fetch took 4 s, but the diff came after a minute in one run, and not within three in another. Before this change it had not come after eight.
   The other tenant waited up to 1.3 s meanwhile, in a run under a tracer.
+
+## An answer that fits, and stops the writes
+The next check left 900 MiB free on a disk of 4,000, and one tenant acknowledged 170 MiB. Every write was then refused, with 693 MiB free: the saved answer
+had itself raised what is set aside for answers. A test had shown as much, and its workload had been changed to fit. It is back as it was.
+
+Now nothing is set aside on account of the registry's own files. And while writes are taken, an answer waits unless its tenant would leave them as much as it has.
+Giving the query up instead would let a disk that something else has filled cost a cursor, which was the first rule's fault. So the floor waits, and `/v1/status` says so.
