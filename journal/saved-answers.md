@@ -83,3 +83,6 @@ had itself raised what is set aside for answers. A test had shown as much, and i
 
 Now nothing is set aside on account of the registry's own files. And while writes are taken, an answer waits unless its tenant would leave them as much as it has.
 Giving the query up instead would let a disk that something else has filled cost a cursor, which was the first rule's fault. So the floor waits, and `/v1/status` says so.
+
+That rule is too cautious: it counts what the tenant has saved already against room that is net of it. Just above the reserve, an answer of one row then waits, and
+as no later seal comes, so do the dropped answers that would age. This is [not fixed](../docs/guarantees.md#known-gaps).
