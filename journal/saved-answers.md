@@ -62,12 +62,16 @@ the floor for 80 s and then cost its query. Its tests passed, as they asserted j
 
 The mistake was to let one number answer two questions. They are now apart, and there is no clock:
 - **May the tenant have it?** That goes by the disks' size and the other saved answers. If not, its query is given up at once, so it holds no floor.
-- **Does it fit now?** It may use all but a quarter of the reserve. If it does not fit, it is not logged, and the floor waits.
+- **Does it fit now?** It may use all but a quarter of the reserve. If it does not fit, it is not logged, and the floor waits. (It now also [leaves writes their room](#an-answer-that-fits-and-stops-the-writes).)
 
 Waiting could last for ever if what only the floor can free had taken the answer's place. So writes leave room for the whole allowance, twice over: a quarter of the disk, up to 16 GiB.
 Always to keep that much would refuse every write on a laptop with 10 GiB free. So no more is set aside than the logs and streams themselves take, which on a disk of their own comes to enough.
 
 A full disk refuses acknowledgements too, so each tenant has a ration of them: a sixteenth of the reserve in each retention, after which the floor has taken them away.
+
+## A simulation that failed
+The simulation now saves answers in pieces. Its first setting cut 100 KB into pieces of 2 bytes, and seed 291 failed: the floor did not rise in time. The setting was then changed to at most 32 pieces.
+Someone else rebuilt the first form, and found the saving going on at one piece a round trip. With 20 times the patience that seed passes, and with 30 times, 600 seeds do.
 
 ## What is left
 - Neither the 4 GiB nor the reserve has a flag. A compaction holds the answers in memory three times over.
