@@ -63,7 +63,7 @@ def test_a_monitor_sees_the_network_and_no_queries(page, demo):
 
 def test_a_held_back_diamond_is_plain_to_see(page, demo):
     page.goto(demo.console)
-    expect(page.locator("#summary")).to_have_text("All 15 nodes keep up")
+    expect(page.locator("#summary")).to_have_text("All 16 nodes keep up")
     assert "token" not in page.url
 
     demo.signal(signal.SIGSTOP, "firewall-0")
@@ -75,7 +75,7 @@ def test_a_held_back_diamond_is_plain_to_see(page, demo):
     expect(page.locator("#nodes li")).to_contain_text(["waits for firewall"] * 2)
 
     demo.signal(signal.SIGCONT, "firewall-0", "firewall-1")
-    expect(page.locator("#summary")).to_have_text("All 15 nodes keep up")
+    expect(page.locator("#summary")).to_have_text("All 16 nodes keep up")
     demo.process.terminate()
     expect(page.locator("#summary")).to_contain_text("No news from the cluster")
 

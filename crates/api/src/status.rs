@@ -44,7 +44,7 @@ pub struct Status {
 pub struct Node {
     /// Its name.
     pub name: String,
-    /// `log`, `program`, `query` or `gateway`.
+    /// `log`, `program`, `query`, `gateway` or `examiner`.
     pub role: String,
     /// Its host.
     pub host: String,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub struct Listing {
     /// Unique in the cluster.
     pub name: String,
-    /// `log`, `program`, `query` or `gateway`.
+    /// `log`, `program`, `query`, `gateway` or `examiner`.
     pub role: String,
     /// Its machine.
     pub host: String,
@@ -44,6 +44,7 @@ impl Listing {
             NodeKind::Program { program, .. } => ("program", None, Some(network.programs[program.0].name.clone())),
             NodeKind::Query { .. } => ("query", None, None),
             NodeKind::Gateway => ("gateway", None, None),
+            NodeKind::Examiner => ("examiner", None, None),
         };
         Listing {
             name: node.name.clone(),

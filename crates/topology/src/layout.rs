@@ -73,12 +73,14 @@ pub enum NodeKind {
     },
     /// It serves HTTP.
     Gateway,
+    /// It looks inside the network at one cut, when asked. It stores nothing, and no other node depends on it.
+    Examiner,
 }
 
 impl NodeKind {
-    /// Whether it is a copy other than the first, for which no tenant waits while all is well.
+    /// Whether no diff waits for it while all is well: it is a copy other than the first, or an examiner.
     pub fn is_standby(&self) -> bool {
-        matches!(self, NodeKind::Program { copy: 1.., .. } | NodeKind::Query { copy: 1.., .. })
+        matches!(self, NodeKind::Program { copy: 1.., .. } | NodeKind::Query { copy: 1.., .. } | NodeKind::Examiner)
     }
 }
 
@@ -135,13 +137,18 @@ impl Layout {
         self.with_kind(|kind| match kind {
             NodeKind::Log { logs } => logs.contains(&publisher),
             NodeKind::Program { program, .. } => publisher == Publisher::Program(*program),
-            NodeKind::Query { .. } | NodeKind::Gateway => false,
+            NodeKind::Query { .. } | NodeKind::Gateway | NodeKind::Examiner => false,
         })
     }
 
     /// The copies of a shard's query evaluator, in order.
     pub fn evaluators(&self, wanted: Shard) -> Vec<NodeId> {
         self.with_kind(|kind| matches!(kind, NodeKind::Query { shard, .. } if *shard == wanted))
+    }
+
+    /// The examiners. Any of them can take any request.
+    pub fn examiners(&self) -> Vec<NodeId> {
+        self.with_kind(|kind| *kind == NodeKind::Examiner)
     }
 
     /// The copies of a stream, in the order in which `reader` would rather read them.

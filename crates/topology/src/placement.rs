@@ -144,6 +144,8 @@ impl Layout {
         placer.spread((0..counts.gateways).map(|index| (format!("gateway-{index}"), NodeKind::Gateway)), SERVER_WEIGHT);
         placer.place_evaluators(counts.shards as u32, placement.replicas);
         placer.place_programs(&network.programs, placement.replicas);
+        let examiners = 0..placement.replicas.min(placement.hosts.len());
+        placer.spread(examiners.map(|index| (format!("examiner-{index}"), NodeKind::Examiner)), IDLE_WEIGHT);
         let slack = placement.round_trip.saturating_mul(SLACK_ROUND_TRIPS);
         Ok(Layout { nodes: placer.finish(placement.port)?, shards: counts.shards as u32, slack })
     }
@@ -255,8 +257,8 @@ impl Placer<'_> {
             }
         }
         for (id, (Program { name, .. }, hosts)) in programs.iter().zip(copies).enumerate() {
-            // A program's name has no hyphen, so only these two could be mistaken for another node's.
-            let prefix = if matches!(name.as_str(), "log" | "gateway") { "program-" } else { "" };
+            // A program's name has no hyphen, so only these could be mistaken for another node's.
+            let prefix = if matches!(name.as_str(), "log" | "gateway" | "examiner") { "program-" } else { "" };
             for (copy, host) in hosts.into_iter().enumerate() {
                 self.nodes.push((
                     format!("{prefix}{name}-{copy}"),

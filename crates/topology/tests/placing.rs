@@ -120,7 +120,8 @@ fn with_a_host_for_each_program_no_two_first_copies_share_one() {
 #[test]
 fn programs_with_a_large_fan_in_keep_away_from_one_another_and_from_servers() {
     let layout = Layout::plan(&network(25), &on(40, 3)).unwrap();
-    let is_light = |name: &str| name.starts_with("query-operator") || name.contains('_');
+    let is_light =
+        |name: &str| name.starts_with("query-operator") || name.starts_with("examiner") || name.contains('_');
     let heavy: Vec<_> = layout.nodes.iter().filter(|node| !is_light(&node.name)).map(|node| &node.host).collect();
     assert_eq!(heavy.iter().collect::<BTreeSet<_>>().len(), heavy.len());
 }

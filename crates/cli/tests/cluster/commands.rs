@@ -59,7 +59,7 @@ fn a_tenant_gets_from_a_write_to_a_diff_by_commands_alone() {
 
     assert_eq!(run(&["query", "remove", "hops"]), "removed hops\n");
     assert_eq!(json(&["query", "list", "--json"]), json!([]));
-    wait_for("a healthy cluster", || run(&["status"]).contains("13 of 13 nodes are healthy").then_some(()));
+    wait_for("a healthy cluster", || run(&["status"]).contains("14 of 14 nodes are healthy").then_some(()));
 }
 
 #[test]

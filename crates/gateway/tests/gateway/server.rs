@@ -11,7 +11,7 @@ use std::{
 };
 
 use cutwater_api::mint;
-use cutwater_compute::QueryEvaluator;
+use cutwater_compute::{Examiner, QueryEvaluator};
 use cutwater_gateway::{Options, Tls, serve};
 use cutwater_log::{LogServer, Settings};
 use cutwater_runtime::{
@@ -86,6 +86,7 @@ fn run(network: Arc<Network>, layout: Arc<Layout>, me: NodeId, dir: &Path, tls: 
         NodeKind::Query { .. } => {
             QueryEvaluator::new(&mut process, network, layout, me).map(|mut role| process.run(&mut role))
         }
+        NodeKind::Examiner => Ok(process.run(&mut Examiner::new(network, layout, me))),
         _ => Ok(serve(
             process,
             network,

@@ -41,6 +41,7 @@ impl Contention {
                 NodeKind::Program { .. } => 1,
                 NodeKind::Query { .. } => 2,
                 NodeKind::Gateway => 3,
+                NodeKind::Examiner => continue,
             };
             stages[stage].nodes.push(NodeId(id));
         }

@@ -53,7 +53,7 @@ impl Health {
             match node.kind {
                 NodeKind::Program { program, .. } => programs.entry(program).or_default().push(NodeId(id)),
                 NodeKind::Query { shard, .. } => shards.entry(shard).or_default().push(NodeId(id)),
-                NodeKind::Log { .. } | NodeKind::Gateway => {}
+                NodeKind::Log { .. } | NodeKind::Gateway | NodeKind::Examiner => {}
             }
         }
         let units = programs.into_values().chain(shards.into_values()).collect();

@@ -129,6 +129,7 @@ fn describe_node(network: &Network, node: &cutwater_topology::Node, reported: Op
         NodeKind::Query { shard: Shard::Tenants { index, .. }, .. } => ("query", None, Some(index.to_string())),
         NodeKind::Query { shard: Shard::Operator, .. } => ("query", None, Some("operator".into())),
         NodeKind::Gateway => ("gateway", None, None),
+        NodeKind::Examiner => ("examiner", None, None),
     };
     let health = match reported.filter(|reported| reported.age <= REPORT_TIMEOUT) {
         None => Health::Silent,
