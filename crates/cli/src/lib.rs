@@ -14,6 +14,7 @@ mod logging;
 mod node;
 mod plan;
 mod remote;
+mod test;
 mod trust;
 mod up;
 
@@ -39,6 +40,7 @@ enum Command {
     Plan(plan::Plan),
     Check(check::Check),
     Eval(eval::Eval),
+    Test(test::Test),
     Token(remote::Token),
     Write(remote::WriteRows),
     Feed(remote::Feed),
@@ -64,6 +66,7 @@ impl Cli {
             Command::Plan(plan) => plan.run(),
             Command::Check(check) => check.run(),
             Command::Eval(eval) => eval.run(),
+            Command::Test(test) => test.run(),
             Command::Token(token) => token.run(),
             Command::Write(write) => write.run(),
             Command::Feed(feed) => feed.run(),

@@ -118,6 +118,11 @@ impl<'a> Row<'a> {
         self.0
     }
 
+    /// Whether another row has the same values, wherever this one has no [`Value::NULL`].
+    pub fn matches(self, other: Row<'_>) -> bool {
+        self.values().zip(other.values()).all(|(wanted, value)| wanted == Value::NULL || wanted == value)
+    }
+
     /// Replaces the contents of `out` with the row of some of its columns, whose indexes must rise.
     pub fn project(self, columns: &[usize], out: &mut Vec<u8>) {
         let (mut values, mut next) = (self.values(), 0);

@@ -21,6 +21,7 @@ mod versions;
 mod wiring;
 
 pub use definition::{Definition, LoadError};
+pub use errors::suggest;
 pub use layout::{Layout, Node, NodeKind, Shard};
 pub use limits::Limits;
 pub use network::{Audience, Network, Output, Program, ProgramId, Publisher, Source, SourceId, View, ViewId};

@@ -6,7 +6,7 @@
 mod access;
 mod feed;
 mod load;
-mod notation;
+pub mod notation;
 mod query;
 mod read;
 mod status;

@@ -9,6 +9,7 @@ mod history;
 mod limits;
 mod logging;
 mod model;
+mod offline;
 mod producers;
 mod promises;
 mod security;

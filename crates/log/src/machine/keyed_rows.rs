@@ -2,7 +2,7 @@
 //!
 //! It is divided into parts as a [`RowSet`](super::rows::RowSet) is, and for the same reason.
 
-use cutwater_rows::{Changes, Row, Sign, Value};
+use cutwater_rows::{Changes, Row, Sign};
 use foldhash::HashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
@@ -34,7 +34,7 @@ impl KeyedRows {
         let (part, key) = (&mut self.parts[part_of(&self.key)], &self.key[..]);
         let old = match (sign, part.get(key).map(|old| Row::from_bytes(old))) {
             (Sign::Insert, old) if old != Some(row) => part.insert(key.into(), row.as_bytes().into()),
-            (Sign::Delete, Some(old)) if matches(row, old) => part.remove(key),
+            (Sign::Delete, Some(old)) if row.matches(old) => part.remove(key),
             _ => return,
         };
         if let Some(old) = old {
@@ -60,10 +60,6 @@ impl KeyedRows {
             rows
         })
     }
-}
-
-fn matches(pattern: Row<'_>, row: Row<'_>) -> bool {
-    pattern.values().zip(row.values()).all(|(wanted, value)| wanted == Value::NULL || wanted == value)
 }
 
 impl Serialize for KeyedRows {

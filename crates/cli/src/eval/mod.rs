@@ -1,0 +1,114 @@
+//! `cutwater eval`: runs one program over files, as `souffle` does, or a whole network. It needs no cluster, and uses the
+//! evaluator that a cluster's programs use.
+
+pub mod files;
+pub mod network;
+
+use std::{
+    fs, io,
+    io::Write,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use cutwater_datalog::{
+    Diagnostics, File, Plan,
+    plan::{Relation, RelationId},
+    transfer::{Direction, Transfer},
+};
+use cutwater_engine::{DeltaRules, Evaluator, Transaction};
+use cutwater_topology::Network;
+
+use self::{
+    files::{Format, parse_facts, read, write_file, write_rows},
+    network::Database,
+};
+
+/// Evaluate rules or a network once, over files of facts
+#[derive(clap::Args)]
+pub struct Eval {
+    /// The rules, of which several files are read as one; or a network's .toml file
+    #[arg(required = true)]
+    rules: Vec<PathBuf>,
+    /// Where each input R is read from, as R.facts; for a network as SOURCE.R.facts
+    #[arg(short = 'F', long, value_name = "DIR", default_value = ".")]
+    fact_dir: PathBuf,
+    /// Where each output or view R is written, as R.csv
+    #[arg(short = 'D', long, value_name = "DIR", default_value = ".")]
+    output_dir: PathBuf,
+}
+
+impl Eval {
+    pub fn run(self) -> Result<()> {
+        match &self.rules[..] {
+            [path] if path.extension().is_some_and(|extension| extension == "toml") => self.run_network(path),
+            _ => self.run_program(),
+        }
+    }
+
+    fn run_network(&self, path: &Path) -> Result<()> {
+        let network = Network::load(path)?;
+        let facts = network::read_facts(&network, &self.fact_dir)?;
+        self.make_output_dir()?;
+        let database = Database::derive(&network, facts.into_iter().map(|(relation, rows)| (relation.output, rows)));
+        network.views.iter().try_for_each(|view| {
+            let path = self.output_dir.join(format!("{}.csv", view.name));
+            write_file(&path, database.view(view, None), &view.columns, Format::PLAIN)
+        })
+    }
+
+    fn run_program(&self) -> Result<()> {
+        let rules = self.rules.iter().map(|path| read(path)).collect::<Result<Vec<_>>>()?;
+        let (plan, transfers) = cutwater_datalog::compile_standalone(&rules)?;
+        let (inputs, outputs): (Vec<_>, Vec<_>) = transfers.iter().partition(|it| it.direction == Direction::Input);
+        let facts = self.read_inputs(&plan, &inputs)?;
+        self.make_output_dir()?;
+
+        let derived = evaluate(&plan, facts);
+        for transfer in outputs {
+            let ((id, output), format) = (named(plan.outputs(), transfer), Format::of(transfer));
+            let rows = derived.iter().filter(|(relation, _)| *relation == id).flat_map(|(_, rows)| rows.iter());
+            let rows = rows.map(|(_, row)| row);
+            match &transfer.file {
+                _ if transfer.direction == Direction::Size => {
+                    writeln!(io::stdout(), "{}\t{}", output.name, rows.count())?
+                }
+                None => write_rows(io::stdout().lock(), rows.collect(), &output.columns, format)?,
+                Some(file) => write_file(&self.output_dir.join(file), rows.collect(), &output.columns, format)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn make_output_dir(&self) -> Result<()> {
+        fs::create_dir_all(&self.output_dir).with_context(|| format!("cannot make {}", self.output_dir.display()))
+    }
+
+    fn read_inputs(&self, plan: &Plan, transfers: &[&Transfer]) -> Result<Transaction> {
+        let (mut facts, mut errors) = (Vec::new(), Vec::new());
+        for transfer in transfers {
+            let (id, input) = named(plan.inputs(), transfer);
+            let file = match &transfer.file {
+                Some(file) => read(&self.fact_dir.join(file))?,
+                None => File::new("stdin", io::read_to_string(io::stdin()).context("cannot read standard input")?),
+            };
+            match parse_facts(&file, input, Format::of(transfer)) {
+                Ok(rows) => facts.push((id, rows)),
+                Err(bad) => errors.extend(bad),
+            }
+        }
+        if errors.is_empty() { Ok(facts) } else { Err(Diagnostics(errors).into()) }
+    }
+}
+
+/// A plan's outputs over these inputs, in which a row may be repeated.
+pub fn evaluate(plan: &Plan, inputs: Transaction) -> Transaction {
+    DeltaRules::new(plan).step(vec![inputs]).concat()
+}
+
+fn named<'p>(
+    mut relations: impl Iterator<Item = (RelationId, &'p Relation)>,
+    transfer: &Transfer,
+) -> (RelationId, &'p Relation) {
+    relations.find(|(_, relation)| relation.name == transfer.relation).expect("a relation for each directive")
+}

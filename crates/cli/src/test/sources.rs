@@ -1,0 +1,76 @@
+//! The rows of a test's sources, which change as those of a cluster's sources do.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, anyhow, ensure};
+use cutwater_api::Changes as Transaction;
+use cutwater_datalog::plan::Column;
+use cutwater_rows::{Changes, Row, Sign, Type, Value};
+use cutwater_topology::{Network, Output};
+
+use crate::eval::{files::declaration, network::SourceRelation};
+
+/// Each relation's encoded rows, by their keys. The key of a relation that has none is the whole row.
+#[derive(Clone, Default)]
+pub struct Sources(BTreeMap<Output, BTreeMap<Vec<u8>, Vec<u8>>>);
+
+impl Sources {
+    pub fn facts(&self) -> impl Iterator<Item = (Output, Changes)> {
+        let inserted = |row| (Sign::Insert, Row::from_bytes(row));
+        self.0.iter().map(move |(output, rows)| (*output, rows.values().map(Vec::as_slice).map(inserted).collect()))
+    }
+
+    /// Clears, then deletes, then inserts.
+    pub fn apply(&mut self, network: &Network, source: &str, transaction: &Transaction) -> Result<()> {
+        let find = |relation| SourceRelation::find(network, &format!("{source}.{relation}"));
+        for relation in &transaction.clear {
+            self.0.remove(&find(relation)?.output);
+        }
+        for (sign, by_relation) in [(Sign::Delete, &transaction.delete), (Sign::Insert, &transaction.insert)] {
+            for (relation, rows) in by_relation {
+                let relation = find(relation)?;
+                rows.iter().try_for_each(|row| self.change(&relation, sign, row))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Inserts or deletes a row. Outside the key of a deleted row, null matches any value.
+    pub fn change(&mut self, relation: &SourceRelation, sign: Sign, row: &cutwater_api::Row) -> Result<()> {
+        let may_be_null = |column| sign == Sign::Delete && relation.key.is_some_and(|key| !key.contains(&column));
+        let row = encode(&relation.relation.name, &relation.relation.columns, row, may_be_null)?;
+        self.change_encoded(relation, sign, Row::from_bytes(&row));
+        Ok(())
+    }
+
+    pub fn change_encoded(&mut self, relation: &SourceRelation, sign: Sign, row: Row) {
+        let (rows, mut key) = (self.0.entry(relation.output).or_default(), row.as_bytes().to_vec());
+        if let Some(columns) = relation.key {
+            row.project(columns, &mut key);
+        }
+        match sign {
+            Sign::Insert => drop(rows.insert(key, row.as_bytes().to_vec())),
+            Sign::Delete if rows.get(&key).is_some_and(|old| row.matches(Row::from_bytes(old))) => {
+                drop(rows.remove(&key))
+            }
+            Sign::Delete => {}
+        }
+    }
+}
+
+/// The bytes of a row, if it fits these columns.
+pub fn encode(
+    name: &str,
+    columns: &[Column],
+    row: &cutwater_api::Row,
+    may_be_null: impl Fn(usize) -> bool,
+) -> Result<Vec<u8>> {
+    let misfit = || anyhow!("{} is no row of {}", serde_json::Value::from(row.clone()), declaration(name, columns));
+    ensure!(row.len() == columns.len(), misfit());
+    let values = row.iter().zip(columns).enumerate().map(|(at, (value, column))| match column.kind {
+        _ if value.is_null() && may_be_null(at) => Some(Value::NULL),
+        Type::Symbol => value.as_str().map(Value::from),
+        Type::Number => value.as_i64().map(Value::from),
+    });
+    Ok(Row::encode(values.collect::<Option<Vec<_>>>().ok_or_else(misfit)?))
+}
