@@ -21,6 +21,7 @@ mod cutter;
 mod gateways;
 #[cfg(test)]
 mod golden;
+mod head_notifier;
 mod machine;
 mod replica;
 mod server;

@@ -24,6 +24,7 @@ use crate::{
     cut_dispatcher::CutDispatcher,
     cutter::{Cutter, FLOOR_STEPS},
     gateways::GatewayList,
+    head_notifier::HeadNotifier,
     machine::StateMachine,
     replica::{Replica, ReplyTo},
     startup,
@@ -66,6 +67,9 @@ pub struct LogServer {
     peers: Peers,
     /// What each peer that has a link said last, less its heads and suspects.
     gossip: BTreeMap<NodeId, Gossip>,
+    /// Whether it leads the cut log, as all its peers have been told.
+    told_leads_cuts: Option<bool>,
+    head_notifier: HeadNotifier,
     slow_peers: SlowPeers,
     gateways: GatewayList,
     outlet: Outlet,
@@ -105,6 +109,8 @@ impl LogServer {
             wal,
             peers: Peers::new(&layout, me),
             gossip: BTreeMap::new(),
+            told_leads_cuts: None,
+            head_notifier: HeadNotifier::new(&layout),
             outlet,
             cutter: has_cut_log.then(|| Cutter::new(io, &network, &layout, &settings)),
             reporter: Reporter::new(&layout),
@@ -144,6 +150,7 @@ impl LogServer {
                 }
             }
             PeerEvent::Connected => {
+                self.told_leads_cuts = None;
                 self.slow_peers.on_link_change(link.peer, true);
                 for replica in &mut self.replicas {
                     replica.group.on_connect(link.peer, &mut self.peers)?;
@@ -287,7 +294,8 @@ impl LogServer {
             suspects,
         };
         self.observe_all(io.now(), &gossip.heads);
-        self.peers.broadcast(&Envelope::Gossip(gossip));
+        let is_news = self.told_leads_cuts.replace(gossip.leads_cuts) != Some(gossip.leads_cuts);
+        self.peers.gossip(gossip, is_news);
         Ok(())
     }
 
@@ -351,9 +359,7 @@ impl LogServer {
                 if let Some(cutter) = &mut self.cutter {
                     cutter.observe(replica.log, replica.last_stable);
                 }
-                for (&peer, _) in self.gossip.iter().filter(|(_, gossip)| gossip.leads_cuts) {
-                    self.peers.send(peer, &Envelope::HeadAdvanced(replica.log, replica.last_stable));
-                }
+                self.head_notifier.push(replica.log, replica.last_stable);
             }
         }
         Ok(unfinished)
@@ -467,6 +473,7 @@ impl Role for LogServer {
         if self.apply(io, has_new_cut)? {
             deadline = Instant::START;
         }
+        deadline = deadline.min(self.head_notifier.poll(io.now(), &self.gossip, &mut self.peers));
         if let Some(cutter) = &mut self.cutter {
             deadline = deadline.min(cutter.poll(io, &mut self.replicas[0]));
             self.replicas[0].group.drive(&mut self.wal, &mut self.peers)?;

@@ -25,6 +25,8 @@ pub struct Report {
     pub source_holders: Vec<(SourceId, String)>,
     /// Its [`Io::cpu_wait`](cutwater_runtime::Io::cpu_wait), which the reporter fills in. The pace of cuts follows it.
     pub cpu_wait: Duration,
+    /// Its [`Io::cpu_time`](cutwater_runtime::Io::cpu_time), likewise. With the wait, it is what the node costs its host.
+    pub cpu_time: Duration,
     /// Named numbers for `/metrics`, such as `undefined_expressions_total`. A name that ends in `_total` only rises.
     pub counters: Vec<(String, u64)>,
 }

@@ -85,6 +85,11 @@ pub trait Io {
         Duration::ZERO
     }
 
+    /// For how long the process's threads have run, all added together. Zero if that is unknown.
+    fn cpu_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// For how long the host's cores have been idle, all added together, since some fixed time. `None` if that is unknown.
     fn host_idle_time(&self) -> Option<Duration> {
         None

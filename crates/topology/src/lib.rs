@@ -3,6 +3,7 @@
 //! A [`Definition`] is text. [`Network::check`] turns it into a [`Network`], or into all that is wrong with it, and
 //! [`Layout::plan`] gives the network its processes. Both are pure functions, so every host arrives at the same cluster.
 
+mod balance;
 mod check;
 mod colocation;
 mod definition;
@@ -20,6 +21,7 @@ mod size;
 mod versions;
 mod wiring;
 
+pub use balance::{Balancer, Placed};
 pub use definition::{Definition, LoadError};
 pub use errors::suggest;
 pub use layout::{Layout, Node, NodeKind, Shard};

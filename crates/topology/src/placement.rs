@@ -11,7 +11,7 @@
 use std::{collections::BTreeSet, str::FromStr, time::Duration};
 
 use crate::{
-    Layout, Network, Node, NodeKind, Program, ProgramId, Publisher, Shard, SourceId, colocation,
+    Layout, Network, Node, NodeKind, Program, ProgramId, Publisher, Shard, SourceId, balance::HostLoads, colocation,
     colocation::IDLE_WEIGHT,
 };
 
@@ -203,14 +203,14 @@ impl Counts {
 /// The nodes so far, and what each host has to do.
 struct Placer<'a> {
     hosts: &'a [Host],
-    loads: Vec<usize>,
+    loads: HostLoads<'a>,
     /// Each node's name and kind, and the index of its host.
     nodes: Vec<(String, NodeKind, usize)>,
 }
 
 impl Placer<'_> {
     fn new(hosts: &[Host]) -> Placer<'_> {
-        Placer { hosts, loads: vec![0; hosts.len()], nodes: Vec::new() }
+        Placer { hosts, loads: HostLoads::new(hosts), nodes: Vec::new() }
     }
 
     /// The first set has the built-in logs, and has sources only if it is the only one.
@@ -281,13 +281,8 @@ impl Placer<'_> {
 
     /// Finds a host for a node, given those of its siblings, and adds the node's weight to it.
     fn choose(&mut self, siblings: &[usize], weight: usize, allowed: impl Fn(usize) -> bool) -> usize {
-        let crowding = |&host: &usize| {
-            let on_host = siblings.iter().filter(|&&sibling| sibling == host).count();
-            let in_zone = siblings.iter().filter(|&&sibling| self.hosts[sibling].zone == self.hosts[host].zone).count();
-            (on_host, in_zone, self.loads[host])
-        };
-        let host = (0..self.hosts.len()).filter(|&host| allowed(host)).min_by_key(crowding).expect("a host is left");
-        self.loads[host] += weight;
+        let host = self.loads.best(siblings, allowed).expect("a host is left");
+        self.loads.add(host, weight as u64);
         host
     }
 

@@ -13,6 +13,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use crate::counted;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const REMOTE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// A cluster that takes longer gets a warning about what it may be waiting for.
 const SLOW_AFTER: Duration = Duration::from_secs(30);
@@ -34,13 +35,15 @@ pub fn announce(
     let is_ready = move |url: &String| http.get(format!("{url}/readyz")).send().is_ok_and(|got| got.status() == 200);
     thread::spawn(move || {
         let mut warned = false;
-        while !if here.is_empty() { elsewhere.iter().any(&is_ready) } else { here.iter().all(&is_ready) } {
+        // One at a time, as hundreds of hosts may be asking.
+        let mut others = elsewhere.iter().cycle();
+        while !if here.is_empty() { others.next().is_some_and(&is_ready) } else { here.iter().all(&is_ready) } {
             if began.elapsed() > SLOW_AFTER && !std::mem::replace(&mut warned, true) {
                 let needs = "all three replicas of each log must be up, with the same build, network, flags and secret";
                 spinner.suspend(|| tracing::warn!("not ready yet: {needs}"));
             }
             spinner.tick();
-            thread::sleep(POLL_INTERVAL);
+            thread::sleep(if here.is_empty() { REMOTE_POLL_INTERVAL } else { POLL_INTERVAL });
         }
         spinner.finish_and_clear();
         let gateways = if here.is_empty() { elsewhere } else { here };

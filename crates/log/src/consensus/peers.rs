@@ -1,4 +1,7 @@
-//! The transport among log servers: one link for each pair, which all their Raft groups share.
+//! The transport among log servers: one link for each pair that needs one, which all their Raft groups share.
+//!
+//! Servers that share a log are linked, and each is linked to the cut log's three. So links grow with the number of
+//! servers, and not with its square.
 //!
 //! A link joins one process to one process and never reopens, so it fences off whatever a peer sent before it
 //! restarted: only the newest link to a peer is read. The server with the lower id dials, and sends nothing but hello
@@ -62,7 +65,8 @@ pub(crate) enum PeerMessage {
     },
 }
 
-/// What each server tells every other at each tick.
+/// What a server tells its peers: at each tick those that share a log with it or hold the cut log, and the others when
+/// they need to know whether it leads the cut log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Gossip {
     pub(crate) heads: Vec<LogHead>,
@@ -93,6 +97,8 @@ pub(crate) enum PeerEvent {
 pub(crate) struct Peers(BTreeMap<NodeId, Peer>);
 
 struct Peer {
+    /// Whether it shares a log with this server, or holds the cut log.
+    wants_gossip: bool,
     /// If it is for this server to dial.
     dialer: Option<ReconnectingLink>,
     /// The link on which both have said hello.
@@ -102,18 +108,21 @@ struct Peer {
 
 impl Peers {
     pub(crate) fn new(layout: &Layout, me: NodeId) -> Self {
-        let is_peer = |&id: &NodeId| id != me && matches!(layout.node(id).kind, NodeKind::Log { .. });
+        let logs = |id| if let NodeKind::Log { logs } = &layout.node(id).kind { Some(logs) } else { None };
+        let own = logs(me).expect("a log server");
         let peer = |id| {
+            let wants_gossip = logs(id)?.iter().any(|log| *log == Publisher::Cuts || own.contains(log));
             let dialer = (me < id).then(|| ReconnectingLink::new(id, Service::Replication));
-            (id, Peer { dialer, link: None, frames: Vec::new() })
+            let peer = Peer { wants_gossip, dialer, link: None, frames: Vec::new() };
+            (id != me && (wants_gossip || own.contains(&Publisher::Cuts))).then_some((id, peer))
         };
-        Peers((0..layout.nodes.len()).map(NodeId).filter(is_peer).map(peer).collect())
+        Peers((0..layout.nodes.len()).map(NodeId).filter_map(peer).collect())
     }
 
     /// Takes an event on a link of `Service::Replication`.
     pub(crate) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<PeerEvent, Fatal> {
         let peer =
-            self.0.get_mut(&link.peer).ok_or_else(|| Fatal::protocol("replication with a node that has no log"))?;
+            self.0.get_mut(&link.peer).ok_or_else(|| Fatal::protocol("replication with a node that is no peer"))?;
         let Event::Received(frame) = event else { return Ok(peer.on_closed(link)) };
         if peer.link == Some(link) {
             return Ok(PeerEvent::Received(decode_envelopes(&frame)?));
@@ -133,9 +142,11 @@ impl Peers {
         self.0.get_mut(&to).expect("a log server").send(envelope);
     }
 
-    pub(crate) fn broadcast(&mut self, envelope: &Envelope) {
-        for peer in self.0.values_mut() {
-            peer.send(envelope);
+    /// Queues gossip for the peers that want it at each tick, or for all.
+    pub(crate) fn gossip(&mut self, gossip: Gossip, to_all: bool) {
+        let envelope = Envelope::Gossip(gossip);
+        for peer in self.0.values_mut().filter(|peer| to_all || peer.wants_gossip) {
+            peer.send(&envelope);
         }
     }
 
@@ -237,7 +248,7 @@ mod tests {
                 host: String::new(),
                 zone: None,
                 port: 0,
-                kind: NodeKind::Log { logs: Vec::new() },
+                kind: NodeKind::Log { logs: vec![Publisher::Cuts] },
             };
             let layout = Layout { nodes: vec![node; 2], shards: 0, slack: Duration::ZERO };
             world.add("log", move |_| Ok(Server(Peers::new(&layout, NodeId(me)), Vec::new())))

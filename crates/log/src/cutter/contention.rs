@@ -3,14 +3,19 @@
 //! A node's *contention* is the share of the time between its last two reports for which it was ready to run and did not.
 //! That needs no knowledge of the machines, and covers other work on them and their limits too. Standbys are left out,
 //! as no tenant waits for them.
+//!
+//! A node's *cost* is the share of the time for which it ran or was ready to, as a moving average. Nodes are placed by it.
 
 use std::time::Duration;
 
+use cutwater_protocol::report::{INTERVAL, Report};
 use cutwater_runtime::{Instant, NodeId};
 use cutwater_topology::{Layout, Network, NodeKind, Publisher};
 
 /// A report counts for this long.
 const FRESH: Duration = Duration::from_secs(3);
+/// The latest report is one part in so many of a node's cost.
+const COST_REPORTS: f64 = 10.0;
 
 pub(super) struct Contention {
     /// The log servers, programs, evaluators and gateways.
@@ -29,7 +34,9 @@ struct Stage {
 struct Sample {
     at: Instant,
     cpu_wait: Duration,
+    cpu_time: Duration,
     contention: f64,
+    cost: f64,
 }
 
 impl Contention {
@@ -48,14 +55,22 @@ impl Contention {
         Contention { stages, samples: vec![None; layout.nodes.len()] }
     }
 
-    /// Takes the total that a node has reported. That begins again from zero when the node restarts.
-    pub(super) fn on_report(&mut self, now: Instant, node: NodeId, cpu_wait: Duration) {
+    /// Takes the totals that a node has reported. Those begin again from zero when the node restarts.
+    pub(super) fn on_report(&mut self, now: Instant, node: NodeId, &Report { cpu_wait, cpu_time, .. }: &Report) {
         let since = |last: Sample| {
-            let elapsed = (now - last.at).max(cutwater_protocol::report::INTERVAL);
-            cpu_wait.saturating_sub(last.cpu_wait).div_duration_f64(elapsed).min(1.0)
+            let elapsed = (now - last.at).max(INTERVAL);
+            let contention = cpu_wait.saturating_sub(last.cpu_wait).div_duration_f64(elapsed).min(1.0);
+            let cost = contention + cpu_time.saturating_sub(last.cpu_time).div_duration_f64(elapsed);
+            (contention, last.cost + (cost - last.cost) / COST_REPORTS)
         };
         let sample = &mut self.samples[node.0];
-        *sample = Some(Sample { at: now, cpu_wait, contention: sample.map_or(0.0, since) });
+        let (contention, cost) = sample.map(since).unwrap_or_default();
+        *sample = Some(Sample { at: now, cpu_wait, cpu_time, contention, cost });
+    }
+
+    /// A node's cost in thousandths, as of its last report.
+    pub(super) fn cost(&self, node: NodeId) -> u64 {
+        self.samples[node.0].map_or(0, |sample| (sample.cost * 1000.0) as u64)
     }
 
     /// The sum over the hops of a cut's way of the mean contention at each. A silent node has none.
@@ -96,7 +111,8 @@ mod tests {
         let (mut contention, at) = (Contention::new(&network, &layout), |s| Instant::START + Duration::from_secs(s));
         for (id, node) in layout.nodes.iter().enumerate() {
             for (second, waited) in (0..).zip(waited_ms(&node.kind)) {
-                contention.on_report(at(second), NodeId(id), Duration::from_millis(waited));
+                let report = Report { cpu_wait: Duration::from_millis(waited), ..Report::default() };
+                contention.on_report(at(second), NodeId(id), &report);
             }
         }
         contention.on_path(at(1 + seconds))

@@ -111,9 +111,14 @@ impl Health {
         self.units.iter().any(|unit| best(unit).is_some_and(|last| last.is_overloaded(now)))
     }
 
-    pub(super) fn statuses(&self, now: Instant) -> Vec<Option<NodeStatus>> {
-        let status = |last: &LastReport| NodeStatus { report: last.report.clone(), age: now - last.at, lag: last.lag };
-        self.nodes.iter().map(|last| last.as_ref().map(status)).collect()
+    pub(super) fn statuses(&self, now: Instant, cost: impl Fn(NodeId) -> u64) -> Vec<Option<NodeStatus>> {
+        let status = |node, last: &LastReport| NodeStatus {
+            report: last.report.clone(),
+            age: now - last.at,
+            lag: last.lag,
+            cost: cost(node),
+        };
+        self.nodes.iter().enumerate().map(|(node, last)| Some(status(NodeId(node), last.as_ref()?))).collect()
     }
 
     fn live<'a>(&'a self, now: Instant, unit: &'a [NodeId]) -> impl Iterator<Item = &'a LastReport> {

@@ -92,9 +92,14 @@ impl Cutter {
 
     /// Takes a report from a node that lags by so much.
     pub(crate) fn on_report(&mut self, now: Instant, node: NodeId, report: Report, lag: Duration) {
-        self.contention.on_report(now, node, report.cpu_wait);
+        self.contention.on_report(now, node, &report);
         self.pace.review(now, || self.contention.on_path(now));
         self.health.on_report(now, node, report, lag);
+    }
+
+    /// What a node costs its host, as a [`Balancer`](cutwater_topology::Balancer) wants it.
+    pub(crate) fn cost(&self, node: NodeId) -> u64 {
+        self.contention.cost(node)
     }
 
     /// The least time between two cuts, at present.
@@ -111,7 +116,7 @@ impl Cutter {
         let floor_holders =
             self.health.holders(now, epoch, due, |cut| cut_dispatcher.lag(Progress { epoch, cut, needs: cut }));
         let seal_is_overdue = self.floor.as_ref().is_some_and(|next| next.is_overdue(now, floor));
-        let nodes = self.health.statuses(now);
+        let nodes = self.health.statuses(now, |node| self.cost(node));
         Reply::Status(Box::new(Status { epoch, cut, time, floor, floor_holders, seal_is_overdue, lagging, nodes }))
     }
 

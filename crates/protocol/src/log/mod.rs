@@ -419,4 +419,6 @@ pub struct NodeStatus {
     pub age: Duration,
     /// For how long, at the time of the report, there had been a cut that it had not reached.
     pub lag: Duration,
+    /// The thousandths of the time for which it has lately run, or waited to.
+    pub cost: u64,
 }

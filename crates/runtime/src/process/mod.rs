@@ -192,6 +192,10 @@ impl Io for Process {
         self.scheduler.as_ref().and_then(SchedulerStats::run_delay).unwrap_or_default()
     }
 
+    fn cpu_time(&self) -> Duration {
+        schedstat::process_cpu_time()
+    }
+
     fn host_idle_time(&self) -> Option<Duration> {
         schedstat::host_idle_time()
     }

@@ -2,6 +2,8 @@
 
 use std::{fs::File, os::unix::fs::FileExt, time::Duration};
 
+use rustix::time::{ClockId, clock_gettime};
+
 /// Kept open, as finding the file costs more than reading it.
 pub(super) struct SchedulerStats(File);
 
@@ -17,6 +19,11 @@ impl SchedulerStats {
         let length = self.0.read_at(&mut line, 0).ok()?;
         str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
     }
+}
+
+/// For how long the threads of this process have run.
+pub(super) fn process_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 /// The idle time of all cores together: the second number in `/proc/uptime`, which is far cheaper to read than `/proc/stat`.

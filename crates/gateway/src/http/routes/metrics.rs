@@ -110,6 +110,9 @@ fn add_reported(registry: &Registry, nodes: &[Node], status: &log::Status) {
     for (name, _) in reports().flat_map(|(_, report)| &report.counters) {
         debug_assert!(REPORTED.iter().any(|(known, _)| known == name), "`{name}` needs a help text");
     }
+    let help = "Cores that a node has lately used or waited for. Nodes are placed by it.";
+    let costs = status.nodes.iter().map(|last| Some(last.as_ref()?.cost as f64 / 1000.0));
+    node_gauge(registry, Opts::new("node_cost_cores", help), nodes.iter().zip(costs));
     for &(name, help) in REPORTED {
         let values = reports().filter_map(|(node, report)| {
             report.counters.iter().find(|(own, _)| own == name).map(|&(_, value)| (node, value as f64))

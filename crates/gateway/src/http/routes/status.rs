@@ -251,7 +251,7 @@ mod tests {
         let reported = |node: &cutwater_topology::Node| {
             let report = Report { progress: Some(Progress { epoch, cut, needs: cut }), ..Report::default() };
             let (lag, age) = seconds(&node.name);
-            Some(NodeStatus { report, age: Duration::from_secs(age), lag: Duration::from_secs(lag) })
+            Some(NodeStatus { report, age: Duration::from_secs(age), lag: Duration::from_secs(lag), cost: 0 })
         };
         let nodes = layout.nodes.iter().map(reported).collect();
         let (floor, floor_holders, seal_is_overdue) = (cut, Vec::new(), false);

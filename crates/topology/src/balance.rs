@@ -1,0 +1,177 @@
+//! Chooses hosts for nodes by what the nodes cost: estimates in the first layout, and measurements afterwards.
+//!
+//! A node goes to the host that has the least to do, among those that keep it furthest from its siblings. That is
+//! Graham's list scheduling with anti-affinity. A running cluster is improved by local search, one move at a time, as
+//! a node that moves has to rebuild its state.
+//!
+//! A move for balance never brings siblings closer. It leaves its destination well below what its origin was, so moves
+//! come to an end, and noise in the costs undoes none.
+
+use std::cmp::Reverse;
+
+use crate::Host;
+
+/// What is added to every node's cost, for its memory and its links. So idle nodes are spread by their number.
+const BASE_COST: u64 = 5;
+/// After a move for balance, its destination has at most this share of the load that its origin had before.
+const MAX_DESTINATION_PERCENT: u64 = 75;
+
+/// A node on a host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Placed {
+    /// The index of its host.
+    pub host: usize,
+    /// The thousandths of the time for which it ran or waited to run. So it costs more on a host that is short of CPU.
+    pub cost: u64,
+    /// The same for all nodes that stand in for one another, such as a program's copies.
+    pub family: Option<usize>,
+    /// Whether [`Balancer::next_move`] may choose it.
+    pub movable: bool,
+}
+
+/// Plans moves. Each plan assumes that the earlier ones are carried out.
+pub struct Balancer<'a> {
+    loads: HostLoads<'a>,
+    nodes: Vec<Placed>,
+}
+
+impl<'a> Balancer<'a> {
+    /// Nodes and hosts are known by their indexes in these lists.
+    pub fn new(hosts: &'a [Host], mut nodes: Vec<Placed>) -> Self {
+        let mut loads = HostLoads::new(hosts);
+        for node in &mut nodes {
+            node.cost += BASE_COST;
+            loads.add(node.host, node.cost);
+        }
+        Balancer { loads, nodes }
+    }
+
+    /// Moves a node to the best other host that is allowed, if there is one.
+    pub fn destination(&mut self, node: usize, allowed: impl Fn(usize) -> bool) -> Option<usize> {
+        let origin = self.nodes[node].host;
+        let host = self.loads.best(&self.siblings(node), |host| host != origin && allowed(host))?;
+        self.relocate(node, host);
+        Some(host)
+    }
+
+    /// Moves one node off the busiest host that can be relieved, and gives the node and its new host.
+    pub fn next_move(&mut self, allowed: impl Fn(usize) -> bool) -> Option<(usize, usize)> {
+        let load = |host: usize| self.loads.loads[host];
+        let least = (0..self.loads.hosts.len()).filter(|&host| allowed(host)).map(load).min()?;
+        // A node that is most of its host's load would only take the shortage elsewhere.
+        let is_gain =
+            |node: &Placed, other: u64| (other + node.cost) * 100 <= load(node.host) * MAX_DESTINATION_PERCENT;
+        let mut candidates = Vec::from_iter(self.nodes.iter().enumerate());
+        candidates.retain(|(_, node)| node.movable && is_gain(node, least));
+        candidates.sort_by_key(|(_, node)| Reverse((load(node.host), node.cost)));
+        let (node, host) = candidates.into_iter().find_map(|(index, node)| {
+            let siblings = self.siblings(index);
+            let crowding = self.loads.crowding(&siblings, node.host);
+            let suits = |host| is_gain(node, load(host)) && self.loads.crowding(&siblings, host) <= crowding;
+            Some((index, self.loads.best(&siblings, |host| allowed(host) && suits(host))?))
+        })?;
+        self.relocate(node, host);
+        Some((node, host))
+    }
+
+    /// The hosts of a node's siblings.
+    fn siblings(&self, node: usize) -> Vec<usize> {
+        let family = self.nodes[node].family;
+        let is_sibling =
+            |&(index, other): &(usize, &Placed)| index != node && family.is_some() && other.family == family;
+        self.nodes.iter().enumerate().filter(is_sibling).map(|(_, sibling)| sibling.host).collect()
+    }
+
+    fn relocate(&mut self, node: usize, host: usize) {
+        let node = &mut self.nodes[node];
+        self.loads.loads[node.host] -= node.cost;
+        self.loads.add(host, node.cost);
+        node.host = host;
+    }
+}
+
+/// What each host has to do.
+pub(crate) struct HostLoads<'a> {
+    hosts: &'a [Host],
+    loads: Vec<u64>,
+}
+
+impl<'a> HostLoads<'a> {
+    pub(crate) fn new(hosts: &'a [Host]) -> Self {
+        HostLoads { hosts, loads: vec![0; hosts.len()] }
+    }
+
+    pub(crate) fn add(&mut self, host: usize, cost: u64) {
+        self.loads[host] += cost;
+    }
+
+    /// The host for a node, given those of its siblings.
+    pub(crate) fn best(&self, siblings: &[usize], allowed: impl Fn(usize) -> bool) -> Option<usize> {
+        let hosts = (0..self.hosts.len()).filter(|&host| allowed(host));
+        hosts.min_by_key(|&host| (self.crowding(siblings, host), self.loads[host]))
+    }
+
+    /// How many of the siblings are on a host, and how many in its zone.
+    fn crowding(&self, siblings: &[usize], host: usize) -> (usize, usize) {
+        let on_host = siblings.iter().filter(|&&sibling| sibling == host).count();
+        let in_zone = siblings.iter().filter(|&&sibling| self.hosts[sibling].zone == self.hosts[host].zone).count();
+        (on_host, in_zone)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hosts(list: &str) -> Vec<Host> {
+        list.split(' ').map(|host| host.parse().unwrap()).collect()
+    }
+
+    /// Two copies of each program, on hosts 0 and 1.
+    fn pairs(costs: impl IntoIterator<Item = u64>) -> Vec<Placed> {
+        let copies = |(family, cost)| [0, 1].map(|host| Placed { host, cost, family: Some(family), movable: true });
+        costs.into_iter().enumerate().flat_map(copies).collect()
+    }
+
+    fn moves(balancer: &mut Balancer) -> usize {
+        std::iter::from_fn(|| balancer.next_move(|_| true)).count()
+    }
+
+    #[test]
+    fn hosts_that_join_take_load_and_siblings_stay_in_different_zones() {
+        let hosts = hosts("a@1 b@2 c@1 d@2 e@3 f@3");
+        let mut balancer = Balancer::new(&hosts, pairs((1..=60).map(|rank| 600 / (rank + 4))));
+        assert!(moves(&mut balancer) < 120);
+        let loads = &balancer.loads.loads;
+        assert!(loads.iter().max().unwrap() * 2 < loads.iter().min().unwrap() * 3, "{loads:?}");
+        assert!(balancer.nodes.chunks(2).all(|pair| hosts[pair[0].host].zone != hosts[pair[1].host].zone));
+    }
+
+    #[test]
+    fn noise_moves_nothing_back() {
+        let hosts = hosts("a b c");
+        let mut balancer = Balancer::new(&hosts, pairs([95; 30]));
+        moves(&mut balancer);
+        let noisy = |node: &Placed| Placed { cost: if node.host == 2 { 105 } else { 85 }, ..*node };
+        assert_eq!(moves(&mut Balancer::new(&hosts, balancer.nodes.iter().map(noisy).collect())), 0);
+    }
+
+    #[test]
+    fn a_node_that_fills_its_host_stays_and_the_others_leave() {
+        let hosts = hosts("a b c d");
+        let mut balancer = Balancer::new(&hosts, pairs([900, 20, 20]));
+        moves(&mut balancer);
+        assert_eq!(
+            Vec::from_iter(balancer.nodes.iter().map(|node| node.host < 2)),
+            [true, true, false, false, false, false]
+        );
+    }
+
+    #[test]
+    fn the_nodes_of_a_lost_host_are_spread_over_those_that_are_allowed() {
+        let hosts = hosts("a b c d e");
+        let mut balancer = Balancer::new(&hosts, pairs([100, 50, 50]));
+        assert_eq!([0, 2, 4].map(|node| balancer.destination(node, |host| host != 4)), [Some(2), Some(3), Some(3)]);
+        assert_eq!(balancer.destination(1, |host| host == 1), None);
+    }
+}
