@@ -100,7 +100,7 @@ impl RunNode {
         let kind = layout.node(me).kind.clone();
         let mut process = Process::new(Config {
             me,
-            addresses: layout.nodes.iter().map(|node| (node.host.clone(), node.port)).collect(),
+            addresses: layout.addresses(),
             listen: kind != NodeKind::Gateway,
             secrets: secrets.clone(),
             fingerprint,

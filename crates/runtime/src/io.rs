@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Disk, Fatal, Instant};
+use crate::{Address, Disk, Fatal, Instant};
 
 const SMALL_MESSAGE_BYTES: usize = 1024;
 
@@ -107,6 +107,10 @@ pub trait Io {
     /// Opens a link to any node, this one included. Messages may be sent at once. A refusal can come at once too, so
     /// wait a little before trying again.
     fn connect(&mut self, peer: NodeId, service: Service) -> Link;
+
+    /// Says where a node is, which is ignored unless the node is unknown or the incarnation is higher. Links with its lower
+    /// incarnations then close, after the events that have already come, and none opens again while this process lives.
+    fn set_address(&mut self, node: NodeId, address: &Address);
 
     /// Queues an encoded message, of at most [`MAX_BYTES`](crate::record::MAX_BYTES). On a closed link it does nothing.
     fn send_bytes(&mut self, link: Link, message: &[u8]);

@@ -3,6 +3,7 @@
 //! Every node is a [`Role`]: a state machine that touches the world only through [`Io`]. So the same code runs as a
 //! process with real sockets and files, and in a simulation where a seed decides all that happens.
 
+mod address;
 mod disk;
 pub mod failover;
 mod fatal;
@@ -19,6 +20,7 @@ mod size;
 pub mod slowness;
 mod time;
 
+pub use address::{Address, AddressBook, Incarnation};
 pub use disk::{Disk, File};
 pub use fatal::Fatal;
 pub use io::{Event, Io, Link, NodeId, Role, Service, decode};

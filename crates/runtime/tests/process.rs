@@ -10,7 +10,7 @@ use std::{
 };
 
 use cutwater_runtime::{
-    Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets, Service,
+    Address, Event, Fatal, Incarnation, Instant, Io, Link, NodeId, Role, Secrets, Service,
     process::{Config, Process, SocketFolder},
 };
 
@@ -50,10 +50,15 @@ impl Role for Expect {
 /// Node 0 is the echo, on 127.0.0.1. Node 1 only dials, from `host`.
 fn process(me: usize, port: u16, host: &str, secret: &str) -> Process {
     let dir = tempfile::tempdir().unwrap();
-    let addresses = vec![("127.0.0.1".to_owned(), port), (host.to_owned(), 0)];
+    let addresses =
+        [(NodeId(0), address("127.0.0.1", port, 0)), (NodeId(1), address(host, 0, 0))].into_iter().collect();
     let (secrets, dir) = (Secrets::only(secret), dir.path().to_owned());
     let (listen, sockets) = (me == 0, sockets(port));
     Process::new(Config { me: NodeId(me), addresses, listen, secrets, fingerprint: [0; 32], dir, sockets }).unwrap()
+}
+
+fn address(host: &str, port: u16, incarnation: u32) -> Address {
+    Address { host: host.to_owned(), port, incarnation: Incarnation(incarnation) }
 }
 
 fn sockets(port: u16) -> PathBuf {
@@ -90,6 +95,27 @@ fn a_node_whose_socket_is_gone_is_reached_all_the_same() {
     assert_eq!(call(port, "127.0.0.1", "secret"), "all came back");
     std::fs::remove_dir(sockets(port)).unwrap();
     assert_eq!(call(port, "127.0.0.1", "secret"), "all came back");
+}
+
+#[test]
+fn a_link_to_a_node_that_has_moved_closes_and_the_next_goes_to_its_highest_incarnation() {
+    let mut caller = process(1, start_echo(), "another-host", "secret");
+    caller.connect(NodeId(0), Service::Stream);
+    caller.set_address(NodeId(0), &address("127.0.0.1", start_echo(), 2));
+    caller.set_address(NodeId(0), &address("127.0.0.1", 1, 1));
+    assert_eq!(caller.run(&mut Expect(Vec::new())).to_string(), "closed");
+    let link = caller.connect(NodeId(0), Service::Stream);
+    caller.send_bytes(link, b"row");
+    assert_eq!(caller.run(&mut Expect(vec![b"row".into()])).to_string(), "all came back");
+}
+
+#[test]
+fn a_node_that_is_known_to_have_moved_is_refused() {
+    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let mut echo = process(0, port, "127.0.0.1", "secret");
+    echo.set_address(NodeId(1), &address("elsewhere", 0, 1));
+    thread::spawn(move || echo.run(&mut Echo));
+    assert_eq!(call(port, "another-host", "secret"), "closed");
 }
 
 /// Sends messages of random sizes, a few at a time, and expects each back in its turn.

@@ -4,7 +4,7 @@
 
 use std::{net::Ipv6Addr, time::Duration};
 
-use cutwater_runtime::NodeId;
+use cutwater_runtime::{Address, AddressBook, Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{ProgramId, Publisher};
@@ -31,12 +31,20 @@ pub struct Node {
     pub zone: Option<String>,
     /// Where it listens: for HTTP if it is a gateway, and otherwise for other nodes.
     pub port: u16,
+    /// How many times it has moved.
+    #[serde(default)]
+    pub incarnation: Incarnation,
     /// What it does.
     #[serde(rename = "duty")] // The name under which data folders have it.
     pub kind: NodeKind,
 }
 
 impl Node {
+    /// Where other nodes find it.
+    pub fn address(&self) -> Address {
+        Address { host: self.host.clone(), port: self.port, incarnation: self.incarnation }
+    }
+
     /// Its host and port, as a URL has them.
     pub fn authority(&self) -> String {
         let Node { host, port, .. } = self;
@@ -125,6 +133,11 @@ impl Layout {
     /// One node.
     pub fn node(&self, id: NodeId) -> &Node {
         &self.nodes[id.0]
+    }
+
+    /// Where every node is.
+    pub fn addresses(&self) -> AddressBook {
+        (0..).map(NodeId).zip(self.nodes.iter().map(Node::address)).collect()
     }
 
     /// Whether two nodes are in the same zone. Without zones, all are.

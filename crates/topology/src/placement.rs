@@ -10,6 +10,8 @@
 
 use std::{collections::BTreeSet, str::FromStr, time::Duration};
 
+use cutwater_runtime::Incarnation;
+
 use crate::{
     Layout, Network, Node, NodeKind, Program, ProgramId, Publisher, Shard, SourceId, balance::HostLoads, colocation,
     colocation::IDLE_WEIGHT,
@@ -295,7 +297,7 @@ impl Placer<'_> {
         for (id, (name, kind, index)) in gateways_first {
             let Host { name: host, zone } = self.hosts[index].clone();
             let port = free[index].next().ok_or_else(|| PlacementError::OutOfPorts(host.clone()))?;
-            nodes.push((id, Node { name, host, zone, port, kind }));
+            nodes.push((id, Node { name, host, zone, port, incarnation: Incarnation(0), kind }));
         }
         nodes.sort_by_key(|(id, _)| *id);
         Ok(nodes.into_iter().map(|(_, node)| node).collect())

@@ -73,7 +73,7 @@ fn run(network: Arc<Network>, layout: Arc<Layout>, me: NodeId, dir: &Path, tls: 
     let node = layout.node(me).clone();
     let mut process = Process::new(Config {
         me,
-        addresses: layout.nodes.iter().map(|node| (node.host.clone(), node.port)).collect(),
+        addresses: layout.addresses(),
         listen: node.kind != NodeKind::Gateway,
         secrets: Secrets::only(SECRET),
         fingerprint: [0; 32],

@@ -248,6 +248,7 @@ mod tests {
                 host: String::new(),
                 zone: None,
                 port: 0,
+                incarnation: Default::default(),
                 kind: NodeKind::Log { logs: vec![Publisher::Cuts] },
             };
             let layout = Layout { nodes: vec![node; 2], shards: 0, slack: Duration::ZERO };

@@ -164,7 +164,14 @@ mod tests {
 
     fn two_copies() -> Health {
         let kind = |copy| NodeKind::Program { program: ProgramId(0), copy };
-        let node = |copy| Node { name: String::new(), host: String::new(), zone: None, port: 0, kind: kind(copy) };
+        let node = |copy| Node {
+            name: String::new(),
+            host: String::new(),
+            zone: None,
+            port: 0,
+            incarnation: Default::default(),
+            kind: kind(copy),
+        };
         Health::new(&Layout { nodes: vec![node(0), node(1)], shards: 0, slack: Duration::ZERO })
     }
 

@@ -75,7 +75,14 @@ impl Cluster {
             NodeKind::Log { logs: built_in.chain(held.map(|id| Publisher::Source(SourceId(id)))).collect() }
         };
         let kinds = (0..servers).map(logs).chain([NodeKind::Program { program: ProgramId(0), copy: 0 }]);
-        let node = |(id, kind)| Node { name: String::new(), host: String::new(), zone: zone(id), port: 0, kind };
+        let node = |(id, kind)| Node {
+            name: String::new(),
+            host: String::new(),
+            zone: zone(id),
+            port: 0,
+            incarnation: Default::default(),
+            kind,
+        };
         let (network, layout) = (
             Arc::new(network),
             Arc::new(Layout { nodes: kinds.enumerate().map(node).collect(), shards: 0, slack: Duration::ZERO }),

@@ -16,7 +16,7 @@ use super::{
     shm_channel::{ShmHandles, ShmReceiver, ShmSender},
     socket::Socket,
 };
-use crate::{Link, record};
+use crate::{AddressBook, Incarnation, Link, record};
 
 /// A buffer that has grown beyond this is given back once it is empty.
 const IDLE_BUFFER_BYTES: usize = 16 << 10;
@@ -26,6 +26,8 @@ pub(super) struct Connection {
     serial: u64,
     /// Of an accepted connection, `None` until the dialer has said who it is.
     pub(super) link: Option<Link>,
+    /// Of the link's peer.
+    pub(super) incarnation: Incarnation,
     state: State,
     /// What has been read and not yet used: the start of a frame, or of a record that is not encrypted.
     incoming: Vec<u8>,
@@ -79,6 +81,7 @@ impl Connection {
             socket,
             serial,
             link,
+            incarnation: Incarnation::default(),
             state: State::Handshake(handshake),
             incoming: Vec::new(),
             decrypted: Vec::new(),
@@ -177,6 +180,7 @@ impl Connection {
         &mut self,
         read: &[u8],
         credentials: &Credentials,
+        addresses: &AddressBook,
         mut deliver: impl FnMut(Link, Bytes),
     ) -> io::Result<()> {
         match &mut self.shm {
@@ -185,7 +189,7 @@ impl Connection {
         }
         while matches!(self.state, State::Handshake(_)) {
             let Some(message) = Handshake::take_message(&mut self.incoming)? else { return Ok(()) };
-            self.advance_handshake(credentials, &message)?;
+            self.advance_handshake(credentials, addresses, &message)?;
         }
         let records = match &mut self.state {
             State::Encrypted(cipher) => {
@@ -205,7 +209,12 @@ impl Connection {
         Ok(())
     }
 
-    fn advance_handshake(&mut self, credentials: &Credentials, message: &[u8]) -> io::Result<()> {
+    fn advance_handshake(
+        &mut self,
+        credentials: &Credentials,
+        addresses: &AddressBook,
+        message: &[u8],
+    ) -> io::Result<()> {
         let State::Handshake(handshake) = std::mem::replace(&mut self.state, State::Failed) else { unreachable!() };
         let cipher = match handshake.receive(credentials, message, &mut self.outgoing) {
             None => {
@@ -222,7 +231,11 @@ impl Connection {
                 }
                 cipher
             }
-            Some(Step::Admitted(cipher, peer, service)) => {
+            Some(Step::Admitted(cipher, (peer, incarnation), service)) => {
+                if incarnation < addresses.incarnation(peer) {
+                    return Err(ErrorKind::ConnectionRefused.into());
+                }
+                self.incarnation = incarnation;
                 self.link = Some(Link { serial: self.serial, peer, service, dialed: false });
                 if let Shm::Offered(handles) = std::mem::replace(&mut self.shm, Shm::None) {
                     self.shm = ShmSender::open(handles).map_or(Shm::None, Shm::Out);

@@ -22,7 +22,7 @@ use super::{
     socket::{Dialer, Listener, open_file_limit},
     socket_folder::LocalSockets,
 };
-use crate::{Event, Link, NodeId, Service};
+use crate::{Address, AddressBook, Event, Link, NodeId, Service};
 
 /// Connections whose dialer has yet to authenticate. One more closes the oldest.
 const MAX_UNAUTHENTICATED: usize = 4096;
@@ -45,7 +45,7 @@ const LISTENER: Token = Token(usize::MAX - 1);
 pub(super) struct Links {
     poll: Poll,
     readiness: Events,
-    addresses: Vec<(String, u16)>,
+    addresses: AddressBook,
     credentials: Credentials,
     dialer: Dialer,
     notifier: Notifier,
@@ -75,7 +75,8 @@ impl Links {
         let waker = mio::Waker::new(poll.registry(), WAKER)?;
         let notifier = Notifier::new()?;
         poll.registry().register(&mut SourceFd(&notifier.event_fd().as_raw_fd()), WAKER, Interest::READABLE)?;
-        let (host, port) = &config.addresses[config.me.0];
+        let Address { host, port, incarnation } =
+            config.addresses.get(config.me).expect("a node knows its own address");
         let local = LocalSockets::open(&config.sockets);
         let mut listener = config.listen.then(|| Listener::bind(host, *port, local.as_ref())).transpose()?;
         if let Some(listener) = &mut listener {
@@ -84,7 +85,7 @@ impl Links {
         let links = Links {
             poll,
             readiness: Events::with_capacity(EVENTS_PER_TURN),
-            credentials: Credentials::new(config.me, &config.secrets, config.fingerprint),
+            credentials: Credentials::new(config.me, *incarnation, &config.secrets, config.fingerprint),
             dialer: Dialer::new(host, local),
             notifier,
             addresses: config.addresses,
@@ -107,13 +108,17 @@ impl Links {
 
     pub(super) fn dial(&mut self, peer: NodeId, service: Service) -> Link {
         let link = Link { serial: self.serial(), peer, service, dialed: true };
-        let (host, port) = &self.addresses[peer.0];
+        let Some(Address { host, port, incarnation }) = self.addresses.get(peer) else {
+            self.events.push_back((link, Event::Closed));
+            return link;
+        };
         let socket = self.dialer.dial(host, *port);
         let is_local = socket.as_ref().is_ok_and(|socket| socket.is_local());
         match socket.and_then(|socket| {
             Connection::new(socket, link.serial, Some(link), &self.credentials, self.poll.registry())
         }) {
             Ok(mut connection) => {
+                connection.incarnation = *incarnation;
                 if is_local
                     && let Some(receiver) =
                         self.notifier.add_receiver(link.serial, |last| self.connections.contains_key(&last))
@@ -129,6 +134,16 @@ impl Links {
             }
         }
         link
+    }
+
+    pub(super) fn set_address(&mut self, node: NodeId, address: &Address) {
+        if self.addresses.learn(node, address) {
+            let is_superseded = |connection: &Connection| {
+                connection.link.is_some_and(|link| link.peer == node) && connection.incarnation < address.incarnation
+            };
+            let closed = self.connections.extract_if(|_, connection| is_superseded(connection));
+            self.events.extend(closed.filter_map(|(_, connection)| Some((connection.link?, Event::Closed))));
+        }
     }
 
     pub(super) fn send(&mut self, link: Link, message: &[u8]) {
@@ -294,7 +309,7 @@ impl Links {
     fn receive(&mut self, serial: u64, length: usize) -> io::Result<()> {
         let Some(connection) = self.connections.get_mut(&serial) else { return Ok(()) };
         let deliver = |link, message| self.events.push_back((link, Event::Received(message)));
-        connection.receive(&self.buffer[..length], &self.credentials, deliver)?;
+        connection.receive(&self.buffer[..length], &self.credentials, &self.addresses, deliver)?;
         if connection.can_write() {
             self.writable.push(serial);
         }
@@ -316,7 +331,7 @@ impl Links {
 
     fn fail(&mut self, serial: u64, error: &io::Error) {
         let Some(link) = self.connections.remove(&serial).and_then(|connection| connection.link) else { return };
-        let (host, port) = &self.addresses[link.peer.0];
+        let Address { host, port, .. } = self.addresses.get(link.peer).cloned().unwrap_or_default();
         match error.kind() {
             ErrorKind::PermissionDenied => {
                 tracing::warn!(host, port, "a peer has another secret, version, network or placement")

@@ -37,7 +37,7 @@ pub use self::{
     socket::{listening_address, open_file_limit},
     socket_folder::SocketFolder,
 };
-use crate::{Disk, Fatal, Instant, Io, Link, NodeId, Role, Secrets, Service};
+use crate::{Address, AddressBook, Disk, Fatal, Instant, Io, Link, NodeId, Role, Secrets, Service};
 
 /// The longest that other events are deferred for the links that a role awaits.
 const MAX_DEFERRAL: Duration = Duration::from_millis(150);
@@ -46,8 +46,8 @@ const MAX_DEFERRAL: Duration = Duration::from_millis(150);
 pub struct Config {
     /// Which node it is.
     pub me: NodeId,
-    /// The host and port of every node.
-    pub addresses: Vec<(String, u16)>,
+    /// Where it is, and the other nodes as far as that is known.
+    pub addresses: AddressBook,
     /// Whether other nodes dial it, at its own address.
     pub listen: bool,
     /// What nodes prove to one another that they hold.
@@ -214,6 +214,10 @@ impl Io for Process {
 
     fn connect(&mut self, peer: NodeId, service: Service) -> Link {
         self.links.dial(peer, service)
+    }
+
+    fn set_address(&mut self, node: NodeId, address: &Address) {
+        self.links.set_address(node, address);
     }
 
     fn send_bytes(&mut self, link: Link, message: &[u8]) {

@@ -24,7 +24,7 @@ use snow::{
     resolvers::{DefaultResolver, FallbackResolver, RingResolver},
 };
 
-use crate::{NodeId, Secrets, Service};
+use crate::{Incarnation, NodeId, Secrets, Service};
 
 const PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 const LENGTH_BYTES: usize = 2;
@@ -46,19 +46,20 @@ pub(super) enum Protection {
 /// Who this node is, and the keys that it proves and accepts.
 pub(super) struct Credentials {
     me: NodeId,
+    incarnation: Incarnation,
     fingerprint: [u8; 32],
     /// It dials with the first, and accepts any.
     keys: Vec<[u8; 32]>,
 }
 
 impl Credentials {
-    pub(super) fn new(me: NodeId, secrets: &Secrets, fingerprint: [u8; 32]) -> Self {
+    pub(super) fn new(me: NodeId, incarnation: Incarnation, secrets: &Secrets, fingerprint: [u8; 32]) -> Self {
         // No token's or cursor's signature covers this text, so none reveals the key.
         let derive = |secret| {
             let mac = Hmac::<Sha256>::new_from_slice(secret).expect("a key may have any length");
             mac.chain_update(b"cutwater links\0").finalize().into_bytes().into()
         };
-        Credentials { me, fingerprint, keys: secrets.all().map(derive).collect() }
+        Credentials { me, incarnation, fingerprint, keys: secrets.all().map(derive).collect() }
     }
 
     fn start(&self, key: &[u8; 32], peer: Option<NodeId>, protection: Protection) -> HandshakeState {
@@ -91,7 +92,7 @@ pub(super) enum Step {
     /// At the dialer: the listener is authentic.
     Connected(Cipher),
     /// At the listener: the dialer is authentic, and has said who it is.
-    Admitted(Cipher, NodeId, Service),
+    Admitted(Cipher, (NodeId, Incarnation), Service),
 }
 
 impl Handshake {
@@ -137,7 +138,7 @@ impl Handshake {
             Handshake::Dialed(mut state, service) => {
                 state.read_message(message, &mut []).ok()?;
                 let mut cipher = Cipher(state.into_transport_mode().ok()?);
-                cipher.encrypt(&postcard::to_stdvec(&(credentials.me, service)).ok()?, out);
+                cipher.encrypt(&postcard::to_stdvec(&((credentials.me, credentials.incarnation), service)).ok()?, out);
                 Some(Step::Connected(cipher))
             }
             Handshake::Answered(mut cipher) => {
@@ -204,7 +205,7 @@ mod tests {
 
     fn node(id: usize, secrets: &[&str], network: u8) -> Credentials {
         let accepted = secrets.get(1).map(|&secret| secret.into());
-        Credentials::new(NodeId(id), &Secrets { current: secrets[0].into(), accepted }, [network; 32])
+        Credentials::new(NodeId(id), Incarnation(0), &Secrets { current: secrets[0].into(), accepted }, [network; 32])
     }
 
     /// Hands an end a frame, and returns its reply.
@@ -230,7 +231,7 @@ mod tests {
             panic!("the first message is believed")
         };
         let (Step::Connected(dialer), third) = deliver(dialed, dialer, &second)? else { return None };
-        let (Step::Admitted(listener, admitted, _), _) = deliver(answered, listener, &third)? else { return None };
+        let (Step::Admitted(listener, (admitted, _), _), _) = deliver(answered, listener, &third)? else { return None };
         Some(Session { dialer, listener, admitted, recorded: [first, third] })
     }
 

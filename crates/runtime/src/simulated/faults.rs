@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{World, links::TIMEOUT};
-use crate::NodeId;
+use crate::{AddressBook, NodeId};
 
 impl World {
     /// Ends a node's process, until [`World::start`]. What it wrote stays, synced or not, and its peers soon know.
@@ -14,7 +14,8 @@ impl World {
         self.resume(node);
         let node = &mut self.nodes[node.0];
         node.role = None;
-        node.machine.incarnation += 1;
+        node.machine.deaths += 1;
+        node.machine.addresses = AddressBook::default();
         node.machine.inbox.clear();
         node.machine.outbox.clear();
         node.machine.next_step = None;
@@ -60,7 +61,7 @@ impl World {
 
     /// Blocks both ways between these nodes and all the others.
     pub fn isolate(&mut self, side: &[NodeId]) {
-        for other in (0..self.nodes.len()).map(NodeId).filter(|node| !side.contains(node)) {
+        for other in Vec::from_iter(self.nodes.0.keys().copied().map(NodeId).filter(|node| !side.contains(node))) {
             for &node in side {
                 self.block(node, other);
                 self.block(other, node);

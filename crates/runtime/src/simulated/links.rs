@@ -9,7 +9,10 @@ use std::{
     time::Duration,
 };
 
-use super::scheduler::{Action, Scheduler};
+use super::{
+    machine::identity,
+    scheduler::{Action, Scheduler},
+};
 use crate::{Event, Link, NodeId, Service};
 
 /// How long it takes to give up on a machine that does not answer.
@@ -30,7 +33,9 @@ pub(super) struct Links {
 }
 
 struct End {
+    /// Its machine, and that of the other end.
     node: NodeId,
+    peer: NodeId,
     link: Link,
     state: State,
     /// What is on its way to this end, and when it is due.
@@ -43,7 +48,7 @@ struct End {
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
-    /// Nothing has reached it yet, so it belongs to no incarnation of its node.
+    /// Nothing has reached it yet, so it belongs to no process of its node.
     Unseen,
     Open,
     Closed,
@@ -54,10 +59,18 @@ impl Links {
         let id = self.next;
         self.next += 2;
         for (id, node, peer, state) in [(id, from, to, State::Open), (id + 1, to, from, State::Unseen)] {
-            let link = Link { serial: id as u64, peer, service, dialed: state == State::Open };
+            let link = Link { serial: id as u64, peer: identity(peer).0, service, dialed: state == State::Open };
             let in_flight = VecDeque::new();
-            let end =
-                End { node, link, state, in_flight, in_flight_bytes: 0, is_arrival_scheduled: false, severed: false };
+            let end = End {
+                node,
+                peer,
+                link,
+                state,
+                in_flight,
+                in_flight_bytes: 0,
+                is_arrival_scheduled: false,
+                severed: false,
+            };
             self.ends.insert(id, end);
         }
         // Even a link on which nothing is sent finds out whether its peer is there.
@@ -134,7 +147,7 @@ impl Links {
     pub(super) fn arrive(&mut self, scheduler: &mut Scheduler, id: EndId, inbox: Option<&mut VecDeque<(Link, Event)>>) {
         let Some(end) = self.ends.get_mut(&id) else { return };
         end.is_arrival_scheduled = false;
-        if self.blocked.contains(&(end.link.peer, end.node)) {
+        if self.blocked.contains(&(end.peer, end.node)) {
             return;
         }
         let Some(inbox) = inbox else { return self.close(scheduler, id) };
@@ -165,7 +178,7 @@ impl Links {
 
     pub(super) fn block(&mut self, scheduler: &mut Scheduler, from: NodeId, to: NodeId) {
         if from != to && self.blocked.insert((from, to)) {
-            for (&id, _) in self.ends.iter().filter(|(_, end)| (end.link.peer, end.node) == (from, to)) {
+            for (&id, _) in self.ends.iter().filter(|(_, end)| (end.peer, end.node) == (from, to)) {
                 scheduler.schedule_within(TIMEOUT, Action::Timeout(id));
             }
         }
@@ -173,7 +186,7 @@ impl Links {
 
     pub(super) fn unblock_all(&mut self, scheduler: &mut Scheduler) {
         let blocked = std::mem::take(&mut self.blocked);
-        for (&id, end) in self.ends.iter_mut().filter(|(_, end)| blocked.contains(&(end.link.peer, end.node))) {
+        for (&id, end) in self.ends.iter_mut().filter(|(_, end)| blocked.contains(&(end.peer, end.node))) {
             if !std::mem::replace(&mut end.is_arrival_scheduled, true) {
                 scheduler.schedule_within(RETRANSMISSION, Action::Arrival(id));
             }
@@ -182,7 +195,7 @@ impl Links {
 
     /// Whether either direction of a link is blocked.
     pub(super) fn partitioned(&self, id: EndId) -> bool {
-        let blocked = |end: &End| self.blocked.contains(&(end.link.peer, end.node));
+        let blocked = |end: &End| self.blocked.contains(&(end.peer, end.node));
         [id, id ^ 1].iter().any(|id| self.ends.get(id).is_some_and(blocked))
     }
 

@@ -13,7 +13,7 @@ use super::{
     links::{EndId, Links, size},
     scheduler::{Action, PendingJob, Scheduler},
 };
-use crate::{Disk, Event, Instant, Io, Link, NodeId, Service, record};
+use crate::{Address, AddressBook, Disk, Event, Incarnation, Instant, Io, Link, NodeId, Service, record};
 
 /// How many cores a machine says that it has.
 const CORES: usize = 8;
@@ -24,8 +24,22 @@ pub(super) const SOCKET_BYTES: usize = crate::kib(64);
 /// One in this many messages arrives later than the one that was sent with it.
 const STRAGGLERS: u32 = 8;
 
+/// A machine's id has its node's id in this many bits, and its incarnation above them.
+const NODE_BITS: u32 = 20;
+
+pub(super) fn machine_id(node: NodeId, incarnation: Incarnation) -> NodeId {
+    NodeId(node.0 | (incarnation.0 as usize) << NODE_BITS)
+}
+
+/// The node that runs on a machine, and which incarnation.
+pub(super) fn identity(machine: NodeId) -> (NodeId, Incarnation) {
+    (NodeId(machine.0 % (1 << NODE_BITS)), Incarnation((machine.0 >> NODE_BITS) as u32))
+}
+
 pub(super) struct Machine {
     pub(super) id: NodeId,
+    /// What its process has been told. Any other node is taken to be in its first incarnation.
+    pub(super) addresses: AddressBook,
     pub(super) disk: Arc<SimulatedDisk>,
     /// By how many milliseconds its wall clock is wrong.
     pub(super) clock_error: i64,
@@ -36,7 +50,7 @@ pub(super) struct Machine {
     /// Whether its host's cores are all busy, or all idle. Without this, it cannot tell.
     pub(super) is_host_busy: Option<bool>,
     /// How many times its process has ended.
-    pub(super) incarnation: u64,
+    pub(super) deaths: u64,
     /// When its monotonic clock read zero.
     pub(super) started: Duration,
     pub(super) inbox: VecDeque<(Link, Event)>,
@@ -54,12 +68,13 @@ impl Machine {
     pub(super) fn new(id: NodeId, disk: SimulatedDisk) -> Self {
         Machine {
             id,
+            addresses: AddressBook::default(),
             disk: Arc::new(disk),
             clock_error: 0,
             job_delay: Duration::ZERO,
             message_delay: Duration::ZERO,
             is_host_busy: None,
-            incarnation: 0,
+            deaths: 0,
             started: Duration::ZERO,
             inbox: VecDeque::new(),
             outbox: Vec::new(),
@@ -68,6 +83,12 @@ impl Machine {
             busy_steps: 0,
             paused: None,
         }
+    }
+
+    /// Whether its process knows that the node on another machine has moved on.
+    pub(super) fn refuses(&self, other: NodeId) -> bool {
+        let (node, incarnation) = identity(other);
+        incarnation < self.addresses.incarnation(node)
     }
 
     /// Has the node woken at a deadline of its own clock, in place of any other.
@@ -126,7 +147,20 @@ impl Io for SimulatedIo<'_> {
     }
 
     fn connect(&mut self, peer: NodeId, service: Service) -> Link {
+        let peer = machine_id(peer, self.machine.addresses.incarnation(peer));
         self.links.connect(self.scheduler, self.machine.id, peer, service)
+    }
+
+    fn set_address(&mut self, node: NodeId, address: &Address) {
+        if self.machine.addresses.learn(node, address) && address.incarnation > Incarnation(0) {
+            for end in self.links.open_at(self.machine.id) {
+                if self.links.node(end ^ 1).is_some_and(|other| self.machine.refuses(other)) {
+                    self.links.sever(self.scheduler, end, Duration::ZERO..Duration::from_secs(1));
+                    self.machine.inbox.extend(self.links.reset(end).map(|link| (link, Event::Closed)));
+                    self.machine.wake(self.scheduler);
+                }
+            }
+        }
     }
 
     fn send_bytes(&mut self, link: Link, message: &[u8]) {
@@ -167,6 +201,6 @@ impl Io for SimulatedIo<'_> {
     fn spawn(&mut self, work: Box<dyn FnOnce() + Send>) {
         let job = PendingJob { work, began: self.machine.disk.operations() };
         let time = self.scheduler.after(|latencies| &latencies.job) + self.machine.job_delay;
-        self.scheduler.schedule(time, Action::Job(self.machine.id, self.machine.incarnation, job));
+        self.scheduler.schedule(time, Action::Job(self.machine.id, self.machine.deaths, job));
     }
 }

@@ -47,9 +47,9 @@ pub(super) enum Action {
     Step(NodeId),
     /// A node's deadline comes, unless it has named another since.
     Timer(NodeId),
-    /// A node that stopped in this incarnation is started again.
+    /// A node that stopped after so many deaths is started again.
     Restart(NodeId, u64),
-    /// A job that a node began in this incarnation is done.
+    /// A job that a node began after so many deaths is done.
     Job(NodeId, u64, PendingJob),
     /// What is due at one end of a link arrives.
     Arrival(EndId),

@@ -1,16 +1,21 @@
 //! The loop that runs the nodes, and a test's way in.
 
-use std::{any::Any, ops::Range, time::Duration};
+use std::{
+    any::Any,
+    collections::BTreeMap,
+    ops::{Index, IndexMut, Range},
+    time::Duration,
+};
 
 use fastrand::Rng;
 
 use super::{
     disk::SimulatedDisk,
     links::{EndId, Links},
-    machine::{Machine, SOCKET_BYTES, SimulatedIo},
+    machine::{Machine, SOCKET_BYTES, SimulatedIo, machine_id},
     scheduler::{Action, Latencies, Scheduler},
 };
-use crate::{Event, Fatal, Instant, Io, NodeId, Role};
+use crate::{Event, Fatal, Incarnation, Instant, Io, NodeId, Role};
 
 /// How long [`World::run_until`] waits.
 const TIMEOUT: Duration = Duration::from_secs(300);
@@ -26,11 +31,29 @@ type Boot = Box<dyn FnMut(&mut dyn Io) -> Result<Box<dyn AnyRole>, Fatal>>;
 /// Some nodes, and all that surrounds them.
 pub struct World {
     seed: u64,
-    pub(super) nodes: Vec<Node>,
+    pub(super) nodes: Nodes,
     pub(super) links: Links,
     pub(super) scheduler: Scheduler,
     stops: Vec<(NodeId, String)>,
     digest: u32,
+}
+
+/// By the number of their machine.
+#[derive(Default)]
+pub(super) struct Nodes(pub(super) BTreeMap<usize, Node>);
+
+impl Index<usize> for Nodes {
+    type Output = Node;
+
+    fn index(&self, machine: usize) -> &Node {
+        &self.0[&machine]
+    }
+}
+
+impl IndexMut<usize> for Nodes {
+    fn index_mut(&mut self, machine: usize) -> &mut Node {
+        self.0.get_mut(&machine).expect("a machine of this world")
+    }
 }
 
 pub(super) struct Node {
@@ -46,19 +69,41 @@ impl World {
     pub fn new(seed: u64) -> Self {
         let links = Links::default();
         let scheduler = Scheduler::new(seed);
-        World { seed, nodes: Vec::new(), links, scheduler, stops: Vec::new(), digest: 0 }
+        World { seed, nodes: Nodes::default(), links, scheduler, stops: Vec::new(), digest: 0 }
     }
 
     /// Adds a node under the next id, from 0, and starts it. `boot` makes its role now and at every later start.
     pub fn add<R: Role + 'static>(
         &mut self,
         name: &str,
+        boot: impl FnMut(&mut dyn Io) -> Result<R, Fatal> + 'static,
+    ) -> NodeId {
+        let id = (0..).map(NodeId).find(|&id| !self.has(id)).expect("a free id");
+        self.add_at(id, name, boot)
+    }
+
+    /// The machine of one incarnation of a node, which the world's methods take in place of the node's id. For the first
+    /// incarnation the two are equal. A process dials the incarnation that it was [told of](Io::set_address).
+    pub fn machine(node: NodeId, incarnation: Incarnation) -> NodeId {
+        machine_id(node, incarnation)
+    }
+
+    /// Whether a machine has been added.
+    pub fn has(&self, machine: NodeId) -> bool {
+        self.nodes.0.contains_key(&machine.0)
+    }
+
+    /// As [`World::add`], on a given [machine](World::machine).
+    pub fn add_at<R: Role + 'static>(
+        &mut self,
+        id: NodeId,
+        name: &str,
         mut boot: impl FnMut(&mut dyn Io) -> Result<R, Fatal> + 'static,
     ) -> NodeId {
-        let id = NodeId(self.nodes.len());
+        assert!(!self.has(id), "{id:?} is added twice");
         let machine = Machine::new(id, SimulatedDisk::new(self.scheduler.rng.u64(..)));
         let boot: Boot = Box::new(move |io| Ok(Box::new(boot(io)?)));
-        self.nodes.push(Node { name: name.to_owned(), boot, role: None, machine });
+        self.nodes.0.insert(id.0, Node { name: name.to_owned(), boot, role: None, machine });
         self.start(id);
         id
     }
@@ -106,7 +151,7 @@ impl World {
 
     /// How many times a node's process has ended.
     pub fn deaths(&self, node: NodeId) -> u64 {
-        self.nodes[node.0].machine.incarnation
+        self.nodes[node.0].machine.deaths
     }
 
     /// For how many steps in a row a node has asked to be polled again at once. A role that spins never stops asking.
@@ -183,11 +228,11 @@ impl World {
                     }
                 }
                 Action::Timer(node) if self.nodes[node.0].machine.timer == Some(self.now()) => self.wake(node),
-                Action::Restart(node, incarnation) if self.deaths(node) == incarnation => self.start(node),
-                Action::Job(node, incarnation, job) if self.deaths(node) == incarnation => {
+                Action::Restart(node, deaths) if self.deaths(node) == deaths => self.start(node),
+                Action::Job(node, deaths, job) if self.deaths(node) == deaths => {
                     let machine = &mut self.nodes[node.0].machine;
                     match &mut machine.paused {
-                        Some(held) => held.push(Action::Job(node, incarnation, job)),
+                        Some(held) => held.push(Action::Job(node, deaths, job)),
                         None => {
                             machine.disk.run_job(job.began, job.work);
                             self.end_step(node, Ok(Instant::START));
@@ -217,7 +262,8 @@ impl World {
     fn arrive(&mut self, end: EndId) {
         let Some((to, from)) = self.links.node(end).zip(self.links.node(end ^ 1)) else { return };
         let was_backed_up = self.links.bytes_in_flight(end ^ 1) > SOCKET_BYTES;
-        match self.nodes.get_mut(to.0).filter(|node| node.role.is_some()).map(|node| &mut node.machine) {
+        let accepts = |node: &&mut Node| node.role.is_some() && !node.machine.refuses(from);
+        match self.nodes.0.get_mut(&to.0).filter(accepts).map(|node| &mut node.machine) {
             Some(Machine { paused: Some(held), .. }) => return held.push(Action::Arrival(end)),
             Some(machine) => {
                 self.links.arrive(&mut self.scheduler, end, Some(&mut machine.inbox));
@@ -227,7 +273,7 @@ impl World {
             }
             None => self.links.arrive(&mut self.scheduler, end, None),
         }
-        if was_backed_up && from.0 < self.nodes.len() {
+        if was_backed_up && self.has(from) {
             self.wake(from);
         }
     }
