@@ -7,7 +7,6 @@ use std::{convert::Infallible, io, mem, path::PathBuf, sync::Arc, time::Duration
 
 use anyhow::{Context, Result, ensure};
 use cutwater_compute::{Examiner, ProgramNode, QueryEvaluator};
-use cutwater_engine::Engine;
 use cutwater_gateway::Options;
 use cutwater_log::LogServer;
 use cutwater_runtime::{
@@ -37,9 +36,6 @@ pub struct Settings {
     /// The least time between two cuts. A longer one costs less CPU, and delays diffs [default: by the size of the network, and longer while CPU is short]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pace: Option<Duration>,
-    /// The evaluator for the programs: delta or dataflow
-    #[arg(long, default_value_t)]
-    engine: Engine,
     #[command(flatten)]
     pub gateway: GatewayFlags,
     #[command(flatten)]
@@ -111,7 +107,7 @@ impl RunNode {
         process.release_memory_with(Allocator::release);
         let mut role: Box<dyn Role> = match kind {
             NodeKind::Log { .. } => Box::new(LogServer::new(&mut process, network, layout, me, settings.for_logs())?),
-            NodeKind::Program { .. } => Box::new(ProgramNode::new(&mut process, network, layout, me, settings.engine)?),
+            NodeKind::Program { .. } => Box::new(ProgramNode::new(&mut process, network, layout, me)?),
             NodeKind::Query { .. } => Box::new(QueryEvaluator::new(&mut process, network, layout, me)?),
             NodeKind::Examiner => Box::new(Examiner::new(network, layout, me)),
             NodeKind::Gateway => {

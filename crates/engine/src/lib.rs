@@ -22,9 +22,8 @@ pub mod symbols;
 mod table;
 mod tenant;
 
-use cutwater_datalog::plan::{Plan, RelationId};
+use cutwater_datalog::plan::RelationId;
 use cutwater_rows::Changes;
-use serde::{Deserialize, Serialize};
 
 pub use crate::{
     budget::{Budget, OverBudget, Usage},
@@ -38,27 +37,6 @@ pub use crate::{
 
 /// Changes to some relations, which take effect together. A relation may be listed any number of times.
 pub type Transaction = Vec<(RelationId, Changes)>;
-
-/// Which evaluator runs a program. Both give the same rows; journal/ has what each costs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::EnumString)]
-#[strum(serialize_all = "lowercase")]
-pub enum Engine {
-    /// [`DeltaRules`], whose cost does not depend on how often it is stepped.
-    #[default]
-    Delta,
-    /// [`Dataflow`], which keeps the partial results of its joins.
-    Dataflow,
-}
-
-impl Engine {
-    /// An evaluator whose inputs are empty. Those that are not `overlapping` must never hold a row twice.
-    pub fn start(self, plan: &Plan, overlapping: &[RelationId], parallelism: Parallelism) -> Box<dyn Evaluator> {
-        match self {
-            Engine::Delta => Box::new(DeltaRules::with_parallelism(plan, parallelism)),
-            Engine::Dataflow => Box::new(Dataflow::new(plan, overlapping)),
-        }
-    }
-}
 
 /// What goes into an evaluator, and what comes out: transactions, a part at a time.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -21,9 +21,8 @@ const SEAL: usize = 4;
 /// What the evaluator of a shard reads. Relation `r` comes under the label `first_label + r`.
 pub fn selections(shard: Shard, first_label: usize) -> impl Iterator<Item = Selection> {
     (0..RELATIONS).map(move |relation| Selection {
-        relation,
-        label: first_label + relation,
         tenants: (relation != SEAL).then_some((0, shard)),
+        ..Selection::all(relation, first_label + relation)
     })
 }
 

@@ -7,12 +7,14 @@
 //! invariant, and reading them panics.
 
 mod changes;
+mod partition;
 mod row;
 mod tally;
 mod unpacker;
 mod varint;
 
 pub use changes::{Changes, ChangesBuilder, Sign};
+pub use partition::Partition;
 pub use row::{Row, Type, Value};
 pub use tally::Tally;
 pub use unpacker::{Fragment, Unpacker};

@@ -14,7 +14,6 @@ use std::{
 };
 
 use cutwater_compute::{Examiner, ProgramNode, QueryEvaluator};
-use cutwater_engine::Engine;
 use cutwater_gateway::Gateway;
 use cutwater_log::{LogServer, Settings};
 use cutwater_runtime::{IS_CRAMPED, NodeId, Secrets, mib, simulated::World};
@@ -48,9 +47,9 @@ pub(crate) struct Cluster {
     pub(crate) replies: Rc<RefCell<Replies>>,
     /// Whether clients are to finish what they are doing, and start nothing new.
     pub(crate) closing: Cell<bool>,
-    /// If given, each program that starts has this engine, and small steps or not. Otherwise it draws both.
+    /// If given, each program that starts has small steps, or has not. Otherwise it draws that.
     #[cfg_attr(not(test), expect(dead_code))]
-    pub(crate) program_mode: Rc<Cell<Option<(Engine, bool)>>>,
+    pub(crate) program_mode: Rc<Cell<Option<bool>>>,
     /// How many more steps on end a program may take, for the cuts that it has to replay.
     pub(crate) replay_steps: Cell<u32>,
     /// When the run fails for not having ended, and what it was waiting for.
@@ -80,11 +79,9 @@ impl Cluster {
                     world.add(name, move |io| LogServer::new(io, given().0, given().1, me, settings))
                 }
                 NodeKind::Program { .. } => world.add(name, move |io| {
-                    // Copies, and incarnations of one copy, are interchangeable even if their engines differ.
                     let draw = io.random();
-                    let engine = if draw.is_multiple_of(4) { Engine::Dataflow } else { Engine::Delta };
-                    let (engine, is_small) = program_mode.get().unwrap_or((engine, draw.is_multiple_of(3)));
-                    let node = ProgramNode::new(io, given().0, given().1, me, engine)?;
+                    let is_small = program_mode.get().unwrap_or(draw.is_multiple_of(3));
+                    let node = ProgramNode::new(io, given().0, given().1, me)?;
                     Ok(if is_small { node.with_steps_of(SMALL_STEP_BYTES) } else { node })
                 }),
                 NodeKind::Query { .. } => world.add(name, move |io| {

@@ -6,7 +6,6 @@
 use std::{sync::Arc, time::Duration};
 
 use cutwater_datalog::{plan::Constant, reference::owned};
-use cutwater_engine::Engine;
 use cutwater_gateway::{EventHeader, Reply, Request, Watch, WatchStart};
 use cutwater_protocol::{
     Position,
@@ -42,18 +41,12 @@ const HEAVY: &str = "answer(a) :- v0(_, a, _), n = range(0, 300 * strlen(a) / st
 
 #[test]
 fn a_restart_with_a_whole_retention_behind_it_costs_no_query_and_no_cursor() {
-    for mode in [(Engine::Delta, false), (Engine::Delta, true), (Engine::Dataflow, false)] {
+    for mode in [false, true] {
         restart_with(mode, 0);
     }
 }
 
-/// This engine cannot move to another thread, so its node asks for a turn for each step of the replay: a cut at least.
-#[test]
-fn nor_does_a_replay_on_dataflow_in_the_smallest_steps() {
-    restart_with((Engine::Dataflow, true), (RETENTION.as_millis() / WRITE_INTERVAL.as_millis()) as u32);
-}
-
-fn restart_with(mode: (Engine, bool), replay_steps: u32) {
+fn restart_with(mode: bool, replay_steps: u32) {
     let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).");
     let programs = vec![Program { rules, inputs: vec![vec![(0, 0)]] }];
     let spec = RandomNetwork {

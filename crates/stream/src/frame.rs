@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use cutwater_protocol::{Cut, Epoch, Lineage};
+use cutwater_rows::Partition;
 use cutwater_topology::{Publisher, Shard};
 use serde::{Deserialize, Serialize};
 
@@ -100,12 +101,14 @@ pub struct Selection {
     pub label: usize,
     /// If given, only the rows that name a tenant of this shard in this column.
     pub tenants: Option<(usize, Shard)>,
+    /// Only the rows of this partition.
+    pub partition: Partition,
 }
 
 impl Selection {
     /// All rows of a relation.
     pub fn all(relation: usize, label: usize) -> Self {
-        Selection { relation, label, tenants: None }
+        Selection { relation, label, tenants: None, partition: Partition::WHOLE }
     }
 
     /// What it selects of a chunk, if anything.
@@ -116,6 +119,10 @@ impl Selection {
         let changes = match self.tenants {
             None => chunk.changes.clone(),
             Some((column, shard)) => chunk.changes.of_shard(column, shard),
+        };
+        let changes = match self.partition {
+            Partition::WHOLE => changes,
+            partition => changes.into_changes().filter(|row| partition.contains(row)).into(),
         };
         (changes.size() > 0).then_some(Chunk { cut: chunk.cut, relation: self.label, changes })
     }

@@ -7,6 +7,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_protocol::{Cut, Epoch, Lineage};
+use cutwater_rows::Partition;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, decode};
 use cutwater_topology::{Layout, Publisher};
 
@@ -35,15 +36,27 @@ pub struct Input {
 }
 
 impl Input {
-    /// The input that brings `reader` these selections of a stream.
-    pub fn new(layout: &Layout, reader: NodeId, publisher: Publisher, selections: Vec<Selection>) -> Input {
-        let copies = layout.copies_for(reader, publisher);
-        let standby = layout.node(reader).kind.is_standby();
-        let names = copies.iter().map(|&copy| layout.node(copy).name.clone()).collect();
-        Input { publisher, copies, names, selections, standby, slack: layout.slack }
+    /// The inputs that bring `reader` these selections of a stream, or its own partition of them if it is a worker.
+    ///
+    /// Each worker of a program publishes a partition of its stream. That too is a pure function of the logs, so it is
+    /// followed as an input of its own, whose copies are the same worker of each of the program's copies.
+    pub fn partitions(layout: &Layout, reader: NodeId, publisher: Publisher, selections: &[Selection]) -> Vec<Input> {
+        let kind = &layout.node(reader).kind;
+        let (wanted, standby) = (kind.partition(), kind.is_standby());
+        let mut offered = BTreeMap::<Partition, Vec<NodeId>>::new();
+        for copy in layout.copies_for(reader, publisher) {
+            offered.entry(layout.node(copy).kind.partition()).or_default().push(copy);
+        }
+        let input = |(offered, copies): (Partition, Vec<NodeId>)| {
+            let partition = if wanted.covers(offered) { Partition::WHOLE } else { wanted };
+            let selections = selections.iter().map(|&selection| Selection { partition, ..selection }).collect();
+            let names = copies.iter().map(|&copy| layout.node(copy).name.clone()).collect();
+            Input { publisher, copies, names, selections, standby, slack: layout.slack }
+        };
+        offered.into_iter().filter(|(offered, _)| offered.overlaps(wanted)).map(input).collect()
     }
 
-    /// The inputs that bring `reader` these selections: one for each publisher among them.
+    /// The inputs that bring `reader` these selections: those of each publisher among them.
     pub fn gather(
         layout: &Layout,
         reader: NodeId,
@@ -55,7 +68,7 @@ impl Input {
         }
         by_publisher
             .into_iter()
-            .map(|(publisher, selections)| Input::new(layout, reader, publisher, selections))
+            .flat_map(|(publisher, selections)| Input::partitions(layout, reader, publisher, &selections))
             .collect()
     }
 }

@@ -111,6 +111,21 @@ impl<'a> HostLoads<'a> {
         hosts.min_by_key(|&host| (self.crowding(siblings, host), self.loads[host]))
     }
 
+    /// The host for a worker, given those of its copy's other workers and of the other copies'. A copy is lost with any
+    /// one of its hosts, so it keeps out of the others' hosts and zones even if its own workers must then share hosts.
+    pub(crate) fn best_for_worker(
+        &self,
+        own: &[usize],
+        others: &[usize],
+        allowed: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
+        (0..self.hosts.len()).filter(|&host| allowed(host)).min_by_key(|&host| {
+            let ((on_host, in_zone), (own_on_host, own_in_zone)) =
+                (self.crowding(others, host), self.crowding(own, host));
+            (on_host > 0, in_zone > 0, own_on_host, own_in_zone == 0, self.loads[host])
+        })
+    }
+
     /// How many of the siblings are on a host, and how many in its zone.
     fn crowding(&self, siblings: &[usize], host: usize) -> (usize, usize) {
         let on_host = siblings.iter().filter(|&&sibling| sibling == host).count();

@@ -60,7 +60,8 @@ impl Network {
         });
         let programs =
             programs.iter().zip(plans.iter().cloned()).zip(wired).map(|((program, plan), Wired { inputs, .. })| {
-                Program { name: program.name.to_string(), plan: plan.expect(sound), inputs, sources: Vec::new() }
+                let (name, workers) = (program.name.to_string(), program.workers);
+                Program { name, plan: plan.expect(sound), inputs, sources: Vec::new(), workers }
             });
         Ok(Network { quotas, ..assemble(sources.collect(), programs.collect(), views, &order) })
     }

@@ -31,6 +31,9 @@ impl Network {
                 if old.plan != new.plan {
                     return Some("has other rules");
                 }
+                if old.workers != new.workers {
+                    return Some("has another number of workers");
+                }
                 (earlier.inputs_by_name(old) != self.inputs_by_name(new)).then_some("has other inputs")
             },
         );

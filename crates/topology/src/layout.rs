@@ -4,6 +4,7 @@
 
 use std::{net::Ipv6Addr, time::Duration};
 
+use cutwater_rows::Partition;
 use cutwater_runtime::{Address, AddressBook, Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -65,12 +66,15 @@ pub enum NodeKind {
         /// Sources, and perhaps the cut log and the registry.
         logs: Vec<Publisher>,
     },
-    /// It is a copy of a program.
+    /// It is a copy of a program, or one of that copy's workers.
     Program {
         /// Which program.
         program: ProgramId,
         /// Which copy, from 0.
         copy: usize,
+        /// Which worker: it takes in these rows of each input, and publishes these of each output.
+        #[serde(default)]
+        partition: Partition,
     },
     /// It is a copy of a query evaluator.
     Query {
@@ -89,6 +93,11 @@ impl NodeKind {
     /// Whether no diff waits for it while all is well: it is a copy other than the first, or an examiner.
     pub fn is_standby(&self) -> bool {
         matches!(self, NodeKind::Program { copy: 1.., .. } | NodeKind::Query { copy: 1.., .. } | NodeKind::Examiner)
+    }
+
+    /// The rows that it reads and publishes: all of them, unless it is one of several workers.
+    pub fn partition(&self) -> Partition {
+        if let NodeKind::Program { partition, .. } = self { *partition } else { Partition::WHOLE }
     }
 }
 
@@ -145,13 +154,25 @@ impl Layout {
         self.node(a).zone == self.node(b).zone
     }
 
-    /// The nodes that offer a stream: a log's three replicas, or a program's copies in order.
+    /// The nodes that offer a stream: a log's three replicas, or a program's copies in order, each with all its workers.
     pub fn copies(&self, publisher: Publisher) -> Vec<NodeId> {
         self.with_kind(|kind| match kind {
             NodeKind::Log { logs } => logs.contains(&publisher),
             NodeKind::Program { program, .. } => publisher == Publisher::Program(*program),
             NodeKind::Query { .. } | NodeKind::Gateway | NodeKind::Examiner => false,
         })
+    }
+
+    /// The workers of a node's copy, in the order of their partitions. Any other node is a group by itself.
+    pub fn group(&self, node: NodeId) -> Vec<NodeId> {
+        let NodeKind::Program { program, copy, partition: Partition { of: 2.., .. } } = self.node(node).kind else {
+            return vec![node];
+        };
+        let mut workers = self.with_kind(
+            |kind| matches!(*kind, NodeKind::Program { program: p, copy: c, .. } if (p, c) == (program, copy)),
+        );
+        workers.sort_by_key(|&worker| self.node(worker).kind.partition());
+        workers
     }
 
     /// The copies of a shard's query evaluator, in order.
@@ -174,7 +195,8 @@ impl Layout {
         if let (NodeKind::Program { copy, .. } | NodeKind::Query { copy, .. }, Publisher::Program(_)) =
             (&self.node(reader).kind, publisher)
         {
-            copies.rotate_left(copy % count);
+            let workers = self.node(copies[0]).kind.partition().of as usize;
+            copies.rotate_left(copy * workers % count);
         } else {
             let first = copies.iter().position(|&copy| copy == reader).unwrap_or(reader.0 % count);
             copies.rotate_left(first);

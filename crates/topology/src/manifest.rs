@@ -17,6 +17,8 @@ use crate::{
 
 /// A name becomes part of a folder's name, and those are limited.
 const MAX_NAME_BYTES: usize = 128;
+/// Every two workers of a copy have a link, and tell each other of every cut.
+const MAX_WORKERS: u32 = 64;
 
 /// A key or a string of the network file.
 pub type Text = Spanned<String>;
@@ -44,6 +46,7 @@ pub struct ProgramEntry {
     pub rules: Vec<Text>,
     /// The name of each input, and its patterns.
     pub inputs: Vec<(Text, Vec<Text>)>,
+    pub workers: u32,
 }
 
 /// `[views.NAME]`
@@ -94,11 +97,12 @@ impl SourceEntry {
 
 impl ProgramEntry {
     fn parse(name: Text, fields: DeTable, report: &mut Errors) -> ProgramEntry {
-        let [rules, inputs] = keys(fields, ["rules", "inputs"], report);
+        let [rules, inputs, workers] = keys(fields, ["rules", "inputs", "workers"], report);
         let inputs = inputs.and_then(|inputs| table(inputs, report)).unwrap_or_default().into_iter();
         ProgramEntry {
             inputs: inputs.map(|(input, from)| (owned(input), strings(from, report))).collect(),
             rules: required(rules, &name, "rules", "\"FILE.dl\"", report),
+            workers: workers.and_then(|workers| worker_count(workers, report)).unwrap_or(1),
             name,
         }
     }
@@ -205,6 +209,16 @@ fn count(value: Value, report: &mut Errors) -> Option<u64> {
     let Some(integer) = value.get_ref().as_integer() else { return mistyped(&value, "a number", help, report) };
     let count = u64::from_str_radix(integer.as_str(), integer.radix());
     count.map_err(|_| report.error(value.span(), format!("`{integer}` is out of range"), help)).ok()
+}
+
+fn worker_count(value: Value, report: &mut Errors) -> Option<u32> {
+    let at = value.span();
+    let count = count(value, report)?;
+    let allowed = u32::try_from(count).ok().filter(|count| (1..=MAX_WORKERS).contains(count));
+    if allowed.is_none() {
+        report.error(at, format!("a program cannot have {count} workers"), format!("it can have 1 to {MAX_WORKERS}"));
+    }
+    allowed
 }
 
 fn size(value: Value, report: &mut Errors) -> Option<u64> {

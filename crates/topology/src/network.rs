@@ -94,6 +94,8 @@ pub struct Program {
     pub inputs: Vec<(RelationId, Vec<Output>)>,
     /// The sources that it depends on, through any path, in order.
     pub sources: Vec<SourceId>,
+    /// How many processes make up each copy.
+    pub workers: u32,
 }
 
 impl Program {

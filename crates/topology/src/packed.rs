@@ -40,6 +40,7 @@ struct PackedProgram {
     plan: usize,
     inputs: Vec<(RelationId, Vec<Output>)>,
     sources: Vec<SourceId>,
+    workers: u32,
 }
 
 impl PackedNetwork {
@@ -50,11 +51,12 @@ impl PackedNetwork {
         let source =
             |Source { name, relations, keys }| PackedSource { name, schema: index_in(&mut schemas, relations), keys };
         let sources = sources.into_iter().map(source).collect();
-        let program = |Program { name, plan, inputs, sources }| PackedProgram {
+        let program = |Program { name, plan, inputs, sources, workers }| PackedProgram {
             name,
             plan: index_in(&mut plans, plan),
             inputs,
             sources,
+            workers,
         };
         let programs = programs.into_iter().map(program).collect();
         let parts = Parts { schemas, plans, sources, programs, views, layout: layout.clone() };
@@ -82,8 +84,8 @@ impl PackedNetwork {
         let Parts { schemas, plans, sources, programs, views, layout } = parts;
         let source =
             |PackedSource { name, schema, keys }| Some(Source { name, relations: schemas.get(schema)?.clone(), keys });
-        let program = |PackedProgram { name, plan, inputs, sources }| {
-            Some(Program { name, plan: plans.get(plan)?.clone(), inputs, sources })
+        let program = |PackedProgram { name, plan, inputs, sources, workers }| {
+            Some(Program { name, plan: plans.get(plan)?.clone(), inputs, sources, workers })
         };
         let sources = sources.into_iter().map(source).collect::<Option<_>>()?;
         let programs = programs.into_iter().map(program).collect::<Option<_>>()?;

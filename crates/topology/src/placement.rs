@@ -10,6 +10,7 @@
 
 use std::{collections::BTreeSet, str::FromStr, time::Duration};
 
+use cutwater_rows::Partition;
 use cutwater_runtime::Incarnation;
 
 use crate::{
@@ -258,17 +259,32 @@ impl Placer<'_> {
                 }
             }
         }
-        for (id, (Program { name, .. }, hosts)) in programs.iter().zip(copies).enumerate() {
+        for (id, (program, hosts)) in programs.iter().zip(copies).enumerate() {
+            let (name, of) = (&program.name, program.workers);
             // A program's name has no hyphen, so only these could be mistaken for another node's.
             let prefix = if matches!(name.as_str(), "log" | "gateway" | "examiner") { "program-" } else { "" };
-            for (copy, host) in hosts.into_iter().enumerate() {
-                self.nodes.push((
-                    format!("{prefix}{name}-{copy}"),
-                    NodeKind::Program { program: ProgramId(id), copy },
-                    host,
-                ));
+            for (copy, hosts) in self.place_workers(program, hosts).into_iter().enumerate() {
+                for (partition, host) in Partition::all(of).zip(hosts) {
+                    let suffix = if of > 1 { format!("-{}of{of}", partition.index + 1) } else { String::new() };
+                    let kind = NodeKind::Program { program: ProgramId(id), copy, partition };
+                    self.nodes.push((format!("{prefix}{name}-{copy}{suffix}"), kind, host));
+                }
             }
         }
+    }
+
+    /// The hosts of each copy's workers, given those of their first. The copies choose in turn.
+    fn place_workers(&mut self, program: &Program, first_hosts: Vec<usize>) -> Vec<Vec<usize>> {
+        let mut copies = Vec::from_iter(first_hosts.into_iter().map(|host| vec![host]));
+        for _ in 1..program.workers {
+            for copy in 0..copies.len() {
+                let others = [&copies[..copy], &copies[copy + 1..]].concat().concat();
+                let host = self.loads.best_for_worker(&copies[copy], &others, |_| true).expect("a host");
+                self.loads.add(host, colocation::weight(program) as u64);
+                copies[copy].push(host);
+            }
+        }
+        copies
     }
 
     /// Places nodes that stand in for one another.

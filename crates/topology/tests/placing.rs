@@ -193,3 +193,19 @@ fn impossible_choices_are_refused() {
     let hosts = vec!["a@east".parse().unwrap(), "a".parse().unwrap()];
     assert_eq!(refusal(Placement { hosts, ..on(1, 1) }), PlacementError::RepeatedHost("a".into()));
 }
+
+#[test]
+fn a_lost_host_or_zone_takes_the_workers_of_only_one_copy() {
+    let text = "sources.s.schema = 'r'\nprograms.p = { rules = 'r', inputs.a = 's.a', workers = 4 }";
+    let network = Network::check(&Definition::new(text, [("r", ".decl a(n: number)\n.input a")])).unwrap();
+    for (hosts, zones, used) in [(2, 1, 2), (3, 1, 3), (3, 3, 3), (8, 1, 8), (8, 2, 8), (12, 3, 8), (40, 1, 8)] {
+        let layout = Layout::plan(&network, &on(hosts, zones)).unwrap();
+        let nodes = layout.copies(Publisher::Program(ProgramId(0)));
+        let [first, second] = [nodes[0], nodes[4]].map(|worker| layout.group(worker));
+        assert_eq!([&first[..], &second].concat(), nodes);
+        for (a, b) in first.iter().flat_map(|&a| second.iter().map(move |&b| (a, b))) {
+            assert!(layout.node(a).host != layout.node(b).host && layout.are_near(a, b) == (zones == 1));
+        }
+        assert_eq!(nodes.iter().map(|&node| &layout.node(node).host).collect::<BTreeSet<_>>().len(), used);
+    }
+}

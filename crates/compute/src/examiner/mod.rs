@@ -23,7 +23,7 @@ pub struct Examiner {
 impl Examiner {
     /// The node `me`.
     pub fn new(_network: Arc<Network>, layout: Arc<Layout>, me: NodeId) -> Self {
-        let cuts = Inlet::new(vec![Input::new(&layout, me, Publisher::Cuts, Vec::new())]);
+        let cuts = Inlet::new(Input::partitions(&layout, me, Publisher::Cuts, &[]));
         Examiner { cuts, latest: None, reporter: Reporter::new(&layout) }
     }
 }

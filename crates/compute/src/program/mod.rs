@@ -12,7 +12,7 @@ mod runner;
 
 use std::{sync::Arc, time::Duration};
 
-use cutwater_engine::{Engine, Parallelism};
+use cutwater_engine::{DeltaRules, Parallelism};
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
     Cut,
@@ -48,13 +48,7 @@ pub struct ProgramNode {
 
 impl ProgramNode {
     /// The node `me`, with whatever is intact of the stream on its disk.
-    pub fn new(
-        io: &mut dyn Io,
-        network: Arc<Network>,
-        layout: Arc<Layout>,
-        me: NodeId,
-        engine: Engine,
-    ) -> Result<Self, Fatal> {
+    pub fn new(io: &mut dyn Io, network: Arc<Network>, layout: Arc<Layout>, me: NodeId) -> Result<Self, Fatal> {
         let NodeKind::Program { program, .. } = layout.node(me).kind else { panic!("{me:?} is no program") };
         let publisher = Publisher::Program(program);
         let program = &network.programs[program.0];
@@ -63,7 +57,7 @@ impl ProgramNode {
         let mut outlet = Outlet::default();
         outlet.offer(publisher, stream);
         let parallelism = Parallelism::new(network.limits.large_step_work);
-        let evaluator = engine.start(&program.plan, &program.unions(), parallelism);
+        let evaluator = Box::new(DeltaRules::with_parallelism(&program.plan, parallelism));
         let shardings =
             (0..program.plan.relations.len()).map(|relation| sharding(&network, &layout, publisher, relation));
         Ok(ProgramNode {
@@ -141,7 +135,7 @@ fn sharding(network: &Network, layout: &Layout, publisher: Publisher, relation: 
 /// A program without inputs still has to move from cut to cut, and follows the cut log for that.
 fn inputs(program: &Program, layout: &Layout, me: NodeId) -> Vec<Input> {
     if program.inputs.is_empty() {
-        return vec![Input::new(layout, me, Publisher::Cuts, Vec::new())];
+        return Input::partitions(layout, me, Publisher::Cuts, &[]);
     }
     let wanted = program.inputs.iter().flat_map(|(input, from)| {
         from.iter().map(|output| (output.publisher, Selection::all(output.relation, input.0)))

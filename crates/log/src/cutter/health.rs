@@ -163,7 +163,7 @@ mod tests {
     const EPOCH: Epoch = Epoch { began: 1, nonce: 1 };
 
     fn two_copies() -> Health {
-        let kind = |copy| NodeKind::Program { program: ProgramId(0), copy };
+        let kind = |copy| NodeKind::Program { program: ProgramId(0), copy, partition: Default::default() };
         let node = |copy| Node {
             name: String::new(),
             host: String::new(),

@@ -74,7 +74,11 @@ impl Cluster {
             let built_in = [Publisher::Cuts, Publisher::Registry].into_iter().filter(|_| server < 3);
             NodeKind::Log { logs: built_in.chain(held.map(|id| Publisher::Source(SourceId(id)))).collect() }
         };
-        let kinds = (0..servers).map(logs).chain([NodeKind::Program { program: ProgramId(0), copy: 0 }]);
+        let kinds = (0..servers).map(logs).chain([NodeKind::Program {
+            program: ProgramId(0),
+            copy: 0,
+            partition: Default::default(),
+        }]);
         let node = |(id, kind)| Node {
             name: String::new(),
             host: String::new(),

@@ -131,7 +131,8 @@ impl InputStreams {
         let owner = self.owner(view);
         let shard = if let Owner::NamedIn(column) = owner { Some((column, self.shard)) } else { None };
         let from = self.network.views[view.0].from.iter();
-        let wanted = from.map(|from| (from.publisher, Selection { relation: from.relation, label: 0, tenants: shard }));
+        let wanted =
+            from.map(|from| (from.publisher, Selection { tenants: shard, ..Selection::all(from.relation, 0) }));
         let inlet = Inlet::resuming(Input::gather(&self.layout, self.me, wanted), Some((epoch, cut)));
         self.views.push(ViewStream { view, stream: InputStream::new(inlet), snapshot_cut: Some(cut), preparing: None });
         tenants.backlog.add_view(view, matches!(owner, Owner::Everyone));
