@@ -22,9 +22,9 @@ impl Check {
     pub fn run(self) -> Result<()> {
         let Network { sources, programs, views, .. } = Network::load(&self.network)?;
         if self.explain {
-            for (at, program) in programs.iter().enumerate() {
-                let text = match programs[..at].iter().find(|earlier| Arc::ptr_eq(&earlier.plan, &program.plan)) {
-                    Some(earlier) => format!("the same rules as {}\n", earlier.name),
+            for (id, program) in &programs {
+                let text = match programs.range(..id).find(|(_, earlier)| Arc::ptr_eq(&earlier.plan, &program.plan)) {
+                    Some((_, earlier)) => format!("the same rules as {}\n", earlier.name),
                     None => explain(&program.plan),
                 };
                 writeln!(io::stdout(), "// program {}\n{text}", program.name)?;

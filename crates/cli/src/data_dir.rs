@@ -72,7 +72,7 @@ struct FormatOnly {
 impl ClusterRecord {
     /// The address of every gateway, this host's first.
     pub fn gateways(&self) -> Vec<Url> {
-        let mut gateways: Vec<_> = self.layout.nodes.iter().filter(|node| node.kind == NodeKind::Gateway).collect();
+        let mut gateways: Vec<_> = self.layout.nodes.values().filter(|node| node.kind == NodeKind::Gateway).collect();
         gateways.sort_by_key(|node| node.host != self.host);
         gateways.into_iter().filter_map(|node| node.url(self.tls).parse().ok()).collect()
     }

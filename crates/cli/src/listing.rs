@@ -41,7 +41,7 @@ impl Listing {
         };
         let (role, sources, program) = match &node.kind {
             NodeKind::Log { logs } => ("log", Some(logs.iter().filter_map(source).collect()), None),
-            NodeKind::Program { program, .. } => ("program", None, Some(network.programs[program.0].name.clone())),
+            NodeKind::Program { program, .. } => ("program", None, Some(network.programs[program].name.clone())),
             NodeKind::Query { .. } => ("query", None, None),
             NodeKind::Gateway => ("gateway", None, None),
             NodeKind::Examiner => ("examiner", None, None),

@@ -10,7 +10,7 @@ use cutwater_compute::{Examiner, ProgramNode, QueryEvaluator};
 use cutwater_gateway::Options;
 use cutwater_log::LogServer;
 use cutwater_runtime::{
-    NodeId, Role, Secrets,
+    Role, Secrets,
     process::{Config, Process},
 };
 use cutwater_topology::NodeKind;
@@ -92,7 +92,7 @@ impl RunNode {
         let ((network, layout), fingerprint) = data.unpack(checksum)?;
         let network = Arc::new(network);
         let layout = Arc::new(layout);
-        let me = NodeId(layout.nodes.iter().position(|node| node.name == self.name).context("there is no such node")?);
+        let me = layout.iter().find(|(_, node)| node.name == self.name).context("there is no such node")?.0;
         let kind = layout.node(me).kind.clone();
         let mut process = Process::new(Config {
             me,

@@ -25,7 +25,7 @@ impl Plan {
     pub fn run(self) -> Result<()> {
         let network = Network::load(&self.network)?;
         let layout = self.placement.layout(&network, None)?;
-        let listings: Vec<_> = layout.nodes.iter().map(|node| Listing::new(node, &network, false)).collect();
+        let listings: Vec<_> = layout.nodes.values().map(|node| Listing::new(node, &network, false)).collect();
         Ok(io::stdout().write_all(Listing::to_json(&listings).as_bytes())?)
     }
 }
@@ -75,10 +75,10 @@ impl PlacementFlags {
             round_trip: self.round_trip,
         };
         let by_flags = Layout::plan(network, &placement)?;
-        let hosts = |layout: &Layout| BTreeSet::from_iter(layout.nodes.iter().map(|node| &node.host)).len();
+        let hosts = |layout: &Layout| BTreeSet::from_iter(layout.nodes.values().map(|node| &node.host)).len();
         let Some(earlier) = earlier.filter(|earlier| hosts(earlier) == hosts(&by_flags)) else { return Ok(by_flags) };
         let count = |layout: &Layout, wanted: fn(&NodeKind) -> bool| {
-            layout.nodes.iter().filter(|node| wanted(&node.kind)).count()
+            layout.nodes.values().filter(|node| wanted(&node.kind)).count()
         };
         let least = if placement.hosts.len() == 1 { &by_flags } else { earlier };
         let is_gateway = |kind: &NodeKind| *kind == NodeKind::Gateway;

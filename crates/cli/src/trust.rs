@@ -30,7 +30,7 @@ impl TrustDisk {
         let data = DataDir(self.data);
         let name = self.node;
         let record = data.started()?;
-        let here = record.layout.nodes.iter().filter(|node| node.host == record.host);
+        let here = record.layout.nodes.values().filter(|node| node.host == record.host);
         let servers: Vec<_> =
             here.filter(|node| matches!(node.kind, NodeKind::Log { .. })).map(|node| &*node.name).collect();
         ensure!(servers.contains(&&*name), "{name} is none of this host's log servers: [{}]", servers.join(", "));

@@ -27,7 +27,7 @@ pub(crate) struct HeadNotifier {
 impl HeadNotifier {
     pub(crate) fn new(layout: &Layout) -> Self {
         let is_counted = |kind: &NodeKind| matches!(kind, NodeKind::Log { logs } if !logs.contains(&Publisher::Cuts));
-        let servers = layout.nodes.iter().filter(|node| is_counted(&node.kind)).count();
+        let servers = layout.nodes.values().filter(|node| is_counted(&node.kind)).count();
         HeadNotifier { gap: GAP_PER_SERVER * servers as u32, unsent: BTreeMap::new(), next: Instant::START }
     }
 

@@ -19,7 +19,7 @@ use crate::{Address, Disk, Fatal, Instant};
 
 const SMALL_MESSAGE_BYTES: usize = 1024;
 
-/// A node's index in the cluster's layout.
+/// A node's id in the cluster's layout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub usize);
 

@@ -70,7 +70,7 @@ impl Cluster {
         let (replies, history) = (Rc::<RefCell<Replies>>::default(), Rc::<RefCell<History>>::default());
         let (mut gateways, program_mode) = (Vec::new(), Rc::new(Cell::new(None)));
         let settings = Settings { retention, ..Settings::default() };
-        for (me, node) in (0..).map(NodeId).zip(&layout.nodes) {
+        for (me, node) in layout.iter() {
             let (name, network, layout, replies) = (&node.name, network.clone(), layout.clone(), replies.clone());
             let program_mode = program_mode.clone();
             let given = move || (network.clone(), layout.clone());
@@ -135,7 +135,7 @@ impl Cluster {
 
     /// All but the cut recorder.
     pub(crate) fn nodes(&self) -> Vec<NodeId> {
-        (0..self.layout.nodes.len()).map(NodeId).collect()
+        self.layout.nodes.keys().copied().collect()
     }
 
     pub(crate) fn logs_at(&self, node: NodeId) -> &[Publisher] {

@@ -18,7 +18,7 @@ pub(crate) struct CutRecorder {
 impl CutRecorder {
     pub(crate) fn new(network: &Network, layout: &Layout, history: Rc<RefCell<History>>) -> Self {
         // It has no place in the layout, and prefers the same replicas as a gateway.
-        let gateway = layout.nodes.iter().position(|node| node.kind == NodeKind::Gateway).expect("a gateway");
+        let gateway = layout.nodes.values().position(|node| node.kind == NodeKind::Gateway).expect("a gateway");
         CutRecorder { cut_follower: CutFollower::new(network, layout, NodeId(gateway)), history, next: Cut(0) }
     }
 }

@@ -100,7 +100,7 @@ async fn restart_each(cluster: &Cluster) {
 
         let cut = status(cluster).await.cut;
         let has_passed = |node: &NodeStatus| node.report.progress.is_some_and(|progress| progress.needs > cut);
-        while !status(cluster).await.nodes.iter().all(|node| node.as_ref().is_some_and(has_passed)) {
+        while !status(cluster).await.nodes.values().all(|node| node.as_ref().is_some_and(has_passed)) {
             cluster.sleep(Duration::from_millis(500)).await;
         }
         answer(cluster, "heavy").await;

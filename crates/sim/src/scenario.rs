@@ -157,7 +157,7 @@ async fn recover(cluster: &Cluster, rng: &mut Rng) {
     let cut = status().await.cut;
     fail_on_timeout(cluster, "a node does not catch up");
     let passed = |node: &NodeStatus| node.report.progress.is_some_and(|progress| progress.needs > cut);
-    let recovered = |Status { nodes, .. }| nodes.iter().all(|node| node.as_ref().is_some_and(passed));
+    let recovered = |Status { nodes, .. }| nodes.values().all(|node| node.as_ref().is_some_and(passed));
     while !recovered(status().await) {
         cluster.sleep(Duration::from_millis(500)).await;
     }

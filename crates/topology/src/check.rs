@@ -15,7 +15,7 @@ use cutwater_datalog::{
 use cutwater_rows::Type;
 
 use crate::{
-    Audience, Definition, Network, Output, Program, ProgramId, Publisher, Source, SourceId, View,
+    Audience, Definition, Network, Output, Program, ProgramId, Publisher, Source, SourceId, View, ViewId,
     errors::{Errors, suggest},
     manifest::{Manifest, ProgramEntry, SourceEntry, Text, ViewEntry},
     order::order,
@@ -230,6 +230,7 @@ fn assemble(sources: Vec<Source>, programs: Vec<Program>, mut views: Vec<View>, 
         renumber(&mut view.from);
         view.sources = sources_behind(view.from.iter(), &programs);
     }
+    let (programs, views) = ((0..).map(ProgramId).zip(programs).collect(), (0..).map(ViewId).zip(views).collect());
     Network { sources, programs, views, ..Network::default() }
 }
 

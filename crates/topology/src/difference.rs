@@ -13,7 +13,7 @@ impl Network {
         let sources = compare(
             "source",
             [earlier, self],
-            |n| &n.sources,
+            |n| n.sources.iter().collect(),
             |source| &source.name,
             |old, new| {
                 if old.relations != new.relations {
@@ -25,7 +25,7 @@ impl Network {
         let programs = compare(
             "program",
             [earlier, self],
-            |n| &n.programs,
+            |n| n.programs.values().collect(),
             |program| &program.name,
             |old, new| {
                 if old.plan != new.plan {
@@ -40,7 +40,7 @@ impl Network {
         let views = compare(
             "view",
             [earlier, self],
-            |n| &n.views,
+            |n| n.views.values().collect(),
             |view| &view.name,
             |old, new| {
                 if old.audience != new.audience {
@@ -62,7 +62,7 @@ impl Network {
         let name = |output: &Output| match output.publisher {
             Publisher::Source(id) => (&*self.sources[id.0].name, &*self.sources[id.0].relations[output.relation].name),
             Publisher::Program(id) => {
-                (&*self.programs[id.0].name, &*self.programs[id.0].plan.relations[output.relation].name)
+                (&*self.programs[&id].name, &*self.programs[&id].plan.relations[output.relation].name)
             }
             Publisher::Cuts | Publisher::Registry => unreachable!("no pattern matches a built-in log"),
         };
@@ -73,11 +73,12 @@ impl Network {
 fn compare<T>(
     kind: &str,
     networks: [&Network; 2],
-    parts: fn(&Network) -> &[T],
+    parts: fn(&Network) -> Vec<&T>,
     name: fn(&T) -> &str,
     change: impl Fn(&T, &T) -> Option<&'static str>,
 ) -> Vec<String> {
-    let [old, new] = networks.map(|network| BTreeMap::from_iter(parts(network).iter().map(|part| (name(part), part))));
+    let [old, new] =
+        networks.map(|network| BTreeMap::from_iter(parts(network).into_iter().map(|part| (name(part), part))));
     let difference = |name: &&str| {
         let what = match (old.get(name), new.get(name)) {
             (Some(old), Some(new)) => change(old, new)?,

@@ -2,19 +2,26 @@
 //!
 //! Every host works the layout out for itself, from the network and the flags, and all arrive at the same one.
 
-use std::{net::Ipv6Addr, time::Duration};
+use std::{collections::BTreeMap, fmt, net::Ipv6Addr, time::Duration};
 
 use cutwater_rows::Partition;
 use cutwater_runtime::{Address, AddressBook, Incarnation, NodeId};
-use serde::{Deserialize, Serialize};
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{
+        self,
+        value::{MapAccessDeserializer, SeqAccessDeserializer},
+    },
+};
 
 use crate::{ProgramId, Publisher};
 
 /// Every node of a cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
-    /// A [`NodeId`] is an index here.
-    pub nodes: Vec<Node>,
+    /// A first layout numbers them from 0. An id is never used again.
+    #[serde(deserialize_with = "by_id_or_in_order")]
+    pub nodes: BTreeMap<NodeId, Node>,
     /// Among how many shards the tenants are divided.
     pub shards: u32,
     /// What is added to each wait after which a silent node is passed over, to allow for the way between hosts.
@@ -141,12 +148,22 @@ impl Shard {
 impl Layout {
     /// One node.
     pub fn node(&self, id: NodeId) -> &Node {
-        &self.nodes[id.0]
+        &self.nodes[&id]
+    }
+
+    /// Every node, in the order of their ids.
+    pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        self.nodes.iter().map(|(&id, node)| (id, node))
+    }
+
+    /// Numbers the nodes of a first layout.
+    pub fn number(nodes: impl IntoIterator<Item = Node>) -> BTreeMap<NodeId, Node> {
+        (0..).map(NodeId).zip(nodes).collect()
     }
 
     /// Where every node is.
     pub fn addresses(&self) -> AddressBook {
-        (0..).map(NodeId).zip(self.nodes.iter().map(Node::address)).collect()
+        self.iter().map(|(id, node)| (id, node.address())).collect()
     }
 
     /// Whether two nodes are in the same zone. Without zones, all are.
@@ -206,6 +223,33 @@ impl Layout {
     }
 
     fn with_kind(&self, wanted: impl Fn(&NodeKind) -> bool) -> Vec<NodeId> {
-        self.nodes.iter().enumerate().filter(|(_, node)| wanted(&node.kind)).map(|(id, _)| NodeId(id)).collect()
+        self.iter().filter(|(_, node)| wanted(&node.kind)).map(|(id, _)| id).collect()
+    }
+}
+
+/// Data folders of format 3 have the nodes as an array.
+fn by_id_or_in_order<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BTreeMap<NodeId, Node>, D::Error> {
+    struct Nodes;
+
+    impl<'de> de::Visitor<'de> for Nodes {
+        type Value = BTreeMap<NodeId, Node>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            formatter.write_str("nodes")
+        }
+
+        fn visit_map<A: de::MapAccess<'de>>(self, by_id: A) -> Result<Self::Value, A::Error> {
+            BTreeMap::deserialize(MapAccessDeserializer::new(by_id))
+        }
+
+        fn visit_seq<A: de::SeqAccess<'de>>(self, in_order: A) -> Result<Self::Value, A::Error> {
+            Vec::deserialize(SeqAccessDeserializer::new(in_order)).map(Layout::number)
+        }
+    }
+
+    if deserializer.is_human_readable() {
+        deserializer.deserialize_any(Nodes)
+    } else {
+        deserializer.deserialize_map(Nodes)
     }
 }

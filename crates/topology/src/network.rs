@@ -14,11 +14,11 @@ use crate::{Limits, QuotaTable};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SourceId(pub usize);
 
-/// A program's index in [`Network::programs`].
+/// One version of a program: its name, its rules, and the versions that it reads. An id is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ProgramId(pub usize);
 
-/// A view's index in [`Network::views`].
+/// A view with one name, one audience and one list of column types. An id is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ViewId(pub usize);
 
@@ -50,9 +50,9 @@ pub struct Network {
     /// In the order of their names.
     pub sources: Vec<Source>,
     /// Each comes after those that it reads.
-    pub programs: Vec<Program>,
-    /// In the order of their names.
-    pub views: Vec<View>,
+    pub programs: BTreeMap<ProgramId, Program>,
+    /// At first in the order of their names.
+    pub views: BTreeMap<ViewId, View>,
     /// What each tenant may use.
     pub quotas: QuotaTable,
     /// What each node takes on. The network file has no say in these.
@@ -60,14 +60,21 @@ pub struct Network {
 }
 
 impl Network {
+    /// The view of this name.
+    pub fn view_named(&self, name: &str) -> Option<ViewId> {
+        self.views.iter().find(|(_, view)| view.name == name).map(|(&id, _)| id)
+    }
+
+    /// The source of this name.
+    pub fn source_named(&self, name: &str) -> Option<SourceId> {
+        self.sources.iter().position(|source| source.name == name).map(SourceId)
+    }
+
     /// Compiles a query against the views that its owner may read. Also gives the view behind each of its inputs.
     pub fn compile_query(&self, text: &str, is_operator: bool) -> Result<(Plan, Vec<ViewId>), Diagnostics> {
-        let find = |name: &str| {
-            let found = self.views.binary_search_by(|view| view.name.as_str().cmp(name)).ok();
-            found.filter(|&view| self.views[view].audience.admits(is_operator))
-        };
-        let plan = cutwater_datalog::compile_query(text, &|name| Some(&self.views[find(name)?].columns))?;
-        let views = plan.inputs().map(|(_, input)| ViewId(find(&input.name).expect("an input is a view"))).collect();
+        let find = |name: &str| self.view_named(name).filter(|view| self.views[view].audience.admits(is_operator));
+        let plan = cutwater_datalog::compile_query(text, &|name| Some(&self.views[&find(name)?].columns))?;
+        let views = plan.inputs().map(|(_, input)| find(&input.name).expect("an input is a view")).collect();
         Ok((plan, views))
     }
 }

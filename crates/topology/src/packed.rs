@@ -12,7 +12,10 @@ use cutwater_datalog::{
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{FORMAT, Layout, Limits, Network, Output, Program, QuotaTable, Source, SourceId, View, WIRE_VERSION};
+use crate::{
+    FORMAT, Layout, Limits, Network, Output, Program, ProgramId, QuotaTable, Source, SourceId, View, ViewId,
+    WIRE_VERSION,
+};
 
 /// A network and its layout: their fingerprint, what that covers, and the quotas.
 pub struct PackedNetwork(pub Vec<u8>);
@@ -22,8 +25,8 @@ struct Parts {
     schemas: Vec<Arc<[Relation]>>,
     plans: Vec<Arc<Plan>>,
     sources: Vec<PackedSource>,
-    programs: Vec<PackedProgram>,
-    views: Vec<View>,
+    programs: BTreeMap<ProgramId, PackedProgram>,
+    views: BTreeMap<ViewId, View>,
     layout: Layout,
 }
 
@@ -51,14 +54,14 @@ impl PackedNetwork {
         let source =
             |Source { name, relations, keys }| PackedSource { name, schema: index_in(&mut schemas, relations), keys };
         let sources = sources.into_iter().map(source).collect();
-        let program = |Program { name, plan, inputs, sources, workers }| PackedProgram {
+        let mut program = |Program { name, plan, inputs, sources, workers }| PackedProgram {
             name,
             plan: index_in(&mut plans, plan),
             inputs,
             sources,
             workers,
         };
-        let programs = programs.into_iter().map(program).collect();
+        let programs = programs.into_iter().map(|(id, it)| (id, program(it))).collect();
         let parts = Parts { schemas, plans, sources, programs, views, layout: layout.clone() };
         let parts = postcard::to_stdvec(&parts).expect("every network can be encoded");
         let versions = [WIRE_VERSION, FORMAT].map(u32::to_le_bytes).concat();
@@ -88,7 +91,7 @@ impl PackedNetwork {
             Some(Program { name, plan: plans.get(plan)?.clone(), inputs, sources, workers })
         };
         let sources = sources.into_iter().map(source).collect::<Option<_>>()?;
-        let programs = programs.into_iter().map(program).collect::<Option<_>>()?;
+        let programs = programs.into_iter().map(|(id, it)| Some((id, program(it)?))).collect::<Option<_>>()?;
         Some((Network { sources, programs, views, quotas, limits: Limits::default() }, layout))
     }
 }

@@ -146,11 +146,11 @@ impl Layout {
         placer.place_logs(network.sources.len(), counts.log_sets);
         placer.spread((0..counts.gateways).map(|index| (format!("gateway-{index}"), NodeKind::Gateway)), SERVER_WEIGHT);
         placer.place_evaluators(counts.shards as u32, placement.replicas);
-        placer.place_programs(&network.programs, placement.replicas);
+        placer.place_programs(&Vec::from_iter(network.programs.values().cloned()), placement.replicas);
         let examiners = 0..placement.replicas.min(placement.hosts.len());
         placer.spread(examiners.map(|index| (format!("examiner-{index}"), NodeKind::Examiner)), IDLE_WEIGHT);
         let slack = placement.round_trip.saturating_mul(SLACK_ROUND_TRIPS);
-        Ok(Layout { nodes: placer.finish(placement.port)?, shards: counts.shards as u32, slack })
+        Ok(Layout { nodes: Layout::number(placer.finish(placement.port)?), shards: counts.shards as u32, slack })
     }
 }
 

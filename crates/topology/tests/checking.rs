@@ -1,7 +1,7 @@
 //! What a network file means, and what is said of one that is wrong.
 
 use cutwater_topology::{
-    Audience, Definition, Layout, LoadError, Network, Output, PackedNetwork, Publisher, Quota, Quotas,
+    Audience, Definition, Layout, LoadError, Network, Output, PackedNetwork, ProgramId, Publisher, Quota, Quotas,
 };
 
 const FACTS: &str = ".decl link(tenant: symbol, a: symbol)\n.decl note(text: symbol, n: number)\n";
@@ -31,7 +31,7 @@ fn relay(name: &str, link: &str) -> String {
 fn publishers<'a>(network: &'a Network, outputs: &[Output]) -> Vec<&'a str> {
     let name = |output: &Output| match output.publisher {
         Publisher::Source(id) => network.sources[id.0].name.as_str(),
-        Publisher::Program(id) => network.programs[id.0].name.as_str(),
+        Publisher::Program(id) => network.programs[&id].name.as_str(),
         built_in => panic!("{built_in:?} is wired"),
     };
     outputs.iter().map(name).collect()
@@ -49,21 +49,21 @@ fn refused(rest: &str, expected: &[&str]) {
 fn programs_come_after_those_that_they_read_and_know_their_sources() {
     let network =
         network(&[relay("a", "'z.out', 'm.out'"), relay("m", "'south.link'"), relay("z", "'north.link'")].concat());
-    let programs: Vec<_> = network.programs.iter().map(|program| (&*program.name, program.sources.len())).collect();
+    let programs: Vec<_> = network.programs.values().map(|program| (&*program.name, program.sources.len())).collect();
     assert_eq!(programs, [("m", 1), ("z", 1), ("a", 2)]);
-    assert_eq!(publishers(&network, &network.programs[2].inputs[0].1), ["m", "z"]);
-    assert!(std::sync::Arc::ptr_eq(&network.programs[0].plan, &network.programs[1].plan));
+    assert_eq!(publishers(&network, &network.programs[&ProgramId(2)].inputs[0].1), ["m", "z"]);
+    assert!(std::sync::Arc::ptr_eq(&network.programs[&ProgramId(0)].plan, &network.programs[&ProgramId(1)].plan));
 }
 
 #[test]
 fn a_union_has_each_match_once_and_a_wildcard_skips_the_program_itself() {
     let network = network(&[relay("all", "'*.out', '*th.l*', 'north.link'"), relay("one", "'north.link'")].concat());
-    assert_eq!(publishers(&network, &network.programs[1].inputs[0].1), ["north", "south", "one"]);
+    assert_eq!(publishers(&network, &network.programs[&ProgramId(1)].inputs[0].1), ["north", "south", "one"]);
 }
 
 #[test]
 fn a_program_needs_no_inputs() {
-    assert!(network("programs.fixed.rules = 'constant.dl'").programs[0].sources.is_empty());
+    assert!(network("programs.fixed.rules = 'constant.dl'").programs[&ProgramId(0)].sources.is_empty());
 }
 
 #[test]
@@ -73,7 +73,7 @@ fn a_view_is_for_its_tenants_or_for_all_or_for_the_operator() {
          views.b = { from = ['north.note'], public = true }
          views.c = { from = 'south.note', public = false }",
     );
-    let views: Vec<_> = network.views.iter().map(|view| (view.audience, view.sources.len())).collect();
+    let views: Vec<_> = network.views.values().map(|view| (view.audience, view.sources.len())).collect();
     assert_eq!(views, [(Audience::Tenant { column: 1 }, 2), (Audience::Public, 1), (Audience::Operator, 1)]);
 }
 
@@ -193,7 +193,7 @@ fn malformed_quotas_are_all_reported_at_once() {
 fn quotas_reach_every_node_and_are_no_part_of_a_networks_identity() {
     let [before, after] = ["", "quotas.acme.queries = 1"].map(network);
     assert!(after.differences(&before).is_empty());
-    let layout = Layout { nodes: Vec::new(), shards: 1, slack: Default::default() };
+    let layout = Layout { nodes: Default::default(), shards: 1, slack: Default::default() };
     let [packed_before, packed_after] = [&before, &after].map(|network| PackedNetwork::new(network, &layout));
     assert_eq!(packed_before.fingerprint(), packed_after.fingerprint());
     assert_eq!(packed_after.unpack().unwrap().0.quotas, after.quotas);

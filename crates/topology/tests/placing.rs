@@ -5,7 +5,6 @@ use std::{
     sync::Arc,
 };
 
-use cutwater_runtime::NodeId;
 use cutwater_topology::{
     Definition, Host, Layout, Machine, Network, NodeKind, PackedNetwork, Placement, PlacementError, ProgramId,
     Publisher, Shard, SourceId,
@@ -31,7 +30,7 @@ fn on(hosts: usize, zones: usize) -> Placement {
 }
 
 fn count(layout: &Layout, wanted: fn(&NodeKind) -> bool) -> usize {
-    layout.nodes.iter().filter(|node| wanted(&node.kind)).count()
+    layout.nodes.values().filter(|node| wanted(&node.kind)).count()
 }
 
 /// Log servers, shards and gateways.
@@ -95,7 +94,7 @@ fn siblings_are_as_far_apart_as_hosts_and_zones_allow() {
             let used_zones: BTreeSet<_> = used.iter().map(|host| zone_of[host]).collect();
             assert_eq!((siblings.len(), used.len(), used_zones.len()), (size, size.min(hosts), size.min(zones)));
         }
-        let gateways = layout.nodes.iter().filter(|node| node.kind == NodeKind::Gateway);
+        let gateways = layout.nodes.values().filter(|node| node.kind == NodeKind::Gateway);
         assert_eq!(gateways.map(|node| zone_of[&node.host]).collect::<BTreeSet<_>>().len(), zones);
     }
 }
@@ -103,17 +102,17 @@ fn siblings_are_as_far_apart_as_hosts_and_zones_allow() {
 #[test]
 fn names_and_ports_are_unique_and_the_first_port_is_a_gateways() {
     let layout = Layout::plan(&network(3), &on(2, 1)).unwrap();
-    assert_eq!(layout.nodes.iter().map(|node| &node.name).collect::<BTreeSet<_>>().len(), layout.nodes.len());
-    let ports: BTreeSet<_> = layout.nodes.iter().map(|node| (&node.host, node.port)).collect();
+    assert_eq!(layout.nodes.values().map(|node| &node.name).collect::<BTreeSet<_>>().len(), layout.nodes.len());
+    let ports: BTreeSet<_> = layout.nodes.values().map(|node| (&node.host, node.port)).collect();
     assert_eq!(ports.len(), layout.nodes.len());
-    assert!(layout.nodes.iter().all(|node| (node.port == 7400) == (node.kind == NodeKind::Gateway)));
+    assert!(layout.nodes.values().all(|node| (node.port == 7400) == (node.kind == NodeKind::Gateway)));
 }
 
 #[test]
 fn with_a_host_for_each_program_no_two_first_copies_share_one() {
     let network = network(25);
     let layout = Layout::plan(&network, &on(network.programs.len(), 3)).unwrap();
-    let firsts = layout.nodes.iter().filter(|node| matches!(node.kind, NodeKind::Program { copy: 0, .. }));
+    let firsts = layout.nodes.values().filter(|node| matches!(node.kind, NodeKind::Program { copy: 0, .. }));
     assert_eq!(firsts.map(|node| &node.host).collect::<BTreeSet<_>>().len(), network.programs.len());
 }
 
@@ -122,22 +121,22 @@ fn programs_with_a_large_fan_in_keep_away_from_one_another_and_from_servers() {
     let layout = Layout::plan(&network(25), &on(40, 3)).unwrap();
     let is_light =
         |name: &str| name.starts_with("query-operator") || name.starts_with("examiner") || name.contains('_');
-    let heavy: Vec<_> = layout.nodes.iter().filter(|node| !is_light(&node.name)).map(|node| &node.host).collect();
+    let heavy: Vec<_> = layout.nodes.values().filter(|node| !is_light(&node.name)).map(|node| &node.host).collect();
     assert_eq!(heavy.iter().collect::<BTreeSet<_>>().len(), heavy.len());
 }
 
 #[test]
 fn on_a_dozen_hosts_hundreds_of_programs_leave_log_servers_and_gateways_to_themselves() {
     let layout = Layout::plan(&network(60), &on(12, 3)).unwrap();
-    for server in layout.nodes.iter().filter(|node| matches!(node.kind, NodeKind::Log { .. } | NodeKind::Gateway)) {
-        assert_eq!(layout.nodes.iter().filter(|node| node.host == server.host).count(), 1, "{}", server.name);
+    for server in layout.nodes.values().filter(|node| matches!(node.kind, NodeKind::Log { .. } | NodeKind::Gateway)) {
+        assert_eq!(layout.nodes.values().filter(|node| node.host == server.host).count(), 1, "{}", server.name);
     }
 }
 
 #[test]
 fn small_programs_that_read_one_another_share_a_host() {
     let layout = Layout::plan(&network(25), &on(12, 3)).unwrap();
-    let host = |name: String| &layout.nodes.iter().find(|node| node.name == name).unwrap().host;
+    let host = |name: String| &layout.nodes.values().find(|node| node.name == name).unwrap().host;
     for (source, copy) in (0..25).flat_map(|source| [(source, 0), (source, 1)]) {
         let chain: BTreeSet<_> = (0..5).map(|hop| host(format!("p{source}_{hop}-{copy}"))).collect();
         assert_eq!(chain.len(), 1);
@@ -147,7 +146,7 @@ fn small_programs_that_read_one_another_share_a_host() {
 #[test]
 fn a_node_reads_a_log_in_its_own_zone() {
     let layout = Layout::plan(&network(3), &on(9, 3)).unwrap();
-    for reader in (0..layout.nodes.len()).map(NodeId) {
+    for reader in layout.nodes.keys().copied() {
         assert!(layout.are_near(reader, layout.copies_for(reader, Publisher::Source(SourceId(1)))[0]));
     }
 }
@@ -158,7 +157,8 @@ fn other_choices_and_further_hosts_leave_the_logs_where_they_are() {
     let [before, after] =
         [on(9, 1), Placement { replicas: 3, shards: Some(7), gateways: Some(5), port: 9, ..on(12, 1) }]
             .map(|placement| Layout::plan(&network, &placement).unwrap());
-    let servers = |layout: &Layout| Vec::from_iter(layout.nodes[..9].iter().map(|n| (n.host.clone(), n.kind.clone())));
+    let servers =
+        |layout: &Layout| Vec::from_iter(layout.nodes.values().take(9).map(|n| (n.host.clone(), n.kind.clone())));
     assert_eq!(servers(&before), servers(&after));
 }
 
@@ -168,7 +168,7 @@ fn a_packed_cluster_unpacks_to_the_same_one_and_only_that_has_its_fingerprint() 
     let packed = PackedNetwork::new(&network, &layout);
     let (unpacked, same_layout) = packed.unpack().unwrap();
     assert_eq!((format!("{unpacked:?}"), &same_layout), (format!("{network:?}"), &layout));
-    assert!(Arc::ptr_eq(&unpacked.programs[0].plan, &unpacked.programs[1].plan));
+    assert!(Arc::ptr_eq(&unpacked.programs[&ProgramId(0)].plan, &unpacked.programs[&ProgramId(1)].plan));
     assert_eq!(PackedNetwork::new(&unpacked, &layout).fingerprint(), packed.fingerprint());
     assert_ne!(
         PackedNetwork::new(&network, &Layout::plan(&network, &on(3, 1)).unwrap()).fingerprint(),

@@ -51,7 +51,7 @@ impl Eval {
         let facts = network::read_facts(&network, &self.fact_dir)?;
         self.make_output_dir()?;
         let database = Database::derive(&network, facts.into_iter().map(|(relation, rows)| (relation.output, rows)));
-        network.views.iter().try_for_each(|view| {
+        network.views.values().try_for_each(|view| {
             let path = self.output_dir.join(format!("{}.csv", view.name));
             write_file(&path, database.view(view, None), &view.columns, Format::PLAIN)
         })

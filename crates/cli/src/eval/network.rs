@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use cutwater_datalog::{Diagnostics, plan::Relation};
 use cutwater_rows::{Changes, Row, Value};
-use cutwater_topology::{Audience, Network, Output, ProgramId, Publisher, SourceId, View, suggest};
+use cutwater_topology::{Audience, Network, Output, Publisher, SourceId, View, suggest};
 
 use super::{
     evaluate,
@@ -23,11 +23,11 @@ impl Database {
     /// Evaluates every program, given the rows of the sources.
     pub fn derive(network: &Network, facts: impl IntoIterator<Item = (Output, Changes)>) -> Database {
         let mut database = Database(facts.into_iter().map(|(output, rows)| (output, vec![rows])).collect());
-        for (id, program) in network.programs.iter().enumerate() {
+        for (&id, program) in &network.programs {
             let inputs = program.inputs.iter();
             let inputs = inputs.flat_map(|(input, from)| database.lists(from).map(|rows| (*input, rows.clone())));
             for (relation, rows) in evaluate(&program.plan, inputs.collect()) {
-                let output = Output { publisher: Publisher::Program(ProgramId(id)), relation: relation.0 };
+                let output = Output { publisher: Publisher::Program(id), relation: relation.0 };
                 database.0.entry(output).or_default().push(rows);
             }
         }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use cutwater_api::Changes as Transaction;
 use cutwater_datalog::{Diagnostic, Diagnostics, File, plan::Column};
 use cutwater_rows::{Row, Sign, Value};
-use cutwater_topology::{Network, Output, ProgramId, Publisher, suggest};
+use cutwater_topology::{Network, Output, Publisher, suggest};
 
 use super::{
     script::{Line, Step},
@@ -98,8 +98,8 @@ impl<'a> Runner<'a> {
 
     fn view(&self, database: &Database, name: &str, tenant: Option<&str>) -> Result<Found> {
         let views = &self.network.views;
-        let Some(view) = views.iter().find(|view| view.name == name) else {
-            bail!("there is no view `{name}`: {}", suggest(name, views.iter().map(|view| &*view.name)));
+        let Some(view) = views.values().find(|view| view.name == name) else {
+            bail!("there is no view `{name}`: {}", suggest(name, views.values().map(|view| &*view.name)));
         };
         ensure!(view.audience.admits(tenant.is_none()), "only the operator may read `{name}`");
         Ok(Found::new(name, &view.columns, database.view(view, tenant)))
@@ -107,14 +107,14 @@ impl<'a> Runner<'a> {
 
     fn output(&self, database: &Database, program: &str, name: &str) -> Result<Found> {
         let programs = &self.network.programs;
-        let Some(id) = programs.iter().position(|it| it.name == program) else {
-            bail!("there is no program `{program}`: {}", suggest(program, programs.iter().map(|it| &*it.name)));
+        let Some((&id, found)) = programs.iter().find(|(_, it)| it.name == program) else {
+            bail!("there is no program `{program}`: {}", suggest(program, programs.values().map(|it| &*it.name)));
         };
-        let outputs = || programs[id].plan.outputs();
+        let outputs = || found.plan.outputs();
         let Some((relation, output)) = outputs().find(|(_, output)| output.name == name) else {
             bail!("`{program}` has no output `{name}`: {}", suggest(name, outputs().map(|(_, it)| &*it.name)));
         };
-        let from = Output { publisher: Publisher::Program(ProgramId(id)), relation: relation.0 };
+        let from = Output { publisher: Publisher::Program(id), relation: relation.0 };
         Ok(Found::new(name, &output.columns, database.union(&[from])))
     }
 
@@ -125,7 +125,7 @@ impl<'a> Runner<'a> {
             errors
         })?;
         let inputs = plan.inputs().zip(views).map(|((input, _), view)| {
-            let rows = database.view(&self.network.views[view.0], tenant);
+            let rows = database.view(&self.network.views[&view], tenant);
             (input, rows.into_iter().map(|row| (Sign::Insert, row)).collect())
         });
         let derived = evaluate(&plan, inputs.collect());

@@ -65,7 +65,7 @@ impl Up {
         if let Some(earlier) = &earlier {
             preflight::logs_stay(earlier, &layout, &host, &data)?;
         }
-        let (here, elsewhere): (Vec<&Node>, Vec<&Node>) = layout.nodes.iter().partition(|node| node.host == host);
+        let (here, elsewhere): (Vec<&Node>, Vec<&Node>) = layout.nodes.values().partition(|node| node.host == host);
         preflight::raise_open_file_limit(layout.nodes.len())?;
         preflight::ports_are_free(&here)?;
         let secret_file = self.secret_file(&data, elsewhere.is_empty())?;

@@ -76,7 +76,7 @@ pub fn same_network(earlier: &ClusterRecord, network: &Network, data: &DataDir) 
 pub fn logs_stay(earlier: &ClusterRecord, layout: &Layout, host: &str, data: &DataDir) -> Result<()> {
     /// What each log server holds, and whether it is on this host. Hosts may change their names.
     fn servers<'a>(layout: &'a Layout, host: &str) -> Vec<(&'a NodeKind, bool)> {
-        let logs = layout.nodes.iter().filter(|node| matches!(node.kind, NodeKind::Log { .. }));
+        let logs = layout.nodes.values().filter(|node| matches!(node.kind, NodeKind::Log { .. }));
         logs.map(|node| (&node.kind, node.host == host)).collect()
     }
     let before = servers(&earlier.layout, &earlier.host);

@@ -116,7 +116,8 @@ fn a_folder_of_format_3_serves_what_it_did_with_its_own_layout_and_is_then_of_th
         serde_json::from_slice(&fs::read(cluster.path("data/cluster.json")).unwrap()).unwrap()
     };
     let names = |record: Value| {
-        Vec::from_iter(record["layout"]["nodes"].as_array().unwrap().iter().map(|node| node["name"].clone()))
+        let layout: cutwater_topology::Layout = serde_json::from_value(record["layout"].clone()).unwrap();
+        Vec::from_iter(layout.nodes.into_values().map(|node| node.name))
     };
     let before = record(&cluster);
     cluster.up(&["--retention", "1d"]);

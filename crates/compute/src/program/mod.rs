@@ -51,7 +51,7 @@ impl ProgramNode {
     pub fn new(io: &mut dyn Io, network: Arc<Network>, layout: Arc<Layout>, me: NodeId) -> Result<Self, Fatal> {
         let NodeKind::Program { program, .. } = layout.node(me).kind else { panic!("{me:?} is no program") };
         let publisher = Publisher::Program(program);
-        let program = &network.programs[program.0];
+        let program = &network.programs[&program];
         let stream = Stream::recover(io.disk(), "stream")?;
         let resume = stream.extent().map(|extent| (extent.epoch, extent.upper));
         let mut outlet = Outlet::default();
@@ -126,7 +126,7 @@ impl ProgramNode {
 /// How the shards divide a relation, if a view shows each tenant its own rows of it.
 fn sharding(network: &Network, layout: &Layout, publisher: Publisher, relation: usize) -> Option<Sharding> {
     let output = cutwater_topology::Output { publisher, relation };
-    network.views.iter().filter(|view| view.from.contains(&output)).find_map(|view| match view.audience {
+    network.views.values().filter(|view| view.from.contains(&output)).find_map(|view| match view.audience {
         Audience::Tenant { column } => Some(Sharding { column, shards: layout.shards }),
         _ => None,
     })

@@ -63,7 +63,7 @@ pub struct QueryEvaluator {
     watches: Watches,
     registry_client: RegistryClient,
     reporter: Reporter,
-    views: usize,
+    views: Vec<ViewId>,
     is_standby: bool,
     deferral: Deferral,
     lag: LagLimit,
@@ -80,7 +80,7 @@ impl QueryEvaluator {
         spool::clear(&*io.disk())?;
         let cores = own_cores(io.cores(), &layout, me);
         Ok(QueryEvaluator {
-            views: network.views.len(),
+            views: network.views.keys().copied().collect(),
             is_standby: layout.node(me).kind.is_standby(),
             deferral: Deferral::default(),
             lag: LagLimit::new(network.limits.tenant_lag),
@@ -134,7 +134,7 @@ impl QueryEvaluator {
             return Heartbeat::default();
         }
         let backlog = &self.tenants.backlog;
-        let views = (0..self.views).map(|view| backlog.upper(ViewId(view)));
+        let views = self.views.iter().map(|&view| backlog.upper(view));
         let streams = std::iter::once(Some(backlog.registry)).chain(views).collect();
         Heartbeat { epoch: Some(origin.epoch), streams, tenants: busy.unwrap_or(backlog.registry) }
     }
@@ -202,7 +202,8 @@ impl Role for QueryEvaluator {
 /// An evaluator's share of its host's cores, which is at least two. Standby copies get what the first ones leave, and do not count.
 fn own_cores(cores: usize, layout: &Layout, me: NodeId) -> usize {
     let is_first = |kind: &NodeKind| matches!(kind, NodeKind::Query { shard: Shard::Tenants { .. }, copy: 0 });
-    let sharers = layout.nodes.iter().filter(|node| node.host == layout.node(me).host && is_first(&node.kind)).count();
+    let sharers =
+        layout.nodes.values().filter(|node| node.host == layout.node(me).host && is_first(&node.kind)).count();
     (cores / sharers.max(1)).max(2)
 }
 

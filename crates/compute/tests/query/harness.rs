@@ -96,17 +96,15 @@ impl Harness {
         let logs = NodeKind::Log { logs: STREAMS.into_iter().chain([Publisher::Cuts]).collect() };
         let kinds =
             [logs, tenants(0), tenants(1), NodeKind::Query { shard: Shard::Operator, copy: 0 }, NodeKind::Gateway];
-        let nodes = kinds
-            .map(|kind| Node {
-                name: String::new(),
-                host: String::new(),
-                zone: None,
-                port: 0,
-                incarnation: Default::default(),
-                kind,
-            })
-            .into();
-        let layout = Arc::new(Layout { nodes, shards: 1, slack: Duration::ZERO });
+        let nodes = kinds.map(|kind| Node {
+            name: String::new(),
+            host: String::new(),
+            zone: None,
+            port: 0,
+            incarnation: Default::default(),
+            kind,
+        });
+        let layout = Arc::new(Layout { nodes: Layout::number(nodes), shards: 1, slack: Duration::ZERO });
 
         let mut world = World::new(seed);
         world.add("upstream", |io| {

@@ -58,8 +58,8 @@ impl Cluster {
         let layout = Arc::new(Layout::plan(&network, &Placement::default()).unwrap());
         let (network, mut world, mut gateways) = (Arc::new(network), World::new(1), Vec::new());
         let settings = Settings { retention: RETENTION, ..Settings::default() };
-        for (me, node) in layout.nodes.iter().enumerate() {
-            let (me, network, layout) = (NodeId(me), network.clone(), layout.clone());
+        for (me, node) in layout.iter() {
+            let (network, layout) = (network.clone(), layout.clone());
             match node.kind {
                 NodeKind::Log { .. } => {
                     world.add(&node.name, move |io| LogServer::new(io, network.clone(), layout.clone(), me, settings))

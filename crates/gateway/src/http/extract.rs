@@ -151,5 +151,5 @@ pub(crate) fn query_names<'a>(names: impl Iterator<Item = &'a str>) -> Result<Ve
 }
 
 pub(crate) fn source_named(network: &Network, name: &str) -> Option<SourceId> {
-    network.sources.binary_search_by(|source| source.name.as_str().cmp(name)).ok().map(SourceId)
+    network.source_named(name)
 }

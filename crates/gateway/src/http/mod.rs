@@ -139,7 +139,7 @@ fn start(
     tracing::info!(%address, tls = tls.is_some(), threads = threads.len(), max_connections, "serving HTTP");
     let limiter = ConnectionLimiter::new(max_connections, metrics.clone());
     let is_sibling = |node: &&Node| node.kind == NodeKind::Gateway && node.host == layout.node(me).host;
-    let gateways_on_host = layout.nodes.iter().filter(is_sibling).count();
+    let gateways_on_host = layout.nodes.values().filter(is_sibling).count();
     let accepting = Listener { tls, token_deadline: network.limits.token_deadline, metrics, gateways_on_host }
         .accept(socket, threads, limiter);
     spawn_thread("accept", move || runtime.block_on(accepting))?;

@@ -155,7 +155,7 @@ struct Zones(Vec<Vec<NodeId>>);
 impl Zones {
     fn new(layout: &Layout) -> Zones {
         let mut zones: Vec<Vec<NodeId>> = Vec::new();
-        for gateway in (0..layout.nodes.len()).map(NodeId).filter(|&node| layout.node(node).kind == NodeKind::Gateway) {
+        for gateway in layout.nodes.keys().copied().filter(|&node| layout.node(node).kind == NodeKind::Gateway) {
             match zones.iter_mut().find(|zone| layout.are_near(zone[0], gateway)) {
                 Some(zone) => zone.push(gateway),
                 None => zones.push(vec![gateway]),

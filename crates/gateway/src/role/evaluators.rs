@@ -71,9 +71,9 @@ impl Evaluators {
     pub(super) fn new(layout: &Layout) -> Self {
         let mut nodes = BTreeMap::new();
         let mut evaluators = BTreeMap::new();
-        for (id, node) in layout.nodes.iter().enumerate() {
+        for (id, node) in layout.iter() {
             if let NodeKind::Query { shard, copy } = node.kind {
-                nodes.insert(NodeId(id), (shard, copy));
+                nodes.insert(id, (shard, copy));
                 evaluators.entry(shard).or_insert_with(|| Evaluator::new(layout, shard));
             }
         }

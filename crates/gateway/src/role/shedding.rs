@@ -50,7 +50,7 @@ impl LoadShedder {
             pinger: Pinger::new(layout),
             policy: RedirectPolicy::default(),
             me,
-            other_gateways: layout.nodes.iter().filter(|node| node.kind == NodeKind::Gateway).count() - 1,
+            other_gateways: layout.nodes.values().filter(|node| node.kind == NodeKind::Gateway).count() - 1,
             penalty: Penalty::new(FIRST_PENALTY),
             since: None,
         }

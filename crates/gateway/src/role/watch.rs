@@ -272,7 +272,7 @@ impl WatchState {
         }
         self.ids = queries.iter().map(|query| query.id).collect();
         let views = queries.iter().flat_map(|query| &query.views);
-        self.sources = views.flat_map(|view| &shared.network.views[view.0].sources).copied().collect();
+        self.sources = views.flat_map(|view| &shared.network.views[view].sources).copied().collect();
         self.sources.sort_unstable();
         self.sources.dedup();
         self.stage = Stage::Resolved;

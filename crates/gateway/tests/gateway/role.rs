@@ -161,7 +161,7 @@ fn a_cursor_whose_answer_is_beyond_the_quota_expires_and_its_query_lives_on() {
 #[test]
 fn a_query_that_is_made_or_deleted_at_one_gateway_is_honoured_at_once_by_another() {
     let mut cluster = Cluster::with_gateways(2);
-    let first = cluster.layout.nodes.iter().position(|node| node.kind == NodeKind::Gateway).unwrap();
+    let first = cluster.layout.nodes.values().position(|node| node.kind == NodeKind::Gateway).unwrap();
     let (reading, writing) = (cluster.gateway, NodeId(first));
     cluster.gateway = writing;
     cluster.await_readiness(true);

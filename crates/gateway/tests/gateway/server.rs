@@ -45,18 +45,18 @@ impl Cluster {
         std::fs::write(&tls.certificate, certified.cert.pem()).unwrap();
         std::fs::write(&tls.key, certified.signing_key.serialize_pem()).unwrap();
         let (network, mut layout) = plan();
-        let free: Vec<_> = layout.nodes.iter().map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
-        layout.nodes.iter_mut().zip(free).for_each(|(node, free)| node.port = free.local_addr().unwrap().port());
-        std::mem::forget(SocketFolder::make(dir.join("sockets"), layout.nodes.iter().map(|node| node.port)).unwrap());
+        let free: Vec<_> = layout.nodes.values().map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+        layout.nodes.values_mut().zip(free).for_each(|(node, free)| node.port = free.local_addr().unwrap().port());
+        std::mem::forget(SocketFolder::make(dir.join("sockets"), layout.nodes.values().map(|node| node.port)).unwrap());
         let layout = Arc::new(layout);
-        for me in (0..layout.nodes.len()).map(NodeId) {
+        for me in layout.nodes.keys().copied() {
             let (network, layout, dir, tls) = (network.clone(), layout.clone(), dir.clone(), tls.clone());
             thread::spawn(move || panic!("{me:?} stopped: {:?}", run(network, layout, me, &dir, tls)));
         }
         let root = reqwest::Certificate::from_der(certified.cert.der()).unwrap();
         let client = Client::builder().no_proxy().tls_certs_only([root]).timeout(TIMEOUT).build().unwrap();
         let cluster =
-            Cluster { port: layout.nodes.iter().find(|node| node.kind == NodeKind::Gateway).unwrap().port, client };
+            Cluster { port: layout.nodes.values().find(|node| node.kind == NodeKind::Gateway).unwrap().port, client };
         eventually(|| cluster.request(None, "GET /readyz").send().is_ok_and(|response| response.status() == 200));
         cluster
     }

@@ -71,10 +71,10 @@ impl Cluster {
     pub fn with_gateways(gateways: usize) -> Cluster {
         let (mut network, mut layout) = plan();
         Arc::get_mut(&mut network).unwrap().quotas.default.rows = ROWS;
-        let first = layout.nodes.iter().find(|node| node.kind == NodeKind::Gateway).unwrap().clone();
-        layout.nodes.extend(vec![first; gateways - 1]);
+        let first = layout.nodes.values().find(|node| node.kind == NodeKind::Gateway).unwrap().clone();
+        layout.nodes.extend((layout.nodes.len()..).map(NodeId).zip(vec![first; gateways - 1]));
         let (layout, mut world, mut gateway) = (Arc::new(layout), World::new(1), NodeId(0));
-        for (me, node) in layout.nodes.iter().enumerate().map(|(index, node)| (NodeId(index), node)) {
+        for (me, node) in layout.iter() {
             let (name, network, layout) = (&node.name, network.clone(), layout.clone());
             let settings = Settings { retention: RETENTION, ..Settings::default() };
             match node.kind {

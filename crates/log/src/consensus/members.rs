@@ -17,20 +17,21 @@ impl Members {
     /// successors.
     pub(crate) fn of_all(layout: &Layout) -> Result<BTreeMap<Publisher, Members>, Fatal> {
         let mut logs = BTreeSet::<Publisher>::new();
-        for node in &layout.nodes {
+        for node in layout.nodes.values() {
             if let NodeKind::Log { logs: held } = &node.kind {
                 logs.extend(held);
             }
         }
-        let mut led = vec![0; layout.nodes.len()];
+        let mut led = BTreeMap::<NodeId, usize>::new();
         let members = |log| {
             let mut replicas: [NodeId; 3] =
                 layout.copies(log).try_into().map_err(|_| Fatal::config(format!("{log:?} needs three replicas")))?;
-            replicas.sort_by_key(|replica| led[replica.0]);
+            replicas.sort_by_key(|replica| led.get(replica).copied());
             let [leader, successors @ ..] = &mut replicas;
             successors.sort();
-            successors.rotate_left(led[leader.0] % 2);
-            led[leader.0] += 1;
+            let led = led.entry(*leader).or_default();
+            successors.rotate_left(*led % 2);
+            *led += 1;
             Ok((log, Members(replicas)))
         };
         logs.into_iter().map(members).collect()

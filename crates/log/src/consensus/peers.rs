@@ -116,7 +116,7 @@ impl Peers {
             let peer = Peer { wants_gossip, dialer, link: None, frames: Vec::new() };
             (id != me && (wants_gossip || own.contains(&Publisher::Cuts))).then_some((id, peer))
         };
-        Peers((0..layout.nodes.len()).map(NodeId).filter_map(peer).collect())
+        Peers(layout.nodes.keys().copied().filter_map(peer).collect())
     }
 
     /// Takes an event on a link of `Service::Replication`.
@@ -251,7 +251,7 @@ mod tests {
                 incarnation: Default::default(),
                 kind: NodeKind::Log { logs: vec![Publisher::Cuts] },
             };
-            let layout = Layout { nodes: vec![node; 2], shards: 0, slack: Duration::ZERO };
+            let layout = Layout { nodes: Layout::number(vec![node; 2]), shards: 0, slack: Duration::ZERO };
             world.add("log", move |_| Ok(Server(Peers::new(&layout, NodeId(me)), Vec::new())))
         });
         let [earlier, later] = [(); 2].map(|()| {

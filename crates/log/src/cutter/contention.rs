@@ -6,7 +6,7 @@
 //!
 //! A node's *cost* is the share of the time for which it ran or was ready to, as a moving average. Nodes are placed by it.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_protocol::report::{INTERVAL, Report};
 use cutwater_runtime::{Instant, NodeId};
@@ -20,8 +20,7 @@ const COST_REPORTS: f64 = 10.0;
 pub(super) struct Contention {
     /// The log servers, programs, evaluators and gateways.
     stages: [Stage; 4],
-    /// By node.
-    samples: Vec<Option<Sample>>,
+    samples: BTreeMap<NodeId, Sample>,
 }
 
 struct Stage {
@@ -42,7 +41,7 @@ struct Sample {
 impl Contention {
     pub(super) fn new(network: &Network, layout: &Layout) -> Self {
         let mut stages = [1, depth(network), 1, 1].map(|hops| Stage { nodes: Vec::new(), hops });
-        for (id, node) in layout.nodes.iter().enumerate().filter(|(_, node)| !node.kind.is_standby()) {
+        for (id, node) in layout.iter().filter(|(_, node)| !node.kind.is_standby()) {
             let stage = match node.kind {
                 NodeKind::Log { .. } => 0,
                 NodeKind::Program { .. } => 1,
@@ -50,9 +49,9 @@ impl Contention {
                 NodeKind::Gateway => 3,
                 NodeKind::Examiner => continue,
             };
-            stages[stage].nodes.push(NodeId(id));
+            stages[stage].nodes.push(id);
         }
-        Contention { stages, samples: vec![None; layout.nodes.len()] }
+        Contention { stages, samples: BTreeMap::new() }
     }
 
     /// Takes the totals that a node has reported. Those begin again from zero when the node restarts.
@@ -63,20 +62,20 @@ impl Contention {
             let cost = contention + cpu_time.saturating_sub(last.cpu_time).div_duration_f64(elapsed);
             (contention, last.cost + (cost - last.cost) / COST_REPORTS)
         };
-        let sample = &mut self.samples[node.0];
+        let sample = self.samples.get(&node).copied();
         let (contention, cost) = sample.map(since).unwrap_or_default();
-        *sample = Some(Sample { at: now, cpu_wait, cpu_time, contention, cost });
+        self.samples.insert(node, Sample { at: now, cpu_wait, cpu_time, contention, cost });
     }
 
     /// A node's cost in thousandths, as of its last report.
     pub(super) fn cost(&self, node: NodeId) -> u64 {
-        self.samples[node.0].map_or(0, |sample| (sample.cost * 1000.0) as u64)
+        self.samples.get(&node).map_or(0, |sample| (sample.cost * 1000.0) as u64)
     }
 
     /// The sum over the hops of a cut's way of the mean contention at each. A silent node has none.
     pub(super) fn on_path(&self, now: Instant) -> f64 {
         let at_stage = |Stage { nodes, hops }: &Stage| {
-            let fresh = nodes.iter().filter_map(|node| self.samples[node.0]).filter(|sample| now - sample.at < FRESH);
+            let fresh = nodes.iter().filter_map(|node| self.samples.get(node)).filter(|sample| now - sample.at < FRESH);
             fresh.map(|sample| sample.contention).sum::<f64>() * *hops as f64 / nodes.len().max(1) as f64
         };
         self.stages.iter().map(at_stage).sum()
@@ -85,13 +84,13 @@ impl Contention {
 
 /// The length of the longest chain of programs.
 fn depth(network: &Network) -> usize {
-    let mut depths = Vec::new();
-    for program in &network.programs {
+    let mut depths = BTreeMap::new();
+    for (id, program) in &network.programs {
         let inputs = program.inputs.iter().flat_map(|(_, from)| from);
-        let above = inputs.map(|output| if let Publisher::Program(id) = output.publisher { depths[id.0] } else { 0 });
-        depths.push(1 + above.max().unwrap_or(0));
+        let above = inputs.map(|output| if let Publisher::Program(id) = output.publisher { depths[&id] } else { 0 });
+        depths.insert(*id, 1 + above.max().unwrap_or(0));
     }
-    depths.into_iter().max().unwrap_or(0)
+    depths.into_values().max().unwrap_or(0)
 }
 
 #[cfg(test)]
@@ -109,10 +108,10 @@ mod tests {
         let network = Network::check(&Definition::new(text, [("r", rules)])).unwrap();
         let layout = Layout::plan(&network, &Placement::default()).unwrap();
         let (mut contention, at) = (Contention::new(&network, &layout), |s| Instant::START + Duration::from_secs(s));
-        for (id, node) in layout.nodes.iter().enumerate() {
+        for (id, node) in layout.iter() {
             for (second, waited) in (0..).zip(waited_ms(&node.kind)) {
                 let report = Report { cpu_wait: Duration::from_millis(waited), ..Report::default() };
-                contention.on_report(at(second), NodeId(id), &report);
+                contention.on_report(at(second), id, &report);
             }
         }
         contention.on_path(at(1 + seconds))

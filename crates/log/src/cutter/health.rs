@@ -20,7 +20,7 @@ const LAG_CLEARED: Duration = Duration::from_secs(1);
 
 pub(super) struct Health {
     units: Vec<Vec<NodeId>>,
-    nodes: Vec<Option<LastReport>>,
+    nodes: BTreeMap<NodeId, Option<LastReport>>,
 }
 
 struct LastReport {
@@ -49,20 +49,21 @@ impl Health {
     pub(super) fn new(layout: &Layout) -> Self {
         let mut programs = BTreeMap::<_, Vec<_>>::new();
         let mut shards = BTreeMap::<_, Vec<_>>::new();
-        for (id, node) in layout.nodes.iter().enumerate() {
+        for (id, node) in layout.iter() {
             match node.kind {
-                NodeKind::Program { program, .. } => programs.entry(program).or_default().push(NodeId(id)),
-                NodeKind::Query { shard, .. } => shards.entry(shard).or_default().push(NodeId(id)),
+                NodeKind::Program { program, .. } => programs.entry(program).or_default().push(id),
+                NodeKind::Query { shard, .. } => shards.entry(shard).or_default().push(id),
                 NodeKind::Log { .. } | NodeKind::Gateway | NodeKind::Examiner => {}
             }
         }
         let units = programs.into_values().chain(shards.into_values()).collect();
-        Health { units, nodes: layout.nodes.iter().map(|_| None).collect() }
+        Health { units, nodes: layout.nodes.keys().map(|&id| (id, None)).collect() }
     }
 
     /// Takes a report from a node that lags by so much.
     pub(super) fn on_report(&mut self, now: Instant, node: NodeId, report: Report, lag: Duration) {
-        let before = self.nodes[node.0].as_ref().map(|last| last.trend).unwrap_or_default();
+        let Some(last) = self.nodes.get_mut(&node) else { return };
+        let before = last.as_ref().map(|last| last.trend).unwrap_or_default();
         let trend = match report.progress {
             Some(progress) if lag > LAG_CLEARED => {
                 let is_own = before.is_own || report.waiting_for.is_none();
@@ -70,7 +71,7 @@ impl Health {
             }
             _ => LagTrend::default(),
         };
-        self.nodes[node.0] = Some(LastReport { report, at: now, lag, trend });
+        *last = Some(LastReport { report, at: now, lag, trend });
     }
 
     /// The last cut that every unit has reached, but not above `latest`. `None` if a unit has no fresh report of any.
@@ -111,14 +112,14 @@ impl Health {
         self.units.iter().any(|unit| best(unit).is_some_and(|last| last.is_overloaded(now)))
     }
 
-    pub(super) fn statuses(&self, now: Instant, cost: impl Fn(NodeId) -> u64) -> Vec<Option<NodeStatus>> {
+    pub(super) fn statuses(&self, now: Instant, cost: impl Fn(NodeId) -> u64) -> BTreeMap<NodeId, Option<NodeStatus>> {
         let status = |node, last: &LastReport| NodeStatus {
             report: last.report.clone(),
             age: now - last.at,
             lag: last.lag,
             cost: cost(node),
         };
-        self.nodes.iter().enumerate().map(|(node, last)| Some(status(NodeId(node), last.as_ref()?))).collect()
+        self.nodes.iter().map(|(&node, last)| (node, last.as_ref().map(|last| status(node, last)))).collect()
     }
 
     fn live<'a>(&'a self, now: Instant, unit: &'a [NodeId]) -> impl Iterator<Item = &'a LastReport> {
@@ -126,7 +127,7 @@ impl Health {
     }
 
     fn fresh(&self, now: Instant, node: NodeId) -> Option<&LastReport> {
-        self.nodes[node.0].as_ref().filter(|last| now - last.at < FRESH)
+        self.nodes[&node].as_ref().filter(|last| now - last.at < FRESH)
     }
 }
 
@@ -172,7 +173,7 @@ mod tests {
             incarnation: Default::default(),
             kind: kind(copy),
         };
-        Health::new(&Layout { nodes: vec![node(0), node(1)], shards: 0, slack: Duration::ZERO })
+        Health::new(&Layout { nodes: Layout::number([node(0), node(1)]), shards: 0, slack: Duration::ZERO })
     }
 
     fn at(cut: u64) -> Report {

@@ -9,7 +9,7 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
-use cutwater_runtime::Instant;
+use cutwater_runtime::{Instant, NodeId};
 use cutwater_topology::{Layout, Network};
 
 /// The time between two cuts while nothing moves. It leaves slack within the second that subscribers are promised.
@@ -46,9 +46,9 @@ pub(super) struct Pace {
 impl Pace {
     /// The pace that the operator has chosen, or else the one that suits the network.
     pub(super) fn new(chosen: Option<Duration>, network: &Network, layout: &Layout) -> Self {
-        let unions = network.programs.iter().flat_map(|program| &program.inputs).map(|(_, from)| from);
-        let inputs: usize = unions.chain(network.views.iter().map(|view| &view.from)).map(Vec::len).sum();
-        let on_one_host = layout.nodes.iter().all(|node| node.host == layout.nodes[0].host);
+        let unions = network.programs.values().flat_map(|program| &program.inputs).map(|(_, from)| from);
+        let inputs: usize = unions.chain(network.views.values().map(|view| &view.from)).map(Vec::len).sum();
+        let on_one_host = layout.nodes.values().all(|node| node.host == layout.node(NodeId(0)).host);
         let per_input = if on_one_host { PER_INPUT } else { PER_INPUT * BETWEEN_HOSTS };
         let shortest = (per_input * inputs as u32).clamp(FASTEST, SLOWEST);
         Pace::within(chosen.map_or(shortest..=shortest * MAX_SLOWDOWN, |chosen| chosen..=chosen))

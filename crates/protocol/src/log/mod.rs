@@ -6,7 +6,7 @@ pub mod batch;
 pub mod envelope;
 pub mod pages;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use cutwater_rows::Changes;
@@ -406,8 +406,15 @@ pub struct Status {
     pub seal_is_overdue: bool,
     /// Whether writes are refused with [`Overload::Lag`].
     pub lagging: bool,
-    /// By `NodeId`; `None` for a node that has not been heard.
-    pub nodes: Vec<Option<NodeStatus>>,
+    /// `None` for a node that has not been heard.
+    pub nodes: BTreeMap<NodeId, Option<NodeStatus>>,
+}
+
+impl Status {
+    /// A node's latest report, if it has been heard.
+    pub fn of(&self, node: NodeId) -> Option<&NodeStatus> {
+        self.nodes.get(&node)?.as_ref()
+    }
 }
 
 /// A node's latest report.

@@ -130,7 +130,7 @@ impl InputStreams {
         }
         let owner = self.owner(view);
         let shard = if let Owner::NamedIn(column) = owner { Some((column, self.shard)) } else { None };
-        let from = self.network.views[view.0].from.iter();
+        let from = self.network.views[&view].from.iter();
         let wanted =
             from.map(|from| (from.publisher, Selection { tenants: shard, ..Selection::all(from.relation, 0) }));
         let inlet = Inlet::resuming(Input::gather(&self.layout, self.me, wanted), Some((epoch, cut)));
@@ -190,7 +190,7 @@ impl InputStreams {
         let origin = Origin { epoch, cut };
         self.origin = Some(origin);
         // The operator's evaluator opens only the views that its queries read, or it would hold every row there is.
-        for view in (0..self.network.views.len()).map(ViewId) {
+        for view in Vec::from_iter(self.network.views.keys().copied()) {
             if !matches!(self.owner(view), Owner::Operator) {
                 self.open(view, cut, tenants);
             }
@@ -199,7 +199,7 @@ impl InputStreams {
     }
 
     fn owner(&self, view: ViewId) -> Owner {
-        match (self.shard, self.network.views[view.0].audience) {
+        match (self.shard, self.network.views[&view].audience) {
             (Shard::Operator, _) | (_, Audience::Operator) => Owner::Operator,
             (_, Audience::Tenant { column }) => Owner::NamedIn(column),
             (_, Audience::Public) => Owner::Everyone,

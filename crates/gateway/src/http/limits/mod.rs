@@ -35,7 +35,7 @@ const BLOCKING_THREADS: usize = 4;
 
 /// How many connections a gateway takes: its limit, or what is left of `open_files` once its own needs are met.
 pub(super) fn max_connections(limits: &Limits, open_files: usize, layout: &Layout) -> usize {
-    let peers = layout.nodes.iter().filter(|node| matches!(node.kind, NodeKind::Log { .. } | NodeKind::Query { .. }));
+    let peers = layout.nodes.values().filter(|node| matches!(node.kind, NodeKind::Log { .. } | NodeKind::Query { .. }));
     let files = open_files.saturating_sub(OWN_FILES + FILES_PER_PEER * peers.count());
     files.max(MIN_CONNECTIONS).min(limits.gateway_connections)
 }

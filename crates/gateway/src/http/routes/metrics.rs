@@ -11,6 +11,7 @@ use axum::{
 };
 use cutwater_api::status::{Health, Node, Status};
 use cutwater_protocol::log;
+use cutwater_runtime::NodeId;
 use prometheus::{CounterVec, Gauge, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
 
 use super::{status, status::describe_cluster};
@@ -60,7 +61,7 @@ pub(super) async fn read_metrics(State(app): State<Arc<AppState>>, _: Observer) 
     if let Ok(reported) = reported {
         let status = describe_cluster(&app.network, &app.layout, &reported);
         add_progress(&cluster, &status);
-        add_reported(&cluster, &status.nodes, &reported);
+        add_reported(&cluster, app.layout.nodes.keys().zip(&status.nodes), &reported);
     }
     let families = [app.metrics.registry.gather(), cluster.gather()].concat();
     let text = TextEncoder::new().encode_to_string(&families).expect("a gathered family has a name and a series");
@@ -105,14 +106,18 @@ fn add_progress(registry: &Registry, status: &Status) {
 }
 
 /// The numbers in the nodes' reports.
-fn add_reported(registry: &Registry, nodes: &[Node], status: &log::Status) {
-    let reports = || nodes.iter().zip(&status.nodes).filter_map(|(node, last)| Some((node, &last.as_ref()?.report)));
+fn add_reported<'a>(
+    registry: &Registry,
+    nodes: impl Iterator<Item = (&'a NodeId, &'a Node)> + Clone,
+    status: &log::Status,
+) {
+    let reports = || nodes.clone().filter_map(|(&id, node)| Some((node, &status.of(id)?.report)));
     for (name, _) in reports().flat_map(|(_, report)| &report.counters) {
         debug_assert!(REPORTED.iter().any(|(known, _)| known == name), "`{name}` needs a help text");
     }
     let help = "Cores that a node has lately used or waited for. Nodes are placed by it.";
-    let costs = status.nodes.iter().map(|last| Some(last.as_ref()?.cost as f64 / 1000.0));
-    node_gauge(registry, Opts::new("node_cost_cores", help), nodes.iter().zip(costs));
+    let costs = nodes.clone().map(|(&id, node)| (node, status.of(id).map(|last| last.cost as f64 / 1000.0)));
+    node_gauge(registry, Opts::new("node_cost_cores", help), costs);
     for &(name, help) in REPORTED {
         let values = reports().filter_map(|(node, report)| {
             report.counters.iter().find(|(own, _)| own == name).map(|&(_, value)| (node, value as f64))

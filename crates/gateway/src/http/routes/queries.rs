@@ -185,6 +185,6 @@ pub(super) fn describe_columns(columns: &[plan::Column]) -> Vec<Column> {
     responses((status = OK, description = "The views, in the order of their names", body = Vec<View>)),
 )]
 pub(super) async fn list_views(State(app): State<Arc<AppState>>, owner: Owner) -> Json<Vec<View>> {
-    let readable = app.network.views.iter().filter(|view| view.audience.admits(owner.tenant == Shard::OPERATOR));
+    let readable = app.network.views.values().filter(|view| view.audience.admits(owner.tenant == Shard::OPERATOR));
     Json(readable.map(|view| describe_view(&app.network, view)).collect())
 }

@@ -3,7 +3,11 @@
 //! The cut log's leader knows only what each node last said of itself. Here that is put together with the network, to
 //! say which views are late, and who is holding them or the floor back.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use axum::{Json, extract::State};
 use cutwater_api::{
@@ -31,6 +35,9 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_LAG: Duration = Duration::from_secs(2);
 const REGISTRY: &str = "the registry";
 
+type Nodes = BTreeMap<NodeId, Node>;
+type Programs = BTreeMap<ProgramId, Program>;
+
 /// Ask whether this gateway can take writes and queries
 ///
 /// One that is slower than the others says no, although it still serves every request.
@@ -57,7 +64,7 @@ pub(super) async fn list_gateways(
     if caller.subject == Subject::Monitor {
         return Err(Refusal::new(ErrorCode::Forbidden, "a monitor may read only /metrics and /v1/status").into());
     }
-    let nodes = app.layout.nodes.iter().filter(|node| node.kind == NodeKind::Gateway);
+    let nodes = app.layout.nodes.values().filter(|node| node.kind == NodeKind::Gateway);
     Ok(Json(nodes.map(|node| Gateway { url: node.url(app.redirector.tls), zone: node.zone.clone() }).collect()))
 }
 
@@ -80,17 +87,17 @@ pub(super) async fn fetch(app: &AppState) -> Result<log::Status, Refusal> {
 }
 
 pub(super) fn describe_cluster(network: &Network, layout: &Layout, status: &log::Status) -> Status {
-    let node = |(node, reported): (_, &Option<_>)| describe_node(network, node, reported.as_ref());
-    let nodes: Vec<_> = layout.nodes.iter().zip(&status.nodes).map(node).collect();
-    let mut programs = Vec::with_capacity(network.programs.len());
-    for index in 0..network.programs.len() {
-        let copies = layout.copies(Publisher::Program(ProgramId(index)));
-        programs.push(describe_program(network, &programs, &nodes, &copies));
+    let node = |(id, node)| (id, describe_node(network, node, status.of(id)));
+    let nodes: Nodes = layout.iter().map(node).collect();
+    let mut programs = Programs::new();
+    for (&id, program) in &network.programs {
+        let copies = layout.copies(Publisher::Program(id));
+        programs.insert(id, describe_program(network, program, &programs, &nodes, &copies));
     }
     let source = |(index, source): (usize, &cutwater_topology::Source)| Source {
         name: source.name.clone(),
         relations: describe_relations(source),
-        held_by: (status.nodes.iter().flatten().filter(|node| node.age <= REPORT_TIMEOUT))
+        held_by: (status.nodes.values().flatten().filter(|node| node.age <= REPORT_TIMEOUT))
             .flat_map(|node| &node.report.source_holders)
             .filter(|(held, _)| held.0 == index)
             .map(|(_, producer)| producer.clone())
@@ -108,9 +115,9 @@ pub(super) fn describe_cluster(network: &Network, layout: &Layout, status: &log:
         floor_held_back_by: floor_holders(&nodes, status),
         overloaded: status.lagging,
         sources: network.sources.iter().enumerate().map(source).collect(),
-        views: network.views.iter().map(view).collect(),
-        programs,
-        nodes,
+        views: network.views.values().map(view).collect(),
+        programs: programs.into_values().collect(),
+        nodes: nodes.into_values().collect(),
     }
 }
 
@@ -125,7 +132,7 @@ pub(super) fn describe_relations(source: &cutwater_topology::Source) -> Vec<Rela
 fn describe_node(network: &Network, node: &cutwater_topology::Node, reported: Option<&NodeStatus>) -> Node {
     let (role, program, shard) = match node.kind {
         NodeKind::Log { .. } => ("log", None, None),
-        NodeKind::Program { program, .. } => ("program", Some(network.programs[program.0].name.clone()), None),
+        NodeKind::Program { program, .. } => ("program", Some(network.programs[&program].name.clone()), None),
         NodeKind::Query { shard: Shard::Tenants { index, .. }, .. } => ("query", None, Some(index.to_string())),
         NodeKind::Query { shard: Shard::Operator, .. } => ("query", None, Some("operator".into())),
         NodeKind::Gateway => ("gateway", None, None),
@@ -155,12 +162,16 @@ fn describe_node(network: &Network, node: &cutwater_topology::Node, reported: Op
     }
 }
 
-/// The program that comes after these.
-fn describe_program(network: &Network, earlier: &[Program], nodes: &[Node], copies: &[NodeId]) -> Program {
-    let program = &network.programs[earlier.len()];
+fn describe_program(
+    network: &Network,
+    program: &cutwater_topology::Program,
+    earlier: &Programs,
+    nodes: &Nodes,
+    copies: &[NodeId],
+) -> Program {
     let (inputs, above) = upstream(network, earlier, program.inputs.iter().flat_map(|(_, outputs)| outputs));
-    let lag_ms = copies.iter().filter_map(|copy| nodes[copy.0].lag_ms).min();
-    let held_back_by = if copies.iter().any(|copy| nodes[copy.0].health == Health::Healthy) {
+    let lag_ms = copies.iter().filter_map(|copy| nodes[copy].lag_ms).min();
+    let held_back_by = if copies.iter().any(|copy| nodes[copy].health == Health::Healthy) {
         BTreeSet::new()
     } else if above.held_back_by.is_empty() {
         BTreeSet::from_iter(names(nodes, copies))
@@ -170,9 +181,9 @@ fn describe_program(network: &Network, earlier: &[Program], nodes: &[Node], copi
     Program { name: program.name.clone(), inputs, nodes: names(nodes, copies), pace: Pace { lag_ms, held_back_by } }
 }
 
-fn floor_holders(nodes: &[Node], status: &log::Status) -> Vec<FloorHolder> {
-    let holder = |&NodeId(node): &NodeId| {
-        let tenant = status.nodes[node].as_ref().and_then(|reported| reported.report.slowest_tenant.clone());
+fn floor_holders(nodes: &Nodes, status: &log::Status) -> Vec<FloorHolder> {
+    let holder = |node: &NodeId| {
+        let tenant = status.of(*node).and_then(|reported| reported.report.slowest_tenant.clone());
         let reason = match nodes[node].health {
             Health::Silent => Hold::Silent,
             Health::Loading => Hold::Loading,
@@ -183,7 +194,7 @@ fn floor_holders(nodes: &[Node], status: &log::Status) -> Vec<FloorHolder> {
         let tenant = tenant.filter(|tenant| reason == Hold::Tenant && tenant != Shard::OPERATOR);
         FloorHolder { name: nodes[node].name.clone(), reason, tenant }
     };
-    let mut holders: Vec<_> = status.floor_holders.iter().map(holder).collect();
+    let mut holders: Vec<_> = status.floor_holders.iter().filter(|node| nodes.contains_key(node)).map(holder).collect();
     if holders.iter().any(|holder| holder.reason != Hold::Waiting) {
         holders.retain(|holder| holder.reason != Hold::Waiting);
     }
@@ -194,7 +205,7 @@ fn floor_holders(nodes: &[Node], status: &log::Status) -> Vec<FloorHolder> {
 }
 
 /// The publishers of some relations, and the pace of the worst. A source is never late: if down, it keeps its place.
-fn upstream<'a>(network: &Network, programs: &[Program], outputs: impl Iterator<Item = &'a Output>) -> (Inputs, Pace) {
+fn upstream<'a>(network: &Network, programs: &Programs, outputs: impl Iterator<Item = &'a Output>) -> (Inputs, Pace) {
     let mut inputs = Inputs { input_sources: Vec::new(), input_programs: Vec::new() };
     let mut worst = Pace { lag_ms: Some(0), held_back_by: BTreeSet::new() };
     for publisher in outputs.map(|output| output.publisher).collect::<BTreeSet<_>>() {
@@ -202,7 +213,7 @@ fn upstream<'a>(network: &Network, programs: &[Program], outputs: impl Iterator<
             inputs.input_sources.push(name_of(network, publisher).into());
             continue;
         };
-        let Program { name, pace, .. } = &programs[program.0];
+        let Program { name, pace, .. } = &programs[&program];
         inputs.input_programs.push(name.clone());
         worst.lag_ms = worst.lag_ms.zip(pace.lag_ms).map(|(worst, own)| worst.max(own));
         worst.held_back_by.extend(pace.held_back_by.iter().cloned());
@@ -215,12 +226,12 @@ fn name_of(network: &Network, publisher: Publisher) -> &str {
         Publisher::Cuts => "the cut log",
         Publisher::Registry => REGISTRY,
         Publisher::Source(source) => &network.sources[source.0].name,
-        Publisher::Program(program) => &network.programs[program.0].name,
+        Publisher::Program(program) => &network.programs[&program].name,
     }
 }
 
-fn names(nodes: &[Node], chosen: &[NodeId]) -> Vec<String> {
-    chosen.iter().map(|node| nodes[node.0].name.clone()).collect()
+fn names(nodes: &Nodes, chosen: &[NodeId]) -> Vec<String> {
+    chosen.iter().map(|node| nodes[node].name.clone()).collect()
 }
 
 #[cfg(test)]
@@ -253,7 +264,7 @@ mod tests {
             let (lag, age) = seconds(&node.name);
             Some(NodeStatus { report, age: Duration::from_secs(age), lag: Duration::from_secs(lag), cost: 0 })
         };
-        let nodes = layout.nodes.iter().map(reported).collect();
+        let nodes = layout.iter().map(|(id, node)| (id, reported(node))).collect();
         let (floor, floor_holders, seal_is_overdue) = (cut, Vec::new(), false);
         let reported =
             log::Status { epoch, cut, time: 0, floor, floor_holders, seal_is_overdue, lagging: false, nodes };
