@@ -47,6 +47,23 @@ pub enum Part {
     End,
 }
 
+/// What took most of the memory of an evaluator that has outgrown it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Exhausted {
+    /// The name of its largest relation.
+    pub relation: String,
+    /// What that relation took, with its indexes.
+    pub bytes: u64,
+}
+
+impl Exhausted {
+    /// A relation that planning has added goes by the name of the one that it serves.
+    fn largest_of<'a>(relations: impl Iterator<Item = (&'a str, usize)>) -> Exhausted {
+        let (name, bytes) = relations.max_by_key(|&(_, bytes)| bytes).unwrap_or_default();
+        Exhausted { relation: name.split('#').next().unwrap_or(name).to_owned(), bytes: bytes as u64 }
+    }
+}
+
 /// Keeps the outputs of one plan up to date: for each transaction that is pushed, one can be pulled.
 ///
 /// Inputs are counted, so that an input can be the union of several sets: a row is present while it has been inserted
@@ -61,8 +78,14 @@ pub trait Evaluator {
     /// Takes back the rows that were pushed since the last end.
     fn withdraw(&mut self);
 
-    /// Works until there is some output. `None` means that all is done that can be without more input.
+    /// Works until there is some output. `None` means that all is done that can be without more input, or that
+    /// it is exhausted.
     fn pull(&mut self) -> Option<Part>;
+
+    /// Set once it has outgrown its memory. The result that was being pulled then never ends.
+    fn exhausted(&self) -> Option<Exhausted> {
+        None
+    }
 
     /// How many rule instances have derived nothing because an expression had no value.
     fn undefined(&self) -> u64;

@@ -19,6 +19,8 @@ pub struct Report {
     pub progress: Option<Progress>,
     /// The input that it waits for, if it has done all that it was given. `None` says that its lag is its own.
     pub waiting_for: Option<Publisher>,
+    /// Where a program's copy has outgrown its memory, until a gap takes it beyond that cut.
+    pub failure: Option<Failure>,
     /// The tenant whose cut a query evaluator needs, if that is behind the evaluator's own.
     pub slowest_tenant: Option<String>,
     /// Producers that hold one of a log server's sources out of the cuts, with a `continued` write.
@@ -29,6 +31,19 @@ pub struct Report {
     pub cpu_time: Duration,
     /// Named numbers for `/metrics`, such as `undefined_expressions_total`. A name that ends in `_total` only rises.
     pub counters: Vec<(String, u64)>,
+}
+
+/// A program has outgrown its memory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    /// The epoch of its cut.
+    pub epoch: Epoch,
+    /// The cut that it could not finish.
+    pub cut: Cut,
+    /// The name of its largest relation.
+    pub relation: String,
+    /// How much memory that had taken.
+    pub bytes: u64,
 }
 
 /// How far a node has come.

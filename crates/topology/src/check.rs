@@ -60,8 +60,8 @@ impl Network {
         });
         let programs =
             programs.iter().zip(plans.iter().cloned()).zip(wired).map(|((program, plan), Wired { inputs, .. })| {
-                let (name, workers) = (program.name.to_string(), program.workers);
-                Program { name, plan: plan.expect(sound), inputs, sources: Vec::new(), workers }
+                let (name, workers, memory) = (program.name.to_string(), program.workers, program.memory);
+                Program { name, plan: plan.expect(sound), inputs, sources: Vec::new(), workers, memory }
             });
         Ok(Network { quotas, ..assemble(sources.collect(), programs.collect(), views, &order) })
     }

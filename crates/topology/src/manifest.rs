@@ -19,6 +19,8 @@ use crate::{
 const MAX_NAME_BYTES: usize = 128;
 /// Every two workers of a copy have a link, and tell each other of every cut.
 const MAX_WORKERS: u32 = 64;
+/// The `memory` of a program that names none.
+const DEFAULT_MEMORY: u64 = 4 << 30;
 
 /// A key or a string of the network file.
 pub type Text = Spanned<String>;
@@ -47,6 +49,7 @@ pub struct ProgramEntry {
     /// The name of each input, and its patterns.
     pub inputs: Vec<(Text, Vec<Text>)>,
     pub workers: u32,
+    pub memory: u64,
 }
 
 /// `[views.NAME]`
@@ -97,12 +100,13 @@ impl SourceEntry {
 
 impl ProgramEntry {
     fn parse(name: Text, fields: DeTable, report: &mut Errors) -> ProgramEntry {
-        let [rules, inputs, workers] = keys(fields, ["rules", "inputs", "workers"], report);
+        let [rules, inputs, workers, memory] = keys(fields, ["rules", "inputs", "workers", "memory"], report);
         let inputs = inputs.and_then(|inputs| table(inputs, report)).unwrap_or_default().into_iter();
         ProgramEntry {
             inputs: inputs.map(|(input, from)| (owned(input), strings(from, report))).collect(),
             rules: required(rules, &name, "rules", "\"FILE.dl\"", report),
             workers: workers.and_then(|workers| worker_count(workers, report)).unwrap_or(1),
+            memory: memory.and_then(|memory| size(memory, report)).unwrap_or(DEFAULT_MEMORY),
             name,
         }
     }

@@ -103,6 +103,8 @@ pub struct Program {
     pub sources: Vec<SourceId>,
     /// How many processes make up each copy.
     pub workers: u32,
+    /// How many bytes each of its processes may hold. At a cut that needs more, it fails.
+    pub memory: u64,
 }
 
 impl Program {

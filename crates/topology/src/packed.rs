@@ -44,6 +44,7 @@ struct PackedProgram {
     inputs: Vec<(RelationId, Vec<Output>)>,
     sources: Vec<SourceId>,
     workers: u32,
+    memory: u64,
 }
 
 impl PackedNetwork {
@@ -54,12 +55,13 @@ impl PackedNetwork {
         let source =
             |Source { name, relations, keys }| PackedSource { name, schema: index_in(&mut schemas, relations), keys };
         let sources = sources.into_iter().map(source).collect();
-        let mut program = |Program { name, plan, inputs, sources, workers }| PackedProgram {
+        let mut program = |Program { name, plan, inputs, sources, workers, memory }| PackedProgram {
             name,
             plan: index_in(&mut plans, plan),
             inputs,
             sources,
             workers,
+            memory,
         };
         let programs = programs.into_iter().map(|(id, it)| (id, program(it))).collect();
         let parts = Parts { schemas, plans, sources, programs, views, layout: layout.clone() };
@@ -87,8 +89,8 @@ impl PackedNetwork {
         let Parts { schemas, plans, sources, programs, views, layout } = parts;
         let source =
             |PackedSource { name, schema, keys }| Some(Source { name, relations: schemas.get(schema)?.clone(), keys });
-        let program = |PackedProgram { name, plan, inputs, sources, workers }| {
-            Some(Program { name, plan: plans.get(plan)?.clone(), inputs, sources, workers })
+        let program = |PackedProgram { name, plan, inputs, sources, workers, memory }| {
+            Some(Program { name, plan: plans.get(plan)?.clone(), inputs, sources, workers, memory })
         };
         let sources = sources.into_iter().map(source).collect::<Option<_>>()?;
         let programs = programs.into_iter().map(|(id, it)| Some((id, program(it)?))).collect::<Option<_>>()?;

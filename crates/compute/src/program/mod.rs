@@ -16,7 +16,7 @@ use cutwater_engine::{DeltaRules, Parallelism};
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
     Cut,
-    report::{Progress, Report},
+    report::{Failure, Progress, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service};
 use cutwater_stream::{Delta, Inlet, Input, Outlet, Payload, Selection, Sharding, Stream};
@@ -57,7 +57,7 @@ impl ProgramNode {
         let mut outlet = Outlet::default();
         outlet.offer(publisher, stream);
         let parallelism = Parallelism::new(network.limits.large_step_work);
-        let evaluator = Box::new(DeltaRules::with_parallelism(&program.plan, parallelism));
+        let evaluator = Box::new(DeltaRules::with_parallelism(&program.plan, parallelism).with_memory(program.memory));
         let shardings =
             (0..program.plan.relations.len()).map(|relation| sharding(&network, &layout, publisher, relation));
         Ok(ProgramNode {
@@ -177,6 +177,12 @@ impl Role for ProgramNode {
         let report = || Report {
             progress: self.inlet.epoch().zip(self.cut).map(|(epoch, cut)| Progress { epoch, cut, needs: cut }),
             waiting_for: (!behind).then(|| self.inlet.slowest()),
+            failure: self.inlet.epoch().zip(self.runner.exhausted()).map(|(epoch, (cut, exhausted))| Failure {
+                epoch,
+                cut,
+                relation: exhausted.relation.clone(),
+                bytes: exhausted.bytes,
+            }),
             counters: vec![("undefined_expressions_total".to_owned(), self.runner.undefined)],
             ..Report::default()
         };

@@ -9,7 +9,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use cutwater_datalog::plan::RelationId;
-use cutwater_engine::{Evaluator, Parallelism, Part, parallel_map};
+use cutwater_engine::{Evaluator, Exhausted, Parallelism, Part, parallel_map};
 use cutwater_protocol::Cut;
 use cutwater_rows::Changes;
 use cutwater_runtime::{Io, Job};
@@ -27,8 +27,9 @@ pub(super) struct Runner {
     parallelism: Parallelism,
     /// By relation, if shards read it.
     shardings: Arc<[Option<Sharding>]>,
-    /// `None` while a worker thread has it.
+    /// `None` while a worker thread has it, and once it is exhausted.
     evaluator: Option<Box<dyn Evaluator>>,
+    exhausted: Option<Exhausted>,
     worker: Option<Job<Returned>>,
     input: Vec<Arrival>,
     input_bytes: usize,
@@ -65,6 +66,7 @@ impl Runner {
             parallelism,
             shardings,
             evaluator: Some(evaluator),
+            exhausted: None,
             worker: None,
             input: Vec::new(),
             input_bytes: 0,
@@ -147,6 +149,12 @@ impl Runner {
         Some((cut, output))
     }
 
+    /// The cut at which the evaluator has outgrown its memory, once all that it made before has been taken.
+    pub(super) fn exhausted(&self) -> Option<(Cut, &Exhausted)> {
+        let exhausted = self.exhausted.as_ref().filter(|_| self.output.is_empty())?;
+        Some((self.cuts[0], exhausted))
+    }
+
     /// Whether no worker thread has the evaluator, so that none will wake the node.
     pub(super) fn is_inline(&self) -> bool {
         self.evaluator.is_some()
@@ -200,7 +208,8 @@ impl Runner {
             self.output.push_back(output);
         }
         self.undefined = evaluator.undefined();
-        self.evaluator = Some(evaluator);
+        self.exhausted = evaluator.exhausted();
+        self.evaluator = self.exhausted.is_none().then_some(evaluator);
     }
 }
 
@@ -235,7 +244,10 @@ fn pull(evaluator: &mut dyn Evaluator, mut unfinished: usize, limit: usize) -> V
         assert_eq!(evaluator.pull(), None, "a result without a cut");
     }
     while unfinished > 0 && bytes < limit {
-        let part = evaluator.pull().expect("a result for each cut");
+        let Some(part) = evaluator.pull() else {
+            assert!(evaluator.exhausted().is_some(), "a cut without a result");
+            break;
+        };
         match &part {
             Part::Rows(_, changes) => bytes += changes.size(),
             Part::End => unfinished -= 1,

@@ -1,10 +1,13 @@
-//! A program on delta rules. It is trusted, so it is not metered, and it gets only its own inputs, so it needs no read
-//! set.
+//! A program on delta rules. It is trusted, so only its memory is limited, and it gets only its own inputs, so it needs
+//! no read set.
 //!
 //! A step is pipelined in three phases, so that a large one overlaps with the programs upstream and downstream. Its
 //! input is counted as it arrives. At its end the rules run, except those whose rows are not stored. Then its result is
 //! produced a piece at a time, by those rules and from the tables that changed. It is committed only when all of that
 //! has been pulled.
+//!
+//! Memory is counted as a tenant's is: that of the tables with their indexes, and of the symbols. A step that outgrows it
+//! is left half done, and the evaluator does nothing more.
 
 pub(crate) mod loader;
 
@@ -16,12 +19,12 @@ use smallvec::{SmallVec, smallvec};
 
 use self::loader::InputLoader;
 use crate::{
-    Evaluator, Part,
-    budget::Meter,
+    Evaluator, Exhausted, Part,
+    budget::{Meter, Metered, Size},
     eval::{
         Derived, Run,
         join::{Context, Scratch},
-        store::Uncounted,
+        store::{Uncounted, size_of_table},
     },
     parallel::{Parallelism, Partitions},
     planner::{self, Inputs, rewrite::rewrite},
@@ -45,6 +48,11 @@ pub struct DeltaRules {
     /// Whether the rules have run since rows were last counted. Most cuts bring none, and then touch no table.
     is_up_to_date: bool,
     work: u64,
+    /// The limit of memory, and how much of it is left.
+    memory: i64,
+    headroom: i64,
+    /// By relation: its name, and how many bytes of it the result of this step has had without storing them.
+    relations: Vec<(Box<str>, usize)>,
 }
 
 enum Phase {
@@ -53,6 +61,7 @@ enum Phase {
     /// Encoding continues at this index among the outputs, with these ranges of its touched rows.
     Encoding(usize, Partitions),
     Committing,
+    Exhausted,
 }
 
 impl DeltaRules {
@@ -68,7 +77,7 @@ impl DeltaRules {
         let plan = &rewrite(plan, None);
         let derived =
             planner::compile(plan, Inputs::Program(&mut loaders), &mut context.symbols, &mut Meter::unlimited());
-        let derived = derived.expect("a program has no limits");
+        let derived = derived.expect("planning a program has no limits");
         let mut scratch = Scratch::default();
         scratch.outputs.resize_with(plan.relations.len(), Default::default);
         scratch.pending.resize(derived.store.tables.len(), Vec::new());
@@ -85,7 +94,17 @@ impl DeltaRules {
             phase: Phase::Counting,
             is_up_to_date: false,
             work: 0,
+            memory: Meter::UNLIMITED,
+            headroom: Meter::UNLIMITED,
+            relations: plan.relations.iter().map(|relation| (relation.name.as_str().into(), 0)).collect(),
         }
+    }
+
+    /// The same evaluator, which is [exhausted](Evaluator::exhausted) once it needs more than so many bytes.
+    pub fn with_memory(mut self, bytes: u64) -> DeltaRules {
+        self.memory = bytes.min(Meter::UNLIMITED as u64) as i64;
+        self.headroom = self.memory;
+        self
     }
 
     /// All the work that its rules have done, in the units of a tenant's budget.
@@ -102,35 +121,46 @@ impl DeltaRules {
             lists.push(changes);
         }
         for loader in self.loaders.iter_mut().filter(|loader| loader.input == input) {
-            loader.count(&lists, &mut self.derived.store, &mut self.scratch.pending, &mut self.context);
+            let (store, context) = (&mut self.derived.store, &mut self.context);
+            self.headroom += size_of_table(&store.tables[loader.table as usize]).bytes + context.symbols.bytes() as i64;
+            loader.count(&lists, store, &mut self.scratch.pending, context);
+            self.headroom -= size_of_table(&store.tables[loader.table as usize]).bytes + context.symbols.bytes() as i64;
         }
     }
 
-    fn run(&mut self) -> Phase {
-        let DeltaRules { derived, loaders, uncounted, context, scratch, .. } = self;
-        for loader in loaders.iter_mut() {
-            loader.finish(&mut derived.store);
-        }
-        let meter = &mut Meter::unlimited();
-        let run = Run { context, scratch, meter, reader: None };
-        derived.run(std::mem::replace(uncounted, Uncounted::Changes), run).expect("a program has no limits");
+    /// Runs some rules within what is left of the memory.
+    fn metered<T>(&mut self, task: impl FnOnce(&mut Derived, Run) -> Metered<T>) -> Metered<T> {
+        let DeltaRules { derived, context, scratch, .. } = self;
+        let meter = &mut Meter::new(Meter::UNLIMITED, Size { rows: Meter::UNLIMITED, bytes: self.headroom });
+        // The input alone may have been too much.
+        meter.grow(Size::default())?;
+        let done = task(derived, Run { context, scratch, meter, reader: None });
         self.work += (Meter::UNLIMITED - meter.work) as u64;
+        self.headroom = meter.headroom.bytes;
+        done
+    }
+
+    fn run(&mut self) -> Metered<Phase> {
+        for loader in self.loaders.iter_mut() {
+            loader.finish(&mut self.derived.store);
+        }
+        let uncounted = std::mem::replace(&mut self.uncounted, Uncounted::Changes);
+        self.metered(|derived, run| derived.run(uncounted, run))?;
         self.is_up_to_date = true;
-        Phase::Deriving
+        Ok(Phase::Deriving)
     }
 
     /// Runs the next morsel of the deferred joins.
-    fn derive(&mut self) -> Phase {
-        let DeltaRules { derived, context, scratch, result, .. } = self;
-        if scratch.deferred.is_empty() {
-            return self.encode_from(0);
+    fn derive(&mut self) -> Metered<Phase> {
+        if self.scratch.deferred.is_empty() {
+            return Ok(self.encode_from(0));
         }
-        let meter = &mut Meter::unlimited();
-        let run = Run { context, scratch, meter, reader: None };
-        let output = RelationId(derived.resume(run).expect("a program has no limits") as usize);
-        self.work += (Meter::UNLIMITED - meter.work) as u64;
-        result.extend(scratch.outputs[output.0].full.drain(..).map(|piece| Part::Rows(output, piece)));
-        Phase::Deriving
+        let output = RelationId(self.metered(Derived::resume)? as usize);
+        for piece in self.scratch.outputs[output.0].full.drain(..) {
+            self.relations[output.0].1 += piece.size();
+            self.result.push_back(Part::Rows(output, piece));
+        }
+        Ok(Phase::Deriving)
     }
 
     fn encode_from(&mut self, place: usize) -> Phase {
@@ -167,7 +197,10 @@ impl DeltaRules {
         scratch.pending.fill(Vec::new());
         store.commit(context.parallelism);
         let held = code.symbols.iter().chain(store.summary_symbols());
-        collector.sweep(&mut context.symbols, store.size().bytes as usize, store.tables.iter(), held);
+        let stored = store.size().bytes;
+        collector.sweep(&mut context.symbols, stored as usize, store.tables.iter(), held);
+        self.headroom = self.memory - stored - context.symbols.bytes() as i64;
+        self.relations.iter_mut().for_each(|(_, unstored)| *unstored = 0);
     }
 }
 
@@ -192,14 +225,29 @@ impl Evaluator for DeltaRules {
                 Phase::Counting => match self.input.pop_front()? {
                     Part::Rows(input, changes) => self.count(input, changes),
                     Part::End if self.is_up_to_date => return Some(Part::End),
-                    Part::End => self.phase = self.run(),
+                    Part::End => self.phase = self.run().unwrap_or(Phase::Exhausted),
                 },
-                Phase::Deriving => self.phase = self.derive(),
+                Phase::Deriving => self.phase = self.derive().unwrap_or(Phase::Exhausted),
                 Phase::Encoding(place, partitions) => self.phase = self.encode(place, partitions),
                 Phase::Committing => self.commit(),
+                Phase::Exhausted => {
+                    self.phase = Phase::Exhausted;
+                    return None;
+                }
             }
         }
         self.result.pop_front()
+    }
+
+    fn exhausted(&self) -> Option<Exhausted> {
+        let Phase::Exhausted = self.phase else { return None };
+        let tables = &self.derived.store.tables;
+        let relations = self.relations.iter().zip(tables).zip(&self.scratch.outputs);
+        let derived = relations.map(|(((name, unstored), table), output)| {
+            (&**name, table.bytes() + unstored + output.full.iter().map(Changes::size).sum::<usize>())
+        });
+        let input = |loader: &InputLoader| (&*self.relations[loader.input.0].0, tables[loader.table as usize].bytes());
+        Some(Exhausted::largest_of(self.loaders.iter().map(input).chain(derived)))
     }
 
     fn into_movable(self: Box<Self>) -> Result<Box<dyn Evaluator + Send>, Box<dyn Evaluator>> {

@@ -5,6 +5,7 @@ mod copies;
 mod costs;
 mod exactness;
 mod joins;
+mod memory;
 mod plans;
 mod public;
 mod queries;

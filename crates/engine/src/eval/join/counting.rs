@@ -6,8 +6,10 @@
 
 use std::{array::from_mut, mem::take};
 
+use cutwater_rows::Changes;
+
 use crate::{
-    budget::Metered,
+    budget::{Metered, Size},
     eval::{
         code::Maintenance,
         dred,
@@ -67,10 +69,28 @@ impl Join<'_, '_> {
                     pending[head].push(id);
                 }
             }),
-            Maintenance::Stateless => outputs[head].add_batch(derived, change, table, &self.context.symbols),
+            Maintenance::Stateless => {
+                let before = outputs[head].bytes;
+                outputs[head].add_batch(derived, change, table, &self.context.symbols);
+                let bytes = outputs[head].bytes - before;
+                return self.charge_output(bytes);
+            }
         }
         self.meter.spend_on_indexes(table.touched().len() - touched, table.index_count())?;
         self.meter.grow(size_of_table(table) - before)
+    }
+
+    /// Adds rows that have been encoded to an output that is not stored.
+    pub fn add_output(&mut self, lists: Vec<Changes>) -> Metered {
+        let bytes = lists.iter().map(Changes::size).sum();
+        self.scratch.outputs[self.head as usize].full.extend(lists);
+        self.charge_output(bytes)
+    }
+
+    /// What a program inserts in such an output counts as its memory, as a start from scratch would hold it all. A
+    /// query's answer is charged as a whole.
+    fn charge_output(&mut self, bytes: usize) -> Metered {
+        if self.reader.is_none() && self.pass.change > 0 { self.meter.grow(Size::of_bytes(bytes)) } else { Ok(()) }
     }
 
     fn count_waiting(&mut self) -> Metered {
@@ -102,7 +122,7 @@ impl Join<'_, '_> {
                         pieces.add_batch(batch, change, table, &self.context.symbols);
                         pieces.finish()
                     });
-                self.scratch.outputs[head].full.extend(encoded.into_iter().flatten());
+                return encoded.into_iter().try_for_each(|lists| self.add_output(lists));
             }
         }
         self.meter.spend_on_indexes(table.touched().len() - touched, table.index_count())?;

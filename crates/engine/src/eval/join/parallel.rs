@@ -116,7 +116,7 @@ impl Join<'_, '_> {
             self.meter.spend(work)?;
             self.context.undefined += undefined;
             if !encoded.is_empty() {
-                self.scratch.outputs[self.head as usize].full.extend(encoded);
+                self.add_output(encoded)?;
             }
             while !abandoned.is_empty() {
                 self.seed_morsel(trigger, rows, &mut abandoned)?;

@@ -1,0 +1,51 @@
+//! A program that outgrows its memory stops, and names its largest relation.
+
+use cutwater_datalog::{File, compile};
+use cutwater_engine::{DeltaRules, Evaluator};
+
+use crate::changes;
+
+const MEMORY: u64 = 1 << 20;
+
+/// Gives the input `edge` each of these lists of changes in turn. Returns the step that was too much, and its relation.
+fn fails_at(rules: &str, steps: impl IntoIterator<Item = Vec<String>>) -> Option<(usize, String)> {
+    let text = format!(".decl edge(a: number, b: number) .input edge\n{rules}");
+    let plan = compile(&[File::new("rules", &text)]).unwrap_or_else(|errors| panic!("{errors}"));
+    let (edge, _) = plan.inputs().next().unwrap();
+    let mut evaluator = DeltaRules::new(&plan).with_memory(MEMORY);
+    steps.into_iter().enumerate().find_map(|(step, rows)| {
+        let results = evaluator.step(vec![vec![(edge, changes(rows))]]);
+        assert_eq!(results.is_empty(), evaluator.exhausted().is_some());
+        Some((step, evaluator.exhausted()?.relation))
+    })
+}
+
+fn edges(sign: char, count: usize) -> Vec<String> {
+    (0..count).map(|from| format!("{sign}{from},{}", from + 1)).collect()
+}
+
+const DEPTH: &str = ".decl depth(a: number, hops: number) .decl seen(a: number) .output seen
+    depth(0, 0). depth(b, d + 1) :- depth(a, d), edge(a, b). seen(a) :- depth(a, _).";
+
+#[test]
+fn a_recursion_fails_at_the_step_that_gives_it_no_end() {
+    assert_eq!(fails_at(DEPTH, [edges('+', 9), vec!["+9,0".into()]]), Some((1, "depth".into())));
+}
+
+#[test]
+fn an_input_that_is_too_large_is_named() {
+    assert_eq!(fails_at(DEPTH, [edges('+', 100_000)]), Some((0, "edge".into())));
+}
+
+#[test]
+fn an_output_counts_though_it_is_not_stored() {
+    let pairs = ".decl pair(a: number, b: number, c: number, d: number) .output pair
+        pair(a, b, c, d) :- edge(a, b), edge(c, d).";
+    assert_eq!(fails_at(pairs, [edges('+', 2000)]), Some((0, "pair".into())));
+    assert_eq!(fails_at(pairs, [Vec::new(), edges('+', 2000)]), Some((1, "pair".into())));
+}
+
+#[test]
+fn rows_that_come_and_go_use_nothing_up() {
+    assert_eq!(fails_at(DEPTH, (0..200).map(|step| edges(['+', '-'][step % 2], 2000))), None);
+}
