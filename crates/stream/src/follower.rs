@@ -7,7 +7,8 @@
 //! for no rows.
 //!
 //! When cuts that came in quick succession stop, usually a link or a host has stalled for a moment. A cut crosses
-//! thousands of links, so that is common, and the follower then uses shorter timeouts.
+//! thousands of links, so that is common, and the follower then uses shorter timeouts. When cuts have lately been far
+//! apart, as in an idle or a crowded cluster, a like gap is no silence. Probes would otherwise outnumber the cuts.
 //!
 //! A copy that is always a little late is left too, once it has been late several times in a row. The follower returns
 //! to its preferred copy when that keeps up and answers in time, but waits twice as long whenever it has had to leave
@@ -33,6 +34,10 @@ const SHORT_TIMEOUT: Timeout = Timeout { silence: Duration::from_millis(70), gra
 /// The short timeouts apply for this long after a cut that came within their silence of the one before. That gives a
 /// standby, which is a batch behind, the time to get ahead.
 const SHORT_TIMEOUT_LASTS: Duration = Duration::from_millis(300);
+/// A silence is at least twice the mean gap between cuts, but never need be longer than this.
+const LONGEST_SILENCE: Duration = Duration::from_millis(600);
+/// The latest gap is one part in so many of that mean, as in TCP's smoothed round trip (RFC 6298).
+const GAP_PARTS: u32 = 8;
 /// The other copies are probed this often even without silence, which finds a copy that sends but lags.
 const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 /// And this often while the copy being read is late, or is not the preferred one.
@@ -80,6 +85,8 @@ pub(crate) struct Follower {
     mid_cut: Option<Instant>,
     /// When a cut last ended.
     last_cut: Instant,
+    /// The moving average of the time between two cuts.
+    mean_gap: Duration,
     short_timeout_until: Instant,
     probed: Instant,
     /// The reader's frontier at the last probe. By the time of an answer it is often further.
@@ -129,6 +136,7 @@ impl Follower {
             last_frame: Instant::START,
             mid_cut: None,
             last_cut: Instant::START,
+            mean_gap: Duration::ZERO,
             short_timeout_until: Instant::START,
             probed: Instant::START,
             frontier_at_probe: None,
@@ -170,7 +178,10 @@ impl Follower {
         self.disconnects = 0;
         let flows = !mid_cut && !self.standby && now - self.last_cut < SHORT_TIMEOUT.silence;
         self.short_timeout_until = if flows { now + SHORT_TIMEOUT_LASTS } else { Instant::START };
-        self.last_cut = if mid_cut { self.last_cut } else { now };
+        if !mid_cut {
+            let gap = (now - std::mem::replace(&mut self.last_cut, now)).min(LONGEST_SILENCE);
+            self.mean_gap = (self.mean_gap * (GAP_PARTS - 1) + gap) / GAP_PARTS;
+        }
     }
 
     /// Logs a change of copy once the new one has sent a cut, so that failed attempts leave no lines.
@@ -300,7 +311,8 @@ impl Follower {
     }
 
     fn timeout(&self, at: Instant) -> Timeout {
-        if at < self.short_timeout_until { SHORT_TIMEOUT } else { NORMAL_TIMEOUT }
+        let Timeout { silence, grace } = if at < self.short_timeout_until { SHORT_TIMEOUT } else { NORMAL_TIMEOUT };
+        Timeout { silence: (self.mean_gap * 2).clamp(silence, LONGEST_SILENCE), grace }
     }
 
     fn is_recent(&self, frame: Instant, now: Instant) -> bool {

@@ -26,6 +26,7 @@ const SLOWEST: Duration = Duration::from_millis(200);
 /// The share of the interval for which a cut may wait for CPU, over all its hops.
 const TARGET_CONTENTION: f64 = 0.75;
 /// The interval grows to at most this many times the shortest. By then nearly all the work is that of the rows.
+/// Between hosts that takes [`BETWEEN_HOSTS`] times as long again.
 const MAX_SLOWDOWN: u32 = 4;
 /// The interval is reviewed as often as nodes report.
 const REVIEW: Duration = cutwater_protocol::report::INTERVAL;
@@ -49,9 +50,9 @@ impl Pace {
         let unions = network.programs.values().flat_map(|program| &program.inputs).map(|(_, from)| from);
         let inputs: usize = unions.chain(network.views.values().map(|view| &view.from)).map(Vec::len).sum();
         let on_one_host = layout.nodes.values().all(|node| node.host == layout.node(NodeId(0)).host);
-        let per_input = if on_one_host { PER_INPUT } else { PER_INPUT * BETWEEN_HOSTS };
-        let shortest = (per_input * inputs as u32).clamp(FASTEST, SLOWEST);
-        Pace::within(chosen.map_or(shortest..=shortest * MAX_SLOWDOWN, |chosen| chosen..=chosen))
+        let factor = if on_one_host { 1 } else { BETWEEN_HOSTS };
+        let shortest = (PER_INPUT * factor * inputs as u32).clamp(FASTEST, SLOWEST);
+        Pace::within(chosen.map_or(shortest..=shortest * MAX_SLOWDOWN * factor, |chosen| chosen..=chosen))
     }
 
     fn within(bounds: RangeInclusive<Duration>) -> Self {

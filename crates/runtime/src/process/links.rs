@@ -112,7 +112,7 @@ impl Links {
             self.events.push_back((link, Event::Closed));
             return link;
         };
-        let socket = self.dialer.dial(host, *port);
+        let socket = self.dialer.dial(host, *port, service);
         let is_local = socket.as_ref().is_ok_and(|socket| socket.is_local());
         match socket.and_then(|socket| {
             Connection::new(socket, link.serial, Some(link), &self.credentials, self.poll.registry())

@@ -24,8 +24,11 @@ use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, SockRef, TcpKeepalive, Type};
 
 use super::socket_folder::LocalSockets;
+use crate::Service;
 
 const DIALER_KEEPALIVE: Duration = Duration::from_secs(1);
+/// A stream's reader finds a dead copy by its own probes, which keep an unused link from being idle for this long.
+const READER_KEEPALIVE: Duration = Duration::from_secs(5);
 const DIALER_USER_TIMEOUT: Duration = Duration::from_secs(3);
 const LISTENER_KEEPALIVE: Duration = Duration::from_secs(10);
 /// Every reader of a log server may dial it at the same moment.
@@ -112,7 +115,7 @@ impl Dialer {
         Dialer { own_host: own_host.to_owned(), local, lookups: BTreeMap::new() }
     }
 
-    pub(super) fn dial(&mut self, host: &str, port: u16) -> io::Result<Box<dyn Socket>> {
+    pub(super) fn dial(&mut self, host: &str, port: u16, service: Service) -> io::Result<Box<dyn Socket>> {
         if let Some(local) = self.local.as_ref().filter(|_| host == self.own_host)
             && let Some(stream) = local.dial(port)?
         {
@@ -120,7 +123,7 @@ impl Dialer {
         }
         let address = host.parse().ok().or_else(|| self.look_up(host)).ok_or(ErrorKind::HostUnreachable)?;
         let stream = TcpStream::connect(SocketAddr::new(address, port))?;
-        tune(&stream, DIALER_KEEPALIVE)?;
+        tune(&stream, if service == Service::Stream { READER_KEEPALIVE } else { DIALER_KEEPALIVE })?;
         SockRef::from(&stream).set_tcp_user_timeout(Some(DIALER_USER_TIMEOUT))?;
         Ok(Box::new(stream))
     }
