@@ -10,6 +10,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use cutwater_rows::{Type, Value};
 use serde::{Deserialize, Serialize};
 
+use crate::origin::Origin;
+
 /// A relation's index in [`Plan::relations`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RelationId(pub usize);
@@ -77,6 +79,11 @@ impl Relation {
     }
 }
 
+/// A relation that planning has added is named `NAME#…`, after the declared one that it serves. This is that name.
+pub fn declared_name(name: &str) -> &str {
+    name.split('#').next().unwrap_or(name)
+}
+
 /// Of the rows that differ only in one column of numbers, a *group*, only the best counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Subsumption {
@@ -135,6 +142,8 @@ pub struct Rule {
     pub body: Vec<Literal>,
     /// The type of each variable.
     pub variables: Vec<Type>,
+    /// In a program, the rule of the text that it is all or part of.
+    pub origin: Option<Origin>,
 }
 
 impl Rule {

@@ -22,7 +22,10 @@ pub mod symbols;
 mod table;
 mod tenant;
 
-use cutwater_datalog::plan::RelationId;
+use cutwater_datalog::{
+    plan::{RelationId, declared_name},
+    profile::Profile,
+};
 use cutwater_rows::Changes;
 
 pub use crate::{
@@ -60,7 +63,7 @@ impl Exhausted {
     /// A relation that planning has added goes by the name of the one that it serves.
     fn largest_of<'a>(relations: impl Iterator<Item = (&'a str, usize)>) -> Exhausted {
         let (name, bytes) = relations.max_by_key(|&(_, bytes)| bytes).unwrap_or_default();
-        Exhausted { relation: name.split('#').next().unwrap_or(name).to_owned(), bytes: bytes as u64 }
+        Exhausted { relation: declared_name(name).to_owned(), bytes: bytes as u64 }
     }
 }
 
@@ -89,6 +92,11 @@ pub trait Evaluator {
 
     /// How many rule instances have derived nothing because an expression had no value.
     fn undefined(&self) -> u64;
+
+    /// Its size and what it has cost, as far as it can tell. Evaluation does not depend on it.
+    fn profile(&self) -> Profile {
+        Profile::default()
+    }
 
     /// The same evaluator, as one that can move to another thread, if it can.
     fn into_movable(self: Box<Self>) -> Result<Box<dyn Evaluator + Send>, Box<dyn Evaluator>>;

@@ -60,7 +60,7 @@ fn separate_inputs(relations: &mut Vec<Relation>, rules: &mut Vec<Rule>, subsump
             let variables: Vec<_> = twin.columns.iter().map(|column| column.kind).collect();
             let terms: Vec<_> = (0..variables.len()).map(|column| Term::Variable(Variable(column))).collect();
             let body = vec![Literal::Present(Atom { relation: RelationId(relations.len()), terms: terms.clone() })];
-            rules.push(Rule { head: Atom { relation: RelationId(index), terms }, body, variables });
+            rules.push(Rule { head: Atom { relation: RelationId(index), terms }, body, variables, origin: None });
             relations[index].input = false;
             relations.push(twin);
         }

@@ -15,7 +15,7 @@ mod simplify;
 mod subsumption;
 mod variables;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_rows::{Type, Value};
 
@@ -23,6 +23,7 @@ use crate::{
     check,
     check::{Clause, Program, Role},
     limits::{Budget, Limits},
+    origin::{Origin, origins},
     plan::{
         Atom, Column, Constant, Expression, Literal, Plan, Range, Relation, RelationId, Rule, Term, Test, Variable,
     },
@@ -31,12 +32,14 @@ use crate::{
 };
 
 pub(crate) fn lower(program: Program, role: Role<'_>) -> Result<Plan, Report> {
+    let origins = if role.is_query() { BTreeMap::new() } else { origins(&program) };
     let Program { relations, clauses, subsumptions, strata, .. } = program;
     let mut lowering = Lowering {
         is_query: role.is_query(),
         limits: role.limits(),
         budget: Budget::new(role.limits()),
         strata: &strata,
+        origins,
         relations,
         rules: Vec::with_capacity(clauses.len()),
         domains: Vec::new(),
@@ -69,6 +72,7 @@ struct Lowering<'p> {
     limits: &'static Limits,
     budget: Budget,
     strata: &'p Strata,
+    origins: BTreeMap<Span, Origin>,
     relations: Vec<Relation>,
     rules: Vec<Rule>,
     domains: Vec<domains::Domain>,
@@ -189,7 +193,8 @@ impl Lowering<'_> {
             ordered = self.order(ordered.body)?;
         }
         assert!(ordered.complete, "a checked rule is grounded");
-        self.rules.push(simplify::finish(head, ordered.body, &self.types));
+        let origin = self.origins.get(&self.span).cloned();
+        self.rules.push(Rule { origin, ..simplify::finish(head, ordered.body, &self.types) });
         Ok(())
     }
 }

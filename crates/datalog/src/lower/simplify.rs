@@ -85,5 +85,5 @@ pub(super) fn finish(mut head: Atom, mut body: Vec<Literal>, types: &[Type]) -> 
     variables::substitute_atom(&mut head, &mut |variable| {
         Term::Variable(numbers[variable.0].expect("a grounded head"))
     });
-    Rule { head, body, variables }
+    Rule { head, body, variables, origin: None }
 }

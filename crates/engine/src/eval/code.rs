@@ -5,7 +5,10 @@
 
 use std::ops::Range;
 
-use cutwater_datalog::plan::{Functor, Test};
+use cutwater_datalog::{
+    origin::Origin,
+    plan::{Functor, Test},
+};
 use cutwater_rows::Type;
 
 use crate::{
@@ -188,6 +191,8 @@ pub(crate) struct Stratum {
 pub(crate) struct Code {
     pub strata: Vec<Stratum>,
     pub rules: Vec<Rule>,
+    /// Of each of a program's rules.
+    pub origins: Vec<Option<Origin>>,
     pub triggers: Vec<Trigger>,
     pub ops: Vec<Op>,
     /// The registers and offsets of keys, patterns and heads.
@@ -211,7 +216,7 @@ impl Code {
     }
 
     pub fn bytes(&self) -> usize {
-        let Code { strata, rules, triggers, ops, numbers, registers, symbols } = self;
+        let Code { strata, rules, triggers, ops, numbers, registers, symbols, origins: _ } = self;
         let words = numbers.len() + registers.len() + symbols.len();
         size_of_val(&**strata) + size_of_val(&**rules) + size_of_val(&**triggers) + size_of_val(&**ops) + 4 * words
     }

@@ -8,6 +8,7 @@
 //! - `code` is the bytecode, and `join` interprets it.
 //! - `store` holds the tables with their projections and aggregates (`aggregate`, `heaps`).
 //! - `dred` deletes in recursive strata, and `pruning` keeps subsumed rows out of them.
+//! - `stopwatch` notes where a program's time goes.
 
 pub(crate) mod aggregate;
 pub(crate) mod code;
@@ -15,12 +16,14 @@ pub(crate) mod dred;
 mod heaps;
 pub(crate) mod join;
 pub(crate) mod pruning;
+pub(crate) mod stopwatch;
 pub(crate) mod store;
 
 use self::{
     code::{Code, Maintenance, Rule, Source, Span, Stratum, Trigger},
     join::{Context, DeferredJoin, Join, Pass, Scratch, parallel::Access},
     pruning::Pruner,
+    stopwatch::Account,
     store::{Store, TableId, Uncounted, size_of_table},
 };
 use crate::{
@@ -63,12 +66,10 @@ impl Derived {
         self.with_join(run, |join, rounds| {
             join.code.strata.iter().try_for_each(|stratum| {
                 for summary in stratum.summaries.range() {
-                    join.store.refresh(
-                        summary,
-                        uncounted,
-                        (&join.context.symbols, join.context.parallelism),
-                        join.meter,
-                    )?;
+                    timed(join, Account::Table(join.store.summaries[summary].table), |join| {
+                        let Context { symbols, parallelism, .. } = &*join.context;
+                        join.store.refresh(summary, uncounted, (symbols, *parallelism), join.meter)
+                    })?;
                 }
                 join.maintenance = stratum.maintenance;
                 Rules { join, stratum, rounds, pruner: Pruner::new(&stratum.prunings) }.run(uncounted)
@@ -82,17 +83,22 @@ impl Derived {
         self.with_join(run, |join, _| {
             (join.head, join.pass, join.maintenance) = (deferred.head, deferred.pass, Maintenance::Stateless);
             let trigger = &join.code.triggers[deferred.trigger];
-            with_touched(join, trigger, |join, rows| join.seed_next(trigger, rows, &mut deferred.partitions))?;
-            if !deferred.partitions.is_empty() {
-                join.scratch.deferred.push(deferred);
-            }
-            join.flush().map(|()| join.head)
+            let rule = join.code.rules.partition_point(|rule| rule.triggers.range().end <= deferred.trigger);
+            timed(join, Account::Rule(rule), |join| {
+                with_touched(join, trigger, |join, rows| join.seed_next(trigger, rows, &mut deferred.partitions))?;
+                if !deferred.partitions.is_empty() {
+                    join.scratch.deferred.push(deferred);
+                }
+                join.flush()
+            })?;
+            Ok(join.head)
         })
     }
 
     fn with_join<T>(&mut self, run: Run, work: impl FnOnce(&mut Join, &mut i64) -> T) -> T {
         let Derived { code, store, rounds } = self;
         let Run { context, scratch, meter, reader } = run;
+        context.stopwatch.start();
         // No step writes to a constant's register, so the registers are moved, and not copied.
         scratch.registers = std::mem::take(&mut code.registers);
         let (pass, head, maintenance) = (Pass::FROM_SCRATCH, 0, Maintenance::Counting);
@@ -153,11 +159,10 @@ impl<'a> Rules<'_, 'a, '_> {
 
     fn each_rule(&mut self, rules: Span, pass: Pass, mut run: impl FnMut(&mut Join, &Rule) -> Metered) -> Metered {
         self.join.pass = pass;
-        for rule in &self.join.code.rules[rules.range()] {
+        for (index, rule) in rules.range().zip(&self.join.code.rules[rules.range()]) {
             self.join.head = rule.head;
             self.join.meter.spend(1 + rule.triggers.range().len() / TRIGGERS_PER_WORK)?;
-            run(self.join, rule)?;
-            self.join.flush()?;
+            timed(self.join, Account::Rule(index), |join| run(join, rule).and_then(|()| join.flush()))?;
         }
         Ok(())
     }
@@ -189,6 +194,7 @@ impl<'a> Rules<'_, 'a, '_> {
                 }
                 self.join.meter.grow(size_of_table(table) - before)?;
                 self.join.meter.spend(ROUND_WORK + rows.len())?;
+                self.join.context.stopwatch.lap(Account::Table(id as TableId), rows.len() as u64);
             }
             self.each_rule(self.stratum.rules, pass, |join, rule| from_frontier(join, rule, &frontier))?;
             for id in tables.clone() {
@@ -226,6 +232,15 @@ impl<'a> Rules<'_, 'a, '_> {
         }
         self.pruner.rederive(&self.join.store, self.join.meter)
     }
+}
+
+/// Does a task, and charges its time and work to an account.
+#[inline]
+fn timed(join: &mut Join, account: Account, task: impl FnOnce(&mut Join) -> Metered) -> Metered {
+    let before = join.meter.work;
+    let done = task(join);
+    join.context.stopwatch.lap(account, (before - join.meter.work) as u64);
+    done
 }
 
 /// Joins from the changes of views and lower strata.

@@ -201,6 +201,12 @@ impl Store {
         })
     }
 
+    /// The same of one table.
+    pub fn size_of(&self, id: TableId) -> Size {
+        let (table, summary) = (&self.tables[id as usize], self.summaries.iter().find(|summary| summary.table == id));
+        summary.map_or_else(|| size_of_table(table), |summary| summary.size(table))
+    }
+
     /// The symbols that the summaries hold outside their tables.
     pub fn summary_symbols(&self) -> impl Iterator<Item = &u32> {
         self.summaries.iter().filter_map(Summary::heaps).flat_map(Heaps::symbols)

@@ -273,6 +273,9 @@ impl<'a, 'i> Planner<'a, 'i> {
         }
         let triggers = Span::new(first_trigger..self.code.triggers.len());
         self.code.rules.push(Rule { head: rule.head.relation.0 as TableId, ops, triggers });
+        if !is_query {
+            self.code.origins.push(rule.origin.clone());
+        }
         Ok(())
     }
 

@@ -10,6 +10,7 @@ use crate::{
     eval::{
         dred,
         join::Context,
+        stopwatch::Account,
         store::{Store, TableId},
     },
     table::{Record, codec, hash::RowId, words::BATCH_ROWS},
@@ -36,17 +37,19 @@ impl InputLoader {
         let (table, pending) = (&mut store.tables[self.table as usize], &mut pending[self.table as usize]);
         let (ranked, [deleted, inserted]) = (self.ranked, &mut self.counted);
         let mut noted = [&mut *deleted, &mut *inserted, &mut *pending].map(std::mem::take);
-        let context = (&mut context.symbols, context.parallelism);
+        let before = noted[0].len() + noted[1].len();
+        context.stopwatch.start();
         codec::decode(
             (lists, &self.columns),
             table,
-            context,
+            (&mut context.symbols, context.parallelism),
             &mut noted,
             |row, change, [deleted, inserted, pending]| {
                 if change > 0 { inserted } else { deleted }.push(row.id);
                 count(row, change, ranked, pending);
             },
         );
+        context.stopwatch.lap(Account::Table(self.table), (noted[0].len() + noted[1].len() - before) as u64);
         [*deleted, *inserted, *pending] = noted;
     }
 

@@ -10,10 +10,11 @@
 //! is left half done, and the evaluator does nothing more.
 
 pub(crate) mod loader;
+mod profile;
 
 use std::collections::VecDeque;
 
-use cutwater_datalog::{Plan, plan::RelationId};
+use cutwater_datalog::{Plan, plan::RelationId, profile::Profile};
 use cutwater_rows::Changes;
 use smallvec::{SmallVec, smallvec};
 
@@ -24,7 +25,8 @@ use crate::{
     eval::{
         Derived, Run,
         join::{Context, Scratch},
-        store::{Uncounted, size_of_table},
+        stopwatch::{Account, Stopwatch},
+        store::{TableId, Uncounted, size_of_table},
     },
     parallel::{Parallelism, Partitions},
     planner::{self, Inputs, rewrite::rewrite},
@@ -78,6 +80,7 @@ impl DeltaRules {
         let derived =
             planner::compile(plan, Inputs::Program(&mut loaders), &mut context.symbols, &mut Meter::unlimited());
         let derived = derived.expect("planning a program has no limits");
+        context.stopwatch = Stopwatch::new(derived.code.rules.len(), derived.store.tables.len());
         let mut scratch = Scratch::default();
         scratch.outputs.resize_with(plan.relations.len(), Default::default);
         scratch.pending.resize(derived.store.tables.len(), Vec::new());
@@ -182,6 +185,7 @@ impl DeltaRules {
             return self.encode_from(place + 1);
         }
         let table = &self.derived.store.tables[output.0];
+        self.context.stopwatch.start();
         let Context { symbols, parallelism, .. } = &self.context;
         let encoded = partitions.run_morsels(*parallelism, |partition| {
             let mut pieces = Pieces::default();
@@ -189,6 +193,7 @@ impl DeltaRules {
             pieces.finish()
         });
         self.result.extend(encoded.into_iter().flatten().map(|piece| Part::Rows(output, piece)));
+        self.context.stopwatch.add_time(Account::Table(output.0 as TableId));
         Phase::Encoding(place, partitions)
     }
 
@@ -252,6 +257,10 @@ impl Evaluator for DeltaRules {
 
     fn into_movable(self: Box<Self>) -> Result<Box<dyn Evaluator + Send>, Box<dyn Evaluator>> {
         Ok(self)
+    }
+
+    fn profile(&self) -> Profile {
+        self.make_profile()
     }
 
     fn undefined(&self) -> u64 {

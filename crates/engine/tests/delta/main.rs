@@ -7,6 +7,7 @@ mod exactness;
 mod joins;
 mod memory;
 mod plans;
+mod profiles;
 mod public;
 mod queries;
 mod subsumption;

@@ -29,6 +29,7 @@ use crate::{
         aggregate,
         code::{AtomRole, Code, Maintenance, Op, Pattern, Register, Search, Seed, Source, Span, Trigger},
         dred,
+        stopwatch::Stopwatch,
         store::{Store, TableId},
     },
     parallel::{Parallelism, Partitions},
@@ -49,6 +50,7 @@ pub(crate) struct Context {
     pub patterns: Patterns,
     pub undefined: u64,
     pub parallelism: Parallelism,
+    pub stopwatch: Stopwatch,
 }
 
 /// Buffers that last from one join to the next, so that they are allocated once.

@@ -13,7 +13,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use cutwater_datalog::{
     Plan,
-    plan::{Atom, Column, Literal, Relation, RelationId, Rule, Stratum, Term, Variable},
+    plan::{Atom, Column, Literal, Relation, RelationId, Rule, Stratum, Term, Variable, declared_name},
 };
 
 /// The same plan, with such rules split. For a query, `public` has the inputs that are public views.
@@ -58,12 +58,12 @@ impl Rewriter {
     /// Adds a relation with the values of some variables for which a part of a rule holds. Returns its atom.
     fn add_relation(&mut self, rule: &Rule, purpose: &str, kept: &BTreeSet<Variable>, body: Vec<Literal>) -> Atom {
         let relation = RelationId(self.relations.len());
-        let owner = self.relations[rule.head.relation.0].name.split('#').next().unwrap_or_default();
+        let owner = declared_name(&self.relations[rule.head.relation.0].name);
         let columns = kept.iter().map(|variable| Column { name: String::new(), kind: rule.variables[variable.0] });
         self.relations.push(Relation::internal(format!("{owner}#{purpose}{}", relation.0), columns.collect()));
 
         let head = Atom { relation, terms: kept.iter().copied().map(Term::Variable).collect() };
-        let part = Rule { head: head.clone(), body, variables: rule.variables.clone() };
+        let part = Rule { head: head.clone(), body, variables: rule.variables.clone(), origin: rule.origin.clone() };
         if part.body.iter().any(|literal| self.is_recursive(literal)) {
             self.members.insert(relation);
             self.add_rule(part);

@@ -53,7 +53,7 @@ impl Rewriter {
         }
         let relation = self.projections.get(&pattern).copied().unwrap_or_else(|| {
             let variables = named.iter().map(|variable| rule.variables[variable.0]).collect();
-            let owner = Rule { head: atom.clone(), body: Vec::new(), variables };
+            let owner = Rule { head: atom.clone(), body: Vec::new(), variables, origin: None };
             let kept = pattern.variables().collect();
             self.add_relation(&owner, "some", &kept, vec![Literal::Present(pattern.clone())]).relation
         });
