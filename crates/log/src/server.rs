@@ -107,7 +107,7 @@ impl LogServer {
             gateways: GatewayList::new(&layout),
             replicas,
             wal,
-            peers: Peers::new(&layout, me),
+            peers: Peers::new(io, &layout, me)?,
             gossip: BTreeMap::new(),
             told_leads_cuts: None,
             head_notifier: HeadNotifier::new(&layout),
@@ -127,6 +127,13 @@ impl LogServer {
         })
     }
 
+    /// Takes a later layout, in which log servers may have moved.
+    pub fn follow(&mut self, io: &mut dyn Io, layout: &Layout) -> Result<(), Fatal> {
+        self.peers.follow(io, layout)?;
+        self.forget_moved_peers();
+        Ok(())
+    }
+
     /// The logs that it leads, each with its term.
     pub fn leading(&self) -> Vec<(Publisher, u64)> {
         self.replicas.iter().filter_map(|replica| Some((replica.log, replica.serving_term()?))).collect()
@@ -143,7 +150,9 @@ impl LogServer {
     }
 
     fn handle_peer(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
-        match self.peers.handle(io, link, event)? {
+        let event = self.peers.handle(io, link, event)?;
+        self.forget_moved_peers();
+        match event {
             PeerEvent::Received(envelopes) => {
                 for envelope in envelopes {
                     self.on_envelope(io, link.peer, envelope)?;
@@ -156,16 +165,25 @@ impl LogServer {
                     replica.group.on_connect(link.peer, &mut self.peers)?;
                 }
             }
-            PeerEvent::Disconnected => {
-                self.gossip.remove(&link.peer);
-                self.slow_peers.on_link_change(link.peer, false);
-                self.avoid_slow_replicas();
-                for replica in &mut self.replicas {
-                    replica.group.on_disconnect(link.peer);
-                }
-            }
+            PeerEvent::Disconnected => self.on_disconnect(link.peer),
         }
         Ok(())
+    }
+
+    fn on_disconnect(&mut self, peer: NodeId) {
+        self.gossip.remove(&peer);
+        self.slow_peers.on_link_change(peer, false);
+        self.avoid_slow_replicas();
+        for replica in &mut self.replicas {
+            replica.group.on_disconnect(peer);
+        }
+    }
+
+    fn forget_moved_peers(&mut self) {
+        for peer in self.peers.take_moved() {
+            self.on_disconnect(peer);
+            self.replicas.iter_mut().for_each(|replica| replica.group.on_moved(peer));
+        }
     }
 
     fn on_envelope(&mut self, io: &mut dyn Io, peer: NodeId, envelope: Envelope) -> Result<(), Fatal> {
@@ -185,6 +203,10 @@ impl LogServer {
                     self.avoid_slow_replicas();
                 }
                 self.gossip.insert(peer, gossip);
+            }
+            Envelope::Moved(moved) => {
+                self.peers.on_moved(io, peer, moved)?;
+                self.forget_moved_peers();
             }
             Envelope::Ping => self.peers.send(peer, &Envelope::Pong),
             Envelope::Pong => self.slow_peers.on_pong(io.now(), peer),

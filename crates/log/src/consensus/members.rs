@@ -47,6 +47,11 @@ impl Members {
         [1, 2].map(|step| self.0[(at + step) % 3])
     }
 
+    /// The id that is neither of two.
+    pub(super) fn third(one: u64, other: u64) -> u64 {
+        Self::IDS.into_iter().find(|&id| id != one && id != other).expect("three ids")
+    }
+
     pub(super) fn id(self, node: NodeId) -> Option<u64> {
         Self::IDS.into_iter().find(|&id| self.node(id) == node)
     }

@@ -4,9 +4,9 @@
 //! Algorithm", 2014) or, where it says so, of Ongaro's dissertation ("Consensus: Bridging Theory and Practice", 2014).
 //!
 //! A [`Group`] is one replica's part in the protocol. It runs raft-rs with pre-vote (dissertation §9.6), check-quorum
-//! (§6.2), ReadIndex (§6.4) and leadership transfer (§3.10). The members never change. It departs from Raft in three
-//! ways:
+//! (§6.2), ReadIndex (§6.4) and leadership transfer (§3.10). It departs from Raft in four ways:
 //!
+//! - The members never change. A replica that moves to another host keeps its seat, and a [`fence`] shuts out the old one.
 //! - A replica may restart with an empty or an old disk, because it runs the [`recovery`] protocol after every start.
 //! - Election timeouts are staggered in a fixed order, and not random.
 //! - A snapshot is pulled by the follower, and not pushed by the leader: see [`transfer`].
@@ -14,6 +14,7 @@
 //! The library's source is unmodified, but it is not used as its authors intend: [`group`] lists how. All groups of a
 //! server share one link to each of its [`Peers`].
 
+mod fence;
 mod group;
 mod members;
 mod peers;

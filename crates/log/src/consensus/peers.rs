@@ -7,15 +7,20 @@
 //! restarted: only the newest link to a peer is read. The server with the lower id dials, and sends nothing but hello
 //! until that is answered. So a dead process's link that is accepted late carries nothing, and at worst makes the
 //! running one dial again.
+//!
+//! A hello is its sender's address. No link is kept with a server that the [`Fence`] knows to have moved.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
 use cutwater_protocol::EntryId;
-use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service};
+use cutwater_runtime::{
+    Address, AddressBook, Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode,
+};
 use cutwater_topology::{Layout, NodeKind, Publisher};
 use serde::{Deserialize, Serialize};
 
+use super::fence::Fence;
 use crate::{machine::Head, storage::SnapshotChunk};
 
 /// Envelopes are sent together, in frames that end with the envelope that takes them to this size.
@@ -36,6 +41,8 @@ pub(crate) enum Envelope {
     /// To be answered at once with `Pong`.
     Ping,
     Pong,
+    /// The log servers that the sender knows to have moved. It comes first on a link, and again whenever it changes.
+    Moved(AddressBook),
 }
 
 /// From one replica of a log to another.
@@ -49,6 +56,8 @@ pub(crate) enum PeerMessage {
     RecoveryState {
         term: u64,
         end: EntryId,
+        /// Whether the third replica has told the sender of the incarnation that asked.
+        is_witnessed: bool,
     },
     /// At each tick, from a replica without a leader: I could vote, and my disk would save that quickly.
     ReadyToVote,
@@ -94,7 +103,13 @@ pub(crate) enum PeerEvent {
     Disconnected,
 }
 
-pub(crate) struct Peers(BTreeMap<NodeId, Peer>);
+pub(crate) struct Peers {
+    peers: BTreeMap<NodeId, Peer>,
+    own_address: Address,
+    fence: Fence,
+    /// The servers that have moved since [`Peers::take_moved`] was last called.
+    newly_moved: Vec<NodeId>,
+}
 
 struct Peer {
     /// Whether it shares a log with this server, or holds the cut log.
@@ -107,7 +122,7 @@ struct Peer {
 }
 
 impl Peers {
-    pub(crate) fn new(layout: &Layout, me: NodeId) -> Self {
+    pub(crate) fn new(io: &mut dyn Io, layout: &Layout, me: NodeId) -> io::Result<Self> {
         let logs = |id| if let NodeKind::Log { logs } = &layout.node(id).kind { Some(logs) } else { None };
         let own = logs(me).expect("a log server");
         let peer = |id| {
@@ -116,36 +131,88 @@ impl Peers {
             let peer = Peer { wants_gossip, dialer, link: None, frames: Vec::new() };
             (id != me && (wants_gossip || own.contains(&Publisher::Cuts))).then_some((id, peer))
         };
-        Peers(layout.nodes.keys().copied().filter_map(peer).collect())
+        let mut peers = Peers {
+            peers: layout.nodes.keys().copied().filter_map(peer).collect(),
+            own_address: layout.node(me).address(),
+            fence: Fence::recover(io)?,
+            newly_moved: Vec::new(),
+        };
+        peers.follow(io, layout)?;
+        Ok(peers)
+    }
+
+    /// Takes note of the log servers that have moved in a layout.
+    pub(crate) fn follow(&mut self, io: &mut dyn Io, layout: &Layout) -> io::Result<()> {
+        let is_log_server = |&(node, _): &(NodeId, &Address)| matches!(layout.node(node).kind, NodeKind::Log { .. });
+        let addresses = layout.addresses();
+        self.learn(io, &addresses.iter().filter(is_log_server).map(|(node, address)| (node, address.clone())).collect())
+    }
+
+    /// Takes an [`Envelope::Moved`].
+    pub(crate) fn on_moved(&mut self, io: &mut dyn Io, peer: NodeId, moved: AddressBook) -> io::Result<()> {
+        self.learn(io, &moved)?;
+        self.fence.on_told(peer, moved);
+        Ok(())
+    }
+
+    /// The servers that are newly known to have moved. Their old links are closed, without an event.
+    pub(crate) fn take_moved(&mut self) -> Vec<NodeId> {
+        std::mem::take(&mut self.newly_moved)
+    }
+
+    /// Whether a peer has said that it knows the latest incarnation of a server.
+    pub(super) fn is_witnessed(&self, server: NodeId, by: NodeId) -> bool {
+        self.fence.is_witnessed(server, by)
+    }
+
+    fn learn(&mut self, io: &mut dyn Io, addresses: &AddressBook) -> io::Result<()> {
+        let news = self.fence.learn(io, addresses)?;
+        if !news.is_empty() {
+            for (node, peer) in &mut self.peers {
+                if let Some(link) = peer.link.filter(|_| news.contains(node)) {
+                    peer.close(io, link);
+                }
+                peer.send(&Envelope::Moved(self.fence.moved().clone()));
+            }
+        }
+        self.newly_moved.extend(news);
+        Ok(())
     }
 
     /// Takes an event on a link of `Service::Replication`.
     pub(crate) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<PeerEvent, Fatal> {
         let peer =
-            self.0.get_mut(&link.peer).ok_or_else(|| Fatal::protocol("replication with a node that is no peer"))?;
+            self.peers.get_mut(&link.peer).ok_or_else(|| Fatal::protocol("replication with a node that is no peer"))?;
         let Event::Received(frame) = event else { return Ok(peer.on_closed(link)) };
         if peer.link == Some(link) {
             return Ok(PeerEvent::Received(decode_envelopes(&frame)?));
         }
+        let address: Address = decode(&frame)?;
+        if address.incarnation < self.fence.moved().incarnation(link.peer) {
+            return Ok(peer.close(io, link));
+        }
+        self.learn(io, &AddressBook::from_iter([(link.peer, address)]))?;
+        let peer = self.peers.get_mut(&link.peer).expect("a peer");
         if let Some(older) = peer.link.replace(link) {
             io.close(older);
         }
         peer.frames.clear();
         if !link.dialed {
-            send_hello(io, link);
+            io.send(link, &self.own_address);
         }
+        peer.send(&Envelope::Moved(self.fence.moved().clone()));
         Ok(PeerEvent::Connected)
     }
 
     /// Queues an envelope, if there is a link.
     pub(crate) fn send(&mut self, to: NodeId, envelope: &Envelope) {
-        self.0.get_mut(&to).expect("a log server").send(envelope);
+        self.peers.get_mut(&to).expect("a log server").send(envelope);
     }
 
     /// Queues gossip for the peers that want it at each tick, or for all.
     pub(crate) fn gossip(&mut self, gossip: Gossip, to_all: bool) {
         let envelope = Envelope::Gossip(gossip);
-        for peer in self.0.values_mut().filter(|peer| to_all || peer.wants_gossip) {
+        for peer in self.peers.values_mut().filter(|peer| to_all || peer.wants_gossip) {
             peer.send(&envelope);
         }
     }
@@ -153,19 +220,18 @@ impl Peers {
     /// Sends what is queued, and dials.
     pub(crate) fn flush(&mut self, io: &mut dyn Io) -> Instant {
         let mut deadline = Instant::NEVER;
-        for peer in self.0.values_mut() {
+        for peer in self.peers.values_mut() {
             if let Some(link) = peer.link.filter(|_| !peer.frames.is_empty()) {
                 for frame in peer.frames.drain(..) {
                     io.send_bytes(link, &frame);
                 }
                 if io.unsent(link) > UNSENT_BYTES {
-                    io.close(link);
-                    peer.on_closed(link);
+                    peer.close(io, link);
                 }
             }
             if let Some(dialer) = &mut peer.dialer {
                 if let Some(link) = dialer.dial(io) {
-                    send_hello(io, link);
+                    io.send(link, &self.own_address);
                 }
                 deadline = deadline.min(dialer.deadline());
             }
@@ -182,6 +248,11 @@ impl Peer {
             postcard::to_io(envelope, &mut frame).expect("every envelope can be encoded");
             self.frames.push(frame);
         }
+    }
+
+    fn close(&mut self, io: &mut dyn Io, link: Link) -> PeerEvent {
+        io.close(link);
+        self.on_closed(link)
     }
 
     fn on_closed(&mut self, link: Link) -> PeerEvent {
@@ -206,10 +277,6 @@ fn decode_envelopes(mut frame: &[u8]) -> Result<Vec<Envelope>, Fatal> {
         frame = rest;
     }
     Ok(envelopes)
-}
-
-fn send_hello(io: &mut dyn Io, link: Link) {
-    io.send_bytes(link, b"hello");
 }
 
 #[cfg(test)]
@@ -251,12 +318,12 @@ mod tests {
                 incarnation: Default::default(),
                 kind: NodeKind::Log { logs: vec![Publisher::Cuts] },
             };
-            let layout = Layout { nodes: Layout::number(vec![node; 2]), shards: 0, slack: Duration::ZERO };
-            world.add("log", move |_| Ok(Server(Peers::new(&layout, NodeId(me)), Vec::new())))
+            let layout = Layout { nodes: vec![node; 2], shards: 0, slack: Duration::ZERO };
+            world.add("log", move |io| Ok(Server(Peers::new(io, &layout, NodeId(me))?, Vec::new())))
         });
         let [earlier, later] = [(); 2].map(|()| {
             let link = world.with(dialer, |_: &mut Server, io| io.connect(listener, Service::Replication));
-            world.with(dialer, |_: &mut Server, io| send_hello(io, link));
+            world.with(dialer, |_: &mut Server, io| io.send(link, &Address::default()));
             world.run_for(Duration::from_secs(1));
             link
         });

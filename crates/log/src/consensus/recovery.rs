@@ -57,13 +57,21 @@ impl Recovery {
         Recovery { answers: BTreeMap::new(), needed: 2, trusting: trusted.then_some(TRUSTING_TICKS) }
     }
 
-    /// Takes a peer's answer, and returns whether it is that peer's first.
-    pub(super) fn on_answer(&mut self, peer: u64, end: EntryId) -> bool {
+    /// Takes a peer's answer, and returns whether it is that peer's first that counts. With a trusted disk there may be no
+    /// third replica to [witness](super::fence) it.
+    pub(super) fn on_answer(&mut self, peer: u64, end: EntryId, is_witnessed: bool) -> bool {
+        if !is_witnessed && self.trusting.is_none() {
+            return false;
+        }
         // Any answer since this start will do. The least does not keep moving under load, nor name entries that the
         // peer has since lost before their fsync.
         let first = !self.answers.contains_key(&peer);
         self.answers.entry(peer).and_modify(|least| *least = end.min(*least)).or_insert(end);
         first
+    }
+
+    pub(super) fn forget_answer(&mut self, peer: u64) {
+        self.answers.remove(&peer);
     }
 
     /// Returns whether the disk is trusted as of this tick, which calls for a new generation.

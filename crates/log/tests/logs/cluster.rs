@@ -28,8 +28,12 @@ pub fn network(sources: usize) -> Network {
 
 pub struct Cluster {
     pub world: World,
+    /// The machine of each server's latest incarnation.
     pub servers: Vec<NodeId>,
     pub client: NodeId,
+    network: Arc<Network>,
+    layout: Arc<Layout>,
+    settings: Settings,
     marks: i64,
 }
 
@@ -93,15 +97,11 @@ impl Cluster {
         );
 
         let mut world = World::new(seed);
-        let add_server = |id| {
-            let (network, layout) = (network.clone(), layout.clone());
-            let boot = move |io: &mut dyn Io| LogServer::new(io, network.clone(), layout.clone(), NodeId(id), settings);
-            world.add(&format!("log-{id}"), boot)
-        };
-        let servers: Vec<_> = (0..servers).map(add_server).collect();
-        let me = NodeId(servers.len());
-        let client = world.add("user", move |io| Ok(TestClient::new(io, network.clone(), layout.clone(), me)));
-        let mut cluster = Cluster { world, servers, client, marks: 0 };
+        let servers: Vec<_> =
+            (0..servers).map(|id| add_server(&mut world, &network, &layout, NodeId(id), settings)).collect();
+        let (me, given) = (NodeId(servers.len()), (network.clone(), layout.clone()));
+        let client = world.add("user", move |io| Ok(TestClient::new(io, given.0.clone(), given.1.clone(), me)));
+        let mut cluster = Cluster { world, servers, client, network, layout, settings, marks: 0 };
         cluster.settle();
         cluster
     }
@@ -189,6 +189,26 @@ impl Cluster {
         self.world.start(server);
     }
 
+    /// Starts the next incarnation of a server, and returns its machine. The last one runs on, and nobody is told.
+    pub fn move_server(&mut self, server: NodeId) -> NodeId {
+        Arc::make_mut(&mut self.layout).nodes.get_mut(&server).unwrap().incarnation.0 += 1;
+        self.servers[server.0] = add_server(&mut self.world, &self.network, &self.layout, server, self.settings);
+        self.servers[server.0]
+    }
+
+    /// Gives the latest layout to the client or to a server that is running. A server that restarts has its first again.
+    pub fn tell_of_moves(&mut self, machine: NodeId) {
+        let addresses = self.layout.addresses();
+        if machine == self.client {
+            let tell = |io: &mut dyn Io| addresses.iter().for_each(|(node, address)| io.set_address(node, address));
+            self.world.with(machine, |_: &mut TestClient, io| tell(io));
+        } else if self.world.is_running(machine)
+            && self.world.with(machine, |server: &mut LogServer, io| server.follow(io, &self.layout)).is_err()
+        {
+            self.world.restart(machine);
+        }
+    }
+
     /// Whether a server is up, and every one of its logs has caught up.
     pub fn has_recovered(world: &World, server: NodeId) -> bool {
         world.try_role::<LogServer>(server).is_some_and(|server| !server.is_recovering())
@@ -207,6 +227,18 @@ impl Cluster {
             })
         });
     }
+}
+
+fn add_server(
+    world: &mut World,
+    network: &Arc<Network>,
+    layout: &Arc<Layout>,
+    id: NodeId,
+    settings: Settings,
+) -> NodeId {
+    let (network, layout, incarnation) = (network.clone(), layout.clone(), layout.node(id).incarnation);
+    let boot = move |io: &mut dyn Io| LogServer::new(io, network.clone(), layout.clone(), id, settings);
+    world.add_at(World::machine(id, incarnation), &format!("log-{}.{}", id.0, incarnation.0), boot)
 }
 
 /// Rows of one number each.

@@ -12,6 +12,7 @@ mod continued;
 mod cuts;
 mod elections;
 mod floor;
+mod moves;
 mod random;
 mod recovery;
 mod registry;

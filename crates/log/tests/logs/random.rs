@@ -23,6 +23,8 @@ struct Run {
     backups: BTreeMap<NodeId, Image>,
     /// The server whose disk went back last. No other may until it has recovered.
     damaged: Option<NodeId>,
+    /// The machines of the servers that have moved, on which they run on.
+    replaced: Vec<NodeId>,
 }
 
 impl Run {
@@ -49,8 +51,9 @@ impl Run {
     }
 
     fn inject_fault(&mut self) {
-        let (server, other) =
-            (NodeId(self.draw(self.cluster.servers.len())), NodeId(self.draw(self.cluster.client.0 + 1)));
+        let (server, other) = (self.draw(self.cluster.servers.len()), self.draw(self.cluster.client.0 + 1));
+        let (server, peer) = (self.cluster.servers[server], self.cluster.servers.get(other).copied());
+        let (peer, other) = (peer.unwrap_or(self.cluster.client), NodeId(other));
         let (fault, world) = (self.draw(20), &mut self.cluster.world);
         self.damaged.take_if(|&mut damaged| Cluster::has_recovered(world, damaged));
         match fault {
@@ -60,7 +63,7 @@ impl Run {
             3 => world.disk(server).fail_next_sync(),
             4 if world.is_running(server) => world.pause(server),
             5 => world.isolate(&[server]),
-            6 if other != server => world.block(server, other),
+            6 if peer != server => world.block(server, peer),
             7 => world.break_links(server, 0.5),
             8 => world.set_clock_error(server, (other.0 as i64 - 2) * 86_400_000),
             9 => drop(self.backups.insert(server, world.disk(server).image())),
@@ -80,6 +83,24 @@ impl Run {
         }
     }
 
+    /// Moves a server, which counts as the loss of its disk, or spreads the news of a move, or troubles a replaced server.
+    fn inject_move(&mut self) {
+        let (seat, choice) = (self.draw(self.cluster.servers.len()), self.draw(8));
+        let (server, world) = (self.cluster.servers[seat], &mut self.cluster.world);
+        self.damaged.take_if(|&mut damaged| Cluster::has_recovered(world, damaged));
+        match (choice, world.rng().choice(self.replaced.iter().copied())) {
+            (0 | 1, _) if self.damaged.is_none_or(|damaged| damaged == server) => {
+                self.replaced.push(server);
+                self.damaged = Some(self.cluster.move_server(NodeId(seat)));
+            }
+            (2, Some(replaced)) => world.pause(replaced),
+            (3, Some(replaced)) => world.resume(replaced),
+            (4, Some(replaced)) => world.restart(replaced),
+            (5, _) => self.cluster.tell_of_moves(self.cluster.client),
+            _ => self.cluster.tell_of_moves(server),
+        }
+    }
+
     fn heal(&mut self) {
         self.cluster.world.heal();
         for &server in &self.cluster.servers {
@@ -91,10 +112,10 @@ impl Run {
 }
 
 /// Returns the world's digest.
-fn run(seed: u64) -> u32 {
+fn run(seed: u64, with_moves: bool) -> u32 {
     let settings = Settings { retention: SECOND * [2, 10, 600][seed as usize % 3], ..Settings::default() };
     let cluster = Cluster::of(seed, 3 + usize::from(seed.is_multiple_of(5)), SOURCES, settings);
-    let mut run = Run { cluster, backups: BTreeMap::new(), damaged: None };
+    let mut run = Run { cluster, backups: BTreeMap::new(), damaged: None, replaced: Vec::new() };
     run.cluster.world.set_latencies(if seed.is_multiple_of(2) { Latencies::ROUGH } else { Latencies::CALM });
     let calm = 5 + run.draw(40);
     for _ in 0..STEPS {
@@ -103,12 +124,22 @@ fn run(seed: u64) -> u32 {
         } else {
             run.write()
         }
+        if with_moves && run.draw(calm) == 0 {
+            run.inject_move();
+        }
         let longest = if run.draw(3) == 0 { 600 } else { 5 };
         let pause = Duration::from_millis(run.draw(longest) as u64);
         run.cluster.world.run_for(pause);
     }
     run.heal();
     let Run { mut cluster, .. } = run;
+    if with_moves {
+        // A server that has yet to meet a fault of its disk may stop, and forget what it was told.
+        for _ in 0..2 {
+            cluster.servers.clone().into_iter().chain([cluster.client]).for_each(|at| cluster.tell_of_moves(at));
+            cluster.world.run_for(SECOND);
+        }
+    }
     cluster.settle();
     for source in (0..SOURCES).map(SourceId) {
         let mut transaction = cluster.transaction();
@@ -131,11 +162,20 @@ fn seeds() -> Range<u64> {
 #[test]
 fn no_fault_loses_or_repeats_a_write_and_all_replicas_converge() {
     for seed in seeds() {
-        run(seed);
+        run(seed, false);
+    }
+}
+
+#[test]
+fn nor_does_any_while_servers_move_and_their_predecessors_run_on() {
+    for seed in seeds() {
+        run(seed, true);
     }
 }
 
 #[test]
 fn a_seed_repeats_exactly() {
-    assert_eq!(run(0), run(0));
+    for with_moves in [false, true] {
+        assert_eq!(run(0, with_moves), run(0, with_moves));
+    }
 }

@@ -38,7 +38,7 @@ fn write_at_two_replicas(cluster: &mut Cluster) -> (NodeId, NodeId, Image) {
 }
 
 #[track_caller]
-fn assert_stopped(cluster: &mut Cluster) {
+pub fn assert_stopped(cluster: &mut Cluster) {
     let transaction = cluster.transaction();
     assert_eq!(cluster.ask(Request::Write { source: SOURCE, batch: transaction.into() }), Reply::Unknown);
 }

@@ -253,6 +253,13 @@ impl Group {
         Ok(())
     }
 
+    /// A server has moved. This is rule 3 of the [fence](super::fence).
+    pub(crate) fn on_moved(&mut self, node: NodeId) {
+        if let Some((recovery, peer)) = self.recovery.as_mut().zip(self.members.id(node)) {
+            recovery.forget_answer(peer);
+        }
+    }
+
     /// Handles a message from another replica.
     pub(crate) fn on_message(
         &mut self,
@@ -272,10 +279,12 @@ impl Group {
             }
             PeerMessage::RecoveryRequest => {
                 let end = EntryId { term: self.raft.raft_log.last_term(), index: self.raft.raft_log.last_index() };
-                self.send_to(peers, from, PeerMessage::RecoveryState { term: self.raft.term, end });
+                let third = self.members.node(Members::third(self.raft.id, from));
+                let is_witnessed = peers.is_witnessed(node, third);
+                self.send_to(peers, from, PeerMessage::RecoveryState { term: self.raft.term, end, is_witnessed });
             }
-            PeerMessage::RecoveryState { term, end } => {
-                if self.recovery.as_mut().is_some_and(|recovery| recovery.on_answer(from, end))
+            PeerMessage::RecoveryState { term, end, is_witnessed } => {
+                if self.recovery.as_mut().is_some_and(|recovery| recovery.on_answer(from, end, is_witnessed))
                     && term >= self.raft.term
                 {
                     self.enter_term_as_voted(term);
