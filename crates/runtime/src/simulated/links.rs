@@ -86,6 +86,10 @@ impl Links {
         self.ends.get(&(link.serial as EndId)).is_some_and(|end| end.state == State::Open)
     }
 
+    pub(super) fn is_unseen(&self, id: EndId) -> bool {
+        self.ends.get(&id).is_some_and(|end| end.state == State::Unseen)
+    }
+
     /// Puts an event on its way from one end to the other.
     pub(super) fn send(&mut self, scheduler: &mut Scheduler, from: EndId, due: Duration, event: Event) {
         let Some(end) = self.ends.get_mut(&(from ^ 1)).filter(|end| !end.severed) else { return };

@@ -262,7 +262,8 @@ impl World {
     fn arrive(&mut self, end: EndId) {
         let Some((to, from)) = self.links.node(end).zip(self.links.node(end ^ 1)) else { return };
         let was_backed_up = self.links.bytes_in_flight(end ^ 1) > SOCKET_BYTES;
-        let accepts = |node: &&mut Node| node.role.is_some() && !node.machine.refuses(from);
+        let is_new = self.links.is_unseen(end);
+        let accepts = |node: &&mut Node| node.role.is_some() && !(is_new && node.machine.refuses(from));
         match self.nodes.0.get_mut(&to.0).filter(accepts).map(|node| &mut node.machine) {
             Some(Machine { paused: Some(held), .. }) => return held.push(Action::Arrival(end)),
             Some(machine) => {
