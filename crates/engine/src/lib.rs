@@ -10,7 +10,7 @@
 //! - `eval` runs that: counting, semi-naive evaluation, DRed, aggregates and subsumption.
 //! - `program` evaluates a program's inputs. `tenant` evaluates queries over views, within a `budget`.
 //!
-//! The other evaluator, [`Dataflow`], runs the same plans on differential dataflow.
+//! A program that has several [`Worker`]s runs the same plans on differential dataflow.
 
 mod budget;
 mod dataflow;
@@ -30,7 +30,7 @@ use cutwater_rows::Changes;
 
 pub use crate::{
     budget::{Budget, OverBudget, Usage},
-    dataflow::Dataflow,
+    dataflow::{Dataflow, Time, Worker},
     parallel::{Parallelism, parallel_map},
     planner::explain,
     program::DeltaRules,

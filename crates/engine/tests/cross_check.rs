@@ -24,10 +24,10 @@ const SEEDS: Range<u64> = 0..2000;
 const BATCHES: usize = 12;
 
 #[test]
-fn the_dataflow_evaluator_agrees_with_the_reference() {
-    check_programs(|plan, overlap, _| {
+fn the_dataflow_evaluator_agrees_with_the_reference_on_any_number_of_workers() {
+    check_programs(|plan, overlap, rng| {
         let overlapping: Vec<_> = plan.inputs().filter(|_| overlap).map(|(input, _)| input).collect();
-        Dataflow::new(plan, &overlapping)
+        Dataflow::new(plan, &overlapping, rng.u32(1..=5), rng.u64(..))
     });
 }
 

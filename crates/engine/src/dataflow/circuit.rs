@@ -4,6 +4,9 @@
 //! else they have in common.
 //!
 //! Each node comes after those that it reads. Only a loop's [`Node::Feedback`] refers to what is defined later.
+//!
+//! Among several workers, the circuit knows by which columns each node's rows are partitioned, and exchanges them only for
+//! an operator that needs them otherwise.
 
 use std::{collections::HashMap, ops::Index};
 
@@ -27,6 +30,8 @@ pub enum Node {
     /// What the logic makes of each two rows with one key: it is given the key, the left's rest and the right's rest.
     /// Both sides are indexed. If only one is in a loop, it is the left.
     Join(NodeId, NodeId, Logic),
+    /// The same rows, at other workers.
+    Exchange(NodeId, Route),
     /// The sum of any number of collections of one layout.
     Union(Vec<NodeId>),
     /// Each row whose count is above zero, once.
@@ -41,6 +46,15 @@ pub enum Node {
     FixedPoint(RelationId),
 }
 
+/// Where an exchange sends a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Route {
+    /// To the worker whose partition has its first so many columns.
+    Hash { columns: usize },
+    /// To every worker. Only a join may read such rows.
+    Broadcast,
+}
+
 /// A node, and what is known of it.
 #[derive(Debug)]
 pub struct Placed {
@@ -50,10 +64,12 @@ pub struct Placed {
     pub layout: Layout,
     /// Whether it is in a loop: that of the next [`Node::FixedPoint`].
     pub looped: bool,
+    /// The columns whose hash says which worker has a row, if there are such.
+    partitioned_by: Option<Vec<usize>>,
 }
 
 /// A graph of operators.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Circuit {
     /// Each after those that it reads.
     pub nodes: Vec<Placed>,
@@ -62,9 +78,15 @@ pub struct Circuit {
     /// Each output relation, and the set that holds its rows.
     pub outputs: Vec<(RelationId, NodeId)>,
     known: HashMap<Node, NodeId>,
+    workers: u32,
 }
 
 impl Circuit {
+    /// An empty circuit, for each of so many workers.
+    pub fn new(workers: u32) -> Circuit {
+        Circuit { nodes: Vec::new(), loops: Vec::new(), outputs: Vec::new(), known: HashMap::new(), workers }
+    }
+
     /// The node that does this, which is new unless there is one.
     pub fn add(&mut self, node: Node, layout: Layout) -> NodeId {
         if let Some(&id) = self.known.get(&node).filter(|&&id| self[id].layout == layout) {
@@ -75,20 +97,66 @@ impl Circuit {
             Node::Input(_) | Node::Unit | Node::FixedPoint(_) => false,
             Node::Map(rows, _)
             | Node::Join(rows, ..)
+            | Node::Exchange(rows, _)
             | Node::Distinct(rows)
             | Node::Aggregate(rows, _)
             | Node::Best(rows, _) => self[*rows].looped,
             Node::Union(parts) => parts.iter().any(|&part| self[part].looped),
         };
-        let id = NodeId(self.nodes.len());
+        let (id, partitioned_by) = (NodeId(self.nodes.len()), self.partitioning(&node, layout));
         self.known.insert(node.clone(), id);
-        self.nodes.push(Placed { node, layout, looped });
+        self.nodes.push(Placed { node, layout, looped, partitioned_by });
         id
     }
 
-    /// The set of a collection's rows.
+    /// Inputs and recursive relations are partitioned by whole rows. A join's left side decides for it.
+    fn partitioning(&self, node: &Node, layout: Layout) -> Option<Vec<usize>> {
+        let of = |rows: &NodeId| self[*rows].partitioned_by.clone();
+        match node {
+            Node::Input(_) | Node::Unit | Node::Feedback(_) | Node::FixedPoint(_) => {
+                Some((0..layout.columns).collect())
+            }
+            Node::Exchange(_, Route::Hash { columns }) => Some((0..*columns).collect()),
+            Node::Exchange(_, Route::Broadcast) => None,
+            Node::Map(rows, logic) | Node::Join(rows, _, logic) => {
+                of(rows)?.iter().map(|column| logic.output.iter().position(|register| register == column)).collect()
+            }
+            Node::Distinct(rows) | Node::Aggregate(rows, _) | Node::Best(rows, _) => of(rows),
+            Node::Union(parts) => parts.iter().map(of).reduce(|a, b| a.filter(|a| Some(a) == b.as_ref())).flatten(),
+        }
+    }
+
+    /// The same rows, each at the workers that the route says.
+    pub fn routed(&mut self, rows: NodeId, route: Route) -> NodeId {
+        let is_there =
+            matches!(route, Route::Hash { columns } if self[rows].partitioned_by == Some((0..columns).collect()));
+        if is_there || self.workers == 1 { rows } else { self.add(Node::Exchange(rows, route), self[rows].layout) }
+    }
+
+    /// The same rows, with those of each key at one worker. Rows without a key are partitioned whole.
+    pub fn partitioned(&mut self, rows: NodeId) -> NodeId {
+        let Layout { columns, key } = self[rows].layout;
+        self.routed(rows, Route::Hash { columns: key.unwrap_or(columns) })
+    }
+
+    /// The two sides of a join, placed so that the rows which match meet. Without a key, one side is `Broadcast`, so
+    /// that the other need not gather at one worker.
+    pub fn colocated(&mut self, spread: NodeId, small: NodeId) -> (NodeId, NodeId) {
+        if self[spread].layout.key == Some(0) {
+            return (spread, self.routed(small, Route::Broadcast));
+        }
+        (self.partitioned(spread), self.partitioned(small))
+    }
+
+    /// The set of a collection's rows. Any partitioning brings equal rows together, and one by key serves the join too.
     pub fn distinct(&mut self, rows: NodeId) -> NodeId {
-        self.add(Node::Distinct(rows), self[rows].layout)
+        let layout = self[rows].layout;
+        let rows = match (layout.key, &self[rows].partitioned_by) {
+            (_, Some(_)) => rows,
+            (Some(1..), None) => self.partitioned(rows),
+            (_, None) => self.routed(rows, Route::Hash { columns: layout.columns }),
+        };
+        self.add(Node::Distinct(rows), layout)
     }
 
     /// The sum of collections that have this layout.

@@ -1,15 +1,17 @@
 //! The dictionary: every value as one 32-bit word, so that a row has a word for each column, whatever their types.
 //!
 //! A small number is held in the word itself. Symbols and large numbers are interned, and are reference-counted where they
-//! arise: at an input, an expression or an aggregate, by the diff of the update that carries them. The rows derived from
+//! arise: at an input, an exchange, an expression or an aggregate, by the diff of the update that carries them. The rows derived from
 //! those are not counted, as they go when their origins do.
 //!
-//! Equal values have equal words. A word whose count is zero between steps is in no present row. A trace may still hold
-//! updates that name it, but they cancel, and a join adds them up before it shows them to any rule.
+//! At one worker, equal values have equal words. Once the transactions that brought a word's count to zero are complete, it is
+//! in no present row. A trace may still hold updates that name it, but they cancel, and from then on a join adds them up
+//! before it shows them to any rule. What it has made of them for later transactions may still be under way, so a sweep waits
+//! for those too.
 
 use cutwater_rows::Value;
 
-use super::tuple::Diff;
+use super::tuple::{Diff, Time};
 use crate::symbols::Symbols;
 
 /// A value. The lowest bits say which kind.
@@ -32,11 +34,33 @@ const SWEEP_ENTRIES: usize = 512;
 pub struct Dictionary {
     /// A large number is interned as its eight bytes.
     entries: Symbols,
-    uses: Vec<Diff>,
-    /// How many of `uses` are not zero.
+    counts: Vec<Count>,
+    /// How many of `counts` have uses.
     in_use: usize,
     most_in_use: usize,
     bytes_after_sweep: usize,
+    /// No update at this worker is of a later transaction.
+    latest: Time,
+    sweep: Option<Sweep>,
+    /// Whether to sweep however little there is to free, as a test of the sweeping.
+    pub is_eager: bool,
+}
+
+/// What is kept for each entry.
+#[derive(Clone, Copy, Default)]
+struct Count {
+    uses: Diff,
+    /// No update that was counted is of a later transaction.
+    counted: Time,
+    /// Its hash as a symbol, or 0 until that is needed.
+    hash: u32,
+}
+
+/// A sweep that waits for what was under way when it was decided on.
+struct Sweep {
+    /// The transactions before this one were complete then.
+    upper: Time,
+    latest: Time,
 }
 
 impl Dictionary {
@@ -44,10 +68,10 @@ impl Dictionary {
     #[inline]
     pub fn word(&mut self, value: Value<'_>, uses: Diff) -> Word {
         let word = match value {
-            Value::Symbol(text) => self.entry(text) | SYMBOL_TAG,
+            Value::Symbol(text) => with_entry(SYMBOL_TAG, self.entry(text)),
             Value::Number(number) => match i32::try_from(number).ok().and_then(|small| small.checked_mul(2)) {
                 Some(doubled) => doubled as Word,
-                None => self.entry(&number.to_le_bytes()) | LARGE_NUMBER_TAG,
+                None => with_entry(LARGE_NUMBER_TAG, self.entry(&number.to_le_bytes())),
             },
         };
         self.add_uses(word, uses);
@@ -57,11 +81,22 @@ impl Dictionary {
     /// Counts more uses of a word, or fewer.
     #[inline]
     pub fn add_uses(&mut self, word: Word, uses: Diff) {
-        if matches!(word & TAG_MASK, SYMBOL_TAG | LARGE_NUMBER_TAG) {
-            let count = &mut self.uses[(word >> TAG_BITS) as usize];
-            self.in_use = self.in_use + usize::from(*count + uses != 0) - usize::from(*count != 0);
-            *count += uses;
+        if let Some(entry) = entry_of(word) {
+            self.add_entry_uses(entry, uses);
         }
+    }
+
+    /// Counts more uses of an entry, or fewer.
+    #[inline]
+    pub fn add_entry_uses(&mut self, entry: u32, uses: Diff) {
+        let count = &mut self.counts[entry as usize];
+        self.in_use = self.in_use + usize::from(count.uses + uses != 0) - usize::from(count.uses != 0);
+        (count.uses, count.counted) = (count.uses + uses, self.latest);
+    }
+
+    /// Hears that updates of a transaction are about to enter this worker.
+    pub fn advance_to(&mut self, time: Time) {
+        self.latest = self.latest.max(time);
     }
 
     /// The word for a value that is never freed.
@@ -80,16 +115,38 @@ impl Dictionary {
         }
     }
 
-    /// Frees the unused entries, if there may be enough of them to pay for the search. Only for between steps.
-    pub fn sweep(&mut self) {
+    /// The [`Value::partition_hash`] of a word in use.
+    #[inline]
+    pub fn hash(&mut self, word: Word) -> u64 {
+        if word & TAG_MASK != SYMBOL_TAG {
+            return self.value(word).partition_hash();
+        }
+        let (entry, entries) = (word >> TAG_BITS, &self.entries);
+        let hash = &mut self.counts[entry as usize].hash;
+        if *hash == 0 {
+            *hash = Value::Symbol(entries.text(entry)).partition_hash().try_into().expect("a checksum of 32 bits");
+        }
+        (*hash).into()
+    }
+
+    /// Frees the unused entries, if there may be enough of them to pay for the search. Everything before `upper` has
+    /// come out of the dataflow.
+    pub fn sweep(&mut self, upper: Time) {
         self.most_in_use = self.most_in_use.max(self.in_use);
         let grown = self.entries.bytes() > 2 * self.bytes_after_sweep + SWEEP_BYTES;
-        if grown || self.most_in_use > 2 * self.in_use + SWEEP_ENTRIES {
-            self.entries.retain(|entry| self.uses[entry as usize] != 0);
-            self.uses.truncate(self.entries.bound());
-            self.uses.shrink_to(2 * self.uses.len());
-            (self.most_in_use, self.bytes_after_sweep) = (self.in_use, self.entries.bytes());
+        if grown || self.most_in_use > 2 * self.in_use + SWEEP_ENTRIES || self.is_eager {
+            self.sweep.get_or_insert(Sweep { upper, latest: self.latest });
         }
+        let Some(sweep) = self.sweep.take_if(|sweep| sweep.latest < upper) else { return };
+        self.entries.retain(|entry| {
+            let count = &mut self.counts[entry as usize];
+            let is_kept = count.uses != 0 || count.counted >= sweep.upper;
+            count.hash = if is_kept { count.hash } else { 0 };
+            is_kept
+        });
+        self.counts.truncate(self.entries.bound());
+        self.counts.shrink_to(2 * self.counts.len());
+        (self.most_in_use, self.bytes_after_sweep) = (self.in_use, self.entries.bytes());
     }
 
     /// How many entries there is room for.
@@ -98,15 +155,34 @@ impl Dictionary {
         self.entries.bound()
     }
 
+    /// The entry that has these bytes, which is new if there was none. Its uses are to be counted at once.
     #[inline]
-    fn entry(&mut self, bytes: &[u8]) -> Word {
+    pub fn entry(&mut self, bytes: &[u8]) -> u32 {
         let entry = self.entries.intern(bytes);
-        if entry as usize == self.uses.len() {
-            assert!(entry < MAX_ENTRIES, "a program holds at most {MAX_ENTRIES} symbols");
-            self.uses.push(0);
+        if entry as usize == self.counts.len() {
+            assert!(entry < MAX_ENTRIES, "a worker holds at most {MAX_ENTRIES} symbols");
+            self.counts.push(Count::default());
         }
-        entry << TAG_BITS
+        entry
     }
+
+    /// The bytes of an entry in use.
+    #[inline]
+    pub fn bytes(&self, entry: u32) -> &[u8] {
+        self.entries.text(entry)
+    }
+}
+
+/// The entry that a word names, unless it holds its value itself.
+#[inline]
+pub fn entry_of(word: Word) -> Option<u32> {
+    matches!(word & TAG_MASK, SYMBOL_TAG | LARGE_NUMBER_TAG).then_some(word >> TAG_BITS)
+}
+
+/// The word of the same kind that names this entry.
+#[inline]
+pub fn with_entry(word: Word, entry: u32) -> Word {
+    entry << TAG_BITS | word & TAG_MASK
 }
 
 /// A value that the plan has typed as a number.
@@ -133,9 +209,10 @@ mod tests {
     fn entries_are_freed_once_their_uses_cancel() {
         let mut dictionary = Dictionary::default();
         let kept = dictionary.constant("kept".into());
-        for uses in [1, -1] {
+        for (time, uses) in [(0, 1), (1, -1)] {
+            dictionary.advance_to(time);
             (0..10_000).for_each(|n| _ = dictionary.word(Value::Number(i64::MAX - n), uses));
-            dictionary.sweep();
+            dictionary.sweep(time + 1);
         }
         assert_eq!((dictionary.bound(), dictionary.value(kept)), (1, "kept".into()));
     }

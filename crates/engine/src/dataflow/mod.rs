@@ -1,18 +1,21 @@
-//! The second evaluator for programs: a plan, run as a differential dataflow (McSherry et al., 2013) on the calling thread.
+//! The evaluator for programs that have workers: a plan, run as a differential dataflow (McSherry et al., 2013).
 //!
-//! It is slower than delta rules, but shares nothing with them below the plan, so each checks the other. It also keeps
-//! the partial results of its joins, which is the way out for a program whose joins delta rules order badly.
+//! On one core it is slower than delta rules, but its rows and its work are divided among any number of [`Worker`]s. It
+//! shares nothing with delta rules below the plan, so each also checks the other.
 //!
 //! A plan is wired (`wiring`, `order`, `operand`) into a `circuit` of operators, which is then built (`render`) for the
 //! narrowest `tuple` that fits it. Indexes, joins and loops are differential dataflow's. What a rule does to each row is
 //! interpreted (`logic`) over words (`dictionary`), and `distinct` and `aggregate` keep tables of their own (`stage`).
+//! Rows go from worker to worker by `exchange`, in timely's messages, which the caller carries (`transport`).
 //!
-//! Between steps nothing is in flight: every operator has finished every transaction so far.
+//! A worker has no thread, socket or clock: what it does follows from the calls that it gets.
 
 mod aggregate;
 mod circuit;
 mod dictionary;
 mod distinct;
+mod exchange;
+mod local_group;
 mod logic;
 mod operand;
 mod order;
@@ -21,130 +24,150 @@ mod render;
 mod stage;
 #[cfg(test)]
 mod tests;
+mod transport;
 mod tuple;
 mod wiring;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{cell::Cell, collections::BTreeMap};
 
+use bytes::Bytes;
 use cutwater_datalog::{Plan, plan::RelationId};
-use timely::{WorkerConfig, communication::Allocator, worker::Worker};
+use cutwater_rows::{Changes, Partition};
+use timely::WorkerConfig;
 
 use self::{
     circuit::Circuit,
+    dictionary::Dictionary,
     logic::SharedContext,
     ports::{Input, Output},
-    tuple::{Half, Narrow, Time, Wide},
+    transport::Transport,
+    tuple::{Half, Narrow, Wide},
 };
-use crate::{Evaluator, Part, Transaction};
+pub use self::{local_group::Dataflow, tuple::Time};
+use crate::Transaction;
 
-/// How many transactions are in flight at once. More are taken in several goes, as the work for a row in a loop grows
-/// with the square of the number that change it.
-const MAX_TRANSACTIONS_IN_FLIGHT: usize = 64;
-
-/// Evaluates one program.
-pub struct Dataflow {
-    running: Box<dyn Running>,
+/// One of the workers that evaluate a program together.
+///
+/// Each is given its [`Partition`] of every input, and gives its partition of every output, both at the same [`Time`]s.
+/// The result of a time comes once every worker has advanced beyond it. Rows are as for an [`Evaluator`](crate::Evaluator).
+/// No message between two workers may be lost or overtaken, so if one worker ends, all have to.
+pub struct Worker {
+    timely: timely::worker::Worker,
+    transport: Transport,
+    ports: Box<dyn Ports>,
     context: SharedContext,
-    /// What has been pushed and not run: whole transactions, and the start of the next.
-    transactions: Vec<Transaction>,
-    unfinished: Transaction,
-    results: VecDeque<Part>,
+    /// The time of the rows that are pushed now.
+    now: Time,
+    /// Whether a step would find nothing to do.
+    is_idle: bool,
 }
 
-impl Dataflow {
-    /// An evaluator whose inputs are empty. Only those that are `overlapping` may count a row more than once.
-    pub fn new(plan: &Plan, overlapping: &[RelationId]) -> Dataflow {
+impl Worker {
+    /// A worker whose inputs are empty, at time 0. Only those that are `overlapping` may count a row more than once.
+    pub fn new(plan: &Plan, overlapping: &[RelationId], partition: Partition) -> Worker {
         let context = SharedContext::default();
-        let circuit = wiring::wire(plan, overlapping, &mut context.borrow_mut().dictionary);
-        let running = match circuit.width() {
-            0..=2 => start::<Narrow<2>>(&circuit, &context),
-            3..=4 => start::<Narrow<4>>(&circuit, &context),
-            5..=8 => start::<Narrow<8>>(&circuit, &context),
-            _ => start::<Wide>(&circuit, &context),
+        let circuit = wiring::wire(plan, overlapping, partition.of, &mut context.borrow_mut().dictionary);
+        let (transport, allocator) = Transport::new(partition);
+        let mut timely = timely::worker::Worker::new(WorkerConfig::default(), allocator, None);
+        let ports = match circuit.width() {
+            0..=2 => build::<Narrow<2>>(&mut timely, &circuit, &context),
+            3..=4 => build::<Narrow<4>>(&mut timely, &circuit, &context),
+            5..=8 => build::<Narrow<8>>(&mut timely, &circuit, &context),
+            _ => build::<Wide>(&mut timely, &circuit, &context),
         };
-        Dataflow { running, context, transactions: Vec::new(), unfinished: Vec::new(), results: VecDeque::new() }
-    }
-}
-
-impl Evaluator for Dataflow {
-    fn push(&mut self, part: Part) {
-        match part {
-            Part::Rows(input, changes) => self.unfinished.push((input, changes)),
-            Part::End => self.transactions.push(std::mem::take(&mut self.unfinished)),
-        }
+        Worker { timely, transport, ports, context, now: 0, is_idle: false }
     }
 
-    fn withdraw(&mut self) {
-        self.unfinished.clear();
+    /// Takes changes of an input, at the time to which it has advanced.
+    pub fn push(&mut self, input: RelationId, changes: &Changes) {
+        self.ports.push(input, self.now, changes, &mut self.context.borrow_mut().dictionary);
+        self.is_idle = false;
     }
 
-    fn pull(&mut self) -> Option<Part> {
-        for given in std::mem::take(&mut self.transactions).chunks(MAX_TRANSACTIONS_IN_FLIGHT) {
-            let mut results = vec![Transaction::new(); given.len()];
-            self.running.step(given, &mut results, &self.context);
-            self.context.borrow_mut().dictionary.sweep();
-            for result in results {
-                self.results.extend(result.into_iter().map(|(output, changes)| Part::Rows(output, changes)));
-                self.results.push_back(Part::End);
-            }
-        }
-        self.results.pop_front()
+    /// Says that its inputs have no more changes before this time.
+    pub fn advance_to(&mut self, time: Time) {
+        self.ports.advance_to(time);
+        (self.now, self.is_idle) = (time, false);
     }
 
-    fn undefined(&self) -> u64 {
+    /// Takes a message from another worker.
+    pub fn receive(&mut self, message: Bytes) {
+        self.transport.receive(message);
+        self.is_idle = false;
+    }
+
+    /// Gives each operator that has work one turn.
+    pub fn step(&mut self) {
+        self.timely.step();
+        // Those that have just run are still listed, so it takes a step in which none does.
+        let is_idle = Cell::new(true);
+        self.timely.activations().borrow().map_active(|_| is_idle.set(false));
+        self.is_idle = is_idle.get();
+    }
+
+    /// Whether it has nothing to do until it is given something.
+    pub fn is_idle(&self) -> bool {
+        self.is_idle
+    }
+
+    /// Hands over its messages for other workers, each with that worker's index.
+    pub fn send(&mut self, mut send: impl FnMut(u32, &[u8])) {
+        self.transport.take_outgoing().into_iter().for_each(|(worker, message)| send(worker, &message));
+    }
+
+    /// Takes the results that are complete and have rows. Also gives the first time that is not complete.
+    pub fn pull(&mut self) -> (BTreeMap<Time, Transaction>, Time) {
+        let (upper, dictionary) = (self.ports.upper().min(self.now), &mut self.context.borrow_mut().dictionary);
+        let results = self.ports.take(upper, dictionary);
+        dictionary.sweep(upper);
+        (results, upper)
+    }
+
+    /// How many of its rule instances have derived nothing because an expression had no value.
+    pub fn undefined(&self) -> u64 {
         self.context.borrow().undefined
     }
-
-    fn into_movable(self: Box<Self>) -> Result<Box<dyn Evaluator + Send>, Box<dyn Evaluator>> {
-        Err(self)
-    }
 }
 
-/// A dataflow of any type of tuple.
-trait Running {
-    fn step(&mut self, transactions: &[Transaction], results: &mut [Transaction], context: &SharedContext);
+/// The inputs and outputs of a dataflow of any type of tuple.
+trait Ports {
+    fn push(&mut self, input: RelationId, time: Time, changes: &Changes, dictionary: &mut Dictionary);
+    fn advance_to(&mut self, time: Time);
+    /// Every output has all its rows before this time.
+    fn upper(&self) -> Time;
+    fn take(&mut self, upper: Time, dictionary: &Dictionary) -> BTreeMap<Time, Transaction>;
 }
 
-struct Typed<H: Half> {
-    worker: Worker,
+struct TypedPorts<H: Half> {
     inputs: BTreeMap<RelationId, Input<H>>,
     outputs: Vec<Output<H>>,
-    /// The time of the next transaction that has rows.
-    upper: Time,
 }
 
-fn start<H: Half>(circuit: &Circuit, context: &SharedContext) -> Box<dyn Running> {
-    let mut worker = Worker::new(WorkerConfig::default(), Allocator::Thread(Default::default()), None);
-    let (inputs, outputs) = worker.dataflow(|scope| render::render::<H>(scope, circuit, context));
-    Box::new(Typed { worker, inputs, outputs, upper: 0 })
+fn build<H: Half>(timely: &mut timely::worker::Worker, circuit: &Circuit, context: &SharedContext) -> Box<dyn Ports> {
+    let (inputs, outputs) = timely.dataflow(|scope| render::render::<H>(scope, circuit, context));
+    Box::new(TypedPorts { inputs, outputs })
 }
 
-impl<H: Half> Running for Typed<H> {
-    fn step(&mut self, transactions: &[Transaction], results: &mut [Transaction], context: &SharedContext) {
-        let lower = self.upper;
-        // For each time from `lower` on, the transaction that it stands for.
-        let mut timed = Vec::new();
-        for (index, transaction) in transactions.iter().enumerate() {
-            let mut is_due = self.upper == 0;
-            for (relation, changes) in transaction.iter().filter(|(_, changes)| !changes.is_empty()) {
-                let Some(input) = self.inputs.get_mut(relation) else { continue };
-                input.push(self.upper, changes, &mut context.borrow_mut().dictionary);
-                is_due = true;
-            }
-            if is_due {
-                timed.push(index);
-                self.upper = self.upper.checked_add(1).expect("at most 2^32 transactions between restarts");
-            }
+impl<H: Half> Ports for TypedPorts<H> {
+    fn push(&mut self, input: RelationId, time: Time, changes: &Changes, dictionary: &mut Dictionary) {
+        if let Some(input) = self.inputs.get_mut(&input) {
+            input.push(time, changes, dictionary);
         }
-        if timed.is_empty() {
-            return;
-        }
-        self.inputs.values_mut().for_each(|input| input.send(self.upper));
-        self.worker.step_while(|| !self.outputs.iter().all(|output| output.has_reached(self.upper)));
+    }
+
+    fn advance_to(&mut self, time: Time) {
+        self.inputs.values_mut().for_each(|input| input.advance_to(time));
+    }
+
+    fn upper(&self) -> Time {
+        self.outputs.iter().map(Output::upper).min().unwrap_or(Time::MAX)
+    }
+
+    fn take(&mut self, upper: Time, dictionary: &Dictionary) -> BTreeMap<Time, Transaction> {
+        let mut results = BTreeMap::<Time, Transaction>::new();
         for output in &self.outputs {
-            for (time, changes) in output.take(&context.borrow().dictionary) {
-                results[timed[(time - lower) as usize]].push((output.relation, changes));
-            }
+            output.take(upper, dictionary, |time, rows| results.entry(time).or_default().push((output.relation, rows)));
         }
+        results
     }
 }

@@ -1,6 +1,6 @@
 //! The edges of a dataflow, where encoded rows become tuples and tuples become encoded rows again.
 
-use std::{cell::RefCell, rc::Rc};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use cutwater_datalog::plan::RelationId;
 use cutwater_rows::{Changes, ChangesBuilder, Sign};
@@ -15,18 +15,20 @@ use super::{
     tuple::{Diff, Half, Layout, Messages, Rows, Time, Tuple, Update},
 };
 
+/// A list of an output ends with the row that takes it to this size.
+const LIST_BYTES: usize = 256 << 10;
+
 /// Where the rows of one input relation go in.
 pub struct Input<H: Half> {
     handle: InputHandle<Time, CapacityContainerBuilder<Vec<Update<Time, H>>>>,
     /// The number of each column.
     columns: Vec<usize>,
-    updates: Messages<Time, H>,
 }
 
 impl<H: Half> Input<H> {
     /// An input that leads nowhere yet.
     pub fn new(layout: Layout) -> Self {
-        Input { handle: InputHandle::new(), columns: (0..layout.columns).collect(), updates: Messages::default() }
+        Input { handle: InputHandle::new(), columns: (0..layout.columns).collect() }
     }
 
     /// Its rows within a dataflow.
@@ -34,9 +36,11 @@ impl<H: Half> Input<H> {
         self.handle.to_stream(scope).as_collection()
     }
 
-    /// Takes changes that happen at a time.
+    /// Hands the dataflow changes that happen at a time.
     pub fn push(&mut self, time: Time, changes: &Changes, dictionary: &mut Dictionary) {
         let (first, second) = self.columns.split_at(Layout::flat(self.columns.len()).split::<H>());
+        let mut updates = Messages::default();
+        dictionary.advance_to(time);
         // A column often repeats that of the row before, and then needs no look-up.
         let mut values = vec![None; self.columns.len()];
         let mut words = vec![0; self.columns.len()];
@@ -50,15 +54,13 @@ impl<H: Half> Input<H> {
                     *word = dictionary.word(value, sign.count());
                 }
             }
-            self.updates.push((H::gather(&words, first), H::gather(&words, second)), time, sign.count());
+            updates.push((H::gather(&words, first), H::gather(&words, second)), time, sign.count());
         }
+        updates.take().iter_mut().for_each(|message| self.handle.send_batch(message));
     }
 
-    /// Hands the changes to the dataflow, and says that there are no more before `upper`.
-    pub fn send(&mut self, upper: Time) {
-        for mut message in self.updates.take() {
-            self.handle.send_batch(&mut message);
-        }
+    /// Says that there are no more changes before `upper`.
+    pub fn advance_to(&mut self, upper: Time) {
         self.handle.advance_to(upper);
     }
 }
@@ -72,7 +74,7 @@ pub struct Output<H> {
 }
 
 struct Arrived<H> {
-    updates: Vec<((Time, Tuple<H>), Diff)>,
+    updates: BTreeMap<Time, Vec<(Tuple<H>, Diff)>>,
     /// Nothing more will come before this time.
     upper: Time,
 }
@@ -80,36 +82,37 @@ struct Arrived<H> {
 impl<H: Half> Output<H> {
     /// The output that gathers these rows, which must be a set.
     pub fn new(relation: RelationId, layout: Layout, rows: Rows<Time, H>) -> Self {
-        let arrived = Rc::new(RefCell::new(Arrived { updates: Vec::new(), upper: 0 }));
+        let arrived = Rc::new(RefCell::new(Arrived { updates: BTreeMap::new(), upper: 0 }));
         let output = Output { relation, layout, arrived: arrived.clone() };
         rows.inner.sink(Pipeline, "Output", move |(input, frontier)| {
             let Arrived { updates, upper } = &mut *arrived.borrow_mut();
-            input.for_each(|_, data| updates.extend(data.drain(..).map(|(row, time, diff)| ((time, row), diff))));
+            input.for_each(|_, data| {
+                data.drain(..).for_each(|(row, time, diff)| updates.entry(time).or_default().push((row, diff)));
+            });
             *upper = frontier.frontier().first().copied().unwrap_or(Time::MAX);
         });
         output
     }
 
-    /// Whether everything before `upper` has come out.
-    pub fn has_reached(&self, upper: Time) -> bool {
-        self.arrived.borrow().upper >= upper
+    /// Everything before this time has come out.
+    pub fn upper(&self) -> Time {
+        self.arrived.borrow().upper
     }
 
-    /// Takes the net changes of each time that has any.
-    pub fn take(&self, dictionary: &Dictionary) -> Vec<(Time, Changes)> {
-        let mut updates = std::mem::take(&mut self.arrived.borrow_mut().updates);
-        consolidate(&mut updates);
-        let split = self.layout.split::<H>();
-        let mut changes = ChangesBuilder::default();
-        let encode = |updates: &[((Time, Tuple<H>), Diff)]| {
-            for ((_, (first, second)), diff) in updates {
+    /// Takes the net changes of each time before `upper`, in lists that are not empty.
+    pub fn take(&self, upper: Time, dictionary: &Dictionary, mut give: impl FnMut(Time, Changes)) {
+        let (split, mut changes) = (self.layout.split::<H>(), ChangesBuilder::default());
+        for (time, mut updates) in self.arrived.borrow_mut().updates.extract_if(..upper, |_, _| true) {
+            consolidate(&mut updates);
+            for (index, ((first, second), diff)) in updates.iter().enumerate() {
                 assert_eq!(diff.abs(), 1, "an output is a set");
                 let words = first.words()[..split].iter().chain(&second.words()[..self.layout.columns - split]);
                 let sign = if *diff > 0 { Sign::Insert } else { Sign::Delete };
                 changes.push_values(sign, words.map(|&word| dictionary.value(word)));
+                if changes.size() >= LIST_BYTES || index + 1 == updates.len() {
+                    give(time, changes.finish());
+                }
             }
-            (updates[0].0.0, changes.finish())
-        };
-        updates.chunk_by(|((a, _), _), ((b, _), _)| a == b).map(encode).collect()
+        }
     }
 }

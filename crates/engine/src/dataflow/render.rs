@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use cutwater_datalog::plan::{Extreme, RelationId};
+use cutwater_rows::Partition;
 use differential_dataflow::{
     AsCollection,
     collection::concatenate,
@@ -36,6 +37,7 @@ use super::{
     circuit::{Circuit, Node, NodeId},
     dictionary::number,
     distinct::{Distinct, LoopDistinct},
+    exchange::exchange,
     logic::{Interpreter, Logic, SharedContext},
     ports::{Input, Output},
     stage::staged,
@@ -62,7 +64,11 @@ pub fn render<H: Half>(
         }
         let rows = match &placed.node {
             Node::Input(relation) => inputs.entry(*relation).or_insert(Input::new(placed.layout)).rows(scope),
-            Node::Unit => [((H::gather(&[], &[]), H::gather(&[], &[])), 0, 1)].to_stream(scope).as_collection(),
+            Node::Unit => {
+                let is_here = Partition::index_of([], scope.peers() as u32) == scope.index() as u32;
+                is_here.then(|| ((H::gather(&[], &[]), H::gather(&[], &[])), 0, 1)).to_stream(scope).as_collection()
+            }
+            Node::Exchange(rows, route) => exchange(outer.rows[rows].clone(), placed.layout, *route, context),
             Node::Map(rows, logic) => outer.map(*rows, logic),
             Node::Join(left, right, logic) => {
                 join(outer.index(*left), outer.index(*right), circuit[*left].layout, Interpreter::new(logic, context))
@@ -110,6 +116,7 @@ fn render_loop<'s, H: Half>(
                     variables.insert(*relation, variable);
                     rows
                 }
+                Node::Exchange(rows, route) => exchange(inner.rows[rows].clone(), circuit[id].layout, *route, context),
                 Node::Map(rows, logic) => inner.map(*rows, logic),
                 Node::Join(left, right, logic) => {
                     let (layout, interpreter) = (circuit[*left].layout, Interpreter::new(logic, context));

@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 use cutwater_datalog::{File, compile};
 use cutwater_rows::{ChangesBuilder, Sign, Value};
 
-use super::{circuit::Node, dictionary::Dictionary, *};
+use super::{circuit::Node, *};
+use crate::Evaluator;
+
+const WORKERS: u32 = 3;
 
 /// A program that is fed and read as text, such as `+edge(1,2) -name(web)`.
 struct Program {
@@ -17,7 +20,7 @@ impl Program {
     fn new(rules: &str) -> Program {
         let plan = compile(&[File::new("rules.dl", rules)]).unwrap_or_else(|errors| panic!("{errors}"));
         let overlapping = plan.inputs().filter(|(_, input)| input.name == "union").map(|(id, _)| id);
-        Program { dataflow: Dataflow::new(&plan, &overlapping.collect::<Vec<_>>()), plan }
+        Program { dataflow: Dataflow::new(&plan, &overlapping.collect::<Vec<_>>(), WORKERS, 0), plan }
     }
 
     fn steps(&mut self, transactions: &[impl AsRef<str>]) -> Vec<String> {
@@ -53,7 +56,7 @@ impl Program {
 
     /// How many nodes are indexed.
     fn indexes(&self) -> usize {
-        let circuit = wiring::wire(&self.plan, &[], &mut Dictionary::default());
+        let circuit = wiring::wire(&self.plan, &[], WORKERS, &mut Dictionary::default());
         let sides = circuit.nodes.iter().filter_map(|placed| match placed.node {
             Node::Join(left, right, _) => Some([left, right]),
             _ => None,
@@ -82,7 +85,7 @@ fn transactions_in_flight_together_give_what_they_would_in_turn() {
         let mut edges = BTreeSet::new();
         for _ in 0..5 {
             let (mut given, mut expected) = (Vec::new(), Vec::new());
-            for _ in 0..random.usize(..2 * MAX_TRANSACTIONS_IN_FLIGHT) {
+            for _ in 0..random.usize(..128) {
                 let before = edges.clone();
                 edges.retain(|_| random.u8(..8) != 0);
                 edges.extend((0..random.u8(..4)).map(|_| (random.u8(..9), random.u8(..9))));
@@ -179,7 +182,7 @@ fn churn_frees_the_symbols_that_came_in_and_those_that_were_made() {
         let (old, new) = (format!("vm-{:07}", n - 1), format!("vm-{n:07}"));
         assert_eq!(program.step(&format!("-name({old}) +name({new})")), format!("+longest({new}xx) -longest({old}xx)"));
     }
-    assert!(program.dataflow.context.borrow().dictionary.bound() < 1000);
+    assert!(program.dataflow.workers.iter().all(|worker| worker.context.borrow().dictionary.bound() < 1000));
     assert_eq!(program.step("-name(x)"), "-longest(vm-0002999xx) -longest(xxxxxxxxxxxx)");
 }
 

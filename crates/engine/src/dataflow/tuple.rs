@@ -9,17 +9,35 @@ use std::{
     hash::{Hash, Hasher},
 };
 
-use differential_dataflow::VecCollection;
-use timely::order::Product;
+use differential_dataflow::{VecCollection, lattice::Lattice};
+use timely::{order::Product, progress::Timestamp};
 
 use super::dictionary::Word;
 
-/// The number of a transaction, among those that had rows.
+/// The number of a transaction.
 pub type Time = u32;
 /// A time within a loop: the transaction, and the round of the iteration.
 pub type Round = Product<Time, u32>;
 /// A change in the number of a row's derivations.
 pub type Diff = i64;
+
+/// A time of either kind.
+pub trait Timed: Timestamp + Lattice {
+    /// The transaction that it belongs to.
+    fn transaction(&self) -> Time;
+}
+
+impl Timed for Time {
+    fn transaction(&self) -> Time {
+        *self
+    }
+}
+
+impl Timed for Round {
+    fn transaction(&self) -> Time {
+        self.outer
+    }
+}
 
 /// One row.
 pub type Tuple<H> = (H, H);

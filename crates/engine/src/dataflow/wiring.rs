@@ -22,12 +22,17 @@ use super::{
     tuple::Layout,
 };
 
-/// The circuit that evaluates a plan. Its constants are entered in the dictionary.
-pub fn wire(plan: &Plan, overlapping: &[RelationId], dictionary: &mut Dictionary) -> Circuit {
+/// The circuit with which each of so many workers evaluates a plan. Its constants are entered in the dictionary.
+pub fn wire(plan: &Plan, overlapping: &[RelationId], workers: u32, dictionary: &mut Dictionary) -> Circuit {
     let relations = vec![None; plan.relations.len()];
-    let mut wiring = Wiring { plan, overlapping, dictionary, circuit: Circuit::default(), relations, uses: Vec::new() };
+    let mut wiring =
+        Wiring { plan, overlapping, dictionary, circuit: Circuit::new(workers), relations, uses: Vec::new() };
     plan.strata.iter().for_each(|stratum| wiring.stratum(stratum));
-    wiring.circuit.outputs = plan.outputs().map(|(output, _)| (output, wiring.relation(output).0)).collect();
+    for (output, _) in plan.outputs() {
+        let (rows, _) = wiring.relation(output);
+        let rows = wiring.circuit.partitioned(rows);
+        wiring.circuit.outputs.push((output, rows));
+    }
     wiring.circuit
 }
 
@@ -78,6 +83,9 @@ impl Wiring<'_> {
             if let Some(subsumption) = self.plan.relations[relation.0].pruning {
                 rows = self.prune(relation, rows, subsumption);
             }
+            if stratum.recursive {
+                rows = self.circuit.partitioned(rows);
+            }
             let is_set = counts == [Counts::Set] && !stratum.recursive;
             definitions.push((relation, if is_set { rows } else { self.circuit.distinct(rows) }));
         }
@@ -104,6 +112,7 @@ impl Wiring<'_> {
             circuit.add(Node::Map(rows, logic), Layout { key, ..layout })
         };
         let grouped = reorder(&mut self.circuit, candidates, number_last, Some(group));
+        let grouped = self.circuit.partitioned(grouped);
         let best = self.circuit.add(Node::Best(grouped, subsumption.best), self.circuit[grouped].layout);
         let parts = vec![reorder(&mut self.circuit, best, as_declared, None), self.relation(relation).0];
         self.circuit.union(parts, layout)
@@ -253,6 +262,12 @@ impl Wiring<'_> {
         if !self.circuit[left.rows].looped {
             std::mem::swap(&mut left, &mut right);
         }
+        // No sizes are known. What is outside a loop, or has fewer columns, is taken for the smaller side.
+        if self.circuit[left.rows].looped || left.columns.len() > right.columns.len() {
+            (left.rows, right.rows) = self.circuit.colocated(left.rows, right.rows);
+        } else {
+            (right.rows, left.rows) = self.circuit.colocated(right.rows, left.rows);
+        }
         for (column, other) in left.columns.iter_mut().zip(right.columns.drain(..key.len())) {
             column.applied += other.applied;
             column.determined &= other.determined;
@@ -264,7 +279,8 @@ impl Wiring<'_> {
     fn antijoin(&mut self, rows: Operand, atom: &Atom) -> Operand {
         let absent = self.atom(atom);
         let key: Vec<_> = absent.bindings.iter().map(|binding| binding.variable).collect();
-        let (all, absent) = (self.side(rows, &key), self.side(absent, &key));
+        let (mut all, mut absent) = (self.side(rows, &key), self.side(absent, &key));
+        (all.rows, absent.rows) = self.circuit.colocated(all.rows, absent.rows);
         let layout = self.circuit[all.rows].layout;
         let output = (0..layout.columns).collect();
         let logic = Logic { steps: Vec::new(), registers: layout.columns, output, key: layout.key, negated: true };
@@ -276,6 +292,7 @@ impl Wiring<'_> {
     fn aggregate(&mut self, rows: Operand, aggregate: &Aggregate) -> Operand {
         let (summaries, group) = self.summaries(aggregate);
         let Keyed { rows, columns, counts } = self.side(rows, &group);
+        let (rows, summaries) = self.circuit.colocated(rows, summaries);
         let mut joined = Operand::new(Source::Join(rows, summaries), columns.clone(), counts);
         let result = joined.new_register();
         if matches!(aggregate.fold, Fold::Count | Fold::Sum(_)) {
@@ -307,6 +324,7 @@ impl Wiring<'_> {
         let group: Vec<_> = members.bindings.iter().map(|binding| binding.variable).collect();
         let output = members.bindings.iter().map(|binding| binding.register).chain(column).collect();
         let members = members.into_node(&mut self.circuit, output, Some(group.len()));
+        let members = self.circuit.partitioned(members);
         let layout = Layout { columns: group.len() + 1, key: Some(group.len()) };
         (self.circuit.add(Node::Aggregate(members, summary), layout), group)
     }

@@ -69,7 +69,7 @@ fn programs_and_queries_agree_with_the_dataflow_through_storms() {
         let inputs = ".decl link(a: symbol, b: symbol)\n.decl score(a: symbol, n: number)\n.input link, score";
         let text = format!("{inputs}\n.decl answer({columns})\n.output answer\n{rules}");
         let plan = compile(&[File::new("graph.dl", text)]).unwrap();
-        let (mut dataflow, mut program) = (Dataflow::new(&plan, &[]), DeltaRules::new(&plan));
+        let (mut dataflow, mut program) = (Dataflow::new(&plan, &[], 3, 0), DeltaRules::new(&plan));
         let mut tenant = tenant_with(Budget::default(), columns, rules);
         let (mut spread, mut spread_tenant) =
             (DeltaRules::with_parallelism(&plan, FINE), Tenant::with_parallelism(Budget::default(), FINE));

@@ -74,7 +74,8 @@ fn programs_and_queries_agree_with_the_dataflow_in_whatever_order_they_join() {
         let text = format!("{inputs}\n.decl answer({columns})\n.output answer\n{rules}");
         let plan = compile(&[File::new("join.dl", text)]).unwrap_or_else(|errors| panic!("{errors}"));
         let parallelism = Parallelism { work: 1 << random.usize(4..16), threads: 1 };
-        let (mut dataflow, mut program) = (Dataflow::new(&plan, &[]), DeltaRules::with_parallelism(&plan, parallelism));
+        let (mut dataflow, mut program) =
+            (Dataflow::new(&plan, &[], 3, 0), DeltaRules::with_parallelism(&plan, parallelism));
         let (mut tenant, public) = (Tenant::with_parallelism(Budget::default(), parallelism), PublicView::default());
         let mut rows = [BTreeSet::new(), BTreeSet::new()];
         tenant.share(SHARED, &public);
