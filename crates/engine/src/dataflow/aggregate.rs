@@ -10,7 +10,8 @@ use cutwater_rows::Value;
 use super::{
     dictionary::{Dictionary, Word, number},
     logic::SharedContext,
-    stage::{Outcome, Stage, Table, shrink, staged},
+    memory::Gauge,
+    stage::{Outcome, Stage, Table, shrink, size, staged},
     tuple::{Diff, Half, Rows, Time, Tuple},
 };
 
@@ -28,12 +29,19 @@ pub enum Summary {
 }
 
 /// The summary of each group that has rows.
-pub fn summarise<'s, H: Half>(rows: Rows<'s, Time, H>, summary: Summary, context: &SharedContext) -> Rows<'s, Time, H> {
+pub fn summarise<'s, H: Half>(
+    rows: Rows<'s, Time, H>,
+    summary: Summary,
+    gauge: Gauge,
+    context: &SharedContext,
+) -> Rows<'s, Time, H> {
     let context = context.clone();
     match summary {
-        Summary::Count | Summary::Sum => staged(rows, "Totals", Totals { summary, groups: Table::default(), context }),
+        Summary::Count | Summary::Sum => {
+            staged(rows, "Totals", gauge, Totals { summary, groups: Table::default(), context })
+        }
         Summary::Min | Summary::Max => {
-            staged(rows, "Extremes", Extremes { summary, members: BTreeMap::new(), context })
+            staged(rows, "Extremes", gauge, Extremes { summary, members: BTreeMap::new(), context })
         }
     }
 }
@@ -91,6 +99,10 @@ impl<H: Half> Stage<Time, H> for Totals<H> {
 
     fn settle(&mut self, _: &[Time]) {
         shrink(&mut self.groups);
+    }
+
+    fn size(&self) -> (usize, usize) {
+        size(&self.groups)
     }
 }
 
@@ -150,4 +162,8 @@ impl<H: Half> Stage<Time, H> for Extremes<H> {
     }
 
     fn settle(&mut self, _: &[Time]) {}
+
+    fn size(&self) -> (usize, usize) {
+        (self.members.len(), size_of::<((H, Rank), (Word, Diff))>() * 3 / 2)
+    }
 }

@@ -64,6 +64,8 @@ pub struct Placed {
     pub layout: Layout,
     /// Whether it is in a loop: that of the next [`Node::FixedPoint`].
     pub looped: bool,
+    /// The relation for which it was first needed.
+    pub relation: RelationId,
     /// The columns whose hash says which worker has a row, if there are such.
     partitioned_by: Option<Vec<usize>>,
 }
@@ -77,6 +79,8 @@ pub struct Circuit {
     pub loops: Vec<Vec<(RelationId, NodeId)>>,
     /// Each output relation, and the set that holds its rows.
     pub outputs: Vec<(RelationId, NodeId)>,
+    /// The relation for which nodes are being added.
+    pub relation: RelationId,
     known: HashMap<Node, NodeId>,
     workers: u32,
 }
@@ -84,7 +88,14 @@ pub struct Circuit {
 impl Circuit {
     /// An empty circuit, for each of so many workers.
     pub fn new(workers: u32) -> Circuit {
-        Circuit { nodes: Vec::new(), loops: Vec::new(), outputs: Vec::new(), known: HashMap::new(), workers }
+        Circuit {
+            nodes: Vec::new(),
+            loops: Vec::new(),
+            outputs: Vec::new(),
+            relation: RelationId(0),
+            known: HashMap::new(),
+            workers,
+        }
     }
 
     /// The node that does this, which is new unless there is one.
@@ -105,7 +116,7 @@ impl Circuit {
         };
         let (id, partitioned_by) = (NodeId(self.nodes.len()), self.partitioning(&node, layout));
         self.known.insert(node.clone(), id);
-        self.nodes.push(Placed { node, layout, looped, partitioned_by });
+        self.nodes.push(Placed { node, layout, looped, relation: self.relation, partitioned_by });
         id
     }
 

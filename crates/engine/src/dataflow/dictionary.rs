@@ -149,6 +149,11 @@ impl Dictionary {
         (self.most_in_use, self.bytes_after_sweep) = (self.in_use, self.entries.bytes());
     }
 
+    /// About how much memory it takes.
+    pub fn size(&self) -> usize {
+        self.entries.bytes() + size_of_val(&self.counts[..])
+    }
+
     /// How many entries there is room for.
     #[cfg(test)]
     pub fn bound(&self) -> usize {

@@ -9,7 +9,7 @@ use hashbrown::hash_map::Entry;
 use smallvec::SmallVec;
 
 use super::{
-    stage::{Outcome, Stage, Table, shrink, visit},
+    stage::{Outcome, Stage, Table, shrink, size, visit},
     tuple::{Diff, Half, Round, Time, Tuple},
 };
 
@@ -41,6 +41,10 @@ impl<H: Half> Stage<Time, H> for Distinct<H> {
 
     fn settle(&mut self, _: &[Time]) {
         shrink(&mut self.0);
+    }
+
+    fn size(&self) -> (usize, usize) {
+        size(&self.0)
     }
 }
 
@@ -106,6 +110,10 @@ impl<H: Half> Stage<Round, H> for LoopDistinct<H> {
         }
         self.unsettled.shrink_to_fit();
         shrink(&mut self.histories);
+    }
+
+    fn size(&self) -> (usize, usize) {
+        size(&self.histories)
     }
 }
 

@@ -15,6 +15,7 @@ use cutwater_rows::Value;
 
 use super::{
     dictionary::{Dictionary, Word, number},
+    memory::Memory,
     tuple::{Diff, Half, Layout, MAX_PADDING, Tuple},
 };
 
@@ -72,6 +73,8 @@ pub struct Context {
     pub dictionary: Dictionary,
     /// How many rule instances have had no value.
     pub undefined: u64,
+    /// What its operators hold.
+    pub memory: Memory,
     patterns: Patterns,
 }
 

@@ -7,6 +7,7 @@
 //! narrowest `tuple` that fits it. Indexes, joins and loops are differential dataflow's. What a rule does to each row is
 //! interpreted (`logic`) over words (`dictionary`), and `distinct` and `aggregate` keep tables of their own (`stage`).
 //! Rows go from worker to worker by `exchange`, in timely's messages, which the caller carries (`transport`).
+//! `memory` counts what they take.
 //!
 //! A worker has no thread, socket or clock: what it does follows from the calls that it gets.
 
@@ -17,6 +18,7 @@ mod distinct;
 mod exchange;
 mod local_group;
 mod logic;
+mod memory;
 mod operand;
 mod order;
 mod ports;
@@ -28,12 +30,16 @@ mod transport;
 mod tuple;
 mod wiring;
 
-use std::{cell::Cell, collections::BTreeMap};
+use std::{cell::Cell, collections::BTreeMap, time::Instant};
 
 use bytes::Bytes;
 use cutwater_datalog::{Plan, plan::RelationId};
 use cutwater_rows::{Changes, Partition};
-use timely::WorkerConfig;
+use timely::{
+    WorkerConfig,
+    container::CapacityContainerBuilder,
+    dataflow::{InputHandle, ProbeHandle, operators::Probe},
+};
 
 use self::{
     circuit::Circuit,
@@ -44,7 +50,7 @@ use self::{
     tuple::{Half, Narrow, Wide},
 };
 pub use self::{local_group::Dataflow, tuple::Time};
-use crate::Transaction;
+use crate::{Exhausted, Transaction};
 
 /// One of the workers that evaluate a program together.
 ///
@@ -68,7 +74,9 @@ impl Worker {
         let context = SharedContext::default();
         let circuit = wiring::wire(plan, overlapping, partition.of, &mut context.borrow_mut().dictionary);
         let (transport, allocator) = Transport::new(partition);
-        let mut timely = timely::worker::Worker::new(WorkerConfig::default(), allocator, None);
+        // The timer only stamps the log, of which nothing is used but counts.
+        let mut timely = timely::worker::Worker::new(WorkerConfig::default(), allocator, Some(Instant::now()));
+        context.borrow().memory.follow(&timely);
         let ports = match circuit.width() {
             0..=2 => build::<Narrow<2>>(&mut timely, &circuit, &context),
             3..=4 => build::<Narrow<4>>(&mut timely, &circuit, &context),
@@ -117,10 +125,19 @@ impl Worker {
 
     /// Takes the results that are complete and have rows. Also gives the first time that is not complete.
     pub fn pull(&mut self) -> (BTreeMap<Time, Transaction>, Time) {
-        let (upper, dictionary) = (self.ports.upper().min(self.now), &mut self.context.borrow_mut().dictionary);
+        let (upper, dictionary) = (self.ports.upper(), &mut self.context.borrow_mut().dictionary);
         let results = self.ports.take(upper, dictionary);
         dictionary.sweep(upper);
         (results, upper)
+    }
+
+    /// What takes most of its memory, if it needs more than so many bytes.
+    pub fn outgrows(&self, plan: &Plan, memory: u64) -> Option<Exhausted> {
+        let context = self.context.borrow();
+        let relations = context.memory.by_relation();
+        let bytes = context.dictionary.size() + relations.iter().map(|&(_, bytes)| bytes).sum::<usize>();
+        let named = relations.into_iter().map(|(relation, bytes)| (&*plan.relations[relation.0].name, bytes));
+        (bytes as u64 > memory).then(|| Exhausted::largest_of(named))
     }
 
     /// How many of its rule instances have derived nothing because an expression had no value.
@@ -133,7 +150,7 @@ impl Worker {
 trait Ports {
     fn push(&mut self, input: RelationId, time: Time, changes: &Changes, dictionary: &mut Dictionary);
     fn advance_to(&mut self, time: Time);
-    /// Every output has all its rows before this time.
+    /// Every worker has advanced to this time, and every output has all its rows before it.
     fn upper(&self) -> Time;
     fn take(&mut self, upper: Time, dictionary: &Dictionary) -> BTreeMap<Time, Transaction>;
 }
@@ -141,11 +158,17 @@ trait Ports {
 struct TypedPorts<H: Half> {
     inputs: BTreeMap<RelationId, Input<H>>,
     outputs: Vec<Output<H>>,
+    /// An input without rows, and how far all workers have advanced it. The outputs may not depend on any other.
+    clock: (InputHandle<Time, CapacityContainerBuilder<Vec<()>>>, ProbeHandle<Time>),
 }
 
 fn build<H: Half>(timely: &mut timely::worker::Worker, circuit: &Circuit, context: &SharedContext) -> Box<dyn Ports> {
-    let (inputs, outputs) = timely.dataflow(|scope| render::render::<H>(scope, circuit, context));
-    Box::new(TypedPorts { inputs, outputs })
+    timely.dataflow(|scope| {
+        let mut clock = InputHandle::new();
+        let (probe, _) = clock.to_stream(scope).probe();
+        let (inputs, outputs) = render::render::<H>(scope, circuit, context);
+        Box::new(TypedPorts { inputs, outputs, clock: (clock, probe) })
+    })
 }
 
 impl<H: Half> Ports for TypedPorts<H> {
@@ -157,10 +180,11 @@ impl<H: Half> Ports for TypedPorts<H> {
 
     fn advance_to(&mut self, time: Time) {
         self.inputs.values_mut().for_each(|input| input.advance_to(time));
+        self.clock.0.advance_to(time);
     }
 
     fn upper(&self) -> Time {
-        self.outputs.iter().map(Output::upper).min().unwrap_or(Time::MAX)
+        self.outputs.iter().map(Output::upper).fold(self.clock.1.with_frontier(|frontier| frontier[0]), Time::min)
     }
 
     fn take(&mut self, upper: Time, dictionary: &Dictionary) -> BTreeMap<Time, Transaction> {

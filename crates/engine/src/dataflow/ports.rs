@@ -12,6 +12,7 @@ use timely::{
 
 use super::{
     dictionary::Dictionary,
+    memory::Gauge,
     tuple::{Diff, Half, Layout, Messages, Rows, Time, Tuple, Update},
 };
 
@@ -77,19 +78,28 @@ struct Arrived<H> {
     updates: BTreeMap<Time, Vec<(Tuple<H>, Diff)>>,
     /// Nothing more will come before this time.
     upper: Time,
+    gauge: Gauge,
+}
+
+impl<H> Arrived<H> {
+    fn measure(&mut self) {
+        self.gauge.set([(self.updates.values().map(Vec::len).sum(), size_of::<(Tuple<H>, Diff)>())]);
+    }
 }
 
 impl<H: Half> Output<H> {
     /// The output that gathers these rows, which must be a set.
-    pub fn new(relation: RelationId, layout: Layout, rows: Rows<Time, H>) -> Self {
-        let arrived = Rc::new(RefCell::new(Arrived { updates: BTreeMap::new(), upper: 0 }));
+    pub fn new(relation: RelationId, layout: Layout, rows: Rows<Time, H>, gauge: Gauge) -> Self {
+        let arrived = Rc::new(RefCell::new(Arrived { updates: BTreeMap::new(), upper: 0, gauge }));
         let output = Output { relation, layout, arrived: arrived.clone() };
         rows.inner.sink(Pipeline, "Output", move |(input, frontier)| {
-            let Arrived { updates, upper } = &mut *arrived.borrow_mut();
+            let mut arrived = arrived.borrow_mut();
+            let updates = &mut arrived.updates;
             input.for_each(|_, data| {
                 data.drain(..).for_each(|(row, time, diff)| updates.entry(time).or_default().push((row, diff)));
             });
-            *upper = frontier.frontier().first().copied().unwrap_or(Time::MAX);
+            arrived.upper = frontier.frontier().first().copied().unwrap_or(Time::MAX);
+            arrived.measure();
         });
         output
     }
@@ -114,5 +124,6 @@ impl<H: Half> Output<H> {
                 }
             }
         }
+        self.arrived.borrow_mut().measure();
     }
 }

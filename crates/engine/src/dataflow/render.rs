@@ -62,6 +62,7 @@ pub fn render<H: Half>(
             looped.push(id);
             continue;
         }
+        let gauge = context.borrow().memory.assign::<H>(scope.worker(), placed);
         let rows = match &placed.node {
             Node::Input(relation) => inputs.entry(*relation).or_insert(Input::new(placed.layout)).rows(scope),
             Node::Unit => {
@@ -74,8 +75,8 @@ pub fn render<H: Half>(
                 join(outer.index(*left), outer.index(*right), circuit[*left].layout, Interpreter::new(logic, context))
             }
             Node::Union(parts) => concatenate(scope, parts.iter().map(|part| outer.rows[part].clone())),
-            Node::Distinct(rows) => staged(outer.rows[rows].clone(), "Distinct", Distinct::default()),
-            Node::Aggregate(rows, summary) => summarise(outer.rows[rows].clone(), *summary, context),
+            Node::Distinct(rows) => staged(outer.rows[rows].clone(), "Distinct", gauge, Distinct::default()),
+            Node::Aggregate(rows, summary) => summarise(outer.rows[rows].clone(), *summary, gauge, context),
             node @ (Node::Feedback(_) | Node::Best(..)) => unreachable!("{node:?} is always in a loop"),
             Node::FixedPoint(relation) => {
                 if fixed_points.is_empty() {
@@ -87,7 +88,10 @@ pub fn render<H: Half>(
         };
         outer.rows.insert(id, rows);
     }
-    let output = |&(relation, id): &(_, NodeId)| Output::new(relation, circuit[id].layout, outer.rows[&id].clone());
+    let output = |&(relation, id): &(_, NodeId)| {
+        let gauge = context.borrow().memory.assign::<H>(scope.worker(), &circuit[id]);
+        Output::new(relation, circuit[id].layout, outer.rows[&id].clone(), gauge)
+    };
     (inputs, circuit.outputs.iter().map(output).collect())
 }
 
@@ -102,7 +106,10 @@ fn render_loop<'s, H: Half>(
     // An operator of the outer scope is best made before the loop that reads it, as they are scheduled in that order.
     for &id in nodes {
         match circuit[id].node {
-            Node::Join(_, right, _) if !circuit[right].looped => _ = outer.index(right),
+            Node::Join(_, right, _) if !circuit[right].looped => {
+                context.borrow().memory.assign::<H>(scope.worker(), &circuit[id]);
+                outer.index(right);
+            }
             _ => {}
         }
     }
@@ -110,6 +117,7 @@ fn render_loop<'s, H: Half>(
         let mut inner: Built<Round, H> = Built::new(circuit, context);
         let mut variables = BTreeMap::new();
         for &id in nodes {
+            let gauge = context.borrow().memory.assign::<H>(scope.worker(), &circuit[id]);
             let rows = match &circuit[id].node {
                 Node::Feedback(relation) => {
                     let (variable, rows) = Variable::new(within, Round::new(0, 1));
@@ -129,7 +137,9 @@ fn render_loop<'s, H: Half>(
                 Node::Union(parts) => {
                     concatenate(within, parts.iter().map(|part| inner.or_entered(*part, outer, within)))
                 }
-                Node::Distinct(rows) => staged(inner.rows[rows].clone(), "LoopDistinct", LoopDistinct::default()),
+                Node::Distinct(rows) => {
+                    staged(inner.rows[rows].clone(), "LoopDistinct", gauge, LoopDistinct::default())
+                }
                 Node::Best(rows, extreme) => best(inner.index(*rows), *extreme, context.clone()),
                 node => unreachable!("{node:?} is never in a loop"),
             };

@@ -20,7 +20,10 @@ use timely::{
     progress::{Antichain, Timestamp},
 };
 
-use super::tuple::{Diff, Half, Messages, Rows, Tuple};
+use super::{
+    memory::Gauge,
+    tuple::{Diff, Half, Messages, Rows, Tuple},
+};
 
 /// The updates that wait for one time are added up once there are this many, and again whenever they have doubled.
 const WAITING_UPDATES: usize = 1 << 22;
@@ -31,6 +34,11 @@ const SMALL_TABLE: usize = 1024;
 
 /// The state of a stage. It is never iterated, as its order differs from run to run.
 pub type Table<K, V> = hashbrown::HashMap<K, V, RandomState>;
+
+/// How many rows a table has, and about what each takes in it. It is two thirds full on average.
+pub fn size<K, V>(table: &Table<K, V>) -> (usize, usize) {
+    (table.len(), size_of::<(K, V)>() * 3 / 2)
+}
 
 /// Gives back the memory of a table that has lost most of its rows.
 pub fn shrink<K: Eq + std::hash::Hash, V>(table: &mut Table<K, V>) {
@@ -59,6 +67,9 @@ pub trait Stage<T, H>: 'static {
 
     /// Hears that every time to come is at or after one of these.
     fn settle(&mut self, frontier: &[T]);
+
+    /// How many rows it holds, and about what each takes in its table.
+    fn size(&self) -> (usize, usize);
 }
 
 /// What a stage has produced, and what it has yet to see.
@@ -100,6 +111,7 @@ impl<H: Half> Waiting<H> {
 pub fn staged<'s, T: Timestamp, H: Half>(
     rows: Rows<'s, T, H>,
     name: &str,
+    mut gauge: Gauge,
     mut stage: impl Stage<T, H>,
 ) -> Rows<'s, T, H> {
     let stream = rows.inner.unary_frontier(Pipeline, name, |_, _| {
@@ -136,6 +148,8 @@ pub fn staged<'s, T: Timestamp, H: Half>(
                 capabilities.downgrade(incomplete);
             }
             stage.settle(&frontier.frontier());
+            let waiting = outcome.waiting.values().map(|waiting| waiting.updates.len()).sum();
+            gauge.set([stage.size(), (waiting, size_of::<(Tuple<H>, Diff)>())]);
         }
     });
     stream.as_collection()

@@ -187,6 +187,20 @@ fn churn_frees_the_symbols_that_came_in_and_those_that_were_made() {
 }
 
 #[test]
+fn memory_is_counted_by_relation_and_given_back() {
+    let mut program = Program::new(&format!("{EDGES} path(a, b) :- edge(a, b). path(a, c) :- path(a, b), edge(b, c)."));
+    let largest = |program: &Program, memory| program.dataflow.workers[0].outgrows(&program.plan, memory);
+    let chain = |sign| Vec::from_iter((0..200).map(|n| format!("{sign}edge({n},{})", n + 1))).join(" ");
+    for _ in 0..4 {
+        program.step(&chain('+'));
+        // A third of 20,000 rows, in a table and an index.
+        assert_eq!(largest(&program, 400_000).unwrap().relation, "path");
+        assert_eq!(largest(&program, 2_000_000), None);
+        program.step(&chain('-'));
+    }
+}
+
+#[test]
 fn rules_share_an_index_within_a_loop_and_outside_it() {
     let program = Program::new(&format!(
         "{EDGES} .decl start(a: number) .input start

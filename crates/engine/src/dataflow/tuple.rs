@@ -148,6 +148,11 @@ impl Layout {
         self.key.map_or(self.columns.div_ceil(2), |key| key.max(self.columns - key))
     }
 
+    /// About what a row takes beyond its tuple: nothing, unless its halves are on the heap.
+    pub fn heap_bytes<H: Half>(self) -> usize {
+        if H::WIDTH == Wide::WIDTH { (self.columns + MAX_PADDING) * size_of::<Word>() } else { 0 }
+    }
+
     /// How many columns are in the first half.
     pub fn split<H: Half>(self) -> usize {
         self.key.unwrap_or(self.columns.min(H::WIDTH))

@@ -77,6 +77,7 @@ impl Wiring<'_> {
         }
         let mut definitions = Vec::new();
         for &relation in &stratum.relations {
+            self.circuit.relation = relation;
             let rules = stratum.rules.iter().filter(|rule| rule.head.relation == relation);
             let (parts, counts): (Vec<_>, Vec<_>) = rules.map(|rule| self.rule(rule, recursive)).unzip();
             let mut rows = self.circuit.union(parts, self.layout(relation));
