@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Address, Disk, Fatal, Instant};
+use crate::{Address, Disk, Fatal, Incarnation, Instant};
 
 const SMALL_MESSAGE_BYTES: usize = 1024;
 
@@ -100,6 +100,9 @@ pub trait Io {
 
     /// How many cores the node's host lets it use.
     fn cores(&self) -> usize;
+
+    /// Which incarnation of its node this is.
+    fn incarnation(&self) -> Incarnation;
 
     /// This node's own folder.
     fn disk(&self) -> Arc<dyn Disk>;

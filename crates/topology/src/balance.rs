@@ -25,6 +25,8 @@ pub struct Placed {
     pub cost: u64,
     /// The same for all nodes that stand in for one another, such as a program's copies.
     pub family: Option<usize>,
+    /// Which of those it is. The workers of one copy have the same.
+    pub copy: usize,
     /// Whether [`Balancer::next_move`] may choose it.
     pub movable: bool,
 }
@@ -49,9 +51,40 @@ impl<'a> Balancer<'a> {
     /// Moves a node to the best other host that is allowed, if there is one.
     pub fn destination(&mut self, node: usize, allowed: impl Fn(usize) -> bool) -> Option<usize> {
         let origin = self.nodes[node].host;
-        let host = self.loads.best(&self.siblings(node), |host| host != origin && allowed(host))?;
+        let host = self.best(&self.nodes[node], |host| host != origin && allowed(host))?;
         self.relocate(node, host);
         Some(host)
+    }
+
+    /// Adds a node on the best host that is allowed, if there is one. The host that it names is ignored.
+    pub fn add(&mut self, node: Placed, allowed: impl Fn(usize) -> bool) -> Option<usize> {
+        let (host, cost) = (self.best(&node, allowed)?, node.cost + BASE_COST);
+        self.loads.add(host, cost);
+        self.nodes.push(Placed { host, cost, ..node });
+        Some(host)
+    }
+
+    /// Moves one node further from its siblings, the last copy first, and gives the node and its new host.
+    pub fn next_separation(&mut self, allowed: impl Fn(usize) -> bool) -> Option<(usize, usize)> {
+        let mut movable = self.nodes.iter().enumerate().rev().filter(|(_, node)| node.movable);
+        let (node, host) = movable.find_map(|(index, node)| {
+            let siblings = self.siblings(node);
+            let crowding = Some(self.loads.crowding(&siblings, node.host)).filter(|&crowding| crowding > (0, 0))?;
+            let is_better = |host| allowed(host) && self.loads.crowding(&siblings, host) < crowding;
+            Some((index, self.loads.best(&siblings, is_better)?))
+        })?;
+        self.relocate(node, host);
+        Some((node, host))
+    }
+
+    /// Makes a node and its siblings stay where they are from now on.
+    pub fn pin_family(&mut self, node: usize) {
+        let family = self.nodes[node].family;
+        self.nodes[node].movable = false;
+        self.nodes
+            .iter_mut()
+            .filter(|other| family.is_some() && other.family == family)
+            .for_each(|it| it.movable = false);
     }
 
     /// Moves one node off the busiest host that can be relieved, and gives the node and its new host.
@@ -65,7 +98,7 @@ impl<'a> Balancer<'a> {
         candidates.retain(|(_, node)| node.movable && is_gain(node, least));
         candidates.sort_by_key(|(_, node)| Reverse((load(node.host), node.cost)));
         let (node, host) = candidates.into_iter().find_map(|(index, node)| {
-            let siblings = self.siblings(index);
+            let siblings = self.siblings(node);
             let crowding = self.loads.crowding(&siblings, node.host);
             let suits = |host| is_gain(node, load(host)) && self.loads.crowding(&siblings, host) <= crowding;
             Some((index, self.loads.best(&siblings, |host| allowed(host) && suits(host))?))
@@ -74,12 +107,21 @@ impl<'a> Balancer<'a> {
         Some((node, host))
     }
 
-    /// The hosts of a node's siblings.
-    fn siblings(&self, node: usize) -> Vec<usize> {
-        let family = self.nodes[node].family;
-        let is_sibling =
-            |&(index, other): &(usize, &Placed)| index != node && family.is_some() && other.family == family;
-        self.nodes.iter().enumerate().filter(is_sibling).map(|(_, sibling)| sibling.host).collect()
+    fn best(&self, node: &Placed, allowed: impl Fn(usize) -> bool) -> Option<usize> {
+        let own = Vec::from_iter(self.family(node).filter(|other| other.copy == node.copy).map(|other| other.host));
+        match own.len() {
+            0 | 1 => self.loads.best(&self.siblings(node), allowed),
+            _ => self.loads.best_for_worker(&own, &self.siblings(node), allowed),
+        }
+    }
+
+    /// The hosts of a node's other copies.
+    fn siblings(&self, node: &Placed) -> Vec<usize> {
+        self.family(node).filter(|other| other.copy != node.copy).map(|sibling| sibling.host).collect()
+    }
+
+    fn family(&self, &Placed { family, .. }: &Placed) -> impl Iterator<Item = &Placed> {
+        self.nodes.iter().filter(move |other| family.is_some() && other.family == family)
     }
 
     fn relocate(&mut self, node: usize, host: usize) {
@@ -144,7 +186,8 @@ mod tests {
 
     /// Two copies of each program, on hosts 0 and 1.
     fn pairs(costs: impl IntoIterator<Item = u64>) -> Vec<Placed> {
-        let copies = |(family, cost)| [0, 1].map(|host| Placed { host, cost, family: Some(family), movable: true });
+        let copies =
+            |(family, cost)| [0, 1].map(|host| Placed { host, cost, family: Some(family), copy: host, movable: true });
         costs.into_iter().enumerate().flat_map(copies).collect()
     }
 
@@ -160,6 +203,17 @@ mod tests {
         let loads = &balancer.loads.loads;
         assert!(loads.iter().max().unwrap() * 2 < loads.iter().min().unwrap() * 3, "{loads:?}");
         assert!(balancer.nodes.chunks(2).all(|pair| hosts[pair[0].host].zone != hosts[pair[1].host].zone));
+    }
+
+    #[test]
+    fn copies_that_share_a_host_or_a_zone_are_parted_and_only_one_of_them_moves() {
+        let hosts = hosts("a@1 b@1 c@2");
+        let mut nodes = pairs([0, 0]);
+        nodes[1].host = 0;
+        let mut balancer = Balancer::new(&hosts, nodes);
+        assert_eq!([(); 2].map(|()| balancer.next_separation(|host| host < 2)), [Some((1, 1)), None]);
+        balancer.pin_family(1);
+        assert_eq!([(); 2].map(|()| balancer.next_separation(|_| true)), [Some((3, 2)), None]);
     }
 
     #[test]

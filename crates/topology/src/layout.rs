@@ -14,10 +14,10 @@ use serde::{
     },
 };
 
-use crate::{ProgramId, Publisher};
+use crate::{Host, ProgramId, Publisher};
 
 /// Every node of a cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     /// A first layout numbers them from 0. An id is never used again.
     #[serde(deserialize_with = "by_id_or_in_order")]
@@ -26,6 +26,23 @@ pub struct Layout {
     pub shards: u32,
     /// What is added to each wait after which a silent node is passed over, to allow for the way between hosts.
     pub slack: Duration,
+    /// The machines, with nodes or without.
+    #[serde(default)]
+    pub hosts: Vec<Member>,
+    /// Among how many shards the operator wants the tenants divided, if that was ever changed.
+    #[serde(default)]
+    pub wanted_shards: Option<u32>,
+}
+
+/// A machine that belongs to a cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its name and zone.
+    pub host: Host,
+    /// The first of its nodes' ports.
+    pub port: u16,
+    /// Whether its nodes are to leave it, and no others to come.
+    pub is_draining: bool,
 }
 
 /// One process.

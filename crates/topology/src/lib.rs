@@ -24,7 +24,7 @@ mod wiring;
 pub use balance::{Balancer, Placed};
 pub use definition::{Definition, LoadError};
 pub use errors::suggest;
-pub use layout::{Layout, Node, NodeKind, Shard};
+pub use layout::{Layout, Member, Node, NodeKind, Shard};
 pub use limits::Limits;
 pub use network::{Audience, Network, Output, Program, ProgramId, Publisher, Source, SourceId, View, ViewId};
 pub use packed::PackedNetwork;

@@ -12,10 +12,11 @@ use std::{collections::BTreeSet, str::FromStr, time::Duration};
 
 use cutwater_rows::Partition;
 use cutwater_runtime::Incarnation;
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    Layout, Network, Node, NodeKind, Program, ProgramId, Publisher, Shard, SourceId, balance::HostLoads, colocation,
-    colocation::IDLE_WEIGHT,
+    Layout, Member, Network, Node, NodeKind, Program, ProgramId, Publisher, Shard, SourceId, balance::HostLoads,
+    colocation, colocation::IDLE_WEIGHT,
 };
 
 /// A log has this many replicas.
@@ -98,7 +99,7 @@ pub struct Machine {
 }
 
 /// A machine, written `NAME` or `NAME@ZONE`.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Host {
     /// Its name or address.
     pub name: String,
@@ -150,7 +151,10 @@ impl Layout {
         let examiners = 0..placement.replicas.min(placement.hosts.len());
         placer.spread(examiners.map(|index| (format!("examiner-{index}"), NodeKind::Examiner)), IDLE_WEIGHT);
         let slack = placement.round_trip.saturating_mul(SLACK_ROUND_TRIPS);
-        Ok(Layout { nodes: Layout::number(placer.finish(placement.port)?), shards: counts.shards as u32, slack })
+        let member = |host: &Host| Member { host: host.clone(), port: placement.port, is_draining: false };
+        let (nodes, hosts) =
+            (Layout::number(placer.finish(placement.port)?), placement.hosts.iter().map(member).collect());
+        Ok(Layout { nodes, shards: counts.shards as u32, slack, hosts, wanted_shards: None })
     }
 }
 

@@ -193,7 +193,7 @@ fn malformed_quotas_are_all_reported_at_once() {
 fn quotas_reach_every_node_and_are_no_part_of_a_networks_identity() {
     let [before, after] = ["", "quotas.acme.queries = 1"].map(network);
     assert!(after.differences(&before).is_empty());
-    let layout = Layout { nodes: Default::default(), shards: 1, slack: Default::default() };
+    let layout = Layout { shards: 1, ..Layout::default() };
     let [packed_before, packed_after] = [&before, &after].map(|network| PackedNetwork::new(network, &layout));
     assert_eq!(packed_before.fingerprint(), packed_after.fingerprint());
     assert_eq!(packed_after.unpack().unwrap().0.quotas, after.quotas);

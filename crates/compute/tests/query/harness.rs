@@ -104,7 +104,7 @@ impl Harness {
             incarnation: Default::default(),
             kind,
         });
-        let layout = Arc::new(Layout { nodes: Layout::number(nodes), shards: 1, slack: Duration::ZERO });
+        let layout = Arc::new(Layout { nodes: Layout::number(nodes), shards: 1, ..Layout::default() });
 
         let mut world = World::new(seed);
         world.add("upstream", |io| {

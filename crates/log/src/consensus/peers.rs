@@ -318,7 +318,7 @@ mod tests {
                 incarnation: Default::default(),
                 kind: NodeKind::Log { logs: vec![Publisher::Cuts] },
             };
-            let layout = Layout { nodes: Layout::number(vec![node; 2]), shards: 0, slack: Duration::ZERO };
+            let layout = Layout { nodes: Layout::number(vec![node; 2]), ..Layout::default() };
             world.add("log", move |io| Ok(Server(Peers::new(io, &layout, NodeId(me))?, Vec::new())))
         });
         let [earlier, later] = [(); 2].map(|()| {

@@ -173,7 +173,7 @@ mod tests {
             incarnation: Default::default(),
             kind: kind(copy),
         };
-        Health::new(&Layout { nodes: Layout::number([node(0), node(1)]), shards: 0, slack: Duration::ZERO })
+        Health::new(&Layout { nodes: Layout::number([node(0), node(1)]), ..Layout::default() })
     }
 
     fn at(cut: u64) -> Report {

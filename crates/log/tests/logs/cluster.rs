@@ -93,7 +93,7 @@ impl Cluster {
         };
         let (network, layout) = (
             Arc::new(network),
-            Arc::new(Layout { nodes: Layout::number(kinds.enumerate().map(node)), shards: 0, slack: Duration::ZERO }),
+            Arc::new(Layout { nodes: Layout::number(kinds.enumerate().map(node)), ..Layout::default() }),
         );
 
         let mut world = World::new(seed);

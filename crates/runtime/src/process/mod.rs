@@ -37,7 +37,7 @@ pub use self::{
     socket::{listening_address, open_file_limit},
     socket_folder::SocketFolder,
 };
-use crate::{Address, AddressBook, Disk, Fatal, Instant, Io, Link, NodeId, Role, Secrets, Service};
+use crate::{Address, AddressBook, Disk, Fatal, Incarnation, Instant, Io, Link, NodeId, Role, Secrets, Service};
 
 /// The longest that other events are deferred for the links that a role awaits.
 const MAX_DEFERRAL: Duration = Duration::from_millis(150);
@@ -63,6 +63,7 @@ pub struct Config {
 /// Runs one role.
 pub struct Process {
     links: Links,
+    incarnation: Incarnation,
     disk: Arc<FileDisk>,
     thread_pool: ThreadPool,
     scheduler: Option<SchedulerStats>,
@@ -99,11 +100,13 @@ impl Process {
     /// Opens the folder and the port.
     pub fn new(config: Config) -> io::Result<Process> {
         let disk = Arc::new(FileDisk::open(&config.dir)?);
+        let incarnation = config.addresses.incarnation(config.me);
         let (links, waker) = Links::new(config)?;
         let waker = Waker(Arc::new((waker, AtomicBool::new(false))));
         let random = fastrand::Rng::with_seed(getrandom::u64().map_err(io::Error::other)?);
         Ok(Process {
             links,
+            incarnation,
             disk,
             thread_pool: ThreadPool::default(),
             scheduler: SchedulerStats::open(),
@@ -206,6 +209,10 @@ impl Io for Process {
 
     fn cores(&self) -> usize {
         std::thread::available_parallelism().map_or(1, usize::from)
+    }
+
+    fn incarnation(&self) -> Incarnation {
+        self.incarnation
     }
 
     fn disk(&self) -> Arc<dyn Disk> {

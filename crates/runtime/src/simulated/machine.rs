@@ -142,6 +142,10 @@ impl Io for SimulatedIo<'_> {
         CORES
     }
 
+    fn incarnation(&self) -> Incarnation {
+        identity(self.machine.id).1
+    }
+
     fn disk(&self) -> Arc<dyn Disk> {
         self.machine.disk.clone()
     }
