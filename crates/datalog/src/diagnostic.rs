@@ -23,6 +23,11 @@ impl File {
     pub fn new(name: impl Into<String>, text: impl Into<String>) -> File {
         File { name: name.into(), text: text.into() }
     }
+
+    /// The line that a byte is on, from 1.
+    pub(crate) fn line_of(&self, byte: usize) -> usize {
+        1 + memchr::memchr_iter(b'\n', &self.text.as_bytes()[..byte]).count()
+    }
 }
 
 /// One error.
@@ -57,7 +62,7 @@ impl Diagnostic {
         Diagnostic {
             message: message.into(),
             file: file.name.clone(),
-            line: 1 + memchr::memchr_iter(b'\n', &text.as_bytes()[..start]).count(),
+            line: file.line_of(start),
             column: 1 + text[line_start..start].chars().count(),
             label: None,
             help: None,

@@ -17,6 +17,7 @@ pub mod origin;
 pub mod plan;
 mod problem;
 pub mod profile;
+pub mod provenance;
 mod query_id;
 pub mod random;
 pub mod reference;

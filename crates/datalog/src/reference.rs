@@ -75,7 +75,7 @@ pub fn owned(row: cutwater_rows::Row<'_>) -> Vec<Constant> {
     row.values().map(constant).collect()
 }
 
-fn constant(value: Value<'_>) -> Constant {
+pub(crate) fn constant(value: Value<'_>) -> Constant {
     match value {
         Value::Symbol(text) => Constant::Symbol(String::from_utf8_lossy(text).into()),
         Value::Number(number) => Constant::Number(number),

@@ -5,7 +5,7 @@ use petgraph::{algo::kosaraju_scc, graph::DiGraph};
 use crate::plan::RelationId;
 
 /// Relations that depend on one another share a stratum, and a stratum comes after all that it reads.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Strata {
     pub members: Vec<Vec<RelationId>>,
     indexes: Vec<usize>,

@@ -320,6 +320,10 @@ impl Iterator for Steps {
         self.next = number.wrapping_add(self.step);
         Some(number)
     }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (usize::try_from(self.remaining).unwrap_or(usize::MAX), usize::try_from(self.remaining).ok())
+    }
 }
 
 #[cfg(test)]

@@ -10,6 +10,10 @@
 
 use std::ops::{Add, Sub};
 
+use cutwater_datalog::value::MAX_CAT_BYTES;
+
+use crate::tenant::views::MAX_INDEXES;
+
 /// How many bytes of text are copied, compared or hashed for a unit of work.
 pub(crate) const BYTES_PER_WORK: usize = 32;
 /// The work of counting a row in a table, which is a search and often an insertion.
@@ -45,6 +49,20 @@ impl Default for Budget {
     /// Ten million derived rows, with room for the relations that planning adds.
     fn default() -> Budget {
         Budget { rows: 12_000_000, bytes: 1 << 30, work: 500_000_000 }
+    }
+}
+
+impl Budget {
+    /// Says which of its limits was met.
+    pub(crate) fn exceeded(self, limit: Limit) -> OverBudget {
+        match limit {
+            Limit::Work => OverBudget::Work(self.work),
+            Limit::Rows => OverBudget::Rows(self.rows),
+            Limit::Bytes => OverBudget::Bytes(self.bytes),
+            Limit::Symbol => OverBudget::Symbol(MAX_CAT_BYTES as u64),
+            Limit::Row => OverBudget::Row(MAX_ROW_BYTES as u64),
+            Limit::Indexes => OverBudget::Indexes(MAX_INDEXES as u64),
+        }
     }
 }
 

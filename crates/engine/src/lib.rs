@@ -33,7 +33,7 @@ pub use crate::{
     dataflow::{Dataflow, Time, Worker},
     parallel::{Parallelism, parallel_map},
     planner::explain,
-    program::DeltaRules,
+    program::{DeltaRules, ranked::evaluate_ranked},
     table::codec::PIECE_BYTES,
     tenant::{Outcome, Tenant, cache::Interest, public::PublicView},
 };

@@ -20,6 +20,8 @@ pub(crate) struct Clause {
     pub body: Vec<Literal>,
     /// The type of each variable, those within aggregates included.
     pub variables: Vec<Type>,
+    /// The whole rule that it comes from.
+    pub rule: Span,
 }
 
 #[derive(Clone, Debug)]

@@ -127,7 +127,7 @@ impl<'t, 'v> Declarations<'t, 'v> {
             let relation = self.add(name.text, columns.clone(), false);
             match &columns[..] {
                 _ if !declaration.equivalence => {}
-                [a, b] if a.kind == b.kind => self.implied.extend(equivalence(relation, a.kind, name.span)),
+                [a, b] if a.kind == b.kind => self.implied.extend(equivalence(relation, a.kind, declaration.span)),
                 _ => report.add(Problem::new(name.span, "an `eqrel` must have two columns of one type")),
             }
         }
@@ -223,7 +223,7 @@ fn equivalence(relation: RelationId, kind: Type, span: Span) -> [Clause; 2] {
     };
     let clause = |head, body: &[[usize; 2]]| {
         let body = body.iter().map(|&pair| Literal::Present(atom(pair))).collect();
-        Clause { head: atom(head), body, variables: vec![kind; 3] }
+        Clause { head: atom(head), body, variables: vec![kind; 3], rule: span }
     };
     [clause([1, 0], &[[0, 1]]), clause([0, 2], &[[0, 1], [1, 2]])]
 }

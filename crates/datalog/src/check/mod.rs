@@ -48,7 +48,7 @@ impl Role<'_> {
 }
 
 /// A checked text. Unlike in a plan, an input may be an output, and may have clauses.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Program {
     pub relations: Vec<Relation>,
     pub clauses: Vec<Clause>,
@@ -103,7 +103,7 @@ fn check_rule<'t>(
         for conditions in &alternatives {
             let Some(mut draft) = expansion::draft(head, conditions, declarations, budget, report)? else { continue };
             scopes::resolve(&mut draft);
-            clauses.extend(types::infer(draft, &declarations.relations, report));
+            clauses.extend(types::infer(draft, rule.span, &declarations.relations, report));
         }
     }
     Ok(())

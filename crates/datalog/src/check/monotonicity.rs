@@ -18,7 +18,7 @@ use crate::{
 
 /// Checks a clause, and makes its arithmetic on provisional numbers saturate.
 pub(super) fn check(clause: &mut Clause, subsumptions: &Subsumptions, strata: &Strata) -> Result<(), Problem> {
-    let Clause { head, body, variables } = clause;
+    let Clause { head, body, variables, .. } = clause;
     let provisional_column = |atom: &Atom| {
         subsumptions.get(&atom.relation).filter(|_| strata.together(head.relation, atom.relation)).copied()
     };

@@ -14,13 +14,13 @@ use crate::{
 };
 
 /// If it gives no clause, an error has been reported.
-pub(super) fn infer(draft: Draft<'_>, relations: &[Relation], report: &mut Report) -> Option<Clause> {
+pub(super) fn infer(draft: Draft<'_>, rule: Span, relations: &[Relation], report: &mut Report) -> Option<Clause> {
     let Draft { head, mut body, names } = draft;
     let mut typer = Typer { relations, names: &names, types: vec![None; names.len()], report, failed: false };
     typer.scope(&mut body, head.arguments.iter().flatten());
     typer.check_atom(&head);
     let variables = typer.types.into_iter().map(|kind| kind.unwrap_or(Type::Number)).collect();
-    (!typer.failed).then_some(Clause { head, body, variables })
+    (!typer.failed).then_some(Clause { head, body, variables, rule })
 }
 
 struct Typer<'a, 't> {

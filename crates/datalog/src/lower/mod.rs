@@ -19,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_rows::{Type, Value};
 
+pub(crate) use self::subsumption::candidates_of;
 use crate::{
     check,
     check::{Clause, Program, Role},

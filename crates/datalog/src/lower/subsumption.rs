@@ -15,6 +15,11 @@ use crate::{
     strata::Strata,
 };
 
+/// The name of the candidates of a relation.
+pub(crate) fn candidates_of(name: &str) -> String {
+    format!("{name}#candidates")
+}
+
 pub(super) fn separate_candidates(relations: &mut Vec<Relation>, rules: &mut Vec<Rule>, subsumptions: &Subsumptions) {
     if subsumptions.is_empty() {
         return;
@@ -26,7 +31,7 @@ pub(super) fn separate_candidates(relations: &mut Vec<Relation>, rules: &mut Vec
     let mut candidates = BTreeMap::new();
     for (&subsumed, &subsumption) in subsumptions {
         let Relation { name, columns, .. } = &relations[subsumed.0];
-        let mut relation = Relation::internal(format!("{name}#candidates"), columns.clone());
+        let mut relation = Relation::internal(candidates_of(name), columns.clone());
         relation.pruning = recursive.contains(&subsumed).then_some(subsumption);
         if let [only] = &columns[..] {
             // An index needs a key, so the one group is given a constant for a name.

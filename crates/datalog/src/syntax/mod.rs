@@ -68,6 +68,7 @@ pub(crate) struct Declaration<'t> {
     pub columns: Vec<(Name<'t>, Name<'t>)>,
     /// Whether it is marked `eqrel`.
     pub equivalence: bool,
+    pub span: Span,
 }
 
 /// A fact is a rule whose body is the empty conjunction.
@@ -77,6 +78,7 @@ pub(crate) struct Rule<'t> {
     /// In a subsumptive rule, `head <= better :- body.`
     pub better: Option<Atom<'t>>,
     pub body: Formula<'t>,
+    pub span: Span,
 }
 
 #[derive(Debug)]

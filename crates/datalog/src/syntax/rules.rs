@@ -26,7 +26,7 @@ impl<'t> Parser<'t> {
             };
             return Err(problem.help_unless_given("a rule is written `head(x) :- first(x, y), second(y).`"));
         }
-        Ok(Rule { heads, better, body })
+        Ok(Rule { span: self.since(heads[0].span), heads, better, body })
     }
 
     pub(super) fn atom(&mut self) -> Parsed<Atom<'t>> {

@@ -145,7 +145,7 @@ impl<'t> Parser<'t> {
         for direction in directions {
             text.transfers.extend(names.iter().map(|&name| (name, default_transfer(name, direction))));
         }
-        text.relations.push(Declaration { names, columns, equivalence });
+        text.relations.push(Declaration { span: self.since(names[0].span), names, columns, equivalence });
         Ok(())
     }
 

@@ -11,6 +11,7 @@
 
 pub(crate) mod loader;
 mod profile;
+pub(crate) mod ranked;
 
 use std::collections::VecDeque;
 

@@ -15,7 +15,7 @@ pub(crate) mod views;
 
 use std::collections::BTreeMap;
 
-use cutwater_datalog::{Plan, QueryId, value::MAX_CAT_BYTES};
+use cutwater_datalog::{Plan, QueryId};
 use cutwater_rows::{Changes, Type, Value};
 
 use self::{
@@ -24,10 +24,10 @@ use self::{
     query::{Query, Registration},
     read_set::{QuerySlot, ReadSet},
     routing::{Reader, Routes},
-    views::{MAX_INDEXES, Views},
+    views::Views,
 };
 use crate::{
-    budget::{Budget, COUNT_WORK, Limit, MAX_ROW_BYTES, Meter, Metered, OverBudget, RebuildCost, Size, Usage},
+    budget::{Budget, COUNT_WORK, Limit, Meter, Metered, OverBudget, RebuildCost, Size, Usage},
     eval::{
         Run,
         join::{Context, Scratch},
@@ -362,16 +362,10 @@ impl Tenant {
             Err(limit) => limit,
         };
         commit.scratch = Scratch::default();
-        let reason = match limit {
-            Limit::Work if work < allowed => return Err(Interrupted),
-            Limit::Work => OverBudget::Work(self.budget.work),
-            Limit::Rows => OverBudget::Rows(self.budget.rows),
-            Limit::Bytes => OverBudget::Bytes(self.budget.bytes),
-            Limit::Symbol => OverBudget::Symbol(MAX_CAT_BYTES as u64),
-            Limit::Row => OverBudget::Row(MAX_ROW_BYTES as u64),
-            Limit::Indexes => OverBudget::Indexes(MAX_INDEXES as u64),
-        };
-        commit.outcomes.push((query, Outcome::Failed(reason)));
+        if limit == Limit::Work && work < allowed {
+            return Err(Interrupted);
+        }
+        commit.outcomes.push((query, Outcome::Failed(self.budget.exceeded(limit))));
         Ok(None)
     }
 

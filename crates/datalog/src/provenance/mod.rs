@@ -1,0 +1,105 @@
+//! Why a row holds: one step of its derivation at a time, in terms of the rules as they are written.
+//!
+//! This is the method of Soufflé's provenance (Zhao, Subotić and Scholz, "Debugging Large-scale Datalog", 2020). An evaluator
+//! computes the relations once, and notes for each recursive row its *rank*, the round that derived it. A step is then
+//! found backwards, as an instance of a clause whose recursive rows all have lower ranks. Ranks fall along every path
+//! within a stratum, and other premises are in earlier strata. So no step rests on itself, and a recursion takes as few
+//! steps as it can.
+//!
+//! The search runs on checked clauses and not on the plan, so it never meets what lowering adds.
+//!
+//! A recursion may have derived a row from one that a better row then subsumed. Such a premise is used only where the
+//! ranks allow no other, and the step that explains it says so.
+
+mod index;
+mod search;
+mod step;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cutwater_rows::Changes;
+pub use search::OutOfWork;
+pub use step::{Aggregation, Derivation, Pattern, Premise, Prover, Step};
+
+use crate::{
+    Diagnostics, File, Plan,
+    check::{Program, Role},
+    lower::lower,
+    plan::{Column, Relation, RelationId},
+};
+
+/// The rows of one relation of a plan, each once.
+#[derive(Clone, Debug, Default)]
+pub struct RankedRows {
+    /// As inserts.
+    pub rows: Changes,
+    /// One for each row, if the relation is recursive.
+    pub ranks: Vec<u64>,
+}
+
+/// The rows of a plan's inputs, outputs and pruned relations. One that is missing is empty.
+pub type Tables = BTreeMap<RelationId, RankedRows>;
+
+/// A program or a query, with its text.
+#[derive(Debug)]
+pub struct Rules {
+    program: Program,
+    files: Vec<File>,
+    is_query: bool,
+}
+
+impl Rules {
+    /// Checks a program, whose files are read as one.
+    pub fn of_program(files: Vec<File>) -> Result<Rules, Diagnostics> {
+        Ok(Rules { program: crate::checked(Role::Program, &files)?, files, is_query: false })
+    }
+
+    /// Checks a query, as [`compile_query`](crate::compile_query) does.
+    pub fn of_query<'v>(text: &str, views: &dyn Fn(&str) -> Option<&'v [Column]>) -> Result<Rules, Diagnostics> {
+        let (files, views) = (vec![File::new("query", text)], |name: &str| views(name).map(<[_]>::to_vec));
+        Ok(Rules { program: crate::checked(Role::Query(&views), &files)?, files, is_query: true })
+    }
+
+    /// Those that are declared, and the views that a query uses. Here an input may have rules, and be an output too.
+    pub fn relations(&self) -> &[Relation] {
+        &self.program.relations
+    }
+
+    /// The plan that explaining rows of some relations takes. Its inputs are those that they depend on, and its outputs
+    /// are all the derived relations that they depend on, themselves included.
+    pub fn plan<'n>(&self, names: impl IntoIterator<Item = &'n str>) -> Result<Plan, Diagnostics> {
+        let needed = self.dependencies(names.into_iter().filter_map(|name| self.find(name)));
+        let mut program = self.program.clone();
+        program.clauses.retain(|clause| needed.contains(&clause.head.relation));
+        let heads = program.clauses.iter().map(|clause| &clause.head.relation);
+        let derived: BTreeSet<_> = heads.chain(program.subsumptions.keys()).collect();
+        for (id, relation) in (0..).map(RelationId).zip(&mut program.relations) {
+            relation.output = needed.contains(&id) && (derived.contains(&id) || !relation.input);
+        }
+        let role = if self.is_query { Role::Query(&|_| None) } else { Role::Standalone };
+        let mut plan = lower(program, role).map_err(|report| report.diagnostics(&self.files))?;
+        // Lowering drops an input that nothing reads, even if it is the one that is asked about.
+        let inputs = needed.iter().map(|id| &self.program.relations[id.0]).filter(|relation| relation.input);
+        let unread = Vec::from_iter(inputs.filter(|input| plan.inputs().all(|(_, kept)| kept.name != input.name)));
+        plan.relations.extend(unread.into_iter().map(|input| Relation { output: false, ..input.clone() }));
+        Ok(plan)
+    }
+
+    fn find(&self, name: &str) -> Option<RelationId> {
+        self.program.relations.iter().position(|relation| relation.name == name).map(RelationId)
+    }
+
+    fn dependencies(&self, of: impl Iterator<Item = RelationId>) -> BTreeSet<RelationId> {
+        let mut reads = vec![Vec::new(); self.program.relations.len()];
+        for clause in &self.program.clauses {
+            clause.visit_reads(&mut |atom, _| reads[clause.head.relation.0].push(atom.relation));
+        }
+        let (mut needed, mut unvisited) = (BTreeSet::new(), Vec::from_iter(of));
+        while let Some(relation) = unvisited.pop() {
+            if needed.insert(relation) {
+                unvisited.append(&mut reads[relation.0]);
+            }
+        }
+        needed
+    }
+}

@@ -1,0 +1,453 @@
+//! Finds the instances of a clause's body that agree with some bindings, by backtracking.
+//!
+//! It has no plan. At each point it takes the condition that leaves the fewest choices, which the indexes tell exactly.
+//! With the head bound, that is mostly a few rows for each atom.
+
+use std::{collections::BTreeMap, ops::ControlFlow, rc::Rc};
+
+use cutwater_rows::{Row, Value};
+
+use super::index::{IndexedRows, Matches};
+use crate::{
+    check::{Aggregate, Atom, Expression, Form, Literal, Program},
+    plan::{RelationId, Test, Variable},
+    syntax::Summary,
+    value::{Patterns, Steps},
+};
+
+/// How many bytes of text are handled for a unit of work, and what it takes to compile a pattern.
+const BYTES_PER_WORK: usize = 16;
+const PATTERN_WORK: usize = 20_000;
+/// The work of remembering a value. It is no less than its bytes, so that work bounds memory too.
+const MEMO_WORK: usize = 64;
+/// An aggregate waits for the conditions that leave fewer choices than this.
+const AGGREGATE_CHOICES: usize = 2;
+/// What a subsumed row adds to the height of an instance: more than any other can have.
+const SUBSUMED_HEIGHT: u64 = 1 << 48;
+
+/// The search has taken all the work that it was allowed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OutOfWork;
+
+/// How much work is left. A unit is about one row visited.
+pub(super) struct Work(pub u64);
+
+impl Work {
+    pub fn spend(&mut self, work: usize) -> Result<(), OutOfWork> {
+        self.0 = self.0.saturating_sub(work as u64);
+        if self.0 == 0 { Err(OutOfWork) } else { Ok(()) }
+    }
+}
+
+/// A value that is borrowed from a row or a rule, or was computed.
+#[derive(Clone, Debug)]
+pub(super) enum Datum<'a> {
+    Borrowed(Value<'a>),
+    Computed(Rc<[u8]>),
+}
+
+impl Datum<'_> {
+    pub fn value(&self) -> Value<'_> {
+        match self {
+            Datum::Borrowed(value) => *value,
+            Datum::Computed(text) => Value::Symbol(text),
+        }
+    }
+}
+
+/// The value of each variable of a clause, if it has one yet.
+pub(super) type Bindings<'a> = Vec<Option<Datum<'a>>>;
+
+/// Something that has yet to be satisfied.
+#[derive(Clone)]
+pub(super) enum Condition<'a> {
+    Literal(&'a Literal),
+    /// An argument such as `d + 1` has met a column. It is checked once its variables are bound.
+    Equals(&'a Expression, Datum<'a>),
+}
+
+/// A way to satisfy some of the conditions.
+#[derive(Clone)]
+pub(super) struct Instance<'a> {
+    pub bindings: Bindings<'a>,
+    pub open: Vec<Condition<'a>>,
+    /// About how many steps lie below its highest row.
+    pub height: u64,
+}
+
+impl<'a> Instance<'a> {
+    pub fn new(body: &'a [Literal], bindings: Bindings<'a>) -> Self {
+        Instance { bindings, open: body.iter().map(Condition::Literal).collect(), height: 0 }
+    }
+
+    /// Makes an expression equal a value, now or later. Returns false if it cannot.
+    pub fn equate(&mut self, expression: &'a Expression, datum: Datum<'a>) -> bool {
+        match &expression.form {
+            Form::Variable(variable) => self.bind(*variable, datum),
+            Form::Constant(constant) => constant.value() == datum.value(),
+            Form::Apply(..) => {
+                self.open.push(Condition::Equals(expression, datum));
+                true
+            }
+        }
+    }
+
+    fn bind(&mut self, variable: Variable, datum: Datum<'a>) -> bool {
+        self.bindings[variable.0].get_or_insert_with(|| datum.clone()).value() == datum.value()
+    }
+
+    fn knows(&self, expression: &Expression) -> bool {
+        expression.all_variables(|variable| self.bindings[variable.0].is_some())
+    }
+}
+
+/// The rows of one declared relation.
+pub(super) struct Extension<'a> {
+    pub rows: IndexedRows<'a>,
+    /// If it is recursive and has a subsumptive rule: the rows that its recursion reads, subsumed ones among them.
+    pub candidates: Option<IndexedRows<'a>>,
+    /// The least number of steps that lie below any of its rows.
+    pub depth: u64,
+}
+
+/// The recursion that a search is within: the relation of the row to explain, and that row's rank.
+#[derive(Clone, Copy)]
+pub(super) struct Recursion {
+    pub head: RelationId,
+    pub rank: u64,
+}
+
+/// An aggregate's result for one group.
+pub(super) struct Outcome<'a> {
+    pub result: Datum<'a>,
+    /// The values of its witnesses, for each tie. Without witnesses there is one, which is empty.
+    witnesses: Vec<Vec<Datum<'a>>>,
+}
+
+/// Is shown each instance, and says whether to go on.
+pub(super) type Visitor<'v, 'a> = dyn FnMut(&mut Search<'a>, Instance<'a>) -> Searched + 'v;
+pub(super) type Searched = Result<ControlFlow<()>, OutOfWork>;
+const GO_ON: Searched = Ok(ControlFlow::Continue(()));
+
+pub(super) struct Search<'a> {
+    pub program: &'a Program,
+    /// By relation.
+    pub extensions: Vec<Extension<'a>>,
+    pub work: Work,
+    /// The search stops once it has tried so many more choices. Those within aggregates do not count.
+    pub choices: usize,
+    /// An instance of this height or more is of no use.
+    pub ceiling: u64,
+    /// By an aggregate's result variable, and its group as a row. It is for one clause.
+    pub outcomes: BTreeMap<(Variable, Vec<u8>), Option<Rc<Outcome<'a>>>>,
+    pub patterns: Patterns,
+}
+
+/// The choices that a condition leaves.
+enum Choices<'a> {
+    /// It holds or not, and binds at most one variable.
+    Check,
+    Rows(&'a Atom, Matches),
+    Numbers(Variable, Option<Steps>, usize),
+    Ties(&'a Aggregate),
+}
+
+impl<'a> Search<'a> {
+    /// Visits each way to complete an instance. Without a `recursion` it is an aggregate's, and none may be left out.
+    pub fn solve(
+        &mut self,
+        mut instance: Instance<'a>,
+        recursion: Option<Recursion>,
+        visit: &mut Visitor<'_, 'a>,
+    ) -> Searched {
+        let choices = loop {
+            let Some((at, choices)) = self.next_condition(&instance, recursion)? else { return visit(self, instance) };
+            let condition = instance.open.remove(at);
+            match choices {
+                Choices::Check if !self.check(condition, &mut instance)? => return GO_ON,
+                Choices::Check => {}
+                choices => break choices,
+            }
+        };
+        let mut attempt = |search: &mut Self, extend: &mut dyn FnMut(&mut Self, &mut Instance<'a>) -> _| {
+            search.work.spend(1 + (instance.bindings.len() + instance.open.len()) / 4)?;
+            if recursion.is_some() {
+                let Some(left) = search.choices.checked_sub(1) else { return Ok(ControlFlow::Break(())) };
+                search.choices = left;
+            }
+            let mut extended = instance.clone();
+            let fits: Result<bool, OutOfWork> = extend(search, &mut extended);
+            let is_of_use = fits? && (recursion.is_none() || extended.height < search.ceiling);
+            if is_of_use { search.solve(extended, recursion, visit) } else { GO_ON }
+        };
+        match choices {
+            Choices::Check => unreachable!("the loop makes the checks"),
+            Choices::Rows(atom, matches) => {
+                each(matches, |number| attempt(self, &mut |search, it| search.take_row(atom, number, recursion, it)))
+            }
+            Choices::Numbers(variable, steps, _) => each(steps.into_iter().flatten(), |number| {
+                attempt(self, &mut |_, it| Ok(it.bind(variable, Datum::Borrowed(Value::Number(number)))))
+            }),
+            Choices::Ties(aggregate) => {
+                let Some(outcome) = self.aggregate(aggregate, &instance.bindings)? else { return GO_ON };
+                each(outcome.witnesses.iter(), |tie| {
+                    attempt(self, &mut |_, it| {
+                        let mut witnesses = aggregate.witnesses.iter().zip(tie);
+                        Ok(it.bind(aggregate.result, outcome.result.clone())
+                            && witnesses.all(|(&(_, outer), datum)| it.bind(outer, datum.clone())))
+                    })
+                })
+            }
+        }
+    }
+
+    /// The place of the condition with the fewest choices, among those whose variables are bound far enough.
+    fn next_condition(
+        &mut self,
+        instance: &Instance<'a>,
+        recursion: Option<Recursion>,
+    ) -> Result<Option<(usize, Choices<'a>)>, OutOfWork> {
+        self.work.spend(1 + instance.open.len())?;
+        if let Some(at) = instance.open.iter().position(|condition| is_check(condition, instance)) {
+            return Ok(Some((at, Choices::Check)));
+        }
+        let mut best: Option<(usize, usize, Choices)> = None;
+        for (at, condition) in instance.open.iter().enumerate() {
+            let choices = match condition {
+                Condition::Literal(Literal::Present(atom)) => {
+                    Choices::Rows(atom, self.matches(atom, instance, recursion)?)
+                }
+                Condition::Literal(Literal::Range(variable, bounds)) if bounds.iter().all(|it| instance.knows(it)) => {
+                    let steps = self.steps(bounds, &instance.bindings)?;
+                    let count = steps.as_ref().map_or(0, |steps| steps.size_hint().0);
+                    Choices::Numbers(*variable, steps, count)
+                }
+                Condition::Literal(Literal::Aggregate(aggregate))
+                    if aggregate.group.iter().all(|variable| instance.bindings[variable.0].is_some()) =>
+                {
+                    Choices::Ties(aggregate)
+                }
+                _ => continue,
+            };
+            let count = match &choices {
+                Choices::Rows(_, matches) => matches.remaining(),
+                Choices::Numbers(_, _, count) => *count,
+                Choices::Check | Choices::Ties(_) => AGGREGATE_CHOICES,
+            };
+            if best.as_ref().is_none_or(|&(fewest, ..)| count < fewest) {
+                best = Some((count, at, choices));
+            }
+            if count <= 1 {
+                break;
+            }
+        }
+        assert!(best.is_some() || instance.open.is_empty(), "a checked body is grounded");
+        Ok(best.map(|(_, at, choices)| (at, choices)))
+    }
+
+    fn check(&mut self, condition: Condition<'a>, instance: &mut Instance<'a>) -> Result<bool, OutOfWork> {
+        let bindings = &instance.bindings;
+        Ok(match condition {
+            Condition::Equals(expression, wanted) => {
+                self.evaluate(expression, bindings)?.is_some_and(|datum| datum.value() == wanted.value())
+            }
+            Condition::Literal(Literal::Absent(atom)) => self.is_absent(atom, bindings)?,
+            Condition::Literal(Literal::Test(Test::Equal, [a, b])) => {
+                let (known, other) = if instance.knows(a) { (a, b) } else { (b, a) };
+                self.evaluate(known, bindings)?.is_some_and(|datum| instance.equate(other, datum))
+            }
+            Condition::Literal(Literal::Test(test, sides)) => match self.evaluate_all(sides, bindings)? {
+                Some(sides) => self.holds(*test, sides[0].value(), sides[1].value())?,
+                None => false,
+            },
+            Condition::Literal(Literal::Range(variable, bounds)) => {
+                let wanted = bindings[variable.0].as_ref().map(number).expect("a range that is only checked");
+                self.steps(bounds, bindings)?.is_some_and(|steps| steps.contains(wanted))
+            }
+            Condition::Literal(Literal::Present(_) | Literal::Aggregate(_)) => unreachable!("these leave choices"),
+        })
+    }
+
+    fn holds(&mut self, test: Test, a: Value<'_>, b: Value<'_>) -> Result<bool, OutOfWork> {
+        let compiled = self.patterns.compiled();
+        let states = match (test, a) {
+            (Test::Matches | Test::NotMatches, Value::Symbol(pattern)) => self.patterns.states(pattern),
+            _ => 1,
+        };
+        let compiling = PATTERN_WORK * (self.patterns.compiled() - compiled);
+        self.work.spend(compiling + (length(a) + states * (1 + length(b))) / BYTES_PER_WORK)?;
+        Ok(test.holds(a, b, &mut self.patterns) == Some(true))
+    }
+
+    fn is_absent(&mut self, atom: &'a Atom, bindings: &Bindings<'a>) -> Result<bool, OutOfWork> {
+        let Some(key) = self.evaluate_all(atom.arguments.iter().flatten(), bindings)? else { return Ok(false) };
+        let columns = Vec::from_iter((0..atom.arguments.len()).filter(|&column| atom.arguments[column].is_some()));
+        let rows = &mut self.extensions[atom.relation.0].rows;
+        let mut matches = rows.search(&columns, key.iter().map(Datum::value), &mut self.work)?;
+        let named = |number| rows.row(number).values().zip(&atom.arguments).filter(|(_, it)| it.is_some());
+        Ok(!matches.any(|number| named(number).map(|(value, _)| value).eq(key.iter().map(Datum::value))))
+    }
+
+    /// The rows that may fit the arguments that are known.
+    fn matches(
+        &mut self,
+        atom: &'a Atom,
+        instance: &Instance<'a>,
+        recursion: Option<Recursion>,
+    ) -> Result<Matches, OutOfWork> {
+        let known = atom.arguments.iter().flatten().enumerate().filter(|(_, argument)| instance.knows(argument));
+        let (columns, arguments): (Vec<_>, Vec<_>) = known.unzip();
+        let Some(key) = self.evaluate_all(arguments, &instance.bindings)? else { return Ok(Matches::none()) };
+        let is_recursive = self.rank_limit(atom, recursion).is_some();
+        let Extension { rows, candidates, .. } = &mut self.extensions[atom.relation.0];
+        let rows = candidates.as_mut().filter(|_| is_recursive).unwrap_or(rows);
+        rows.search(&columns, key.iter().map(Datum::value), &mut self.work)
+    }
+
+    /// Extends an instance with one of an atom's matches, if that fits and is of a low enough rank.
+    fn take_row(
+        &mut self,
+        atom: &'a Atom,
+        number: usize,
+        recursion: Option<Recursion>,
+        instance: &mut Instance<'a>,
+    ) -> Result<bool, OutOfWork> {
+        let limit = self.rank_limit(atom, recursion);
+        let Extension { rows, candidates, depth } = &mut self.extensions[atom.relation.0];
+        let candidates = candidates.as_ref().filter(|_| limit.is_some());
+        let table = candidates.unwrap_or(rows);
+        let (row, rank, least_rank) = (table.row(number), table.rank(number), table.least_rank);
+        self.work.spend(row.as_bytes().len() / BYTES_PER_WORK)?;
+        let mut columns = atom.arguments.iter().flatten().zip(row.values());
+        if limit.is_some_and(|limit| rank >= limit) || !columns.all(|(it, value)| instance.equate(it, Datum::Borrowed(value))) {
+            return Ok(false);
+        }
+        let values = || Vec::from_iter(row.values().take(atom.arguments.len()));
+        let is_subsumed = candidates.is_some() && rows.find(&values(), &mut self.work)?.is_none();
+        let height = 1 + *depth + (rank - least_rank) + if is_subsumed { SUBSUMED_HEIGHT } else { 0 };
+        instance.height = instance.height.max(height);
+        Ok(true)
+    }
+
+    /// The rank that an atom's rows must be below, if it is recursive.
+    fn rank_limit(&self, atom: &Atom, recursion: Option<Recursion>) -> Option<u64> {
+        recursion.filter(|it| self.program.strata.together(it.head, atom.relation)).map(|it| it.rank)
+    }
+
+    /// Nothing, if the aggregate has no value.
+    fn aggregate(
+        &mut self,
+        aggregate: &'a Aggregate,
+        bindings: &Bindings<'a>,
+    ) -> Result<Option<Rc<Outcome<'a>>>, OutOfWork> {
+        let group = aggregate.group.iter().flat_map(|variable| &bindings[variable.0]).map(Datum::value);
+        let key = (aggregate.result, Row::encode(group));
+        if let Some(known) = self.outcomes.get(&key) {
+            return Ok(known.clone());
+        }
+        let (mut sum, mut best, mut ties) = (0i128, None::<Datum>, BTreeMap::new());
+        _ = self.each_way(aggregate, bindings, &mut |search, target, way| {
+            if !aggregate.summary.selects() {
+                sum += i128::from(number(&target));
+                return GO_ON;
+            }
+            let is_better = |best: Value| (target.value() < best) == (aggregate.summary == Summary::Min);
+            if best.as_ref().is_none_or(|best| target.value() != best.value() && is_better(best.value())) {
+                (best, ties) = (Some(target.clone()), BTreeMap::new());
+            }
+            if best.as_ref().is_some_and(|best| best.value() == target.value()) {
+                let tie = Vec::from_iter(aggregate.witnesses.iter().flat_map(|(own, _)| way[own.0].clone()));
+                let encoded = Row::encode(tie.iter().map(Datum::value));
+                search.work.spend(MEMO_WORK * tie.len() + encoded.len())?;
+                ties.insert(encoded, tie);
+            }
+            GO_ON
+        })?;
+        let outcome = match aggregate.summary.selects() {
+            true => best.map(|result| Outcome { result, witnesses: ties.into_values().collect() }),
+            false => (i64::try_from(sum).ok())
+                .map(|sum| Outcome { result: Datum::Borrowed(Value::Number(sum)), witnesses: vec![Vec::new()] }),
+        };
+        self.work.spend(2 * MEMO_WORK + key.1.len())?;
+        Ok(self.outcomes.entry(key).or_insert(outcome.map(Rc::new)).clone())
+    }
+
+    /// Visits each way to satisfy an aggregate's body in which its target has a value.
+    pub fn each_way(
+        &mut self,
+        aggregate: &'a Aggregate,
+        bindings: &Bindings<'a>,
+        visit: &mut dyn FnMut(&mut Self, Datum<'a>, Bindings<'a>) -> Searched,
+    ) -> Searched {
+        self.solve(Instance::new(&aggregate.body, bindings.clone()), None, &mut |search, way| {
+            let target = search.evaluate(&aggregate.target, &way.bindings)?;
+            target.map_or(GO_ON, |target| visit(search, target, way.bindings))
+        })
+    }
+
+    fn steps(&mut self, bounds: &'a [Expression], bindings: &Bindings<'a>) -> Result<Option<Steps>, OutOfWork> {
+        let bounds = self.evaluate_all(bounds, bindings)?;
+        Ok(bounds.map(|bounds| Steps::new(number(&bounds[0]), number(&bounds[1]), bounds.get(2).map(number))))
+    }
+
+    /// Nothing, if it has no value, or one of its variables has none.
+    pub fn evaluate(
+        &mut self,
+        expression: &'a Expression,
+        bindings: &Bindings<'a>,
+    ) -> Result<Option<Datum<'a>>, OutOfWork> {
+        let (functor, arguments) = match &expression.form {
+            Form::Variable(variable) => return Ok(bindings[variable.0].clone()),
+            Form::Constant(constant) => return Ok(Some(Datum::Borrowed(constant.value()))),
+            Form::Apply(functor, arguments) => (functor, arguments),
+        };
+        let Some(arguments) = self.evaluate_all(arguments, bindings)? else { return Ok(None) };
+        let (values, mut scratch) = (Vec::from_iter(arguments.iter().map(Datum::value)), Vec::new());
+        self.work.spend(1 + values.iter().copied().map(length).sum::<usize>() / BYTES_PER_WORK)?;
+        Ok(functor.apply(&values, &mut scratch).map(|value| match value {
+            Value::Number(number) => Datum::Borrowed(Value::Number(number)),
+            Value::Symbol(text) => Datum::Computed(text.into()),
+        }))
+    }
+
+    fn evaluate_all(
+        &mut self,
+        expressions: impl IntoIterator<Item = &'a Expression>,
+        bindings: &Bindings<'a>,
+    ) -> Result<Option<Vec<Datum<'a>>>, OutOfWork> {
+        expressions.into_iter().map(|expression| self.evaluate(expression, bindings)).collect()
+    }
+}
+
+/// Whether a condition can be decided now, without a choice.
+fn is_check(condition: &Condition, instance: &Instance) -> bool {
+    let knows = |expression| instance.knows(expression);
+    match condition {
+        Condition::Equals(expression, _) => knows(expression),
+        Condition::Literal(Literal::Absent(atom)) => atom.arguments.iter().flatten().all(knows),
+        Condition::Literal(Literal::Test(Test::Equal, sides)) => sides.iter().any(knows),
+        Condition::Literal(Literal::Test(_, sides)) => sides.iter().all(knows),
+        Condition::Literal(Literal::Range(variable, bounds)) => {
+            instance.bindings[variable.0].is_some() && bounds.iter().all(knows)
+        }
+        Condition::Literal(Literal::Present(_) | Literal::Aggregate(_)) => false,
+    }
+}
+
+fn each<T>(choices: impl Iterator<Item = T>, mut attempt: impl FnMut(T) -> Searched) -> Searched {
+    for choice in choices {
+        if attempt(choice)?.is_break() {
+            return Ok(ControlFlow::Break(()));
+        }
+    }
+    GO_ON
+}
+
+fn number(datum: &Datum) -> i64 {
+    let Value::Number(number) = datum.value() else { unreachable!("a checked clause is well typed") };
+    number
+}
+
+fn length(value: Value) -> usize {
+    if let Value::Symbol(text) = value { text.len() } else { 0 }
+}

@@ -1,0 +1,261 @@
+//! One step of a derivation: chooses an instance of a clause, and describes it.
+//!
+//! Of the instances that the ranks allow, it takes the lowest that it finds. The clauses get a few choices each, and more
+//! only while none has an instance. So a clause that is costly to rule out does not stand in the way of one that holds.
+
+use std::{collections::BTreeMap, ops::ControlFlow, sync::LazyLock};
+
+use cutwater_rows::{Row, Value};
+
+use super::{
+    OutOfWork, RankedRows, Rules, Tables,
+    index::IndexedRows,
+    search::{Bindings, Datum, Extension, Instance, Recursion, Search, Work},
+};
+use crate::{
+    Plan,
+    check::{Aggregate, Atom, Clause, Literal},
+    lower::candidates_of,
+    plan::{Constant, Relation, RelationId, Variable},
+    problem::Span,
+    reference::constant,
+};
+
+/// How many choices a clause gets at first, and by what factor that grows.
+const FIRST_CHOICES: usize = 1 << 10;
+const CHOICES_GROWTH: usize = 8;
+/// How many of the rows that a `count` or a `sum` is over are listed.
+const LISTED_ROWS: usize = 20;
+
+static NO_ROWS: LazyLock<RankedRows> = LazyLock::new(RankedRows::default);
+
+/// Why a row holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Step<'a> {
+    /// It is a row of an input.
+    Given,
+    /// A rule derives it.
+    Derived(Derivation<'a>),
+}
+
+/// An instance of a rule.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Derivation<'a> {
+    /// The name of the rule's file.
+    pub file: &'a str,
+    /// Where the rule begins, from 1.
+    pub line: usize,
+    /// The whole rule, with all its heads and alternatives.
+    pub text: &'a str,
+    /// One for each atom and aggregate of the alternative that holds, in the order of the text.
+    pub premises: Vec<Premise<'a>>,
+    /// Whether a better row has since subsumed this one.
+    pub is_subsumed: bool,
+}
+
+/// A row of a relation, in which a column without a value stands for any.
+pub type Pattern<'a> = (&'a str, Vec<Option<Constant>>);
+
+/// What an instance rests on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Premise<'a> {
+    /// The relation of this name has this row.
+    Present(&'a str, Vec<Constant>),
+    /// No row matches.
+    Absent(Pattern<'a>),
+    /// An aggregate has a value.
+    Aggregate(Aggregation<'a>),
+}
+
+/// An aggregate, for one group.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Aggregation<'a> {
+    /// As it is written.
+    pub text: &'a str,
+    /// The first positive atom of its body, with the group's values. It may have none.
+    pub over: Option<Pattern<'a>>,
+    /// Its result.
+    pub value: Constant,
+    /// For a `min` or a `max`, the premises of one way to reach that value.
+    pub premises: Vec<Premise<'a>>,
+    /// For a `count` or a `sum`, the row of `over` in each of the first few ways.
+    pub rows: Vec<Vec<Constant>>,
+}
+
+/// Explains rows of one program or query, over one state of its inputs.
+pub struct Prover<'a> {
+    rules: &'a Rules,
+    search: Search<'a>,
+    /// By relation: its clauses, and the rows that it is given if it is an input.
+    clauses: Vec<Vec<&'a Clause>>,
+    given: Vec<IndexedRows<'a>>,
+    lines: BTreeMap<Span, usize>,
+}
+
+impl<'a> Prover<'a> {
+    /// `plan` is one of [`Rules::plan`], and `tables` its rows. All steps together may take so much `work`.
+    pub fn new(rules: &'a Rules, plan: &Plan, tables: &'a Tables, work: u64) -> Self {
+        let program = &rules.program;
+        let ids = |wanted: fn(&Relation) -> bool| {
+            let numbered = plan.relations.iter().zip((0..).map(RelationId));
+            BTreeMap::from_iter(numbered.filter(|(it, _)| wanted(it)).map(|(it, id)| (&it.name, id)))
+        };
+        let (inputs, outputs, pruned) = (ids(|it| it.input), ids(|it| it.output), ids(|it| it.pruning.is_some()));
+        let rows = |id: Option<&RelationId>| IndexedRows::new(id.and_then(|id| tables.get(id)).unwrap_or(&NO_ROWS));
+        let mut clauses = vec![Vec::new(); program.relations.len()];
+        program.clauses.iter().for_each(|clause| clauses[clause.head.relation.0].push(clause));
+        let extension = |(Relation { name, .. }, depth): (&Relation, u64)| Extension {
+            rows: rows(outputs.get(name).or(inputs.get(name))),
+            candidates: pruned.get(&candidates_of(name)).map(|id| rows(Some(id))),
+            depth,
+        };
+        let search = Search {
+            program,
+            extensions: program.relations.iter().zip(depths(rules, &clauses)).map(extension).collect(),
+            work: Work(work),
+            choices: 0,
+            ceiling: 0,
+            outcomes: BTreeMap::new(),
+            patterns: Default::default(),
+        };
+        let given = program.relations.iter().map(|relation| rows(inputs.get(&relation.name))).collect();
+        Prover { rules, search, clauses, given, lines: BTreeMap::new() }
+    }
+
+    /// The last step by which a row is derived, if it is. The row must fit the relation's columns.
+    pub fn step(&mut self, relation: &str, row: &[Constant]) -> Result<Option<Step<'a>>, OutOfWork> {
+        let Some(head) = self.rules.find(relation) else { return Ok(None) };
+        let values = Vec::from_iter(row.iter().map(Constant::value));
+        let Search { extensions, work, .. } = &mut self.search;
+        let Extension { rows, candidates, .. } = &mut extensions[head.0];
+        let is_subsumed = candidates.is_some() && rows.find(&values, work)?.is_none();
+        let ranked = candidates.as_mut().unwrap_or(rows);
+        let Some(number) = ranked.find(&values, work)? else { return Ok(None) };
+        let recursion = Recursion { head, rank: ranked.rank(number) };
+        let row = ranked.row(number);
+        if self.given[head.0].find(&values, work)?.is_some() {
+            return Ok(Some(Step::Given));
+        }
+        let (clause, bindings) = self.lowest_instance(row, recursion)?;
+        self.search.outcomes.clear();
+        let premises = self.premises(&clause.body, &bindings)?;
+        let file = &self.rules.files[clause.rule.file as usize];
+        let line = *self.lines.entry(clause.rule).or_insert_with(|| file.line_of(clause.rule.start as usize));
+        let text = self.text(clause.rule);
+        Ok(Some(Step::Derived(Derivation { file: &file.name, line, text, premises, is_subsumed })))
+    }
+
+    fn lowest_instance(&mut self, row: Row<'a>, recursion: Recursion) -> Result<(&'a Clause, Bindings<'a>), OutOfWork> {
+        let (mut open, mut choices) = (self.clauses[recursion.head.0].clone(), FIRST_CHOICES);
+        self.search.ceiling = u64::MAX;
+        loop {
+            assert!(!open.is_empty(), "a row that the evaluator has derived has a derivation of lower ranks");
+            let (mut lowest, mut unfinished) = (None, Vec::new());
+            for clause in open {
+                self.search.work.spend(1 + clause.variables.len() + clause.body.len())?;
+                let mut instance = Instance::new(&clause.body, vec![None; clause.variables.len()]);
+                let mut columns = clause.head.arguments.iter().flatten().zip(row.values());
+                if !columns.all(|(argument, value)| instance.equate(argument, Datum::Borrowed(value))) {
+                    continue;
+                }
+                self.search.choices = choices;
+                self.search.outcomes.clear();
+                let searched = self.search.solve(instance, Some(recursion), &mut |search, instance| {
+                    if instance.height < search.ceiling {
+                        search.ceiling = instance.height;
+                        lowest = Some((clause, instance.bindings));
+                    }
+                    Ok(ControlFlow::Continue(()))
+                })?;
+                unfinished.extend(searched.is_break().then_some(clause));
+            }
+            if let Some(lowest) = lowest {
+                return Ok(lowest);
+            }
+            (open, choices) = (unfinished, choices.saturating_mul(CHOICES_GROWTH));
+        }
+    }
+
+    /// The premises of a body that holds with these bindings.
+    fn premises(&mut self, body: &'a [Literal], bindings: &Bindings<'a>) -> Result<Vec<Premise<'a>>, OutOfWork> {
+        let mut premises = Vec::new();
+        for literal in body {
+            premises.push(match literal {
+                Literal::Present(atom) => {
+                    let (relation, row) = self.pattern(atom, bindings)?;
+                    (atom.span, Premise::Present(relation, row.into_iter().flatten().collect()))
+                }
+                Literal::Absent(atom) => (atom.span, Premise::Absent(self.pattern(atom, bindings)?)),
+                Literal::Aggregate(aggregate) => (aggregate.span, Premise::Aggregate(self.sum_up(aggregate, bindings)?)),
+                Literal::Test(..) | Literal::Range(..) => continue,
+            });
+        }
+        premises.sort_by_key(|&(span, _)| span);
+        Ok(premises.into_iter().map(|(_, premise)| premise).collect())
+    }
+
+    fn sum_up(&mut self, aggregate: &'a Aggregate, bindings: &Bindings<'a>) -> Result<Aggregation<'a>, OutOfWork> {
+        let value = |variable: Variable| bindings[variable.0].as_ref().map(Datum::value);
+        let (result, selects) = (value(aggregate.result).expect("a bound result"), aggregate.summary.selects());
+        let mut ways = Vec::new();
+        _ = self.search.each_way(aggregate, bindings, &mut |_, target, way| {
+            let mut witnesses = aggregate.witnesses.iter();
+            let agrees = |&(own, outer): &(Variable, _)| way[own.0].as_ref().map(Datum::value) == value(outer);
+            if !selects || target.value() == result && witnesses.all(agrees) {
+                ways.push(way);
+            }
+            let is_enough = ways.len() == if selects { 1 } else { LISTED_ROWS };
+            Ok(if is_enough { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        let atoms = aggregate.body.iter().filter_map(|it| if let Literal::Present(atom) = it { Some(atom) } else { None });
+        let first = atoms.min_by_key(|atom| atom.span);
+        let (mut premises, mut rows) = (Vec::new(), Vec::new());
+        for way in &ways {
+            if selects {
+                premises = self.premises(&aggregate.body, way)?;
+            } else if let Some(atom) = first {
+                rows.push(self.pattern(atom, way)?.1.into_iter().flatten().collect());
+            }
+        }
+        let over = first.map(|atom| self.pattern(atom, bindings)).transpose()?;
+        Ok(Aggregation { text: self.text(aggregate.span), over, value: constant(result), premises, rows })
+    }
+
+    /// An atom with the values that its arguments have.
+    fn pattern(&mut self, atom: &'a Atom, bindings: &Bindings<'a>) -> Result<Pattern<'a>, OutOfWork> {
+        let mut row = Vec::with_capacity(atom.arguments.len());
+        for argument in &atom.arguments {
+            let datum = argument.as_ref().map(|it| self.search.evaluate(it, bindings)).transpose()?.flatten();
+            // A copy is work, so that work bounds memory too.
+            if let Some(Value::Symbol(text)) = datum.as_ref().map(Datum::value) {
+                self.search.work.spend(text.len())?;
+            }
+            row.push(datum.map(|datum| constant(datum.value())));
+        }
+        Ok((&self.rules.program.relations[atom.relation.0].name, row))
+    }
+
+    fn text(&self, span: Span) -> &'a str {
+        &self.rules.files[span.file as usize].text[span.bytes()]
+    }
+}
+
+/// For each relation, the least number of steps that lie below any row of its stratum.
+fn depths(rules: &Rules, clauses: &[Vec<&Clause>]) -> Vec<u64> {
+    let program = &rules.program;
+    let mut depths = vec![0; program.relations.len()];
+    for members in &program.strata.members {
+        let depth_by = |clause: &&Clause| {
+            let mut below = Some(0);
+            clause.visit_reads(&mut |atom, _| {
+                let is_recursive = program.strata.together(clause.head.relation, atom.relation);
+                below = below.filter(|_| !is_recursive).map(|below: u64| below.max(depths[atom.relation.0]));
+            });
+            below.map(|below| 1 + below)
+        };
+        let has_input = members.iter().any(|member| program.relations[member.0].input);
+        let least = members.iter().flat_map(|member| &clauses[member.0]).filter_map(depth_by).min();
+        members.iter().for_each(|member| depths[member.0] = least.filter(|_| !has_input).unwrap_or(0));
+    }
+    depths
+}

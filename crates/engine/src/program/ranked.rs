@@ -1,0 +1,70 @@
+//! Evaluates a plan once, from scratch and within a budget, and says in which round each recursive row was derived.
+//!
+//! These are the ranks that `dred` keeps: every row has a derivation whose recursive rows all have lower ones. That is all
+//! that an explanation needs of the evaluator.
+
+use cutwater_datalog::{
+    Plan,
+    plan::RelationId,
+    provenance::{RankedRows, Tables},
+};
+use cutwater_rows::{Changes, ChangesBuilder};
+
+use crate::{
+    Budget, OverBudget, Parallelism,
+    budget::{Meter, Metered, Size},
+    eval::{
+        Run,
+        code::Maintenance,
+        dred,
+        join::{Context, Scratch},
+        store::Uncounted,
+    },
+    planner::{self, Inputs, rewrite::rewrite},
+    table::{NEW, codec},
+};
+
+/// The rows of a plan's outputs and pruned relations, given those of its inputs. It keeps to the calling thread.
+///
+/// The inputs count against neither the rows nor the bytes of the budget, as a tenant's views do not.
+pub fn evaluate_ranked(plan: &Plan, inputs: &[(RelationId, Changes)], budget: Budget) -> Result<Tables, OverBudget> {
+    let amount = |limit: u64| limit.min(Meter::UNLIMITED as u64) as i64;
+    let mut meter = Meter::new(amount(budget.work), Size { rows: amount(budget.rows), bytes: amount(budget.bytes) });
+    evaluate(plan, inputs, &mut meter).map_err(|limit| budget.exceeded(limit))
+}
+
+fn evaluate(plan: &Plan, inputs: &[(RelationId, Changes)], meter: &mut Meter) -> Metered<Tables> {
+    let mut context = Context { parallelism: Parallelism::default().with_at_most(1), ..Context::default() };
+    let mut loaders = Vec::new();
+    let mut derived =
+        planner::compile(&rewrite(plan, None), Inputs::Program(&mut loaders), &mut context.symbols, meter)?;
+    // Every row is to be kept in its table.
+    for stratum in derived.code.strata.iter_mut().filter(|stratum| stratum.maintenance == Maintenance::Stateless) {
+        stratum.maintenance = Maintenance::Counting;
+    }
+    let mut scratch = Scratch::default();
+    scratch.pending.resize(derived.store.tables.len(), Vec::new());
+    for loader in &mut loaders {
+        let lists = Vec::from_iter(inputs.iter().filter(|(input, _)| *input == loader.input).map(|it| it.1.clone()));
+        loader.count(&lists, &mut derived.store, &mut scratch.pending, &mut context);
+    }
+    loaders.iter_mut().for_each(|loader| loader.finish(&mut derived.store));
+    derived.run(Uncounted::All, Run { context: &mut context, scratch: &mut scratch, meter, reader: None })?;
+
+    let mut tables = Tables::new();
+    for stratum in &plan.strata {
+        let is_wanted = |id: &&RelationId| plan.relations[id.0].output || plan.relations[id.0].pruning.is_some();
+        for &relation in stratum.relations.iter().filter(is_wanted) {
+            let table = &derived.store.tables[relation.0];
+            let (mut rows, mut ranks) = (ChangesBuilder::default(), Vec::new());
+            for id in table.ids().filter(|&id| table.flags(id) & NEW != 0) {
+                let before = rows.size();
+                codec::encode(&mut rows, 1, table.kinds(), table.words(id), &context.symbols);
+                meter.grow(Size::of_bytes(rows.size() - before))?;
+                ranks.extend(stratum.recursive.then(|| dred::rank(table, id) as u64));
+            }
+            tables.insert(relation, RankedRows { rows: rows.finish(), ranks });
+        }
+    }
+    Ok(tables)
+}
