@@ -16,6 +16,8 @@ pub enum ErrorCode {
     BadBody,
     /// A query's text has errors.
     BadQuery,
+    /// The row to explain does not fit its relation's columns.
+    BadRow,
     /// The string is no cursor.
     BadCursor,
     /// The token is missing, malformed or forged.
@@ -32,6 +34,10 @@ pub enum ErrorCode {
     UnknownProducer,
     /// The tenant has no such query.
     UnknownQuery,
+    /// There is no such source, program or relation to look into.
+    UnknownRelation,
+    /// The row to explain does not hold at that cut.
+    UnknownRow,
     /// The path does not take this method.
     WrongMethod,
     /// The body took too long to arrive.
@@ -60,6 +66,8 @@ pub enum ErrorCode {
     TooManyRequests,
     /// The token's subject has as many connections to this gateway as it may have.
     TooManyConnections,
+    /// Evaluating from scratch, to explain a row or show a relation, takes more than a quota or a limit allows.
+    TooMuchWork,
     /// The positions in `follows` or `at_least` were not reached in time.
     NotReached,
     /// The cluster cannot answer now. The outcome is unknown: send the same request again.

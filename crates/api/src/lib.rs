@@ -4,6 +4,7 @@
 //! gateway parses writes and renders events by hand, in one pass; its tests hold that code to these types.
 
 mod error;
+mod inside;
 mod queries;
 mod row;
 mod sources;
@@ -11,6 +12,7 @@ pub mod status;
 mod token;
 
 pub use error::{ErrorCode, Problem, RuleError, StreamError};
+pub use inside::{Explanation, RelationRows, Step, StepKind, TenantQuery, Why};
 pub use queries::{Acknowledgement, Answer, Change, CutInfo, Event, EventKind, Query};
 pub use row::{Positions, Row};
 pub use sources::{Batch, BatchWritten, Changes, Logged, ProducerState, Transaction, WriteHeader, Written};

@@ -47,6 +47,8 @@ enum Command {
     Query(remote::Query),
     Answer(remote::Answer),
     Watch(remote::Watch),
+    Why(remote::Why),
+    Show(remote::Show),
     Status(remote::Status),
     TrustDisk(trust::TrustDisk),
     /// Print completions for a shell, as in `source <(cutwater completions bash)`
@@ -73,6 +75,8 @@ impl Cli {
             Command::Query(query) => query.run(),
             Command::Answer(answer) => answer.run(),
             Command::Watch(watch) => watch.run(),
+            Command::Why(why) => why.run(),
+            Command::Show(show) => show.run(),
             Command::Status(status) => status.run(),
             Command::TrustDisk(trust) => trust.run(),
             Command::Completions { shell } => {

@@ -6,7 +6,8 @@
 use std::{convert::Infallible, io, mem, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use cutwater_compute::{Examiner, ProgramNode, QueryEvaluator};
+use cutwater_compute::{ProgramNode, QueryEvaluator};
+use cutwater_examiner::Examiner;
 use cutwater_gateway::Options;
 use cutwater_log::LogServer;
 use cutwater_runtime::{
@@ -109,7 +110,7 @@ impl RunNode {
             NodeKind::Log { .. } => Box::new(LogServer::new(&mut process, network, layout, me, settings.for_logs())?),
             NodeKind::Program { .. } => Box::new(ProgramNode::new(&mut process, network, layout, me)?),
             NodeKind::Query { .. } => Box::new(QueryEvaluator::new(&mut process, network, layout, me)?),
-            NodeKind::Examiner => Box::new(Examiner::new(network, layout, me)),
+            NodeKind::Examiner => Box::new(Examiner::new(&mut process, network, layout, me)),
             NodeKind::Gateway => {
                 let flags = &settings.gateway;
                 let options = Options {

@@ -17,8 +17,8 @@ use std::{
 use bytes::Bytes;
 use cutwater_api::{Acknowledgement, ProducerState, mint, status::Relation};
 pub use cutwater_api::{
-    Answer, Change, CutInfo, ErrorCode, Event, EventKind, Positions, Problem, Query, Row, RuleError, Subject,
-    Transaction,
+    Answer, Change, CutInfo, ErrorCode, Event, EventKind, Explanation, Positions, Problem, Query, RelationRows, Row,
+    RuleError, Step, StepKind, Subject, TenantQuery, Transaction, Why,
 };
 use reqwest::{
     Certificate, Method, RequestBuilder, Response, StatusCode, Url,
@@ -209,6 +209,21 @@ impl Client {
             cursor: cursor.to_owned(),
         };
         self.call(Method::POST, &["acks"], |request| request.json(&body)).map(drop)
+    }
+
+    /// Why a row is in a query's answer. A tenant's explanation ends at its views, and the operator's at the sources.
+    pub fn why(&self, query: &str, why: &Why) -> Result<Explanation, Error> {
+        parse(self.call(Method::POST, &["queries", query, "why"], |request| request.json(why))?)
+    }
+
+    /// The rows of any relation of a source or a program, at a cursor or else at the latest cut. It is for the operator.
+    pub fn relation_rows(&self, node: &str, relation: &str, cursor: Option<&str>) -> Result<RelationRows, Error> {
+        parse(self.call(Method::GET, &["relations", node, relation], |request| request.query(&[("cursor", cursor)]))?)
+    }
+
+    /// Every tenant's queries. It is for the operator.
+    pub fn all_queries(&self) -> Result<Vec<TenantQuery>, Error> {
+        parse(self.call(Method::GET, &["tenants", "queries"], |request| request)?)
     }
 
     /// Each node's health, cut and lag. It is for the operator.

@@ -1,10 +1,8 @@
-//! The roles that evaluate rules: copies of programs, query evaluators, and examiners.
+//! The roles that evaluate rules: copies of programs, and query evaluators.
 
 mod deferral;
-mod examiner;
 mod program;
 mod query;
 
-pub use examiner::Examiner;
 pub use program::ProgramNode;
 pub use query::QueryEvaluator;

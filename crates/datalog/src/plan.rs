@@ -197,6 +197,14 @@ pub enum Constant {
 }
 
 impl Constant {
+    /// Its type.
+    pub fn kind(&self) -> Type {
+        match self {
+            Constant::Symbol(_) => Type::Symbol,
+            Constant::Number(_) => Type::Number,
+        }
+    }
+
     /// The constant as a column of a row.
     pub fn value(&self) -> Value<'_> {
         match self {

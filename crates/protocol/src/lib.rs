@@ -8,12 +8,14 @@
 //! |---|---|---|
 //! | [`log`] | gateways and query evaluators | the leader of a log |
 //! | [`watch`] | gateways | query evaluators |
+//! | [`examine`] | gateways | examiners |
 //! | [`report`] | every node | the cut log |
 //! | [`ping`] | gateways | the cut log |
 //!
 //! The frames of streams are private to `cutwater-stream`, which has both of their ends, as Raft's are to `cutwater-log`.
 
 mod cut;
+pub mod examine;
 mod ids;
 mod lineage;
 pub mod log;

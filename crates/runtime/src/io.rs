@@ -38,6 +38,8 @@ pub enum Service {
     Watch,
     /// A gateway finds out whether it is slow, and which others are well.
     Ping,
+    /// A gateway has an examiner look inside the network.
+    Examine,
 }
 
 /// One connection between two nodes, as one of them sees it.

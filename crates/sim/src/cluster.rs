@@ -13,7 +13,8 @@ use std::{
     time::Duration,
 };
 
-use cutwater_compute::{Examiner, ProgramNode, QueryEvaluator};
+use cutwater_compute::{ProgramNode, QueryEvaluator};
+use cutwater_examiner::Examiner;
 use cutwater_gateway::Gateway;
 use cutwater_log::{LogServer, Settings};
 use cutwater_runtime::{IS_CRAMPED, NodeId, Secrets, mib, simulated::World};
@@ -88,7 +89,7 @@ impl Cluster {
                     let pieces = 1 + io.random() as usize % MAX_PIECES;
                     Ok(QueryEvaluator::new(io, given().0, given().1, me)?.saving_in(pieces))
                 }),
-                NodeKind::Examiner => world.add(name, move |_| Ok(Examiner::new(given().0, given().1, me))),
+                NodeKind::Examiner => world.add(name, move |io| Ok(Examiner::new(io, given().0, given().1, me))),
                 NodeKind::Gateway => {
                     gateways.push(me);
                     let secrets = Secrets::only("secret");

@@ -160,6 +160,11 @@ impl Follower {
         self.copies.iter().position(|copy| copy.link == Some(link))
     }
 
+    /// Its links to all the copies.
+    pub(crate) fn links(&self) -> impl Iterator<Item = Link> {
+        self.copies.iter().filter_map(|copy| copy.link)
+    }
+
     /// The link on which the stream comes.
     pub(crate) fn subscription(&self) -> Option<Link> {
         self.copies[self.current].link.filter(|_| self.subscribed)

@@ -259,6 +259,11 @@ impl Inlet {
         deadline
     }
 
+    /// Ends its subscriptions.
+    pub fn close(self, io: &mut dyn Io) {
+        self.followers.iter().flat_map(Follower::links).for_each(|link| io.close(link));
+    }
+
     /// The links that must all speak before anything more can be released. None while an input is busy with a large cut.
     pub fn awaited(&self) -> impl Iterator<Item = Link> {
         let is_steady = !self.followers.iter().any(Follower::is_mid_cut_or_silent);

@@ -63,7 +63,8 @@ impl Network {
                 let (name, workers, memory) = (program.name.to_string(), program.workers, program.memory);
                 Program { name, plan: plan.expect(sound), inputs, sources: Vec::new(), workers, memory }
             });
-        Ok(Network { quotas, ..assemble(sources.collect(), programs.collect(), views, &order) })
+        let definition = Arc::new(definition.clone());
+        Ok(Network { quotas, definition, ..assemble(sources.collect(), programs.collect(), views, &order) })
     }
 }
 

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Network, errors::Errors, manifest::Manifest};
 
 /// Everything that [`Network::check`] reads.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Definition {
     /// Where the network file was. Only diagnostics use it.
     folder: String,
@@ -68,6 +68,14 @@ impl Definition {
             text: file.text,
             files,
         })
+    }
+
+    /// The rule files of a program, named as in the network file.
+    pub fn rules_of(&self, program: &str) -> Vec<File> {
+        let file = self.network_file();
+        let programs = Manifest::parse(&file.text, &mut Errors::new(&file)).programs;
+        let paths = programs.iter().filter(|entry| entry.name.get_ref() == program).flat_map(|entry| &entry.rules);
+        paths.filter_map(|path| Some(File::new(path.get_ref(), self.file(path.get_ref()).ok()?.text))).collect()
     }
 
     pub(crate) fn network_file(&self) -> File {

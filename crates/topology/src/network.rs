@@ -8,7 +8,7 @@ use cutwater_datalog::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Limits, QuotaTable};
+use crate::{Definition, Limits, QuotaTable};
 
 /// A source's index in [`Network::sources`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -57,6 +57,8 @@ pub struct Network {
     pub quotas: QuotaTable,
     /// What each node takes on. The network file has no say in these.
     pub limits: Limits,
+    /// Its text.
+    pub definition: Arc<Definition>,
 }
 
 impl Network {
@@ -70,9 +72,14 @@ impl Network {
         self.sources.iter().position(|source| source.name == name).map(SourceId)
     }
 
+    /// The view of this name, if a tenant, or the operator, may use it in a query.
+    pub fn readable_view(&self, name: &str, is_operator: bool) -> Option<ViewId> {
+        self.view_named(name).filter(|view| self.views[view].audience.admits(is_operator))
+    }
+
     /// Compiles a query against the views that its owner may read. Also gives the view behind each of its inputs.
     pub fn compile_query(&self, text: &str, is_operator: bool) -> Result<(Plan, Vec<ViewId>), Diagnostics> {
-        let find = |name: &str| self.view_named(name).filter(|view| self.views[view].audience.admits(is_operator));
+        let find = |name: &str| self.readable_view(name, is_operator);
         let plan = cutwater_datalog::compile_query(text, &|name| Some(&self.views[&find(name)?].columns))?;
         let views = plan.inputs().map(|(_, input)| find(&input.name).expect("an input is a view")).collect();
         Ok((plan, views))

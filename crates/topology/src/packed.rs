@@ -17,7 +17,7 @@ use crate::{
     WIRE_VERSION,
 };
 
-/// A network and its layout: their fingerprint, what that covers, and the quotas.
+/// A network and its layout: their fingerprint, what that covers, the quotas, and the definition.
 pub struct PackedNetwork(pub Vec<u8>);
 
 #[derive(Serialize, Deserialize)]
@@ -50,7 +50,7 @@ struct PackedProgram {
 impl PackedNetwork {
     /// Equal networks and layouts give equal bytes.
     pub fn new(network: &Network, layout: &Layout) -> PackedNetwork {
-        let Network { sources, programs, views, quotas, .. } = network.clone();
+        let Network { sources, programs, views, quotas, definition, .. } = network.clone();
         let (mut schemas, mut plans) = (Vec::new(), Vec::new());
         let source =
             |Source { name, relations, keys }| PackedSource { name, schema: index_in(&mut schemas, relations), keys };
@@ -68,7 +68,8 @@ impl PackedNetwork {
         let parts = postcard::to_stdvec(&parts).expect("every network can be encoded");
         let versions = [WIRE_VERSION, FORMAT].map(u32::to_le_bytes).concat();
         let fingerprint = Sha256::new().chain_update(versions).chain_update(&parts).finalize();
-        PackedNetwork(postcard::to_extend(&quotas, [&fingerprint[..], &parts].concat()).expect("quotas can be encoded"))
+        let packed = postcard::to_extend(&(quotas, definition), [&fingerprint[..], &parts].concat());
+        PackedNetwork(packed.expect("every network can be encoded"))
     }
 
     /// A digest of all the bytes, by which a node knows that they are those that `up` packed.
@@ -85,7 +86,8 @@ impl PackedNetwork {
 
     /// Nothing, if these are not such bytes.
     pub fn unpack(&self) -> Option<(Network, Layout)> {
-        let (_fingerprint, parts, quotas): ([u8; 32], Parts, QuotaTable) = postcard::from_bytes(&self.0).ok()?;
+        let (_fingerprint, parts, quotas, definition): ([u8; 32], Parts, QuotaTable, _) =
+            postcard::from_bytes(&self.0).ok()?;
         let Parts { schemas, plans, sources, programs, views, layout } = parts;
         let source =
             |PackedSource { name, schema, keys }| Some(Source { name, relations: schemas.get(schema)?.clone(), keys });
@@ -94,7 +96,7 @@ impl PackedNetwork {
         };
         let sources = sources.into_iter().map(source).collect::<Option<_>>()?;
         let programs = programs.into_iter().map(|(id, it)| Some((id, program(it)?))).collect::<Option<_>>()?;
-        Some((Network { sources, programs, views, quotas, limits: Limits::default() }, layout))
+        Some((Network { sources, programs, views, quotas, limits: Limits::default(), definition }, layout))
     }
 }
 

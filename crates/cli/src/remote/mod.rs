@@ -9,8 +9,10 @@ mod load;
 pub mod notation;
 mod query;
 mod read;
+mod show;
 mod status;
 mod token;
+mod why;
 mod write;
 
 use std::{
@@ -27,8 +29,10 @@ pub use self::{
     feed::Feed,
     query::Query,
     read::{Answer, Watch},
+    show::Show,
     status::Status,
     token::Token,
+    why::Why,
     write::WriteRows,
 };
 

@@ -54,6 +54,11 @@ pub fn show_value(value: &Value) -> String {
     }
 }
 
+/// Rules on one line. They may be another's, too.
+pub fn show_text(text: &str) -> String {
+    text.split_whitespace().collect::<Vec<_>>().join(" ").chars().map(escape_control).collect()
+}
+
 /// JSON leaves some control characters as they are, among them U+009B, which begins a terminal's commands.
 fn escape_control(character: char) -> String {
     if character.is_control() { format!("\\u{:04x}", u32::from(character)) } else { character.into() }

@@ -3,8 +3,14 @@
 use std::{io, io::Write, path::PathBuf};
 
 use anyhow::{Context, Result};
+use cutwater_client::TenantQuery;
 
-use super::{access::Owner, input, print_json, print_table};
+use super::{
+    access::Owner,
+    input,
+    notation::{show_text, show_value},
+    print_json, print_table,
+};
 
 /// A listing shows this many characters of a query's rules.
 const PREVIEW_CHARACTERS: usize = 100;
@@ -36,6 +42,9 @@ enum Action {
         /// Print JSON, with the whole text of each
         #[arg(long)]
         json: bool,
+        /// Those of every tenant, for the operator
+        #[arg(long)]
+        all: bool,
     },
     /// Delete a query, and end its watches
     #[command(alias = "rm")]
@@ -57,8 +66,21 @@ impl Query {
                 client.add_query(&name, &rules.map_or_else(read, Ok)?)?;
                 Ok(writeln!(io::stdout(), "added {name}")?)
             }
-            Action::List { json: true } => print_json(&client.queries()?),
-            Action::List { json: false } => {
+            Action::List { all: true, json: true } => print_json(&client.all_queries()?),
+            Action::List { all: true, json: false } => {
+                let line = |TenantQuery { tenant, name, text, failure }| {
+                    let tenant = tenant.map_or("(operator)".to_owned(), |tenant| show_value(&tenant.into()));
+                    format!(
+                        "{tenant}\t{name}\t{}\t{}",
+                        if failure.is_some() { "failed" } else { "live" },
+                        preview(&text)
+                    )
+                };
+                let lines = client.all_queries()?.into_iter().map(line);
+                print_table(["TENANT\tNAME\tSTATE\tRULES".to_owned()].into_iter().chain(lines))
+            }
+            Action::List { json: true, .. } => print_json(&client.queries()?),
+            Action::List { json: false, .. } => {
                 let lines =
                     client.queries()?.into_iter().map(|query| format!("{}\t{}", query.name, preview(&query.text)));
                 print_table(["NAME\tRULES".to_owned()].into_iter().chain(lines))
@@ -74,7 +96,7 @@ impl Query {
 /// The start of a query's rules on one line, from the first line that is no declaration or comment.
 fn preview(text: &str) -> String {
     let is_rule = |line: &&str| line.contains(":-") || !line.trim_start().starts_with(['.', '/']);
-    let line = text.lines().filter(is_rule).flat_map(str::split_whitespace).collect::<Vec<_>>().join(" ");
+    let line = show_text(&text.lines().filter(is_rule).collect::<Vec<_>>().join(" "));
     match line.char_indices().nth(PREVIEW_CHARACTERS) {
         Some((end, _)) => format!("{}…", &line[..end]),
         None => line,

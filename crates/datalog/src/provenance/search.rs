@@ -319,7 +319,9 @@ impl<'a> Search<'a> {
         let (row, rank, least_rank) = (table.row(number), table.rank(number), table.least_rank);
         self.work.spend(row.as_bytes().len() / BYTES_PER_WORK)?;
         let mut columns = atom.arguments.iter().flatten().zip(row.values());
-        if limit.is_some_and(|limit| rank >= limit) || !columns.all(|(it, value)| instance.equate(it, Datum::Borrowed(value))) {
+        if limit.is_some_and(|limit| rank >= limit)
+            || !columns.all(|(it, value)| instance.equate(it, Datum::Borrowed(value)))
+        {
             return Ok(false);
         }
         let values = || Vec::from_iter(row.values().take(atom.arguments.len()));

@@ -186,7 +186,9 @@ impl<'a> Prover<'a> {
                     (atom.span, Premise::Present(relation, row.into_iter().flatten().collect()))
                 }
                 Literal::Absent(atom) => (atom.span, Premise::Absent(self.pattern(atom, bindings)?)),
-                Literal::Aggregate(aggregate) => (aggregate.span, Premise::Aggregate(self.sum_up(aggregate, bindings)?)),
+                Literal::Aggregate(aggregate) => {
+                    (aggregate.span, Premise::Aggregate(self.sum_up(aggregate, bindings)?))
+                }
                 Literal::Test(..) | Literal::Range(..) => continue,
             });
         }
@@ -207,7 +209,8 @@ impl<'a> Prover<'a> {
             let is_enough = ways.len() == if selects { 1 } else { LISTED_ROWS };
             Ok(if is_enough { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })?;
-        let atoms = aggregate.body.iter().filter_map(|it| if let Literal::Present(atom) = it { Some(atom) } else { None });
+        let atoms =
+            aggregate.body.iter().filter_map(|it| if let Literal::Present(atom) = it { Some(atom) } else { None });
         let first = atoms.min_by_key(|atom| atom.span);
         let (mut premises, mut rows) = (Vec::new(), Vec::new());
         for way in &ways {

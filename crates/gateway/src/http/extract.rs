@@ -96,6 +96,20 @@ impl FromRequest<Arc<AppState>> for OwnerWithBody {
     }
 }
 
+/// The operator.
+pub(crate) struct Operator(pub(crate) Arc<Account>);
+
+impl FromRequestParts<Arc<AppState>> for Operator {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, app: &Arc<AppState>) -> Result<Self, HttpError> {
+        match Caller::from_request_parts(parts, app).await? {
+            Caller { subject: Subject::Operator, account, .. } => Ok(Operator(account)),
+            _ => Err(Refusal::new(ErrorCode::Forbidden, "this needs the operator's token").into()),
+        }
+    }
+}
+
 /// A caller that may read the status and the metrics: a monitor, or the operator.
 pub(crate) struct Observer;
 

@@ -26,7 +26,7 @@ pub(crate) struct HttpError {
 
 fn status(code: ErrorCode) -> StatusCode {
     match code {
-        ErrorCode::BadRequest | ErrorCode::BadBody | ErrorCode::BadQuery | ErrorCode::BadCursor => {
+        ErrorCode::BadRequest | ErrorCode::BadBody | ErrorCode::BadQuery | ErrorCode::BadRow | ErrorCode::BadCursor => {
             StatusCode::BAD_REQUEST
         }
         ErrorCode::BadToken | ErrorCode::TokenExpired => StatusCode::UNAUTHORIZED,
@@ -35,6 +35,8 @@ fn status(code: ErrorCode) -> StatusCode {
         | ErrorCode::UnknownSource
         | ErrorCode::UnknownProducer
         | ErrorCode::UnknownQuery
+        | ErrorCode::UnknownRelation
+        | ErrorCode::UnknownRow
         | ErrorCode::QueryDeleted => StatusCode::NOT_FOUND,
         ErrorCode::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
         ErrorCode::BodyTooSlow => StatusCode::REQUEST_TIMEOUT,
@@ -46,6 +48,7 @@ fn status(code: ErrorCode) -> StatusCode {
         ErrorCode::TooManyQueries
         | ErrorCode::TooManyStreams
         | ErrorCode::TooManyRequests
+        | ErrorCode::TooMuchWork
         | ErrorCode::TooManyConnections => StatusCode::TOO_MANY_REQUESTS,
         ErrorCode::NotReached | ErrorCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         ErrorCode::Other => StatusCode::INTERNAL_SERVER_ERROR,

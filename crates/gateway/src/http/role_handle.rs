@@ -24,7 +24,7 @@ use tokio::sync::{
 };
 
 use super::fair_queue::FairQueue;
-use crate::{Gateway, RedirectPolicy, Refusal, Reply, Request, RequestId, Watch};
+use crate::{Gateway, RedirectPolicy, Refusal, Reply, Request, RequestId};
 
 /// The weight in the fair queue of a reply that opens or ends a stream.
 const CONTROL_WEIGHT: usize = 1 << 10;
@@ -161,7 +161,11 @@ fn deliver(
     reply: Reply,
 ) {
     if let Some(Recipient::Stream { sender, tenant }) = recipients.get(&request_id) {
-        let weight = if let Reply::Piece(_, piece) = &reply { piece.weight() } else { CONTROL_WEIGHT };
+        let weight = match &reply {
+            Reply::Piece(_, piece) => piece.weight(),
+            Reply::Part { bytes, .. } => bytes.len(),
+            _ => CONTROL_WEIGHT,
+        };
         let is_last = matches!(reply, Reply::Refused(_) | Reply::Interrupted);
         queue.push(*tenant, weight, (sender.clone(), reply));
         if is_last {
@@ -198,11 +202,10 @@ impl RoleHandle {
         }
     }
 
-    /// Starts a watch, which has many replies.
-    pub(crate) fn watch(&self, watch: Watch) -> (PendingRequest, UnboundedReceiver<Reply>) {
+    /// Makes a request of a tenant's that has many replies: a watch or an examination.
+    pub(crate) fn stream(&self, tenant: &str, request: Request) -> (PendingRequest, UnboundedReceiver<Reply>) {
         let (sender, replies) = unbounded_channel();
-        let recipient = Recipient::Stream { sender, tenant: self.hasher.hash_one(&watch.tenant) };
-        (self.submit(Request::Watch(watch), recipient), replies)
+        (self.submit(request, Recipient::Stream { sender, tenant: self.hasher.hash_one(tenant) }), replies)
     }
 
     fn submit(&self, request: Request, recipient: Recipient) -> PendingRequest {
@@ -220,7 +223,7 @@ pub(crate) struct PendingRequest {
 }
 
 impl PendingRequest {
-    /// Returns credit to a watch.
+    /// Returns credit to a watch, or asks an examination for its next part.
     pub(crate) fn credit(&self, weight: usize) {
         self.send(Command::Credit(weight));
     }

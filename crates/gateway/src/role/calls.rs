@@ -36,6 +36,8 @@ pub(super) enum Purpose {
     Acknowledge,
     /// The tip, once an acknowledgement is durable. That counts if the gateway's history is still the present one.
     Confirm,
+    /// The tip, which settles the cut of an examination.
+    Examine,
 }
 
 pub(super) fn timeout(batch: &Batch) -> Duration {
@@ -52,6 +54,7 @@ pub(super) fn interpret(purpose: Purpose, reply: log::Reply) -> Reply {
         log::Reply::Created(_) => Reply::Registered { created: true },
         log::Reply::Same(_) => Reply::Registered { created: false },
         log::Reply::Listed { queries, more } => Reply::Listed { queries, more },
+        log::Reply::Scanned { queries, next } => Reply::Scanned { queries, next },
         log::Reply::Status(status) => Reply::Status(status),
         refused => Reply::Refused(refusal(purpose, refused)),
     }

@@ -1,7 +1,7 @@
 //! The gateway as a role: all its decisions, without HTTP, threads or clocks.
 //!
 //! Most requests are one call to one log's leader, whose state machine decides the outcome; so every gateway gives the
-//! same answer, and none has anything to catch up with. Only watches keep state here.
+//! same answer, and none has anything to catch up with. Only watches and examinations keep state here.
 //!
 //! A request that is not cancelled always gets a reply. A gateway that receives no cuts has no watches. No watch opens and
 //! no acknowledgement is answered until, after the registry's reply, the cut log has confirmed the gateway's history.
@@ -10,6 +10,7 @@ mod calls;
 mod copy_selector;
 mod cuts;
 mod evaluators;
+mod examinations;
 mod request;
 mod shedding;
 mod wait_queue;
@@ -32,11 +33,13 @@ pub(crate) use self::cuts::format_time;
 use self::{
     calls::{CallTag, Purpose, TIMEOUT},
     cuts::Cuts,
+    examinations::Examinations,
     shedding::LoadShedder,
     watches::Watches,
 };
 pub use self::{
     cuts::EventHeader,
+    examinations::Examine,
     request::{Reply, Request, RequestId, Watch, WatchStart},
     shedding::RedirectPolicy,
 };
@@ -49,6 +52,7 @@ use crate::{Cursor, Refusal};
 pub struct Gateway {
     shared: Shared,
     watches: Watches,
+    examinations: Examinations,
     /// The acknowledgements whose cursors are being checked.
     unverified_acks: BTreeMap<RequestId, (Cursor, Ack)>,
     /// The acknowledgements whose cuts this gateway has yet to receive.
@@ -86,6 +90,7 @@ impl Gateway {
         let cuts = Cuts::new(CutFollower::new(&network, &layout, me), secrets);
         Ok(Gateway {
             watches: Watches::new(&layout),
+            examinations: Examinations::new(layout.clone()),
             unverified_acks: BTreeMap::new(),
             early_acks: BTreeMap::new(),
             reporter: Reporter::new(&layout),
@@ -113,14 +118,17 @@ impl Gateway {
         }
     }
 
-    /// Lets a watch go on: its client has used pieces of this weight. It may keep back half of its window.
+    /// Lets a watch go on: its client has used pieces of this weight. It may keep back half of its window. An
+    /// examination sends its next part, whatever the weight.
     pub fn credit(&mut self, io: &mut dyn Io, request_id: RequestId, weight: usize) {
         self.watches.credit(io, request_id, weight);
+        self.examinations.credit(io, request_id);
     }
 
-    /// Ends a watch. Any other request runs to its end, and its reply may be ignored.
+    /// Ends a watch or an examination. Any other request runs to its end, and its reply may be ignored.
     pub fn cancel(&mut self, io: &mut dyn Io, request_id: RequestId) {
         self.watches.remove(io, request_id);
+        self.examinations.remove(io, request_id);
     }
 
     /// The replies so far, in order.
@@ -163,6 +171,10 @@ impl Gateway {
                 shared.call(io, request_id, Purpose::Verify, log::Request::Tip);
             }
             Request::Watch(watch) => self.watches.open(io, shared, request_id, watch),
+            Request::Scan { from, bytes } => {
+                shared.call(io, request_id, Purpose::Registry, log::Request::Scan { from, bytes });
+            }
+            Request::Examine(request) => self.examinations.open(io, shared, request_id, request),
             Request::Status => shared.call(io, request_id, Purpose::Registry, log::Request::Status),
         }
         Ok(())
@@ -227,6 +239,10 @@ impl Gateway {
                     self.watches.on_lookup(io, &mut self.shared, request_id, reply);
                     progressed = true;
                 }
+                Purpose::Examine => {
+                    self.examinations.on_tip(io, &mut self.shared, request_id, reply);
+                    progressed = true;
+                }
                 Purpose::Verify => {
                     if let Err(refusal) = self.verify_ack(request_id, reply) {
                         self.shared.replies.push((request_id, Reply::Refused(refusal)));
@@ -261,6 +277,7 @@ impl Role for Gateway {
             Service::Stream => self.shared.cuts.follower.handle(io, link, event)?,
             Service::Log => self.shared.logs.handle(io, link, event)?,
             Service::Watch => self.watches.handle(io, &mut self.shared, link, event)?,
+            Service::Examine => self.examinations.handle(io, &mut self.shared, link, event)?,
             Service::Report => self.reporter.handle(link, &event),
             Service::Ping => self.shedder.pinger.handle(io.now(), link, event)?,
             Service::Replication => io.close(link),
@@ -278,6 +295,7 @@ impl Role for Gateway {
         // Watches make calls, and replies move watches on or lead to further calls.
         loop {
             self.send_acks(io);
+            let next = next.min(self.examinations.poll(io, &mut self.shared));
             let next = next.min(self.watches.poll(io, &mut self.shared)).min(self.shared.logs.poll(io));
             if !self.take_replies(io) {
                 return Ok(next);

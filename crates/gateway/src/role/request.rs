@@ -6,7 +6,7 @@ use cutwater_datalog::Diagnostics;
 use cutwater_protocol::{
     Position,
     log::{
-        LatestWrite, Registration, Status,
+        LatestWrite, QueryName, RegisteredQuery, Registration, Status,
         batch::Batch,
         pages::{Page, PageToken},
     },
@@ -14,7 +14,7 @@ use cutwater_protocol::{
 };
 use cutwater_topology::{Network, Shard, SourceId};
 
-use super::EventHeader;
+use super::{EventHeader, Examine};
 use crate::{Cursor, Refusal};
 
 /// A client's name for a request, which its replies carry. It is never used twice.
@@ -85,6 +85,15 @@ pub enum Request {
     Watch(Watch),
     /// Asks for the state of the cluster: [`Reply::Status`].
     Status,
+    /// Lists all tenants' queries: [`Reply::Scanned`].
+    Scan {
+        /// The first that is wanted.
+        from: QueryName,
+        /// How large the page may be, unless it has only one query.
+        bytes: usize,
+    },
+    /// Has an examiner answer a question: a [`Reply::Part`], and another for each credit, up to the last.
+    Examine(Examine),
 }
 
 impl Request {
@@ -153,6 +162,20 @@ pub enum Reply {
         queries: Vec<(String, String)>,
         /// Whether another page follows.
         more: bool,
+    },
+    /// A page of all tenants' queries.
+    Scanned {
+        /// In the order of their tenants and names.
+        queries: Vec<RegisteredQuery>,
+        /// Where the next page begins, if one follows.
+        next: Option<QueryName>,
+    },
+    /// Some of an examiner's document.
+    Part {
+        /// It may end anywhere.
+        bytes: bytes::Bytes,
+        /// Whether the document ends with it.
+        is_last: bool,
     },
     /// The state of the cluster.
     Status(Box<Status>),

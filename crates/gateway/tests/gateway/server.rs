@@ -11,7 +11,8 @@ use std::{
 };
 
 use cutwater_api::mint;
-use cutwater_compute::{Examiner, QueryEvaluator};
+use cutwater_compute::QueryEvaluator;
+use cutwater_examiner::Examiner;
 use cutwater_gateway::{Options, Tls, serve};
 use cutwater_log::{LogServer, Settings};
 use cutwater_runtime::{
@@ -86,7 +87,10 @@ fn run(network: Arc<Network>, layout: Arc<Layout>, me: NodeId, dir: &Path, tls: 
         NodeKind::Query { .. } => {
             QueryEvaluator::new(&mut process, network, layout, me).map(|mut role| process.run(&mut role))
         }
-        NodeKind::Examiner => Ok(process.run(&mut Examiner::new(network, layout, me))),
+        NodeKind::Examiner => {
+            let mut role = Examiner::new(&mut process, network, layout, me);
+            Ok(process.run(&mut role))
+        }
         _ => Ok(serve(
             process,
             network,

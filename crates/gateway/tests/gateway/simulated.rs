@@ -7,7 +7,8 @@ use std::{
     time::Duration,
 };
 
-use cutwater_compute::{Examiner, QueryEvaluator};
+use cutwater_compute::QueryEvaluator;
+use cutwater_examiner::Examiner;
 use cutwater_gateway::{Gateway, RedirectPolicy, Reply, Request, RequestId, Watch, WatchStart};
 use cutwater_log::{LogServer, Settings};
 use cutwater_protocol::{
@@ -85,7 +86,7 @@ impl Cluster {
                     world.add(name, move |io| QueryEvaluator::new(io, network.clone(), layout.clone(), me));
                 }
                 NodeKind::Examiner => {
-                    world.add(name, move |_| Ok(Examiner::new(network.clone(), layout.clone(), me)));
+                    world.add(name, move |io| Ok(Examiner::new(io, network.clone(), layout.clone(), me)));
                 }
                 _ => {
                     let keep =

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{
     Cut, Epoch, Position, QueryId,
-    log::{AnswerId, Command, Query, Registration, Reply},
+    log::{AnswerId, Command, Query, QueryName, RegisteredQuery, Registration, Reply},
 };
 use cutwater_rows::{Row, Sign};
 use cutwater_topology::{Quota, QuotaExceeded};
@@ -112,6 +112,19 @@ impl Registry {
             queries.push((name.clone(), self.queries[id].text.clone()));
         }
         Reply::Listed { queries, more: ids.peek().is_some() }
+    }
+
+    pub(crate) fn scan(&self, (tenant, name): QueryName, room: usize) -> Reply {
+        let tenants = self.names.range(tenant.clone()..);
+        let ids =
+            tenants.flat_map(|(it, names)| names.range(if *it == tenant { name.clone() } else { String::new() }..));
+        let (mut rest, mut queries, mut bytes) = (ids.map(|(_, id)| &self.queries[id]).peekable(), Vec::new(), 0);
+        while let Some(query) = rest.next_if(|query| bytes == 0 || bytes + query.bytes() <= room as u64) {
+            bytes += query.bytes();
+            let (tenant, name, text) = (query.tenant.clone(), query.name.clone(), query.text.clone());
+            queries.push(RegisteredQuery { tenant, name, text, known: query.known.clone() });
+        }
+        Reply::Scanned { queries, next: rest.next().map(|query| (query.tenant.clone(), query.name.clone())) }
     }
 
     pub(crate) fn fetch(&self, id: &AnswerId, offset: u64) -> Reply {

@@ -369,7 +369,7 @@ impl Replica {
         }
         while let Some((reply_to, request)) = self.requests.next_read(self.head().end.index) {
             let reply = match (request, self.machine()) {
-                (Request::Read { .. } | Request::List { .. } | Request::Fetch { .. }, _)
+                (Request::Read { .. } | Request::List { .. } | Request::Scan { .. } | Request::Fetch { .. }, _)
                     if io.unsent(reply_to.link) >= UNSENT_BYTES =>
                 {
                     Reply::Overloaded(Overload::InFlight)
@@ -386,6 +386,7 @@ impl Replica {
                 (Request::List { tenant, after, bytes }, Some(StateMachine::Registry(registry))) => {
                     registry.list(&tenant, after, bytes)
                 }
+                (Request::Scan { from, bytes }, Some(StateMachine::Registry(registry))) => registry.scan(from, bytes),
                 (Request::Fetch { answer, offset }, Some(StateMachine::Registry(registry))) => {
                     registry.fetch(&answer, offset)
                 }

@@ -93,7 +93,17 @@ pub enum Request {
         /// The producer's name.
         producer: String,
     },
+    /// Lists the queries of all tenants, with every change that was answered before: [`Reply::Scanned`].
+    Scan {
+        /// The first that is wanted, which need not exist.
+        from: QueryName,
+        /// How large the page may be, unless it has only one query.
+        bytes: usize,
+    },
 }
+
+/// A tenant, and the name of one of its queries.
+pub type QueryName = (String, String);
 
 impl Request {
     /// The log whose leader answers.
@@ -106,6 +116,7 @@ impl Request {
             | Request::BeginSaving { .. }
             | Request::Lookup { .. }
             | Request::List { .. }
+            | Request::Scan { .. }
             | Request::Fetch { .. } => Publisher::Registry,
             Request::Status | Request::Tip => Publisher::Cuts,
         }
@@ -342,6 +353,13 @@ pub enum Reply {
     Unknown,
     /// A producer's latest write, if it has written.
     LatestWrite(Option<LatestWrite>),
+    /// A page of all tenants' queries, in the order of their tenants and names.
+    Scanned {
+        /// The queries.
+        queries: Vec<RegisteredQuery>,
+        /// Where the next page begins, if one follows.
+        next: Option<QueryName>,
+    },
 }
 
 /// The latest cut, and its history. The leader that answers has taken it itself, so no undone history has it.
@@ -387,6 +405,19 @@ pub struct Query {
     pub acked: Option<(Epoch, Cut)>,
     /// Why it has failed, if it has.
     pub failure: Option<String>,
+}
+
+/// All that the registry knows of a query.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegisteredQuery {
+    /// Whose it is.
+    pub tenant: String,
+    /// Its name.
+    pub name: String,
+    /// Its rules.
+    pub text: String,
+    /// The rest.
+    pub known: Query,
 }
 
 /// The cluster, as the leader of the cut log sees it.

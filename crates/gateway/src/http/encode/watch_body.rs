@@ -45,7 +45,7 @@ struct WatchReceiver {
 
 impl WatchReceiver {
     async fn open(app: &AppState, watch: Watch, window: Window) -> Result<(Self, HeaderEncoder), Refusal> {
-        let (request, mut replies) = app.role.watch(watch);
+        let (request, mut replies) = app.role.stream(&watch.tenant.clone(), crate::Request::Watch(watch));
         match replies.recv().await.unwrap_or(Reply::Interrupted) {
             Reply::Opened(sources) => Ok((
                 WatchReceiver { request, replies, window, partial: None, consumed: 0 },

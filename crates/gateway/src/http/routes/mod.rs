@@ -1,6 +1,7 @@
 //! The routes: a module for each group of endpoints. The handlers' attributes are the source of the OpenAPI document.
 
 mod console;
+mod inside;
 mod metrics;
 mod openapi;
 mod queries;
@@ -32,6 +33,9 @@ fn api() -> OpenApiRouter<Arc<AppState>> {
         .routes(routes!(queries::acknowledge))
         .routes(routes!(watch::read_answer))
         .routes(routes!(watch::watch_queries))
+        .routes(routes!(inside::explain_row))
+        .routes(routes!(inside::read_relation))
+        .routes(routes!(inside::list_all_queries))
         .routes(routes!(status::ready))
         .routes(routes!(status::list_gateways))
         .routes(routes!(status::read_status))

@@ -1,0 +1,156 @@
+//! The documents for looking inside a network: why a row holds, and what a relation has.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{CutInfo, Row, row::schema, status::Column};
+
+/// A row to explain.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Why {
+    /// A row of the query's answer, or of `relation`.
+    #[schema(value_type = schema::Row)]
+    pub row: Row,
+    /// The cut at which it is to hold. The default is the latest.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
+    /// Whose query it is, if the operator asks about a tenant's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<String>,
+    /// To go on from a node that is `truncated`: its relation. Without `program`, that is one of the query's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub relation: Option<String>,
+    /// And its program, if it has one. Only the operator may give this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub program: Option<String>,
+    /// No further row is explained once there are this many nodes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 1, maximum = 100_000, default = 10_000)]
+    pub limit: Option<usize>,
+}
+
+/// Why a row holds at a cut.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Explanation {
+    /// Names the cut.
+    pub cursor: String,
+    /// The cut.
+    #[serde(flatten)]
+    pub cut_info: CutInfo,
+    /// The first is the row that was asked about. A row that several steps use is there once, and none rests on itself.
+    pub nodes: Vec<Step>,
+}
+
+/// One node of an explanation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Step {
+    /// Its name in the query, program or source that has the row. It is empty for an aggregate without atoms.
+    pub relation: String,
+    /// In a node that is `absent` or an `aggregate`, `null` stands for any value.
+    #[schema(value_type = Vec<Option<schema::Value>>)]
+    pub row: Row,
+    /// The program whose relation that is. A node of the query has none, and nor has a fact.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub program: Option<String>,
+    /// What it says of the row.
+    #[serde(flatten)]
+    pub kind: StepKind,
+}
+
+/// What a node says of its row. Premises are indexes of nodes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum StepKind {
+    /// A rule derives it.
+    Rule {
+        /// One for each atom and aggregate of the alternative that holds, in the order of the text. A row of a program's
+        /// input is the node of the source or program that it comes from.
+        premises: Vec<usize>,
+        /// In a program, the rule's file, as the network file names it.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        file: Option<String>,
+        /// Where the rule begins, from 1.
+        line: usize,
+        /// The rule, as it is written.
+        text: String,
+        /// Whether the recursion derived it on the way to a better row, which has subsumed it.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        subsumed: bool,
+    },
+    /// A view has it.
+    View {
+        /// For the operator, the row of a program or a source that the view has it from.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        premises: Vec<usize>,
+    },
+    /// A source has it.
+    Fact {
+        /// Which.
+        source: String,
+        /// The last transaction up to the cut that inserted it; `null` if that is no longer kept.
+        #[schema(required)]
+        position: Option<u64>,
+    },
+    /// The relation has no such row.
+    Absent,
+    /// An aggregate has a value. The node's row is the first atom of its body.
+    Aggregate {
+        /// The aggregate, as it is written.
+        text: String,
+        /// Its result.
+        #[schema(value_type = schema::Value)]
+        value: serde_json::Value,
+        /// For a `min` or a `max`, those of one way to reach that value.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        premises: Vec<usize>,
+        /// For a `count` or a `sum`, the row of that atom in each of its first 20 ways.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        #[schema(value_type = Vec<schema::Row>)]
+        rows: Vec<Row>,
+    },
+    /// It holds, but the explanation is cut off here. To go on, ask at the same cursor with its `relation`, `row` and `program`.
+    Truncated,
+}
+
+impl StepKind {
+    /// The nodes on which it rests.
+    pub fn premises(&self) -> &[usize] {
+        match self {
+            StepKind::Rule { premises, .. } | StepKind::View { premises } | StepKind::Aggregate { premises, .. } => {
+                premises
+            }
+            StepKind::Fact { .. } | StepKind::Absent | StepKind::Truncated => &[],
+        }
+    }
+}
+
+/// All rows of one relation of a source or a program.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RelationRows<Rows = Vec<Row>> {
+    /// Names the cut.
+    pub cursor: String,
+    /// The cut.
+    #[serde(flatten)]
+    pub cut_info: CutInfo,
+    /// Its columns.
+    pub columns: Vec<Column>,
+    /// Sorted by their values.
+    #[schema(value_type = Vec<schema::Row>)]
+    pub rows: Rows,
+}
+
+/// A query of any tenant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TenantQuery {
+    /// Whose it is; `null` for the operator's own.
+    #[schema(required)]
+    pub tenant: Option<String>,
+    /// Unique among that tenant's.
+    pub name: String,
+    /// Its rules.
+    pub text: String,
+    /// Why it has failed, if it has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub failure: Option<String>,
+}

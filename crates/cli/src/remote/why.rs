@@ -1,0 +1,186 @@
+//! `cutwater why`: the derivation of a row, as a tree with the rules' text.
+//!
+//! A row that several steps use is drawn once. A branch that gets too deep for a terminal goes on as a tree of its own.
+
+use std::{
+    collections::VecDeque,
+    io,
+    io::{BufWriter, Write},
+};
+
+use anstyle::{AnsiColor, Style};
+use anyhow::Result;
+use cutwater_api::Subject;
+use cutwater_client::{Explanation, Row, Step, StepKind};
+
+use super::{
+    access::Access,
+    notation::{parse_row, show_stamp, show_text, show_value},
+    print_json,
+};
+
+const NOTE: Style = Style::new().dimmed();
+const FACT: Style = AnsiColor::Green.on_default();
+const MARK: Style = AnsiColor::Yellow.on_default();
+/// How deep one tree gets.
+const MAX_DEPTH: usize = 24;
+/// How many of the rows that an aggregate is over are shown.
+const SHOWN_ROWS: usize = 3;
+
+/// Say why a row is in a query's answer, down to the facts and the transactions that wrote them
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  cutwater why exposed 'vm-1, db-7' --tenant acme\n  \
+    cutwater why exposed '[\"vm-1\", \"db-7\"]' --at CURSOR    # for a row that the next diff deleted")]
+pub struct Why {
+    /// The query
+    query: String,
+    /// The row, as in `vm-1, 22`, `exposed(vm-1, 22)` or `["vm-1", 22]`
+    #[arg(value_parser = parse_answer_row, allow_negative_numbers = true)]
+    row: ParsedRow,
+    /// Whose query it is [default: the operator's, or the token's tenant's]
+    #[arg(long, short, value_name = "NAME", env = "CUTWATER_TENANT")]
+    tenant: Option<String>,
+    /// Explain it at this cursor [default: at the latest cut]
+    #[arg(long, value_name = "CURSOR", allow_hyphen_values = true)]
+    at: Option<String>,
+    /// Go on where an explanation was cut off: the row is of this relation, of the query or of a program
+    #[arg(long, value_name = "[PROGRAM.]RELATION")]
+    from: Option<String>,
+    /// Cut the explanation off at about this many nodes [default: 10000]
+    #[arg(long, value_name = "N")]
+    limit: Option<usize>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    access: Access,
+}
+
+#[derive(Clone)]
+struct ParsedRow(Row);
+
+fn parse_answer_row(text: &str) -> Result<ParsedRow, &'static str> {
+    let is_atom = text.split_once('(').is_some_and(|(name, _)| !name.contains([',', '"']));
+    let row = match text.trim_start().starts_with('[') {
+        true => serde_json::from_str(text).map_err(|_| "this is no JSON array")?,
+        false if is_atom => parse_row(text)?.1,
+        false => parse_row(&format!("({text})"))?.1,
+    };
+    Ok(ParsedRow(row))
+}
+
+impl Why {
+    pub fn run(self) -> Result<()> {
+        let (program, relation) = match self.from.as_deref().map(|from| from.split_once('.').ok_or(from)) {
+            Some(Ok((program, relation))) => (Some(program.to_owned()), Some(relation.to_owned())),
+            Some(Err(relation)) => (None, Some(relation.to_owned())),
+            None => (None, None),
+        };
+        let (row, cursor, tenant, limit) = (self.row.0, self.at, self.tenant, self.limit);
+        let why = cutwater_client::Why { row, cursor, tenant, relation, program, limit };
+        let explanation = self.access.client(Subject::Operator)?.why(&self.query, &why)?;
+        if self.json {
+            return print_json(&explanation);
+        }
+        let mut out = BufWriter::new(anstream::stdout());
+        draw(&mut out, &explanation)?;
+        Ok(out.flush()?)
+    }
+}
+
+fn draw(out: &mut dyn Write, Explanation { cursor, cut_info, nodes }: &Explanation) -> io::Result<()> {
+    writeln!(out, "{NOTE}# at {}{NOTE:#}", show_stamp(cut_info))?;
+    let mut drawing = Drawing { out, nodes, is_drawn: vec![false; nodes.len()], later: VecDeque::new() };
+    drawing.branch(0, "", "")?;
+    while let Some(root) = drawing.later.pop_front() {
+        if !drawing.is_drawn[root] {
+            writeln!(drawing.out)?;
+            drawing.branch(root, "", "")?;
+        }
+    }
+    if let Some(first) = nodes.iter().find(|node| node.kind == StepKind::Truncated) {
+        let row = values(&first.row).replace('\'', r"'\''");
+        let flags = format!("--from {} --at {cursor}", name(first));
+        writeln!(out, "{NOTE}# to go on from the first mark, ask for the row '{row}' with {flags}{NOTE:#}")?;
+    }
+    Ok(())
+}
+
+struct Drawing<'a> {
+    out: &'a mut dyn Write,
+    nodes: &'a [Step],
+    is_drawn: Vec<bool>,
+    /// The nodes that go on as trees of their own.
+    later: VecDeque<usize>,
+}
+
+impl Drawing<'_> {
+    /// Draws a node after `lead`, and all below it after `indent`.
+    fn branch(&mut self, index: usize, lead: &str, indent: &str) -> io::Result<()> {
+        let Drawing { out, nodes, is_drawn, later } = self;
+        let (node, premises) = (&nodes[index], nodes[index].kind.premises());
+        let atom = format!("{}({})", name(node), values(&node.row));
+        write!(out, "{NOTE}{lead}{NOTE:#}")?;
+        if !premises.is_empty() && is_drawn[index] {
+            return writeln!(out, "{atom}  {NOTE}as above{NOTE:#}");
+        }
+        if !premises.is_empty() && indent.chars().count() >= 3 * MAX_DEPTH {
+            later.push_back(index);
+            return writeln!(out, "{atom}  {NOTE}see below{NOTE:#}");
+        }
+        is_drawn[index] = true;
+        let inner = format!("{NOTE}{indent}{}", if premises.is_empty() { "   " } else { "│  " });
+        match &node.kind {
+            StepKind::Rule { file, line, text, subsumed, .. } => {
+                let remark = if *subsumed { "  since subsumed by a better row" } else { "" };
+                writeln!(out, "{atom}{MARK}{remark}{MARK:#}")?;
+                writeln!(out, "{inner}{}:{line}  {}{NOTE:#}", file.as_deref().unwrap_or("query"), show_text(text))?;
+            }
+            StepKind::View { .. } => writeln!(out, "{atom}  {NOTE}a view{NOTE:#}")?,
+            StepKind::Fact { source, position: Some(position) } => {
+                writeln!(out, "{FACT}{atom}{FACT:#}  {NOTE}written at {source}:{position}{NOTE:#}")?;
+            }
+            StepKind::Fact { .. } => writeln!(out, "{FACT}{atom}{FACT:#}  {NOTE}written before the retention{NOTE:#}")?,
+            StepKind::Absent => writeln!(out, "no {atom}")?,
+            StepKind::Aggregate { text, value, rows, .. } => {
+                writeln!(out, "{} = {}", show_value(value), show_text(text))?;
+                let shown = rows.iter().take(SHOWN_ROWS).map(|row| format!("{}({})", name(node), values(row)));
+                let more = (rows.len() > SHOWN_ROWS).then(|| "…".to_owned());
+                if !rows.is_empty() {
+                    writeln!(out, "{inner}over {}{NOTE:#}", Vec::from_iter(shown.chain(more)).join(", "))?;
+                }
+            }
+            StepKind::Truncated => writeln!(out, "{atom}  {MARK}cut off here{MARK:#}")?,
+        }
+        for (place, &premise) in premises.iter().enumerate() {
+            let (lead, below) = if place + 1 == premises.len() { ("└─ ", "   ") } else { ("├─ ", "│  ") };
+            self.branch(premise, &format!("{indent}{lead}"), &format!("{indent}{below}"))?;
+        }
+        Ok(())
+    }
+}
+
+/// The relation, after its program or source if it has one.
+fn name(node: &Step) -> String {
+    let source = if let StepKind::Fact { source, .. } = &node.kind { Some(source) } else { None };
+    source.or(node.program.as_ref()).map_or(node.relation.clone(), |owner| format!("{owner}.{}", node.relation))
+}
+
+fn values(row: &Row) -> String {
+    Vec::from_iter(row.iter().map(|value| if value.is_null() { "_".to_owned() } else { show_value(value) })).join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_row_is_read_in_each_of_its_notations() {
+        for text in ["vm-1, 22", "exposed(vm-1, 22)", "(vm-1, 22)", r#"["vm-1", 22]"#, r#""vm-1",22"#] {
+            assert_eq!(parse_answer_row(text).unwrap().0, [json!("vm-1"), json!(22)], "{text}");
+        }
+        assert_eq!(parse_answer_row(r#""f(x)""#).unwrap().0, [json!("f(x)")]);
+    }
+}

@@ -1,0 +1,295 @@
+//! The role: takes questions from gateways, runs a few at a time, and sends each document back as it is asked for.
+//!
+//! ```text
+//!   Queued ──▶ Computing ──▶ Answering
+//!                ▲    │
+//!                └─ Waiting
+//! ```
+//!
+//! A tenant has one examination under way at a time, from its start to its last part. Its next then goes to the back of the
+//! queue, so its many delay another tenant's by one. Computing is at a low priority. While idle, the role follows only the
+//! progress of the cut log, several cuts at a time.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cutwater_log_client::{Client, Reporter};
+use cutwater_protocol::{
+    Cut,
+    examine::{Examination, ExaminedCut, Failure, HEARTBEAT, PART_BYTES, Reply, Request},
+    report::{Progress, Report},
+};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Job, Link, NodeId, Role, Service, decode};
+use cutwater_stream::{Inlet, Input};
+use cutwater_topology::{Layout, Network, Publisher, Shard};
+
+use crate::{
+    task::{Supply, Task, Yield},
+    wait::{CallTag, Wait},
+};
+
+/// How many examinations of tenants are computing or waiting at once, and how many more of the operator's are under way.
+const RUNNING_FOR_TENANTS: usize = 4;
+const RUNNING_FOR_OPERATOR: usize = 4;
+/// How many examinations one asker may have here, and all askers together.
+const HELD_PER_ASKER: usize = 64;
+const HELD: usize = 1024;
+/// A document is dropped once its reader has asked for nothing for this long.
+const READER_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The role of an examiner.
+pub struct Examiner {
+    network: Arc<Network>,
+    layout: Arc<Layout>,
+    me: NodeId,
+    cuts: Inlet,
+    latest: Option<Cut>,
+    logs: Client<CallTag>,
+    reporter: Reporter,
+    examinations: BTreeMap<Link, Entry>,
+    /// Numbers the places in the queue.
+    next_turn: u64,
+    next_heartbeat: Instant,
+    started: u64,
+}
+
+struct Entry {
+    asker: String,
+    at: ExaminedCut,
+    stage: Stage,
+    /// Whether its gateway has hung up. A job cannot be stopped, so it keeps its place until it ends.
+    is_cancelled: bool,
+}
+
+enum Stage {
+    Queued { turn: u64, task: Task },
+    Computing(Job<Yield>),
+    Waiting(Task, Wait),
+    Answering { rest: Bytes, deadline: Instant },
+}
+
+impl Examiner {
+    /// The node `me`.
+    pub fn new(io: &mut dyn Io, network: Arc<Network>, layout: Arc<Layout>, me: NodeId) -> Self {
+        io.set_background(true);
+        Examiner {
+            cuts: Inlet::new(Input::partitions(&layout, me, Publisher::Cuts, &[])),
+            latest: None,
+            logs: Client::new(io, layout.clone()),
+            reporter: Reporter::new(&layout),
+            examinations: BTreeMap::new(),
+            next_turn: 0,
+            next_heartbeat: Instant::START,
+            started: 0,
+            network,
+            layout,
+            me,
+        }
+    }
+
+    fn on_request(&mut self, io: &mut dyn Io, link: Link, request: Request) {
+        match request {
+            Request::Begin(examination) => {
+                if let Err(failure) = self.enqueue(link, *examination) {
+                    io.send(link, &Reply::Failed(failure));
+                }
+            }
+            Request::More => {
+                if let Some(Entry { stage: Stage::Answering { rest, .. }, .. }) = self.examinations.get(&link) {
+                    let stage = send_part(io, link, rest.clone());
+                    self.move_on(link, stage);
+                }
+            }
+        }
+    }
+
+    fn enqueue(&mut self, link: Link, examination: Examination) -> Result<(), Failure> {
+        let (asker, at) = (examination.asker.clone(), examination.at.clone());
+        if self.examinations.values().filter(|entry| entry.asker == asker).count() >= HELD_PER_ASKER {
+            return Err(Failure::TooMany);
+        }
+        if self.examinations.len() >= HELD && asker != Shard::OPERATOR {
+            return Err(Failure::Unavailable("the examiner is full".to_owned()));
+        }
+        self.next_turn += 1;
+        let stage = Stage::Queued { turn: self.next_turn, task: Task::new(self.network.clone(), examination) };
+        self.examinations.insert(link, Entry { asker, at, stage, is_cancelled: false });
+        Ok(())
+    }
+
+    fn cancel(&mut self, io: &mut dyn Io, link: Link) {
+        match self.examinations.get_mut(&link) {
+            Some(Entry { stage: Stage::Computing(_), is_cancelled, .. }) => *is_cancelled = true,
+            Some(_) => {
+                if let Some(Stage::Waiting(_, wait)) = self.remove(link) {
+                    wait.close(io);
+                }
+            }
+            None => {}
+        }
+    }
+
+    /// Puts an examination in its next stage, or ends it.
+    fn move_on(&mut self, link: Link, stage: Option<Stage>) {
+        match stage {
+            Some(stage) => self.examinations.get_mut(&link).expect("an examination that is under way").stage = stage,
+            None => drop(self.remove(link)),
+        }
+    }
+
+    fn remove(&mut self, link: Link) -> Option<Stage> {
+        let Entry { asker, stage, .. } = self.examinations.remove(&link)?;
+        for entry in self.examinations.values_mut().filter(|entry| entry.asker == asker) {
+            if let Stage::Queued { turn, .. } = &mut entry.stage {
+                self.next_turn += 1;
+                *turn = self.next_turn;
+            }
+        }
+        Some(stage)
+    }
+
+    /// The first in the queue that may start.
+    fn next_to_start(&self) -> Option<Link> {
+        let (mut under_way, mut running_for_tenants) = (BTreeMap::<&str, usize>::new(), 0);
+        for Entry { asker, stage, .. } in
+            self.examinations.values().filter(|it| !matches!(it.stage, Stage::Queued { .. }))
+        {
+            *under_way.entry(asker).or_default() += 1;
+            running_for_tenants += usize::from(asker != Shard::OPERATOR && !matches!(stage, Stage::Answering { .. }));
+        }
+        let may_start = |asker: &str| match under_way.get(asker).copied().unwrap_or(0) {
+            own if asker == Shard::OPERATOR => own < RUNNING_FOR_OPERATOR,
+            own => own == 0 && running_for_tenants < RUNNING_FOR_TENANTS,
+        };
+        let queued = self.examinations.iter().filter_map(|(&link, entry)| match entry.stage {
+            Stage::Queued { turn, .. } if may_start(&entry.asker) => Some((turn, link)),
+            _ => None,
+        });
+        queued.min().map(|(_, link)| link)
+    }
+
+    /// Hands a task that is queued or waiting to a job.
+    fn compute(&mut self, io: &mut dyn Io, link: Link, supply: Option<Supply>) {
+        let mut entry = self.examinations.remove(&link).expect("an examination that is held");
+        let task = match entry.stage {
+            Stage::Queued { task, .. } => task,
+            Stage::Waiting(task, wait) => {
+                wait.close(io);
+                task
+            }
+            Stage::Computing(_) | Stage::Answering { .. } => unreachable!("it has no task"),
+        };
+        entry.stage = Stage::Computing(Job::start(io, move || task.resume(supply)));
+        self.examinations.insert(link, entry);
+    }
+
+    /// Takes one examination as far as it can go. Returns when to look at it again.
+    fn advance(&mut self, io: &mut dyn Io, link: Link) -> Instant {
+        let Entry { at, stage, is_cancelled, .. } =
+            self.examinations.get_mut(&link).expect("an examination that is held");
+        let failure = match stage {
+            Stage::Queued { .. } => return Instant::NEVER,
+            Stage::Computing(job) => match job.finished() {
+                None => return Instant::NEVER,
+                Some(_) if *is_cancelled => None,
+                Some(Yield::Needs(task, need)) => {
+                    *stage = Stage::Waiting(
+                        task,
+                        Wait::start(io, (&self.layout, self.me), (&mut self.logs, link), at, need),
+                    );
+                    return Instant::START;
+                }
+                Some(Yield::Ended(Ok(document))) => {
+                    let stage = send_part(io, link, document);
+                    self.move_on(link, stage);
+                    return Instant::START;
+                }
+                Some(Yield::Ended(Err(failure))) => Some(failure),
+            },
+            Stage::Waiting(_, wait) => match wait.poll(io, at) {
+                Err(deadline) => return deadline,
+                Ok(Ok(supply)) => {
+                    self.compute(io, link, Some(supply));
+                    return Instant::NEVER;
+                }
+                Ok(Err(failure)) => Some(failure),
+            },
+            Stage::Answering { deadline, .. } if io.now() < *deadline => return *deadline,
+            Stage::Answering { .. } => Some(Failure::Unavailable("the answer was not read in time".to_owned())),
+        };
+        if let Some(failure) = failure {
+            io.send(link, &Reply::Failed(failure));
+        }
+        if let Some(Stage::Waiting(_, wait)) = self.remove(link) {
+            wait.close(io);
+        }
+        Instant::NEVER
+    }
+
+    fn send_heartbeats(&mut self, io: &mut dyn Io) -> Instant {
+        if io.now() >= self.next_heartbeat {
+            self.next_heartbeat = io.now() + HEARTBEAT;
+            for (&link, entry) in &self.examinations {
+                if !matches!(entry.stage, Stage::Answering { .. }) && io.unsent(link) == 0 {
+                    io.send(link, &Reply::Working);
+                }
+            }
+        }
+        if self.examinations.is_empty() { Instant::NEVER } else { self.next_heartbeat }
+    }
+
+    fn waits(&mut self) -> impl Iterator<Item = &mut Wait> {
+        self.examinations.values_mut().filter_map(|entry| match &mut entry.stage {
+            Stage::Waiting(_, wait) => Some(wait),
+            _ => None,
+        })
+    }
+}
+
+/// Sends the front of a document. Returns the stage that follows, if there is more.
+fn send_part(io: &mut dyn Io, link: Link, mut rest: Bytes) -> Option<Stage> {
+    let bytes = rest.split_to(rest.len().min(PART_BYTES));
+    io.send(link, &Reply::Part { bytes, is_last: rest.is_empty() });
+    (!rest.is_empty()).then(|| Stage::Answering { rest, deadline: io.now() + READER_TIMEOUT })
+}
+
+impl Role for Examiner {
+    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        match (link.service, link.dialed, event) {
+            (Service::Examine, false, Event::Received(message)) => self.on_request(io, link, decode(&message)?),
+            (Service::Examine, false, Event::Closed) => self.cancel(io, link),
+            (Service::Stream, true, event) if self.cuts.owns(link) => self.cuts.handle(io, link, event)?,
+            (Service::Stream, true, event) => self.waits().for_each(|wait| wait.handle(io, link, &event)),
+            (Service::Log, true, event) => self.logs.handle(io, link, event)?,
+            (Service::Report, true, event) => self.reporter.handle(link, &event),
+            _ => io.close(link),
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+        while let Some(delta) = self.cuts.release() {
+            self.latest = Some(delta.cut);
+        }
+        let mut deadline = self.cuts.poll(io).min(self.logs.poll(io));
+        while let Some(((link, place), reply)) = self.logs.take_reply() {
+            if let Some(Entry { stage: Stage::Waiting(_, wait), .. }) = self.examinations.get_mut(&link) {
+                wait.on_reply(place, reply);
+            }
+        }
+        for link in Vec::from_iter(self.examinations.keys().copied()) {
+            deadline = deadline.min(self.advance(io, link));
+        }
+        while let Some(link) = self.next_to_start() {
+            self.started += 1;
+            self.compute(io, link, None);
+        }
+        let report = || Report {
+            progress: self.cuts.epoch().zip(self.latest).map(|(epoch, cut)| Progress { epoch, cut, needs: cut }),
+            waiting_for: Some(Publisher::Cuts),
+            counters: vec![("examinations_total".to_owned(), self.started)],
+            ..Report::default()
+        };
+        Ok(deadline.min(self.reporter.poll(io, report)).min(self.send_heartbeats(io)))
+    }
+}

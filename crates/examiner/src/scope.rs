@@ -1,0 +1,158 @@
+//! A query or a program, evaluated from scratch at the cut as far as some of its relations need.
+//!
+//! A tenant's query is given that tenant's rows of the views that it may read, and no others. So nothing that is said of
+//! the query can depend on another tenant's rows.
+
+use std::collections::BTreeMap;
+
+use cutwater_datalog::{
+    Plan,
+    plan::{Column, Constant, Relation, RelationId},
+    provenance::{RankedRows, Rules, Tables},
+};
+use cutwater_engine::{Budget, OverBudget, evaluate_ranked};
+use cutwater_protocol::examine::Failure;
+use cutwater_rows::{Changes, Sign, Tally, Value};
+use cutwater_topology::{Audience, Network, Output, ProgramId, Quota, QuotaExceeded, Shard};
+
+use crate::task::{Cluster, Wanted};
+
+/// The rules of a query or of a program, and where its inputs come from.
+pub(crate) struct Scope<'n> {
+    pub rules: Rules,
+    /// By the name of each input.
+    inputs: BTreeMap<String, Vec<Wanted<'n>>>,
+    budget: Budget,
+    /// Whether that is a tenant's quotas.
+    is_query: bool,
+    /// How much work the search for derivations may take.
+    pub search_work: u64,
+}
+
+/// What a scope holds at the cut.
+pub(crate) struct Evaluated {
+    pub plan: Plan,
+    pub tables: Tables,
+    /// By the name of each input of the plan: the relations of which it is the union, with their rows.
+    pub origins: BTreeMap<String, Vec<(Output, Changes)>>,
+}
+
+impl<'n> Scope<'n> {
+    pub fn of_query(network: &'n Network, tenant: &'n str, text: &str) -> Result<Self, Failure> {
+        let find =
+            |name: &str| network.readable_view(name, tenant == Shard::OPERATOR).map(|view| &network.views[&view]);
+        // It does not check against the views of a revision from before it was registered.
+        let rules = Rules::of_query(text, &|name| Some(&find(name)?.columns)).map_err(|_| Failure::Gone)?;
+        let input = |relation: &Relation| {
+            let view = find(&relation.name).expect("an input is a view");
+            let owner = match view.audience {
+                Audience::Tenant { column } if tenant != Shard::OPERATOR => Some((column, tenant)),
+                _ => None,
+            };
+            (relation.name.clone(), view.from.iter().map(|&output| Wanted { output, owner }).collect())
+        };
+        let inputs = rules.relations().iter().filter(|relation| relation.input).map(input).collect();
+        let quotas = network.quotas.of(tenant);
+        let budget = Budget { rows: quotas.rows, bytes: quotas.memory, work: quotas.work };
+        Ok(Scope { rules, inputs, budget, is_query: true, search_work: quotas.work })
+    }
+
+    pub fn of_program(network: &'n Network, id: ProgramId) -> Self {
+        let program = &network.programs[&id];
+        let rules = Rules::of_program(network.definition.rules_of(&program.name)).expect("rules that have compiled");
+        let input = |(input, from): &(RelationId, Vec<Output>)| {
+            let wanted = from.iter().map(|&output| Wanted { output, owner: None });
+            (program.plan.relations[input.0].name.clone(), wanted.collect())
+        };
+        let budget =
+            Budget { rows: u64::MAX, bytes: program.memory.saturating_mul(program.workers.into()), work: u64::MAX };
+        let search_work = network.quotas.of(Shard::OPERATOR).work;
+        Scope { rules, inputs: program.inputs.iter().map(input).collect(), budget, is_query: false, search_work }
+    }
+
+    /// `owner` names the scope in the error.
+    pub fn relation(&self, name: &str, owner: &str) -> Result<&Relation, Failure> {
+        find_relation(self.rules.relations(), name, owner).map(|(_, relation)| relation)
+    }
+
+    /// Loads what these relations depend on, and evaluates them.
+    pub async fn evaluate(&self, cluster: &Cluster, relations: &[&str]) -> Result<Evaluated, Failure> {
+        let plan = self.rules.plan(relations.iter().copied());
+        let plan = plan.map_err(|errors| Failure::TooLarge(errors.0[0].message.clone()))?;
+        let wanted = Vec::from_iter(plan.inputs().flat_map(|(_, input)| self.inputs[&input.name].clone()));
+        let loaded = cluster.load(wanted).await;
+        let (mut origins, mut inputs) = (BTreeMap::new(), Vec::new());
+        for (id, Relation { name, .. }) in plan.inputs() {
+            let from = Vec::from_iter(self.inputs[name].iter().map(|wanted| (wanted.output, loaded[wanted].clone())));
+            inputs.push((id, union(from.iter().map(|(_, rows)| rows))));
+            origins.insert(name.clone(), from);
+        }
+        let mut tables = evaluate_ranked(&plan, &inputs, self.budget).map_err(|limit| self.failure(limit))?;
+        tables.extend(inputs.into_iter().map(|(id, rows)| (id, RankedRows { rows, ranks: Vec::new() })));
+        Ok(Evaluated { plan, tables, origins })
+    }
+
+    pub fn failure(&self, exceeded: OverBudget) -> Failure {
+        let (quota, limit) = match exceeded {
+            OverBudget::Rows(limit) if self.is_query => (Quota::Rows, limit),
+            OverBudget::Bytes(limit) if self.is_query => (Quota::Memory, limit),
+            OverBudget::Work(limit) => (Quota::Work, limit),
+            OverBudget::Bytes(limit) => {
+                return Failure::TooLarge(format!("the program outgrows its `memory` of {limit} bytes"));
+            }
+            other => return Failure::TooLarge(other.to_string()),
+        };
+        Failure::OverQuota(QuotaExceeded { quota, limit })
+    }
+}
+
+impl Evaluated {
+    /// The rows of one of the relations that were asked for.
+    pub fn rows(&self, name: &str) -> Changes {
+        let found = self.plan.outputs().chain(self.plan.inputs()).find(|(_, relation)| relation.name == name);
+        found.and_then(|(id, _)| self.tables.get(&id)).map(|table| table.rows.clone()).unwrap_or_default()
+    }
+}
+
+/// Each row of some sets, once.
+pub(crate) fn union<'c>(sets: impl Iterator<Item = &'c Changes>) -> Changes {
+    let sets = Vec::from_iter(sets.filter(|rows| !rows.is_empty()));
+    if let [only] = sets[..] {
+        return only.clone();
+    }
+    let mut tally = Tally::default();
+    sets.into_iter().for_each(|rows| tally.add_all(rows));
+    tally.iter().map(|(row, _)| (Sign::Insert, row)).collect()
+}
+
+pub(crate) fn program_named(network: &Network, name: &str) -> Option<ProgramId> {
+    network.programs.iter().find(|(_, program)| program.name == name).map(|(&id, _)| id)
+}
+
+pub(crate) fn find_relation<'r>(
+    all: &'r [Relation],
+    name: &str,
+    owner: &str,
+) -> Result<(usize, &'r Relation), Failure> {
+    all.iter().enumerate().find(|(_, relation)| relation.name == name).ok_or_else(|| {
+        let names = Vec::from_iter(all.iter().map(|relation| &*relation.name)).join(", ");
+        Failure::UnknownRelation(format!("`{owner}` has no relation `{name}`; it has {names}"))
+    })
+}
+
+/// Refuses a row that does not fit a relation's columns.
+pub(crate) fn check_row(Relation { name, columns, .. }: &Relation, row: &[Constant]) -> Result<(), Failure> {
+    let fits = |(column, value): (&Column, &Constant)| column.kind == value.kind();
+    if row.len() == columns.len() && columns.iter().zip(row).all(fits) {
+        return Ok(());
+    }
+    let columns = Vec::from_iter(columns.iter().map(|column| format!("{}: {}", column.name, column.kind)));
+    Err(Failure::BadRow(format!("the row does not fit `{name}({})`", columns.join(", "))))
+}
+
+pub(crate) fn to_json(value: Value<'_>) -> serde_json::Value {
+    match value {
+        Value::Symbol(text) => String::from_utf8_lossy(text).into(),
+        Value::Number(number) => number.into(),
+    }
+}

@@ -1,0 +1,152 @@
+//! An examination as a coroutine: it computes on a job's thread until it needs something of the cluster, which the role gets.
+//!
+//! So the role stays a state machine that never waits, and an examination reads from top to bottom.
+
+use std::{
+    collections::BTreeMap,
+    future::poll_fn,
+    pin::Pin,
+    sync::{Arc, Mutex},
+    task::{Context, Poll, Waker},
+};
+
+use bytes::Bytes;
+use cutwater_api::CutInfo;
+use cutwater_protocol::{
+    examine::{Examination, ExaminedCut, Failure, Question},
+    log,
+};
+use cutwater_rows::{Changes, ChangesBuilder, Value};
+use cutwater_stream::Selection;
+use cutwater_topology::{Network, Output, Publisher, Shard, SourceId};
+
+use crate::{show::show, why::why};
+
+/// What an examination waits for.
+pub(crate) enum Need {
+    /// These rows, at its cut.
+    Rows(Vec<(Publisher, Selection)>),
+    /// The replies of the logs to these requests.
+    Replies(Vec<log::Request>),
+}
+
+/// What it then gets.
+pub(crate) enum Supply {
+    /// Under their selections' labels.
+    Rows(Vec<(usize, Changes)>),
+    /// In the order of the requests.
+    Replies(Vec<log::Reply>),
+}
+
+/// Where an examination has stopped.
+pub(crate) enum Yield {
+    Needs(Task, Need),
+    Ended(Result<Bytes, Failure>),
+}
+
+pub(crate) struct Task {
+    future: Pin<Box<dyn Future<Output = Result<Vec<u8>, Failure>> + Send>>,
+    exchange: Arc<Mutex<Exchange>>,
+}
+
+#[derive(Default)]
+struct Exchange {
+    need: Option<Need>,
+    supply: Option<Supply>,
+}
+
+impl Task {
+    /// `network` is that of the cut's revision.
+    pub fn new(network: Arc<Network>, Examination { asker, question, at }: Examination) -> Task {
+        let exchange = Arc::<Mutex<Exchange>>::default();
+        let cluster = Cluster { network, at, exchange: exchange.clone() };
+        let future = async move {
+            match question {
+                Question::Why(question) => why(&cluster, question, asker == Shard::OPERATOR).await,
+                Question::Show { node, relation } => show(&cluster, &node, &relation).await,
+            }
+        };
+        Task { future: Box::pin(future), exchange }
+    }
+
+    /// Goes on with what it has waited for, if anything. This is the slow work.
+    pub fn resume(mut self, supply: Option<Supply>) -> Yield {
+        lock(&self.exchange).supply = supply;
+        match self.future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(outcome) => Yield::Ended(outcome.map(Bytes::from)),
+            Poll::Pending => {
+                let need = lock(&self.exchange).need.take().expect("an examination waits only for the cluster");
+                Yield::Needs(self, need)
+            }
+        }
+    }
+}
+
+fn lock(exchange: &Mutex<Exchange>) -> std::sync::MutexGuard<'_, Exchange> {
+    exchange.lock().expect("a panic ends the process")
+}
+
+/// Some rows of a stream: all of a relation, or those that have a tenant's name in a column.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Wanted<'t> {
+    pub output: Output,
+    pub owner: Option<(usize, &'t str)>,
+}
+
+/// The cluster at one cut, as an examination sees it.
+pub(crate) struct Cluster {
+    pub network: Arc<Network>,
+    pub at: ExaminedCut,
+    exchange: Arc<Mutex<Exchange>>,
+}
+
+impl Cluster {
+    /// The rows of each, as inserts.
+    pub async fn load<'t>(&self, wanted: impl IntoIterator<Item = Wanted<'t>>) -> BTreeMap<Wanted<'t>, Changes> {
+        let mut loaded = BTreeMap::from_iter(wanted.into_iter().map(|wanted| (wanted, Changes::default())));
+        let selection = |(label, Wanted { output, owner }): (usize, &Wanted)| {
+            // A shard so small that it has hardly another tenant.
+            let tenants = owner.map(|(column, tenant)| (column, Shard::of(tenant.as_bytes(), u32::MAX)));
+            (output.publisher, Selection { tenants, ..Selection::all(output.relation, label) })
+        };
+        if loaded.is_empty() {
+            return loaded;
+        }
+        let Supply::Rows(parts) = self.wait(Need::Rows(loaded.keys().enumerate().map(selection).collect())).await
+        else {
+            unreachable!("rows were asked for")
+        };
+        let mut lists = vec![ChangesBuilder::default(); loaded.len()];
+        parts.into_iter().for_each(|(label, part)| lists[label].append(&part));
+        for ((wanted, rows), mut list) in loaded.iter_mut().zip(lists) {
+            *rows = match wanted.owner {
+                Some((column, tenant)) => {
+                    list.finish().filter(|row| row.values().nth(column) == Some(Value::from(tenant)))
+                }
+                None => list.finish(),
+            };
+        }
+        loaded
+    }
+
+    /// The logs' replies, none of which is `Unknown` or `Overloaded`.
+    pub async fn call(&self, requests: Vec<log::Request>) -> Vec<log::Reply> {
+        let Supply::Replies(replies) = self.wait(Need::Replies(requests)).await else {
+            unreachable!("replies were asked for")
+        };
+        replies
+    }
+
+    /// The cut, with the positions of these sources.
+    pub fn describe_cut(&self, sources: impl IntoIterator<Item = SourceId>) -> CutInfo {
+        let ExaminedCut { cut, revision, time, positions, .. } = &self.at;
+        let position = |source: SourceId| (self.network.sources[source.0].name.clone(), positions[source.0].0);
+        let positions = sources.into_iter().map(position).collect();
+        CutInfo { cut: cut.0, revision: *revision, time: time.clone(), positions }
+    }
+
+    async fn wait(&self, need: Need) -> Supply {
+        lock(&self.exchange).need = Some(need);
+        poll_fn(|_| lock(&self.exchange).supply.take().map_or(Poll::Pending, Poll::Ready)).await
+    }
+}

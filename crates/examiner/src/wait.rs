@@ -1,0 +1,103 @@
+//! Gets what an examination needs of the cluster: rows of streams at its cut, or replies of the logs.
+//!
+//! Rows are loaded as a program that restarts loads its inputs: each stream's snapshot, and its deltas up to the cut. What
+//! would stop a program only ends the examination.
+
+use std::time::Duration;
+
+use cutwater_log_client::Client;
+use cutwater_protocol::{
+    examine::{ExaminedCut, Failure},
+    log,
+};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
+use cutwater_stream::{Inlet, Input};
+use cutwater_topology::Layout;
+
+use crate::task::{Need, Supply};
+
+/// How long the streams have to reach the cut and send their rows, and how long a log has to answer.
+const LOAD_TIMEOUT: Duration = Duration::from_secs(25);
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Names a call: by its examination's link, and its place among the calls that are made together.
+pub(crate) type CallTag = (Link, usize);
+
+pub(crate) enum Wait {
+    Rows { inlet: Box<Inlet>, deadline: Instant, stopped: Option<Fatal> },
+    Replies(Vec<Option<log::Reply>>),
+}
+
+impl Wait {
+    pub fn start(
+        io: &mut dyn Io,
+        (layout, me): (&Layout, NodeId),
+        (logs, examination): (&mut Client<CallTag>, Link),
+        at: &ExaminedCut,
+        need: Need,
+    ) -> Wait {
+        match need {
+            Need::Rows(wanted) => {
+                let mut inputs = Input::gather(layout, me, wanted);
+                // An examiner has no use for batches: it wants one cut, and soon.
+                inputs.iter_mut().for_each(|input| input.standby = false);
+                let inlet = Box::new(Inlet::resuming(inputs, Some((at.epoch, at.cut))));
+                Wait::Rows { inlet, deadline: io.now() + LOAD_TIMEOUT, stopped: None }
+            }
+            Need::Replies(requests) => {
+                let replies = vec![None; requests.len()];
+                for (place, request) in requests.into_iter().enumerate() {
+                    logs.submit(io, (examination, place), request, CALL_TIMEOUT);
+                }
+                Wait::Replies(replies)
+            }
+        }
+    }
+
+    /// Takes an event on a link of `Service::Stream`, if the link is its own.
+    pub fn handle(&mut self, io: &mut dyn Io, link: Link, event: &Event) {
+        if let Wait::Rows { inlet, stopped: stopped @ None, .. } = self {
+            *stopped = inlet.handle(io, link, event.clone()).err();
+        }
+    }
+
+    pub fn on_reply(&mut self, place: usize, reply: log::Reply) {
+        if let Wait::Replies(replies) = self {
+            replies[place] = Some(reply);
+        }
+    }
+
+    /// The outcome, or else when to ask again. After an outcome, close it.
+    pub fn poll(&mut self, io: &mut dyn Io, at: &ExaminedCut) -> Result<Result<Supply, Failure>, Instant> {
+        let unavailable = |reason: &str| Ok(Err(Failure::Unavailable(reason.to_owned())));
+        match self {
+            Wait::Rows { stopped: Some(Fatal::FellBehind(_)), .. } => Ok(Err(Failure::Gone)),
+            Wait::Rows { stopped: Some(_), .. } => unavailable("the logs were restored"),
+            Wait::Rows { inlet, deadline, .. } => match inlet.release() {
+                Some(_)
+                    if inlet.epoch() != Some(at.epoch) || inlet.lineage().conflicts_with(Some(at.cut), &at.lineage) =>
+                {
+                    unavailable("the logs were restored")
+                }
+                Some(snapshot) if snapshot.cut == at.cut => Ok(Ok(Supply::Rows(snapshot.changes))),
+                Some(_) => Ok(Err(Failure::Gone)),
+                None if io.now() >= *deadline => unavailable("the rows at this cut did not come in time"),
+                None => Err(inlet.poll(io).min(*deadline)),
+            },
+            Wait::Replies(replies) if replies.contains(&None) => Err(Instant::NEVER),
+            Wait::Replies(replies) => {
+                let replies = Vec::from_iter(replies.drain(..).flatten());
+                if replies.iter().any(|reply| matches!(reply, log::Reply::Unknown | log::Reply::Overloaded(_))) {
+                    return unavailable("a log did not answer");
+                }
+                Ok(Ok(Supply::Replies(replies)))
+            }
+        }
+    }
+
+    pub fn close(self, io: &mut dyn Io) {
+        if let Wait::Rows { inlet, .. } = self {
+            inlet.close(io);
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! Questions for the examiners: settles which cut each is about, and passes its document on a part at a time.
+//!
+//! ```text
+//!   Confirming ──▶ Resolved ──▶ Asking ──▶ Reading
+//!                      ▲──────────┘ to another examiner, if this one is lost or silent
+//! ```
+//!
+//! An asker's questions go first to one examiner, whichever gateway they come to, so that its limits there count.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use cutwater_api::ErrorCode;
+use cutwater_protocol::{
+    Cut, examine,
+    examine::{ExaminedCut, Failure, Question},
+    log,
+};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, Service, decode};
+use cutwater_topology::{Layout, Shard, SourceId};
+
+use super::{
+    Reply, RequestId, Shared,
+    calls::{Purpose, TIMEOUT, unknown_query},
+};
+use crate::{Cursor, Refusal};
+
+/// An examiner that says nothing for this long is left.
+const SILENCE: Duration = Duration::from_secs(4);
+/// How often a question is sent at most, and the pause before it is sent again.
+const ATTEMPTS: usize = 6;
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A question, and who asks it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Examine {
+    /// A tenant, or `Shard::OPERATOR`.
+    pub asker: String,
+    /// What it wants to know.
+    pub question: Question,
+    /// At which cut, if not at the latest.
+    pub cursor: Option<Cursor>,
+}
+
+pub(super) struct Examinations {
+    layout: Arc<Layout>,
+    by_request: BTreeMap<RequestId, Entry>,
+}
+
+struct Entry {
+    request: Examine,
+    stage: Stage,
+    /// When it is sent again or refused, unless something comes first.
+    deadline: Instant,
+    attempts: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// It asks the cut log for its tip.
+    Confirming,
+    /// It waits for the gateway to have this cut, or for its next attempt.
+    Resolved(Cut),
+    Asking(Cut, Link),
+    /// The client has some of the document.
+    Reading(Link),
+}
+
+impl Entry {
+    fn link(&self) -> Option<Link> {
+        if let Stage::Asking(_, link) | Stage::Reading(link) = self.stage { Some(link) } else { None }
+    }
+}
+
+impl Examinations {
+    pub fn new(layout: Arc<Layout>) -> Self {
+        Examinations { layout, by_request: BTreeMap::new() }
+    }
+
+    pub fn open(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId, request: Examine) {
+        shared.call(io, request_id, Purpose::Examine, log::Request::Tip);
+        let entry = Entry { request, stage: Stage::Confirming, deadline: Instant::NEVER, attempts: 0 };
+        self.by_request.insert(request_id, entry);
+    }
+
+    pub fn on_tip(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId, reply: log::Reply) {
+        let Some(entry) = self.by_request.get_mut(&request_id) else { return };
+        let resolve = |tip: log::Tip| entry.request.cursor.map_or(Ok(tip.cut), |it| shared.cuts.resolve(&tip, it));
+        match shared.confirm(reply).and_then(resolve) {
+            Ok(cut) => (entry.stage, entry.deadline) = (Stage::Resolved(cut), io.now() + TIMEOUT),
+            Err(refusal) => self.refuse(io, shared, request_id, refusal),
+        }
+    }
+
+    /// The client has used a part, and wants the next.
+    pub fn credit(&mut self, io: &mut dyn Io, request_id: RequestId) {
+        if let Some(Entry { stage: Stage::Reading(link), deadline, .. }) = self.by_request.get_mut(&request_id) {
+            io.send(*link, &examine::Request::More);
+            *deadline = io.now() + SILENCE + self.layout.slack;
+        }
+    }
+
+    pub fn remove(&mut self, io: &mut dyn Io, request_id: RequestId) {
+        if let Some(link) = self.by_request.remove(&request_id).and_then(|entry| entry.link()) {
+            io.close(link);
+        }
+    }
+
+    pub fn handle(&mut self, io: &mut dyn Io, shared: &mut Shared, link: Link, event: Event) -> Result<(), Fatal> {
+        let Some((&request_id, entry)) = self.by_request.iter_mut().find(|(_, it)| it.link() == Some(link)) else {
+            return Ok(());
+        };
+        let Event::Received(message) = event else {
+            entry.deadline = io.now();
+            return Ok(());
+        };
+        match decode(&message)? {
+            examine::Reply::Working => entry.deadline = io.now() + SILENCE + self.layout.slack,
+            examine::Reply::Part { bytes, is_last } => {
+                (entry.stage, entry.deadline) = (Stage::Reading(link), Instant::NEVER);
+                shared.replies.push((request_id, Reply::Part { bytes, is_last }));
+                if is_last {
+                    self.remove(io, request_id);
+                }
+            }
+            examine::Reply::Failed(failure) => {
+                let refusal = refusal(failure, entry.request.cursor.is_some());
+                self.refuse(io, shared, request_id, refusal);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn poll(&mut self, io: &mut dyn Io, shared: &mut Shared) -> Instant {
+        let mut refused = Vec::new();
+        for (&request_id, entry) in &mut self.by_request {
+            refused.extend(entry.advance(io, shared, &self.layout).err().map(|refusal| (request_id, refusal)));
+        }
+        refused.into_iter().for_each(|(request_id, refusal)| self.refuse(io, shared, request_id, refusal));
+        self.by_request.values().map(|entry| entry.deadline).fold(Instant::NEVER, Instant::min)
+    }
+
+    fn refuse(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId, refusal: Refusal) {
+        self.remove(io, request_id);
+        shared.replies.push((request_id, Reply::Refused(refusal)));
+    }
+}
+
+impl Entry {
+    fn advance(&mut self, io: &mut dyn Io, shared: &mut Shared, layout: &Layout) -> Result<(), Refusal> {
+        let is_due = io.now() >= self.deadline;
+        match self.stage {
+            Stage::Resolved(cut) if shared.cuts.has_reached(cut) && (is_due || self.attempts == 0) => {
+                self.ask(io, shared, layout, cut)?;
+            }
+            _ if !is_due => {}
+            Stage::Asking(cut, link) if self.attempts < ATTEMPTS => {
+                io.close(link);
+                (self.stage, self.deadline) = (Stage::Resolved(cut), io.now() + RETRY_INTERVAL);
+            }
+            _ => return Err(unavailable("no examiner answered")),
+        }
+        Ok(())
+    }
+
+    fn ask(&mut self, io: &mut dyn Io, shared: &mut Shared, layout: &Layout, cut: Cut) -> Result<(), Refusal> {
+        let Examine { asker, question, cursor } = self.request.clone();
+        let is_kept = cut >= shared.cuts.follower.floor();
+        let header = shared.cuts.event_header(cut).filter(|_| is_kept);
+        let header = header.ok_or_else(|| refusal(Failure::Gone, cursor.is_some()))?;
+        let at = ExaminedCut {
+            epoch: shared.cuts.epoch(),
+            lineage: shared.cuts.follower.lineage().clone(),
+            cut,
+            is_chosen: cursor.is_some(),
+            revision: header.revision,
+            cursor: header.cursor.clone(),
+            time: header.time.clone(),
+            registry: header.vector.registry(),
+            positions: (0..shared.network.sources.len()).map(|it| header.vector.position(SourceId(it))).collect(),
+        };
+        let examiners = layout.examiners();
+        let first = match Shard::of(asker.as_bytes(), examiners.len() as u32) {
+            Shard::Tenants { index, .. } => index as usize,
+            Shard::Operator => 0,
+        };
+        let examiner = examiners.iter().cycle().nth(first + self.attempts);
+        let link = io.connect(*examiner.ok_or_else(|| unavailable("the cluster has no examiner"))?, Service::Examine);
+        io.send(link, &examine::Request::Begin(Box::new(examine::Examination { asker, question, at })));
+        (self.stage, self.deadline) = (Stage::Asking(cut, link), io.now() + SILENCE + layout.slack);
+        self.attempts += 1;
+        Ok(())
+    }
+}
+
+fn refusal(failure: Failure, has_cursor: bool) -> Refusal {
+    match failure {
+        Failure::UnknownQuery(name) => unknown_query(&name),
+        Failure::QueryFailed(detail) => Refusal::new(ErrorCode::QueryFailed, detail),
+        Failure::UnknownRelation(detail) => Refusal::new(ErrorCode::UnknownRelation, detail),
+        Failure::BadRow(detail) => Refusal::new(ErrorCode::BadRow, detail),
+        Failure::UnknownRow(detail) => Refusal::new(ErrorCode::UnknownRow, detail),
+        Failure::Gone if has_cursor => {
+            Refusal::new(ErrorCode::CursorGone, "the cursor is older than the retention, or than the query")
+        }
+        Failure::Gone => unavailable("the cut left the retention before the examination was over"),
+        Failure::OverQuota(exceeded) => Refusal { code: ErrorCode::TooMuchWork, ..exceeded.into() },
+        Failure::TooLarge(detail) => Refusal::at_limit(ErrorCode::TooMuchWork, "examination_size", detail),
+        Failure::TooMany => {
+            Refusal::at_limit(ErrorCode::TooManyRequests, "examinations", "too many of your questions are waiting")
+        }
+        Failure::Unavailable(reason) => unavailable(&reason),
+    }
+}
+
+fn unavailable(reason: &str) -> Refusal {
+    Refusal::new(ErrorCode::Unavailable, format!("{reason}; send the request again"))
+}
