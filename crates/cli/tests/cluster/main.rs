@@ -6,6 +6,7 @@ mod formats;
 mod gateways;
 mod harness;
 mod history;
+mod inside;
 mod limits;
 mod logging;
 mod model;

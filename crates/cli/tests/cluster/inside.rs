@@ -1,0 +1,232 @@
+//! Looking inside a running cluster: `why`, `show`, and the list of all tenants' queries.
+
+use std::fs;
+
+use cutwater_client::{Client, Error, ErrorCode, Explanation, Positions, StepKind, Transaction, Why};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{Cluster, printed, refused, wait_for},
+    model::{GATEWAYS, rules},
+};
+
+/// Inserts or deletes edges, and gives the cursor of a cut that has them.
+fn write(cluster: &Cluster, change: Value) -> String {
+    let transaction: Transaction = serde_json::from_value(change).unwrap();
+    let position = cluster.client("source:cloud", &GATEWAYS).write("cloud", transaction).unwrap();
+    let at_least = Positions::from([("cloud".to_owned(), position)]);
+    cluster.client("tenant:acme", &GATEWAYS).answer("hops", &at_least).unwrap().cursor
+}
+
+fn start(flags: &[&str], quotas: &str) -> Cluster {
+    let mut cluster = Cluster::prepare();
+    cluster.edit("network.toml", "[sources.cloud]", &format!("{quotas}\n[sources.cloud]"));
+    cluster.up(flags);
+    cluster.client("tenant:acme", &GATEWAYS).add_query("hops", &rules("far")).unwrap();
+    cluster
+}
+
+fn row(row: Value) -> Why {
+    Why { row: serde_json::from_value(row).unwrap(), ..Why::default() }
+}
+
+#[track_caller]
+fn refusal(outcome: Result<Explanation, Error>) -> (u16, ErrorCode, String) {
+    let Err(Error::Refused(problem)) = outcome else { panic!("{outcome:?} is no refusal") };
+    (problem.status, problem.code, problem.detail)
+}
+
+#[test]
+fn the_command_draws_a_shortest_derivation_down_to_the_transactions() {
+    let cluster = start(&[], "");
+    write(&cluster, json!({"insert": {"edge": [["acme", 1, 2], ["acme", 2, 3], ["acme", 3, 4]]}}));
+    write(&cluster, json!({"insert": {"edge": [["acme", 4, 1], ["acme", 2, 4]]}}));
+    let tree = printed(&mut cluster.command(&["why", "hops", "1, 4", "--tenant", "acme"]));
+    let expected = "\
+answer(1, 4)
+│  query:3  answer(a, b) :- far(_, a, b).
+└─ far(acme, 1, 4)  a view
+   └─ far.far(acme, 1, 4)
+      │  far.dl:6  far(t, a, b) :- reach(t, a, b), !edge(t, a, b).
+      ├─ reach.reach(acme, 1, 4)
+      │  │  reach.dl:5  reach(t, a, c) :- reach(t, a, b), edge(t, b, c).
+      │  ├─ reach.reach(acme, 1, 2)
+      │  │  │  reach.dl:4  reach(t, a, b) :- edge(t, a, b).
+      │  │  └─ cloud.edge(acme, 1, 2)  written at cloud:1
+      │  └─ cloud.edge(acme, 2, 4)  written at cloud:2
+      └─ no far.edge(acme, 1, 4)
+";
+    assert_eq!(tree.split_once("cloud:2\n").unwrap().1, expected);
+
+    // Neither is missed: the examiner that is lost, nor the copy that it would rather read.
+    cluster.restart(&["examiner-0"]);
+    cluster.signal(&["reach-0", "far-1"], Signal::STOP);
+    let json = printed(&mut cluster.command(&["why", "hops", "[1, 4]", "--tenant", "acme", "--json"]));
+    let nodes = &serde_json::from_str::<Value>(&json).unwrap()["nodes"];
+    assert_eq!(nodes[4], json!({"kind": "absent", "program": "far", "relation": "edge", "row": ["acme", 1, 4]}));
+    let fact = json!({"kind": "fact", "relation": "edge", "row": ["acme", 2, 4], "source": "cloud", "position": 2});
+    assert_eq!(nodes[6], fact);
+    cluster.signal(&["reach-0", "far-1"], Signal::CONT);
+}
+
+#[test]
+fn a_deleted_row_is_explained_at_the_cursor_before_until_that_is_gone() {
+    let cluster = start(&["--retention", "8s"], "");
+    let (acme, operator) = (cluster.client("tenant:acme", &GATEWAYS), cluster.client("operator", &GATEWAYS));
+    let before = write(&cluster, json!({"insert": {"edge": [["acme", 1, 2], ["acme", 2, 3], ["acme", 3, 4]]}}));
+    write(&cluster, json!({"delete": {"edge": [["acme", 1, 2]]}}));
+    let earlier = Why { cursor: Some(before.clone()), ..row(json!([1, 3])) };
+    assert_eq!(acme.why("hops", &earlier).unwrap().cursor, before);
+    assert!(matches!(refusal(acme.why("hops", &row(json!([1, 3])))), (404, ErrorCode::UnknownRow, _)));
+    for misfit in [json!([1]), json!([1, "3"]), json!([1, null])] {
+        assert!(matches!(refusal(acme.why("hops", &row(misfit))), (400, ErrorCode::BadRow, _)));
+    }
+    assert!(matches!(refusal(acme.why("hop", &row(json!([2, 4])))), (404, ErrorCode::UnknownQuery, _)));
+    acme.add_query("younger", &rules("far")).unwrap();
+    assert!(matches!(refusal(acme.why("younger", &earlier)), (410, ErrorCode::CursorGone, _)));
+
+    let gone = wait_for("the floor to pass the cursor", || acme.why("hops", &earlier).err());
+    assert!(matches!(refusal(Err(gone)), (410, ErrorCode::CursorGone, _)));
+    // Whether the log still has the transaction depends on when it was compacted.
+    let nodes = operator.why("hops", &Why { tenant: Some("acme".into()), ..row(json!([2, 4])) }).unwrap().nodes;
+    assert!(matches!(nodes.last().unwrap().kind, StepKind::Fact { position: None | Some(1), .. }));
+}
+
+#[test]
+fn a_long_derivation_is_cut_off_with_a_mark_and_goes_on_from_there() {
+    const EDGES: usize = 700;
+    let cluster = start(&[], "");
+    // In so many transactions that finding them takes several windows of the log.
+    let producer = cluster.client("source:cloud", &GATEWAYS).into_producer("cloud");
+    let edge = |from: usize| serde_json::from_value(json!({"insert": {"edge": [["acme", from, from + 1]]}})).unwrap();
+    Vec::from_iter((0..EDGES).map(|from| producer.send(edge(from)))).pop().unwrap().wait().unwrap();
+    write(&cluster, json!({}));
+    let operator = cluster.client("operator", &GATEWAYS);
+    let mut open = vec![Why { tenant: Some("acme".into()), limit: Some(800), ..row(json!([0, EDGES])) }];
+    let (mut positions, mut requests) = (Vec::new(), 0);
+    while let Some(why) = open.pop() {
+        let Explanation { cursor, nodes, .. } = operator.why("hops", &why).unwrap();
+        requests += 1;
+        for node in nodes {
+            if let StepKind::Fact { position, .. } = node.kind {
+                assert_eq!(position, node.row[2].as_u64());
+                positions.extend(position);
+            } else if node.kind == StepKind::Truncated {
+                let (cursor, relation) = (Some(cursor.clone()), Some(node.relation));
+                open.push(Why { row: node.row, relation, program: node.program, cursor, ..why.clone() });
+            }
+        }
+    }
+    positions.sort_unstable();
+    assert!(requests > 1 && positions.into_iter().eq(1..=EDGES as u64));
+
+    let tree = printed(&mut cluster.command(&["why", "hops", "0, 100", "--tenant", "acme", "--limit", "80"]));
+    assert!(tree.contains("see below") && tree.contains("cut off here") && tree.contains("--from reach."), "{tree}");
+}
+
+#[test]
+fn no_explanation_gives_a_tenant_a_row_a_rule_or_a_name_that_is_not_its_own() {
+    let cluster = start(&[], "[views.hidden]\nfrom = ['reach.reach']");
+    let (acme, globex) = (cluster.client("tenant:acme", &GATEWAYS), cluster.client("tenant:globex", &GATEWAYS));
+    globex.add_query("secret", &rules("far")).unwrap();
+    let nosy = ".decl answer(n: number, top: number) .output answer
+        answer(n, top) :- n = count : { far(_, _, _) }, top = max b : { far(_, _, b) }, !far(_, 7771, _).";
+    acme.add_query("nosy", nosy).unwrap();
+    let edges = json!([["acme", 1, 2], ["acme", 2, 3], ["globex", 7771, 7772], ["globex", 7772, 7773]]);
+    write(&cluster, json!({"insert": {"edge": edges}}));
+
+    // Its aggregates and negations are over its own rows, and the tree ends at them.
+    let explanation = acme.why("nosy", &row(json!([1, 3]))).unwrap();
+    let expected = json!([
+        {"kind": "aggregate", "relation": "far", "row": [null, null, null], "text": "count : { far(_, _, _) }",
+         "value": 1, "rows": [["acme", 1, 3]]},
+        {"kind": "aggregate", "relation": "far", "row": [null, null, null], "text": "max b : { far(_, _, b) }",
+         "value": 3, "premises": [4]},
+        {"kind": "absent", "relation": "far", "row": [null, 7771, null]},
+        {"kind": "view", "relation": "far", "row": ["acme", 1, 3]},
+    ]);
+    assert_eq!(json!(explanation.nodes[1..]), expected);
+
+    // Another's row, query or view is refused in the very words in which one that does not exist is.
+    let at = |why| Why { cursor: Some(explanation.cursor.clone()), ..why };
+    let of = |relation: &str, values| at(Why { relation: Some(relation.into()), ..row(values) });
+    let said = |query: &str, why: Why| refusal(acme.why(query, &why)).2;
+    assert_eq!(said("hops", at(row(json!([7771, 7773])))), said("hops", at(row(json!([8, 9])))));
+    assert_eq!(said("hops", of("far", json!(["globex", 7771, 7773]))), said("hops", of("far", json!(["x", 8, 9]))));
+    assert_eq!(said("secret", row(json!([7771, 7773]))).replace("secret", "none"), said("none", row(json!([8, 9]))));
+    let unknown = |name: &str| said("hops", of(name, json!(["acme", 1, 2]))).replace(name, "NAME");
+    assert!(["hidden", "reach", "edge"].iter().all(|name| unknown(name) == unknown("none")));
+
+    let forbidden = |outcome| assert!(matches!(outcome, Err(Error::Refused(problem)) if problem.status == 403));
+    forbidden(acme.why("secret", &Why { tenant: Some("globex".into()), ..row(json!([7771, 7773])) }).map(drop));
+    forbidden(acme.why("hops", &Why { tenant: Some(String::new()), ..row(json!([1, 3])) }).map(drop));
+    forbidden(acme.why("hops", &Why { program: Some("reach".into()), ..of("reach", json!(["acme", 1, 2])) }).map(drop));
+    for other in [acme, cluster.client("source:cloud", &GATEWAYS), cluster.client("monitor", &GATEWAYS)] {
+        forbidden(other.relation_rows("cloud", "edge", None).map(drop));
+        forbidden(other.all_queries().map(drop));
+    }
+}
+
+#[test]
+fn an_explanation_is_held_to_its_tenants_quota() {
+    let cluster = start(&[], "[quotas.small]\nwork = 20000");
+    let wide =
+        |client: &Client| client.add_query("wide", ".decl answer(a: number) .output answer answer(b) :- far(_, _, b).");
+    let [small, acme] = ["tenant:small", "tenant:acme"].map(|subject| cluster.client(subject, &GATEWAYS));
+    wide(&small).and(wide(&acme)).unwrap();
+    // Each cut is well within the quota, and all of them together are not.
+    for from in 0..200 {
+        write(&cluster, json!({"insert": {"edge": [["small", from, from + 1], ["acme", from, from + 1]]}}));
+    }
+    let (status, code, detail) = refusal(small.why("wide", &row(json!([200]))));
+    assert!((status, code) == (429, ErrorCode::TooMuchWork) && detail.contains("`work`"), "{detail}");
+    assert!(acme.why("wide", &row(json!([200]))).is_ok());
+}
+
+#[test]
+fn what_show_prints_is_what_eval_and_write_read() {
+    let mut cluster = Cluster::prepare();
+    cluster.edit("reach.dl", ".output reach", ".output reach\n.decl spare(to: number)\nspare(b) :- reach(_, 1, b).");
+    cluster.up(&[]);
+    cluster.client("tenant:acme", &GATEWAYS).add_query("hops", &rules("far")).unwrap();
+    let first = write(&cluster, json!({"insert": {"edge": [["acme", 2, 3], ["acme", 1, 2], ["a b", -1, 2]]}}));
+    let show = |arguments: &[&str]| printed(cluster.command(&["show"]).args(arguments));
+    assert_eq!(show(&["cloud.edge"]), "a b\t-1\t2\nacme\t1\t2\nacme\t2\t3\n");
+    assert_eq!(show(&["far.edge"]), show(&["cloud.edge"]));
+    assert_eq!(show(&["reach.spare"]), "2\n3\n");
+
+    // More than one part of a document.
+    let edges = Vec::from_iter((10..200).map(|from| json!(["acme", from, from + 1])));
+    write(&cluster, json!({"insert": {"edge": edges}}));
+    fs::write(cluster.path("cloud.edge.facts"), show(&["cloud.edge"])).unwrap();
+    printed(&mut cluster.command(&["eval", "network.toml", "-D", "out"]));
+    assert_eq!(fs::read_to_string(cluster.path("out/far.csv")).unwrap(), show(&["far.far"]));
+    write(&cluster, json!({"clear": ["edge"]}));
+    printed(&mut cluster.command(&["write", "cloud", "--file", "cloud.edge.facts"]));
+    write(&cluster, json!({}));
+    assert_eq!(show(&["cloud.edge"]), fs::read_to_string(cluster.path("cloud.edge.facts")).unwrap());
+    assert_eq!(show(&["far.far", "--at", &first]), "acme\t1\t3\n");
+
+    refused(&mut cluster.command(&["show", "reach.far"]), "it has edge, reach, spare");
+    refused(&mut cluster.command(&["show", "clod.edge"]), "no source or program is called `clod`");
+    write(&cluster, json!({"insert": {"edge": [["a\tb", 1, 2]]}}));
+    refused(&mut cluster.command(&["show", "cloud.edge"]), "use --json");
+}
+
+#[test]
+fn the_operator_lists_every_tenants_queries() {
+    let cluster = start(&[], "");
+    let long = format!("{}//{}", rules("far"), "x".repeat(60_000));
+    let (operator, globex) = (cluster.client("operator", &GATEWAYS), cluster.client("tenant:globex", &GATEWAYS));
+    operator.add_query("own", &rules("torn")).unwrap();
+    (0..9).for_each(|number| globex.add_query(&format!("q{number}"), &long).unwrap());
+    let listed = Vec::from_iter(operator.all_queries().unwrap().into_iter().map(|query| (query.tenant, query.name)));
+    let globex = (0..9).map(|number| (Some("globex".to_owned()), format!("q{number}")));
+    assert!(
+        listed.into_iter().eq([(None, "own".into()), (Some("acme".into()), "hops".into())].into_iter().chain(globex))
+    );
+    assert!(
+        printed(&mut cluster.command(&["query", "list", "--all"])).contains("acme        hops  live   answer(a, b)")
+    );
+}
