@@ -1,6 +1,7 @@
 //! What follows from the nodes' reports: how far the floor may rise, and whether writes must be refused.
 //!
-//! A *unit* is a program or a shard of tenants, with all its copies. It has come as far as its best copy.
+//! A *unit* is a program or a shard of tenants, with all its copies. It has come as far as its best copy. A copy that has
+//! workers is silent if any one of them is, as the others can do nothing without it.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -20,6 +21,8 @@ const LAG_CLEARED: Duration = Duration::from_secs(1);
 
 pub(super) struct Health {
     units: Vec<Vec<NodeId>>,
+    /// For each node that is one of several workers, all of them.
+    groups: BTreeMap<NodeId, Vec<NodeId>>,
     nodes: BTreeMap<NodeId, Option<LastReport>>,
 }
 
@@ -57,7 +60,9 @@ impl Health {
             }
         }
         let units = programs.into_values().chain(shards.into_values()).collect();
-        Health { units, nodes: layout.nodes.keys().map(|&id| (id, None)).collect() }
+        let groups =
+            layout.nodes.keys().map(|&id| (id, layout.group(id))).filter(|(_, group)| group.len() > 1).collect();
+        Health { units, groups, nodes: layout.nodes.keys().map(|&id| (id, None)).collect() }
     }
 
     /// Takes a report from a node that lags by so much.
@@ -127,7 +132,8 @@ impl Health {
     }
 
     fn fresh(&self, now: Instant, node: NodeId) -> Option<&LastReport> {
-        self.nodes[&node].as_ref().filter(|last| now - last.at < FRESH)
+        let fresh = |node: &NodeId| self.nodes[node].as_ref().filter(|last| now - last.at < FRESH);
+        fresh(&node).filter(|_| self.groups.get(&node).into_iter().flatten().all(|worker| fresh(worker).is_some()))
     }
 }
 
@@ -156,6 +162,7 @@ impl LagTrend {
 #[cfg(test)]
 mod tests {
     use cutwater_protocol::report::Progress;
+    use cutwater_rows::Partition;
     use cutwater_topology::{Node, ProgramId, Publisher};
 
     use super::*;
@@ -164,16 +171,22 @@ mod tests {
     const EPOCH: Epoch = Epoch { began: 1, nonce: 1 };
 
     fn two_copies() -> Health {
-        let kind = |copy| NodeKind::Program { program: ProgramId(0), copy, partition: Default::default() };
-        let node = |copy| Node {
+        copies_with(1)
+    }
+
+    fn copies_with(workers: u32) -> Health {
+        let kinds = [0, 1].into_iter().flat_map(|copy| {
+            Partition::all(workers).map(move |partition| NodeKind::Program { program: ProgramId(0), copy, partition })
+        });
+        let node = |kind| Node {
             name: String::new(),
             host: String::new(),
             zone: None,
             port: 0,
             incarnation: Default::default(),
-            kind: kind(copy),
+            kind,
         };
-        Health::new(&Layout { nodes: Layout::number([node(0), node(1)]), ..Layout::default() })
+        Health::new(&Layout { nodes: Layout::number(kinds.map(node)), ..Layout::default() })
     }
 
     fn at(cut: u64) -> Report {
@@ -191,6 +204,17 @@ mod tests {
         }
         health.on_report(now + FRESH, NodeId(0), at(100), Duration::ZERO);
         assert!(health.allows(now + FRESH, EPOCH, Cut(50)));
+    }
+
+    #[test]
+    fn workers_that_wait_for_a_silent_one_do_not_hold_the_floor() {
+        let (mut health, now) = (copies_with(2), Instant::START);
+        for (node, report) in [at(100), at(100), Report::default()].into_iter().enumerate() {
+            health.on_report(now, NodeId(node), report, Duration::ZERO);
+        }
+        assert!(health.allows(now, EPOCH, Cut(50)));
+        health.on_report(now, NodeId(3), Report::default(), Duration::ZERO);
+        assert!(!health.allows(now, EPOCH, Cut(50)));
     }
 
     #[test]
