@@ -31,6 +31,11 @@ impl Reporter {
         }
     }
 
+    /// Makes the next report due at once.
+    pub fn expedite(&mut self) {
+        self.due = Instant::START;
+    }
+
     /// Sends a report if one is due, and only then calls `report`. Says when to be polled again.
     pub fn poll(&mut self, io: &mut dyn Io, report: impl FnOnce() -> Report) -> Instant {
         if io.now() >= self.due {

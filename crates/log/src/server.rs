@@ -472,7 +472,9 @@ impl Role for LogServer {
                 if let Event::Received(message) = event {
                     let report: Report = decode(&message)?;
                     let lag = report.progress.map(|progress| self.cut_dispatcher.lag(progress)).unwrap_or_default();
-                    cutter.on_report(io.now(), link.peer, report, lag);
+                    cutter.on_report(io.now(), link, &self.layout, report, lag);
+                } else {
+                    cutter.on_closed(link);
                 }
             }
             (Service::Report, true, _) => self.reporter.handle(link, &event),

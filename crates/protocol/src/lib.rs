@@ -16,6 +16,7 @@
 
 mod cut;
 pub mod examine;
+mod gap;
 mod ids;
 mod lineage;
 pub mod log;
@@ -25,5 +26,6 @@ pub mod watch;
 
 pub use cut::{Cut, Epoch, Position};
 pub use cutwater_datalog::QueryId;
+pub use gap::{GapNotice, Gaps};
 pub use ids::EntryId;
 pub use lineage::{BranchId, Lineage};

@@ -21,6 +21,8 @@ pub struct Report {
     pub waiting_for: Option<Publisher>,
     /// Where a program's copy has outgrown its memory, until a gap takes it beyond that cut.
     pub failure: Option<Failure>,
+    /// A cut within its gap that a program's copy has been able to evaluate from scratch.
+    pub evaluable: Option<(Epoch, Cut)>,
     /// The tenant whose cut a query evaluator needs, if that is behind the evaluator's own.
     pub slowest_tenant: Option<String>,
     /// Producers that hold one of a log server's sources out of the cuts, with a `continued` write.

@@ -147,7 +147,7 @@ pub enum PieceKind {
     Snapshot,
     /// What one cut changed.
     Diff,
-    /// The net effect of all cuts from the acknowledged one to this one.
+    /// The net effect of all cuts up to this one: from the acknowledged one, or across a gap.
     Merged,
     /// Nothing has changed up to this cut.
     Progress,

@@ -29,6 +29,9 @@ pub enum Fatal {
     /// The node needs cuts that an input has dropped, so it must start from a snapshot.
     #[error("{0}")]
     FellBehind(String),
+    /// A program's copy has evaluated cuts that are now within a gap, or the other way round.
+    #[error("this copy's stream has other gaps than have been decided")]
+    OtherGaps,
     /// An operator has trusted another replica's disk of this log.
     #[error("{0} went on from another disk: this one will be cleared")]
     DiskSuperseded(String),

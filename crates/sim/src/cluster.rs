@@ -22,6 +22,7 @@ use cutwater_topology::{Layout, Limits, Network, NodeKind, Placement, Publisher}
 
 use crate::{
     cut_recorder::CutRecorder,
+    failures::{Failures, short_memory},
     history::History,
     random_network::RandomNetwork,
     transport::{Replies, SimulatedGateway},
@@ -48,6 +49,10 @@ pub(crate) struct Cluster {
     pub(crate) replies: Rc<RefCell<Replies>>,
     /// Whether clients are to finish what they are doing, and start nothing new.
     pub(crate) closing: Cell<bool>,
+    /// Whether writers leave out the rows that make programs run away.
+    pub(crate) is_mended: Cell<bool>,
+    /// Whether a program that starts may be short of memory.
+    pub(crate) is_short_of_memory: Rc<Cell<bool>>,
     /// If given, each program that starts has small steps, or has not. Otherwise it draws that.
     #[cfg_attr(not(test), expect(dead_code))]
     pub(crate) program_mode: Rc<Cell<Option<bool>>>,
@@ -70,10 +75,11 @@ impl Cluster {
         let layout = Arc::new(Layout::plan(&network, placement).expect("a placement that fits"));
         let (replies, history) = (Rc::<RefCell<Replies>>::default(), Rc::<RefCell<History>>::default());
         let (mut gateways, program_mode) = (Vec::new(), Rc::new(Cell::new(None)));
+        let is_short_of_memory = Rc::new(Cell::new(spec.failures == Failures::Erratic));
         let settings = Settings { retention, ..Settings::default() };
         for (me, node) in layout.iter() {
             let (name, network, layout, replies) = (&node.name, network.clone(), layout.clone(), replies.clone());
-            let program_mode = program_mode.clone();
+            let (program_mode, is_short_of_memory) = (program_mode.clone(), is_short_of_memory.clone());
             let given = move || (network.clone(), layout.clone());
             match node.kind {
                 NodeKind::Log { .. } => {
@@ -83,6 +89,7 @@ impl Cluster {
                     let draw = io.random();
                     let is_small = program_mode.get().unwrap_or(draw.is_multiple_of(3));
                     let node = ProgramNode::new(io, given().0, given().1, me)?;
+                    let node = if is_short_of_memory.get() { node.with_at_most(short_memory(draw)) } else { node };
                     Ok(if is_small { node.with_steps_of(SMALL_STEP_BYTES) } else { node })
                 }),
                 NodeKind::Query { .. } => world.add(name, move |io| {
@@ -113,6 +120,8 @@ impl Cluster {
             retention,
             replies,
             closing,
+            is_mended: Cell::new(false),
+            is_short_of_memory,
             program_mode,
             replay_steps: Cell::new(0),
             limit,

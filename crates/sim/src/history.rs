@@ -1,6 +1,13 @@
 //! The history of a run: what clients sent, what they got back and when, and the cuts that the recorder heard of.
 
-use std::{collections::BTreeMap, fmt, ops::Range, rc::Rc, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    ops::Range,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
 
 use cutwater_datalog::{plan::Constant, reference::Rows};
 use cutwater_gateway::EventHeader;
@@ -40,6 +47,8 @@ pub(crate) struct History {
     pub(crate) forced_epochs: usize,
     pub(crate) faults: usize,
     pub(crate) restores: usize,
+    /// A cut of a cluster at rest, and the programs that its status named as failed.
+    pub(crate) standing: Option<(Cut, BTreeSet<usize>)>,
 }
 
 /// How far the record had come, at a time when no client was at work.
@@ -75,6 +84,7 @@ pub(crate) struct Edit {
 pub(crate) struct Event {
     pub(crate) queries: Rc<[Query]>,
     pub(crate) kind: PieceKind,
+    pub(crate) at: Duration,
     /// The sources whose positions it names.
     pub(crate) sources: Vec<SourceId>,
     /// For a snapshot, the positions that were asked for.
@@ -103,6 +113,8 @@ pub(crate) struct Expiry {
     pub(crate) acknowledged: Option<bool>,
     /// Whether the diffs came merged, and were not refused.
     pub(crate) merged: bool,
+    /// How many events there had been, which is the index of those diffs.
+    pub(crate) next_event: usize,
 }
 
 /// A time during which one replica of some logs was down, and had been since before another one started.
@@ -172,6 +184,10 @@ impl History {
             ("snapshots", events(PieceKind::Snapshot)),
             ("diffs", events(PieceKind::Diff)),
             ("merged diffs", events(PieceKind::Merged)),
+            (
+                "diffs across gaps",
+                self.expiries.iter().filter(|it| it.merged && it.acknowledged == Some(false)).count(),
+            ),
             ("cursors too old", self.expiries.iter().filter(|expiry| !expiry.merged).count()),
             ("queries given up", self.failures.len()),
         ];

@@ -13,6 +13,7 @@
 
 mod cluster;
 mod cut_recorder;
+mod failures;
 mod history;
 mod nemesis;
 mod oracle;
@@ -27,4 +28,4 @@ mod transport;
 mod writer;
 
 pub use history::Summary;
-pub use scenario::{run, run_with_feeds};
+pub use scenario::{run, run_with_failures, run_with_feeds};

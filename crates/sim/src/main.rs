@@ -12,7 +12,7 @@ use std::{
 };
 
 use clap::Parser;
-use cutwater_sim::{Summary, run, run_with_feeds};
+use cutwater_sim::{Summary, run, run_with_failures, run_with_feeds};
 use tracing_subscriber::EnvFilter;
 
 /// After this many seeds, and each time again, it says how far it has come.
@@ -33,6 +33,9 @@ struct Arguments {
     /// Has writers use keys, clear relations, and send transactions in parts.
     #[arg(long)]
     feeds: bool,
+    /// Has programs outgrow their memory, and recover.
+    #[arg(long, conflicts_with = "feeds")]
+    failures: bool,
     /// Goes on after a seed has failed.
     #[arg(long)]
     keep_going: bool,
@@ -52,7 +55,7 @@ struct Outcome {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, threads, feeds, keep_going, digests, trace } = Arguments::parse();
+    let Arguments { seed, count, threads, feeds, failures, keep_going, digests, trace } = Arguments::parse();
     if let Some(filter) = trace {
         tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::new(filter))
@@ -67,7 +70,11 @@ fn main() -> ExitCode {
         let place = panic.location().map(ToString::to_string).unwrap_or_default();
         println!("{} fails at {place}: {reason}", seed.name().unwrap_or_default());
     }));
-    let run = if feeds { run_with_feeds } else { run };
+    let run = match (feeds, failures) {
+        (true, _) => run_with_feeds,
+        (_, true) => run_with_failures,
+        _ => run,
+    };
     let (next, outcome) = (AtomicU64::new(seed), Mutex::new(Outcome::default()));
     let work = || {
         for seed in

@@ -3,7 +3,10 @@
 //! It goes by the generated network and the reference evaluator alone, so it shares no wiring or evaluation with the cluster.
 //! Its only cleverness is not to evaluate the same rules over the same rows twice.
 
-use std::{collections::BTreeMap, rc::Rc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use cutwater_datalog::{
     File,
@@ -14,6 +17,7 @@ use cutwater_protocol::Position;
 use cutwater_topology::Shard;
 
 use crate::{
+    failures::TRIGGER,
     history::Edit,
     random_network::{COLUMNS, INPUTS, KEY, KEYED, Offer, Query, RELATIONS, RandomNetwork},
 };
@@ -28,6 +32,8 @@ pub(crate) struct Oracle<'a> {
     programs: Vec<Rules>,
     queries: BTreeMap<Query, Rules>,
     views: BTreeMap<Vec<Position>, Rc<[Rows]>>,
+    /// The programs that have no value there.
+    failed: BTreeMap<Vec<Position>, BTreeSet<usize>>,
     answers: BTreeMap<(Query, Vec<Position>), Rc<Database>>,
 }
 
@@ -71,6 +77,7 @@ impl<'a> Oracle<'a> {
             programs: spec.programs.iter().map(|program| Rules::new(&program.rules)).collect(),
             queries: BTreeMap::new(),
             views: BTreeMap::new(),
+            failed: BTreeMap::new(),
             answers: BTreeMap::new(),
         }
     }
@@ -83,6 +90,12 @@ impl<'a> Oracle<'a> {
             self.answers.insert(key.clone(), answer);
         }
         &self.answers[&key]["answer"]
+    }
+
+    /// The programs that run away, given each source's position, and those that depend on them.
+    pub(crate) fn failed(&mut self, positions: &[Position]) -> BTreeSet<usize> {
+        self.views(positions);
+        self.failed[positions].clone()
     }
 
     fn evaluate(&mut self, query: &Query, positions: &[Position]) -> Rc<Database> {
@@ -98,7 +111,7 @@ impl<'a> Oracle<'a> {
     }
 
     fn views(&mut self, positions: &[Position]) -> Rc<[Rows]> {
-        let Oracle { spec, sources, programs, views, .. } = self;
+        let Oracle { spec, sources, programs, views, failed, .. } = self;
         let from_scratch = || {
             let mut derived: Vec<Rc<Database>> = Vec::new();
             let union = |derived: &[Rc<Database>], offers: &[Offer]| -> Rows {
@@ -108,7 +121,13 @@ impl<'a> Oracle<'a> {
                 };
                 offers.iter().flat_map(rows).cloned().collect()
             };
-            for (program, rules) in spec.programs.iter().zip(programs) {
+            let (failed, trigger) =
+                (failed.entry(positions.to_vec()).or_default(), TRIGGER.map(|it| Constant::Symbol(it.into())));
+            for (index, (program, rules)) in spec.programs.iter().zip(programs).enumerate() {
+                let runs_away = program.runs_away && union(&derived, &program.inputs[0]).contains(&trigger[..]);
+                if runs_away || !spec.programs_before(index).is_disjoint(failed) {
+                    failed.insert(index);
+                }
                 let inputs = INPUTS.iter().zip(&program.inputs);
                 let inputs = inputs.map(|(input, from)| (input.to_string(), union(&derived, from))).collect();
                 derived.push(rules.evaluate(inputs));

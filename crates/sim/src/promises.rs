@@ -10,7 +10,8 @@ use cutwater_protocol::{Cut, Position, watch::PieceKind};
 use cutwater_topology::{Publisher, Shard, SourceId};
 
 use crate::{
-    history::{Event, History, LogRead, Write},
+    failures::Failures,
+    history::{Event, Expiry, History, LogRead, Write},
     oracle::Oracle,
     random_network::RandomNetwork,
 };
@@ -18,11 +19,11 @@ use crate::{
 const NOTIFIED_WITHIN: Duration = Duration::from_secs(2);
 
 /// What the checkers go by.
-struct Record<'a> {
-    spec: &'a RandomNetwork,
-    history: &'a History,
+pub(crate) struct Record<'a> {
+    pub(crate) spec: &'a RandomNetwork,
+    pub(crate) history: &'a History,
     /// Every cut that anyone heard of.
-    cuts: BTreeMap<Cut, &'a CutVector>,
+    pub(crate) cuts: BTreeMap<Cut, &'a CutVector>,
     /// Each source's log.
     logs: Vec<Vec<&'a Write>>,
 }
@@ -36,8 +37,12 @@ pub(crate) fn check(spec: &RandomNetwork, retention: Duration, history: &History
     record.no_cut_has_part_of_a_transaction();
     record.tenants_see_only_their_own();
     record.subscribers_only_move_forward();
-    record.answers_are_exact();
-    record.cursors_last(retention);
+    let edits = Vec::from_iter(record.logs.iter().map(|log| Vec::from_iter(log.iter().map(|write| &write.edit))));
+    let oracle = &mut Oracle::new(spec, &edits);
+    record.answers_are_exact(oracle);
+    record.gaps_are_crossed_alike(oracle, retention);
+    record.failed_programs_are_named(oracle);
+    record.cursors_last(oracle, retention);
     record.notifications_are_prompt();
     record.a_restarted_replica_waits_for_both_others();
     record.only_runaways_fail();
@@ -113,14 +118,21 @@ impl Record<'_> {
     }
 
     /// Promise 2. After every event the answers are those from scratch, and no cut without an event changed them.
-    fn answers_are_exact(&self) {
-        let logs = Vec::from_iter(self.logs.iter().map(|log| Vec::from_iter(log.iter().map(|write| &write.edit))));
-        let mut oracle = Oracle::new(self.spec, &logs);
+    fn answers_are_exact(&self, oracle: &mut Oracle) {
         for event @ Event { queries, kind, before, after, .. } in &self.history.events {
             let cut = after.event_header.cut;
             assert!(!event.redundant, "promise 2: the {kind:?} at cut {cut} repeats a row, or deletes an absent one");
             let named = queries.iter().flat_map(|query| self.spec.sources_of(query));
             assert!(named.map(SourceId).all(|id| event.sources.contains(&id)), "promise 2: a source is not named");
+            let first = before.as_ref().filter(|_| *kind != PieceKind::Merged).map_or(cut, |it| it.event_header.cut);
+            let programs = self.spec.programs_of(queries);
+            for (passed, vector) in self.cuts.range(first..=cut) {
+                let has_answers = oracle.failed(&self.positions(vector)).is_disjoint(&programs);
+                assert!(
+                    has_answers,
+                    "promise 2: the {kind:?} at cut {cut} speaks of cut {passed}, where a program failed"
+                );
+            }
             if let Some(before) = before.as_ref().filter(|_| *kind != PieceKind::Merged) {
                 let changed = before.answers != after.answers;
                 assert_eq!(changed, *kind == PieceKind::Diff, "promise 2: the {kind:?} at cut {cut} is misnamed");
@@ -160,10 +172,18 @@ impl Record<'_> {
     }
 
     /// Promise 3. A cursor is good for the retention, and an acknowledged one for ever, though its diffs may be merged.
-    fn cursors_last(&self, retention: Duration) {
+    fn cursors_last(&self, oracle: &mut Oracle, retention: Duration) {
+        let mut crosses_a_gap = |expiry: &Expiry| {
+            let merged = &self.history.events[expiry.next_event];
+            self.first_failure(oracle, &merged.queries, expiry.cursor.cut, merged.after.event_header.cut).is_some()
+        };
         for expiry in self.history.expiries.iter().filter(|expiry| !self.history.is_void(expiry.cursor.cut)) {
+            // Promise 9 has merged diffs of its own, and an erratic failure may undo cuts that were served.
+            if self.spec.failures == Failures::Erratic || expiry.merged && crosses_a_gap(expiry) {
+                continue;
+            }
             assert!(expiry.acknowledged != Some(!expiry.merged), "promise 3: merged or refused wrongly: {expiry:?}");
-            let earliest = self.included(&expiry.cursor.vector).map(|write| write.first_sent).max().unwrap_or_default();
+            let earliest = self.last_write_in(&expiry.cursor.vector);
             assert!(expiry.at - earliest >= retention, "promise 3: history is gone within the retention: {expiry:?}");
         }
     }
@@ -215,7 +235,12 @@ impl Record<'_> {
         }
     }
 
-    fn positions(&self, vector: &CutVector) -> Vec<Position> {
+    /// When the latest write in a cut was sent, which was before the cut was taken.
+    pub(crate) fn last_write_in(&self, vector: &CutVector) -> Duration {
+        self.included(vector).map(|write| write.first_sent).max().unwrap_or_default()
+    }
+
+    pub(crate) fn positions(&self, vector: &CutVector) -> Vec<Position> {
         sources(self.spec).map(|source| vector.position(source)).collect()
     }
 

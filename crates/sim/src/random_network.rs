@@ -3,10 +3,12 @@
 //! Every relation has the same three columns, so any rules fit any inputs. Programs and queries read two relations, `l`
 //! and `r`, and most rules set one against the other: a cut in which one of them is late shows as a wrong row.
 
-use std::fmt::Write;
+use std::{collections::BTreeSet, fmt::Write};
 
 use cutwater_topology::Definition;
 use fastrand::Rng;
+
+use crate::failures::{self, Failures};
 
 /// What each source and each program offers.
 pub(crate) const RELATIONS: [&str; 2] = ["e", "f"];
@@ -41,6 +43,7 @@ pub(crate) struct RandomNetwork {
     pub(crate) sources: usize,
     /// Whether writers do as feeds do: they use keys, clear relations, and send transactions in parts.
     pub(crate) has_feeds: bool,
+    pub(crate) failures: Failures,
     /// Each reads only sources and earlier programs.
     pub(crate) programs: Vec<Program>,
     pub(crate) views: Vec<View>,
@@ -50,6 +53,8 @@ pub(crate) struct Program {
     pub(crate) rules: String,
     /// For each of [`INPUTS`], the relations of which it is the union; or nothing, for a program of facts.
     pub(crate) inputs: Vec<Vec<Offer>>,
+    /// Whether it has [`failures::RUNAWAY`] besides its rules.
+    pub(crate) runs_away: bool,
 }
 
 pub(crate) struct View {
@@ -72,7 +77,21 @@ impl RandomNetwork {
         let sources = rng.usize(1..=3);
         let programs: Vec<_> = (0..rng.usize(0..=4)).map(|index| Program::new(rng, sources + index)).collect();
         let view = |_| View { from: union(rng, sources + programs.len()), public: rng.u8(..4) == 0 };
-        RandomNetwork { sources, has_feeds: false, views: (0..3).map(view).collect(), programs }
+        RandomNetwork {
+            sources,
+            has_feeds: false,
+            failures: Failures::Never,
+            views: (0..3).map(view).collect(),
+            programs,
+        }
+    }
+
+    /// One in which at least one program can fail.
+    pub(crate) fn with_failures(rng: &mut Rng) -> RandomNetwork {
+        let mut spec = RandomNetwork::new(rng);
+        spec.failures = if rng.u8(..4) == 0 { Failures::Erratic } else { Failures::Runaways };
+        spec.programs.iter_mut().for_each(|program| program.runs_away = !program.inputs.is_empty() && rng.bool());
+        if spec.programs.iter().any(|program| program.runs_away) { spec } else { RandomNetwork::with_failures(rng) }
     }
 
     pub(crate) fn query(&self, rng: &mut Rng, tenant: &'static str) -> Query {
@@ -80,17 +99,36 @@ impl RandomNetwork {
         Query { tenant, views, runaway: rng.u8(..16) == 0, rule: rng.usize(..RULES.len()) }
     }
 
-    /// The sources on which a query depends, some of them more than once.
+    /// The sources on which a query depends.
     pub(crate) fn sources_of(&self, query: &Query) -> Vec<usize> {
-        let mut open = Vec::from_iter(query.views_read().iter().flat_map(|&view| &self.views[view].from));
-        let mut sources = Vec::new();
+        let producers = self.producers_of(query.views_read().iter().flat_map(|&view| &self.views[view].from));
+        producers.into_iter().filter(|&producer| producer < self.sources).collect()
+    }
+
+    /// The programs on which some queries depend.
+    pub(crate) fn programs_of(&self, queries: &[Query]) -> BTreeSet<usize> {
+        self.programs_behind(queries.iter().flat_map(Query::views_read).flat_map(|&view| &self.views[view].from))
+    }
+
+    /// The programs on which a program depends.
+    pub(crate) fn programs_before(&self, program: usize) -> BTreeSet<usize> {
+        self.programs_behind(self.programs[program].inputs.iter().flatten())
+    }
+
+    fn programs_behind<'a>(&'a self, offers: impl Iterator<Item = &'a Offer>) -> BTreeSet<usize> {
+        self.producers_of(offers).into_iter().filter_map(|producer| producer.checked_sub(self.sources)).collect()
+    }
+
+    /// The sources and programs of some relations, and all that those depend on.
+    fn producers_of<'a>(&'a self, offers: impl Iterator<Item = &'a Offer>) -> BTreeSet<usize> {
+        let (mut open, mut producers) = (Vec::from_iter(offers), BTreeSet::new());
         while let Some(&(producer, _)) = open.pop() {
-            match producer.checked_sub(self.sources) {
-                Some(program) => open.extend(self.programs[program].inputs.iter().flatten()),
-                None => sources.push(producer),
+            producers.insert(producer);
+            if let Some(program) = producer.checked_sub(self.sources) {
+                open.extend(self.programs[program].inputs.iter().flatten());
             }
         }
-        sources
+        producers
     }
 
     /// The network file.
@@ -105,6 +143,9 @@ impl RandomNetwork {
             Vec::from_iter((0..self.sources).map(|index| format!("[sources.s{index}]\nschema = 'source.dl'{keys}")));
         for (index, program) in self.programs.iter().enumerate() {
             lines.push(format!("[programs.p{index}]\nrules = 'p{index}.dl'"));
+            if program.runs_away {
+                lines.push(format!("memory = '{}'", failures::MEMORY));
+            }
             lines.extend(
                 INPUTS.iter().zip(&program.inputs).map(|(input, from)| format!("inputs.{input} = {}", names(from))),
             );
@@ -119,7 +160,9 @@ impl RandomNetwork {
     pub(crate) fn definition(&self) -> Definition {
         let schema = RELATIONS.map(|relation| format!(".decl {relation}{COLUMNS}\n")).concat();
         let paths = Vec::from_iter((0..self.programs.len()).map(|index| format!("p{index}.dl")));
-        let rules = paths.iter().zip(&self.programs).map(|(path, program)| (&**path, &*program.rules));
+        let text = |program: &Program| program.rules.clone() + if program.runs_away { failures::RUNAWAY } else { "" };
+        let texts = Vec::from_iter(self.programs.iter().map(text));
+        let rules = paths.iter().zip(&texts).map(|(path, text)| (&**path, &**text));
         Definition::new(&self.manifest(), rules.chain([("source.dl", &*schema)]))
     }
 }
@@ -128,7 +171,11 @@ impl Program {
     fn new(rng: &mut Rng, earlier: usize) -> Program {
         let mut rules = RELATIONS.map(|output| format!(".decl {output}{COLUMNS} .output {output}\n")).concat();
         if rng.u8(..20) == 0 {
-            return Program { rules: rules + r#"e("ada", "0", "1"). f("bob", "1", "0")."#, inputs: Vec::new() };
+            return Program {
+                rules: rules + r#"e("ada", "0", "1"). f("bob", "1", "0")."#,
+                inputs: Vec::new(),
+                runs_away: false,
+            };
         }
         for (input, output) in INPUTS.into_iter().zip(RELATIONS) {
             let mut sides = INPUTS;
@@ -136,7 +183,7 @@ impl Program {
             let rule = instantiate(RULES[rng.usize(..RULES.len())], output, sides);
             writeln!(rules, ".decl {input}{COLUMNS} .input {input}\n{rule}").expect("a string takes any text");
         }
-        Program { rules, inputs: INPUTS.map(|_| union(rng, earlier)).into() }
+        Program { rules, inputs: INPUTS.map(|_| union(rng, earlier)).into(), runs_away: false }
     }
 }
 

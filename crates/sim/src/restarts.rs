@@ -48,9 +48,10 @@ fn a_restart_with_a_whole_retention_behind_it_costs_no_query_and_no_cursor() {
 
 fn restart_with(mode: bool, replay_steps: u32) {
     let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).");
-    let programs = vec![Program { rules, inputs: vec![vec![(0, 0)]] }];
+    let programs = vec![Program { rules, inputs: vec![vec![(0, 0)]], runs_away: false }];
     let spec = RandomNetwork {
         has_feeds: false,
+        failures: Default::default(),
         sources: 1,
         programs,
         views: vec![View { from: vec![(1, 0)], public: true }],

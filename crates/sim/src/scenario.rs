@@ -9,13 +9,17 @@ use std::time::Duration;
 use cutwater_datalog::plan::Constant;
 use cutwater_gateway::{Reply, Request};
 use cutwater_protocol::log::{NodeStatus, Status};
-use cutwater_runtime::simulated::{Latencies, World};
-use cutwater_topology::{Placement, Shard, SourceId};
+use cutwater_runtime::{
+    NodeId,
+    simulated::{Latencies, World},
+};
+use cutwater_topology::{NodeKind, Placement, Shard, SourceId};
 use fastrand::Rng;
 
 use crate::{
     Summary,
     cluster::{Cluster, Task, join_all, task},
+    failures::{Failures, stand_and_mend},
     nemesis::{Fault, Nemesis},
     promises,
     random_network::RandomNetwork,
@@ -36,17 +40,22 @@ const LONG_SYMBOL_BYTES: usize = cutwater_runtime::kib(9);
 
 /// Runs a seed, and panics if a promise is broken, a node panics, or the cluster does not recover.
 pub fn run(seed: u64) -> Summary {
-    run_seed(seed, false)
+    run_seed(seed, RandomNetwork::new)
 }
 
 /// The same, with writers that use keys, clear relations, and send transactions in parts.
 pub fn run_with_feeds(seed: u64) -> Summary {
-    run_seed(seed, true)
+    run_seed(seed, |rng| RandomNetwork { has_feeds: true, ..RandomNetwork::new(rng) })
 }
 
-fn run_seed(seed: u64, has_feeds: bool) -> Summary {
+/// The same, with programs that outgrow their memory and recover.
+pub fn run_with_failures(seed: u64) -> Summary {
+    run_seed(seed, RandomNetwork::with_failures)
+}
+
+fn run_seed(seed: u64, network: fn(&mut Rng) -> RandomNetwork) -> Summary {
     let mut rng = Rng::with_seed(seed);
-    let spec = RandomNetwork { has_feeds, ..RandomNetwork::new(&mut rng) };
+    let spec = network(&mut rng);
     let placement = Placement {
         replicas: if rng.u8(..6) == 0 { 1 } else { 2 },
         log_servers: Some(if rng.u8(..5) == 0 { 6 } else { 3 }),
@@ -104,6 +113,11 @@ async fn run_scenario(cluster: &Cluster, mut rng: Rng) {
     tasks.push(task(run_fault_phases(cluster, rng.fork())));
     join_all(tasks).await;
 
+    if cluster.spec.failures != Failures::Never {
+        let writers = sources.iter().map(|&source| writer(&mut rng, source, Some("mender"))).collect();
+        stand_and_mend(&mut rng, writers, &mut subscribers).await;
+    }
+
     fail_on_timeout(cluster, "a subscriber does not get every write");
     let positions = Vec::from_iter(sources.iter().map(|&source| (source, cluster.history().position(source))));
     join_all(subscribers.iter_mut().map(|subscriber| task(subscriber.catch_up(&positions)))).await;
@@ -131,6 +145,10 @@ async fn run_fault_phases(cluster: &Cluster, mut rng: Rng) {
         let end = cluster.now() + Duration::from_secs(rng.u64(4..=30) / phases);
         let nemesis = Nemesis { cluster, faults: &faults, end, lossy_replica: rng.usize(..3) };
         join_all((0..rng.usize(1..=3)).map(|_| task(nemesis.inject_faults(rng.fork())))).await;
+        if cluster.is_short_of_memory.replace(false) {
+            let is_program = |node: &NodeId| matches!(cluster.layout.node(*node).kind, NodeKind::Program { .. });
+            cluster.nodes().into_iter().filter(is_program).for_each(|node| cluster.world().kill(node));
+        }
         nemesis.heal(&cluster.nodes(), true);
         cluster.world().set_latencies(Latencies::CALM);
         cluster.closing.set(phase == phases);

@@ -78,6 +78,10 @@ impl<'a> Subscriber<'a> {
         }
     }
 
+    pub(crate) fn queries(&self) -> &[Query] {
+        &self.queries
+    }
+
     pub(crate) async fn run(&mut self) {
         self.register(true).await;
         while !self.cluster.closing.get() {
@@ -326,6 +330,7 @@ impl<'a> Subscriber<'a> {
         self.cluster.history().events.push(Event {
             queries,
             kind,
+            at: self.cluster.now(),
             sources,
             at_least,
             served_before,
@@ -343,7 +348,8 @@ impl<'a> Subscriber<'a> {
             Acknowledged::At(accumulated) => Some(accumulated.event_header.cut == cursor.cut),
             Acknowledged::Unknown => None,
         };
-        self.cluster.history().expiries.push(Expiry { cursor, at: self.cluster.now(), acknowledged, merged });
+        let (at, next_event) = (self.cluster.now(), self.cluster.history().events.len());
+        self.cluster.history().expiries.push(Expiry { cursor, at, acknowledged, merged, next_event });
     }
 
     /// Asserts that a cursor of an undone history is taken nowhere.

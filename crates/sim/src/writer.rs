@@ -19,6 +19,7 @@ use fastrand::Rng;
 
 use crate::{
     cluster::Cluster,
+    failures::TRIGGER,
     history::{Edit, LogRead, Write},
     random_network::{KEY, KEYED, RELATIONS},
     scenario::{TENANTS, any_window, random_duration},
@@ -81,9 +82,19 @@ impl Writer<'_> {
         self.write_part(seq, count, Part::Whole).await
     }
 
+    /// Makes this its first write.
+    pub(crate) async fn write_edit(&mut self, edit: Edit) {
+        self.send(1, vec![edit], Part::Whole).await;
+    }
+
     async fn write_part(&mut self, seq: u64, count: u64, part: Part) -> Option<Position> {
+        let edits = (0..count).map(|_| self.edit()).collect();
+        self.send(seq, edits, part).await
+    }
+
+    async fn send(&mut self, seq: u64, edits: Vec<Edit>, part: Part) -> Option<Position> {
         let (cluster, source, continued) = (self.cluster, self.source, part == Part::Continued);
-        let edits = Vec::from_iter((0..count).map(|_| self.edit()));
+        let count = edits.len() as u64;
         let other = SourceId(self.rng.usize(..cluster.spec.sources));
         // Any position may be followed, so one within a batch too.
         let followed = Position(cluster.history().position(other).0.saturating_sub(self.rng.u64(..3)));
@@ -191,6 +202,9 @@ impl Writer<'_> {
             let [a, b] = [(); 2].map(|()| self.symbols[rng.usize(..self.symbols.len())].clone());
             let rows = if rng.u8(..5) < 2 { &mut edit.inserts } else { &mut edit.deletes };
             rows.push((rng.usize(..RELATIONS.len()), vec![tenant, a, b]));
+        }
+        if self.cluster.is_mended.get() {
+            edit.inserts.retain(|(_, row)| row[0] != Constant::Symbol(TRIGGER[0].into()));
         }
         if self.cluster.spec.has_feeds {
             edit.clears = (0..RELATIONS.len()).filter(|_| rng.u8(..12) == 0).collect();

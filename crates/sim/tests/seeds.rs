@@ -1,6 +1,6 @@
 //! A share of the simulation's seeds. The `cutwater-sim` command runs any number.
 
-use cutwater_sim::{run, run_with_feeds};
+use cutwater_sim::{run, run_with_failures, run_with_feeds};
 
 /// Each of the two tests below runs so many, so that two cores share them.
 const SEEDS: u64 = 60;
@@ -19,6 +19,12 @@ fn odd_seeds_keep_every_promise() {
 fn seeds_with_feeds_keep_every_promise() {
     let parts: u64 = (0..SEEDS / 2).map(|seed| run_with_feeds(seed).counts["continued writes"]).sum();
     assert!(parts > 0);
+}
+
+#[test]
+fn seeds_with_failing_programs_keep_every_promise() {
+    let crossed: u64 = (0..SEEDS).map(|seed| run_with_failures(seed).counts["diffs across gaps"]).sum();
+    assert!(crossed > 0);
 }
 
 #[test]

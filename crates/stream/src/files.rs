@@ -13,7 +13,7 @@ use cutwater_runtime::{Disk, File, record, segment, segment::Segments};
 use cutwater_topology::FORMAT;
 use serde::{Deserialize, Serialize};
 
-use crate::frame::Chunk;
+use crate::frame::{Chunk, GAP};
 
 /// A block is written once its chunks come to this size.
 pub(crate) const BLOCK_BYTES: usize = cutwater_runtime::kib(32);
@@ -39,6 +39,8 @@ pub(crate) struct BlockHeader {
     pub(crate) whole: bool,
     /// The size of its rows, when they are not compressed.
     pub(crate) plain_bytes: usize,
+    /// Whether a gap begins or ends in it.
+    pub(crate) has_mark: bool,
 }
 
 impl BlockHeader {
@@ -70,6 +72,10 @@ pub(crate) type Block = segment::Block<BlockHeader>;
 /// The size of some chunks' rows, when they are not compressed.
 pub(crate) fn plain_bytes(chunks: &[Chunk]) -> usize {
     chunks.iter().map(|chunk| chunk.changes.size()).sum()
+}
+
+pub(crate) fn has_mark(chunks: &[Chunk]) -> bool {
+    chunks.iter().any(|chunk| chunk.relation == GAP)
 }
 
 pub(crate) fn read_chunks(block: &Block) -> io::Result<Vec<Chunk>> {
@@ -115,6 +121,7 @@ impl StreamFiles {
                 floor: cut,
                 whole,
                 plain_bytes: plain_bytes(chunk.as_slice()),
+                has_mark: has_mark(chunk.as_slice()),
             };
             blocks.push(Block::write(&file, header, &(header, chunk.as_slice()))?);
             if whole {

@@ -16,7 +16,7 @@
 
 use std::time::Duration;
 
-use cutwater_protocol::{Cut, Epoch};
+use cutwater_protocol::{Cut, Epoch, Gaps};
 use cutwater_runtime::{
     Instant, Io, Link, NodeId, Service,
     failover::{Lead, Outcome},
@@ -70,6 +70,8 @@ pub(crate) struct Follower {
     sender: Option<usize>,
     selections: Vec<Selection>,
     standby: bool,
+    /// The gaps among the cuts that have come.
+    pub(crate) gaps: Gaps,
     /// The preferred one first.
     copies: Vec<CopyLink>,
     /// What the layout adds to every silence and grace.
@@ -128,6 +130,7 @@ impl Follower {
             sender: None,
             selections: input.selections,
             standby: input.standby,
+            gaps: Gaps::default(),
             copies: input.copies.into_iter().map(|node| CopyLink { node, link: None, probed: None }).collect(),
             slack: input.slack,
             current: 0,
@@ -274,7 +277,12 @@ impl Follower {
         let in_batches = self.standby && !matches!(self.publisher, Publisher::Program(_));
         let link = self.link(io, self.current);
         let selections = self.selections.clone();
-        io.send(link, &Request::Subscribe { publisher: self.publisher, selections, after: frontier, in_batches });
+        let in_gap = frontier.is_some_and(|(_, cut)| self.gaps.contains(cut));
+        self.gaps.set(frontier.map_or(Cut(0), |(_, cut)| cut.next()), in_gap);
+        io.send(
+            link,
+            &Request::Subscribe { publisher: self.publisher, selections, after: frontier, in_gap, in_batches },
+        );
         self.subscribed = true;
         (self.is_late, self.late_rounds) = (false, 0);
         self.used_credit = 0;

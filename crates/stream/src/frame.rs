@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use cutwater_protocol::{Cut, Epoch, Lineage};
-use cutwater_rows::Partition;
+use cutwater_protocol::{Cut, Epoch, Gaps, Lineage};
+use cutwater_rows::{Changes, ChangesBuilder, Partition, Sign, Value};
 use cutwater_topology::{Publisher, Shard};
 use serde::{Deserialize, Serialize};
 
@@ -21,13 +21,22 @@ pub(crate) const BATCH_CUTS: u64 = 16;
 pub(crate) const BATCH_WAIT: Duration = Duration::from_millis(120);
 /// What a frame counts for beyond its rows: about what it takes to hold one.
 const FRAME_BYTES: usize = 96;
+/// The relation that has one row, the *mark*, while its stream is in a gap. It comes last in a cut, and every reader gets it.
+pub(crate) const GAP: usize = usize::MAX;
 
 /// From a reader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     /// Send these parts of a stream: the cuts after the given one, or else the snapshot and all that follows.
     /// If `in_batches`, new cuts wait for a multiple of [`BATCH_CUTS`], but no longer than [`BATCH_WAIT`].
-    Subscribe { publisher: Publisher, selections: Vec<Selection>, after: Option<(Epoch, Cut)>, in_batches: bool },
+    /// `in_gap` says whether the reader has the given cut as one within a gap.
+    Subscribe {
+        publisher: Publisher,
+        selections: Vec<Selection>,
+        after: Option<(Epoch, Cut)>,
+        in_gap: bool,
+        in_batches: bool,
+    },
     /// Send this many bytes more.
     Credit(usize),
     /// Say how far a stream has come, without sending any of it.
@@ -43,7 +52,8 @@ pub(crate) enum Frame {
     Rows(Chunk),
     /// Every cut up to `upper` has been sent whole. The floor travels down the network with it.
     Progress { upper: Cut, floor: Cut },
-    /// What the reader needs next has been compacted, or belongs to an earlier epoch.
+    /// What the reader needs next has been compacted, or belongs to an earlier epoch. Or the reader has come through
+    /// a copy with other gaps.
     Gone,
     /// The answer to [`Request::Probe`]; `None` if the stream has not begun.
     Extent(Option<Extent>),
@@ -73,6 +83,20 @@ pub(crate) struct Chunk {
 impl Chunk {
     pub(crate) fn weight(&self) -> usize {
         FRAME_BYTES + self.changes.weight()
+    }
+
+    /// The chunk with which a gap begins, or ends.
+    pub(crate) fn mark(cut: Cut, begins: bool) -> Chunk {
+        let mut mark = ChangesBuilder::default();
+        mark.push_values(if begins { Sign::Insert } else { Sign::Delete }, [Value::Number(0)]);
+        Chunk { cut, relation: GAP, changes: mark.finish().into() }
+    }
+
+    /// If it is such a chunk, records what it says.
+    pub(crate) fn note_mark(&self, gaps: &mut Gaps) {
+        if self.relation == GAP {
+            gaps.set(self.cut, Changes::first_sign(self.changes.clone().into_changes().as_bytes()) == Sign::Insert);
+        }
     }
 
     /// Divides any number of changes into chunks.

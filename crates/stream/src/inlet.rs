@@ -14,7 +14,7 @@ use cutwater_topology::{Layout, Publisher};
 use crate::{
     Delta, Payload, Selection,
     follower::{Follower, Frontier},
-    frame::Frame,
+    frame::{Frame, GAP},
     multiplexer::Multiplexer,
 };
 
@@ -99,6 +99,8 @@ pub struct Inlet {
     withdrawn: bool,
     /// Whether the reader takes arrivals, and so decompresses them itself.
     takes_arrivals: bool,
+    /// How many inputs are in a gap at the last cut that was released.
+    marks: i64,
 }
 
 impl Inlet {
@@ -121,6 +123,7 @@ impl Inlet {
             floor: Cut(0),
             withdrawn: false,
             takes_arrivals: false,
+            marks: 0,
         }
     }
 
@@ -147,6 +150,17 @@ impl Inlet {
     /// The highest floor that an input has told of.
     pub fn floor(&self) -> Cut {
         self.floor
+    }
+
+    /// The last cut that it has released.
+    pub fn released(&self) -> Option<Cut> {
+        self.multiplexer.released()
+    }
+
+    /// Whether that cut is within a gap of any input. Such an input has no rows there, which says nothing about the sources.
+    /// Both ends of a gap are released as cuts of their own.
+    pub fn is_in_gap(&self) -> bool {
+        self.marks > 0
     }
 
     /// The input that is furthest behind: the one that the next cut waits for.
@@ -203,6 +217,7 @@ impl Inlet {
                 if !self.takes_arrivals {
                     chunk.changes = chunk.changes.into_changes().into();
                 }
+                chunk.note_mark(&mut self.followers[input].gaps);
                 self.multiplexer.receive(input, chunk);
             }
             Frame::Progress { upper, floor } => {
@@ -223,7 +238,7 @@ impl Inlet {
     /// The first is a snapshot. Cuts that are passed over changed nothing, and a delta may be empty, to show progress.
     /// Rows come under their selection's label, and a row that several inputs have comes once for each.
     pub fn release(&mut self) -> Option<Delta> {
-        let Delta { cut, changes } = self.multiplexer.release()?;
+        let Delta { cut, changes } = self.release_cut()?;
         Some(Delta { cut, changes: changes.into_iter().map(|(label, rows)| (label, rows.into_changes())).collect() })
     }
 
@@ -233,7 +248,7 @@ impl Inlet {
         if std::mem::take(&mut self.withdrawn) {
             return Some(Arrival::Withdrawn);
         }
-        if let Some(delta) = self.multiplexer.release() {
+        if let Some(delta) = self.release_cut() {
             return Some(Arrival::Cut(delta));
         }
         self.multiplexer.release_early().map(|chunk| Arrival::Rows(chunk.relation, chunk.changes))
@@ -269,6 +284,15 @@ impl Inlet {
         let is_steady = !self.followers.iter().any(Follower::is_mid_cut_or_silent);
         let inputs = (0..self.followers.len()).filter(move |&input| is_steady && self.multiplexer.waits_for(input));
         inputs.filter_map(|input| self.followers[input].subscription())
+    }
+
+    /// The next whole cut, without its marks.
+    fn release_cut(&mut self) -> Option<Delta<Payload>> {
+        let mut delta = self.multiplexer.release()?;
+        for (_, marks) in delta.changes.extract_if(.., |(label, _)| *label == GAP) {
+            self.marks += marks.into_changes().iter().map(|(sign, _)| sign.count()).sum::<i64>();
+        }
+        Some(delta)
     }
 
     /// Whether a snapshot of this epoch can be used. One of an earlier epoch comes from a copy that has yet to notice.

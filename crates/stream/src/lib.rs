@@ -16,6 +16,7 @@
 
 mod delta;
 mod files;
+mod fold;
 mod follower;
 mod frame;
 mod inlet;

@@ -69,6 +69,11 @@ impl Multiplexer {
         self.buffers[input].upper
     }
 
+    /// The last cut that has been released.
+    pub(crate) fn released(&self) -> Option<Cut> {
+        if let State::Flowing { upper } = self.state { Some(upper) } else { None }
+    }
+
     /// An input starts with its snapshot at `since`.
     pub(crate) fn begin(&mut self, input: usize, since: Cut) {
         let State::Loading { start } = &mut self.state else { panic!("a snapshot after the first release") };

@@ -14,7 +14,7 @@ use cutwater_topology::Publisher;
 use crate::{
     Selection, Stream,
     files::{BLOCK_BYTES, read_chunks},
-    frame::{BATCH_CUTS, BATCH_WAIT, CREDIT_BYTES, Chunk, Frame, Request},
+    frame::{BATCH_CUTS, BATCH_WAIT, CREDIT_BYTES, Chunk, Frame, GAP, Request},
     stream::{Content, ReadBlock},
 };
 
@@ -64,6 +64,8 @@ struct Reader {
     selections: Vec<Selection>,
     /// The last cut that the reader has whole.
     frontier: Option<(Epoch, Cut)>,
+    /// Whether it has that cut as one within a gap, until this has been checked.
+    in_gap: Option<bool>,
     /// The lineage that it was sent last.
     lineage: Option<Lineage>,
     in_batches: bool,
@@ -119,13 +121,14 @@ impl Outlet {
             return Ok(());
         };
         match decode(&message)? {
-            Request::Subscribe { publisher, selections, after, in_batches } => {
+            Request::Subscribe { publisher, selections, after, in_gap, in_batches } => {
                 let offer =
                     self.offers.get_mut(&publisher).ok_or_else(|| Fatal::protocol("asked for another's stream"))?;
                 let credit = CREDIT_BYTES as isize;
                 let reader = Reader {
                     selections,
                     frontier: after,
+                    in_gap: after.map(|_| in_gap),
                     lineage: None,
                     in_batches,
                     caught_up: false,
@@ -265,6 +268,10 @@ impl Reader {
                     }
                     Some(frontier) if frontier > (extent.epoch, extent.upper) => return Ok(false),
                     Some(frontier) if frontier < (extent.epoch, extent.since) => self.send_gone(io, link),
+                    // Two copies that agree on this have the same rows at that cut, whatever gaps they had before.
+                    Some((_, cut)) if self.in_gap.take() == Some(!content.gaps.contains(cut)) => {
+                        self.send_gone(io, link)
+                    }
                     Some((_, cut)) => {
                         Next::Deltas { incarnation: content.incarnation, block: content.block_after(cut), chunk: 0 }
                     }
@@ -305,6 +312,9 @@ impl Reader {
     fn send_block(&mut self, io: &mut dyn Io, link: Link, content: &Content, chunks: &[Chunk], upper: Option<Cut>) {
         let frontier = self.frontier.map(|(_, cut)| cut);
         for chunk in chunks.iter().filter(|chunk| Some(chunk.cut) > frontier) {
+            if chunk.relation == GAP {
+                self.send(io, link, Frame::Rows(chunk.clone()));
+            }
             for selection in 0..self.selections.len() {
                 if let Some(selected) = self.selections[selection].apply(chunk) {
                     self.send(io, link, Frame::Rows(selected));
@@ -357,7 +367,13 @@ mod tests {
             stream.begin(io, Epoch { began: 1, nonce: 1 }, &Lineage::default(), snapshot).unwrap();
             outlet.offer(Publisher::Cuts, stream);
             let selections = vec![Selection::all(0, 0)];
-            let request = Request::Subscribe { publisher: Publisher::Cuts, selections, after: None, in_batches: false };
+            let request = Request::Subscribe {
+                publisher: Publisher::Cuts,
+                selections,
+                after: None,
+                in_gap: false,
+                in_batches: false,
+            };
             for _ in 0..READERS {
                 let link = io.connect(reader, Service::Stream);
                 outlet.handle(io, link, Event::Received(postcard::to_allocvec(&request).unwrap().into())).unwrap();

@@ -2,23 +2,21 @@
 //!
 //! Blocks are numbered in order, and the tail is the block that is still being filled. A segment starts and ends between
 //! cuts. Once the floor has risen, the deltas below it are folded into a new snapshot, on another thread.
+//!
+//! Within a gap a stream has no rows but its mark, and its cuts go on. So each cut has one of two values, and the mark
+//! says which. Keeping the rows from before the gap would not do: a copy that is rebuilt within it cannot know them.
 
-use std::{
-    borrow::Cow,
-    collections::{BTreeMap, VecDeque},
-    io,
-    sync::Arc,
-    time::Duration,
-};
+use std::{borrow::Cow, collections::VecDeque, io, sync::Arc, time::Duration};
 
-use cutwater_protocol::{Cut, Epoch, Lineage};
-use cutwater_rows::{Changes, ChangesBuilder, Sign, Tally};
+use cutwater_protocol::{Cut, Epoch, Gaps, Lineage};
+use cutwater_rows::{Changes, Sign};
 use cutwater_runtime::{Disk, Fatal, Instant, Io, Job, segment::Segments};
 
 use crate::{
     Delta, Extent, Payload,
-    files::{BLOCK_BYTES, Block, BlockHeader, Recovered, SnapshotId, StreamFiles, plain_bytes, read_chunks},
-    frame::Chunk,
+    files::{BLOCK_BYTES, Block, BlockHeader, Recovered, SnapshotId, StreamFiles, has_mark, plain_bytes, read_chunks},
+    fold::{add_up, fold, merge, net_effect},
+    frame::{Chunk, GAP},
 };
 
 /// So many blocks of an unfinished cut stay in memory, for the readers that keep up with it.
@@ -39,6 +37,8 @@ pub(crate) struct Content {
     pub(crate) extent: Extent,
     pub(crate) lineage: Lineage,
     pub(crate) floor: Cut,
+    /// From `since` on.
+    pub(crate) gaps: Gaps,
     pub(crate) incarnation: u64,
     pub(crate) snapshot: Vec<Block>,
     /// A segment is closed when it is full, and whenever the floor rises.
@@ -80,7 +80,7 @@ impl Stream {
     /// The stream that an earlier process left under this name, as far as it is valid. A name has no dot.
     pub fn recover(disk: Arc<dyn Disk>, name: &str) -> Result<Stream, Fatal> {
         let files = StreamFiles { disk, name: name.to_owned() };
-        let content = files.recover()?.map(Content::new);
+        let content = files.recover()?.map(Content::new).transpose()?;
         Ok(Stream { files, content })
     }
 
@@ -105,8 +105,45 @@ impl Stream {
         self.files.save_lineage(id.incarnation, lineage)?;
         let lineage = lineage.clone();
         let deltas = Segments::new(self.files.disk.clone());
-        self.content = Some(Content::new(Recovered { snapshot: blocks, deltas, lineage }));
+        self.content = Some(Content::new(Recovered { snapshot: blocks, deltas, lineage })?);
         Ok(())
+    }
+
+    /// The same, at a cut that is within a gap.
+    pub fn begin_in_gap(&mut self, io: &mut dyn Io, epoch: Epoch, lineage: &Lineage, cut: Cut) -> Result<(), Fatal> {
+        self.begin(io, epoch, lineage, Delta { cut, changes: vec![(GAP, Chunk::mark(cut, true).changes)] })
+    }
+
+    /// Discards all that it holds.
+    pub fn discard(&mut self) -> Result<(), Fatal> {
+        self.content = None;
+        Ok(self.files.remove_all()?)
+    }
+
+    /// Its gaps, from its snapshot on; `None` until it has begun.
+    pub fn gaps(&self) -> Option<&Gaps> {
+        self.content.as_ref().map(|content| &content.gaps)
+    }
+
+    /// Adds the first cut of a gap, which deletes every row, those that the cut has been extended by too.
+    pub fn open_gap(&mut self, cut: Cut) -> Result<(), Fatal> {
+        let content = self.content.as_ref().expect("a stream begins with a snapshot");
+        let (snapshot, since) = (content.snapshot.clone(), content.extent.since);
+        let mut net = net_effect(content.deltas.blocks(), since, cut)?;
+        add_up(&mut net, &content.tail.chunks, since, cut);
+        let mut failure = Ok(());
+        for Chunk { relation, changes, .. } in merge(&snapshot, &net, cut, &mut failure) {
+            let deleted: Changes = changes.into_changes().iter().map(|(_, row)| (Sign::Delete, row)).collect();
+            self.extend(Delta { cut, changes: vec![(relation, deleted)] })?;
+        }
+        failure?;
+        self.append(Delta { cut, changes: vec![(GAP, Chunk::mark(cut, true).changes)] })
+    }
+
+    /// Adds the first cut after a gap, with all the rows that there are at that cut.
+    pub fn close_gap(&mut self, mut rows: Delta<Payload>) -> Result<(), Fatal> {
+        rows.changes.push((GAP, Chunk::mark(rows.cut, false).changes));
+        self.append(rows)
     }
 
     /// See [`Outlet::follow`](crate::Outlet::follow).
@@ -115,9 +152,7 @@ impl Stream {
             return Ok(true);
         };
         if content.lineage.conflicts_with(Some(content.extent.upper), lineage) {
-            self.content = None;
-            self.files.remove_all()?;
-            return Ok(false);
+            return self.discard().map(|()| false);
         }
         if !content.lineage.extends(lineage) {
             self.files.save_lineage(content.incarnation, lineage)?;
@@ -142,6 +177,7 @@ impl Stream {
         assert!(cut > upper && (content.is_whole || cut == upper.next()), "cut {cut} appended after cut {upper}");
         let mut chunks = chunks_of(delta).peekable();
         while let Some(chunk) = chunks.next() {
+            chunk.note_mark(&mut content.gaps);
             content.tail.bytes += chunk.weight();
             content.tail.chunks.push(chunk);
             if content.tail.bytes >= BLOCK_BYTES {
@@ -208,12 +244,19 @@ fn chunks_of(Delta { cut, changes }: Delta<impl Into<Payload>>) -> impl Iterator
 }
 
 impl Content {
-    fn new(Recovered { snapshot, deltas, lineage }: Recovered) -> Self {
+    fn new(Recovered { snapshot, deltas, lineage }: Recovered) -> io::Result<Self> {
         let BlockHeader { epoch, incarnation, after: since, .. } = snapshot[0].header;
         let last = deltas.blocks().back().map(|block| block.header);
         let (number, upper) = last.map_or((0, since), |last| (last.number + 1, last.through));
         let floor = last.map_or(since, |last| last.floor.max(since));
-        Content {
+        let mut gaps = Gaps::default();
+        for (blocks, first) in [(Vec::from_iter(&snapshot), since), (Vec::from_iter(deltas.blocks()), since.next())] {
+            for block in blocks.into_iter().filter(|block| block.header.has_mark) {
+                read_chunks(block)?.iter().filter(|chunk| chunk.cut >= first).for_each(|it| it.note_mark(&mut gaps));
+            }
+        }
+        Ok(Content {
+            gaps,
             extent: Extent { epoch, since, upper },
             lineage,
             floor,
@@ -224,7 +267,7 @@ impl Content {
             tail: Tail { number, after: upper, chunks: Vec::new(), bytes: 0 },
             is_whole: true,
             compaction: if floor > since { Compaction::Wanted } else { Compaction::Idle },
-        }
+        })
     }
 
     /// The number of the first block that covers a cut after `cut`.
@@ -266,6 +309,7 @@ impl Content {
             floor,
             whole,
             plain_bytes: plain_bytes(&self.tail.chunks),
+            has_mark: has_mark(&self.tail.chunks),
         };
         self.deltas.append(|| files.segment(number), header, &(header, &self.tail.chunks))?;
         let next = Tail { number: number + 1, after: header.upper(), chunks: Vec::new(), bytes: 0 };
@@ -302,54 +346,15 @@ impl Content {
         files.install_snapshot(self.incarnation)?;
         self.extent.since = snapshot[0].header.after;
         self.snapshot = snapshot;
+        self.gaps.forget_through(self.extent.since);
         let needed = self.block_after(self.extent.since);
         self.deltas.trim(|header| header.number < needed)
     }
 }
 
-/// Writes the snapshot at a later cut to a temporary file. Only the deltas' net effect is held in memory, and the old
-/// snapshot is merged with it block by block.
-fn fold(files: &StreamFiles, id: SnapshotId, snapshot: &[Block], deltas: &[Block]) -> io::Result<Vec<Block>> {
-    let since = snapshot[0].header.after;
-    let cut = id.cut;
-    let mut net = BTreeMap::<usize, Tally>::new();
-    for block in deltas {
-        for chunk in read_chunks(block)?.into_iter().filter(|chunk| since < chunk.cut && chunk.cut <= cut) {
-            net.entry(chunk.relation).or_default().add_all(&chunk.changes.into_changes());
-        }
-    }
-    let mut failure = Ok(());
-    let old =
-        snapshot.iter().map_while(|block| read_chunks(block).map_err(|error| failure = Err(error)).ok()).flatten();
-    let kept = old.map(|Chunk { relation, changes, .. }| match net.get(&relation) {
-        Some(net) => Chunk { cut, relation, changes: changes.into_changes().filter(|row| net.count(row) == 0).into() },
-        None => Chunk { cut, relation, changes },
-    });
-    let added = net.iter().flat_map(|(&relation, net)| {
-        let rows = net.iter().filter(|&(_, count)| count > 0).map(|(row, _)| (Sign::Insert, row));
-        Chunk::split(cut, relation, rows.collect::<Changes>())
-    });
-    let blocks = files.write_temporary_snapshot(id, repack(kept.chain(added)))?;
-    failure.map(|()| blocks)
-}
-
-/// Joins small neighbouring chunks of one relation, which would otherwise grow in number with every compaction.
-fn repack(chunks: impl Iterator<Item = Chunk>) -> impl Iterator<Item = Chunk> {
-    let mut chunks = chunks.filter(|chunk| chunk.changes.size() > 0).peekable();
-    std::iter::from_fn(move || {
-        let Chunk { cut, relation, changes } = chunks.next()?;
-        let mut joined = ChangesBuilder::default();
-        joined.append(&changes.into_changes());
-        while let Some(next) = chunks.next_if(|next| next.relation == relation && joined.size() < BLOCK_BYTES) {
-            joined.append(&next.changes.into_changes());
-        }
-        Some(Chunk { cut, relation, changes: joined.finish().into() })
-    })
-}
-
 #[cfg(test)]
 mod tests {
-    use cutwater_rows::Value;
+    use cutwater_rows::{ChangesBuilder, Value};
     use cutwater_runtime::simulated::World;
 
     use super::*;

@@ -7,7 +7,10 @@
 //! it is still coming, and its result is sent while the rest is still being made. So the hops of a storm overlap.
 //!
 //! A standby copy defers large cuts while its host is busy, and evaluates them at a low priority, unless a first copy reads it.
+//!
+//! [`gap`] has what a copy does when it outgrows its memory, or an input has.
 
+mod gap;
 mod runner;
 
 use std::{sync::Arc, time::Duration};
@@ -15,14 +18,17 @@ use std::{sync::Arc, time::Duration};
 use cutwater_engine::{DeltaRules, Parallelism};
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
-    Cut,
-    report::{Failure, Progress, Report},
+    Cut, Epoch, Gaps,
+    report::{Progress, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service};
-use cutwater_stream::{Delta, Inlet, Input, Outlet, Payload, Selection, Sharding, Stream};
+use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Selection, Sharding, Stream};
 use cutwater_topology::{Audience, Layout, Network, NodeKind, Program, Publisher};
 
-use self::runner::{Output, Runner};
+use self::{
+    gap::{OwnGaps, State},
+    runner::{Output, Runner},
+};
 use crate::deferral::Deferral;
 
 /// A step is large from this size on, and this much of a result is written before its readers are served.
@@ -32,18 +38,50 @@ const REPORT_LEEWAY: Duration = Duration::from_millis(250);
 
 /// The role of a program's copy.
 pub struct ProgramNode {
-    layout: Arc<Layout>,
-    me: NodeId,
+    setup: Setup,
     publisher: Publisher,
     inlet: Inlet,
     runner: Runner,
     deferral: Deferral,
     outlet: Outlet,
     reporter: Reporter,
+    own_gaps: OwnGaps,
+    state: State,
     /// The rows of the next result that have not been written to the stream.
     result: Vec<(usize, Payload)>,
-    /// The last cut whose result has been written in full.
+    /// The last cut whose result has been written in full; `None` while it loads.
     cut: Option<Cut>,
+    /// The last cut that the inlet has released with any rows.
+    last_change: Cut,
+}
+
+/// What it takes to begin evaluating at some cut.
+struct Setup {
+    layout: Arc<Layout>,
+    me: NodeId,
+    program: Program,
+    parallelism: Parallelism,
+    shardings: Arc<[Option<Sharding>]>,
+    step_bytes: usize,
+}
+
+/// What a poll has left to do.
+struct Pending {
+    /// Whether the copy has cuts that it has not dealt with.
+    is_behind: bool,
+    deadline: Instant,
+}
+
+impl Setup {
+    fn inlet(&self, start: Option<(Epoch, Cut)>) -> Inlet {
+        Inlet::resuming(inputs(&self.program, &self.layout, self.me), start)
+    }
+
+    fn runner(&self) -> Runner {
+        let evaluator = DeltaRules::with_parallelism(&self.program.plan, self.parallelism);
+        let evaluator = Box::new(evaluator.with_memory(self.program.memory));
+        Runner::new(evaluator, self.parallelism, self.shardings.clone(), self.step_bytes)
+    }
 }
 
 impl ProgramNode {
@@ -51,45 +89,104 @@ impl ProgramNode {
     pub fn new(io: &mut dyn Io, network: Arc<Network>, layout: Arc<Layout>, me: NodeId) -> Result<Self, Fatal> {
         let NodeKind::Program { program, .. } = layout.node(me).kind else { panic!("{me:?} is no program") };
         let publisher = Publisher::Program(program);
-        let program = &network.programs[&program];
+        let program = network.programs[&program].clone();
         let stream = Stream::recover(io.disk(), "stream")?;
         let resume = stream.extent().map(|extent| (extent.epoch, extent.upper));
         let mut outlet = Outlet::default();
         outlet.offer(publisher, stream);
         let parallelism = Parallelism::new(network.limits.large_step_work);
-        let evaluator = Box::new(DeltaRules::with_parallelism(&program.plan, parallelism).with_memory(program.memory));
         let shardings =
             (0..program.plan.relations.len()).map(|relation| sharding(&network, &layout, publisher, relation));
+        let setup = Setup { shardings: shardings.collect(), layout, me, program, parallelism, step_bytes: STEP_BYTES };
         Ok(ProgramNode {
             publisher,
-            inlet: Inlet::resuming(inputs(program, &layout, me), resume),
-            runner: Runner::new(evaluator, parallelism, shardings.collect(), STEP_BYTES),
+            inlet: setup.inlet(resume),
+            runner: setup.runner(),
             deferral: Deferral::default(),
             outlet,
-            reporter: Reporter::new(&layout),
+            reporter: Reporter::new(&setup.layout),
+            own_gaps: OwnGaps::default(),
+            state: State::Evaluating { after_gap: None },
             result: Vec::new(),
             cut: None,
-            layout,
-            me,
+            last_change: Cut(0),
+            setup,
         })
     }
 
     /// The same node, with steps of this size. With a few bytes, it treats small cuts as it would a storm.
     pub fn with_steps_of(mut self, bytes: usize) -> Self {
+        self.setup.step_bytes = bytes;
         self.runner.step_bytes = bytes;
         self
     }
 
-    /// Writes some of the evaluator's results to the stream.
-    fn write(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
+    /// The same node, which fails beyond so many bytes even if its program may have more.
+    pub fn with_at_most(mut self, memory: u64) -> Self {
+        self.setup.program.memory = memory.min(self.setup.program.memory);
+        self.runner = self.setup.runner();
+        self
+    }
+
+    /// Takes cuts through the evaluator and into the stream, up to the next gap.
+    fn evaluate(&mut self, io: &mut dyn Io) -> Result<Pending, Fatal> {
+        let mut gap = self.gap_start();
+        while gap.is_none()
+            && self.runner.has_room()
+            && let Some(arrival) = self.release()
+        {
+            gap = self.gap_start();
+            if gap.is_none() {
+                self.runner.push(arrival);
+            }
+        }
+        let is_full = !self.runner.has_room();
+        // A copy that is still loading stands in for nobody yet, so it does not wait.
+        let may_defer = self.cut.is_some() && self.runner.has_large_step();
+        let deferred = if may_defer { self.deferral.defer(io) } else { None };
+        let is_before_gap = |runner: &Runner| gap.is_none_or(|gap| runner.next_cut().is_some_and(|next| next < gap));
+        if deferred.is_none() && is_before_gap(&self.runner) {
+            self.runner.run(io);
+        }
+        self.follow_lineage()?;
+        self.write(io, is_before_gap)?;
+        if let Some(gap) = gap.filter(|_| !is_before_gap(&self.runner)) {
+            return self.enter_gap(io, gap);
+        }
+        if let Some((cut, exhausted)) = self.runner.exhausted() {
+            return self.fail(cut, exhausted.clone());
+        }
+        let has_made_room = is_full && self.runner.has_room();
+        let can_run = deferred.is_none() && self.runner.can_run();
+        let has_more = can_run || self.runner.has_output() || has_made_room;
+        let deadline = if has_more { Instant::START } else { deferred.unwrap_or(Instant::NEVER) };
+        Ok(Pending { is_behind: is_full || self.runner.is_behind(), deadline })
+    }
+
+    /// What the inlet has next. Nothing is taken before the program's gaps are known.
+    fn release(&mut self) -> Option<Arrival> {
+        self.own_gaps.of(self.inlet.epoch()?)?;
+        let arrival = self.inlet.release_early()?;
+        if let Arrival::Cut(Delta { cut, changes }) = &arrival
+            && !changes.is_empty()
+        {
+            self.last_change = *cut;
+        }
+        Some(arrival)
+    }
+
+    /// Writes some of the evaluator's results to the stream, for as long as they are `wanted`.
+    fn write(&mut self, io: &mut dyn Io, is_wanted: impl Fn(&Runner) -> bool) -> Result<(), Fatal> {
         let mut bytes = 0;
-        while let Some((cut, part)) = self.runner.pop() {
+        while is_wanted(&self.runner)
+            && let Some((cut, part)) = self.runner.pop()
+        {
             if let Output::Rows(output, changes) = part {
                 bytes += changes.size();
                 self.result.push((output.0, changes));
             } else {
                 let changes = std::mem::take(&mut self.result);
-                self.publish(io, Delta { cut, changes })?;
+                self.publish(io, cut, Some(changes))?;
             }
             // A snapshot is written whole.
             if bytes >= self.runner.step_bytes && self.cut.is_some() && !self.result.is_empty() {
@@ -100,14 +197,22 @@ impl ProgramNode {
         Ok(())
     }
 
-    fn publish(&mut self, io: &mut dyn Io, delta: Delta<Payload>) -> Result<(), Fatal> {
-        let cut = delta.cut;
+    /// Writes the changes of a cut, or all its rows if it is the first since loading. With `None`, it is within a gap.
+    fn publish(&mut self, io: &mut dyn Io, cut: Cut, rows: Option<Vec<(usize, Payload)>>) -> Result<(), Fatal> {
         let epoch = self.inlet.epoch().expect("an inlet that has released a cut");
+        let is_next = self.cut.replace(cut).is_some()
+            || matches!(self.state, State::Evaluating { after_gap } | State::Failed { after_gap, .. } if after_gap == Some((epoch, cut)));
         let stream = self.outlet.stream_mut(self.publisher);
-        if self.cut.replace(cut).is_some() {
-            stream.append(delta)?;
-        } else if stream.extent().is_none_or(|kept| (kept.epoch, kept.upper) != (epoch, cut)) {
-            stream.begin(io, epoch, self.inlet.lineage(), delta)?;
+        let is_kept = stream.extent().is_some_and(|kept| (kept.epoch, kept.upper) == (epoch, cut));
+        let was_in_gap = stream.gaps().is_some_and(Gaps::is_open);
+        match rows {
+            _ if is_kept && was_in_gap == rows.is_none() => {}
+            _ if is_kept => return stream.discard().and(Err(Fatal::OtherGaps)),
+            Some(changes) if !is_next => stream.begin(io, epoch, self.inlet.lineage(), Delta { cut, changes })?,
+            None if !is_next => stream.begin_in_gap(io, epoch, self.inlet.lineage(), cut)?,
+            Some(changes) if was_in_gap => stream.close_gap(Delta { cut, changes })?,
+            None if !was_in_gap => stream.open_gap(cut)?,
+            rows => stream.append(Delta { cut, changes: rows.unwrap_or_default() })?,
         }
         stream.raise_floor(self.inlet.floor())
     }
@@ -146,58 +251,48 @@ fn inputs(program: &Program, layout: &Layout, me: NodeId) -> Vec<Input> {
 impl Role for ProgramNode {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         match (link.service, link.dialed) {
-            (Service::Stream, true) => self.inlet.handle(io, link, event)?,
+            (Service::Stream, true) => self.state.inlet_of(link).unwrap_or(&mut self.inlet).handle(io, link, event)?,
             (Service::Stream, false) => {
                 self.outlet.handle(io, link, event)?;
-                let is_standby = |node| self.layout.node(node).kind.is_standby();
-                self.deferral.set_unread_standby(io, is_standby(self.me) && self.outlet.readers().all(is_standby));
+                let is_standby = |node| self.setup.layout.node(node).kind.is_standby();
+                self.deferral
+                    .set_unread_standby(io, is_standby(self.setup.me) && self.outlet.readers().all(is_standby));
             }
-            (Service::Report, true) => self.reporter.handle(link, &event),
+            (Service::Report, true) => {
+                self.reporter.handle(link, &event);
+                self.own_gaps.handle(link, event)?;
+                self.own_gaps.check(self.outlet.stream_mut(self.publisher))?;
+            }
             _ => io.close(link),
         }
         Ok(())
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
-        while self.runner.has_room()
-            && let Some(arrival) = self.inlet.release_early()
-        {
-            self.runner.push(arrival);
-        }
-        let is_full = !self.runner.has_room();
-        // A copy that is still loading stands in for nobody yet, so it does not wait.
-        let may_defer = self.cut.is_some() && self.runner.has_large_step();
-        let deferred = if may_defer { self.deferral.defer(io) } else { None };
-        if deferred.is_none() {
-            self.runner.run(io);
-        }
-        self.follow_lineage()?;
-        self.write(io)?;
-        let behind = is_full || self.runner.is_behind();
+        let Pending { is_behind, deadline } = match self.state {
+            State::Evaluating { .. } => self.evaluate(io)?,
+            State::Failed { .. } => self.await_gap(io)?,
+            State::InGap(_) => self.pass_gap(io)?,
+        };
         let report = || Report {
             progress: self.inlet.epoch().zip(self.cut).map(|(epoch, cut)| Progress { epoch, cut, needs: cut }),
-            waiting_for: (!behind).then(|| self.inlet.slowest()),
-            failure: self.inlet.epoch().zip(self.runner.exhausted()).map(|(epoch, (cut, exhausted))| Failure {
-                epoch,
-                cut,
-                relation: exhausted.relation.clone(),
-                bytes: exhausted.bytes,
-            }),
+            waiting_for: (!is_behind).then(|| self.inlet.slowest()),
+            failure: self.state.failure(),
+            evaluable: self.state.evaluable(),
             counters: vec![("undefined_expressions_total".to_owned(), self.runner.undefined)],
             ..Report::default()
         };
-        let deadline =
-            self.outlet.poll(io)?.min(self.reporter.poll(io, report) + REPORT_LEEWAY).min(self.inlet.poll(io));
+        let deadline = deadline
+            .min(self.outlet.poll(io)?)
+            .min(self.reporter.poll(io, report) + REPORT_LEEWAY)
+            .min(self.inlet.poll(io));
         if self.outlet.is_caught_up() && self.runner.is_inline() {
             self.inlet.awaited().for_each(|link| io.defer_until_readable(link));
         }
-        if !behind {
+        if !is_behind {
             io.flush();
             self.runner.tidy();
         }
-        let has_made_room = is_full && self.runner.has_room();
-        let can_run = deferred.is_none() && self.runner.can_run();
-        let has_more = can_run || self.runner.has_output() || has_made_room;
-        Ok(if has_more { Instant::START } else { deadline.min(deferred.unwrap_or(Instant::NEVER)) })
+        Ok(deadline)
     }
 }

@@ -24,6 +24,8 @@ const CUTS_PER_STEP: usize = 256;
 
 pub(super) struct Runner {
     pub(super) step_bytes: usize,
+    /// Whether it takes every step for a large one, so that the node's own thread is never held up.
+    pub(super) is_trial: bool,
     parallelism: Parallelism,
     /// By relation, if shards read it.
     shardings: Arc<[Option<Sharding>]>,
@@ -63,6 +65,7 @@ impl Runner {
     ) -> Self {
         Runner {
             step_bytes,
+            is_trial: false,
             parallelism,
             shardings,
             evaluator: Some(evaluator),
@@ -136,6 +139,18 @@ impl Runner {
         self.take_back(evaluator, parts.into_iter().map(Output::from));
     }
 
+    /// The first cut that has come, and whose result has not been taken whole.
+    pub(super) fn next_cut(&self) -> Option<Cut> {
+        self.cuts.front().copied()
+    }
+
+    /// Drops the evaluator, and all that was queued before and after it.
+    pub(super) fn stop(&mut self) {
+        (self.evaluator, self.worker, self.exhausted) = (None, None, None);
+        (self.input, self.cuts, self.output) = Default::default();
+        (self.input_bytes, self.output_bytes, self.unfinished, self.queued) = (0, 0, 0, 0);
+    }
+
     /// The next part of a result, with its cut.
     pub(super) fn pop(&mut self) -> Option<(Cut, Output)> {
         let output = self.output.pop_front()?;
@@ -195,7 +210,7 @@ impl Runner {
     }
 
     fn is_large(&self) -> bool {
-        self.unfinished > 0 || self.input_bytes >= self.step_bytes
+        self.unfinished > 0 || self.input_bytes >= self.step_bytes || self.is_trial
     }
 
     /// Takes the evaluator back, with what it has made.

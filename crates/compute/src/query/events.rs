@@ -8,7 +8,7 @@ use cutwater_protocol::{Cut, QueryId, watch::WatchId};
 use cutwater_rows::{Changes, Sign};
 use cutwater_topology::ViewId;
 
-use super::tenant::TenantId;
+use super::{spool::SpoolReader, tenant::TenantId};
 
 /// Identifies a watch among those of all gateways.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -35,6 +35,8 @@ pub(crate) enum ReadRequest {
     /// These answers as of the requested cut, or of the start of their history if that is later. If earlier answers of
     /// the same queries are given, they are subtracted.
     AsOf(Arc<[QueryId]>, Vec<Changes>),
+    /// For each of some queries, the net effect of these diffs, which lead up to the requested cut.
+    Sum(Vec<SpoolReader>),
 }
 
 /// Something that has happened to a tenant, for the evaluator to dispatch.

@@ -10,7 +10,7 @@ use cutwater_runtime::{Instant, NodeId};
 use cutwater_topology::{Layout, NodeKind};
 
 /// A node is silent once its last report is this old.
-const FRESH: Duration = Duration::from_secs(4);
+pub(super) const FRESH: Duration = Duration::from_secs(4);
 /// A copy is overloaded once it has come to a later cut so many times with more lag than ever since it last kept up,
 /// and its lag has reached `LAG_LIMIT`. One large cut, however long it takes, counts once. Only some of the lag need be
 /// its own: on a machine that is short of CPU, each hop adds a little, and often waits for the one before.
@@ -91,8 +91,12 @@ impl Health {
     }
 
     /// How far towards a cut the floor may rise now: to the least that a live copy needs. Not at all if a unit has none.
+    /// A copy that has failed needs nothing: it starts again from the floor, if the others go on without it.
     pub(super) fn allowed(&self, now: Instant, epoch: Epoch, floor: Cut) -> Option<Cut> {
-        let least = |unit: &Vec<NodeId>| self.live(now, unit).map(|last| last.needs(epoch)).min().flatten();
+        let least = |unit: &Vec<NodeId>| {
+            let working = self.live(now, unit).filter(|last| last.report.failure.is_none());
+            working.map(|last| last.needs(epoch)).min().flatten()
+        };
         self.units.iter().map(least).fold(Some(floor), Option::min)
     }
 
@@ -105,7 +109,9 @@ impl Health {
         let mut holders = Vec::new();
         for unit in &self.units {
             let (is_silent, are_all_late) = (self.live(now, unit).count() == 0, self.live(now, unit).all(is_late));
-            let holds = |last: &LastReport| are_all_late || is_late(last) && last.needs(epoch) < Some(due);
+            let holds = |last: &LastReport| {
+                are_all_late || is_late(last) && last.needs(epoch) < Some(due) && last.report.failure.is_none()
+            };
             holders.extend(unit.iter().filter(|&&node| self.fresh(now, node).map_or(is_silent, holds)));
         }
         holders
@@ -115,6 +121,12 @@ impl Health {
     pub(super) fn is_lagging(&self, now: Instant) -> bool {
         let best = |unit| self.live(now, unit).max_by_key(|last| last.report.progress.map(|progress| progress.cut));
         self.units.iter().any(|unit| best(unit).is_some_and(|last| last.is_overloaded(now)))
+    }
+
+    /// A node's last report, and whether it is fresh.
+    pub(super) fn last_report(&self, now: Instant, node: NodeId) -> Option<(&Report, bool)> {
+        let last = self.nodes.get(&node)?.as_ref()?;
+        Some((&last.report, now - last.at < FRESH))
     }
 
     pub(super) fn statuses(&self, now: Instant, cost: impl Fn(NodeId) -> u64) -> BTreeMap<NodeId, Option<NodeStatus>> {

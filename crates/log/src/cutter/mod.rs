@@ -2,7 +2,7 @@
 //!
 //! Logs accept writes independently, and one more replicated log orders them afterwards by recording vectors of their
 //! lengths. Those are the cuts of Scalog's ordering layer (Ding et al., 2020). Here a cut orders nothing within itself,
-//! and also carries the floor and the signal for backpressure.
+//! and also carries the floor, the signal for backpressure, and the gaps of failed programs.
 //!
 //! The cutter runs beside all three replicas of the cut log, so that a new leader starts with all that the old one
 //! knew. Only committed entries are ever observed. One cut is proposed at a time, so a slow disk makes cuts fewer and
@@ -13,6 +13,7 @@
 
 mod contention;
 mod floor;
+mod gaps;
 mod health;
 mod pace;
 
@@ -27,11 +28,11 @@ use cutwater_protocol::{
     log::{Reply, Status},
     report::{Progress, Report},
 };
-use cutwater_runtime::{Instant, Io, NodeId};
+use cutwater_runtime::{Instant, Io, Link, NodeId};
 use cutwater_topology::{Layout, Network, Publisher};
 
 pub(crate) use self::floor::FLOOR_STEPS;
-use self::{contention::Contention, floor::Floor, health::Health, pace::Pace};
+use self::{contention::Contention, floor::Floor, gaps::GapKeeper, health::Health, pace::Pace};
 use crate::{
     Settings,
     consensus::generation,
@@ -52,6 +53,7 @@ pub(crate) struct Cutter {
     health: Health,
     contention: Contention,
     floor: Option<Floor>,
+    gaps: GapKeeper,
     pace: Pace,
     /// The entry of the last cut that was proposed here.
     proposed: EntryId,
@@ -74,6 +76,7 @@ impl Cutter {
             health: Health::new(layout),
             contention: Contention::new(network, layout),
             floor: None,
+            gaps: GapKeeper::new(io.now()),
             pace: Pace::new(settings.pace, network, layout),
             proposed: EntryId::default(),
         }
@@ -91,10 +94,17 @@ impl Cutter {
     }
 
     /// Takes a report from a node that lags by so much.
-    pub(crate) fn on_report(&mut self, now: Instant, node: NodeId, report: Report, lag: Duration) {
+    pub(crate) fn on_report(&mut self, now: Instant, link: Link, layout: &Layout, report: Report, lag: Duration) {
+        let node = link.peer;
         self.contention.on_report(now, node, &report);
         self.pace.review(now, || self.contention.on_path(now));
         self.health.on_report(now, node, report, lag);
+        self.gaps.on_report(now, link, layout, &self.health);
+    }
+
+    /// A link on which reports came has closed.
+    pub(crate) fn on_closed(&mut self, link: Link) {
+        self.gaps.on_closed(link);
     }
 
     /// What a node costs its host, as a [`Balancer`](cutwater_topology::Balancer) wants it.
@@ -108,16 +118,27 @@ impl Cutter {
     }
 
     pub(crate) fn status(&self, now: Instant, replica: &Replica, cut_dispatcher: &CutDispatcher) -> Reply {
-        let Some(&StateMachine::Cuts(Cuts { epoch: Some(epoch), cut, time, floor, lagging, .. })) = replica.machine()
-        else {
+        let Some(StateMachine::Cuts(cuts @ Cuts { epoch: Some(epoch), .. })) = replica.machine() else {
             return Reply::Unknown;
         };
+        let (epoch, &Cuts { cut, time, floor, lagging, .. }) = (*epoch, cuts);
+        let failures = cuts.failures().map(|(program, failure)| (program, failure.clone())).collect();
         let due = self.floor.as_ref().and_then(|next| next.due(now)).unwrap_or(floor);
         let floor_holders =
             self.health.holders(now, epoch, due, |cut| cut_dispatcher.lag(Progress { epoch, cut, needs: cut }));
         let seal_is_overdue = self.floor.as_ref().is_some_and(|next| next.is_overdue(now, floor));
         let nodes = self.health.statuses(now, |node| self.cost(node));
-        Reply::Status(Box::new(Status { epoch, cut, time, floor, floor_holders, seal_is_overdue, lagging, nodes }))
+        Reply::Status(Box::new(Status {
+            epoch,
+            cut,
+            time,
+            floor,
+            floor_holders,
+            seal_is_overdue,
+            lagging,
+            failures,
+            nodes,
+        }))
     }
 
     /// Moves the floor along, and proposes a cut to the cut log's `replica` if one is due. Says when the next is.
@@ -127,13 +148,17 @@ impl Cutter {
         if let Some(epoch) = cuts.epoch {
             self.advance_floor(io, epoch, cuts, leads);
         }
+        match cuts.epoch.filter(|_| leads) {
+            Some(epoch) => self.gaps.lead(io, replica.group.term(), epoch, cuts),
+            None => self.gaps.follow(),
+        }
         let deadline = self.client.poll(io);
         if !leads || replica.head().end < self.proposed || !replica.group.takes_proposals() {
             return deadline;
         }
         let moved = self.observed.iter().zip(&cuts.heads).any(|(observed, &known)| observed.furthest > known);
         // Reads wait for a leader's first cut.
-        let due = self.pace.due(moved || cuts.entry.term != replica.group.term());
+        let due = self.pace.due(moved || self.gaps.has_verdict() || cuts.entry.term != replica.group.term());
         if io.now() < due {
             return deadline.min(due);
         }
@@ -158,7 +183,7 @@ impl Cutter {
     }
 
     /// The next cut, unless it must begin an epoch and cannot yet.
-    fn next_entry(&self, io: &mut dyn Io, cuts: &Cuts, term: u64) -> Option<CutEntry> {
+    fn next_entry(&mut self, io: &mut dyn Io, cuts: &Cuts, term: u64) -> Option<CutEntry> {
         let now = io.now();
         let time = io.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         let Some(floor) = &self.floor else {
@@ -179,7 +204,8 @@ impl Cutter {
             });
         }
         let floor = floor.to_publish(now, &self.health, cuts.floor);
-        let begins = if term == cuts.entry.term { Begins::Nothing } else { Begins::Branch(BranchId(io.random())) };
+        let begins =
+            if term == cuts.entry.term { self.gaps.take_verdict() } else { Begins::Branch(BranchId(io.random())) };
         Some(CutEntry { begins, time, heads, floor, lagging: self.health.is_lagging(now) })
     }
 }

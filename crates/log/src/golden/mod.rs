@@ -13,10 +13,11 @@ use cutwater_protocol::{
         AnswerId, Command, Format3Allowance, IdempotencyKey, Registration, Transaction,
         batch::{Batch, BatchBuilder, Header},
     },
+    report::Failure,
 };
 use cutwater_rows::{ChangesBuilder, Sign, Value};
 use cutwater_runtime::{Disk, simulated::SimulatedDisk};
-use cutwater_topology::{Definition, FORMAT, Network, OLDEST_FORMAT, Publisher, SourceId, ViewId};
+use cutwater_topology::{Definition, FORMAT, Network, OLDEST_FORMAT, ProgramId, Publisher, SourceId, ViewId};
 use serde::de::DeserializeOwned;
 
 use crate::{
@@ -133,10 +134,13 @@ fn commands() -> Vec<Command> {
 fn cuts() -> Vec<CutEntry> {
     let head = |index| Head { end: EntryId { term: 3, index }, position: Position(index - 1) };
     let heads = vec![(0, head(200)), (1, head(300))];
+    let failure = Failure { epoch: EPOCH, cut: Cut(2), relation: "depth".into(), bytes: 1 << 32 };
     vec![
         CutEntry { begins: Begins::Epoch(EPOCH.nonce), time: EPOCH.began, ..CutEntry::default() },
         CutEntry { begins: Begins::Nothing, time: EPOCH.began + 18, heads, floor: Cut(1), lagging: true },
         CutEntry { begins: Begins::Branch(BranchId(u64::MAX - 2)), time: EPOCH.began + 36, ..CutEntry::default() },
+        CutEntry { begins: Begins::Failure(ProgramId(300), failure), ..CutEntry::default() },
+        CutEntry { begins: Begins::Recovery(ProgramId(300)), ..CutEntry::default() },
     ]
 }
 

@@ -3,12 +3,16 @@
 //! An entry records only what its leader had observed. The cut's number, vector and time are computed here, as the maximum
 //! with the cut before, since a new leader may have heard older positions or have a slower clock.
 
+use std::collections::BTreeMap;
+
 use cutwater_log_client::cut_follower::{HEAD, LAGGING, TIME, numbers};
 use cutwater_protocol::{
-    BranchId, Cut, EntryId, Epoch, Lineage, Position,
+    BranchId, Cut, EntryId, Epoch, Gaps, Lineage, Position,
     log::{Reply, Tip},
+    report::Failure,
 };
 use cutwater_rows::{Row, Sign, Value};
+use cutwater_topology::ProgramId;
 use serde::{Deserialize, Serialize};
 
 use super::{Effects, Head};
@@ -28,7 +32,7 @@ pub(crate) struct CutEntry {
 }
 
 /// What a cut is the first of.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) enum Begins {
     #[default]
     Nothing,
@@ -36,6 +40,18 @@ pub(crate) enum Begins {
     Epoch(u64),
     /// A leader's term.
     Branch(BranchId),
+    /// A program's being known to have failed. Its gap begins at the earlier cut of that failure.
+    Failure(ProgramId, Failure),
+    /// A program's being evaluated again. Its gap ends at this cut.
+    Recovery(ProgramId),
+}
+
+/// A program's own gaps, while one of them ends above the floor.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ProgramGaps {
+    pub(crate) gaps: Gaps,
+    /// What began the last of them.
+    pub(crate) failure: Failure,
 }
 
 /// The latest cut.
@@ -51,18 +67,20 @@ pub(crate) struct Cuts {
     pub(crate) floor: Cut,
     pub(crate) lagging: bool,
     pub(crate) lineage: Lineage,
+    pub(crate) failed: BTreeMap<ProgramId, ProgramGaps>,
 }
 
 impl Cuts {
     pub(super) fn new(slots: usize) -> Self {
         let heads = vec![Head::default(); slots];
-        let (entry, lineage) = (EntryId::default(), Lineage::default());
-        Cuts { epoch: None, cut: Cut(0), entry, time: 0, heads, floor: Cut(0), lagging: false, lineage }
+        let (entry, lineage, failed) = Default::default();
+        Cuts { epoch: None, cut: Cut(0), entry, time: 0, heads, floor: Cut(0), lagging: false, lineage, failed }
     }
 
     pub(super) fn apply(&mut self, entry: CutEntry, end: EntryId, effects: &mut Effects) -> Reply {
         self.emit_time(effects, Sign::Delete);
         self.cut = if self.epoch.is_some() { self.cut.next() } else { Cut(0) };
+        let begins_epoch = matches!(entry.begins, Begins::Epoch(_));
         match entry.begins {
             Begins::Nothing => {}
             Begins::Epoch(nonce) => {
@@ -70,13 +88,22 @@ impl Cuts {
                 self.epoch = Some(Epoch { began, nonce });
                 self.lineage = Lineage::default();
                 self.floor = self.cut;
+                self.failed.clear();
             }
             Begins::Branch(id) => self.lineage.push(self.cut, id),
+            Begins::Failure(program, failure) => {
+                let mut gaps = self.gaps(program);
+                gaps.set(failure.cut, true);
+                self.failed.insert(program, ProgramGaps { gaps, failure });
+            }
+            Begins::Recovery(program) => {
+                self.failed.entry(program).and_modify(|failed| failed.gaps.set(self.cut, false));
+            }
         }
         for (slot, head) in entry.heads {
             let known = self.heads[slot];
             let continues = head > known && generation(head.end.term) == generation(known.end.term);
-            if continues || matches!(entry.begins, Begins::Epoch(_)) {
+            if continues || begins_epoch {
                 self.emit_head(effects, Sign::Delete, slot);
                 self.heads[slot] = head;
                 self.emit_head(effects, Sign::Insert, slot);
@@ -85,6 +112,10 @@ impl Cuts {
         self.entry = end;
         self.time = self.time.max(entry.time);
         self.floor = self.floor.max(entry.floor);
+        self.failed.retain(|_, failed| {
+            failed.gaps.forget_through(self.floor);
+            !failed.gaps.is_empty()
+        });
         self.lagging = entry.lagging;
         self.emit_time(effects, Sign::Insert);
         Reply::Done
@@ -94,6 +125,19 @@ impl Cuts {
     pub(crate) fn tip(&self) -> Reply {
         let tip = |epoch| Reply::Tip(Tip { epoch, cut: self.cut, lineage: self.lineage.clone() });
         self.epoch.map_or(Reply::Unknown, tip)
+    }
+
+    /// A program's own gaps.
+    pub(crate) fn gaps(&self, program: ProgramId) -> Gaps {
+        self.failed.get(&program).map(|failed| failed.gaps.clone()).unwrap_or_default()
+    }
+
+    /// The programs whose gaps are open.
+    pub(crate) fn failures(&self) -> impl Iterator<Item = (ProgramId, &Failure)> {
+        self.failed
+            .iter()
+            .filter(|(_, failed)| failed.gaps.is_open())
+            .map(|(&program, failed)| (program, &failed.failure))
     }
 
     pub(super) fn list_rows(&self, rows: &mut Effects) {

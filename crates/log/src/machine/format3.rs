@@ -47,7 +47,8 @@ struct Cuts {
 
 impl From<Cuts> for super::Cuts {
     fn from(Cuts { epoch, cut, entry, time, heads, floor, lagging }: Cuts) -> Self {
-        super::Cuts { epoch, cut, entry, time, heads, floor, lagging, lineage: Lineage::default() }
+        let (lineage, failed) = (Lineage::default(), BTreeMap::new());
+        super::Cuts { epoch, cut, entry, time, heads, floor, lagging, lineage, failed }
     }
 }
 

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use cutwater_rows::Changes;
 use cutwater_runtime::NodeId;
-use cutwater_topology::{Publisher, QuotaExceeded, SourceId, ViewId};
+use cutwater_topology::{ProgramId, Publisher, QuotaExceeded, SourceId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -20,7 +20,7 @@ use crate::{
         batch::Batch,
         pages::{Page, PageToken},
     },
-    report::Report,
+    report::{Failure, Report},
 };
 
 /// How long a write waits for the positions that it follows.
@@ -437,6 +437,8 @@ pub struct Status {
     pub seal_is_overdue: bool,
     /// Whether writes are refused with [`Overload::Lag`].
     pub lagging: bool,
+    /// The programs that have failed, and whose gaps are open.
+    pub failures: BTreeMap<ProgramId, Failure>,
     /// `None` for a node that has not been heard.
     pub nodes: BTreeMap<NodeId, Option<NodeStatus>>,
 }

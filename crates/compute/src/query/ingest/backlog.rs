@@ -9,7 +9,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use cutwater_engine::PublicView;
-use cutwater_protocol::Cut;
+use cutwater_protocol::{Cut, Gaps};
 use cutwater_runtime::{Disk, Io, Job};
 use cutwater_topology::{Limits, ViewId};
 
@@ -32,6 +32,8 @@ pub(crate) struct Backlog {
     pub(crate) registry: Cut,
     /// The upper of each view that is followed; `None` until its snapshot.
     pub(crate) views: BTreeMap<ViewId, Option<Cut>>,
+    /// The gaps of each view that has any which a tenant has yet to pass.
+    pub(crate) gaps: BTreeMap<ViewId, Gaps>,
     pub(crate) public_views: BTreeMap<ViewId, PublicBacklog>,
     pub(crate) interests: Interests,
     compaction: Option<Job<()>>,
@@ -51,6 +53,7 @@ impl Backlog {
             spool: Spool::new(disk, "backlog", limits),
             registry: Cut(0),
             views: BTreeMap::new(),
+            gaps: BTreeMap::new(),
             public_views: BTreeMap::new(),
             interests: Interests::default(),
             compaction: None,
@@ -78,6 +81,10 @@ impl Backlog {
 
     /// Compacts the public views in the background: drops their versions before a cut that every tenant has reached.
     pub(crate) fn compact(&mut self, io: &mut dyn Io, passed: Cut) {
+        self.gaps.retain(|_, gaps| {
+            gaps.forget_through(passed);
+            !gaps.is_empty()
+        });
         if self.compaction.as_mut().is_some_and(|job| job.finished().is_none()) {
             return;
         }

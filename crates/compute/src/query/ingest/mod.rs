@@ -217,10 +217,15 @@ impl InputStream {
         InputStream { inlet, is_dirty: false, due: Instant::START }
     }
 
-    /// The deltas of one round. Only the last can be larger than `ROUND_BYTES`.
+    /// The deltas of one round. Only the last can be larger than `ROUND_BYTES`, or begin or end a gap.
     fn release_round(&mut self) -> Vec<Delta> {
         let (mut deltas, mut bytes) = (Vec::new(), 0);
-        while self.is_dirty && deltas.len() < ROUND_DELTAS && bytes <= ROUND_BYTES {
+        let is_in_gap = self.inlet.is_in_gap();
+        while self.is_dirty
+            && deltas.len() < ROUND_DELTAS
+            && bytes <= ROUND_BYTES
+            && self.inlet.is_in_gap() == is_in_gap
+        {
             self.due = Instant::START;
             match self.inlet.release() {
                 Some(delta) => {
@@ -262,6 +267,9 @@ impl ViewStream {
             } else {
                 tenants.ingest_view(self.view, cut, prepare(delta, owner, public));
             }
+        }
+        if let Some(cut) = self.stream.inlet.released() {
+            tenants.mark_view(self.view, cut, self.stream.inlet.is_in_gap());
         }
         Ok(())
     }

@@ -21,7 +21,7 @@ use std::{
 
 use cutwater_engine::Parallelism;
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
-use cutwater_protocol::{Cut, QueryId};
+use cutwater_protocol::{Cut, Gaps, QueryId};
 use cutwater_rows::{Changes, Sign};
 use cutwater_runtime::{Instant, Io};
 use cutwater_stream::Delta;
@@ -119,6 +119,7 @@ impl Tenants {
     pub(crate) fn cancel_read(&mut self, id: TenantId, cut: Cut, requester: Requester) {
         if let Some(tenant) = self.schedule(id) {
             tenant.pending_reads.remove(&(cut, requester));
+            tenant.suspensions.reads.remove(&(cut, requester));
         }
     }
 
@@ -192,6 +193,17 @@ impl Tenants {
         self.wake(Upstream::View(view), cut);
     }
 
+    /// Records whether a view is in a gap from a cut on. Tenants must not be stepped between its rows and this.
+    pub(crate) fn mark_view(&mut self, view: ViewId, cut: Cut, is_in_gap: bool) {
+        if self.backlog.gaps.get(&view).is_some_and(Gaps::is_open) != is_in_gap {
+            self.backlog.gaps.entry(view).or_default().set(cut, is_in_gap);
+            let readers = self.tenants.iter().filter(|(_, tenant)| tenant.reads(view));
+            for id in Vec::from_iter(readers.map(|(&id, _)| id)) {
+                self.schedule(id);
+            }
+        }
+    }
+
     /// Ingests the registry's next delta.
     pub(crate) fn ingest_registry(&mut self, origin: Origin, Delta { cut, mut changes }: Delta) {
         // In the order of the relations, a query's registration precedes its other attributes, and the seal is last.
@@ -218,8 +230,11 @@ impl Tenants {
     /// Drops the history up to the floor.
     pub(crate) fn raise_floor(&mut self, floor: Cut) {
         if floor > std::mem::replace(&mut self.history.floor, floor) {
-            for (&id, query) in self.tenants.values_mut().flat_map(|tenant| &mut tenant.queries) {
-                query.since = query.since.max(self.history.diffs.drop_through(id, floor).unwrap_or_default());
+            for tenant in self.tenants.values_mut() {
+                let floor = tenant.forget_gaps(floor);
+                for (&id, query) in &mut tenant.queries {
+                    query.since = query.since.max(self.history.diffs.drop_through(id, floor).unwrap_or_default());
+                }
             }
         }
     }
@@ -273,6 +288,7 @@ impl Tenants {
             ("history_bytes", self.history.diffs.size() as u64),
             ("history_is_full", self.history.is_full().into()),
             ("queries", sum(|tenant| tenant.queries.len() as u64)),
+            ("suspended_queries", sum(|tenant| tenant.suspensions.len() as u64)),
             ("view_rows", sum(|tenant| tenant.usage.view_rows)),
             ("derived_rows", sum(|tenant| tenant.usage.rows)),
             ("undefined_expressions_total", self.undefined + sum(|tenant| tenant.usage.undefined)),

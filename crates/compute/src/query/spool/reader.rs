@@ -8,7 +8,7 @@ use cutwater_rows::Changes;
 use super::{Block, Entry};
 
 /// Some entries of one queue, read a block at a time.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct SpoolReader {
     pub(super) from: Cut,
     pub(super) through: Cut,

@@ -246,6 +246,7 @@ impl Watches {
                 self.timers.insert((due, key));
             }
             Next::ProgressFrom(cut) => watch.request_read(key, cut, ReadRequest::Progress, tenants),
+            Next::Read(cut, request) => watch.request_read(key, cut, request, tenants),
             Next::Ended(end_reason) => self.end(io, key, end_reason, tenants),
             Next::Over => self.remove(key, tenants),
         }

@@ -6,11 +6,14 @@
 //!
 //! Pieces are split from those bytes without regard to rows, so a long row costs a watch no more than as many short
 //! ones.
+//!
+//! No event is of a cut at which one of its queries is in a gap. The first cut after a gap brings one merged diff, even
+//! an empty one.
 
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
 use cutwater_protocol::{
-    Cut, QueryId,
+    Cut, Gaps, QueryId,
     watch::{EndReason, PIECE_BYTES, Piece, PieceKind, RowRun, Start, Subscription},
 };
 use cutwater_rows::{Changes, Sign};
@@ -60,6 +63,14 @@ enum State {
     SendingDiff(DiffOffset),
 }
 
+/// The next event that a watch has after its cut, as far as its tenant has come.
+#[derive(Clone, Copy)]
+enum NextEvent {
+    Diff(Cut),
+    /// The end of a gap.
+    Merged(Cut),
+}
+
 /// A position within a diff.
 #[derive(Clone, Copy)]
 struct DiffOffset {
@@ -95,6 +106,8 @@ pub(crate) enum Next {
     ProgressAt(Instant),
     /// Progress, once its tenant has reached this cut.
     ProgressFrom(Cut),
+    /// A merged diff at this cut, once it has been read.
+    Read(Cut, ReadRequest),
     Ended(EndReason),
     /// It has sent the one answer that was asked for.
     Over,
@@ -145,7 +158,11 @@ impl Watch {
         }
         watch.cut = cursor;
         watch.state = State::Following;
-        if cursor >= since && watch.next_diff(tenants)?.is_none_or(|diff| diff >= subscription.not_before) {
+        if watch.is_in_gap(tenants) {
+            return Ok(Admission::Reject(EndReason::Gone));
+        }
+        let is_kept = |(NextEvent::Diff(cut) | NextEvent::Merged(cut))| cut >= subscription.not_before;
+        if cursor >= since && watch.next_event(tenants)?.is_none_or(is_kept) {
             let may_yet_differ = cursor.max(reached).next() < subscription.not_before;
             return Ok(if may_yet_differ { Admission::Defer } else { Admission::Accept(watch, None) });
         }
@@ -207,16 +224,24 @@ impl Watch {
                 return Ok(Next::ProgressAt(self.last_event + self.progress));
             }
             State::Following if self.is_current => {
-                let cut = tenants.cut(self.tenant);
+                let gaps = self.gaps(tenants);
+                let cut = gaps.last_outside(tenants.cut(self.tenant));
                 let needed = self.cut.next().max(self.not_before);
                 if cut < needed {
-                    return Ok(Next::ProgressFrom(needed));
+                    return Ok(if gaps.is_open() { Next::Nothing } else { Next::ProgressFrom(needed) });
                 }
                 Piece { cut, kind: PieceKind::Progress, runs: Vec::new(), last: true }
             }
-            State::Following if self.has_lost_diffs(tenants) => return Ok(Next::Ended(EndReason::Gone)),
-            State::Following => match self.next_diff(tenants)? {
-                Some(cut) => self.read_diff(DiffOffset::start(0, cut), room, tenants)?,
+            State::Following if self.has_lost_diffs(tenants) || self.is_in_gap(tenants) => {
+                return Ok(Next::Ended(EndReason::Gone));
+            }
+            State::Following => match self.next_event(tenants)? {
+                Some(NextEvent::Diff(cut)) => self.read_diff(DiffOffset::start(0, cut), room, tenants)?,
+                Some(NextEvent::Merged(cut)) => {
+                    self.state = State::Reading(PieceKind::Merged);
+                    let diffs = self.queries.iter().map(|&id| tenants.history.diffs.reader(id, self.cut.next(), cut));
+                    return Ok(Next::Read(cut, ReadRequest::Sum(diffs.collect())));
+                }
                 None => {
                     self.is_current = true;
                     return self.next(now, tenants);
@@ -240,12 +265,25 @@ impl Watch {
         self.queries.iter().any(|query| tenant.queries[query].since > self.cut)
     }
 
-    fn next_diff(&self, tenants: &Tenants) -> io::Result<Option<Cut>> {
+    fn gaps(&self, tenants: &Tenants) -> Gaps {
+        tenants.get(self.tenant).expect("a watch ends with its queries").suspensions.gaps_of(&self.queries)
+    }
+
+    /// Whether its cut has turned out to be within a gap. Only an evaluator that missed the gap can have served that.
+    fn is_in_gap(&self, tenants: &Tenants) -> bool {
+        self.gaps(tenants).contains(self.cut) && tenants.get(self.tenant).is_some_and(|tenant| self.cut <= tenant.cut)
+    }
+
+    fn next_event(&self, tenants: &Tenants) -> io::Result<Option<NextEvent>> {
         let mut next = None;
         for &query in self.queries.iter() {
             next = earliest(next, tenants.history.diffs.next_cut(query, self.cut.next())?);
         }
-        Ok(next)
+        let gaps = self.gaps(tenants);
+        Ok(match gaps.first_within(self.cut.next()).filter(|&gap| next.is_none_or(|diff| diff >= gap)) {
+            Some(gap) => gaps.first_outside(gap).map(NextEvent::Merged),
+            None => next.map(NextEvent::Diff),
+        })
     }
 
     /// One piece of a diff, from an offset on.

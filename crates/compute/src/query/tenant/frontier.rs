@@ -15,9 +15,10 @@ use super::{
 };
 use crate::query::{
     earliest,
-    events::{ReadRequest, Requester, TenantEvent},
+    events::{ReadRequest, ReadResult, Requester, TenantEvent},
     history::History,
     ingest::{Backlog, Upstream},
+    spool::SpoolReader,
 };
 
 /// A task takes the cuts of each view until they reach this size.
@@ -50,7 +51,11 @@ pub(crate) enum Step {
 impl Tenant {
     /// Advances the cut over all cuts that changed nothing for this tenant.
     pub(crate) fn catch_up(&mut self, backlog: &Backlog) -> Frontier {
-        let own = [self.unstarted.keys().next().map(|&(cut, _)| cut), self.public_cuts.first().copied()];
+        let own = [
+            self.unstarted.keys().next().map(|&(cut, _)| cut),
+            self.public_cuts.first().copied(),
+            self.next_switch(backlog),
+        ];
         let pending = self.views.values().map(|state| state.pending).chain(own).flatten().min();
         let (limit, slowest) = self.limit(backlog);
         self.cut = self.cut.max(pending.map_or(limit, |pending| pending.previous().min(limit)));
@@ -66,11 +71,20 @@ impl Tenant {
         let mut input = TaskInput { cut: self.cut, ..TaskInput::default() };
         let mut output = TaskOutput::default();
         self.take_reads(history, &mut input, &mut output, events);
-        let has_other_work = !input.reads.is_empty() || !self.uncompiled.is_empty() || !self.removed.is_empty();
+        let has_other_work =
+            input.reads.len() + input.sums.len() > 0 || !self.uncompiled.is_empty() || !self.removed.is_empty();
         if has_other_work || pending.is_some_and(|pending| pending <= limit) {
             let floor = history.floor.min(limit);
             input.skips_to_floor = pending.is_some_and(|pending| pending.max(self.cut.next()) < floor);
             input.through = if input.skips_to_floor { floor } else { self.batch_end(backlog, limit) };
+            match self.next_switch(backlog).filter(|&switch| switch <= input.through) {
+                Some(switch) if input.skips_to_floor || switch == self.cut.next() => {
+                    input.through = if input.skips_to_floor { floor } else { switch };
+                    input.switch = Some(Box::new(self.switch_at(input.through, backlog)));
+                }
+                Some(switch) => input.through = switch.previous(),
+                None => {}
+            }
             self.take_cuts(backlog, &mut input);
             let engine = self.engine.take().expect("checked above");
             return Step::Task(Box::new(Task::new(self.id, engine, backlog.interests.clone(), input, output)));
@@ -116,6 +130,7 @@ impl Tenant {
         input.plan_budget = self.plan_budget;
         input.removed = std::mem::take(&mut self.removed);
         let starts = self.unstarted.iter().take_while(|((cut, _), _)| *cut <= input.through);
+        let starts = starts.filter(|((_, query), _)| input.switch.as_ref().is_none_or(|it| !it.suspends(*query)));
         input.starts =
             starts.map(|(&(cut, query), compiled)| QueryStart { cut, query, compiled: compiled.clone() }).collect();
         for (&view, state) in &mut self.views {
@@ -157,14 +172,39 @@ impl Tenant {
                 }
                 ReadRequest::Latest(ids) => (ids, self.cut, &[][..]),
                 ReadRequest::AsOf(ids, less) => (ids, requested, &less[..]),
+                ReadRequest::Sum(diffs) => {
+                    input.read_bytes += diffs.iter().map(SpoolReader::size).sum::<usize>();
+                    input.sums.push((requester, requested, diffs.clone()));
+                    continue;
+                }
             };
             let Some(queries) = ids.iter().map(|&id| self.live(id)).collect::<Option<Vec<_>>>() else { continue };
-            let cut = queries.iter().map(|query| query.since).fold(not_before, Cut::max);
+            let first = queries.iter().map(|query| query.since).fold(requested, Cut::max);
+            let (gaps, cut) = (self.suspensions.gaps_of(ids), first.max(not_before));
+            let cut = match (&request, requester) {
+                (ReadRequest::Latest(_), _) => Some(gaps.last_outside(cut)).filter(|&cut| cut >= first),
+                // Only an evaluator that has missed a gap can have served such a cursor. It expires as if trimmed.
+                (_, Requester::Save(id, _)) if gaps.contains(requested) => {
+                    self.queries.entry(id).and_modify(|query| query.trimmed = query.trimmed.max(requested.next()));
+                    events.push(TenantEvent::ReadCompleted(ReadResult {
+                        requester,
+                        cut: cut.next(),
+                        parts: Vec::new(),
+                    }));
+                    continue;
+                }
+                (_, Requester::Save(..)) => Some(cut),
+                (_, Requester::Watch(_)) => gaps.first_outside(cut),
+            };
+            let Some(cut) = cut else {
+                self.suspensions.reads.insert((requested, requester), request);
+                continue;
+            };
             let mut read = AsOfRead { requester, cut, queries: Vec::with_capacity(ids.len()) };
             for (index, (&id, query)) in ids.iter().zip(queries).enumerate() {
                 let since = history.diffs.reader(id, cut.next(), self.cut);
                 let earlier = less.get(index).cloned().unwrap_or_default();
-                if let Some(answer) = query.answer.upgrade() {
+                if let Some(answer) = self.suspensions.answers.get(&id).cloned().or_else(|| query.answer.upgrade()) {
                     output.answers.insert(id, answer);
                 }
                 // The present answer is built once, however many read it.

@@ -10,6 +10,7 @@
 mod frontier;
 mod publish;
 mod query;
+mod suspension;
 mod task;
 
 use std::{
@@ -21,12 +22,12 @@ use cutwater_engine::{Budget, Parallelism, Tenant as Engine, Usage};
 use cutwater_protocol::{Cut, QueryId};
 use cutwater_topology::{Quotas, ViewId};
 
-use self::task::CompiledQuery;
 pub(crate) use self::{
     frontier::Step,
     query::Query,
     task::{QueryText, Task},
 };
+use self::{suspension::Suspensions, task::CompiledQuery};
 use super::{
     events::{ReadRequest, Requester},
     history::History,
@@ -52,6 +53,7 @@ pub(crate) struct Tenant {
     pub(crate) queries: BTreeMap<QueryId, Query>,
     /// The reads that wait for their cut.
     pub(crate) pending_reads: BTreeMap<(Cut, Requester), ReadRequest>,
+    pub(crate) suspensions: Suspensions,
     /// The cuts, yet to be applied, at which a public view may have changed something that it reads.
     pub(crate) public_cuts: BTreeSet<Cut>,
     /// Whether it is in the scheduler's run queue.
@@ -93,6 +95,7 @@ impl Tenant {
             rows: 0,
             queries: BTreeMap::new(),
             pending_reads: BTreeMap::new(),
+            suspensions: Suspensions::default(),
             public_cuts: BTreeSet::new(),
             is_scheduled: false,
             waits_for: None,
@@ -127,7 +130,7 @@ impl Tenant {
     /// Adds a query that starts at a cut which the tenant has not reached.
     pub(crate) fn register(&mut self, query: QueryId, cut: Cut, text: QueryText) {
         assert!(self.cut < cut, "a query registered at cut {cut} for a tenant at cut {}", self.cut);
-        self.queries.insert(query, Query { registered: cut, since: cut, ..Query::default() });
+        self.queries.insert(query, Query { registered: cut, since: cut, text: Some(text.clone()), ..Query::default() });
         self.uncompiled.insert((cut, query), text);
     }
 
@@ -145,6 +148,7 @@ impl Tenant {
         for state in self.views.values_mut() {
             state.readers.remove(&(registered, id));
         }
+        self.suspensions.forget(id);
         self.removed.push(id);
         history.diffs.remove(id);
         earlier.is_none()

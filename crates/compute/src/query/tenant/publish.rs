@@ -40,6 +40,9 @@ impl Tenant {
             }
         }
         self.record(output.diffs, history, events);
+        if let Some(switch) = input.switch {
+            self.finish_switch(output.reached, *switch, events);
+        }
         if input.skips_to_floor {
             tracing::warn!(tenant = &*self.name, from = %self.cut, to = %output.reached, "a slow tenant skips to the floor");
             for (&id, query) in &mut self.queries {

@@ -7,6 +7,8 @@ use cutwater_log_client::registry::QueryAttribute;
 use cutwater_protocol::Cut;
 use cutwater_rows::{Changes, Sign};
 
+use super::QueryText;
+
 /// What is known of a query besides its answer.
 #[derive(Default)]
 pub(crate) struct Query {
@@ -22,6 +24,8 @@ pub(crate) struct Query {
     pub(crate) saved_size: Option<usize>,
     /// That answer, if it has been fetched or is empty.
     pub(crate) saved: Option<Changes>,
+    /// Its rules while it is live, from which it starts again after a gap.
+    pub(super) text: Option<QueryText>,
     pub(super) answer_bytes: usize,
     pub(super) plan_bytes: usize,
     /// The present answer, for as long as somebody is reading it.

@@ -18,7 +18,10 @@ use cutwater_protocol::{Cut, QueryId};
 use cutwater_rows::{Changes, Sign, Tally};
 use cutwater_topology::{Network, Quota, ViewId};
 
-use super::TenantId;
+use super::{
+    TenantId,
+    suspension::{Switch, rows_of_sign},
+};
 use crate::query::{
     earliest,
     events::{ReadResult, Requester, SignedRows},
@@ -63,10 +66,14 @@ pub(crate) struct TaskInput {
     pub(crate) through: Cut,
     /// Whether all cuts up to that are applied as one, because the floor has passed them.
     pub(crate) skips_to_floor: bool,
+    /// If given, they are applied as one too, and it is made with them.
+    pub(crate) switch: Option<Box<Switch>>,
     pub(crate) texts: Vec<(QueryId, QueryText)>,
     /// How many bytes their plans may take together.
     pub(crate) plan_budget: usize,
     pub(crate) reads: Vec<AsOfRead>,
+    /// The reads of a sum of diffs, each with its cut.
+    pub(crate) sums: Vec<(Requester, Cut, Vec<SpoolReader>)>,
     pub(crate) removed: Vec<QueryId>,
     pub(crate) public_views: Vec<(ViewId, PublicView)>,
     /// The cuts that change any of those, each with the size of its changes.
@@ -161,7 +168,7 @@ impl Task {
         let TaskInput { texts, starts, removed, .. } = &self.input;
         let has_few_operations = texts.is_empty() && starts.len() + removed.len() <= LIGHT_QUERIES;
         let is_small = self.own_bytes() + self.public_bytes() <= LIGHT_BYTES && self.rows() <= LIGHT_ROWS;
-        let is_light = has_few_operations && is_small && !self.input.skips_to_floor;
+        let is_light = has_few_operations && is_small && !self.input.is_one_commit();
         if is_light { self.run(LIGHT_FUEL, LIGHT_FUEL / 2) } else { Ok(false) }
     }
 
@@ -205,6 +212,15 @@ impl Task {
         for read in std::mem::take(&mut self.input.reads) {
             self.read(read)?;
         }
+        for (requester, cut, diffs) in std::mem::take(&mut self.input.sums) {
+            let mut parts = Vec::new();
+            for (index, diffs) in diffs.into_iter().enumerate() {
+                let mut net = Tally::default();
+                diffs.drain(|diff| net.add_all(diff))?;
+                parts.extend(signed_rows(index, &net));
+            }
+            self.output.read_results.push(ReadResult { requester, cut, parts });
+        }
         let before = self.engine.usage().work;
         while let Some(cut) = self.stage()? {
             let Some(outcomes) = self.engine.commit(fuel) else { return Ok(false) };
@@ -229,10 +245,7 @@ impl Task {
             net.add_all(present);
             net.subtract_all(&earlier);
             since.drain(|diff| net.subtract_all(diff))?;
-            for sign in [Sign::Insert, Sign::Delete] {
-                let rows = net.iter().filter(|&(_, count)| count == sign.count()).map(|(row, _)| (sign, row));
-                parts.push(SignedRows { query: index, sign, rows: Arc::new(rows.collect()) });
-            }
+            parts.extend(signed_rows(index, &net));
         }
         parts.retain(|part| !part.rows.is_empty());
         if let (Requester::Save(..), Some(SignedRows { rows, .. })) = (requester, parts.first_mut()) {
@@ -254,7 +267,8 @@ impl Task {
         }
         next = earliest(next, input.starts.front().map(|start| start.cut));
         // Rows up to the tenant's cut belong to views that no query reads yet, so one commit applies them all.
-        let first = if input.skips_to_floor { input.through } else { input.cut.min(input.through) };
+        let first = if input.is_one_commit() { input.through } else { input.cut.min(input.through) };
+        next = next.or((input.switch.is_some() && self.output.reached < input.through).then_some(first));
         Ok(next.map(|next| next.max(first)))
     }
 
@@ -264,7 +278,7 @@ impl Task {
             return Ok(self.staged);
         }
         let Some(cut) = self.next_cut()? else { return Ok(None) };
-        let Task { engine, input, .. } = self;
+        let Task { engine, input, output, .. } = self;
 
         if input.skips_to_floor {
             engine.rebuild();
@@ -288,10 +302,12 @@ impl Task {
             engine.change_all(view.0, &lists);
         }
         while let Some(QueryStart { query, compiled, .. }) = input.starts.pop_front_if(|start| start.cut <= cut) {
-            let views: Vec<_> = compiled.views.iter().map(|view| view.0).collect();
             let start = if compiled.is_restored || input.skips_to_floor { Engine::restore } else { Engine::add };
-            start(engine, query, &compiled.plan, &views);
+            compiled.start(engine, query, start);
             self.starting.insert(query);
+        }
+        if let Some(switch) = &mut input.switch {
+            switch.stage(engine, &mut output.failures);
         }
         self.staged = Some(cut);
         Ok(self.staged)
@@ -304,6 +320,9 @@ impl Task {
                     self.output.failures.push((query, reason.into()));
                     continue;
                 }
+                Outcome::Changed(_) if self.input.switch.as_ref().is_some_and(|switch| switch.resumes(query)) => {
+                    continue;
+                }
                 Outcome::Changed(answer) if self.starting.contains(&query) => {
                     Diff { entries: Vec::new(), ..Diff::new(query, cut, answer) }
                 }
@@ -314,6 +333,9 @@ impl Task {
             };
             self.output.diffs.push(diff);
         }
+        if let Some(switch) = &self.input.switch {
+            self.output.diffs.extend(switch.diffs(&self.engine, cut));
+        }
         self.output.views_with_new_keys.extend(self.interests.update(self.tenant, self.engine.take_interests()));
         self.starting.clear();
         self.output.reached = cut;
@@ -321,8 +343,27 @@ impl Task {
     }
 }
 
+impl TaskInput {
+    fn is_one_commit(&self) -> bool {
+        self.skips_to_floor || self.switch.is_some()
+    }
+}
+
+/// The difference of two answers of one query, the inserts first.
+fn signed_rows(query: usize, net: &Tally) -> impl Iterator<Item = SignedRows> {
+    let part = move |sign| SignedRows { query, sign, rows: Arc::new(rows_of_sign(net, sign)) };
+    [Sign::Insert, Sign::Delete].map(part).into_iter().filter(|part| !part.rows.is_empty())
+}
+
+impl CompiledQuery {
+    /// Adds it to an engine, in one of the engine's two ways.
+    pub(super) fn start(&self, engine: &mut Engine, query: QueryId, add: fn(&mut Engine, QueryId, &Plan, &[usize])) {
+        add(engine, query, &self.plan, &Vec::from_iter(self.views.iter().map(|view| view.0)));
+    }
+}
+
 impl Diff {
-    fn new(query: QueryId, cut: Cut, mut entries: Vec<Changes>) -> Self {
+    pub(super) fn new(query: QueryId, cut: Cut, mut entries: Vec<Changes>) -> Self {
         let sign = |entry: &Changes| entry.iter().next().expect("no list of an outcome is empty").0;
         let growth = entries.iter().map(|entry| sign(entry).count() as isize * entry.size() as isize).sum();
         let deletes = entries.partition_point(|entry| sign(entry) == Sign::Delete);
@@ -344,7 +385,7 @@ impl From<OverBudget> for Failure {
 
 impl QueryText {
     /// The gateway has checked the rules, but what a tenant may read is decided here as well.
-    fn compile(&self, room: &mut usize) -> Result<CompiledQuery, Failure> {
+    pub(super) fn compile(&self, room: &mut usize) -> Result<CompiledQuery, Failure> {
         let (plan, views) = (self.network.compile_query(&self.rules, self.is_operator))
             .map_err(|errors| Failure::Other(format!("the query does not compile: {errors}")))?;
         let plan_bytes = plan.bytes();

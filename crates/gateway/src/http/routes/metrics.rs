@@ -33,6 +33,7 @@ const REPORTED: &[(&str, &str)] = &[
     ("busy_tenants", "Tenants that are in a query evaluator's pool for long evaluations."),
     ("queued_tenants", "Tenants that wait for one of a query evaluator's worker threads."),
     ("queries", "Queries on a query evaluator."),
+    ("suspended_queries", "Queries on a query evaluator that wait for a failed program."),
     ("watches", "Watches that gateways have open at a query evaluator."),
     ("view_rows", "Rows of views that a query evaluator holds for its tenants."),
     ("derived_rows", "Rows that the queries on a query evaluator have derived."),

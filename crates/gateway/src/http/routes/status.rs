@@ -266,8 +266,17 @@ mod tests {
         };
         let nodes = layout.iter().map(|(id, node)| (id, reported(node))).collect();
         let (floor, floor_holders, seal_is_overdue) = (cut, Vec::new(), false);
-        let reported =
-            log::Status { epoch, cut, time: 0, floor, floor_holders, seal_is_overdue, lagging: false, nodes };
+        let reported = log::Status {
+            epoch,
+            cut,
+            time: 0,
+            floor,
+            floor_holders,
+            seal_is_overdue,
+            lagging: false,
+            failures: Default::default(),
+            nodes,
+        };
         let describe =
             |ViewStatus { view, pace, .. }| format!("{} {:?} {:?}", view.name, pace.lag_ms, pace.held_back_by);
         describe_cluster(&network, &layout, &reported).views.into_iter().map(describe).collect()

@@ -1,0 +1,279 @@
+//! What a program's copy does when it has outgrown its memory, or one of its inputs has.
+//!
+//! ```text
+//!   Evaluating ──▶ Failed ──▶ InGap ──▶ Evaluating, from scratch at the gap's end
+//!       └─────────────────────▲   an input is in a gap, or the cut log has already logged this one
+//! ```
+//!
+//! A failure is data, as in Materialize's error collections: within a gap the stream goes on from cut to cut, with no rows
+//! but a mark. So no reader stalls, the floor rises, and a copy can be rebuilt within a gap.
+//!
+//! A copy never decides on a gap by itself. It reports its failure, and the cut log says where the gap begins. Within it,
+//! the copy tries the latest cut from scratch whenever its inputs have changed, and reports when one succeeds. The cut log
+//! then says where the gap ends. Trials publish nothing, and run beside the stream.
+
+use std::time::Duration;
+
+use cutwater_engine::Exhausted;
+use cutwater_protocol::{Cut, Epoch, GapNotice, Gaps, report::Failure};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
+use cutwater_stream::{Inlet, Stream};
+
+use super::{
+    Pending, ProgramNode, Setup,
+    runner::{Output, Runner},
+};
+
+/// After a trial that has failed, the next waits for as long as that one took, and for this long at least.
+const MIN_TRIAL_PAUSE: Duration = Duration::from_millis(500);
+/// After a change of state, the node is polled again at once.
+const AGAIN: Pending = Pending { is_behind: true, deadline: Instant::START };
+
+pub(super) enum State {
+    /// `after_gap` is the end of the gap in which the stream stands, if the copy is loading for that cut.
+    Evaluating { after_gap: Option<(Epoch, Cut)> },
+    /// It has outgrown its memory at the cut `tried`, and waits for a gap.
+    Failed { after_gap: Option<(Epoch, Cut)>, failure: Failure, tried: Cut },
+    /// The gap is an input's, or else its own, in which it makes trials.
+    InGap(Option<Trials>),
+}
+
+pub(super) struct Trials {
+    running: Option<Box<Trial>>,
+    /// The last cut that is known to be too much, and when the next may be tried.
+    tried: Cut,
+    due: Instant,
+    succeeded: Option<(Epoch, Cut)>,
+}
+
+/// An evaluation of one cut from scratch.
+struct Trial {
+    /// Until it has released its snapshot.
+    inlet: Option<Inlet>,
+    runner: Runner,
+    epoch: Epoch,
+    began: Instant,
+}
+
+/// The program's own gaps, as the cut log has last told of them.
+#[derive(Default)]
+pub(super) struct OwnGaps {
+    notice: Option<GapNotice>,
+    /// The link on which that came, while it is open.
+    link: Option<Link>,
+}
+
+impl OwnGaps {
+    /// A deposed leader's notice may come late. But after a restore, which closes every link, cuts do go back.
+    pub(super) fn handle(&mut self, link: Link, event: Event) -> Result<(), Fatal> {
+        let Event::Received(message) = event else {
+            self.link.take_if(|known| *known == link);
+            return Ok(());
+        };
+        let notice: GapNotice = decode(&message)?;
+        let is_late = self.notice.as_ref().is_some_and(|known| (notice.epoch, notice.cut) < (known.epoch, known.cut));
+        if !(is_late && self.link.is_some()) {
+            (self.notice, self.link) = (Some(notice), Some(link));
+        }
+        Ok(())
+    }
+
+    /// `None` until they are known. Those of a later epoch do no harm to a copy that is about to hear of it, and stop.
+    pub(super) fn of(&self, epoch: Epoch) -> Option<&GapNotice> {
+        self.notice.as_ref().filter(|notice| notice.epoch >= epoch)
+    }
+
+    /// Fails if the stream has rows within a gap, which it has if the copy finished a cut while it was taken for dead.
+    pub(super) fn check(&self, stream: &mut Stream) -> Result<(), Fatal> {
+        match (&self.notice, stream.extent(), stream.gaps()) {
+            (Some(notice), Some(extent), Some(gaps))
+                if notice.epoch == extent.epoch && !gaps.cover(&notice.gaps, extent.since, extent.upper) =>
+            {
+                stream.discard().and(Err(Fatal::OtherGaps))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn gaps(&self) -> Option<&Gaps> {
+        self.notice.as_ref().map(|notice| &notice.gaps)
+    }
+}
+
+impl State {
+    pub(super) fn failure(&self) -> Option<Failure> {
+        if let State::Failed { failure, .. } = self { Some(failure.clone()) } else { None }
+    }
+
+    pub(super) fn evaluable(&self) -> Option<(Epoch, Cut)> {
+        if let State::InGap(Some(trials)) = self { trials.succeeded } else { None }
+    }
+
+    /// The inlet of a trial, if a link is one of its.
+    pub(super) fn inlet_of(&mut self, link: Link) -> Option<&mut Inlet> {
+        let State::InGap(Some(Trials { running: Some(trial), .. })) = self else { return None };
+        trial.inlet.as_mut().filter(|inlet| inlet.owns(link))
+    }
+}
+
+impl ProgramNode {
+    /// The first cut that has been released and not written, and that is within a gap of the program or of an input.
+    pub(super) fn gap_start(&self) -> Option<Cut> {
+        let released = self.inlet.released()?;
+        let next = self.cut.map(Cut::next).or(self.runner.next_cut()).unwrap_or(released);
+        let own = self.own_gaps.gaps()?.first_within(next).filter(|&cut| cut <= released);
+        own.or(self.inlet.is_in_gap().then_some(released))
+    }
+
+    pub(super) fn fail(&mut self, cut: Cut, Exhausted { relation, bytes }: Exhausted) -> Result<Pending, Fatal> {
+        let State::Evaluating { after_gap } = self.state else { unreachable!("only an evaluation fails") };
+        let epoch = self.inlet.epoch().expect("an inlet that has released a cut");
+        tracing::warn!(%cut, relation, bytes, "outgrows its memory");
+        // If an earlier process has finished the cut at which this one loads, it stands.
+        let stream = self.outlet.stream(self.publisher);
+        let is_kept = stream.extent().is_some_and(|kept| (kept.epoch, kept.upper) == (epoch, cut));
+        let is_finished = is_kept && !stream.gaps().is_some_and(Gaps::is_open);
+        if is_finished {
+            self.cut = Some(cut);
+        }
+        let failure = Failure { epoch, cut: if is_finished { cut.next() } else { cut }, relation, bytes };
+        self.runner.stop();
+        self.state = State::Failed { after_gap, failure, tried: cut };
+        self.reporter.expedite();
+        Ok(AGAIN)
+    }
+
+    /// Waits for a gap to be logged. If the other copies go on instead, it starts again once the floor has passed it.
+    pub(super) fn await_gap(&mut self, io: &mut dyn Io) -> Result<Pending, Fatal> {
+        let State::Failed { failure: Failure { epoch, cut: failed, .. }, .. } = self.state else { unreachable!() };
+        while self.release().is_some() {}
+        self.follow_lineage()?;
+        let gap = self.own_gaps.gaps().and_then(|gaps| gaps.first_within(self.cut.map_or(failed, Cut::next)));
+        match gap.filter(|&gap| gap <= failed && Some(gap) <= self.inlet.released()) {
+            Some(gap) => self.enter_gap(io, gap),
+            None if self.inlet.floor() > failed => Ok(self.load(io, (epoch, self.inlet.floor()), None)),
+            None => Ok(Pending { is_behind: false, deadline: Instant::NEVER }),
+        }
+    }
+
+    pub(super) fn enter_gap(&mut self, io: &mut dyn Io, cut: Cut) -> Result<Pending, Fatal> {
+        let is_own = self.own_gaps.gaps().is_some_and(|gaps| gaps.contains(cut));
+        tracing::info!(%cut, is_own, "a gap begins");
+        let tried = match self.state {
+            State::Failed { tried, .. } => tried,
+            // A copy that loads within a gap cannot tell what has changed since it began.
+            _ if self.cut.is_none() => {
+                self.last_change = cut;
+                cut.previous()
+            }
+            _ => cut,
+        };
+        self.runner.stop();
+        self.result.clear();
+        self.publish(io, cut, None)?;
+        self.state = State::InGap(is_own.then_some(Trials { running: None, tried, due: io.now(), succeeded: None }));
+        self.reporter.expedite();
+        Ok(AGAIN)
+    }
+
+    /// Takes the stream as far through the gap as that is known to last, and loads again at its end.
+    pub(super) fn pass_gap(&mut self, io: &mut dyn Io) -> Result<Pending, Fatal> {
+        let is_own = matches!(self.state, State::InGap(Some(_)));
+        while (is_own || self.inlet.is_in_gap()) && self.release().is_some() {}
+        self.follow_lineage()?;
+        let known = self.inlet.epoch().zip(self.inlet.released()).zip(self.cut);
+        let ((epoch, released), written) = known.expect("a gap begins at a cut that was released");
+        let (through, end) = match self.own_gaps.of(epoch).filter(|_| is_own) {
+            Some(notice) => (released.min(notice.cut), notice.gaps.first_outside(written.next())),
+            None => (released, (!self.inlet.is_in_gap()).then_some(released)),
+        };
+        if let Some(end) = end {
+            tracing::info!(cut = %end, "a gap ends");
+            return Ok(self.load(io, (epoch, end), Some((epoch, end))));
+        }
+        if through > written {
+            self.publish(io, through, None)?;
+        }
+        let mut deadline = Instant::NEVER;
+        if let State::InGap(Some(trials)) = &mut self.state
+            && trials.succeeded.is_none()
+        {
+            let is_worth_it = self.last_change > trials.tried && !self.inlet.is_in_gap();
+            deadline = trials.poll(io, &self.setup, is_worth_it.then_some((epoch, released)));
+            if trials.succeeded.is_some() {
+                self.reporter.expedite();
+            }
+        }
+        Ok(Pending { is_behind: false, deadline })
+    }
+
+    /// Begins to evaluate from scratch, at a cut or as soon after it as the inputs allow.
+    fn load(&mut self, io: &mut dyn Io, start: (Epoch, Cut), after_gap: Option<(Epoch, Cut)>) -> Pending {
+        if let State::InGap(Some(Trials { running: Some(trial), .. })) = &mut self.state {
+            trial.inlet.take().into_iter().for_each(|inlet| inlet.close(io));
+        }
+        std::mem::replace(&mut self.inlet, self.setup.inlet(Some(start))).close(io);
+        self.runner = self.setup.runner();
+        self.result.clear();
+        self.cut = None;
+        self.state = State::Evaluating { after_gap };
+        AGAIN
+    }
+}
+
+impl Trials {
+    /// Goes on with the running trial, or starts one at the cut that is `wanted`.
+    fn poll(&mut self, io: &mut dyn Io, setup: &Setup, wanted: Option<(Epoch, Cut)>) -> Instant {
+        if self.running.is_none() {
+            let Some(start @ (epoch, cut)) = wanted else { return Instant::NEVER };
+            if io.now() < self.due {
+                return self.due;
+            }
+            let mut runner = setup.runner();
+            runner.is_trial = true;
+            self.tried = cut;
+            self.running =
+                Some(Box::new(Trial { inlet: Some(setup.inlet(Some(start))), runner, epoch, began: io.now() }));
+        }
+        let trial = self.running.as_mut().expect("one has been started");
+        match trial.poll(io) {
+            Outcome::Pending(deadline) => return deadline,
+            Outcome::Evaluated(cut) => self.succeeded = Some((trial.epoch, cut)),
+            Outcome::Failed => self.due = io.now() + MIN_TRIAL_PAUSE.max(io.now() - trial.began),
+        }
+        self.running = None;
+        Instant::START
+    }
+}
+
+enum Outcome {
+    Pending(Instant),
+    Evaluated(Cut),
+    Failed,
+}
+
+impl Trial {
+    fn poll(&mut self, io: &mut dyn Io) -> Outcome {
+        if let Some(mut inlet) = self.inlet.take() {
+            let Some(snapshot) = inlet.release_early() else {
+                return Outcome::Pending(self.inlet.insert(inlet).poll(io));
+            };
+            let is_in_gap = inlet.is_in_gap();
+            inlet.close(io);
+            if is_in_gap {
+                return Outcome::Failed;
+            }
+            self.runner.push(snapshot);
+        }
+        self.runner.run(io);
+        while let Some((cut, part)) = self.runner.pop() {
+            if let Output::End = part {
+                return Outcome::Evaluated(cut);
+            }
+        }
+        match self.runner.exhausted() {
+            Some(_) => Outcome::Failed,
+            None => Outcome::Pending(if self.runner.can_run() { Instant::START } else { Instant::NEVER }),
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Suspends the queries that read a view while that is in a gap, so that the rest of their tenant's go on.
+//!
+//! A view lacks rows within a gap, and no query is evaluated over that: it could exceed a quota, and fail for good. So at a
+//! gap's first cut such a query leaves the engine, and its last answer is kept. At the gap's end it starts again from
+//! scratch, and the difference from that answer is its one diff. A query that starts within a gap has kept no rows.
+//!
+//! A watch has the gaps of all its queries, and no event of it is of a cut within one. Its other queries' diffs are merged
+//! across the gap, so a tenant's history reaches back to the start of any gap that ends above the floor.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use cutwater_engine::Tenant as Engine;
+use cutwater_protocol::{Cut, Gaps, QueryId};
+use cutwater_rows::{Changes, Sign, Tally};
+
+use super::{
+    Tenant,
+    task::{Diff, Failure, QueryText},
+};
+use crate::query::{
+    earliest,
+    events::{ReadRequest, Requester, TenantEvent},
+    ingest::Backlog,
+};
+
+/// What a tenant keeps of gaps, which as a rule is nothing.
+#[derive(Default)]
+pub(crate) struct Suspensions {
+    /// The last answer of each query that is suspended.
+    pub(super) answers: BTreeMap<QueryId, Arc<Changes>>,
+    /// Each query's gaps, up to the tenant's cut.
+    gaps: BTreeMap<QueryId, Gaps>,
+    /// The reads that wait for a gap to end.
+    pub(crate) reads: BTreeMap<(Cut, Requester), ReadRequest>,
+}
+
+/// The queries that leave the engine at one cut, and those that come back. Its task applies that cut alone.
+#[derive(Default)]
+pub(crate) struct Switch {
+    /// Each with its last answer, which the task fills in.
+    suspended: BTreeMap<QueryId, Arc<Changes>>,
+    /// Each with its rules, and its last answer.
+    resumed: BTreeMap<QueryId, (QueryText, Arc<Changes>)>,
+}
+
+impl Suspensions {
+    /// The cuts at which any of these queries has no answer.
+    pub(crate) fn gaps_of(&self, queries: &[QueryId]) -> Gaps {
+        let queries = if self.gaps.is_empty() { &[] } else { queries };
+        queries.iter().filter_map(|query| self.gaps.get(query)).fold(Gaps::default(), |all, gaps| all.union(gaps))
+    }
+
+    /// How many queries are suspended.
+    pub(crate) fn len(&self) -> usize {
+        self.answers.len()
+    }
+
+    pub(super) fn forget(&mut self, query: QueryId) {
+        self.answers.remove(&query);
+        self.gaps.remove(&query);
+    }
+}
+
+impl Tenant {
+    /// Forgets the gaps that the floor has passed. Returns the last cut whose diffs may be dropped.
+    pub(crate) fn forget_gaps(&mut self, floor: Cut) -> Cut {
+        let gaps = &mut self.suspensions.gaps;
+        gaps.retain(|id, gaps| {
+            // The end of a gap is a diff, even if it has no rows.
+            if let Some((end, query)) = gaps.forget_through(floor).zip(self.queries.get_mut(id)) {
+                query.since = query.since.max(end);
+            }
+            !gaps.is_empty()
+        });
+        gaps.values().filter_map(|gaps| gaps.first_within(Cut(0))).map(Cut::previous).fold(floor, Cut::min)
+    }
+
+    /// The next cut at which a query may have to be suspended or resumed.
+    pub(super) fn next_switch(&self, backlog: &Backlog) -> Option<Cut> {
+        let mut next = None;
+        for (view, gaps) in &backlog.gaps {
+            let Some(readers) = self.views.get(view).map(|state| &state.readers) else { continue };
+            let Some(&(first, _)) = readers.first() else { continue };
+            let mut starts = readers.range((self.cut.next(), QueryId(0))..).map(|&(start, _)| start);
+            next = earliest(next, gaps.next_bound(self.cut.max(first)));
+            next = earliest(next, starts.find(|&start| gaps.contains(start)));
+        }
+        next
+    }
+
+    /// What the gaps at a cut call for.
+    pub(super) fn switch_at(&self, cut: Cut, backlog: &Backlog) -> Switch {
+        let views = backlog.gaps.iter().filter(|(_, gaps)| gaps.contains(cut));
+        let readers = views.filter_map(|(view, _)| self.views.get(view)).flat_map(|state| &state.readers);
+        let started = readers.filter(|&&(start, _)| start <= cut);
+        let mut switch =
+            Switch { suspended: started.map(|&(_, id)| (id, Arc::default())).collect(), ..Switch::default() };
+        for (&id, answer) in &self.suspensions.answers {
+            if switch.suspended.remove(&id).is_none() {
+                let text = self.queries[&id].text.clone().expect("a live query has rules");
+                switch.resumed.insert(id, (text, answer.clone()));
+            }
+        }
+        switch
+    }
+
+    /// Records a switch that a task has made.
+    pub(super) fn finish_switch(&mut self, cut: Cut, switch: Switch, events: &mut Vec<TenantEvent>) {
+        for (id, answer) in switch.suspended {
+            if self.live(id).is_some() {
+                self.suspensions.answers.insert(id, answer);
+                self.suspensions.gaps.entry(id).or_default().set(cut, true);
+            }
+        }
+        for id in switch.resumed.into_keys() {
+            self.suspensions.answers.remove(&id);
+            self.suspensions.gaps.entry(id).and_modify(|gaps| gaps.set(cut, false));
+            self.pending_reads.append(&mut self.suspensions.reads);
+            events.push(TenantEvent::Changed(id));
+        }
+    }
+}
+
+impl Switch {
+    pub(super) fn suspends(&self, query: QueryId) -> bool {
+        self.suspended.contains_key(&query)
+    }
+
+    /// Stages it for the engine's next commit.
+    pub(super) fn stage(&mut self, engine: &mut Engine, failures: &mut Vec<(QueryId, Failure)>) {
+        for (&query, answer) in &mut self.suspended {
+            *answer = Arc::new(engine.answer(query));
+            engine.remove(query);
+        }
+        for (&query, (text, _)) in &self.resumed {
+            // Its plan has been counted all along.
+            match text.compile(&mut { usize::MAX }) {
+                Ok(compiled) => compiled.start(engine, query, Engine::restore),
+                Err(failure) => failures.push((query, failure)),
+            }
+        }
+    }
+
+    pub(super) fn resumes(&self, query: QueryId) -> bool {
+        self.resumed.contains_key(&query)
+    }
+
+    /// After that commit, the diffs of the queries that have come back.
+    pub(super) fn diffs(&self, engine: &Engine, cut: Cut) -> impl Iterator<Item = Diff> {
+        self.resumed.iter().map(move |(&query, (_, last))| {
+            let mut net = Tally::default();
+            net.add_all(&engine.answer(query));
+            net.subtract_all(last);
+            let entries = [Sign::Delete, Sign::Insert].map(|sign| rows_of_sign(&net, sign));
+            Diff::new(query, cut, entries.into_iter().filter(|rows| !rows.is_empty()).collect())
+        })
+    }
+}
+
+/// The rows of one sign in the difference of two sets.
+pub(super) fn rows_of_sign(net: &Tally, sign: Sign) -> Changes {
+    net.iter().filter(|&(_, count)| count == sign.count()).map(|(row, _)| (sign, row)).collect()
+}

@@ -1,0 +1,137 @@
+//! Decides where the gap of a failed program begins and ends, and tells the program's copies.
+//!
+//! Copies count their memory a little differently, so one may finish a cut at which another fails. Cuts that anybody has
+//! served must stay, so a gap begins only once every copy has failed, at the latest of their cuts. Until then a failed
+//! copy counts as one that is down. A silent copy is waited for only if it is known to have finished that cut.
+//!
+//! A gap ends once any copy has evaluated a later cut from scratch, and it ends at the very cut that says so. No copy
+//! passes a cut of an open gap before it has been told of that cut, so all of them end it at the same one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cutwater_protocol::{
+    Cut, Epoch, GapNotice,
+    report::{Failure, Report},
+};
+use cutwater_runtime::{Instant, Io, Link};
+use cutwater_topology::{Layout, NodeKind, ProgramId, Publisher};
+
+use super::health::{FRESH, Health};
+use crate::machine::{Begins, Cuts};
+
+/// No notice is queued behind this many bytes that a copy has not taken.
+const UNSENT_BYTES: usize = cutwater_runtime::kib(16);
+
+pub(super) struct GapKeeper {
+    /// By then every live node has been heard.
+    has_heard_all: Instant,
+    /// The links on which programs report, and those of them that are owed a notice.
+    links: BTreeSet<(ProgramId, Link)>,
+    owed: BTreeSet<(ProgramId, Link)>,
+    /// The term and the epoch in which the copies were last told, and the cut.
+    told: Option<(u64, Epoch)>,
+    told_cut: Cut,
+    /// What the latest reports call for.
+    verdicts: BTreeMap<ProgramId, Verdict>,
+}
+
+enum Verdict {
+    Failed(Failure),
+    Evaluable(Epoch, Cut),
+}
+
+impl GapKeeper {
+    pub(super) fn new(now: Instant) -> Self {
+        let (links, owed, told, told_cut, verdicts) = Default::default();
+        GapKeeper { has_heard_all: now + FRESH, links, owed, told, told_cut, verdicts }
+    }
+
+    /// A report has come on a link, and is in `health`.
+    pub(super) fn on_report(&mut self, now: Instant, link: Link, layout: &Layout, health: &Health) {
+        let Some(program) = program_of(layout, link) else { return };
+        if self.links.insert((program, link)) {
+            self.owed.insert((program, link));
+        }
+        let verdict = match health.last_report(now, link.peer) {
+            Some((&Report { evaluable: Some((epoch, cut)), .. }, _)) => Some(Verdict::Evaluable(epoch, cut)),
+            Some((Report { failure: Some(_), .. }, _)) if now >= self.has_heard_all => {
+                failure_of_all(now, program, layout, health).map(Verdict::Failed)
+            }
+            _ => None,
+        };
+        self.verdicts.extend(verdict.map(|verdict| (program, verdict)));
+    }
+
+    pub(super) fn on_closed(&mut self, link: Link) {
+        self.links.retain(|&(_, open)| open != link);
+        self.owed.retain(|&(_, open)| open != link);
+    }
+
+    /// At any replica but the leader. Reports come again, so it need not keep what follows from them.
+    pub(super) fn follow(&mut self) {
+        self.verdicts.clear();
+    }
+
+    /// At the leader: tells each copy once, and at every cut while its program has gaps.
+    pub(super) fn lead(&mut self, io: &mut dyn Io, term: u64, epoch: Epoch, cuts: &Cuts) {
+        if self.told.replace((term, epoch)) != Some((term, epoch)) {
+            self.owed.clone_from(&self.links);
+        }
+        if std::mem::replace(&mut self.told_cut, cuts.cut) != cuts.cut && !cuts.failed.is_empty() {
+            self.owed.extend(self.links.iter().filter(|(program, _)| cuts.failed.contains_key(program)));
+        }
+        self.owed.retain(|&(program, link)| {
+            let is_full = io.unsent(link) >= UNSENT_BYTES;
+            if !is_full {
+                io.send(link, &GapNotice { epoch, cut: cuts.cut, gaps: cuts.gaps(program) });
+            }
+            is_full
+        });
+        self.verdicts.retain(|&program, verdict| {
+            let gaps = cuts.gaps(program);
+            match *verdict {
+                // A copy that has failed below the floor starts again from the floor.
+                Verdict::Failed(ref failure) => {
+                    failure.epoch == epoch && failure.cut >= cuts.floor && !gaps.contains(failure.cut)
+                }
+                Verdict::Evaluable(of, cut) => of == epoch && gaps.first_outside(cut).is_none(),
+            }
+        });
+    }
+
+    /// Whether a gap is to begin or to end.
+    pub(super) fn has_verdict(&self) -> bool {
+        !self.verdicts.is_empty()
+    }
+
+    /// What the next cut is to say of that.
+    pub(super) fn take_verdict(&mut self) -> Begins {
+        match self.verdicts.pop_first() {
+            Some((program, Verdict::Failed(failure))) => Begins::Failure(program, failure),
+            Some((program, Verdict::Evaluable(..))) => Begins::Recovery(program),
+            None => Begins::Nothing,
+        }
+    }
+}
+
+fn program_of(layout: &Layout, link: Link) -> Option<ProgramId> {
+    if let NodeKind::Program { program, .. } = layout.nodes.get(&link.peer)?.kind { Some(program) } else { None }
+}
+
+/// The latest failure among a program's copies, unless one of them has finished its cut, or may yet.
+fn failure_of_all(now: Instant, program: ProgramId, layout: &Layout, health: &Health) -> Option<Failure> {
+    let nodes = layout.copies(Publisher::Program(program));
+    let reports = |nodes: &[_]| Vec::from_iter(nodes.iter().filter_map(|&node| health.last_report(now, node)));
+    let failures = reports(&nodes).into_iter().filter_map(|(report, _)| report.failure.clone());
+    let latest = failures.max_by_key(|failure| (failure.epoch, failure.cut))?;
+    let has_finished = |report: &Report| {
+        report.progress.is_some_and(|progress| (progress.epoch, progress.cut) >= (latest.epoch, latest.cut))
+    };
+    // A copy is stopped by any one of its workers.
+    let is_stopped = |&node| {
+        let workers = reports(&layout.group(node));
+        workers.len() < layout.group(node).len()
+            || workers.iter().any(|&(report, is_fresh)| report.failure.is_some() || !is_fresh && !has_finished(report))
+    };
+    nodes.iter().all(is_stopped).then_some(latest)
+}

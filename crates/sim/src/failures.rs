@@ -1,0 +1,118 @@
+//! Programs that outgrow their memory, and the checker of promise 9.
+//!
+//! In such a run some programs run away whenever they read one certain row, which the writers insert and delete like any
+//! other. The oracle knows at which cuts that is. After the last fault the row is left as it is for longer than a short
+//! retention, and then deleted for good.
+//!
+//! In some of these runs a copy may also start with far too little memory, so that copies disagree on where they fail.
+//! A gap may then begin at a cut that has been served, and cost its cursors. Every answer must still be exact.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use cutwater_datalog::plan::Constant;
+use cutwater_gateway::{Reply, Request};
+use cutwater_protocol::{Cut, watch::PieceKind};
+use fastrand::Rng;
+
+use crate::{
+    cluster::{join_all, task},
+    history::{Edit, Event},
+    oracle::Oracle,
+    promises::Record,
+    random_network::{Query, RELATIONS},
+    scenario::fail_on_timeout,
+    subscriber::Subscriber,
+    transport::retry,
+    writer::Writer,
+};
+
+/// Added to a program, this never ends while its input `l` has the row [`TRIGGER`]. It uses up `MEMORY` in few rounds.
+pub(crate) const RUNAWAY: &str = r#".decl n(x: symbol) n("") :- l("cy", "0", "1").
+    n(cat(x, "................................................................")) :- n(x). e(x, x, x) :- n(x), x = "?"."#;
+pub(crate) const TRIGGER: [&str; 3] = ["cy", "0", "1"];
+/// Far more than an honest program needs.
+pub(crate) const MEMORY: &str = "2MiB";
+/// An honest program needs up to about so much, with short symbols.
+const SHORT_MEMORY: u64 = 6000;
+/// Longer than a short retention, and than it takes to log a gap or its end.
+const STANDING_TIME: Duration = Duration::from_secs(9);
+
+/// Whether programs fail in a run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Failures {
+    #[default]
+    Never,
+    /// Where their rules run away, and so in every copy alike.
+    Runaways,
+    /// Also wherever a copy is short of memory.
+    Erratic,
+}
+
+/// The memory of a copy that starts with this random number, while some are short of it.
+pub(crate) fn short_memory(draw: u64) -> u64 {
+    if (draw >> 8).is_multiple_of(2) { (draw >> 16) % SHORT_MEMORY } else { u64::MAX }
+}
+
+/// With no more writes, sees that whatever depends on no failed program goes on. Then mends all programs.
+pub(crate) async fn stand_and_mend(rng: &mut Rng, writers: Vec<Writer<'_>>, subscribers: &mut [Subscriber<'_>]) {
+    let cluster = writers[0].cluster;
+    fail_on_timeout(cluster, "what depends on no failed program does not go on");
+    cluster.sleep(STANDING_TIME).await;
+    let Reply::Status(status) = retry(cluster, rng, Request::Status).await.0 else { panic!("no status") };
+    let name = |id| cluster.network.programs[id].name[1..].parse::<usize>().expect("a program is named by its index");
+    let failed = BTreeSet::from_iter(status.failures.keys().map(name));
+    let positions = Vec::from_iter(writers.iter().map(|it| (it.source, cluster.history().position(it.source))));
+    let is_spared = |subscriber: &&mut Subscriber| cluster.spec.programs_of(subscriber.queries()).is_disjoint(&failed);
+    join_all(subscribers.iter_mut().filter(is_spared).map(|subscriber| task(subscriber.catch_up(&positions)))).await;
+    cluster.history().standing = Some((status.cut, failed));
+
+    cluster.is_mended.set(true);
+    for mut writer in writers {
+        let symbols = writer.symbols;
+        let row = |a: &Constant, b: &Constant| vec![Constant::Symbol(TRIGGER[0].into()), a.clone(), b.clone()];
+        let rows = symbols.iter().flat_map(|a| symbols.iter().map(move |b| row(a, b)));
+        let deletes = rows.flat_map(|row| (0..RELATIONS.len()).map(move |relation| (relation, row.clone())));
+        writer.write_edit(Edit { deletes: deletes.collect(), ..Edit::default() }).await;
+    }
+}
+
+impl Record<'_> {
+    /// The first cut between two at which some queries have no answer.
+    pub(crate) fn first_failure(&self, oracle: &mut Oracle, queries: &[Query], after: Cut, before: Cut) -> Option<Cut> {
+        let (programs, mut passed) = (self.spec.programs_of(queries), self.cuts.range(after.next()..before));
+        passed.find(|(_, vector)| !oracle.failed(&self.positions(vector)).is_disjoint(&programs)).map(|(&cut, _)| cut)
+    }
+
+    /// Promise 9. That no event is of a cut at which a program failed, and that none passes over one unless it is merged,
+    /// is a case of promise 2.
+    pub(crate) fn gaps_are_crossed_alike(&self, oracle: &mut Oracle, retention: Duration) {
+        if self.spec.failures != Failures::Runaways {
+            return;
+        }
+        for Event { queries, before, after, at, .. } in
+            self.history.events.iter().filter(|it| it.kind == PieceKind::Merged)
+        {
+            let (before, end) = (&before.as_ref().expect("no snapshot").event_header, after.event_header.cut);
+            if *at - self.last_write_in(&before.vector) >= retention || self.history.is_void(before.cut) {
+                continue;
+            }
+            let programs = self.spec.programs_of(queries);
+            let Some(begin) = self.first_failure(oracle, queries, before.cut, end) else {
+                panic!("promise 9: a merged diff from cut {} to {end}, and nothing failed", before.cut)
+            };
+            for other in self.history.events.iter().filter(|it| (begin..end).contains(&it.after.event_header.cut)) {
+                let is_spared = !self.spec.programs_of(&other.queries).is_superset(&programs);
+                assert!(is_spared, "promise 9: a gap from {begin} to {end} has cut {}", other.after.event_header.cut);
+            }
+        }
+    }
+
+    /// Promise 9. At rest, the status names each program that runs away, and none that could be evaluated.
+    pub(crate) fn failed_programs_are_named(&self, oracle: &mut Oracle) {
+        let Some((cut, named)) = &self.history.standing else { return };
+        let failed = oracle.failed(&self.positions(self.cuts[cut]));
+        let is_cause = |&program: &usize| self.spec.programs_before(program).is_disjoint(&failed);
+        let causes = BTreeSet::from_iter(failed.iter().copied().filter(is_cause));
+        assert!(causes.is_subset(named) && named.is_subset(&failed), "promise 9: {named:?} are named, of {failed:?}");
+    }
+}
