@@ -132,6 +132,25 @@ pub(crate) enum Op {
     Derive(Span),
 }
 
+impl Op {
+    /// The table that it searches, if any.
+    pub fn source(&self) -> Option<Source> {
+        match self {
+            Op::Scan { search, .. }
+            | Op::IntervalScan { search, .. }
+            | Op::Present(search)
+            | Op::Absent(search)
+            | Op::Fold { search, .. } => Some(search.source),
+            _ => None,
+        }
+    }
+
+    /// Whether it may make a symbol or compile a pattern.
+    pub fn changes_context(&self) -> bool {
+        matches!(self, Op::Apply { .. } | Op::Test { test: Test::Matches | Test::NotMatches, .. })
+    }
+}
+
 /// Which changes of a table start a join, and how.
 #[derive(Clone, Copy)]
 pub(crate) enum Seed {

@@ -8,11 +8,13 @@
 //! - `code` is the bytecode, and `join` interprets it.
 //! - `store` holds the tables with their projections and aggregates (`aggregate`, `heaps`).
 //! - `dred` deletes in recursive strata, and `pruning` keeps subsumed rows out of them.
+//! - `dry_run` finds beforehand what a query needs of public views.
 //! - `stopwatch` notes where a program's time goes.
 
 pub(crate) mod aggregate;
 pub(crate) mod code;
 pub(crate) mod dred;
+mod dry_run;
 mod heaps;
 pub(crate) mod join;
 pub(crate) mod pruning;
@@ -21,7 +23,10 @@ pub(crate) mod store;
 
 use self::{
     code::{Code, Maintenance, Rule, Source, Span, Stratum, Trigger},
-    join::{Context, DeferredJoin, Join, Pass, Scratch, parallel::Access},
+    join::{
+        Context, DeferredJoin, Join, Pass, Scratch,
+        parallel::{Access, Shared},
+    },
     pruning::Pruner,
     stopwatch::Account,
     store::{Store, TableId, Uncounted, size_of_table},
@@ -30,7 +35,7 @@ use crate::{
     budget::{Meter, Metered},
     parallel::Partitions,
     table::{self, NEW, hash::RowId},
-    tenant::routing::Reader,
+    tenant::routing::{Hits, Reader},
 };
 
 /// The work of a round of recursion, beyond that of its joins.
@@ -51,6 +56,8 @@ pub(crate) struct Run<'a, 'r> {
     pub scratch: &'a mut Scratch,
     pub meter: &'a mut Meter,
     pub reader: Option<&'a mut Reader<'r>>,
+    /// For a query that runs beside others, in place of the reader and of the context's symbols.
+    pub shared: Option<&'a Shared<'a>>,
 }
 
 impl Derived {
@@ -67,8 +74,8 @@ impl Derived {
             join.code.strata.iter().try_for_each(|stratum| {
                 for summary in stratum.summaries.range() {
                     timed(join, Account::Table(join.store.summaries[summary].table), |join| {
-                        let Context { symbols, parallelism, .. } = &*join.context;
-                        join.store.refresh(summary, uncounted, (symbols, *parallelism), join.meter)
+                        let context = (join.context.symbols_or(join.shared), join.context.parallelism);
+                        join.store.refresh(summary, uncounted, context, join.meter)
                     })?;
                 }
                 join.maintenance = stratum.maintenance;
@@ -97,14 +104,14 @@ impl Derived {
 
     fn with_join<T>(&mut self, run: Run, work: impl FnOnce(&mut Join, &mut i64) -> T) -> T {
         let Derived { code, store, rounds } = self;
-        let Run { context, scratch, meter, reader } = run;
+        let Run { context, scratch, meter, reader, shared } = run;
         context.stopwatch.start();
         // No step writes to a constant's register, so the registers are moved, and not copied.
         scratch.registers = std::mem::take(&mut code.registers);
         let (pass, head, maintenance) = (Pass::FROM_SCRATCH, 0, Maintenance::Counting);
-        let (store, shared_views) = (Access::Write(store), &[][..]);
+        let (store, shared_views) = (Access::Write(store), shared.map_or(&[][..], Shared::views));
         let mut join =
-            Join { code, store, context, scratch, meter, reader, shared_views, shared: None, pass, head, maintenance };
+            Join { code, store, context, scratch, meter, reader, shared_views, shared, pass, head, maintenance };
         let done = work(&mut join, rounds);
         code.registers = std::mem::take(&mut scratch.registers);
         done
@@ -148,11 +155,11 @@ impl<'a> Rules<'_, 'a, '_> {
 
     /// Whether anything that the rules read may have changed.
     fn is_dirty(&self) -> bool {
-        let Join { code, store, reader, .. } = &*self.join;
+        let (Join { code, store, .. }, hits) = (&*self.join, hits(self.join));
         let mut triggers = code.rules[self.stratum.rules.range()].iter().flat_map(|rule| rule.triggers.range());
         self.stratum.has_input
-            || triggers.any(|trigger| match (code.triggers[trigger].source, reader) {
-                (Source::View(_), Some(reader)) => reader.hits.of(trigger).next().is_some(),
+            || triggers.any(|trigger| match (code.triggers[trigger].source, hits) {
+                (Source::View(_), Some(hits)) => hits.has(trigger),
                 (Source::Own(table) | Source::View(table), _) => !store.tables[table as usize].touched().is_empty(),
             })
     }
@@ -243,15 +250,18 @@ fn timed(join: &mut Join, account: Account, task: impl FnOnce(&mut Join) -> Mete
     done
 }
 
+/// The changed rows of views that concern a query. A program has none.
+fn hits<'a, 'r: 'a>(join: &Join<'a, 'r>) -> Option<Hits<'a>> {
+    join.reader.as_ref().map(|reader| reader.hits).or_else(|| Some(join.shared?.reader?.hits))
+}
+
 /// Joins from the changes of views and lower strata.
 fn from_below(join: &mut Join, rule: &Rule) -> Metered {
     for number in rule.triggers.range() {
         let trigger = &join.code.triggers[number];
-        match (trigger.source, &join.reader) {
+        match (trigger.source, hits(join)) {
             _ if trigger.recursive => {}
-            (Source::View(_), Some(reader)) => {
-                reader.hits.of(number).try_for_each(|rows| join.seed_all(trigger, rows))?
-            }
+            (Source::View(_), Some(hits)) => join.seed_all(trigger, &hits.of(number))?,
             (Source::Own(table), _) if join.maintenance == Maintenance::Stateless => {
                 let partitions =
                     Partitions::of_rows(join.store.tables[table as usize].touched().len(), join.context.parallelism);

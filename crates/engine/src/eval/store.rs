@@ -5,6 +5,8 @@
 //!
 //! A summary's source is never a summary, and equal summaries are stored once.
 
+use std::mem::replace;
+
 use cutwater_datalog::plan::Fold;
 use cutwater_rows::Type;
 
@@ -14,7 +16,7 @@ use crate::{
         aggregate::{self, Accumulator},
         heaps::Heaps,
     },
-    parallel::{Parallelism, Partitions},
+    parallel::{Parallelism, Partitions, parallel_map},
     symbols::Symbols,
     table::{
         NEW, Table,
@@ -22,6 +24,9 @@ use crate::{
         words::{Batch, gather, join_words},
     },
 };
+
+/// More than a row of a summary takes beside its words, and more than it takes in each index.
+const ENTRY_BYTES: usize = 96;
 
 /// A table's place in its store.
 pub(crate) type TableId = u32;
@@ -115,32 +120,45 @@ impl Store {
         &mut self,
         at: usize,
         uncounted: Uncounted,
-        (symbols, parallelism): (&Symbols, Parallelism),
+        context: (&Symbols, Parallelism),
         meter: &mut Meter,
     ) -> Metered {
         let summary = &mut self.summaries[at];
         let ids = [summary.shape.source as usize, summary.table as usize];
         let [source, table] = self.tables.get_disjoint_mut(ids).expect("a summary is not its own source");
-        if summary.accumulator.is_none() && uncounted.rows(source) > parallelism.rows() {
-            return summary.project_in_parallel(uncounted, source, table, parallelism, meter);
-        }
-        let all = source.ids().filter(|&id| source.flags(id) & NEW != 0).map(|id| (id, 1));
-        match uncounted {
-            Uncounted::Changes if source.touched().is_empty() => return Ok(()),
-            Uncounted::Changes => summary.count(source.changes(), source, table, symbols, meter, Accumulator::add)?,
-            Uncounted::All => summary.count(all.clone(), source, table, symbols, meter, Accumulator::add)?,
-        }
-        if summary.heaps().is_some_and(Heaps::is_stale) {
-            // This is amortized over the changes that made them stale, so it is not metered.
-            let (before, unlimited) = (summary.size(table), &mut Meter::unlimited());
-            summary.accumulator.iter_mut().for_each(|accumulator| accumulator.clear(table));
-            summary.count(all, source, table, symbols, unlimited, Accumulator::add_value)?;
-            meter.grow(summary.size(table) - before)?;
-        }
-        if let Some(accumulator) = &mut summary.accumulator {
-            accumulator.finish(table, symbols);
-        }
-        Ok(())
+        summary.refresh(uncounted, source, table, context, meter)
+    }
+
+    /// How many rows of their sources the summaries have yet to count.
+    pub fn uncounted(&self) -> usize {
+        self.summaries.iter().map(|summary| self.tables[summary.shape.source as usize].touched().len()).sum()
+    }
+
+    /// More memory than the summaries can need for those rows, but for the doubling of what they have.
+    pub fn most_growth(&self) -> i64 {
+        let bytes = |summary: &Summary| {
+            let [source, table] = [summary.shape.source, summary.table].map(|id| &self.tables[id as usize]);
+            source.touched().len() * (size_of::<u32>() * table.width() + ENTRY_BYTES * (1 + table.index_count()))
+        };
+        self.summaries.iter().map(bytes).sum::<usize>() as i64
+    }
+
+    /// Brings all summaries up to date side by side, without a meter. Returns by how much each has grown.
+    pub fn refresh_all(&mut self, symbols: &Symbols, parallelism: Parallelism) -> Vec<Size> {
+        let (all, Store { tables, summaries, .. }) = (self.uncounted(), self);
+        let take = |summary: &Summary| replace(&mut tables[summary.table as usize], Table::new([].into(), 0));
+        let mut taken = Vec::from_iter(summaries.iter().map(take));
+        let refresh = |(summary, table): (&mut Summary, &mut Table)| {
+            let (source, before) = (&tables[summary.shape.source as usize], summary.size(table));
+            let is_large = parallelism.is_worth_dividing(source.touched().len(), all);
+            let context = (symbols, if is_large { parallelism } else { Parallelism::UNDIVIDED });
+            let counted = summary.refresh(Uncounted::Changes, source, table, context, &mut Meter::unlimited());
+            assert!(counted.is_ok(), "an unlimited meter ran out");
+            summary.size(table) - before
+        };
+        let growths = parallel_map(parallelism.for_rows(all), summaries.iter_mut().zip(&mut taken), refresh);
+        summaries.iter().zip(taken).for_each(|(summary, table)| tables[summary.table as usize] = table);
+        growths
     }
 
     /// Counts rows that a table has gained since its summaries were brought up to date in this step. Returns by how many
@@ -192,6 +210,17 @@ impl Store {
         self.tables.iter_mut().for_each(|table| table.commit(parallelism));
     }
 
+    /// The same with the tables side by side, if many rows have changed.
+    pub fn commit_in_parallel(&mut self, parallelism: Parallelism) {
+        let all = self.tables.iter().map(|table| table.touched().len()).sum();
+        if all <= parallelism.rows() {
+            return self.commit(parallelism);
+        }
+        parallel_map(parallelism.for_rows(all), &mut self.tables, |table| {
+            table.commit(parallelism.for_share(table.touched().len(), all));
+        });
+    }
+
     /// The rows of the tables that are no summaries, and the memory of all.
     pub fn size(&self) -> Size {
         let tables = self.tables.iter().map(size_of_table).fold(Size::default(), |all, size| all + size);
@@ -223,6 +252,36 @@ pub(crate) fn size_of_table(table: &Table) -> Size {
 }
 
 impl Summary {
+    fn refresh(
+        &mut self,
+        uncounted: Uncounted,
+        source: &Table,
+        table: &mut Table,
+        (symbols, parallelism): (&Symbols, Parallelism),
+        meter: &mut Meter,
+    ) -> Metered {
+        if self.accumulator.is_none() && uncounted.rows(source) > parallelism.rows() {
+            return self.project_in_parallel(uncounted, source, table, parallelism, meter);
+        }
+        let all = source.ids().filter(|&id| source.flags(id) & NEW != 0).map(|id| (id, 1));
+        match uncounted {
+            Uncounted::Changes if source.touched().is_empty() => return Ok(()),
+            Uncounted::Changes => self.count(source.changes(), source, table, symbols, meter, Accumulator::add)?,
+            Uncounted::All => self.count(all.clone(), source, table, symbols, meter, Accumulator::add)?,
+        }
+        if self.heaps().is_some_and(Heaps::is_stale) {
+            // This is amortized over the changes that made them stale, so it is not metered.
+            let (before, unlimited) = (self.size(table), &mut Meter::unlimited());
+            self.accumulator.iter_mut().for_each(|accumulator| accumulator.clear(table));
+            self.count(all, source, table, symbols, unlimited, Accumulator::add_value)?;
+            meter.grow(self.size(table) - before)?;
+        }
+        if let Some(accumulator) = &mut self.accumulator {
+            accumulator.finish(table, symbols);
+        }
+        Ok(())
+    }
+
     /// Counts very many rows of a projection's source.
     fn project_in_parallel(
         &self,

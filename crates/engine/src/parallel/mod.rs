@@ -10,7 +10,12 @@
 
 mod pool;
 
-use std::{iter::repeat_n, ops::Range, sync::Arc};
+use std::{
+    iter::repeat_n,
+    ops::Range,
+    sync::{Arc, Mutex},
+    thread,
+};
 
 use rayon::{ThreadPool, prelude::*};
 use smallvec::{SmallVec, smallvec};
@@ -21,6 +26,9 @@ pub(crate) const PARTITIONS: usize = 16;
 const MORSEL_WORK: usize = 128 << 10;
 /// A task stays on the calling thread while the rest of it is estimated at fewer morsels than this.
 const MIN_PARALLEL_MORSELS: usize = 3;
+/// Of tasks that run side by side, one is divided too if it is more than all divided by this, and more than so many morsels.
+const LARGE_SHARE: usize = 4;
+const LARGE_MORSELS: usize = 4;
 /// How many bytes of rows are encoded or decoded in the time of a unit of work.
 const ROW_BYTES_PER_WORK: usize = 6;
 /// About what it costs to find or make a row in a table, in units of work.
@@ -47,6 +55,9 @@ impl Default for Parallelism {
 }
 
 impl Parallelism {
+    /// No task is large. Only for those that buffer nothing.
+    pub(crate) const UNDIVIDED: Parallelism = Parallelism { work: usize::MAX / 64, threads: 1 };
+
     /// Morsels of this much work. They run on threads if the host has cores, unless they are too small to be worth
     /// waking one.
     pub fn new(work: usize) -> Parallelism {
@@ -67,6 +78,16 @@ impl Parallelism {
     /// The same, with no more threads than `rows` rows are worth. Waking a thread costs as much as a few thousand rows.
     pub(crate) fn for_rows(self, rows: usize) -> Parallelism {
         self.with_at_most(2 * rows / self.rows())
+    }
+
+    /// The same for a `part` of a `whole`, whose other parts run at the same time.
+    pub(crate) fn for_share(self, part: usize, whole: usize) -> Parallelism {
+        self.with_at_most(if self.is_worth_dividing(part, whole) { self.threads } else { 1 })
+    }
+
+    /// Whether so many rows would keep one thread busy long after others have finished the rest of the whole.
+    pub(crate) fn is_worth_dividing(self, part: usize, whole: usize) -> bool {
+        part > (whole / LARGE_SHARE).max(LARGE_MORSELS * self.rows())
     }
 
     /// The same, with at most `threads` threads, but at least one.
@@ -179,6 +200,27 @@ pub fn parallel_map<T: Send, R: Send>(
     };
     let share = if parallelism.threads < pool::threads() { (tasks.len() / parallelism.threads).max(1) } else { 1 };
     pool.install(|| tasks.into_par_iter().with_min_len(share).with_max_len(share).map(&work).collect())
+}
+
+/// The same for tasks that may take long, on the calling thread and others that end with the call.
+pub(crate) fn map_on_new_threads<T: Send, R: Send>(
+    parallelism: Parallelism,
+    tasks: impl IntoIterator<Item = T>,
+    work: impl Fn(T) -> R + Sync,
+) -> Vec<R> {
+    let tasks = Vec::from_iter(tasks);
+    let mut results = Vec::from_iter(tasks.iter().map(|_| None));
+    let threads = parallelism.with_at_most(tasks.len()).threads;
+    let queue = Mutex::new(tasks.into_iter().zip(&mut results));
+    let next = || queue.lock().expect("no panic under the lock").next();
+    let run = || std::iter::from_fn(next).for_each(|(task, result)| *result = Some(work(task)));
+    thread::scope(|scope| {
+        // If the host refuses a thread, the others do its part.
+        (1..threads).for_each(|_| _ = thread::Builder::new().name("engine".into()).spawn_scoped(scope, run));
+        run();
+    });
+    drop(queue);
+    results.into_iter().flatten().collect()
 }
 
 /// Appends zeros. Most of the cost is in page faults, which threads can take side by side.

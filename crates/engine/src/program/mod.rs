@@ -138,7 +138,7 @@ impl DeltaRules {
         let meter = &mut Meter::new(Meter::UNLIMITED, Size { rows: Meter::UNLIMITED, bytes: self.headroom });
         // The input alone may have been too much.
         meter.grow(Size::default())?;
-        let done = task(derived, Run { context, scratch, meter, reader: None });
+        let done = task(derived, Run { context, scratch, meter, reader: None, shared: None });
         self.work += (Meter::UNLIMITED - meter.work) as u64;
         self.headroom = meter.headroom.bytes;
         done

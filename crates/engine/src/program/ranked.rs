@@ -49,7 +49,8 @@ fn evaluate(plan: &Plan, inputs: &[(RelationId, Changes)], meter: &mut Meter) ->
         loader.count(&lists, &mut derived.store, &mut scratch.pending, &mut context);
     }
     loaders.iter_mut().for_each(|loader| loader.finish(&mut derived.store));
-    derived.run(Uncounted::All, Run { context: &mut context, scratch: &mut scratch, meter, reader: None })?;
+    derived
+        .run(Uncounted::All, Run { context: &mut context, scratch: &mut scratch, meter, reader: None, shared: None })?;
 
     let mut tables = Tables::new();
     for stratum in &plan.strata {

@@ -53,12 +53,12 @@ impl PublicCache {
         PublicCache { view, table: None, version: 0, held: Rows::default(), keys: BTreeSet::new() }
     }
 
-    /// Fetches the rows whose key has this hash. Returns those that the table lacks.
+    /// Fetches the rows whose keys have these hashes. Returns those that the table lacks.
     ///
     /// A query is charged for each row but not for its size, which the tenant does not control, as with any other view.
-    pub fn fetch(&mut self, columns: &Columns, hash: u32, meter: &mut Meter) -> Metered<Changes> {
+    pub fn fetch(&mut self, columns: &Columns, hashes: &[u32], meter: &mut Meter) -> Metered<Changes> {
         let (versions, mut found) = (self.view.read(), Vec::new());
-        for row in versions.find(self.version, columns, hash) {
+        for row in hashes.iter().flat_map(|&hash| versions.find(self.version, columns, hash)) {
             meter.spend(COUNT_WORK)?;
             found.push(row.clone());
         }

@@ -3,10 +3,12 @@
 //! A commit is a sequence of small tasks: update the views' summaries, route the changes through the read set, run each
 //! query that they affect, and then compile and run each new one. A task that runs out of *fuel* is undone, or left so
 //! that it can be redone from scratch. So a caller can try a commit on a shared thread, and move it if it proves long.
+//! A large commit with unlimited fuel first runs as many queries as it can in `parallel`.
 //!
 //! A query fails only while it grows, or for its own work. Its failure frees all that only it needed.
 
 pub(crate) mod cache;
+mod parallel;
 pub(crate) mod public;
 mod query;
 mod read_set;
@@ -205,6 +207,7 @@ impl Tenant {
     }
 
     fn advance(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
+        let is_unlimited = commit.fuel == Meter::UNLIMITED;
         for query in std::mem::take(&mut self.removed) {
             if let Some(&slot) = self.slot_of.get(&query) {
                 self.remove_query(slot);
@@ -227,6 +230,10 @@ impl Tenant {
                 self.restart(&mut query, slot);
                 self.slots[slot as usize] = Some(query);
             }
+        }
+        if is_unlimited && commit.routes.as_ref().is_some_and(|routes| routes.rows() > self.context.parallelism.rows())
+        {
+            self.run_in_parallel(commit);
         }
         self.run_waiting(commit)?;
         self.commit_views();
@@ -255,23 +262,23 @@ impl Tenant {
 
     /// Brings the summaries up to date, the oldest first. One that outgrows the budget fails the queries that read it.
     fn summarize(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
-        let mut over_budget = Vec::new();
         let mut headroom = self.headroom();
-        let store = &mut self.views.store;
+        let (store, Context { symbols, parallelism, .. }) = (&mut self.views.store, &self.context);
         store.tables.iter_mut().for_each(Table::order_touched);
-        let changes = store.summaries.iter().map(|summary| store.tables[summary.shape.source as usize].touched().len());
-        let work = (COUNT_WORK * changes.sum::<usize>()) as i64;
+        let (changes, mut over_budget) = (store.uncounted(), Vec::new());
+        let work = (COUNT_WORK * changes) as i64;
         if work > commit.fuel {
             return Err(Interrupted);
         }
+        let is_parallel = changes > parallelism.rows() && store.most_growth() <= headroom.bytes;
+        let growths = is_parallel.then(|| store.refresh_all(symbols, *parallelism));
         for summary in 0..store.summaries.len() {
             let mut meter = Meter::new(Meter::UNLIMITED, headroom);
-            match store.refresh(
-                summary,
-                Uncounted::Changes,
-                (&self.context.symbols, self.context.parallelism),
-                &mut meter,
-            ) {
+            let refreshed = match &growths {
+                Some(growths) => meter.grow(growths[summary]),
+                None => store.refresh(summary, Uncounted::Changes, (symbols, *parallelism), &mut meter),
+            };
+            match refreshed {
                 Ok(()) => headroom = meter.headroom,
                 Err(_) => over_budget.push(store.abandon(summary)),
             }
@@ -328,16 +335,19 @@ impl Tenant {
     fn run(&mut self, query: &mut Query, slot: QuerySlot, commit: &mut Commit, meter: &mut Meter) -> Metered {
         let hits = commit.routes.as_ref().map(|routes| routes.to(slot)).unwrap_or_default();
         let mut reader = Reader { views: &mut self.views, hits, slot, reads: &mut self.reads };
-        let run = Run { context: &mut self.context, scratch: &mut commit.scratch, meter, reader: Some(&mut reader) };
+        let run = Run {
+            context: &mut self.context,
+            scratch: &mut commit.scratch,
+            meter,
+            reader: Some(&mut reader),
+            shared: None,
+        };
         query.derived.run(query.uncounted, run)?;
         self.reads.commit();
 
-        meter.headroom.bytes = clamp_amount(self.budget.bytes) - self.answer_bytes;
-        let (changes, growth) = query.changes(&self.context, meter)?;
-        query.answer_bytes += growth;
+        let room = clamp_amount(self.budget.bytes) - self.answer_bytes;
+        let (changes, growth) = query.finish(room, (&self.context.symbols, self.context.parallelism), meter)?;
         self.answer_bytes += growth;
-        query.derived.store.commit(self.context.parallelism);
-        query.uncounted = Uncounted::Changes;
         if !changes.is_empty() {
             commit.outcomes.push((query.id, Outcome::Changed(changes)));
         }
@@ -403,7 +413,7 @@ impl Tenant {
     }
 
     fn commit_views(&mut self) {
-        self.views.store.commit(self.context.parallelism);
+        self.views.store.commit_in_parallel(self.context.parallelism);
         self.measure_views();
     }
 

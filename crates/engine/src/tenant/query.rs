@@ -7,10 +7,9 @@ use crate::{
     budget::{BYTES_PER_WORK, Limit, MAX_ROW_BYTES, Meter, Metered, RebuildCost, Size},
     eval::{
         Derived,
-        join::Context,
         store::{TableId, Uncounted},
     },
-    parallel::Partitions,
+    parallel::{Parallelism, Partitions},
     planner::{self, Inputs},
     symbols::Symbols,
     table::{
@@ -91,10 +90,24 @@ impl Query {
         out.finish()
     }
 
+    /// Ends a run, unless the answer grows by more than `room` bytes. Returns its changes, and by how much it has grown.
+    pub fn finish(
+        &mut self,
+        room: i64,
+        (symbols, parallelism): (&Symbols, Parallelism),
+        meter: &mut Meter,
+    ) -> Metered<(Vec<Changes>, i64)> {
+        meter.headroom.bytes = room;
+        let (changes, growth) = self.changes(symbols, parallelism, meter)?;
+        self.answer_bytes += growth;
+        self.derived.store.commit(parallelism);
+        self.uncounted = Uncounted::Changes;
+        Ok((changes, growth))
+    }
+
     /// The changes of the answer in this step, and by how many bytes they grow it. That is charged to the meter.
-    pub fn changes(&self, context: &Context, meter: &mut Meter) -> Metered<(Vec<Changes>, i64)> {
-        let (table, mut lists, mut growth) = (self.answer_table(), Vec::new(), 0);
-        let (symbols, parallelism, mut uncharged_bytes) = (&context.symbols, context.parallelism, 0);
+    fn changes(&self, symbols: &Symbols, parallelism: Parallelism, meter: &mut Meter) -> Metered<(Vec<Changes>, i64)> {
+        let (table, mut lists, mut growth, mut uncharged_bytes) = (self.answer_table(), Vec::new(), 0, 0);
         if self.gains_too_long_a_row(symbols) {
             return Err(Limit::Row);
         }

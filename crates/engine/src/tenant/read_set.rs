@@ -13,13 +13,13 @@ use std::collections::{BTreeMap, hash_map::Entry};
 
 use foldhash::HashMap;
 
-use crate::tenant::views::PathId;
+use crate::tenant::{routing::ReadChange, views::PathId};
 
 /// A query's place in its tenant.
 pub(crate) type QuerySlot = u32;
 
 /// What a read is charged. It takes about 20 bytes if its key has no other subscriber, and up to 100 if it has one.
-const READ_BYTES: usize = 48;
+pub(crate) const READ_BYTES: usize = 48;
 /// Garbage is collected once it exceeds the live reads divided by this.
 const GARBAGE_SHARE: usize = 4;
 /// It is also collected at this many dead subscribers, which bounds what one lookup has to skip.
@@ -111,6 +111,14 @@ impl ReadSet {
         }
         if *count == 0 {
             self.emptied.push((path, hash, subscriber));
+        }
+    }
+
+    /// The same with several searches of one query.
+    #[inline]
+    pub fn add_all(&mut self, slot: QuerySlot, reads: impl IntoIterator<Item = ReadChange>) {
+        for ReadChange { path, hash, trigger, change } in reads {
+            self.add((path, hash), slot, trigger, change);
         }
     }
 

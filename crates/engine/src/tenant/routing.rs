@@ -1,5 +1,7 @@
 //! Routes the changed rows of views to the queries that have read their keys, and records what a running query reads.
 
+use smallvec::SmallVec;
+
 use crate::{
     budget::{BYTES_PER_WORK, COUNT_WORK, Meter, Metered, Size},
     parallel::{Parallelism, parallel_map},
@@ -10,7 +12,7 @@ use crate::{
         words::{BATCH_ROWS, gather},
     },
     tenant::{
-        read_set::{QuerySlot, ReadSet},
+        read_set::{QuerySlot, READ_BYTES, ReadSet},
         views::{AccessPath, PathId, Purpose, Views},
     },
 };
@@ -104,18 +106,39 @@ impl Routes {
         self.hits.chunk_by(|a, b| a.slot == b.slot).rev().map(|hits| hits[0].slot).collect()
     }
 
+    /// From how many rows the joins of all queries start.
+    pub fn rows(&self) -> usize {
+        Hits { hits: &self.hits, rows: &self.rows }.rows()
+    }
+
     pub fn to(&self, slot: QuerySlot) -> Hits<'_> {
         let rest = &self.hits[self.hits.partition_point(|hit| hit.slot < slot)..];
         Hits { hits: &rest[..rest.partition_point(|hit| hit.slot == slot)], rows: &self.rows }
     }
 }
 
-impl<'a> Hits<'a> {
+impl Hits<'_> {
     /// The changed rows that a trigger has to see.
-    pub fn of(self, trigger: usize) -> impl Iterator<Item = &'a [RowId]> + use<'a> {
+    #[inline]
+    pub fn of(self, trigger: usize) -> SmallVec<[RowId; 16]> {
+        let mut rows = SmallVec::new();
+        self.from(trigger).for_each(|hit| rows.extend_from_slice(&self.rows[hit.rows.0..hit.rows.1]));
+        rows
+    }
+
+    /// Whether there are any.
+    pub fn has(self, trigger: usize) -> bool {
+        self.from(trigger).next().is_some()
+    }
+
+    /// How many all triggers have to see.
+    pub fn rows(self) -> usize {
+        self.hits.iter().map(|hit| hit.rows.1 - hit.rows.0).sum()
+    }
+
+    fn from(&self, trigger: usize) -> impl Iterator<Item = &Hit> {
         let rest = &self.hits[self.hits.partition_point(|hit| (hit.trigger as usize) < trigger)..];
-        let hits = rest.iter().take_while(move |hit| hit.trigger as usize == trigger);
-        hits.map(move |hit| &self.rows[hit.rows.0..hit.rows.1])
+        rest.iter().take_while(move |hit| hit.trigger as usize == trigger)
     }
 }
 
@@ -127,46 +150,81 @@ pub(crate) struct Reader<'a> {
     pub reads: &'a mut ReadSet,
 }
 
-/// A search that a run from scratch would now make (1), or no longer make (-1).
-pub(crate) struct ReadChange {
-    path: PathId,
-    hash: u32,
-    trigger: u32,
-    change: i32,
+/// The same for one of several threads, which neither fetches nor records.
+#[derive(Clone, Copy)]
+pub(crate) struct SharedReader<'a> {
+    pub views: &'a Views,
+    pub hits: Hits<'a>,
+    pub reads: &'a ReadSet,
 }
 
-impl Reader<'_> {
-    /// Records a search for a key, and first fetches its rows if they are a public view's.
-    #[inline(never)]
-    pub fn record(&mut self, read: ReadChange, symbols: &mut Symbols, meter: &mut Meter) -> Metered {
-        if read.change > 0 && self.views.is_public(read.path) && !self.reads.has(read.path, read.hash) {
-            self.views.fetch(read.path, read.hash, symbols, meter)?;
-        }
-        self.record_all([read], meter)
-    }
+/// A search that a run from scratch would now make (1), or no longer make (-1).
+#[derive(Clone, Copy)]
+pub(crate) struct ReadChange {
+    pub path: PathId,
+    pub hash: u32,
+    pub trigger: u32,
+    pub change: i32,
+}
 
+impl ReadChange {
     /// Hashes the key of a search, and charges for recording it.
-    #[inline(never)]
-    pub fn prepare(
-        &self,
-        path: PathId,
+    #[inline]
+    pub fn new(
+        (views, path): (&Views, PathId),
         key: impl Iterator<Item = u32>,
         (trigger, change): (u32, i64),
         symbols: &Symbols,
         meter: &mut Meter,
     ) -> Metered<ReadChange> {
-        let (hash, bytes) = self.views.path(path).hash(key, symbols);
+        let (hash, bytes) = views.path(path).hash(key, symbols);
         meter.spend(COUNT_WORK + bytes / BYTES_PER_WORK)?;
         Ok(ReadChange { path, hash, trigger, change: change as i32 })
+    }
+
+    /// Whether it is the first to search a public view for its key.
+    #[inline]
+    pub fn needs_fetch(&self, views: &Views, reads: &ReadSet) -> bool {
+        self.change > 0 && views.is_public(self.path) && !reads.has(self.path, self.hash)
+    }
+
+    /// The most memory that it takes, while it waits to be recorded or afterwards.
+    pub fn size(&self) -> Size {
+        Size::of_bytes(if self.change > 0 { READ_BYTES } else { size_of::<ReadChange>() })
+    }
+}
+
+impl Reader<'_> {
+    pub fn shared(&self) -> SharedReader<'_> {
+        SharedReader { views: self.views, hits: self.hits, reads: self.reads }
+    }
+
+    /// Records a search for a key, and first fetches its rows if they are a public view's.
+    #[inline]
+    pub fn record(&mut self, read: ReadChange, symbols: &mut Symbols, meter: &mut Meter) -> Metered {
+        if read.needs_fetch(self.views, self.reads) {
+            self.views.fetch(read.path, &[read.hash], symbols, meter)?;
+        }
+        self.record_all([read], meter)
     }
 
     /// Records searches that need no fetch.
     #[inline]
     pub fn record_all(&mut self, reads: impl IntoIterator<Item = ReadChange>, meter: &mut Meter) -> Metered {
         let before = self.reads.bytes();
-        for ReadChange { path, hash, trigger, change } in reads {
-            self.reads.add((path, hash), self.slot, trigger, change);
-        }
+        self.reads.add_all(self.slot, reads);
         meter.grow(Size::of_bytes(self.reads.bytes() - before))
+    }
+
+    /// Fetches the keys of searches that are yet to be made. They count as read until the read set's next commit.
+    pub fn fetch_ahead(&mut self, mut reads: Vec<ReadChange>, symbols: &mut Symbols, meter: &mut Meter) -> Metered {
+        reads.retain(|read| read.needs_fetch(self.views, self.reads));
+        reads.sort_unstable_by_key(|read| (read.path, read.hash, read.trigger));
+        reads.dedup_by_key(|read| (read.path, read.hash));
+        for reads in reads.chunk_by(|a, b| a.path == b.path).flat_map(|reads| reads.chunks(BATCH_ROWS)) {
+            self.views.fetch(reads[0].path, &Vec::from_iter(reads.iter().map(|read| read.hash)), symbols, meter)?;
+            self.reads.add_all(self.slot, reads.iter().map(|&read| ReadChange { change: 0, ..read }));
+        }
+        Ok(())
     }
 }

@@ -165,14 +165,14 @@ impl Views {
         self.path(path).public.is_some()
     }
 
-    /// Copies the rows of a public view that a search for a key with this hash could find.
-    pub fn fetch(&mut self, path: PathId, hash: u32, symbols: &mut Symbols, meter: &mut Meter) -> Metered {
+    /// Copies the rows of a public view that searches for keys with these hashes could find.
+    pub fn fetch(&mut self, path: PathId, hashes: &[u32], symbols: &mut Symbols, meter: &mut Meter) -> Metered {
         let (view, columns) = self.path(path).public.clone().expect("a path into a public view");
         let cache = self.caches.get_mut(&view).expect("a shared view");
-        let (changes, table) = (cache.fetch(&columns, hash, meter)?, cache.table.expect("a view with a path"));
-        cache.keys.insert(hash);
+        let (changes, table) = (cache.fetch(&columns, hashes, meter)?, cache.table.expect("a view with a path"));
+        cache.keys.extend(hashes);
         // Reported even for a key that was of interest before: while its index was dropped, no version has listed it.
-        self.interests.push(Interest { view, key: hash, begins: true });
+        self.interests.extend(hashes.iter().map(|&key| Interest { view, key, begins: true }));
         if changes.is_empty() {
             return Ok(());
         }

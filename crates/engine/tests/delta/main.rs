@@ -6,6 +6,7 @@ mod costs;
 mod exactness;
 mod joins;
 mod memory;
+mod parallel;
 mod plans;
 mod profiles;
 mod public;

@@ -8,7 +8,7 @@ use super::{
 };
 
 /// They search the same views by different keys, and so find rows and groups that another has fetched in part.
-const NARROW_QUERIES: [(&str, &str); 7] = [
+pub(super) const NARROW_QUERIES: [(&str, &str); 7] = [
     ("a: symbol", "answer(a) :- score(a, 0). answer(b) :- answer(a), link(a, b), !score(b, _)."),
     ("a: symbol, n: number", "answer(a, n) :- score(a, 1), n = count : { link(a, _) }."),
     ("a: symbol, n: number", "answer(b, n) :- score(b, 2), link(a, b), n = count : { link(a, _) }."),

@@ -30,9 +30,14 @@ impl Join<'_, '_> {
     /// Called after every [`BATCH_ROWS`] derivations. A parallel worker leaves them to its caller.
     #[inline(never)]
     pub fn count_batch(&mut self) -> Metered {
-        let (Scratch { derived, waiting, found, .. }, Access::Write(_)) = (&mut *self.scratch, &self.store) else {
+        let (Scratch { derived, waiting, found, is_dry_run, .. }, Access::Write(_)) = (&mut *self.scratch, &self.store)
+        else {
             return Ok(());
         };
+        if *is_dry_run {
+            derived.clear();
+            return Ok(());
+        }
         let rows = self.context.parallelism.rows();
         *found += BATCH_ROWS;
         if *found <= rows {

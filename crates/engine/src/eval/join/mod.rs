@@ -40,7 +40,10 @@ use crate::{
         hash::RowId,
         words::{BATCH_ROWS, Batch, gather, width},
     },
-    tenant::routing::{ReadChange, Reader},
+    tenant::{
+        routing::{ReadChange, Reader},
+        views::PathId,
+    },
 };
 
 /// What all the rules of a program, or of a tenant, share.
@@ -51,6 +54,14 @@ pub(crate) struct Context {
     pub undefined: u64,
     pub parallelism: Parallelism,
     pub stopwatch: Stopwatch,
+}
+
+impl Context {
+    /// The symbols, unless a join borrows others.
+    #[inline]
+    pub fn symbols_or<'a>(&'a self, shared: Option<&Shared<'a>>) -> &'a Symbols {
+        shared.map_or(&self.symbols, |shared| shared.symbols)
+    }
 }
 
 /// Buffers that last from one join to the next, so that they are allocated once.
@@ -69,8 +80,11 @@ pub(crate) struct Scratch {
     pub waiting: Vec<Batch>,
     /// How many derivations the running rule has found on the calling thread.
     pub found: usize,
-    /// In a parallel worker, the reads that its caller is to record.
+    /// In a join that may only read the tenant, the reads that its caller is to record.
     pub reads: Vec<ReadChange>,
+    /// Whether derivations and reads are dropped, and the reads that need a fetch.
+    pub is_dry_run: bool,
+    pub unfetched: Vec<ReadChange>,
     choice_points: Vec<ChoicePoint>,
     /// The rows that searches of interval indexes have found, and that have yet to be tried.
     listed: Vec<RowId>,
@@ -122,9 +136,9 @@ pub(crate) struct Join<'a, 'r> {
     pub meter: &'a mut Meter,
     /// A query's views, and the record of its reads.
     pub reader: Option<&'a mut Reader<'r>>,
-    /// In a parallel worker, which has no reader, the tables of the views.
+    /// In a parallel worker or a query beside others, which have no reader, the tables of the views.
     pub shared_views: &'a [Table],
-    /// In a parallel worker, what it borrows from its caller.
+    /// In those two, what they borrow from their caller.
     pub shared: Option<&'a Shared<'a>>,
     pub pass: Pass,
     pub head: TableId,
@@ -276,21 +290,7 @@ impl Join<'_, '_> {
                     .is_none_or(|id| table.flags(id) & self.pass.visibility(search.role) == 0)
             }
             Op::Fold { search, zero_over_nothing, result } => self.fold(search, zero_over_nothing, result),
-            Op::Read { path, key, trigger } => {
-                let key = gather(&self.scratch.registers, self.code.numbers(key));
-                let (change, symbols) = (self.pass.change, &mut self.context.symbols);
-                match (&mut self.reader, self.shared) {
-                    (Some(reader), _) => {
-                        let read = reader.prepare(path, key, (trigger, change), symbols, self.meter)?;
-                        reader.record(read, symbols, self.meter)?;
-                    }
-                    (None, Some(Shared { symbols, reader: Some(reader) })) => {
-                        self.scratch.reads.push(reader.prepare(path, key, (trigger, change), symbols, self.meter)?);
-                    }
-                    (None, _) => unreachable!("only a query reads views"),
-                }
-                true
-            }
+            Op::Read { path, key, trigger } => self.read(path, key, trigger)?,
             Op::Compare { a, b, equal } => {
                 let word = |register: Register, word: usize| self.scratch.registers[register as usize + word];
                 (0..width(a.kind)).all(|at| word(a.register, at) == word(b, at)) == equal
@@ -317,6 +317,28 @@ impl Join<'_, '_> {
                 false
             }
         })
+    }
+
+    /// Records a read, or leaves that to the caller. Returns false if the key needs a fetch that this join cannot make.
+    #[inline(never)]
+    fn read(&mut self, path: PathId, key: Span, trigger: u32) -> Metered<bool> {
+        let Scratch { registers, reads, is_dry_run, unfetched, .. } = self.scratch;
+        let (key, change) = (gather(registers, self.code.numbers(key)), (trigger, self.pass.change));
+        if let Some(reader) = &mut self.reader {
+            let read = ReadChange::new((reader.views, path), key, change, &self.context.symbols, self.meter)?;
+            return reader.record(read, &mut self.context.symbols, self.meter).map(|()| true);
+        }
+        let Some(Shared { symbols, reader: Some(reader) }) = self.shared else { unreachable!("a query reads views") };
+        if *is_dry_run && !reader.views.is_public(path) {
+            return Ok(true);
+        }
+        let read = ReadChange::new((reader.views, path), key, change, symbols, self.meter)?;
+        let is_held = !read.needs_fetch(reader.views, reader.reads);
+        if !(is_held && *is_dry_run) {
+            self.meter.grow(read.size())?;
+            if is_held { reads } else { unfetched }.push(read);
+        }
+        Ok(is_held)
     }
 
     /// Takes the next result of the latest choice point. Returns the step at which to continue, and the rank so far.

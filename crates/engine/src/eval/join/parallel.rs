@@ -4,14 +4,13 @@
 //! They encode the rows that they derive or, if those are stored, return them to be counted in bulk after each morsel.
 //!
 //! A join is charged the same work as on one thread. One that makes symbols, matches patterns or may fetch from a
-//! public view stays on the calling thread.
+//! public view stays on the calling thread. A query that runs beside others fetches nothing.
 
 use std::{
     mem::take,
     ops::{Deref, DerefMut, Range},
 };
 
-use cutwater_datalog::plan::Test;
 use cutwater_rows::Changes;
 
 use crate::{
@@ -23,8 +22,8 @@ use crate::{
     },
     parallel::{Parallelism, Partitions},
     symbols::Symbols,
-    table::{codec::Pieces, hash::RowId, words::Batch},
-    tenant::routing::{ReadChange, Reader},
+    table::{Table, codec::Pieces, hash::RowId, words::Batch},
+    tenant::routing::{ReadChange, SharedReader},
 };
 
 /// A morsel ends between two rows. A worker buffers all that it derives, so it abandons a morsel that takes this many
@@ -59,10 +58,17 @@ impl DerefMut for Access<'_> {
     }
 }
 
-/// What a worker borrows from its caller, beside the tables.
+/// What a worker, or a query that runs beside others, borrows from its caller.
 pub(crate) struct Shared<'a> {
     pub symbols: &'a Symbols,
-    pub reader: Option<&'a Reader<'a>>,
+    pub reader: Option<SharedReader<'a>>,
+}
+
+impl<'a> Shared<'a> {
+    /// The tables of the views. A program has none.
+    pub fn views(&self) -> &'a [Table] {
+        self.reader.map_or(&[], |reader| reader.views.tables())
+    }
 }
 
 /// The result of one morsel.
@@ -99,9 +105,8 @@ impl Join<'_, '_> {
 
     fn only_reads(&self, trigger: &Trigger) -> bool {
         self.code.ops[trigger.ops.range()].iter().all(|op| match op {
-            Op::Read { path, .. } => self.reader.as_ref().is_some_and(|reader| !reader.views.is_public(*path)),
-            Op::Apply { .. } | Op::Test { test: Test::Matches | Test::NotMatches, .. } => false,
-            _ => true,
+            Op::Read { path, .. } => self.reader.as_ref().is_none_or(|reader| !reader.views.is_public(*path)),
+            _ => !op.changes_context(),
         })
     }
 
@@ -109,9 +114,7 @@ impl Join<'_, '_> {
     fn run_in_parallel(&mut self, trigger: &Trigger, rows: &[RowId], partitions: &mut Partitions) -> Metered {
         let mut found = self.search_in_parallel(trigger, rows, partitions);
         self.count_all(&mut Vec::from_iter(found.iter_mut().map(|found| take(&mut found.derived))))?;
-        if let Some(reader) = &mut self.reader {
-            reader.record_all(found.iter_mut().flat_map(|found| take(&mut found.reads)), self.meter)?;
-        }
+        self.record_all(found.iter_mut().flat_map(|found| take(&mut found.reads)))?;
         for WorkerOutput { encoded, work, undefined, mut abandoned, .. } in found {
             self.meter.spend(work)?;
             self.context.undefined += undefined;
@@ -125,16 +128,24 @@ impl Join<'_, '_> {
         Ok(())
     }
 
+    fn record_all(&mut self, mut reads: impl Iterator<Item = ReadChange>) -> Metered {
+        match &mut self.reader {
+            Some(reader) => reader.record_all(reads, self.meter),
+            None => reads.try_for_each(|read| self.meter.grow(self.scratch.reads.push_mut(read).size())),
+        }
+    }
+
     fn search_in_parallel(&self, trigger: &Trigger, rows: &[RowId], partitions: &mut Partitions) -> Vec<WorkerOutput> {
         let &Join { code, pass, head, maintenance, .. } = self;
         let (store, registers) = (&*self.store, &self.scratch.registers);
-        let (table, Context { symbols, parallelism, .. }) = (&store.tables[head as usize], &*self.context);
+        let (table, parallelism) = (&store.tables[head as usize], &self.context.parallelism);
         let parallelism = Parallelism {
             work: parallelism.work.div_ceil(table.width().div_ceil(TYPICAL_WIDTH).max(1)),
             ..*parallelism
         };
-        let shared_views = self.reader.as_ref().map_or(&[][..], |reader| reader.views.tables());
-        let shared = Some(&Shared { symbols, reader: self.reader.as_deref() });
+        let own = Shared { symbols: &self.context.symbols, reader: self.reader.as_ref().map(|reader| reader.shared()) };
+        let shared = self.shared.unwrap_or(&own);
+        let (symbols, shared_views, shared) = (shared.symbols, shared.views(), Some(shared));
         let search = |partition: &mut Range<usize>| {
             let (first, allowed) = (partition.start, (MAX_OVERRUN * parallelism.work) as i64);
             let (context, scratch) = (&mut Context { parallelism, ..Context::default() }, &mut Scratch::default());
@@ -153,7 +164,7 @@ impl Join<'_, '_> {
                 head,
                 maintenance,
             };
-            if join.seed_morsel(trigger, rows, partition).is_err() {
+            if join.seed_morsel(trigger, rows, partition).is_err() || !scratch.unfetched.is_empty() {
                 return WorkerOutput { abandoned: first..partition.start, ..WorkerOutput::default() };
             }
             let (mut batch, mut pieces) = (take(&mut scratch.derived), Pieces::default());
