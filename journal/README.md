@@ -107,6 +107,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [The simulation: what it is made of, and what it found](simulation.md)
 - [How the language and its evaluators were checked](checking-the-language.md)
 - [Judging large writes and cuts with a small model](large-trial.md)
+- [Testing rules, and profiling them](tests-and-profiles.md)
 - [Planting every case](planting-every-case.md)
 
 ## The code

@@ -108,6 +108,68 @@ def test_a_query_is_written_corrected_and_watched_through_a_restart(page, demo):
     expect(page.locator("#query-list")).to_have_text("None yet")
 
 
+def steps(page, kind):
+    return page.locator(f'#why .step[data-kind="{kind}"]')
+
+
+def test_a_click_on_a_row_draws_its_derivation(page, demo):
+    page.goto(demo.console)
+    page.get_by_role("link", name="Queries").click()
+    expect(page.locator("#answer-note")).to_have_text("2 rows")
+    infra = demo.infra()
+    infra.write(insert=ROUTE)
+    page.locator("#answer tr", has_text="db-1").click()
+    expect(steps(page, "rule").first).to_contain_text('alarm("db-1", 5432)')
+    expect(steps(page, "absent")).to_contain_text('no waived("acme", 5432)')
+    route = steps(page, "fact").filter(has_text='route("acme", "edge", "vault")')
+    expect(route).to_contain_text("written at infra:2")
+    expect(page.locator("#why")).to_contain_text("routing · routing.dl:9")
+    page.keyboard.press("Escape")
+
+    infra.write(delete=ROUTE)
+    page.locator("#changes .delete").click()
+    expect(page.locator("#why-title")).to_contain_text("before it was deleted")
+    expect(route).to_have_count(1)
+
+
+def test_a_tenant_filters_a_long_answer_and_its_derivations_end_at_views(page, demo):
+    page.goto(f"{demo.gateways[0]}/console/#token={demo.token('tenant:acme')}")
+    expect(page.get_by_label("Name", exact=True)).to_have_value("alarms")
+    rules = """.decl count_up(n: number) .output count_up
+        count_up(0) :- exposed(_, "web-1", 22).
+        count_up(n + 1) :- count_up(n), n < 320."""
+    page.get_by_label("Rules").fill(rules)
+    page.get_by_label("Name", exact=True).fill("long")
+    page.get_by_role("button", name="Watch").click()
+    expect(page.locator("#answer-note")).to_contain_text("321 rows. Only 200 are shown")
+    page.get_by_label("Filter").fill("320")
+    expect(page.locator("#answer-note")).to_have_text("1 of 321 rows")
+
+    page.locator("#answer tbody tr").press("Enter")
+    expect(steps(page, "rule").first).to_contain_text("count_up(320)")
+    # Branches open a dozen steps at a time, and the explanation is cut off at 300.
+    while not steps(page, "view").count():
+        drawn = page.locator("#why .step").count()
+        page.locator("#why details:not([open]) > summary, #why-tree button").dispatch_event("click")
+        expect(page.locator("#why .step")).not_to_have_count(drawn)
+    expect(steps(page, "rule")).to_have_count(321)
+    expect(steps(page, "view")).to_contain_text('exposed("acme", "web-1", 22)')
+    expect(steps(page, "fact")).to_have_count(0)
+
+
+def test_a_programs_panel_has_its_rules_its_sizes_and_its_profile(page, demo):
+    page.goto(demo.console)
+    page.locator('.box[data-name="routing"]').click()
+    recursion = page.locator('[data-place="routing.dl:9"]')
+    expect(recursion).to_contain_text("public(t, next) :- public(t, subnet), route(t, subnet, next).")
+    expect(recursion.locator(".cost")).to_contain_text("s")
+    expect(page.locator("#relations tr", has_text="public").locator("td").nth(1)).to_have_text("4")
+    demo.infra().write(insert=ROUTE)
+    expect(page.locator("#relations tr", has_text="public").locator("td").nth(1)).to_have_text("5")
+    page.get_by_role("button", name="Show all").click()
+    expect(page.locator("#program")).to_be_hidden()
+
+
 def repeat_network(route):
     """Answers with the demo's status as if there were a hundred such networks: 700 parts, of which one is stalled."""
     status = route.fetch().json()

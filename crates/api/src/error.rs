@@ -30,6 +30,8 @@ pub enum ErrorCode {
     UnknownPath,
     /// The network has no such source.
     UnknownSource,
+    /// The network has no such program.
+    UnknownProgram,
     /// No producer of this name has written to the source.
     UnknownProducer,
     /// The tenant has no such query.

@@ -5,6 +5,7 @@
 
 mod error;
 mod inside;
+pub mod programs;
 mod queries;
 mod row;
 mod sources;

@@ -49,6 +49,7 @@ enum Command {
     Watch(remote::Watch),
     Why(remote::Why),
     Show(remote::Show),
+    Profile(remote::ShowProfile),
     Status(remote::Status),
     TrustDisk(trust::TrustDisk),
     /// Print completions for a shell, as in `source <(cutwater completions bash)`
@@ -77,6 +78,7 @@ impl Cli {
             Command::Watch(watch) => watch.run(),
             Command::Why(why) => why.run(),
             Command::Show(show) => show.run(),
+            Command::Profile(profile) => profile.run(),
             Command::Status(status) => status.run(),
             Command::TrustDisk(trust) => trust.run(),
             Command::Completions { shell } => {

@@ -15,7 +15,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cutwater_api::{Acknowledgement, ProducerState, mint, status::Relation};
+use cutwater_api::{Acknowledgement, ProducerState, mint, programs::Profile, status::Relation};
 pub use cutwater_api::{
     Answer, Change, CutInfo, ErrorCode, Event, EventKind, Explanation, Positions, Problem, Query, RelationRows, Row,
     RuleError, Step, StepKind, Subject, TenantQuery, Transaction, Why,
@@ -219,6 +219,11 @@ impl Client {
     /// The rows of any relation of a source or a program, at a cursor or else at the latest cut. It is for the operator.
     pub fn relation_rows(&self, node: &str, relation: &str, cursor: Option<&str>) -> Result<RelationRows, Error> {
         parse(self.call(Method::GET, &["relations", node, relation], |request| request.query(&[("cursor", cursor)]))?)
+    }
+
+    /// A program's rows, memory and time. It is for the operator.
+    pub fn profile(&self, program: &str) -> Result<Profile, Error> {
+        parse(self.call(Method::GET, &["programs", program, "profile"], |request| request)?)
     }
 
     /// Every tenant's queries. It is for the operator.

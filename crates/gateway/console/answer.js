@@ -1,12 +1,12 @@
 // A watched query: its answer as it now is, and its latest changes with the positions that they reflect.
 
-import { watch } from "./api.js";
-import { clock, pluralize, find, html, listed } from "./dom.js";
+import { showValues, watch } from "./api.js";
+import { showDerivation } from "./derivation.js";
+import { describeCut, pluralize, find, html } from "./dom.js";
 
 const MAX_ROWS_SHOWN = 200;
 const MAX_EVENTS_SHOWN = 50;
 const MAX_ROWS_PER_EVENT = 12;
-const MAX_POSITIONS = 6;
 
 let watching = new AbortController();
 
@@ -30,18 +30,21 @@ export async function startWatching({ name, text }) {
       columnsOf(text).map((column) => html("th", {}, column)),
     ),
   );
-  const rows = new Map();
+  const answer = { name, rows: new Map(), cursor: undefined };
+  find("#filter").addEventListener("input", () => showRows(answer), { signal: watching.signal });
   try {
     for await (const event of watch(name, watching.signal)) {
       find("#answer-problem").textContent = event.kind === "broken" ? "The stream broke. Resuming…" : "";
       if (event.kind === "broken") continue;
       find("#answer-cut").textContent = describeCut(event);
+      const before = answer.cursor;
+      answer.cursor = event.cursor;
       if (event.kind === "progress") continue;
       const change = { insert: [], delete: [], ...event.changes[name] };
-      for (const row of change.delete) rows.delete(show(row));
-      for (const row of change.insert) rows.set(show(row), { row });
-      showRows(name, rows);
-      showChange(event, change);
+      for (const row of change.delete) answer.rows.delete(showValues(row));
+      for (const row of change.insert) answer.rows.set(showValues(row), { row });
+      showRows(answer);
+      showChange(name, event, change, before);
     }
   } catch (error) {
     find("#answer-problem").textContent = `The watch has ended: ${error.message}`;
@@ -56,48 +59,59 @@ function columnsOf(text) {
   return declared.match(/\w+(?=\s*:)/g) ?? [];
 }
 
-/** Different rows are shown differently. */
-const show = (row) => row.map((value) => (typeof value === "string" ? JSON.stringify(value) : value)).join(", ");
-
-function describeCut({ cut, time, positions }) {
-  const each = Object.entries(positions).map(([source, position]) => `${source}:${position}`);
-  return `cut ${cut} · ${clock(time)} · ${listed(each, MAX_POSITIONS)}`;
-}
-
 function compare(a, b) {
   const column = a.findIndex((value, i) => value !== b[i]);
   return a[column] < b[column] ? -1 : 1;
 }
 
 /** Rows that stay are not touched, so that only the new ones light up. */
-function showRows(name, rows) {
+function showRows(answer) {
+  const { name, rows } = answer;
   const body = find("#answer tbody");
-  const shown = [...rows.values().take(MAX_ROWS_SHOWN)].sort((a, b) => compare(a.row, b.row));
+  const words = find("#filter").value.toLowerCase().split(/\s+/).filter(Boolean);
+  const hasWord = (row, word) => row.some((value) => String(value).toLowerCase().includes(word));
+  const matching = [...rows.values().filter(({ row }) => words.every((word) => hasWord(row, word)))];
+  const shown = matching.slice(0, MAX_ROWS_SHOWN).sort((a, b) => compare(a.row, b.row));
   const draw = (row) =>
     html(
       "tr",
-      {},
+      explainable(() => showDerivation(name, row, answer.cursor, `Why this row is in ${name}`)),
       row.map((value) => html("td", {}, String(value))),
     );
   const lines = new Set(shown.map((entry) => (entry.line ??= draw(entry.row))));
   for (const line of [...body.children]) if (!lines.has(line)) line.remove();
   [...lines].forEach((line, i) => body.children[i] === line || body.insertBefore(line, body.children[i] ?? null));
   find("#answer-title").textContent = name;
-  const part = rows.size > shown.length ? `, of which ${shown.length} are shown` : "";
-  find("#answer-note").textContent = pluralize(rows.size, "row") + part;
+  const filtered = words.length ? `${matching.length.toLocaleString("en")} of ` : "";
+  const part = matching.length > shown.length ? `. Only ${shown.length} are shown: filter to see the others` : "";
+  find("#answer-note").textContent = filtered + pluralize(rows.size, "row") + part;
 }
 
-function showChange(event, change) {
-  const lines = (kind, sign) => {
+/** The attributes of a row that a click, or Enter, explains. */
+const explainable = (click) => ({
+  tabindex: 0,
+  title: "Why?",
+  click,
+  keydown: (event) => {
+    if (event.key !== "Enter") return;
+    event.preventDefault();
+    click();
+  },
+});
+
+/** A row that was deleted is explained at the cursor before, where it still held. */
+function showChange(name, event, change, before) {
+  const lines = (kind, sign, cursor, title) => {
+    const why = (row) => explainable(() => showDerivation(name, row, cursor, title));
+    const draw = (row) => html("div", { class: kind, ...why(row) }, `${sign} ${showValues(row)}`);
     const more = change[kind].length - MAX_ROWS_PER_EVENT;
-    const texts = change[kind]
-      .slice(0, MAX_ROWS_PER_EVENT)
-      .map(show)
-      .concat(more > 0 ? [`… and ${more} more`] : []);
-    return texts.map((text) => html("div", { class: kind }, `${sign} ${text}`));
+    const rest = more > 0 ? [html("div", { class: kind }, `${sign} … and ${more} more`)] : [];
+    return [...change[kind].slice(0, MAX_ROWS_PER_EVENT).map(draw), ...rest];
   };
+  const deletes = lines("delete", "−", before, `Why this row was in ${name}, before it was deleted`);
+  const inserts = lines("insert", "+", event.cursor, `Why this row came into ${name}`);
   const heading = html("div", { class: "faint" }, `${event.kind} at ${describeCut(event)}`);
   const list = find("#changes ol");
-  list.prepend(html("li", {}, heading, lines("delete", "−"), lines("insert", "+")));
+  list.prepend(html("li", {}, heading, deletes, inserts));
   list.children[MAX_EVENTS_SHOWN]?.remove();
 }

@@ -49,6 +49,16 @@ export async function request(method, path, { body, signal = AbortSignal.timeout
 
 export const read = async (path, options) => (await request("GET", path, options)).json();
 
+/** The values of a row as in JSON, but with `_` for any value. Different rows are shown differently. */
+export const showValues = (row) =>
+  row.map((value) => (typeof value === "string" ? JSON.stringify(value) : (value ?? "_"))).join(", ");
+
+/** The derivation of a row. `JSON.stringify` would refuse its large numbers. */
+export async function explain(query, row, options) {
+  const body = `{"row": [${showValues(row)}], ${JSON.stringify(options).slice(1)}`;
+  return parse(await (await request("POST", `queries/${encodeURIComponent(query)}/why`, { body })).text());
+}
+
 /**
  * A query's events, each once and in order, until the signal ends them or a Refusal does. A stream that breaks is resumed
  * after its last whole event, and an event of the kind "broken" says so meanwhile.
@@ -65,7 +75,7 @@ export async function* watch(query, signal) {
           throw new Refusal(data);
         }
         parameters.set("after", id);
-        yield { kind: event, ...data };
+        yield { kind: event, cursor: id, ...data };
       }
     } catch (error) {
       if (error instanceof Refusal && !signal.aborted) throw error;

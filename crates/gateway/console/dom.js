@@ -1,5 +1,7 @@
 // Making elements. Text only ever becomes text nodes, so no row or rule can become markup.
 
+const MAX_POSITIONS = 6;
+
 export const find = (selector) => document.querySelector(selector);
 
 /** An attribute that is a function is a listener, as in `html("button", { click: save }, "Save")`. */
@@ -31,3 +33,8 @@ export function duration(ms) {
 
 /** The time of day of a cut. */
 export const clock = (time) => time.slice(11, 23);
+
+export function describeCut({ cut, time, positions }) {
+  const each = Object.entries(positions).map(([source, position]) => `${source}:${position}`);
+  return `cut ${cut} · ${clock(time)} · ${listed(each, MAX_POSITIONS)}`;
+}

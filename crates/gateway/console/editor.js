@@ -21,22 +21,26 @@ export function setRules(text) {
 
 /** Underlines the token at each error's line and column, and puts its message at the end of the line. */
 export function markErrors(errors) {
-  const paint = (text, i) =>
+  const draw = (text, i) =>
     paintLine(
       text,
       errors.filter(({ line }) => line === i + 1),
     );
-  find("#painted").replaceChildren(...rules().split("\n").map(paint));
+  find("#painted").replaceChildren(...rules().split("\n").map(draw));
 }
 
-function paintLine(text, errors) {
+/** The tokens of a line of rules, in colour. */
+export function paint(text, errors = []) {
   let next = 1;
-  const tokens = [...text.matchAll(TOKEN)].map(({ 0: token, groups }) => {
+  return [...text.matchAll(TOKEN)].map(({ 0: token, groups }) => {
     const first = next;
     next += [...token].length;
     const tag = errors.some(({ column }) => first <= column && column < next) ? "mark" : "span";
     return html(tag, { class: Object.keys(groups).find((kind) => groups[kind]) ?? "" }, token);
   });
+}
+
+function paintLine(text, errors) {
   const message = errors.slice(0, 1).map(({ message }) => html("em", {}, message));
-  return html("div", { class: errors.length ? "wrong" : "" }, tokens, message);
+  return html("div", { class: errors.length ? "wrong" : "" }, paint(text, errors), message);
 }

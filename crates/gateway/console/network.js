@@ -1,8 +1,9 @@
 // The network page: a summary in one line, the graph, and the processes behind it.
 
-import { read, sleep } from "./api.js";
+import { read, sleep, subject } from "./api.js";
 import { clock, pluralize, duration, find, html, listed } from "./dom.js";
 import { drawGraph, isLate } from "./graph.js";
+import { showProgram } from "./program.js";
 
 /** Nodes report once a second. */
 const POLL_INTERVAL_MS = 1000;
@@ -24,6 +25,8 @@ export async function startNetwork() {
   const show = () => {
     colour(parts, new Set(choice?.ids));
     showNodes(status, parts, choice);
+    const only = choice?.ids.length === 1 && subject() === "operator" ? parts.get(choice.ids[0]) : undefined;
+    showProgram(only?.kind === "program" ? only.name : undefined, status.revision);
   };
   const choose = (label, ids) => {
     choice = label && { label, ids };

@@ -448,14 +448,9 @@ impl LogServer {
             let pace = self.cutter.as_ref().map(|cutter| ("pace_microseconds", cutter.interval().as_micros() as usize));
             let counters =
                 counters.into_iter().chain(pace).map(|(name, value)| (name.to_owned(), value as u64)).collect();
-            let mut source_holders = Vec::new();
-            for replica in self.replicas.iter().filter(|replica| replica.serving_term().is_some()) {
-                if let Publisher::Source(source) = replica.log {
-                    source_holders.extend(replica.holders.iter().map(|producer| (source, producer.clone())));
-                }
-            }
+            let sources = self.replicas.iter().filter_map(Replica::report).collect();
             let progress = self.cut_dispatcher.progress().filter(|_| behind == 0);
-            Report { progress, counters, source_holders, ..Report::default() }
+            Report { progress, counters, sources, ..Report::default() }
         })
     }
 }

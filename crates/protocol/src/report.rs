@@ -7,7 +7,7 @@ use std::time::Duration;
 use cutwater_topology::{Publisher, SourceId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Cut, Epoch};
+use crate::{Cut, Epoch, Position};
 
 /// The time between two reports.
 pub const INTERVAL: Duration = Duration::from_secs(1);
@@ -25,8 +25,8 @@ pub struct Report {
     pub evaluable: Option<(Epoch, Cut)>,
     /// The tenant whose cut a query evaluator needs, if that is behind the evaluator's own.
     pub slowest_tenant: Option<String>,
-    /// Producers that hold one of a log server's sources out of the cuts, with a `continued` write.
-    pub source_holders: Vec<(SourceId, String)>,
+    /// The sources that a log server leads.
+    pub sources: Vec<(SourceId, SourceReport)>,
     /// Its [`Io::cpu_wait`](cutwater_runtime::Io::cpu_wait), which the reporter fills in. The pace of cuts follows it.
     pub cpu_wait: Duration,
     /// Its [`Io::cpu_time`](cutwater_runtime::Io::cpu_time), likewise. With the wait, it is what the node costs its host.
@@ -46,6 +46,19 @@ pub struct Failure {
     pub relation: String,
     /// How much memory that had taken.
     pub bytes: u64,
+}
+
+/// A source, as its leader has it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceReport {
+    /// That of its last transaction.
+    pub position: Position,
+    /// How many rows its relations have.
+    pub rows: u64,
+    /// The size of its snapshot and its history, on one replica's disk.
+    pub stored_bytes: u64,
+    /// Some of the producers that hold it out of the cuts, with a `continued` write.
+    pub holders: Vec<String>,
 }
 
 /// How far a node has come.

@@ -40,6 +40,8 @@ pub enum Service {
     Ping,
     /// A gateway has an examiner look inside the network.
     Examine,
+    /// A gateway asks a program for its profile.
+    Profile,
 }
 
 /// One connection between two nodes, as one of them sees it.

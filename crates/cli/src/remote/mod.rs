@@ -7,6 +7,7 @@ mod access;
 mod feed;
 mod load;
 pub mod notation;
+mod profile;
 mod query;
 mod read;
 mod show;
@@ -27,6 +28,7 @@ use tabwriter::TabWriter;
 
 pub use self::{
     feed::Feed,
+    profile::ShowProfile,
     query::Query,
     read::{Answer, Watch},
     show::Show,

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use cutwater_api::programs::Profile;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -60,6 +61,27 @@ fn a_tenant_gets_from_a_write_to_a_diff_by_commands_alone() {
     assert_eq!(run(&["query", "remove", "hops"]), "removed hops\n");
     assert_eq!(json(&["query", "list", "--json"]), json!([]));
     wait_for("a healthy cluster", || run(&["status"]).contains("14 of 14 nodes are healthy").then_some(()));
+}
+
+#[test]
+fn a_profile_names_the_rules_by_their_lines_and_comes_from_whichever_copy_answers() {
+    let cluster = Cluster::start();
+    let run = |arguments: &[&str]| printed(&mut cluster.command(arguments));
+    let profile = || serde_json::from_str::<Profile>(&run(&["profile", "reach", "--json"])).unwrap();
+    run(&["write", "cloud", "-i", "edge(acme, 1, 2)", "-i", "edge(acme, 2, 3)"]);
+    let is_whole = |profile: &Profile| profile.relations.iter().any(|it| it.name == "reach" && it.rows == 3);
+    let first = wait_for("the rows", || Some(profile()).filter(is_whole));
+    let text = fs::read_to_string(cluster.path("reach.dl")).unwrap();
+    let recursion = first.rules.iter().max_by_key(|rule| rule.line).unwrap();
+    assert!(recursion.cost.work > 0 && text.lines().nth(recursion.line - 1) == Some(&recursion.text));
+    assert!(run(&["profile", "reach", "--for", "10ms"]).contains(&format!("reach.dl:{}", recursion.line)));
+
+    cluster.signal(&["reach-0"], Signal::STOP);
+    assert_eq!(profile().nodes, ["reach-1"]);
+    cluster.signal(&["reach-0"], Signal::CONT);
+    refused(&mut cluster.command(&["profile", "raech"]), "did you mean `reach`?");
+    let token = run(&["token", "tenant:acme"]);
+    refused(&mut cluster.command(&["profile", "reach", "--token", token.trim()]), "the operator's token");
 }
 
 #[test]

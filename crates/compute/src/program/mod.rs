@@ -263,6 +263,7 @@ impl Role for ProgramNode {
                 self.own_gaps.handle(link, event)?;
                 self.own_gaps.check(self.outlet.stream_mut(self.publisher))?;
             }
+            (Service::Profile, false) if matches!(event, Event::Received(_)) => io.send(link, &self.runner.profile()),
             _ => io.close(link),
         }
         Ok(())
@@ -279,7 +280,7 @@ impl Role for ProgramNode {
             waiting_for: (!is_behind).then(|| self.inlet.slowest()),
             failure: self.state.failure(),
             evaluable: self.state.evaluable(),
-            counters: vec![("undefined_expressions_total".to_owned(), self.runner.undefined)],
+            counters: self.runner.counters(),
             ..Report::default()
         };
         let deadline = deadline

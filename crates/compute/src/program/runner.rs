@@ -8,7 +8,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use cutwater_datalog::plan::RelationId;
+use cutwater_datalog::{plan::RelationId, profile::Profile};
 use cutwater_engine::{Evaluator, Exhausted, Parallelism, Part, parallel_map};
 use cutwater_protocol::Cut;
 use cutwater_rows::Changes;
@@ -44,7 +44,9 @@ pub(super) struct Runner {
     output: VecDeque<Output>,
     output_bytes: usize,
     /// The evaluator's count of undefined expressions, as of its last return.
-    pub(super) undefined: u64,
+    undefined: u64,
+    /// Its profile, as of when a worker thread last took it.
+    profile: Profile,
 }
 
 /// The evaluator as it comes back from another thread, with what it has made.
@@ -79,6 +81,7 @@ impl Runner {
             output: VecDeque::new(),
             output_bytes: 0,
             undefined: 0,
+            profile: Profile::default(),
         }
     }
 
@@ -122,6 +125,7 @@ impl Runner {
         if is_large {
             match evaluator.into_movable() {
                 Ok(mut movable) => {
+                    self.profile = movable.profile();
                     let (parallelism, shardings) = (self.parallelism, self.shardings.clone());
                     self.worker = Some(Job::start(io, move || {
                         decompress(&mut input, parallelism, step_bytes);
@@ -168,6 +172,21 @@ impl Runner {
     pub(super) fn exhausted(&self) -> Option<(Cut, &Exhausted)> {
         let exhausted = self.exhausted.as_ref().filter(|_| self.output.is_empty())?;
         Some((self.cuts[0], exhausted))
+    }
+
+    pub(super) fn profile(&self) -> Profile {
+        self.evaluator.as_ref().map_or_else(|| self.profile.clone(), |evaluator| evaluator.profile())
+    }
+
+    /// The numbers for the node's report.
+    pub(super) fn counters(&self) -> Vec<(String, u64)> {
+        let profile = self.profile();
+        let sizes = [("program_rows", profile.rows()), ("program_memory_bytes", profile.bytes())];
+        sizes
+            .into_iter()
+            .chain([("undefined_expressions_total", self.undefined)])
+            .map(|(name, n)| (name.into(), n))
+            .collect()
     }
 
     /// Whether no worker thread has the evaluator, so that none will wake the node.

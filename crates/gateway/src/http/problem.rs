@@ -35,6 +35,7 @@ fn status(code: ErrorCode) -> StatusCode {
         | ErrorCode::UnknownSource
         | ErrorCode::UnknownProducer
         | ErrorCode::UnknownQuery
+        | ErrorCode::UnknownProgram
         | ErrorCode::UnknownRelation
         | ErrorCode::UnknownRow
         | ErrorCode::QueryDeleted => StatusCode::NOT_FOUND,

@@ -11,6 +11,7 @@ mod copy_selector;
 mod cuts;
 mod evaluators;
 mod examinations;
+mod profiles;
 mod request;
 mod shedding;
 mod wait_queue;
@@ -34,6 +35,7 @@ use self::{
     calls::{CallTag, Purpose, TIMEOUT},
     cuts::Cuts,
     examinations::Examinations,
+    profiles::Profiles,
     shedding::LoadShedder,
     watches::Watches,
 };
@@ -53,6 +55,7 @@ pub struct Gateway {
     shared: Shared,
     watches: Watches,
     examinations: Examinations,
+    profiles: Profiles,
     /// The acknowledgements whose cursors are being checked.
     unverified_acks: BTreeMap<RequestId, (Cursor, Ack)>,
     /// The acknowledgements whose cuts this gateway has yet to receive.
@@ -91,6 +94,7 @@ impl Gateway {
         Ok(Gateway {
             watches: Watches::new(&layout),
             examinations: Examinations::new(layout.clone()),
+            profiles: Profiles::default(),
             unverified_acks: BTreeMap::new(),
             early_acks: BTreeMap::new(),
             reporter: Reporter::new(&layout),
@@ -175,6 +179,7 @@ impl Gateway {
                 shared.call(io, request_id, Purpose::Registry, log::Request::Scan { from, bytes });
             }
             Request::Examine(request) => self.examinations.open(io, shared, request_id, request),
+            Request::Profile(node) => self.profiles.ask(io, request_id, node),
             Request::Status => shared.call(io, request_id, Purpose::Registry, log::Request::Status),
         }
         Ok(())
@@ -278,6 +283,7 @@ impl Role for Gateway {
             Service::Log => self.shared.logs.handle(io, link, event)?,
             Service::Watch => self.watches.handle(io, &mut self.shared, link, event)?,
             Service::Examine => self.examinations.handle(io, &mut self.shared, link, event)?,
+            Service::Profile => self.profiles.handle(io, &mut self.shared, link, event)?,
             Service::Report => self.reporter.handle(link, &event),
             Service::Ping => self.shedder.pinger.handle(io.now(), link, event)?,
             Service::Replication => io.close(link),
@@ -296,6 +302,7 @@ impl Role for Gateway {
         loop {
             self.send_acks(io);
             let next = next.min(self.examinations.poll(io, &mut self.shared));
+            let next = next.min(self.profiles.poll(io, &mut self.shared));
             let next = next.min(self.watches.poll(io, &mut self.shared)).min(self.shared.logs.poll(io));
             if !self.take_replies(io) {
                 return Ok(next);

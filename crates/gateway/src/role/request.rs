@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cutwater_datalog::Diagnostics;
+use cutwater_datalog::{Diagnostics, profile::Profile};
 use cutwater_protocol::{
     Position,
     log::{
@@ -12,6 +12,7 @@ use cutwater_protocol::{
     },
     watch::Piece,
 };
+use cutwater_runtime::NodeId;
 use cutwater_topology::{Network, Shard, SourceId};
 
 use super::{EventHeader, Examine};
@@ -83,6 +84,8 @@ pub enum Request {
     /// Watches queries, or reads their answers: [`Reply::Opened`], then any number of [`Reply::Piece`]. It ends with a
     /// refusal or [`Reply::Interrupted`], or with the last piece of an answer.
     Watch(Watch),
+    /// Asks a program's node what it holds and has cost: [`Reply::Profile`].
+    Profile(NodeId),
     /// Asks for the state of the cluster: [`Reply::Status`].
     Status,
     /// Lists all tenants' queries: [`Reply::Scanned`].
@@ -177,6 +180,8 @@ pub enum Reply {
         /// Whether the document ends with it.
         is_last: bool,
     },
+    /// A node's profile.
+    Profile(Profile),
     /// The state of the cluster.
     Status(Box<Status>),
     /// The watch can be served. Its queries depend on these sources, which are in order.

@@ -18,6 +18,7 @@ pub(super) struct KeyedRows {
     /// The indexes of the key's columns.
     columns: Vec<usize>,
     parts: Vec<HashMap<Key, SmallVec<[u8; INLINE_BYTES]>>>,
+    rows: u64,
     bytes: u64,
     /// The buffer in which one key after another is encoded.
     key: Vec<u8>,
@@ -25,7 +26,7 @@ pub(super) struct KeyedRows {
 
 impl KeyedRows {
     pub(super) fn new(columns: Vec<usize>) -> Self {
-        KeyedRows { columns, parts: vec![HashMap::default(); PARTS], bytes: 0, key: Vec::new() }
+        KeyedRows { columns, parts: vec![HashMap::default(); PARTS], rows: 0, bytes: 0, key: Vec::new() }
     }
 
     /// Inserts or deletes a row, and shows `changed` the rows that go and come. In a delete, null matches any value.
@@ -38,13 +39,19 @@ impl KeyedRows {
             _ => return,
         };
         if let Some(old) = old {
+            self.rows -= 1;
             self.bytes -= HEADER_BYTES + old.len() as u64;
             changed(Sign::Delete, Row::from_bytes(&old));
         }
         if sign == Sign::Insert {
+            self.rows += 1;
             self.bytes += HEADER_BYTES + row.as_bytes().len() as u64;
             changed(Sign::Insert, row);
         }
+    }
+
+    pub(super) fn rows(&self) -> u64 {
+        self.rows
     }
 
     /// About what it takes of a snapshot.

@@ -97,6 +97,11 @@ impl State {
         source.into_iter().flat_map(|source| &source.holders)
     }
 
+    /// How many rows it has, if it is a source's.
+    pub(crate) fn rows(&self) -> u64 {
+        if let StateMachine::Source(source) = &self.machine { source.rows() } else { 0 }
+    }
+
     /// Whether a cut may end here: not within a sliced entry, nor while a producer holds the source.
     pub(crate) fn is_stable(&self) -> bool {
         self.partial_entry.is_empty() && self.holders().next().is_none()

@@ -25,6 +25,7 @@ pub(super) fn part_of(bytes: &[u8]) -> usize {
 pub(super) struct RowSet {
     /// There are none until its first change.
     parts: Vec<HashSet<SmallVec<[u8; INLINE_BYTES]>>>,
+    rows: u64,
     bytes: u64,
 }
 
@@ -39,7 +40,12 @@ impl RowSet {
             Sign::Delete if part.remove(row.as_bytes()) => self.bytes -= bytes,
             _ => return false,
         }
+        self.rows = self.rows.strict_add_signed(sign.count());
         true
+    }
+
+    pub(super) fn rows(&self) -> u64 {
+        self.rows
     }
 
     /// About what it takes of a snapshot.

@@ -120,6 +120,10 @@ impl Source {
         Some(LatestWrite { seq, position, checkpoint: self.checkpoints.texts.get(&producer).cloned(), continued })
     }
 
+    pub(super) fn rows(&self) -> u64 {
+        self.relations.values().map(RowSet::rows).chain(self.keyed_relations.values().map(KeyedRows::rows)).sum()
+    }
+
     /// The producers are not in the stream.
     pub(super) fn snapshot_bytes(&self) -> u64 {
         let producers = PRODUCER_BYTES * self.producers.len() as u64 + self.checkpoints.bytes;

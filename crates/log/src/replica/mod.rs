@@ -23,10 +23,11 @@ use cutwater_log_client::CutVector;
 use cutwater_protocol::{
     Cut, Epoch,
     log::{Overload, Reply, Request, batch},
+    report::SourceReport,
 };
 use cutwater_runtime::{Fatal, Io, Job};
 use cutwater_stream::Outlet;
-use cutwater_topology::{Network, Publisher};
+use cutwater_topology::{Network, Publisher, SourceId};
 pub(crate) use requests::ReplyTo;
 
 use self::{
@@ -65,7 +66,9 @@ pub(crate) struct Replica {
     /// like Kafka's last stable offset.
     pub(crate) last_stable: Head,
     /// Some of the producers that hold the source, as of the last task.
-    pub(crate) holders: Vec<String>,
+    holders: Vec<String>,
+    /// How many rows the source had then.
+    rows: u64,
     requests: Requests,
     /// The commit index as of when there was last nothing to do; `None` if there may be something.
     idle_at: Option<u64>,
@@ -93,6 +96,7 @@ impl Replica {
             positions: PositionIndex::new(state.head),
             last_stable: state.head,
             holders: Vec::new(),
+            rows: 0,
             requests: Requests::default(),
             idle_at: None,
             compaction: None,
@@ -130,6 +134,13 @@ impl Replica {
     /// Whether it is replaying on another thread.
     pub(crate) fn uses_a_thread(&self) -> bool {
         matches!(self.applier, ApplierSlot::OnThread(_)) && self.is_replaying()
+    }
+
+    /// What its server reports of it, if it leads a source.
+    pub(crate) fn report(&self) -> Option<(SourceId, SourceReport)> {
+        let (Publisher::Source(source), Some(_)) = (self.log, self.serving_term()) else { return None };
+        let (position, stored_bytes) = (self.head().position, self.group.store().bytes());
+        Some((source, SourceReport { position, rows: self.rows, stored_bytes, holders: self.holders.clone() }))
     }
 
     /// The size of the requests that it has yet to answer.
@@ -243,6 +254,7 @@ impl Replica {
     fn start_from(&mut self, state: State) {
         self.last_stable = state.head;
         self.holders.clear();
+        self.rows = state.rows();
         let applier = Box::new(Applier::new(state));
         if let Some((epoch, boundary)) = applier.latest_cut() {
             self.boundaries = Some(CutBoundaries::new(epoch, boundary.cut, boundary.head));
@@ -323,6 +335,7 @@ impl Replica {
         self.last_stable = outcome.last_stable.unwrap_or(self.last_stable);
         if let ApplierSlot::Local(applier) = &self.applier {
             self.holders = applier.state.holders().take(HOLDERS_REPORTED).cloned().collect();
+            self.rows = applier.state.rows();
         }
         for (head, reply) in outcome.replies {
             self.positions.extend(head);

@@ -36,7 +36,8 @@ fn a_source_is_held_until_every_producer_has_ended_its_transaction() {
     cluster.servers.clone().into_iter().for_each(|server| cluster.world.restart(server));
     assert_eq!(position_in_cuts(&mut cluster), Position(1));
     let reports = cluster.status().nodes.into_values().flatten().map(|node| node.report);
-    assert_eq!(Vec::from_iter(reports.flat_map(|report| report.source_holders)), [(SOURCE, "b".to_owned())]);
+    let held = reports.flat_map(|report| report.sources).filter(|(_, source)| !source.holders.is_empty());
+    assert_eq!(Vec::from_iter(held.map(|(id, source)| (id, source.holders))), [(SOURCE, vec!["b".to_owned()])]);
     let latest = LatestWrite { seq: 1, position: Position(4), checkpoint: None, continued: true };
     let request = Request::LatestWrite { source: SOURCE, producer: "b".into() };
     assert_eq!(cluster.ask(request), Reply::LatestWrite(Some(latest)));

@@ -21,12 +21,14 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("icon.svg", "image/svg+xml"),
     asset!("api.js", SCRIPT),
     asset!("answer.js", SCRIPT),
+    asset!("derivation.js", SCRIPT),
     asset!("dom.js", SCRIPT),
     asset!("editor.js", SCRIPT),
     asset!("graph.js", SCRIPT),
     asset!("layout.js", SCRIPT),
     asset!("main.js", SCRIPT),
     asset!("network.js", SCRIPT),
+    asset!("program.js", SCRIPT),
     asset!("queries.js", SCRIPT),
 ];
 

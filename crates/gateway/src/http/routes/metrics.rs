@@ -12,9 +12,13 @@ use axum::{
 use cutwater_api::status::{Health, Node, Status};
 use cutwater_protocol::log;
 use cutwater_runtime::NodeId;
+use cutwater_topology::{Network, SourceId};
 use prometheus::{CounterVec, Gauge, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
 
-use super::{status, status::describe_cluster};
+use super::{
+    status,
+    status::{describe_cluster, source_reports},
+};
 use crate::http::{
     AppState,
     extract::Observer,
@@ -29,6 +33,8 @@ const REPORTED: &[(&str, &str)] = &[
     ("request_bytes_in_flight", "Bytes of the requests that a log server has accepted and not yet answered."),
     ("pace_microseconds", "Least time between two cuts, at the cut log's leader. It grows while CPU is short."),
     ("undefined_expressions_total", "Rule instances skipped as an expression had no value, as in a division by zero."),
+    ("program_rows", "Rows that a copy or a worker of a program stores."),
+    ("program_memory_bytes", "Memory of those rows, their indexes and their symbols, which `memory` limits."),
     ("tenants", "Tenants on a query evaluator."),
     ("busy_tenants", "Tenants that are in a query evaluator's pool for long evaluations."),
     ("queued_tenants", "Tenants that wait for one of a query evaluator's worker threads."),
@@ -63,6 +69,7 @@ pub(super) async fn read_metrics(State(app): State<Arc<AppState>>, _: Observer) 
     if let Ok(reported) = reported {
         let status = describe_cluster(&app.network, &app.layout, &reported);
         add_progress(&cluster, &status);
+        add_sources(&cluster, &app.network, &reported);
         add_reported(&cluster, app.layout.nodes.keys().zip(&status.nodes), &reported);
     }
     let families = [app.metrics.registry.gather(), cluster.gather()].concat();
@@ -107,6 +114,20 @@ fn add_progress(registry: &Registry, status: &Status) {
     }
 }
 
+/// How far each source has come and how large it is, as its leader says.
+fn add_sources(registry: &Registry, network: &Network, status: &log::Status) {
+    let family = |name, help| register(registry, GaugeVec::new(Opts::new(name, help), &["source"]));
+    let positions = family("source_position", "Transactions that have been written to a source.");
+    let rows = family("source_rows", "Rows in a source's relations.");
+    let bytes = family("source_stored_bytes", "Bytes of a source's snapshot and history, on one replica's disk.");
+    for (index, source) in network.sources.iter().enumerate() {
+        let Some(report) = source_reports(status, SourceId(index)).max_by_key(|it| it.position) else { continue };
+        for (family, value) in [(&positions, report.position.0), (&rows, report.rows), (&bytes, report.stored_bytes)] {
+            family.with_label_values(&[&source.name]).set(value as f64);
+        }
+    }
+}
+
 /// The numbers in the nodes' reports.
 fn add_reported<'a>(
     registry: &Registry,
@@ -120,6 +141,10 @@ fn add_reported<'a>(
     let help = "Cores that a node has lately used or waited for. Nodes are placed by it.";
     let costs = nodes.clone().map(|(&id, node)| (node, status.of(id).map(|last| last.cost as f64 / 1000.0)));
     node_gauge(registry, Opts::new("node_cost_cores", help), costs);
+    let options = Opts::new("node_cpu_seconds_total", "CPU time of a node's process.");
+    let times = register(registry, CounterVec::new(options, &NODE_LABELS));
+    reports()
+        .for_each(|(node, it)| times.with_label_values(&[&node.name, &node.role]).inc_by(it.cpu_time.as_secs_f64()));
     for &(name, help) in REPORTED {
         let values = reports().filter_map(|(node, report)| {
             report.counters.iter().find(|(own, _)| own == name).map(|&(_, value)| (node, value as f64))

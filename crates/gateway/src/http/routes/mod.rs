@@ -4,6 +4,7 @@ mod console;
 mod inside;
 mod metrics;
 mod openapi;
+mod programs;
 mod queries;
 mod sources;
 mod status;
@@ -36,6 +37,8 @@ fn api() -> OpenApiRouter<Arc<AppState>> {
         .routes(routes!(inside::explain_row))
         .routes(routes!(inside::read_relation))
         .routes(routes!(inside::list_all_queries))
+        .routes(routes!(programs::read_rules))
+        .routes(routes!(programs::read_profile))
         .routes(routes!(status::ready))
         .routes(routes!(status::list_gateways))
         .routes(routes!(status::read_status))

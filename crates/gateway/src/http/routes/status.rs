@@ -14,9 +14,9 @@ use cutwater_api::{
     ErrorCode, Subject,
     status::{FloorHolder, Gateway, Health, Hold, Inputs, Node, Pace, Program, Relation, Source, Status, ViewStatus},
 };
-use cutwater_protocol::{log, log::NodeStatus};
+use cutwater_protocol::{log, log::NodeStatus, report::SourceReport};
 use cutwater_runtime::NodeId;
-use cutwater_topology::{Layout, Network, NodeKind, Output, ProgramId, Publisher, Shard};
+use cutwater_topology::{Layout, Network, NodeKind, Output, ProgramId, Publisher, Shard, SourceId};
 
 use super::queries::{describe_columns, describe_view};
 use crate::{
@@ -86,6 +86,12 @@ pub(super) async fn fetch(app: &AppState) -> Result<log::Status, Refusal> {
     }
 }
 
+/// What has lately been reported of a source. Around a change of leader there may be two reports, or none.
+pub(super) fn source_reports(status: &log::Status, source: SourceId) -> impl Iterator<Item = &SourceReport> {
+    let recent = status.nodes.values().flatten().filter(|node| node.age <= REPORT_TIMEOUT);
+    recent.flat_map(|node| &node.report.sources).filter(move |(id, _)| *id == source).map(|(_, report)| report)
+}
+
 pub(super) fn describe_cluster(network: &Network, layout: &Layout, status: &log::Status) -> Status {
     let node = |(id, node)| (id, describe_node(network, node, status.of(id)));
     let nodes: Nodes = layout.iter().map(node).collect();
@@ -97,12 +103,8 @@ pub(super) fn describe_cluster(network: &Network, layout: &Layout, status: &log:
     let source = |(index, source): (usize, &cutwater_topology::Source)| Source {
         name: source.name.clone(),
         relations: describe_relations(source),
-        held_by: (status.nodes.values().flatten().filter(|node| node.age <= REPORT_TIMEOUT))
-            .flat_map(|node| &node.report.source_holders)
-            .filter(|(held, _)| held.0 == index)
-            .map(|(_, producer)| producer.clone())
-            .collect(),
-        nodes: names(&nodes, &layout.copies(Publisher::Source(cutwater_topology::SourceId(index)))),
+        held_by: source_reports(status, SourceId(index)).flat_map(|report| report.holders.clone()).collect(),
+        nodes: names(&nodes, &layout.copies(Publisher::Source(SourceId(index)))),
     };
     let view = |view: &cutwater_topology::View| {
         let (inputs, pace) = upstream(network, &programs, view.from.iter());
