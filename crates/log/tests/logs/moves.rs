@@ -74,14 +74,16 @@ fn a_moved_leader_that_wakes_gains_no_majority_from_a_disk_that_has_forgotten_th
 
 #[test]
 fn a_move_is_remembered_through_a_loss_of_power() {
-    let mut cluster = Cluster::small();
-    let (old, newcomer, followers) = move_paused_leader(&mut cluster);
-    cluster.world.kill(newcomer);
-    followers.iter().for_each(|&(follower, _)| cluster.world.cut_power(follower));
-    followers.iter().for_each(|&(follower, _)| cluster.world.start(follower));
-    cluster.world.resume(old);
-    restart_client(&mut cluster);
-    assert_stopped(&mut cluster);
+    for seed in 0..20 {
+        let mut cluster = Cluster::of(seed, 3, 1, Default::default());
+        let (old, newcomer, followers) = move_paused_leader(&mut cluster);
+        cluster.world.kill(newcomer);
+        followers.iter().for_each(|&(follower, _)| cluster.world.cut_power(follower));
+        followers.iter().for_each(|&(follower, _)| cluster.world.start(follower));
+        cluster.world.resume(old);
+        restart_client(&mut cluster);
+        assert_stopped(&mut cluster);
+    }
 }
 
 #[test]
