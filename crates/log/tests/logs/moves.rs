@@ -81,6 +81,7 @@ fn a_move_is_remembered_through_a_loss_of_power() {
         followers.iter().for_each(|&(follower, _)| cluster.world.cut_power(follower));
         followers.iter().for_each(|&(follower, _)| cluster.world.start(follower));
         cluster.world.resume(old);
+        cluster.world.run_for(LINKS_CLOSE);
         restart_client(&mut cluster);
         assert_stopped(&mut cluster);
     }
