@@ -7,6 +7,7 @@
  * then sent again there. Each move doubles the lead that the next one needs, so the client cannot flap.
  *
  * A client learns of the other gateways from its own, unless it reaches that by another name, as through a proxy.
+ * It asks again when a check shows that a gateway has moved, and now and then while it is in use.
  */
 
 const CHECK_INTERVAL_MS = 250;
@@ -21,6 +22,8 @@ const CANDIDATES_PER_ZONE = 2;
 const CHECK_TIMEOUT_MS = 1000;
 /** A check shows no token, so its connection is closed after so many, before the gateway would close it. */
 const CHECKS_PER_CONNECTION = 16;
+/** The list of gateways is asked for again after a request that goes well this much later. */
+const LIST_LASTS_MS = 30_000;
 
 export class Gateway {
   zone: string | null = null;
@@ -35,11 +38,16 @@ export class Gateway {
 }
 
 export class Health {
-  readonly #gateways: Gateway[];
+  readonly #named: Gateway[];
+  #gateways: Gateway[];
   readonly #fetch: typeof fetch;
   #current: Gateway;
   #isMonitoring = false;
-  #isLearningOrHasLearned = false;
+  /** That of the latest request that went well, to learn of the others with. */
+  #authorization: string | undefined;
+  /** When the list was asked for, unless that has failed, and how many moves of gateways it has. */
+  #learnedAt = -Infinity;
+  #movesKnown = 0;
   #movedAt = -Infinity;
   #marginMs = MARGIN_MS;
 
@@ -48,6 +56,7 @@ export class Health {
     if (!this.#gateways[0] || !urls.every((url) => /^https?:\/\//.test(url))) {
       throw new TypeError("give the gateways' addresses, such as http://127.0.0.1:7400");
     }
+    this.#named = [...this.#gateways];
     this.#current = this.#gateways[0];
     this.#fetch = fetcher;
   }
@@ -87,21 +96,26 @@ export class Health {
     return known !== undefined;
   }
 
-  /** Asks a gateway that has just taken this token for the list of gateways, unless that has come already. */
+  /** Asks a gateway that has just taken this token for the list of gateways, unless that has come lately. */
   async learn(own: Gateway, authorization: string): Promise<void> {
-    if (this.#isLearningOrHasLearned) return;
-    this.#isLearningOrHasLearned = true;
+    this.#authorization = authorization;
+    if (performance.now() - this.#learnedAt < LIST_LASTS_MS) return;
+    this.#learnedAt = performance.now();
     try {
-      const text = await this.#get(`${own.url}/v1/gateways`, { authorization }, ROUND_TRIPS * CHECK_TIMEOUT_MS);
-      const listed = JSON.parse(text) as { url: string; zone: string | null }[];
+      const answer = await this.#get(`${own.url}/v1/gateways`, { authorization }, ROUND_TRIPS * CHECK_TIMEOUT_MS);
+      const listed = JSON.parse(answer.text) as { url: string; zone: string | null }[];
+      this.#movesKnown = answer.moves;
       if (!listed.some(({ url }) => url === own.url)) return;
+      // The address of one that has gone may be another's by now, and gets no token.
+      const stays = (known: Gateway) => this.#named.includes(known) || listed.some(({ url }) => url === known.url);
+      this.#gateways = this.#gateways.filter((known) => stays(known) || known.attempts.size > 0);
       for (const { url, zone } of listed) {
         const known = this.#gateways.find((gateway) => gateway.url === url);
         if (known) known.zone = zone;
         else this.#gateways.push(Object.assign(new Gateway(url), { zone }));
       }
     } catch {
-      this.#isLearningOrHasLearned = false;
+      this.#learnedAt = -Infinity;
     }
   }
 
@@ -148,16 +162,20 @@ export class Health {
   async #askIfReady(gateway: Gateway, timeoutMs: number): Promise<Gateway> {
     const began = performance.now();
     const headers = ++gateway.checks % CHECKS_PER_CONNECTION ? {} : { connection: "close" };
-    await this.#get(`${gateway.url}/readyz`, headers, timeoutMs);
+    const { moves } = await this.#get(`${gateway.url}/readyz`, headers, timeoutMs);
+    if (gateway === this.#current && moves > this.#movesKnown && this.#authorization) {
+      this.#learnedAt = -Infinity;
+      void this.learn(gateway, this.#authorization);
+    }
     gateway.roundTripMs = Math.min(performance.now() - began, gateway.roundTripMs ?? Infinity);
     return gateway;
   }
 
-  async #get(url: string, headers: Record<string, string>, timeoutMs: number): Promise<string> {
+  async #get(url: string, headers: Record<string, string>, timeoutMs: number) {
     const response = await this.#fetch(url, { ...FETCH_OPTIONS, headers, signal: AbortSignal.timeout(timeoutMs) });
     const text = await response.text();
     if (!response.ok) throw new Error(`${url} answers ${response.status}`);
-    return text;
+    return { text, moves: Number(response.headers.get("cutwater-gateway-moves")) };
   }
 }
 

@@ -5,6 +5,9 @@ use std::{collections::BTreeSet, fmt};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// The header of `/readyz` and `/v1/gateways` that says how many times gateways have moved. When it rises, the list has changed.
+pub const GATEWAY_MOVES: &str = "cutwater-gateway-moves";
+
 /// A gateway.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Gateway {

@@ -5,11 +5,13 @@
 //! gateways of each zone, all at once. The client moves only if one of those answers well before its own does, and what
 //! waited is then sent again there. Each move doubles the lead that the next one needs, so the client cannot flap.
 //!
-//! A client learns of the other gateways from its own, unless it reaches that by another name, as through a proxy.
+//! A client learns of the other gateways from its own, unless it reaches that by another name, as through a proxy. It asks
+//! again when a check shows that a gateway has moved, and now and then while it is in use.
 
 use std::{
     collections::BTreeMap,
     future::pending,
+    mem::take,
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
@@ -40,6 +42,8 @@ const CANDIDATES_PER_ZONE: usize = 2;
 const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A check shows no token, so its connection is closed after so many, before the gateway would close it.
 const CHECKS_PER_CONNECTION: u32 = 16;
+/// The list of gateways is asked for again after a request that goes well this much later.
+const LIST_LASTS: Duration = Duration::from_secs(30);
 
 /// The gateways that a client knows.
 pub(crate) struct Gateways {
@@ -56,7 +60,12 @@ struct List {
     current: usize,
     /// The token of the latest request that went well, to learn of the others with.
     token: Option<String>,
-    has_learned: bool,
+    /// Whether a request has gone well since the list was last asked for.
+    has_new_token: bool,
+    /// When the list came, and how many moves of gateways it has.
+    learned: Option<(Instant, u64)>,
+    /// How many the current gateway has told of since the list was last asked for.
+    moves: u64,
     /// When the client last moved for a faster gateway, and how often the margin has doubled.
     moved: Option<(Instant, u32)>,
 }
@@ -65,6 +74,8 @@ struct Gateway {
     url: Url,
     zone: Option<String>,
     failed: Option<Instant>,
+    /// Whether it was learned of and is no longer listed. Its address may be another's by now, and gets no token.
+    is_gone: bool,
     /// The quickest answer to a check.
     round_trip: Option<Duration>,
     checks: u32,
@@ -99,7 +110,7 @@ impl Gateways {
     pub(crate) fn new(urls: Vec<Url>, http: reqwest::Client) -> Gateways {
         let gateways = Vec::from_iter(urls.into_iter().map(Gateway::new));
         let named = gateways.len();
-        let list = List { gateways, current: 0, token: None, has_learned: false, moved: None };
+        let list = List { gateways, current: 0, token: None, has_new_token: false, learned: None, moves: 0, moved: None };
         Gateways { named, list: Mutex::new(list), http }
     }
 
@@ -111,7 +122,8 @@ impl Gateways {
     }
 
     pub(crate) fn note_success(&self, token: String) {
-        self.lock().token = Some(token);
+        let list = &mut *self.lock();
+        (list.token, list.has_new_token) = (Some(token), true);
     }
 
     /// Turns from a gateway that has failed to one in the zone where a failure is longest ago.
@@ -120,9 +132,9 @@ impl Gateways {
         list.gateways[attempt.index].failed = Some(Instant::now());
         if list.current == attempt.index {
             let rank = |&index: &usize| {
-                let Gateway { zone, failed, .. } = &list.gateways[index];
+                let Gateway { zone, failed, is_gone, .. } = &list.gateways[index];
                 let in_zone = list.gateways.iter().filter(|other| other.zone == *zone).map(|other| other.failed).max();
-                (index == attempt.index, in_zone, *failed, fastrand::u32(..))
+                (*is_gone, index == attempt.index, in_zone, *failed, fastrand::u32(..))
             };
             list.current = (0..list.gateways.len()).min_by_key(rank).expect("a gateway");
         }
@@ -131,7 +143,7 @@ impl Gateways {
     /// Turns to the gateway of a redirect, if it is a known one. No other may have the token.
     pub(crate) fn follow(&self, location: &Url) -> bool {
         let mut list = self.lock();
-        let known = list.gateways.iter().position(|gateway| gateway.url.origin() == location.origin());
+        let known = list.gateways.iter().position(|gateway| !gateway.is_gone && gateway.url.origin() == location.origin());
         known.inspect(|&index| list.current = index).is_some()
     }
 
@@ -177,7 +189,7 @@ impl Gateways {
     /// Of some gateways of each zone, the first to say that it is ready.
     async fn race(self: &Arc<Self>, suspect: usize) -> Option<usize> {
         let mut zones = BTreeMap::<_, Vec<_>>::new();
-        for (index, gateway) in self.lock().gateways.iter().enumerate().filter(|&(index, _)| index != suspect) {
+        for (index, gateway) in self.lock().gateways.iter().enumerate().filter(|&(index, it)| index != suspect && !it.is_gone) {
             zones.entry(gateway.zone.clone()).or_default().push(index);
         }
         let candidates = zones.into_values().flat_map(|zone| fastrand::choose_multiple(zone, CANDIDATES_PER_ZONE));
@@ -192,24 +204,35 @@ impl Gateways {
     /// Gives its argument back if that gateway is ready.
     async fn ask(self: Arc<Self>, index: usize) -> Option<usize> {
         let (began, request) = (Instant::now(), self.lock().gateways[index].next_check(&self.http));
-        request.send().await.ok()?.error_for_status().ok()?.bytes().await.ok()?;
-        let round_trip = &mut self.lock().gateways[index].round_trip;
+        let answer = request.send().await.ok()?.error_for_status().ok()?;
+        let moves = moves_in(&answer);
+        answer.bytes().await.ok()?;
+        let list = &mut *self.lock();
+        list.moves = if index == list.current { moves } else { list.moves };
+        let round_trip = &mut list.gateways[index].round_trip;
         *round_trip = Some(began.elapsed().min(round_trip.unwrap_or(Duration::MAX)));
         Some(index)
     }
 
-    /// Asks for the list of gateways, after each request that went well until it has come.
+    /// Asks for the list of gateways, if there is a reason to.
     async fn discover(&self) -> Option<()> {
         let (own, token) = {
-            let mut list = self.lock();
-            (list.gateways[list.current].url.clone(), list.token.take().filter(|_| !list.has_learned)?)
+            let list = &mut *self.lock();
+            let (has_new_token, moves) = (take(&mut list.has_new_token), take(&mut list.moves));
+            let is_old = list.learned.is_none_or(|(at, _)| at.elapsed() >= LIST_LASTS);
+            let is_due = has_new_token && is_old || list.learned.is_some_and(|(_, known)| known < moves);
+            (list.gateways[list.current].url.clone(), list.token.clone().filter(|_| is_due)?)
         };
         let request = self.http.get(below(&own, &["v1", "gateways"])).bearer_auth(token).header(CONNECTION, "close");
-        let listed: Vec<status::Gateway> = request.timeout(CANDIDATE_TIMEOUT).send().await.ok()?.json().await.ok()?;
+        let answer = request.timeout(CANDIDATE_TIMEOUT).send().await.ok()?;
+        let (moves, listed): (_, Vec<status::Gateway>) = (moves_in(&answer), answer.json().await.ok()?);
         let listed = Vec::from_iter(listed.into_iter().filter_map(|it| Some((Url::parse(&it.url).ok()?, it.zone))));
         let is_direct = listed.iter().any(|(url, _)| *url == own);
         let mut list = self.lock();
-        list.has_learned = true;
+        list.learned = Some((Instant::now(), moves));
+        for known in list.gateways.iter_mut().skip(self.named).filter(|_| is_direct) {
+            known.is_gone = !listed.iter().any(|(url, _)| *url == known.url);
+        }
         for (url, zone) in listed.into_iter().filter(|_| is_direct) {
             match list.gateways.iter_mut().find(|known| known.url == url) {
                 Some(known) => known.zone = zone,
@@ -226,7 +249,7 @@ impl Gateways {
 
 impl Gateway {
     fn new(url: Url) -> Gateway {
-        Gateway { url, zone: None, failed: None, round_trip: None, checks: 0, left: watch::Sender::new(()) }
+        Gateway { url, zone: None, failed: None, is_gone: false, round_trip: None, checks: 0, left: watch::Sender::new(()) }
     }
 
     fn next_check(&mut self, http: &reqwest::Client) -> reqwest::RequestBuilder {
@@ -234,6 +257,10 @@ impl Gateway {
         let request = http.get(below(&self.url, &["readyz"]));
         if self.checks == 0 { request.header(CONNECTION, "close") } else { request }
     }
+}
+
+fn moves_in(answer: &reqwest::Response) -> u64 {
+    answer.headers().get(status::GATEWAY_MOVES).and_then(|moves| moves.to_str().ok()?.parse().ok()).unwrap_or(0)
 }
 
 /// The address of a path at a gateway.

@@ -6,6 +6,7 @@ of each zone, all at once. The client moves only if one of those answers well be
 then sent again there. Each move doubles the lead that the next one needs, so the client cannot flap.
 
 A client learns of the other gateways from its own, unless it reaches that by another name, as through a proxy.
+It asks again when a check shows that a gateway has moved, and now and then while it is in use.
 """
 
 import math
@@ -35,6 +36,9 @@ RIVALS_A_ZONE = 2
 RIVALS_WITHIN = 1.0
 CHECKS_A_CONNECTION = 16
 """A check shows no token, so its connection is closed after so many, before the gateway would close it."""
+LIST_LASTS = 30.0
+"""The list of gateways is asked for again after a request that goes well this much later."""
+MOVES = "Cutwater-Gateway-Moves"
 CLOSE = {"Connection": "close"}
 
 
@@ -56,13 +60,16 @@ class Health:
 
     def __init__(self, urls: Sequence[str], http: httpx.Client) -> None:
         self._gateways = [Gateway(url.rstrip("/")) for url in urls]
+        self._named = list(self._gateways)
         self._current = self._gateways[0]
         self._http = http
         self._lock = threading.Lock()
         self._is_monitoring = False
         self._authorization: str | None = None
         """That of the latest request that went well, to learn of the others with."""
-        self._has_learned = False
+        self._has_succeeded, self._moves_told = False, 0
+        """What has happened since the list was last asked for."""
+        self._learned, self._moves_known = -math.inf, 0
         self._moved, self._margin = -math.inf, MARGIN
 
     def close(self) -> None:
@@ -88,7 +95,7 @@ class Health:
                 gateway.sockets.add(details["return_value"].get_extra_info("socket"))
 
     def note_success(self, authorization: str) -> None:
-        self._authorization = authorization
+        self._authorization, self._has_succeeded = authorization, True
 
     def note_failure(self, gateway: Gateway) -> None:
         """Turns from it to one in the zone where a failure is longest ago."""
@@ -156,23 +163,28 @@ class Health:
         began, gateway.checks = time.monotonic(), (gateway.checks + 1) % CHECKS_A_CONNECTION
         headers = {} if gateway.checks else CLOSE
         # It is a RuntimeError if the client has been closed.
-        with suppress(httpx.HTTPError, RuntimeError):
-            self._http.get(f"{gateway.url}/readyz", headers=headers, timeout=RIVALS_WITHIN + margins).raise_for_status()
+        with suppress(httpx.HTTPError, RuntimeError, ValueError):
+            answer = self._http.get(f"{gateway.url}/readyz", headers=headers, timeout=RIVALS_WITHIN + margins)
+            answer.raise_for_status()
+            if gateway is self._current:
+                self._moves_told = int(answer.headers.get(MOVES, 0))
             gateway.round_trip = min(time.monotonic() - began, gateway.round_trip or math.inf)
             ready.put(gateway)
 
     def _learn(self) -> None:
-        """Asks for the list of gateways, after each request that went well until it has come."""
-        own, authorization, self._authorization = self._current, self._authorization, None
-        if self._has_learned or not authorization:
+        """Asks for the list of gateways, if there is a reason to. One that has gone may be another's address now."""
+        own, authorization = self._current, self._authorization
+        is_old = self._has_succeeded and time.monotonic() - self._learned >= LIST_LASTS
+        is_due, self._has_succeeded, self._moves_told = is_old or self._moves_told > self._moves_known, False, 0
+        if not is_due or not authorization:
             return
         with suppress(httpx.HTTPError, RuntimeError, ValueError, KeyError, TypeError):
             headers = CLOSE | {"Authorization": authorization}
             answer = self._http.get(f"{own.url}/v1/gateways", headers=headers, timeout=RIVALS_WITHIN)
             zones = {listed["url"]: listed["zone"] for listed in answer.raise_for_status().json()}
-            self._has_learned = True
+            self._learned, self._moves_known = time.monotonic(), int(answer.headers.get(MOVES, 0))
             if own.url in zones:
                 known = {gateway.url: gateway for gateway in self._gateways}
                 for url, zone in zones.items():
                     known.setdefault(url, Gateway(url)).zone = zone
-                self._gateways = list(known.values())
+                self._gateways = [one for one in known.values() if one.url in zones or one in self._named]

@@ -1,11 +1,12 @@
 //! Cross-origin requests (CORS): a page of any origin may call the API.
 //!
 //! A list of origins would guard credentials that a browser adds by itself, and a gateway takes none. A page can do only
-//! what the token that it sends allows. No header is exposed, as a client needs only the status, the type and the body.
+//! what the token that it sends allows. One header is exposed, by which a client learns that gateways have moved.
 
 use std::time::Duration;
 
 use axum::http::{HeaderName, Method, header};
+use cutwater_api::status::GATEWAY_MOVES;
 use tower_http::cors::{Any, CorsLayer};
 
 /// For how long a browser may keep the answer to a preflight. Chromium keeps none for longer.
@@ -17,6 +18,7 @@ pub(super) fn layer() -> CorsLayer {
         .allow_origin(Any)
         .allow_methods([Method::GET, Method::PUT, Method::POST, Method::DELETE])
         .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE, HeaderName::from_static("last-event-id")])
+        .expose_headers([HeaderName::from_static(GATEWAY_MOVES)])
         .max_age(PREFLIGHT_MAX_AGE)
         .vary([])
 }
