@@ -19,6 +19,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 
 - [How a log server lays out its disk](log-storage.md)
 - [The recovery rule over real links, and the way out of it](recovery-over-links.md)
+- [Fencing a log replica that has moved](fencing-a-moved-replica.md)
 - [Elections back off](elections-on-slow-disks.md)
 - [Producers are never forgotten](producers-are-never-forgotten.md)
 - [A gateway asks whether its epoch is over](confirming-the-epoch.md)

@@ -110,7 +110,8 @@ impl Gateways {
     pub(crate) fn new(urls: Vec<Url>, http: reqwest::Client) -> Gateways {
         let gateways = Vec::from_iter(urls.into_iter().map(Gateway::new));
         let named = gateways.len();
-        let list = List { gateways, current: 0, token: None, has_new_token: false, learned: None, moves: 0, moved: None };
+        let list =
+            List { gateways, current: 0, token: None, has_new_token: false, learned: None, moves: 0, moved: None };
         Gateways { named, list: Mutex::new(list), http }
     }
 
@@ -143,7 +144,8 @@ impl Gateways {
     /// Turns to the gateway of a redirect, if it is a known one. No other may have the token.
     pub(crate) fn follow(&self, location: &Url) -> bool {
         let mut list = self.lock();
-        let known = list.gateways.iter().position(|gateway| !gateway.is_gone && gateway.url.origin() == location.origin());
+        let known =
+            list.gateways.iter().position(|gateway| !gateway.is_gone && gateway.url.origin() == location.origin());
         known.inspect(|&index| list.current = index).is_some()
     }
 
@@ -189,7 +191,9 @@ impl Gateways {
     /// Of some gateways of each zone, the first to say that it is ready.
     async fn race(self: &Arc<Self>, suspect: usize) -> Option<usize> {
         let mut zones = BTreeMap::<_, Vec<_>>::new();
-        for (index, gateway) in self.lock().gateways.iter().enumerate().filter(|&(index, it)| index != suspect && !it.is_gone) {
+        for (index, gateway) in
+            self.lock().gateways.iter().enumerate().filter(|&(index, it)| index != suspect && !it.is_gone)
+        {
             zones.entry(gateway.zone.clone()).or_default().push(index);
         }
         let candidates = zones.into_values().flat_map(|zone| fastrand::choose_multiple(zone, CANDIDATES_PER_ZONE));
@@ -249,7 +253,15 @@ impl Gateways {
 
 impl Gateway {
     fn new(url: Url) -> Gateway {
-        Gateway { url, zone: None, failed: None, is_gone: false, round_trip: None, checks: 0, left: watch::Sender::new(()) }
+        Gateway {
+            url,
+            zone: None,
+            failed: None,
+            is_gone: false,
+            round_trip: None,
+            checks: 0,
+            left: watch::Sender::new(()),
+        }
     }
 
     fn next_check(&mut self, http: &reqwest::Client) -> reqwest::RequestBuilder {
