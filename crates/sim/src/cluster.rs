@@ -67,9 +67,20 @@ pub(crate) struct Cluster {
 }
 
 impl Cluster {
-    pub(crate) fn new(mut world: World, spec: RandomNetwork, placement: &Placement, retention: Duration) -> Cluster {
+    pub(crate) fn new(world: World, spec: RandomNetwork, placement: &Placement, retention: Duration) -> Cluster {
         let mut network = Network::check(&spec.definition()).unwrap_or_else(|errors| panic!("{errors}"));
         network.quotas.default.work = WORK;
+        Cluster::of(world, network, spec, placement, retention)
+    }
+
+    /// A cluster of any network, which `spec` need not describe.
+    pub(crate) fn of(
+        mut world: World,
+        mut network: Network,
+        spec: RandomNetwork,
+        placement: &Placement,
+        retention: Duration,
+    ) -> Cluster {
         network.limits = limits();
         let network = Arc::new(network);
         let layout = Arc::new(Layout::plan(&network, placement).expect("a placement that fits"));

@@ -13,6 +13,8 @@
 
 mod cluster;
 mod cut_recorder;
+#[cfg(test)]
+mod explanations;
 mod failures;
 mod history;
 mod nemesis;

@@ -4,10 +4,13 @@
 //! atom. It works on checked clauses, so it shares no flattening, ordering or indexing with the evaluators that are
 //! tested against it.
 
+mod instances;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_rows::Value;
 
+pub use self::instances::{GroundLiteral, Instance};
 use crate::{
     Diagnostics, File,
     check::{Aggregate, Atom, Expression, Form, Literal, Program, Role},
@@ -36,6 +39,12 @@ impl Reference {
 
     /// Every output, from scratch. An input that is not given is empty.
     pub fn evaluate(&self, inputs: &Database) -> Database {
+        let mut all = self.evaluate_all(inputs);
+        self.0.relations.iter().filter(|it| it.output).filter_map(|output| all.remove_entry(&output.name)).collect()
+    }
+
+    /// The same for every relation.
+    pub fn evaluate_all(&self, inputs: &Database) -> Database {
         let Program { relations, clauses, subsumptions, strata, .. } = &self.0;
         let given = relations.iter().map(|relation| inputs.get(&relation.name).filter(|_| relation.input));
         let mut world = World { rows: given.map(|rows| rows.cloned().unwrap_or_default()).collect() };
@@ -56,8 +65,7 @@ impl Reference {
                 }
             }
         }
-        let outputs = relations.iter().zip(world.rows).filter(|(relation, _)| relation.output);
-        outputs.map(|(relation, rows)| (relation.name.clone(), rows)).collect()
+        relations.iter().map(|relation| relation.name.clone()).zip(world.rows).collect()
     }
 }
 
