@@ -273,8 +273,8 @@ impl Follower {
         if self.subscribed || now < self.retry_at {
             return false;
         }
-        // Batches are made once, at the logs, and pass down the standby copies of programs as they are.
-        let in_batches = self.standby && !matches!(self.publisher, Publisher::Program(_));
+        // Batches are made once, at the logs or at a first copy, and pass down the standby copies of programs as they are.
+        let in_batches = self.standby && (self.current != 0 || !matches!(self.publisher, Publisher::Program(_)));
         let link = self.link(io, self.current);
         let selections = self.selections.clone();
         let in_gap = frontier.is_some_and(|(_, cut)| self.gaps.contains(cut));

@@ -31,6 +31,9 @@ const SMALL: usize = 200;
 const HOSTS_PER_LOG_SET: usize = 15;
 const HOSTS_PER_SHARD: usize = 8;
 const HOSTS_PER_GATEWAY: usize = 10;
+/// Further hosts are left to the programs. Every shard has a link to every gateway and to every program behind a view,
+/// and every gateway to every log server, so more of those would add more messages than they take over.
+const MAX_HOSTS_COUNTED: usize = 400;
 /// Until there are this many gateways, there are twice as many for the hosts, as they are the first to run short.
 const FIRST_GATEWAYS: usize = 18;
 /// A cluster on one machine gets a set of log servers, a shard, and a gateway for this many cores each.
@@ -170,7 +173,7 @@ impl Counts {
         if let Some(host) = placement.hosts.iter().find(|host| !names.insert(&host.name)) {
             return Err(PlacementError::RepeatedHost(host.name.clone()));
         }
-        let (hosts, sources) = (placement.hosts.len(), network.sources.len());
+        let (hosts, sources) = (placement.hosts.len().min(MAX_HOSTS_COUNTED), network.sources.len());
         let zones = placement.hosts.iter().map(|host| &host.zone).collect::<BTreeSet<_>>().len();
         let Counts { log_sets, shards, gateways } = match (sources + network.programs.len(), placement.machine) {
             (..=TINY, _) => Counts { log_sets: 1, shards: 1, gateways: 2 },

@@ -2,7 +2,7 @@
 //!
 //! A node's *contention* is the share of the time between its last two reports for which it was ready to run and did not.
 //! That needs no knowledge of the machines, and covers other work on them and their limits too. Standbys are left out,
-//! as no tenant waits for them.
+//! as no tenant waits for them. A cut needs every host, so only the busiest hosts count.
 //!
 //! A node's *cost* is the share of the time for which it ran or was ready to, as a moving average. Nodes are placed by it.
 
@@ -14,6 +14,8 @@ use cutwater_topology::{Layout, Network, NodeKind, Publisher};
 
 /// A report counts for this long.
 const FRESH: Duration = Duration::from_secs(3);
+/// One in so many of a stage's hosts count. The very busiest alone would let one bad machine slow a thousand.
+const BUSIEST_SHARE: usize = 8;
 /// The latest report is one part in so many of a node's cost.
 const COST_REPORTS: f64 = 10.0;
 
@@ -24,7 +26,8 @@ pub(super) struct Contention {
 }
 
 struct Stage {
-    nodes: Vec<NodeId>,
+    /// Its nodes, by the name of their host.
+    hosts: BTreeMap<String, Vec<NodeId>>,
     /// How many of them a cut passes on its way to a tenant.
     hops: usize,
 }
@@ -40,7 +43,7 @@ struct Sample {
 
 impl Contention {
     pub(super) fn new(network: &Network, layout: &Layout) -> Self {
-        let mut stages = [1, depth(network), 1, 1].map(|hops| Stage { nodes: Vec::new(), hops });
+        let mut stages = [1, depth(network), 1, 1].map(|hops| Stage { hosts: BTreeMap::new(), hops });
         for (id, node) in layout.iter().filter(|(_, node)| !node.kind.is_standby()) {
             let stage = match node.kind {
                 NodeKind::Log { .. } => 0,
@@ -49,7 +52,7 @@ impl Contention {
                 NodeKind::Gateway => 3,
                 NodeKind::Examiner => continue,
             };
-            stages[stage].nodes.push(id);
+            stages[stage].hosts.entry(node.host.clone()).or_default().push(id);
         }
         Contention { stages, samples: BTreeMap::new() }
     }
@@ -72,11 +75,17 @@ impl Contention {
         self.samples.get(&node).map_or(0, |sample| (sample.cost * 1000.0) as u64)
     }
 
-    /// The sum over the hops of a cut's way of the mean contention at each. A silent node has none.
+    /// The sum over the hops of a cut's way of the mean contention on its busiest hosts. A silent node has none.
     pub(super) fn on_path(&self, now: Instant) -> f64 {
-        let at_stage = |Stage { nodes, hops }: &Stage| {
+        let on_host = |nodes: &Vec<NodeId>| {
             let fresh = nodes.iter().filter_map(|node| self.samples.get(node)).filter(|sample| now - sample.at < FRESH);
-            fresh.map(|sample| sample.contention).sum::<f64>() * *hops as f64 / nodes.len().max(1) as f64
+            fresh.map(|sample| sample.contention).sum::<f64>() / nodes.len() as f64
+        };
+        let at_stage = |Stage { hosts, hops }: &Stage| {
+            let mut means = Vec::from_iter(hosts.values().map(on_host));
+            means.sort_by(|a, b| b.total_cmp(a));
+            let busiest = means.len().div_ceil(BUSIEST_SHARE).max(1);
+            means.iter().take(busiest).sum::<f64>() * *hops as f64 / busiest as f64
         };
         self.stages.iter().map(at_stage).sum()
     }

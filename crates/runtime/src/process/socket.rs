@@ -27,8 +27,8 @@ use super::socket_folder::LocalSockets;
 use crate::Service;
 
 const DIALER_KEEPALIVE: Duration = Duration::from_secs(1);
-/// A stream's reader finds a dead copy by its own probes, which keep an unused link from being idle for this long.
-const READER_KEEPALIVE: Duration = Duration::from_secs(5);
+/// A reader's probes and a node's reports come more often than this, and find a dead machine by themselves.
+const PERIODIC_KEEPALIVE: Duration = Duration::from_secs(5);
 const DIALER_USER_TIMEOUT: Duration = Duration::from_secs(3);
 const LISTENER_KEEPALIVE: Duration = Duration::from_secs(10);
 /// Every reader of a log server may dial it at the same moment.
@@ -123,7 +123,8 @@ impl Dialer {
         }
         let address = host.parse().ok().or_else(|| self.look_up(host)).ok_or(ErrorKind::HostUnreachable)?;
         let stream = TcpStream::connect(SocketAddr::new(address, port))?;
-        tune(&stream, if service == Service::Stream { READER_KEEPALIVE } else { DIALER_KEEPALIVE })?;
+        let is_periodic = matches!(service, Service::Stream | Service::Report);
+        tune(&stream, if is_periodic { PERIODIC_KEEPALIVE } else { DIALER_KEEPALIVE })?;
         SockRef::from(&stream).set_tcp_user_timeout(Some(DIALER_USER_TIMEOUT))?;
         Ok(Box::new(stream))
     }

@@ -27,6 +27,9 @@ use crate::query::{
     tenant::{Query, TenantId},
 };
 
+/// Progress comes at most one part in so many of its interval late.
+const PROGRESS_STEPS: u32 = 16;
+
 /// A watch that has been accepted.
 pub(crate) struct Watch {
     pub(crate) tenant: TenantId,
@@ -221,7 +224,7 @@ impl Watch {
                 Piece { cut, kind, runs: split_front(runs, room), last: runs.is_empty() }
             }
             State::Following if self.is_current && now < self.last_event + self.progress => {
-                return Ok(Next::ProgressAt(self.last_event + self.progress));
+                return Ok(Next::ProgressAt(self.progress_due()));
             }
             State::Following if self.is_current => {
                 let gaps = self.gaps(tenants);
@@ -272,6 +275,13 @@ impl Watch {
     /// Whether its cut has turned out to be within a gap. Only an evaluator that missed the gap can have served that.
     fn is_in_gap(&self, tenants: &Tenants) -> bool {
         self.gaps(tenants).contains(self.cut) && tenants.get(self.tenant).is_some_and(|tenant| self.cut <= tenant.cut)
+    }
+
+    /// The timers of all watches end on the same few steps, so that their progress shares packets.
+    fn progress_due(&self) -> Instant {
+        let step = (self.progress / PROGRESS_STEPS).as_nanos().max(1);
+        let due = (self.last_event + self.progress - Instant::START).as_nanos();
+        Instant::START + Duration::from_nanos(due.next_multiple_of(step).try_into().unwrap_or(u64::MAX))
     }
 
     fn next_event(&self, tenants: &Tenants) -> io::Result<Option<NextEvent>> {
