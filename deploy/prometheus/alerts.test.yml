@@ -252,3 +252,16 @@ tests:
         expr: *firing
         exp_samples:
           - { labels: '{alertname="CutwaterAuditLogFailing", instance="a"}', value: 1 }
+
+  - name: "a program fails, and recovers"
+    interval: 1m
+    input_series:
+      - series: 'cutwater_program_failure_cut{job="cutwater", instance="a", program="depth", relation="hops"}'
+        values: _x10 1842x5 stale
+    promql_expr_test:
+      - { eval_time: 9m, expr: *firing, exp_samples: [] }
+      - eval_time: 10m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="CutwaterProgramFailed"}', value: 1 }
+      - { eval_time: 17m, expr: *firing, exp_samples: [] }

@@ -46,6 +46,13 @@ groups:
           summary: "The view {{ $labels.view }} is late in all its copies"
           description: "`cutwater status` names the nodes that hold it back."
 
+      - alert: CutwaterProgramFailed
+        expr: max by (job, program, relation) (cutwater_program_failure_cut)
+        labels: { severity: critical }
+        annotations:
+          summary: "The program {{ $labels.program }} has outgrown its memory, mostly in {{ $labels.relation }}"
+          description: "What depends on it waits. Delete the rows that caused it, or apply a mended rule or more `memory`."
+
       - alert: CutwaterOverloaded
         expr: max by (job) (cutwater_overloaded) == 1
         labels: { severity: critical }

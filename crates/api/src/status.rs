@@ -81,6 +81,8 @@ pub enum Health {
     Lagging,
     /// It is late because an input is.
     Waiting,
+    /// It has outgrown its memory, or its program has.
+    Failed,
     /// It has not reported for a while, or ever.
     Silent,
 }
@@ -109,6 +111,8 @@ pub enum Hold {
     Lagging,
     /// It is late because an input is.
     Waiting,
+    /// It has outgrown its memory, and its program is not yet known to have failed.
+    Failed,
     /// It keeps up, but one of its tenants does not.
     Tenant,
     /// The registry has no leader, or the answers at old acknowledged cursors are still being saved in it.
@@ -150,9 +154,28 @@ pub struct Program {
     pub inputs: Inputs,
     /// Its copies.
     pub nodes: Vec<String>,
+    /// Set while it has failed. What depends on it waits until a write or a revision lets it be evaluated again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failure: Option<ProgramFailure>,
     /// How it keeps up.
     #[serde(flatten)]
     pub pace: Pace,
+}
+
+/// Where a program has outgrown its `memory`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ProgramFailure {
+    /// The first cut that it could not evaluate.
+    pub cut: u64,
+    /// When that was recorded.
+    #[schema(format = DateTime)]
+    pub time: String,
+    /// Its largest relation at that cut.
+    pub relation: String,
+    /// How much of the memory that relation had taken, in bytes.
+    pub relation_bytes: u64,
+    /// Its `memory` in bytes, or less if the system limits its process to less.
+    pub memory: u64,
 }
 
 /// A view, and how it keeps up.

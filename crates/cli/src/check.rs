@@ -4,7 +4,7 @@ use std::{io, io::Write, path::PathBuf, sync::Arc};
 
 use anyhow::Result;
 use cutwater_engine::explain;
-use cutwater_topology::Network;
+use cutwater_topology::{Definition, Network};
 
 use crate::counted;
 
@@ -20,7 +20,11 @@ pub struct Check {
 
 impl Check {
     pub fn run(self) -> Result<()> {
-        let Network { sources, programs, views, .. } = Network::load(&self.network)?;
+        let definition = Definition::read(&self.network)?;
+        let Network { sources, programs, views, .. } = Network::check(&definition)?;
+        for warning in definition.warnings() {
+            writeln!(io::stderr(), "{warning}\n")?;
+        }
         if self.explain {
             for (id, program) in &programs {
                 let text = match programs.range(..id).find(|(_, earlier)| Arc::ptr_eq(&earlier.plan, &program.plan)) {

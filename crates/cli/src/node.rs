@@ -15,7 +15,7 @@ use cutwater_runtime::{
     process::{Config, Process},
 };
 use cutwater_topology::NodeKind;
-use rustix::process::{Signal, set_parent_process_death_signal};
+use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
 use crate::{Allocator, data_dir::DataDir, gateway::GatewayFlags, logging::Logging};
@@ -108,7 +108,9 @@ impl RunNode {
         process.release_memory_with(Allocator::release);
         let mut role: Box<dyn Role> = match kind {
             NodeKind::Log { .. } => Box::new(LogServer::new(&mut process, network, layout, me, settings.for_logs())?),
-            NodeKind::Program { .. } => Box::new(ProgramNode::new(&mut process, network, layout, me)?),
+            NodeKind::Program { .. } => {
+                Box::new(ProgramNode::new(&mut process, network, layout, me)?.with_at_most(memory_for_rows()))
+            }
             NodeKind::Query { .. } => Box::new(QueryEvaluator::new(&mut process, network, layout, me)?),
             NodeKind::Examiner => Box::new(Examiner::new(&mut process, network, layout, me)),
             NodeKind::Gateway => {
@@ -128,4 +130,11 @@ impl RunNode {
         mem::forget((role, process));
         Err(stop.into())
     }
+}
+
+/// How much a program may hold if its process is not to be ended for `ulimit -d` or `-v`. A table that doubles has its old
+/// and its new arrays at once, and stacks and the allocator's reserves count too.
+fn memory_for_rows() -> u64 {
+    let limits = [Resource::Data, Resource::As].into_iter().filter_map(|resource| getrlimit(resource).current);
+    limits.min().map_or(u64::MAX, |bytes| (bytes >> 22) << 20)
 }

@@ -30,7 +30,7 @@ impl File {
     }
 }
 
-/// One error.
+/// One error, or warning.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Diagnostic {
     /// What is wrong.
@@ -45,6 +45,7 @@ pub struct Diagnostic {
     pub label: Option<String>,
     /// What to do.
     pub help: Option<String>,
+    is_warning: bool,
     excerpt: String,
     marked: Range<usize>,
 }
@@ -66,9 +67,14 @@ impl Diagnostic {
             column: 1 + text[line_start..start].chars().count(),
             label: None,
             help: None,
+            is_warning: false,
             excerpt: text[from..to].to_owned(),
             marked: start - from..end - from,
         }
+    }
+
+    pub(crate) fn into_warning(self) -> Diagnostic {
+        Diagnostic { is_warning: true, ..self }
     }
 
     /// Adds what to do.
@@ -81,7 +87,7 @@ impl fmt::Display for Diagnostic {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mark = AnnotationKind::Primary.span(self.marked.clone()).label(self.label.as_deref());
         let snippet = Snippet::source(&self.excerpt).line_start(self.line).annotation(mark);
-        let title = Level::ERROR.primary_title(&self.message);
+        let title = if self.is_warning { Level::WARNING } else { Level::ERROR }.primary_title(&self.message);
         // The renderer counts the column from the start of the excerpt, which is wrong if the line has been cut.
         let report = if self.excerpt[..self.marked.start].chars().count() + 1 == self.column {
             title.element(snippet.path(&self.file))

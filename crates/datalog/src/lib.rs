@@ -59,6 +59,12 @@ pub fn schema(files: &[File]) -> Result<Vec<plan::Relation>, Diagnostics> {
     checked(Role::Program, files).map(|program| program.relations)
 }
 
+/// What is doubtful in a program that compiles: each computation in a recursion that nothing bounds.
+pub fn warnings(files: &[File]) -> Vec<Diagnostic> {
+    let Ok(program) = checked(Role::Program, files) else { return Vec::new() };
+    check::warnings(&program).diagnostics(files).0.into_iter().map(Diagnostic::into_warning).collect()
+}
+
 fn checked(role: Role<'_>, files: &[File]) -> Result<check::Program, Diagnostics> {
     let mut report = Report::default();
     let text = syntax::parse(files, role.limits(), &mut report);

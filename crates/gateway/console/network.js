@@ -17,6 +17,7 @@ const STATE_OF_HEALTH = {
   waiting: "waiting",
   loading: "stalled",
   lagging: "stalled",
+  failed: "stalled",
   silent: "stalled",
 };
 
@@ -84,6 +85,9 @@ function summary({ nodes, overloaded }, parts) {
   const late = parts.filter((part) => part.kind === "view" && isLate(part));
   const unhealthy = nodes.filter(({ state }) => state === "stalled");
   if (overloaded) return ["stalled", "Writes are being refused, as they come faster than the programs can follow"];
+  const failed = parts.filter(({ failure }) => failure);
+  if (failed.length > 1) return ["stalled", `${failed.length} programs have outgrown their memory: ${names(failed)}`];
+  if (failed.length) return ["stalled", `The program ${names(failed)} ${describeFailure(failed[0].failure)}`];
   if (late.length) {
     const blockers = listed([...new Set(late.flatMap((view) => view.held_back_by))], MAX_NAMES);
     const views = late.length > 1 ? `${late.length} views are` : `The view ${names(late)} is`;
@@ -91,6 +95,10 @@ function summary({ nodes, overloaded }, parts) {
   }
   if (unhealthy.length) return ["degraded", `Not keeping up: ${names(unhealthy)}`];
   return ["healthy", `All ${nodes.length} nodes keep up`];
+}
+
+function describeFailure({ cut, relation }) {
+  return `has outgrown its memory at cut ${cut}. Its largest relation is ${relation}`;
 }
 
 function showSummary(state, text) {
@@ -113,7 +121,7 @@ function showNodes({ nodes }, parts, choice) {
 }
 
 function describe(chosen, parts) {
-  const [{ kind, inputs, relations, columns, held_back_by }] = chosen;
+  const [{ kind, inputs, relations, columns, held_back_by, failure }] = chosen;
   if (chosen.length > 1) return `${pluralize(chosen.length, kind)}. Click on a square to see one.`;
   const signature = (columns) => `(${columns.map(({ name }) => name).join(", ")})`;
   return [
@@ -124,6 +132,7 @@ function describe(chosen, parts) {
         inputs.map((id) => parts.get(id).name),
         3 * MAX_NAMES,
       )}.`,
+    failure && `It ${describeFailure(failure)}.`,
     held_back_by.length && `Held back by ${listed(held_back_by, MAX_NAMES)}.`,
   ]
     .filter(Boolean)

@@ -46,6 +46,8 @@ pub struct Failure {
     pub relation: String,
     /// How much memory that had taken.
     pub bytes: u64,
+    /// Its program's `memory`, unless the process has a lower limit of its own.
+    pub memory: u64,
 }
 
 /// A source, as its leader has it.

@@ -8,7 +8,7 @@
 //!
 //! When cuts that came in quick succession stop, usually a link or a host has stalled for a moment. A cut crosses
 //! thousands of links, so that is common, and the follower then uses shorter timeouts. When cuts have lately been far
-//! apart, as in an idle or a crowded cluster, a like gap is no silence. Probes would otherwise outnumber the cuts.
+//! apart, as in an idle or a crowded cluster, a like pause is no silence. Probes would otherwise outnumber the cuts.
 //!
 //! A copy that is always a little late is left too, once it has been late several times in a row. The follower returns
 //! to its preferred copy when that keeps up and answers in time, but waits twice as long whenever it has had to leave
@@ -34,10 +34,10 @@ const SHORT_TIMEOUT: Timeout = Timeout { silence: Duration::from_millis(70), gra
 /// The short timeouts apply for this long after a cut that came within their silence of the one before. That gives a
 /// standby, which is a batch behind, the time to get ahead.
 const SHORT_TIMEOUT_LASTS: Duration = Duration::from_millis(300);
-/// A silence is at least twice the mean gap between cuts, but never need be longer than this.
+/// A silence is at least twice the mean interval between cuts, but never need be longer than this.
 const LONGEST_SILENCE: Duration = Duration::from_millis(600);
-/// The latest gap is one part in so many of that mean, as in TCP's smoothed round trip (RFC 6298).
-const GAP_PARTS: u32 = 8;
+/// The latest interval is one part in so many of that mean, as in TCP's smoothed round trip (RFC 6298).
+const INTERVAL_PARTS: u32 = 8;
 /// The other copies are probed this often even without silence, which finds a copy that sends but lags.
 const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 /// And this often while the copy being read is late, or is not the preferred one.
@@ -88,7 +88,7 @@ pub(crate) struct Follower {
     /// When a cut last ended.
     last_cut: Instant,
     /// The moving average of the time between two cuts.
-    mean_gap: Duration,
+    mean_interval: Duration,
     short_timeout_until: Instant,
     probed: Instant,
     /// The reader's frontier at the last probe. By the time of an answer it is often further.
@@ -139,7 +139,7 @@ impl Follower {
             last_frame: Instant::START,
             mid_cut: None,
             last_cut: Instant::START,
-            mean_gap: Duration::ZERO,
+            mean_interval: Duration::ZERO,
             short_timeout_until: Instant::START,
             probed: Instant::START,
             frontier_at_probe: None,
@@ -187,8 +187,8 @@ impl Follower {
         let flows = !mid_cut && !self.standby && now - self.last_cut < SHORT_TIMEOUT.silence;
         self.short_timeout_until = if flows { now + SHORT_TIMEOUT_LASTS } else { Instant::START };
         if !mid_cut {
-            let gap = (now - std::mem::replace(&mut self.last_cut, now)).min(LONGEST_SILENCE);
-            self.mean_gap = (self.mean_gap * (GAP_PARTS - 1) + gap) / GAP_PARTS;
+            let interval = (now - std::mem::replace(&mut self.last_cut, now)).min(LONGEST_SILENCE);
+            self.mean_interval = (self.mean_interval * (INTERVAL_PARTS - 1) + interval) / INTERVAL_PARTS;
         }
     }
 
@@ -325,7 +325,7 @@ impl Follower {
 
     fn timeout(&self, at: Instant) -> Timeout {
         let Timeout { silence, grace } = if at < self.short_timeout_until { SHORT_TIMEOUT } else { NORMAL_TIMEOUT };
-        Timeout { silence: (self.mean_gap * 2).clamp(silence, LONGEST_SILENCE), grace }
+        Timeout { silence: (self.mean_interval * 2).clamp(silence, LONGEST_SILENCE), grace }
     }
 
     fn is_recent(&self, frame: Instant, now: Instant) -> bool {

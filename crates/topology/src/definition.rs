@@ -4,12 +4,12 @@
 //! files and of the compiler, whether a network is the one that its data belongs to.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs, io,
     path::{Path, PathBuf},
 };
 
-use cutwater_datalog::{Diagnostics, File};
+use cutwater_datalog::{Diagnostic, Diagnostics, File};
 use serde::{Deserialize, Serialize};
 
 use crate::{Network, errors::Errors, manifest::Manifest};
@@ -76,6 +76,20 @@ impl Definition {
         let programs = Manifest::parse(&file.text, &mut Errors::new(&file)).programs;
         let paths = programs.iter().filter(|entry| entry.name.get_ref() == program).flat_map(|entry| &entry.rules);
         paths.filter_map(|path| Some(File::new(path.get_ref(), self.file(path.get_ref()).ok()?.text))).collect()
+    }
+
+    /// What is doubtful in the programs' rules, once each however many programs share them.
+    pub fn warnings(&self) -> Vec<Diagnostic> {
+        let file = self.network_file();
+        let programs = Manifest::parse(&file.text, &mut Errors::new(&file)).programs;
+        let mut warnings = Vec::new();
+        for paths in BTreeSet::from_iter(programs.iter().map(|program| &program.rules)) {
+            let files = Vec::from_iter(paths.iter().filter_map(|path| self.file(path.get_ref()).ok()));
+            let mut found = cutwater_datalog::warnings(&files);
+            found.retain(|warning| !warnings.contains(warning));
+            warnings.append(&mut found);
+        }
+        warnings
     }
 
     pub(crate) fn network_file(&self) -> File {

@@ -5,8 +5,9 @@ use std::{io, io::Write};
 use anyhow::Result;
 use cutwater_api::{
     Subject,
-    status::{FloorHolder, Health, Node, Status as Cluster},
+    status::{FloorHolder, Health, Node, ProgramFailure, Status as Cluster},
 };
+use cutwater_topology::ByteSize;
 use serde_json::Value;
 
 use super::{access::Access, notation::show_value, print_json, print_table};
@@ -35,7 +36,7 @@ impl Status {
         if self.json {
             return print_json(&document);
         }
-        let Cluster { cut, time, floor_held_back_by, overloaded, nodes, sources, views, .. } =
+        let Cluster { cut, time, floor_held_back_by, overloaded, nodes, sources, programs, views, .. } =
             serde_json::from_value(document)?;
         let all = self.all || nodes.len() <= MAX_NODES_LISTED;
         let listed = nodes.iter().filter(|node| all || node.role != "program" || node.health != Health::Healthy);
@@ -45,6 +46,15 @@ impl Status {
         let healthy = nodes.iter().filter(|node| node.health == Health::Healthy).count();
         let more = if all { "" } else { "; --all lists the healthy programs too" };
         writeln!(out, "\n{healthy} of {} nodes are healthy at cut {cut}, taken {time}{more}", nodes.len())?;
+        for program in &programs {
+            if let Some(ProgramFailure { cut, relation, memory, .. }) = &program.failure {
+                let (name, memory) = (&program.name, ByteSize(*memory));
+                writeln!(
+                    out,
+                    "the program {name} has failed at cut {cut}, beyond its memory of {memory}; its largest relation is {relation}"
+                )?;
+            }
+        }
         for view in views.iter().filter(|view| !view.pace.held_back_by.is_empty()) {
             let blockers = Vec::from_iter(view.pace.held_back_by.iter().cloned());
             writeln!(out, "the view {} is held back by {}", view.view.name, some_of(&blockers))?;

@@ -2,6 +2,7 @@
 
 mod commands;
 mod diffs;
+mod failures;
 mod formats;
 mod gateways;
 mod harness;

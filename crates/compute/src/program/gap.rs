@@ -136,7 +136,8 @@ impl ProgramNode {
         if is_finished {
             self.cut = Some(cut);
         }
-        let failure = Failure { epoch, cut: if is_finished { cut.next() } else { cut }, relation, bytes };
+        let memory = self.setup.program.memory;
+        let failure = Failure { epoch, cut: if is_finished { cut.next() } else { cut }, relation, bytes, memory };
         self.runner.stop();
         self.state = State::Failed { after_gap, failure, tried: cut };
         self.reporter.expedite();

@@ -123,8 +123,10 @@ impl ProgramNode {
 
     /// The same node, which fails beyond so many bytes even if its program may have more.
     pub fn with_at_most(mut self, memory: u64) -> Self {
-        self.setup.program.memory = memory.min(self.setup.program.memory);
-        self.runner = self.setup.runner();
+        if memory < self.setup.program.memory {
+            self.setup.program.memory = memory;
+            self.runner = self.setup.runner();
+        }
         self
     }
 

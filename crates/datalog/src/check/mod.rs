@@ -10,11 +10,13 @@ mod expansion;
 mod monotonicity;
 mod scopes;
 mod subsumption;
+mod termination;
 mod types;
 
 pub(crate) use clause::{Aggregate, Atom, Clause, Expression, Form, Literal};
 use declarations::Declarations;
 pub(crate) use subsumption::Subsumptions;
+pub(crate) use termination::warnings;
 
 use crate::{
     limits,

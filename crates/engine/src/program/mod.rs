@@ -32,7 +32,7 @@ use crate::{
     parallel::{Parallelism, Partitions},
     planner::{self, Inputs, rewrite::rewrite},
     symbols::collector::SymbolCollector,
-    table::codec::Pieces,
+    table::{Table, codec::Pieces, words::gather},
 };
 
 /// Keeps the outputs of a program up to date. The order of their rows depends on the whole history of the inputs.
@@ -248,11 +248,20 @@ impl Evaluator for DeltaRules {
     fn exhausted(&self) -> Option<Exhausted> {
         let Phase::Exhausted = self.phase else { return None };
         let tables = &self.derived.store.tables;
+        // Symbols are shared among the tables, and finding whose they are takes a pass over every row.
+        let symbols = &self.context.symbols;
+        let has_large_symbols = symbols.bytes() as i64 > self.derived.store.size().bytes;
+        let size = |table: &Table| {
+            let (offsets, rows) = (table.symbol_offsets(), table.ids().take_while(|_| has_large_symbols));
+            let texts =
+                rows.map(|id| gather(table.words(id), &offsets).map(|it| symbols.text(it).len()).sum::<usize>());
+            table.bytes() + texts.sum::<usize>().min(symbols.bytes())
+        };
         let relations = self.relations.iter().zip(tables).zip(&self.scratch.outputs);
         let derived = relations.map(|(((name, unstored), table), output)| {
-            (&**name, table.bytes() + unstored + output.full.iter().map(Changes::size).sum::<usize>())
+            (&**name, size(table) + unstored + output.full.iter().map(Changes::size).sum::<usize>())
         });
-        let input = |loader: &InputLoader| (&*self.relations[loader.input.0].0, tables[loader.table as usize].bytes());
+        let input = |loader: &InputLoader| (&*self.relations[loader.input.0].0, size(&tables[loader.table as usize]));
         Some(Exhausted::largest_of(self.loaders.iter().map(input).chain(derived)))
     }
 

@@ -33,6 +33,13 @@ fn a_recursion_fails_at_the_step_that_gives_it_no_end() {
 }
 
 #[test]
+fn a_relation_is_as_large_as_its_symbols() {
+    let paths = r#".decl path(a: number, p: symbol) .output path
+        path(-1, ""). path(b, cat(p, "/a rather long step")) :- path(a, p), edge(a, b)."#;
+    assert_eq!(fails_at(paths, [edges('+', 5000), vec!["+-1,-1".into()]]), Some((1, "path".into())));
+}
+
+#[test]
 fn an_input_that_is_too_large_is_named() {
     assert_eq!(fails_at(DEPTH, [edges('+', 100_000)]), Some((0, "edge".into())));
 }

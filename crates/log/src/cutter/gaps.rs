@@ -135,3 +135,52 @@ fn failure_of_all(now: Instant, program: ProgramId, layout: &Layout, health: &He
     };
     nodes.iter().all(is_stopped).then_some(latest)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use cutwater_protocol::report::Progress;
+    use cutwater_topology::{Definition, Network, Placement};
+
+    use super::*;
+
+    const EPOCH: Epoch = Epoch { began: 1, nonce: 1 };
+
+    fn at(cut: u64) -> Report {
+        Report { progress: Some(Progress { epoch: EPOCH, cut: Cut(cut), needs: Cut(cut) }), ..Report::default() }
+    }
+
+    fn failed_at(cut: u64) -> Report {
+        let failure = Failure { epoch: EPOCH, cut: Cut(cut), relation: String::new(), bytes: 0, memory: 0 };
+        Report { failure: Some(failure), ..at(cut - 1) }
+    }
+
+    /// Where a gap begins if one copy has failed at cut 10, and the other said this so long ago.
+    fn begins(other: Report, age: Duration) -> Option<u64> {
+        let definition = Definition::new("programs.p.rules = 'p.dl'", [("p.dl", ".decl r(x: number) .output r")]);
+        let layout = Layout::plan(&Network::check(&definition).unwrap(), &Placement::default()).unwrap();
+        let (mut health, now) = (Health::new(&layout), Instant::START + age);
+        let copies = layout.copies(Publisher::Program(ProgramId(0)));
+        health.on_report(Instant::START, copies[0], other, Duration::ZERO);
+        health.on_report(now, copies[1], failed_at(10), Duration::ZERO);
+        failure_of_all(now, ProgramId(0), &layout, &health).map(|failure| failure.cut.0)
+    }
+
+    #[test]
+    fn no_gap_begins_while_another_copy_may_finish_the_cut() {
+        for other in [Report::default(), at(9), at(10), at(50)] {
+            assert_eq!(begins(other, Duration::ZERO), None);
+        }
+    }
+
+    #[test]
+    fn a_gap_begins_where_the_copy_that_came_furthest_has_failed() {
+        assert_eq!([5, 10, 50].map(|cut| begins(failed_at(cut), Duration::ZERO)), [Some(10), Some(10), Some(50)]);
+    }
+
+    #[test]
+    fn a_silent_copy_is_waited_for_only_if_it_has_finished_the_cut() {
+        assert_eq!([at(9), at(10)].map(|other| begins(other, FRESH)), [Some(10), None]);
+    }
+}

@@ -134,7 +134,7 @@ fn commands() -> Vec<Command> {
 fn cuts() -> Vec<CutEntry> {
     let head = |index| Head { end: EntryId { term: 3, index }, position: Position(index - 1) };
     let heads = vec![(0, head(200)), (1, head(300))];
-    let failure = Failure { epoch: EPOCH, cut: Cut(2), relation: "depth".into(), bytes: 1 << 32 };
+    let failure = Failure { epoch: EPOCH, cut: Cut(2), relation: "depth".into(), bytes: 1 << 31, memory: 1 << 32 };
     vec![
         CutEntry { begins: Begins::Epoch(EPOCH.nonce), time: EPOCH.began, ..CutEntry::default() },
         CutEntry { begins: Begins::Nothing, time: EPOCH.began + 18, heads, floor: Cut(1), lagging: true },

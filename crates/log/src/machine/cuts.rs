@@ -50,8 +50,8 @@ pub(crate) enum Begins {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ProgramGaps {
     pub(crate) gaps: Gaps,
-    /// What began the last of them.
-    pub(crate) failure: Failure,
+    /// What began the last of them, and when that was logged.
+    pub(crate) failure: (Failure, u64),
 }
 
 /// The latest cut.
@@ -92,8 +92,11 @@ impl Cuts {
             }
             Begins::Branch(id) => self.lineage.push(self.cut, id),
             Begins::Failure(program, failure) => {
-                let mut gaps = self.gaps(program);
-                gaps.set(failure.cut, true);
+                let (mut gaps, cut) = (self.gaps(program), failure.cut);
+                // A program that fails again just where its gap ended has never recovered.
+                let earlier = self.failed.remove(&program).filter(|_| gaps.contains(cut.previous()));
+                let failure = earlier.map_or((failure, self.time.max(entry.time)), |earlier| earlier.failure);
+                gaps.set(cut, true);
                 self.failed.insert(program, ProgramGaps { gaps, failure });
             }
             Begins::Recovery(program) => {
@@ -133,7 +136,7 @@ impl Cuts {
     }
 
     /// The programs whose gaps are open.
-    pub(crate) fn failures(&self) -> impl Iterator<Item = (ProgramId, &Failure)> {
+    pub(crate) fn failures(&self) -> impl Iterator<Item = (ProgramId, &(Failure, u64))> {
         self.failed
             .iter()
             .filter(|(_, failed)| failed.gaps.is_open())

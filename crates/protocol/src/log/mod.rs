@@ -437,8 +437,8 @@ pub struct Status {
     pub seal_is_overdue: bool,
     /// Whether writes are refused with [`Overload::Lag`].
     pub lagging: bool,
-    /// The programs that have failed, and whose gaps are open.
-    pub failures: BTreeMap<ProgramId, Failure>,
+    /// The programs that have failed, and whose gaps are open, each with the time of the cut that said so.
+    pub failures: BTreeMap<ProgramId, (Failure, u64)>,
     /// `None` for a node that has not been heard.
     pub nodes: BTreeMap<NodeId, Option<NodeStatus>>,
 }

@@ -4,6 +4,8 @@
 //! ```text
 //! append COPY… cut=N [insert=ROW…]    the copies publish a cut, or the rest of it
 //! extend COPY… cut=N insert=ROW…      they publish some rows of a cut that is unfinished
+//! open_gap COPY… cut=N                a gap begins at this cut
+//! close_gap COPY… cut=N insert=ROW…   it ends, and these are the rows
 //! compact COPY… cut=N                 the floor rises to this cut, and time passes until they have compacted
 //! kill, pause, resume, isolate COPY…
 //! heal                                ends all isolation
@@ -15,12 +17,12 @@
 use std::{cell::RefCell, error::Error, rc::Rc, time::Duration};
 
 use cutwater_protocol::{Cut, Epoch, Lineage};
-use cutwater_rows::{Changes, ChangesBuilder, Sign};
+use cutwater_rows::{Changes, ChangesBuilder, Row, Sign};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, decode, simulated::World};
 use cutwater_topology::Publisher;
 use goldenscript::{Block, Command, Context, Runner};
 
-use crate::{Delta, Inlet, Input, Outlet, Selection, Stream, frame::Request};
+use crate::{Delta, Inlet, Input, Outlet, Payload, Selection, Stream, frame::Request};
 
 const NAMES: [&str; 2] = ["first", "second"];
 const STREAM: Publisher = Publisher::Cuts;
@@ -71,9 +73,12 @@ impl Role for Reading {
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         while let Some(Delta { cut, changes }) = self.inlet.release() {
-            let rows = changes.iter().flat_map(|(_, rows)| rows.iter()).flat_map(|(_, row)| row.values());
-            let rows: String = rows.map(|value| format!(" +{value}")).collect();
-            *self.output.borrow_mut() += &format!("release cut={cut}{rows}\n");
+            let show = |(sign, row): (Sign, Row)| {
+                format!(" {}{}", if sign == Sign::Insert { '+' } else { '-' }, row.values().next().expect("a column"))
+            };
+            let rows: String = changes.iter().flat_map(|(_, rows)| rows.iter()).map(show).collect();
+            let gap = if self.inlet.is_in_gap() { " in a gap" } else { "" };
+            *self.output.borrow_mut() += &format!("release cut={cut}{rows}{gap}\n");
         }
         Ok(self.inlet.poll(io))
     }
@@ -121,7 +126,7 @@ impl Runner for Story {
         while let Some((_, row)) = args.next_key() {
             rows.push_values(Sign::Insert, [row.into()]);
         }
-        let delta = Delta { cut, changes: vec![(0, rows.finish())] };
+        let delta = Delta { cut, changes: vec![(0, Payload::from(rows.finish()))] };
         if command.name == "heal" {
             self.world.heal();
         }
@@ -130,6 +135,8 @@ impl Runner for Story {
             match command.name.as_str() {
                 "append" => self.write(copy, |stream| stream.append(delta.clone()))?,
                 "extend" => self.write(copy, |stream| stream.extend(delta.clone()))?,
+                "open_gap" => self.write(copy, |stream| stream.open_gap(cut))?,
+                "close_gap" => self.write(copy, |stream| stream.close_gap(delta.clone()))?,
                 "compact" => {
                     self.write(copy, |stream| stream.raise_floor(cut))?;
                     let extent = |world: &World| world.role::<Publishing>(copy).outlet.stream(STREAM).extent();
@@ -169,4 +176,14 @@ fn a_cut_that_breaks_off_is_read_anew_from_the_other_copy() {
 #[test]
 fn a_reader_stops_rather_than_skip_cuts_that_the_other_copy_has_compacted() {
     tell("compacted");
+}
+
+#[test]
+fn a_gap_has_no_rows_and_is_crossed_alike_from_either_copy() {
+    tell("gap");
+}
+
+#[test]
+fn a_reader_stops_rather_than_go_on_from_a_cut_that_the_other_copy_has_within_a_gap() {
+    tell("other_gaps");
 }

@@ -69,6 +69,7 @@ pub(super) async fn read_metrics(State(app): State<Arc<AppState>>, _: Observer) 
     if let Ok(reported) = reported {
         let status = describe_cluster(&app.network, &app.layout, &reported);
         add_progress(&cluster, &status);
+        add_failures(&cluster, &status);
         add_sources(&cluster, &app.network, &reported);
         add_reported(&cluster, app.layout.nodes.keys().zip(&status.nodes), &reported);
     }
@@ -125,6 +126,18 @@ fn add_sources(registry: &Registry, network: &Network, status: &log::Status) {
         for (family, value) in [(&positions, report.position.0), (&rows, report.rows), (&bytes, report.stored_bytes)] {
             family.with_label_values(&[&source.name]).set(value as f64);
         }
+    }
+}
+
+/// A series for each program that has failed.
+fn add_failures(registry: &Registry, status: &Status) {
+    let failures = || status.programs.iter().filter_map(|program| Some((&program.name, program.failure.as_ref()?)));
+    gauge(registry, "failed_programs", "Programs that have outgrown their memory.", failures().count() as f64);
+    let options =
+        Opts::new("program_failure_cut", "Number of the cut at which a program has failed, with its largest relation.");
+    let cuts = register(registry, GaugeVec::new(options, &["program", "relation"]));
+    for (program, failure) in failures() {
+        cuts.with_label_values(&[program, &failure.relation]).set(failure.cut as f64);
     }
 }
 

@@ -12,7 +12,10 @@ use std::{
 use axum::{Json, extract::State};
 use cutwater_api::{
     ErrorCode, Subject,
-    status::{FloorHolder, Gateway, Health, Hold, Inputs, Node, Pace, Program, Relation, Source, Status, ViewStatus},
+    status::{
+        FloorHolder, Gateway, Health, Hold, Inputs, Node, Pace, Program, ProgramFailure, Relation, Source, Status,
+        ViewStatus,
+    },
 };
 use cutwater_protocol::{log, log::NodeStatus, report::SourceReport};
 use cutwater_runtime::NodeId;
@@ -94,11 +97,30 @@ pub(super) fn source_reports(status: &log::Status, source: SourceId) -> impl Ite
 
 pub(super) fn describe_cluster(network: &Network, layout: &Layout, status: &log::Status) -> Status {
     let node = |(id, node)| (id, describe_node(network, node, status.of(id)));
-    let nodes: Nodes = layout.iter().map(node).collect();
-    let mut programs = Programs::new();
+    let mut nodes: Nodes = layout.iter().map(node).collect();
+    // For each program that is in a gap, since when.
+    let (mut programs, mut gaps) = (Programs::new(), BTreeMap::new());
     for (&id, program) in &network.programs {
         let copies = layout.copies(Publisher::Program(id));
-        programs.insert(id, describe_program(network, program, &programs, &nodes, &copies));
+        let failure = status.failures.get(&id);
+        let inputs = program.inputs.iter().flat_map(|(_, outputs)| outputs);
+        let waits = inputs.filter_map(|output| Some((output.publisher, *gaps.get(&output.publisher)?)));
+        // Within a gap the copies report cut after cut, but have no rows for any since it began.
+        let cause =
+            failure.map(|&(_, since)| (Publisher::Program(id), since)).or(waits.min_by_key(|&(_, since)| since));
+        if let Some((cause, since)) = cause {
+            gaps.insert(Publisher::Program(id), since);
+            let input = failure.is_none().then(|| name_of(network, cause));
+            copies.iter().for_each(|copy| put_in_gap(nodes.get_mut(copy), input, status.time.saturating_sub(since)));
+        }
+        let failure = failure.map(|(failure, since)| ProgramFailure {
+            cut: failure.cut.0,
+            time: format_time(*since),
+            relation: failure.relation.clone(),
+            relation_bytes: failure.bytes,
+            memory: failure.memory,
+        });
+        programs.insert(id, describe_program(network, program, failure, &programs, &nodes, &copies));
     }
     let source = |(index, source): (usize, &cutwater_topology::Source)| Source {
         name: source.name.clone(),
@@ -142,6 +164,7 @@ fn describe_node(network: &Network, node: &cutwater_topology::Node, reported: Op
     };
     let health = match reported.filter(|reported| reported.age <= REPORT_TIMEOUT) {
         None => Health::Silent,
+        Some(reported) if reported.report.failure.is_some() => Health::Failed,
         Some(reported) if reported.report.progress.is_none() => Health::Loading,
         Some(reported) if reported.lag <= MAX_LAG => Health::Healthy,
         Some(reported) if reported.report.waiting_for.is_some() => Health::Waiting,
@@ -164,9 +187,20 @@ fn describe_node(network: &Network, node: &cutwater_topology::Node, reported: Op
     }
 }
 
+/// Describes a copy as one that has been in a gap for so long: that of an input, or else its own.
+fn put_in_gap(node: Option<&mut Node>, input: Option<&str>, lag_ms: u64) {
+    let Some(node) = node else { return };
+    node.lag_ms = node.lag_ms.max(Some(lag_ms));
+    if node.health != Health::Silent {
+        node.health = if input.is_some() { Health::Waiting } else { Health::Failed };
+        node.waiting_for = input.map(String::from);
+    }
+}
+
 fn describe_program(
     network: &Network,
     program: &cutwater_topology::Program,
+    failure: Option<ProgramFailure>,
     earlier: &Programs,
     nodes: &Nodes,
     copies: &[NodeId],
@@ -175,12 +209,18 @@ fn describe_program(
     let lag_ms = copies.iter().filter_map(|copy| nodes[copy].lag_ms).min();
     let held_back_by = if copies.iter().any(|copy| nodes[copy].health == Health::Healthy) {
         BTreeSet::new()
-    } else if above.held_back_by.is_empty() {
+    } else if above.held_back_by.is_empty() || failure.is_some() {
         BTreeSet::from_iter(names(nodes, copies))
     } else {
         above.held_back_by
     };
-    Program { name: program.name.clone(), inputs, nodes: names(nodes, copies), pace: Pace { lag_ms, held_back_by } }
+    Program {
+        name: program.name.clone(),
+        inputs,
+        nodes: names(nodes, copies),
+        failure,
+        pace: Pace { lag_ms, held_back_by },
+    }
 }
 
 fn floor_holders(nodes: &Nodes, status: &log::Status) -> Vec<FloorHolder> {
@@ -190,6 +230,7 @@ fn floor_holders(nodes: &Nodes, status: &log::Status) -> Vec<FloorHolder> {
             Health::Silent => Hold::Silent,
             Health::Loading => Hold::Loading,
             Health::Waiting => Hold::Waiting,
+            Health::Failed => Hold::Failed,
             Health::Healthy if tenant.is_some() => Hold::Tenant,
             Health::Healthy | Health::Lagging => Hold::Lagging,
         };
