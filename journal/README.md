@@ -29,6 +29,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [What batches cost, and how many servers a machine gets](the-write-path-with-batches.md)
 - [The run-up to a cut, and what made the tail](the-run-up.md)
 - [When writes are refused](overload.md)
+- [A program that cannot finish a cut](gaps.md)
 - [Room for snapshots](room-for-snapshots.md)
 - [Saved answers](saved-answers.md)
 - [Fixed quotas, one low watermark, and cursors that expire](quotas-and-the-low-watermark.md)
