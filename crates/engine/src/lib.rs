@@ -27,6 +27,7 @@ use cutwater_datalog::{
     profile::Profile,
 };
 use cutwater_rows::Changes;
+use serde::{Deserialize, Serialize};
 
 pub use crate::{
     budget::{Budget, OverBudget, Usage},
@@ -51,7 +52,7 @@ pub enum Part {
 }
 
 /// What took most of the memory of an evaluator that has outgrown it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exhausted {
     /// The name of its largest relation.
     pub relation: String,
@@ -97,9 +98,6 @@ pub trait Evaluator {
     fn profile(&self) -> Profile {
         Profile::default()
     }
-
-    /// The same evaluator, as one that can move to another thread, if it can.
-    fn into_movable(self: Box<Self>) -> Result<Box<dyn Evaluator + Send>, Box<dyn Evaluator>>;
 
     /// Applies each transaction in turn, and returns what each did to the outputs.
     fn step(&mut self, transactions: Vec<Transaction>) -> Vec<Transaction> {

@@ -30,4 +30,4 @@ mod transport;
 mod writer;
 
 pub use history::Summary;
-pub use scenario::{run, run_with_failures, run_with_feeds};
+pub use scenario::{run, run_with_failures, run_with_feeds, run_with_workers};

@@ -12,7 +12,7 @@ use std::{
 };
 
 use clap::Parser;
-use cutwater_sim::{Summary, run, run_with_failures, run_with_feeds};
+use cutwater_sim::{Summary, run, run_with_failures, run_with_feeds, run_with_workers};
 use tracing_subscriber::EnvFilter;
 
 /// After this many seeds, and each time again, it says how far it has come.
@@ -36,6 +36,9 @@ struct Arguments {
     /// Has programs outgrow their memory, and recover.
     #[arg(long, conflicts_with = "feeds")]
     failures: bool,
+    /// Gives programs workers, in runs of all those kinds.
+    #[arg(long, conflicts_with_all = ["feeds", "failures"])]
+    workers: bool,
     /// Goes on after a seed has failed.
     #[arg(long)]
     keep_going: bool,
@@ -55,7 +58,7 @@ struct Outcome {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, threads, feeds, failures, keep_going, digests, trace } = Arguments::parse();
+    let Arguments { seed, count, threads, feeds, failures, workers, keep_going, digests, trace } = Arguments::parse();
     if let Some(filter) = trace {
         tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::new(filter))
@@ -73,6 +76,7 @@ fn main() -> ExitCode {
     let run = match (feeds, failures) {
         (true, _) => run_with_feeds,
         (_, true) => run_with_failures,
+        _ if workers => run_with_workers,
         _ => run,
     };
     let (next, outcome) = (AtomicU64::new(seed), Mutex::new(Outcome::default()));

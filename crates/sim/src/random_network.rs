@@ -50,6 +50,7 @@ pub(crate) struct RandomNetwork {
 }
 
 pub(crate) struct Program {
+    pub(crate) workers: u32,
     pub(crate) rules: String,
     /// For each of [`INPUTS`], the relations of which it is the union; or nothing, for a program of facts.
     pub(crate) inputs: Vec<Vec<Offer>>,
@@ -92,6 +93,16 @@ impl RandomNetwork {
         spec.failures = if rng.u8(..4) == 0 { Failures::Erratic } else { Failures::Runaways };
         spec.programs.iter_mut().for_each(|program| program.runs_away = !program.inputs.is_empty() && rng.bool());
         if spec.programs.iter().any(|program| program.runs_away) { spec } else { RandomNetwork::with_failures(rng) }
+    }
+
+    /// A network of any of the other kinds, in which some programs have workers.
+    pub(crate) fn with_workers(rng: &mut Rng) -> RandomNetwork {
+        let mut spec = match rng.u8(..6) {
+            0 | 1 => RandomNetwork::with_failures(rng),
+            kind => RandomNetwork { has_feeds: kind == 2, ..RandomNetwork::new(rng) },
+        };
+        spec.programs.iter_mut().for_each(|program| program.workers = rng.u32(1..=4));
+        if spec.programs.iter().any(|program| program.workers > 1) { spec } else { RandomNetwork::with_workers(rng) }
     }
 
     pub(crate) fn query(&self, rng: &mut Rng, tenant: &'static str) -> Query {
@@ -142,7 +153,7 @@ impl RandomNetwork {
         let mut lines =
             Vec::from_iter((0..self.sources).map(|index| format!("[sources.s{index}]\nschema = 'source.dl'{keys}")));
         for (index, program) in self.programs.iter().enumerate() {
-            lines.push(format!("[programs.p{index}]\nrules = 'p{index}.dl'"));
+            lines.push(format!("[programs.p{index}]\nrules = 'p{index}.dl'\nworkers = {}", program.workers));
             if program.runs_away {
                 lines.push(format!("memory = '{}'", failures::MEMORY));
             }
@@ -172,6 +183,7 @@ impl Program {
         let mut rules = RELATIONS.map(|output| format!(".decl {output}{COLUMNS} .output {output}\n")).concat();
         if rng.u8(..20) == 0 {
             return Program {
+                workers: 1,
                 rules: rules + r#"e("ada", "0", "1"). f("bob", "1", "0")."#,
                 inputs: Vec::new(),
                 runs_away: false,
@@ -183,7 +195,7 @@ impl Program {
             let rule = instantiate(RULES[rng.usize(..RULES.len())], output, sides);
             writeln!(rules, ".decl {input}{COLUMNS} .input {input}\n{rule}").expect("a string takes any text");
         }
-        Program { rules, inputs: INPUTS.map(|_| union(rng, earlier)).into(), runs_away: false }
+        Program { rules, workers: 1, inputs: INPUTS.map(|_| union(rng, earlier)).into(), runs_away: false }
     }
 }
 

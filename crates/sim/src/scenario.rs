@@ -53,6 +53,11 @@ pub fn run_with_failures(seed: u64) -> Summary {
     run_seed(seed, RandomNetwork::with_failures)
 }
 
+/// Any of those, with programs whose copies are groups of workers.
+pub fn run_with_workers(seed: u64) -> Summary {
+    run_seed(seed, RandomNetwork::with_workers)
+}
+
 fn run_seed(seed: u64, network: fn(&mut Rng) -> RandomNetwork) -> Summary {
     let mut rng = Rng::with_seed(seed);
     let spec = network(&mut rng);

@@ -1,6 +1,6 @@
 //! A share of the simulation's seeds. The `cutwater-sim` command runs any number.
 
-use cutwater_sim::{run, run_with_failures, run_with_feeds};
+use cutwater_sim::{run, run_with_failures, run_with_feeds, run_with_workers};
 
 /// Each of the two tests below runs so many, so that two cores share them.
 const SEEDS: u64 = 60;
@@ -25,6 +25,18 @@ fn seeds_with_feeds_keep_every_promise() {
 fn seeds_with_failing_programs_keep_every_promise() {
     let crossed: u64 = (0..SEEDS).map(|seed| run_with_failures(seed).counts["diffs across gaps"]).sum();
     assert!(crossed > 0);
+}
+
+#[test]
+fn seeds_with_workers_keep_every_promise() {
+    (0..SEEDS / 2).for_each(|seed| _ = run_with_workers(seed));
+}
+
+#[test]
+fn a_seed_with_workers_replays_its_run_exactly() {
+    for seed in 1000..1004 {
+        assert_eq!(run_with_workers(seed), run_with_workers(seed), "seed {seed}");
+    }
 }
 
 #[test]

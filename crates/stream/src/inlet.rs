@@ -10,6 +10,7 @@ use cutwater_protocol::{Cut, Epoch, Lineage};
 use cutwater_rows::Partition;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, decode};
 use cutwater_topology::{Layout, Publisher};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Delta, Payload, Selection,
@@ -84,6 +85,17 @@ pub enum Arrival {
     Cut(Delta<Payload>),
 }
 
+/// Where an inlet's snapshot can be.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Start {
+    /// The epoch of its inputs.
+    pub epoch: Epoch,
+    /// The earliest cut that they allow.
+    pub earliest: Cut,
+    /// The cut at which it will be, unless [`Inlet::start_at`] says otherwise.
+    pub wanted: Cut,
+}
+
 /// Follows some streams, and releases each cut once all of them have reached it.
 pub struct Inlet {
     followers: Vec<Follower>,
@@ -125,6 +137,17 @@ impl Inlet {
             takes_arrivals: false,
             marks: 0,
         }
+    }
+
+    /// Before the first release, and once every input has begun: where the snapshot can be.
+    pub fn start(&self) -> Option<Start> {
+        let (earliest, wanted) = self.multiplexer.start()?;
+        Some(Start { epoch: self.epoch?, earliest, wanted })
+    }
+
+    /// Moves the snapshot to another cut, if the inputs allow that. It can be moved back only until a release is first asked for.
+    pub fn start_at(&mut self, cut: Cut) -> bool {
+        self.multiplexer.start_at(cut)
     }
 
     /// The epoch of all that it releases. It is known by the first release.

@@ -27,7 +27,7 @@ mod stream;
 
 pub use delta::Delta;
 pub use frame::{Extent, Selection};
-pub use inlet::{Arrival, Inlet, Input};
+pub use inlet::{Arrival, Inlet, Input, Start};
 pub use outlet::Outlet;
 pub use payload::{Payload, Sharding};
 pub use stream::Stream;

@@ -41,7 +41,8 @@ enum State {
 struct InputBuffer {
     /// The last cut that has come whole; `None` until the snapshot has.
     upper: Option<Cut>,
-    since: Cut,
+    /// The cut of its snapshot, once that has begun.
+    since: Option<Cut>,
     chunks: VecDeque<Chunk>,
     bytes: usize,
     /// Whether some of its rows of the next cut have been released early.
@@ -78,14 +79,30 @@ impl Multiplexer {
     pub(crate) fn begin(&mut self, input: usize, since: Cut) {
         let State::Loading { start } = &mut self.state else { panic!("a snapshot after the first release") };
         *start = since.max(*start);
-        self.buffers[input] = InputBuffer { since, ..InputBuffer::default() };
+        self.buffers[input] = InputBuffer { since: Some(since), ..InputBuffer::default() };
+    }
+
+    /// While it loads, and once every input has begun: the earliest cut that the first release can have, and that which it will.
+    pub(crate) fn start(&self) -> Option<(Cut, Cut)> {
+        let State::Loading { start } = self.state else { return None };
+        let earliest = self.buffers.iter().try_fold(Cut(0), |earliest, buffer| Some(earliest.max(buffer.since?)))?;
+        Some((earliest, start))
+    }
+
+    /// Has the first release be of this cut, if it can be.
+    pub(crate) fn start_at(&mut self, start: Cut) -> bool {
+        let is_allowed = self.start().is_some_and(|(earliest, _)| earliest <= start);
+        if is_allowed {
+            self.state = State::Loading { start };
+        }
+        is_allowed
     }
 
     /// Some rows of an input have come, and so every earlier cut is whole.
     pub(crate) fn receive(&mut self, input: usize, chunk: Chunk) {
         let buffer = &mut self.buffers[input];
         assert!(buffer.upper < Some(chunk.cut), "rows of cut {} after it was whole", chunk.cut);
-        if chunk.cut > buffer.since {
+        if Some(chunk.cut) > buffer.since {
             buffer.upper = Some(chunk.cut.previous());
         }
         buffer.bytes += chunk.weight();

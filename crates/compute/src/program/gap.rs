@@ -21,7 +21,8 @@ use cutwater_stream::{Inlet, Stream};
 
 use super::{
     Pending, ProgramNode, Setup,
-    runner::{Output, Runner},
+    evaluation::{Evaluation, Output},
+    group::Group,
 };
 
 /// After a trial that has failed, the next waits for as long as that one took, and for this long at least.
@@ -50,7 +51,7 @@ pub(super) struct Trials {
 struct Trial {
     /// Until it has released its snapshot.
     inlet: Option<Inlet>,
-    runner: Runner,
+    runner: Box<dyn Evaluation>,
     epoch: Epoch,
     began: Instant,
 }
@@ -130,15 +131,14 @@ impl ProgramNode {
         let epoch = self.inlet.epoch().expect("an inlet that has released a cut");
         tracing::warn!(%cut, relation, bytes, "outgrows its memory");
         // If an earlier process has finished the cut at which this one loads, it stands.
-        let stream = self.outlet.stream(self.publisher);
-        let is_kept = stream.extent().is_some_and(|kept| (kept.epoch, kept.upper) == (epoch, cut));
-        let is_finished = is_kept && !stream.gaps().is_some_and(Gaps::is_open);
+        let is_in_gap = self.outlet.stream(self.publisher).gaps().is_some_and(|gaps| gaps.contains(cut));
+        let is_finished = self.is_kept(cut) && self.group.is_kept_by_all(cut) && !is_in_gap;
         if is_finished {
             self.cut = Some(cut);
         }
         let memory = self.setup.program.memory;
         let failure = Failure { epoch, cut: if is_finished { cut.next() } else { cut }, relation, bytes, memory };
-        self.runner.stop();
+        self.runner = self.setup.runner(false);
         self.state = State::Failed { after_gap, failure, tried: cut };
         self.reporter.expedite();
         Ok(AGAIN)
@@ -146,13 +146,13 @@ impl ProgramNode {
 
     /// Waits for a gap to be logged. If the other copies go on instead, it starts again once the floor has passed it.
     pub(super) fn await_gap(&mut self, io: &mut dyn Io) -> Result<Pending, Fatal> {
-        let State::Failed { failure: Failure { epoch, cut: failed, .. }, .. } = self.state else { unreachable!() };
+        let State::Failed { failure: Failure { cut: failed, .. }, .. } = self.state else { unreachable!() };
         while self.release().is_some() {}
         self.follow_lineage()?;
         let gap = self.own_gaps.gaps().and_then(|gaps| gaps.first_within(self.cut.map_or(failed, Cut::next)));
         match gap.filter(|&gap| gap <= failed && Some(gap) <= self.inlet.released()) {
             Some(gap) => self.enter_gap(io, gap),
-            None if self.inlet.floor() > failed => Ok(self.load(io, (epoch, self.inlet.floor()), None)),
+            None if self.inlet.floor() > failed => Ok(self.start_again(io)),
             None => Ok(Pending { is_behind: false, deadline: Instant::NEVER }),
         }
     }
@@ -169,7 +169,7 @@ impl ProgramNode {
             }
             _ => cut,
         };
-        self.runner.stop();
+        self.runner = self.setup.runner(false);
         self.result.clear();
         self.publish(io, cut, None)?;
         self.state = State::InGap(is_own.then_some(Trials { running: None, tried, due: io.now(), succeeded: None }));
@@ -190,17 +190,20 @@ impl ProgramNode {
         };
         if let Some(end) = end {
             tracing::info!(cut = %end, "a gap ends");
-            return Ok(self.load(io, (epoch, end), Some((epoch, end))));
+            self.group.end_gap(end);
+            return Ok(self.load(io, Some((epoch, end)), Some((epoch, end))));
         }
         if through > written {
             self.publish(io, through, None)?;
         }
+        self.group.stay_in_gap(through);
         let mut deadline = Instant::NEVER;
         if let State::InGap(Some(trials)) = &mut self.state
             && trials.succeeded.is_none()
         {
-            let is_worth_it = self.last_change > trials.tried && !self.inlet.is_in_gap();
-            deadline = trials.poll(io, &self.setup, is_worth_it.then_some((epoch, released)));
+            let is_worth_it =
+                self.last_change > trials.tried && !self.inlet.is_in_gap() || self.group.is_trial_awaited();
+            deadline = trials.poll(io, &self.setup, &mut self.group, is_worth_it.then_some((epoch, released)))?;
             if trials.succeeded.is_some() {
                 self.reporter.expedite();
             }
@@ -208,13 +211,20 @@ impl ProgramNode {
         Ok(Pending { is_behind: false, deadline })
     }
 
+    /// Begins to evaluate from scratch with a new group, at the stream's last cut unless the floor has passed that.
+    pub(super) fn start_again(&mut self, io: &mut dyn Io) -> Pending {
+        let kept = self.outlet.stream(self.publisher).extent().map(|kept| (kept.epoch, kept.upper));
+        self.group.dissolve(io);
+        self.load(io, kept.max(self.inlet.epoch().map(|epoch| (epoch, self.inlet.floor()))), None)
+    }
+
     /// Begins to evaluate from scratch, at a cut or as soon after it as the inputs allow.
-    fn load(&mut self, io: &mut dyn Io, start: (Epoch, Cut), after_gap: Option<(Epoch, Cut)>) -> Pending {
+    fn load(&mut self, io: &mut dyn Io, start: Option<(Epoch, Cut)>, after_gap: Option<(Epoch, Cut)>) -> Pending {
         if let State::InGap(Some(Trials { running: Some(trial), .. })) = &mut self.state {
             trial.inlet.take().into_iter().for_each(|inlet| inlet.close(io));
         }
-        std::mem::replace(&mut self.inlet, self.setup.inlet(Some(start))).close(io);
-        self.runner = self.setup.runner();
+        std::mem::replace(&mut self.inlet, self.setup.inlet(start)).close(io);
+        self.runner = self.setup.runner(false);
         self.result.clear();
         self.cut = None;
         self.state = State::Evaluating { after_gap };
@@ -224,26 +234,32 @@ impl ProgramNode {
 
 impl Trials {
     /// Goes on with the running trial, or starts one at the cut that is `wanted`.
-    fn poll(&mut self, io: &mut dyn Io, setup: &Setup, wanted: Option<(Epoch, Cut)>) -> Instant {
+    fn poll(
+        &mut self,
+        io: &mut dyn Io,
+        setup: &Setup,
+        group: &mut Group,
+        wanted: Option<(Epoch, Cut)>,
+    ) -> Result<Instant, Fatal> {
         if self.running.is_none() {
-            let Some(start @ (epoch, cut)) = wanted else { return Instant::NEVER };
+            let Some(start @ (epoch, cut)) = wanted else { return Ok(Instant::NEVER) };
             if io.now() < self.due {
-                return self.due;
+                return Ok(self.due);
             }
-            let mut runner = setup.runner();
-            runner.is_trial = true;
+            let runner = setup.runner(true);
+            group.begin_trial();
             self.tried = cut;
             self.running =
                 Some(Box::new(Trial { inlet: Some(setup.inlet(Some(start))), runner, epoch, began: io.now() }));
         }
         let trial = self.running.as_mut().expect("one has been started");
-        match trial.poll(io) {
-            Outcome::Pending(deadline) => return deadline,
+        match trial.poll(io, group)? {
+            Outcome::Pending(deadline) => return Ok(deadline),
             Outcome::Evaluated(cut) => self.succeeded = Some((trial.epoch, cut)),
             Outcome::Failed => self.due = io.now() + MIN_TRIAL_PAUSE.max(io.now() - trial.began),
         }
         self.running = None;
-        Instant::START
+        Ok(Instant::START)
     }
 }
 
@@ -254,27 +270,24 @@ enum Outcome {
 }
 
 impl Trial {
-    fn poll(&mut self, io: &mut dyn Io) -> Outcome {
+    fn poll(&mut self, io: &mut dyn Io, group: &mut Group) -> Result<Outcome, Fatal> {
         if let Some(mut inlet) = self.inlet.take() {
-            let Some(snapshot) = inlet.release_early() else {
-                return Outcome::Pending(self.inlet.insert(inlet).poll(io));
+            let Some(snapshot) = group.admits(io, &mut inlet, None).then(|| inlet.release_early()).flatten() else {
+                return Ok(Outcome::Pending(self.inlet.insert(inlet).poll(io)));
             };
             let is_in_gap = inlet.is_in_gap();
             inlet.close(io);
             if is_in_gap {
-                return Outcome::Failed;
+                return Ok(Outcome::Failed);
             }
             self.runner.push(snapshot);
         }
-        self.runner.run(io);
+        let deadline = self.runner.run(io, group)?;
         while let Some((cut, part)) = self.runner.pop() {
             if let Output::End = part {
-                return Outcome::Evaluated(cut);
+                return Ok(Outcome::Evaluated(cut));
             }
         }
-        match self.runner.exhausted() {
-            Some(_) => Outcome::Failed,
-            None => Outcome::Pending(if self.runner.can_run() { Instant::START } else { Instant::NEVER }),
-        }
+        Ok(if self.runner.exhausted().is_some() { Outcome::Failed } else { Outcome::Pending(deadline) })
     }
 }

@@ -8,26 +8,36 @@
 //!
 //! A standby copy defers large cuts while its host is busy, and evaluates them at a low priority, unless a first copy reads it.
 //!
+//! A copy may be a [`group`] of workers, each a node like this with a partition of the inputs and of the stream. They load at
+//! the last cut that all their streams hold, and each passes over the results that its own has already.
+//!
 //! [`gap`] has what a copy does when it outgrows its memory, or an input has.
 
+mod evaluation;
 mod gap;
+mod group;
 mod runner;
+mod worker;
 
 use std::{sync::Arc, time::Duration};
 
-use cutwater_engine::{DeltaRules, Parallelism};
+use cutwater_engine::Parallelism;
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
     Cut, Epoch, Gaps,
     report::{Progress, Report},
 };
+use cutwater_rows::Partition;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service};
 use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Selection, Sharding, Stream};
 use cutwater_topology::{Audience, Layout, Network, NodeKind, Program, Publisher};
 
 use self::{
+    evaluation::{Evaluation, Output, Steps},
     gap::{OwnGaps, State},
-    runner::{Output, Runner},
+    group::Group,
+    runner::Runner,
+    worker::WorkerRunner,
 };
 use crate::deferral::Deferral;
 
@@ -41,7 +51,8 @@ pub struct ProgramNode {
     setup: Setup,
     publisher: Publisher,
     inlet: Inlet,
-    runner: Runner,
+    runner: Box<dyn Evaluation>,
+    group: Group,
     deferral: Deferral,
     outlet: Outlet,
     reporter: Reporter,
@@ -60,9 +71,7 @@ struct Setup {
     layout: Arc<Layout>,
     me: NodeId,
     program: Program,
-    parallelism: Parallelism,
-    shardings: Arc<[Option<Sharding>]>,
-    step_bytes: usize,
+    steps: Steps,
 }
 
 /// What a poll has left to do.
@@ -77,10 +86,11 @@ impl Setup {
         Inlet::resuming(inputs(&self.program, &self.layout, self.me), start)
     }
 
-    fn runner(&self) -> Runner {
-        let evaluator = DeltaRules::with_parallelism(&self.program.plan, self.parallelism);
-        let evaluator = Box::new(evaluator.with_memory(self.program.memory));
-        Runner::new(evaluator, self.parallelism, self.shardings.clone(), self.step_bytes)
+    fn runner(&self, is_trial: bool) -> Box<dyn Evaluation> {
+        match self.layout.node(self.me).kind.partition() {
+            Partition::WHOLE => Box::new(Runner::new(&self.program, self.steps.clone(), is_trial)),
+            partition => Box::new(WorkerRunner::new(&self.program, partition, self.steps.clone())),
+        }
     }
 }
 
@@ -97,11 +107,13 @@ impl ProgramNode {
         let parallelism = Parallelism::new(network.limits.large_step_work);
         let shardings =
             (0..program.plan.relations.len()).map(|relation| sharding(&network, &layout, publisher, relation));
-        let setup = Setup { shardings: shardings.collect(), layout, me, program, parallelism, step_bytes: STEP_BYTES };
+        let steps = Steps { bytes: STEP_BYTES, parallelism, shardings: shardings.collect() };
+        let setup = Setup { layout, me, program, steps };
         Ok(ProgramNode {
             publisher,
             inlet: setup.inlet(resume),
-            runner: setup.runner(),
+            runner: setup.runner(false),
+            group: Group::new(&setup.layout.group(me), me),
             deferral: Deferral::default(),
             outlet,
             reporter: Reporter::new(&setup.layout),
@@ -116,8 +128,8 @@ impl ProgramNode {
 
     /// The same node, with steps of this size. With a few bytes, it treats small cuts as it would a storm.
     pub fn with_steps_of(mut self, bytes: usize) -> Self {
-        self.setup.step_bytes = bytes;
-        self.runner.step_bytes = bytes;
+        self.setup.steps.bytes = bytes;
+        self.runner = self.setup.runner(false);
         self
     }
 
@@ -125,7 +137,7 @@ impl ProgramNode {
     pub fn with_at_most(mut self, memory: u64) -> Self {
         if memory < self.setup.program.memory {
             self.setup.program.memory = memory;
-            self.runner = self.setup.runner();
+            self.runner = self.setup.runner(false);
         }
         self
     }
@@ -133,7 +145,10 @@ impl ProgramNode {
     /// Takes cuts through the evaluator and into the stream, up to the next gap.
     fn evaluate(&mut self, io: &mut dyn Io) -> Result<Pending, Fatal> {
         let mut gap = self.gap_start();
+        let kept = self.outlet.stream(self.publisher).extent();
+        let is_admitted = self.group.admits(io, &mut self.inlet, kept);
         while gap.is_none()
+            && is_admitted
             && self.runner.has_room()
             && let Some(arrival) = self.release()
         {
@@ -142,27 +157,28 @@ impl ProgramNode {
                 self.runner.push(arrival);
             }
         }
+        gap.into_iter().for_each(|gap| self.runner.end_before(gap));
         let is_full = !self.runner.has_room();
         // A copy that is still loading stands in for nobody yet, so it does not wait.
         let may_defer = self.cut.is_some() && self.runner.has_large_step();
         let deferred = if may_defer { self.deferral.defer(io) } else { None };
-        let is_before_gap = |runner: &Runner| gap.is_none_or(|gap| runner.next_cut().is_some_and(|next| next < gap));
-        if deferred.is_none() && is_before_gap(&self.runner) {
-            self.runner.run(io);
-        }
+        let is_before_gap =
+            |runner: &dyn Evaluation| gap.is_none_or(|gap| runner.next_cut().is_some_and(|next| next < gap));
+        let deadline = match deferred {
+            None if is_before_gap(&*self.runner) => self.runner.run(io, &mut self.group)?,
+            _ => deferred.unwrap_or(Instant::NEVER),
+        };
         self.follow_lineage()?;
         self.write(io, is_before_gap)?;
-        if let Some(gap) = gap.filter(|_| !is_before_gap(&self.runner)) {
+        if let Some(gap) = gap.filter(|_| !is_before_gap(&*self.runner)) {
             return self.enter_gap(io, gap);
         }
         if let Some((cut, exhausted)) = self.runner.exhausted() {
             return self.fail(cut, exhausted.clone());
         }
         let has_made_room = is_full && self.runner.has_room();
-        let can_run = deferred.is_none() && self.runner.can_run();
-        let has_more = can_run || self.runner.has_output() || has_made_room;
-        let deadline = if has_more { Instant::START } else { deferred.unwrap_or(Instant::NEVER) };
-        Ok(Pending { is_behind: is_full || self.runner.is_behind(), deadline })
+        let deadline = if self.runner.has_output() || has_made_room { Instant::START } else { deadline };
+        Ok(Pending { is_behind: is_full || self.runner.next_cut().is_some(), deadline })
     }
 
     /// What the inlet has next. Nothing is taken before the program's gaps are known.
@@ -178,9 +194,9 @@ impl ProgramNode {
     }
 
     /// Writes some of the evaluator's results to the stream, for as long as they are `wanted`.
-    fn write(&mut self, io: &mut dyn Io, is_wanted: impl Fn(&Runner) -> bool) -> Result<(), Fatal> {
+    fn write(&mut self, io: &mut dyn Io, is_wanted: impl Fn(&dyn Evaluation) -> bool) -> Result<(), Fatal> {
         let mut bytes = 0;
-        while is_wanted(&self.runner)
+        while is_wanted(&*self.runner)
             && let Some((cut, part)) = self.runner.pop()
         {
             if let Output::Rows(output, changes) = part {
@@ -191,7 +207,7 @@ impl ProgramNode {
                 self.publish(io, cut, Some(changes))?;
             }
             // A snapshot is written whole.
-            if bytes >= self.runner.step_bytes && self.cut.is_some() && !self.result.is_empty() {
+            if bytes >= self.setup.steps.bytes && self.cut.is_some() && !self.result.is_empty() && !self.is_kept(cut) {
                 let changes = std::mem::take(&mut self.result);
                 return self.outlet.stream_mut(self.publisher).extend(Delta { cut, changes });
             }
@@ -202,14 +218,16 @@ impl ProgramNode {
     /// Writes the changes of a cut, or all its rows if it is the first since loading. With `None`, it is within a gap.
     fn publish(&mut self, io: &mut dyn Io, cut: Cut, rows: Option<Vec<(usize, Payload)>>) -> Result<(), Fatal> {
         let epoch = self.inlet.epoch().expect("an inlet that has released a cut");
-        let is_next = self.cut.replace(cut).is_some()
-            || matches!(self.state, State::Evaluating { after_gap } | State::Failed { after_gap, .. } if after_gap == Some((epoch, cut)));
+        let ends_gap = self.cut.is_none()
+            && matches!(self.state, State::Evaluating { after_gap } | State::Failed { after_gap, .. } if after_gap == Some((epoch, cut)));
+        let is_next = self.cut.replace(cut).is_some() || ends_gap;
+        let follows_gap = ends_gap || matches!(self.state, State::InGap(_));
+        let (is_kept, is_passed) = (self.is_kept(cut), self.is_kept(cut.next()));
         let stream = self.outlet.stream_mut(self.publisher);
-        let is_kept = stream.extent().is_some_and(|kept| (kept.epoch, kept.upper) == (epoch, cut));
         let was_in_gap = stream.gaps().is_some_and(Gaps::is_open);
         match rows {
-            _ if is_kept && was_in_gap == rows.is_none() => {}
-            _ if is_kept => return stream.discard().and(Err(Fatal::OtherGaps)),
+            _ if is_passed || is_kept && was_in_gap == rows.is_none() => {}
+            _ if is_kept || is_next && was_in_gap != follows_gap => return stream.discard().and(Err(Fatal::OtherGaps)),
             Some(changes) if !is_next => stream.begin(io, epoch, self.inlet.lineage(), Delta { cut, changes })?,
             None if !is_next => stream.begin_in_gap(io, epoch, self.inlet.lineage(), cut)?,
             Some(changes) if was_in_gap => stream.close_gap(Delta { cut, changes })?,
@@ -217,6 +235,12 @@ impl ProgramNode {
             rows => stream.append(Delta { cut, changes: rows.unwrap_or_default() })?,
         }
         stream.raise_floor(self.inlet.floor())
+    }
+
+    /// Whether the stream has a cut already, from an earlier process or group.
+    fn is_kept(&self, cut: Cut) -> bool {
+        let kept = self.outlet.stream(self.publisher).extent();
+        kept.is_some_and(|kept| Some(kept.epoch) == self.inlet.epoch() && kept.upper >= cut)
     }
 
     /// Passes the inputs' lineage on to the stream. If that was kept from an undone history, the inlet is waiting for
@@ -266,12 +290,19 @@ impl Role for ProgramNode {
                 self.own_gaps.check(self.outlet.stream_mut(self.publisher))?;
             }
             (Service::Profile, false) if matches!(event, Event::Received(_)) => io.send(link, &self.runner.profile()),
+            (Service::Group, _) => self.group.handle(io, link, event)?,
             _ => io.close(link),
         }
         Ok(())
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+        // A stream must not be left in the middle of a cut.
+        if self.group.is_lost() && !self.runner.has_output() {
+            tracing::warn!("another worker of this copy is lost, so all start again");
+            self.start_again(io);
+        }
+        let forming = self.group.form(io);
         let Pending { is_behind, deadline } = match self.state {
             State::Evaluating { .. } => self.evaluate(io)?,
             State::Failed { .. } => self.await_gap(io)?,
@@ -288,14 +319,14 @@ impl Role for ProgramNode {
         let deadline = deadline
             .min(self.outlet.poll(io)?)
             .min(self.reporter.poll(io, report) + REPORT_LEEWAY)
-            .min(self.inlet.poll(io));
-        if self.outlet.is_caught_up() && self.runner.is_inline() {
+            .min(if self.group.is_formed() { self.inlet.poll(io) } else { forming });
+        if self.outlet.is_caught_up() && self.runner.awaits_only_input() {
             self.inlet.awaited().for_each(|link| io.defer_until_readable(link));
         }
         if !is_behind {
             io.flush();
             self.runner.tidy();
         }
-        Ok(deadline)
+        Ok(if self.group.is_lost() { Instant::START } else { deadline })
     }
 }

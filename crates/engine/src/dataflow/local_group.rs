@@ -100,8 +100,4 @@ impl Evaluator for Dataflow {
     fn undefined(&self) -> u64 {
         self.workers.iter().map(Worker::undefined).sum()
     }
-
-    fn into_movable(self: Box<Self>) -> Result<Box<dyn Evaluator + Send>, Box<dyn Evaluator>> {
-        Err(self)
-    }
 }

@@ -20,17 +20,33 @@ pub struct Memory(Rc<RefCell<Counts>>);
 
 #[derive(Default)]
 struct Counts {
-    bytes: BTreeMap<RelationId, isize>,
+    held: BTreeMap<RelationId, Held>,
     /// For the operators from each id on: their relation, and the size of one of their updates.
     owners: BTreeMap<usize, (RelationId, isize)>,
 }
 
-/// What one operator holds.
+/// What some operators hold. A row counts in each table and index that has it.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Held {
+    /// How many rows, or updates of rows.
+    pub rows: isize,
+    /// What those take.
+    pub bytes: isize,
+}
+
+impl Counts {
+    fn add(&mut self, relation: RelationId, rows: isize, bytes: isize) {
+        let held = self.held.entry(relation).or_default();
+        *held = Held { rows: held.rows + rows, bytes: held.bytes + bytes };
+    }
+}
+
+/// Tells of one operator.
 pub struct Gauge {
     memory: Memory,
     relation: RelationId,
     heap_bytes: usize,
-    bytes: usize,
+    held: Held,
 }
 
 impl Memory {
@@ -39,10 +55,11 @@ impl Memory {
         let memory = self.clone();
         let mut registry = worker.log_register().expect("a worker with a timer has a log");
         registry.insert::<DifferentialEventBuilder, _>("differential/arrange", move |_, events| {
-            let Counts { bytes, owners } = &mut *memory.0.borrow_mut();
+            let mut counts = memory.0.borrow_mut();
             for (operator, updates) in events.iter().flatten().filter_map(|(_, event)| growth(event)) {
-                let (_, &(relation, size)) = owners.range(..=operator).next_back().expect("an operator has an owner");
-                *bytes.entry(relation).or_default() += updates * size;
+                let (_, &(relation, size)) =
+                    counts.owners.range(..=operator).next_back().expect("an operator has an owner");
+                counts.add(relation, updates, updates * size);
             }
         });
     }
@@ -52,22 +69,23 @@ impl Memory {
         let (relation, heap_bytes) = (placed.relation, placed.layout.heap_bytes::<H>());
         let update_bytes = size_of::<Update<Round, H>>() + heap_bytes;
         self.0.borrow_mut().owners.insert(worker.peek_identifier(), (relation, update_bytes as isize));
-        Gauge { memory: self.clone(), relation, heap_bytes, bytes: 0 }
+        Gauge { memory: self.clone(), relation, heap_bytes, held: Held::default() }
     }
 
-    /// The bytes of each relation that has any.
-    pub fn by_relation(&self) -> Vec<(RelationId, usize)> {
-        self.0.borrow().bytes.iter().map(|(&relation, &bytes)| (relation, bytes as usize)).collect()
+    /// What the operators of each relation hold.
+    pub fn by_relation(&self) -> BTreeMap<RelationId, Held> {
+        self.0.borrow().held.clone()
     }
 }
 
 impl Gauge {
     /// Says how much the operator holds now, as numbers of rows, each with what a row takes but for the heap.
     pub fn set<const N: usize>(&mut self, held: [(usize, usize); N]) {
-        let bytes = held.into_iter().map(|(rows, size)| rows * (size + self.heap_bytes)).sum();
-        let before = std::mem::replace(&mut self.bytes, bytes);
-        if before != bytes {
-            *self.memory.0.borrow_mut().bytes.entry(self.relation).or_default() += bytes as isize - before as isize;
+        let rows = held.iter().map(|&(rows, _)| rows as isize).sum();
+        let bytes = held.iter().map(|&(rows, size)| (rows * (size + self.heap_bytes)) as isize).sum();
+        let before = std::mem::replace(&mut self.held, Held { rows, bytes });
+        if before != self.held {
+            self.memory.0.borrow_mut().add(self.relation, rows - before.rows, bytes - before.bytes);
         }
     }
 }

@@ -33,7 +33,11 @@ mod wiring;
 use std::{cell::Cell, collections::BTreeMap, time::Instant};
 
 use bytes::Bytes;
-use cutwater_datalog::{Plan, plan::RelationId};
+use cutwater_datalog::{
+    Plan,
+    plan::{RelationId, declared_name},
+    profile::Profile,
+};
 use cutwater_rows::{Changes, Partition};
 use timely::{
     WorkerConfig,
@@ -135,9 +139,21 @@ impl Worker {
     pub fn outgrows(&self, plan: &Plan, memory: u64) -> Option<Exhausted> {
         let context = self.context.borrow();
         let relations = context.memory.by_relation();
-        let bytes = context.dictionary.size() + relations.iter().map(|&(_, bytes)| bytes).sum::<usize>();
-        let named = relations.into_iter().map(|(relation, bytes)| (&*plan.relations[relation.0].name, bytes));
+        let bytes = context.dictionary.size() + relations.values().map(|held| held.bytes as usize).sum::<usize>();
+        let named =
+            relations.into_iter().map(|(relation, held)| (&*plan.relations[relation.0].name, held.bytes as usize));
         (bytes as u64 > memory).then(|| Exhausted::largest_of(named))
+    }
+
+    /// Its size. It does not time its rules.
+    pub fn profile(&self, plan: &Plan) -> Profile {
+        let context = self.context.borrow();
+        let mut profile = Profile { symbol_bytes: context.dictionary.size() as u64, ..Profile::default() };
+        for (relation, held) in context.memory.by_relation() {
+            let sum = profile.relations.entry(declared_name(&plan.relations[relation.0].name).into()).or_default();
+            (sum.rows, sum.bytes) = (sum.rows + held.rows as u64, sum.bytes + held.bytes as u64);
+        }
+        profile
     }
 
     /// How many of its rule instances have derived nothing because an expression had no value.

@@ -265,10 +265,6 @@ impl Evaluator for DeltaRules {
         Some(Exhausted::largest_of(self.loaders.iter().map(input).chain(derived)))
     }
 
-    fn into_movable(self: Box<Self>) -> Result<Box<dyn Evaluator + Send>, Box<dyn Evaluator>> {
-        Ok(self)
-    }
-
     fn profile(&self) -> Profile {
         self.make_profile()
     }

@@ -286,7 +286,7 @@ impl Role for Gateway {
             Service::Profile => self.profiles.handle(io, &mut self.shared, link, event)?,
             Service::Report => self.reporter.handle(link, &event),
             Service::Ping => self.shedder.pinger.handle(io.now(), link, event)?,
-            Service::Replication => io.close(link),
+            Service::Replication | Service::Group => io.close(link),
         }
         Ok(())
     }

@@ -1,0 +1,325 @@
+//! The workers of one copy, as one of them sees the others. A copy without workers is a group of one, and all this is idle.
+//!
+//! Every two have a link. A dataflow cannot do without any of its workers or messages, so once all links are open, the
+//! loss of one is that of the group: each worker then closes all of its own, and they start again from their streams.
+//!
+//! The workers go through the same *evaluations* in the same order: one from each start, and from each end of a gap, and the
+//! trials within a gap. They agree on the cut at which each begins, and on that at which it fails. If they part ways, the group is lost.
+//!
+//! Each worker reads its inputs by itself, so after a restore two may be fed by different histories. They tell one another
+//! their lineages, and a result counts only if all of those agree up to its cut.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use cutwater_engine::Exhausted;
+use cutwater_protocol::{Cut, Lineage};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode};
+use cutwater_stream::{Extent, Inlet, Start};
+use serde::{Deserialize, Serialize};
+
+/// From one worker to another, on a link of `Service::Group`. All that follows a `Start` is of its evaluation.
+#[derive(Serialize, Deserialize)]
+enum Message {
+    /// The first, each way.
+    Hello,
+    /// Where the sender's inlet could start, and the last cut of its stream.
+    Start(EvaluationId, Start, Option<Cut>),
+    /// The branches of the sender's cuts. It comes before the dataflow hears of any cut of a new one.
+    Lineage(Lineage),
+    /// One of the dataflow's own.
+    Dataflow(Bytes),
+    /// Some worker has outgrown its memory, so the sender takes no more steps.
+    Halt(Halt),
+}
+
+/// Where a worker has halted.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Halt {
+    /// The first cut that it did not know to be complete.
+    pub(super) cut: Cut,
+    pub(super) exhausted: Exhausted,
+}
+
+/// The end of the gap after which the group has loaded, unless it did as it formed, and how many trials it has begun since.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct EvaluationId {
+    gap_end: Option<Cut>,
+    trials: u64,
+}
+
+pub(super) struct Group {
+    /// By partition. This worker is `None`.
+    peers: Vec<Option<Peer>>,
+    is_formed: bool,
+    is_lost: bool,
+    current: EvaluationId,
+    /// What this worker has said of the current evaluation, and the cut at which all have agreed to start it.
+    own: Option<Statements>,
+    start: Option<Cut>,
+    /// The messages that have come for its dataflow.
+    inbox: Vec<Bytes>,
+}
+
+struct Peer {
+    node: NodeId,
+    /// Of two workers, the earlier dials.
+    dialer: Option<ReconnectingLink>,
+    session: Option<Session>,
+}
+
+/// What a peer has said on one link.
+struct Session {
+    link: Link,
+    has_answered: bool,
+    /// Of the current evaluation, and of later ones if it is ahead.
+    evaluations: BTreeMap<EvaluationId, Statements>,
+}
+
+/// What a worker has said of one evaluation.
+struct Statements {
+    start: Start,
+    kept: Option<Cut>,
+    lineage: Lineage,
+    halt: Option<Halt>,
+}
+
+impl Group {
+    /// The group of these workers, which has yet to form.
+    pub(super) fn new(workers: &[NodeId], me: NodeId) -> Group {
+        let peer = |&node: &NodeId| {
+            let dialer = (me < node).then(|| ReconnectingLink::new(node, Service::Group));
+            (node != me).then_some(Peer { node, dialer, session: None })
+        };
+        let (peers, current) = (workers.iter().map(peer).collect(), EvaluationId::default());
+        Group { peers, is_formed: false, is_lost: false, current, own: None, start: None, inbox: Vec::new() }
+    }
+
+    /// Takes an event on a link of `Service::Group`.
+    pub(super) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        let Some(peer) = self.peers.iter_mut().flatten().find(|peer| peer.node == link.peer) else {
+            io.close(link);
+            return Ok(());
+        };
+        match (event, peer.session.as_mut().filter(|session| session.link == link)) {
+            (Event::Received(message), Some(session)) => {
+                self.inbox.extend(session.receive(decode(&message)?, self.current))
+            }
+            (Event::Closed, Some(_)) => {
+                self.is_lost |= self.is_formed;
+                peer.disconnect(io);
+            }
+            // The peer has given up its earlier link, though that has not been seen to close.
+            (Event::Received(_), None) if self.is_formed => {
+                self.is_lost = true;
+                io.close(link);
+            }
+            (Event::Received(_), None) => {
+                peer.disconnect(io);
+                peer.session = Some(Session { has_answered: true, ..Session::open(io, link) });
+            }
+            (Event::Closed, None) => {}
+        }
+        Ok(())
+    }
+
+    /// Opens the links that are missing, and says when to call it again.
+    pub(super) fn form(&mut self, io: &mut dyn Io) -> Instant {
+        if self.is_formed {
+            return Instant::NEVER;
+        }
+        let mut deadline = Instant::NEVER;
+        for Peer { dialer, session, .. } in self.peers.iter_mut().flatten() {
+            let Some(dialer) = dialer else { continue };
+            if let Some(link) = dialer.dial(io) {
+                *session = Some(Session::open(io, link));
+            }
+            deadline = deadline.min(dialer.deadline());
+        }
+        self.is_formed =
+            self.peers.iter().flatten().all(|peer| peer.session.as_ref().is_some_and(|it| it.has_answered));
+        deadline
+    }
+
+    pub(super) fn is_formed(&self) -> bool {
+        self.is_formed
+    }
+
+    pub(super) fn is_lost(&self) -> bool {
+        self.is_lost
+    }
+
+    /// Closes its links, and begins to form again.
+    pub(super) fn dissolve(&mut self, io: &mut dyn Io) {
+        self.peers.iter_mut().flatten().for_each(|peer| peer.disconnect(io));
+        (self.is_formed, self.is_lost) = (false, false);
+        self.begin(EvaluationId::default());
+    }
+
+    /// Goes on to the evaluation from the end of a gap.
+    pub(super) fn end_gap(&mut self, end: Cut) {
+        self.begin(EvaluationId { gap_end: Some(end), trials: 0 });
+    }
+
+    /// Hears that this worker's gap lasts through a cut. The group is lost if a peer has ended it by then, as one may
+    /// before it hears of another gap that begins at the same cut.
+    pub(super) fn stay_in_gap(&mut self, through: Cut) {
+        let has_ended = |id: &EvaluationId| id.gap_end > self.current.gap_end && id.gap_end <= Some(through);
+        let has_any_ended = self.sessions().any(|session| session.evaluations.keys().any(has_ended));
+        self.is_lost |= has_any_ended;
+    }
+
+    /// Goes on to the next trial.
+    pub(super) fn begin_trial(&mut self) {
+        self.begin(self.next_trial());
+    }
+
+    /// Whether a peer waits for this worker to do so. It may have seen a change of rows that are not this one's.
+    pub(super) fn is_trial_awaited(&self) -> bool {
+        self.sessions().any(|session| session.evaluations.contains_key(&self.next_trial()))
+    }
+
+    /// Whether the evaluation's inlet may release cuts. To be called at each poll before it does.
+    ///
+    /// All start at the earliest cut that any asks for, so that every stream can go on, or else as soon after it as all can.
+    /// A trial is of the latest instead.
+    pub(super) fn admits(&mut self, io: &mut dyn Io, inlet: &mut Inlet, stream: Option<Extent>) -> bool {
+        if self.peers.len() == 1 {
+            return true;
+        }
+        if self.own.is_none() {
+            let Some(start) = inlet.start().filter(|_| self.is_formed) else { return false };
+            let kept = stream.filter(|stream| stream.epoch == start.epoch).map(|stream| stream.upper);
+            self.own = Some(Statements::new(start, kept));
+            self.broadcast(io, &Message::Start(self.current, start, kept));
+        }
+        if self.start.is_none() {
+            let is_beyond =
+                |session: &Session| session.evaluations.keys().find(|&&id| id >= self.current) > Some(&self.current);
+            let is_skipped = self.current.trials == 0 && self.sessions().any(is_beyond);
+            self.is_lost |= is_skipped;
+            let Some(all) = self.statements().map(|said| Some(said?.start)).collect::<Option<Vec<_>>>() else {
+                return false;
+            };
+            self.is_lost |= all.iter().any(|start| start.epoch != all[0].epoch);
+            let wanted = all.iter().map(|start| start.wanted);
+            let wanted = if self.current.trials == 0 { wanted.min() } else { wanted.max() };
+            self.start = all.iter().map(|start| start.earliest).max().max(wanted);
+        }
+        // An input that has turned to another copy since may have a later snapshot.
+        self.is_lost |= inlet.released().is_none() && !inlet.start_at(self.start.expect("agreed"));
+        if let Some(own) = self.own.as_mut().filter(|own| own.lineage != *inlet.lineage()) {
+            own.lineage = inlet.lineage().clone();
+            self.broadcast(io, &Message::Lineage(inlet.lineage().clone()));
+        }
+        !self.is_lost
+    }
+
+    /// Whether no worker's stream lacked a cut when the evaluation began.
+    pub(super) fn is_kept_by_all(&self, cut: Cut) -> bool {
+        self.statements().flatten().all(|said| said.kept >= Some(cut))
+    }
+
+    /// Fails unless all workers have had the same history up to a cut, which all have been given.
+    pub(super) fn check_history(&self, cut: Cut) -> Result<(), Fatal> {
+        let mut branches = self.statements().flatten().map(|said| said.lineage.branch_at(cut));
+        let first = branches.next();
+        if branches.any(|branch| Some(branch) != first) {
+            return Err(Fatal::Restored("a worker of this copy has cuts"));
+        }
+        Ok(())
+    }
+
+    /// Sends a message of the dataflow to the worker of a partition.
+    pub(super) fn send(&self, io: &mut dyn Io, partition: u32, message: &[u8]) {
+        if let Some(Peer { session: Some(session), .. }) = &self.peers[partition as usize] {
+            io.send(session.link, &Message::Dataflow(Bytes::copy_from_slice(message)));
+        }
+    }
+
+    /// The messages that have come for the dataflow.
+    pub(super) fn receive(&mut self) -> Vec<Bytes> {
+        std::mem::take(&mut self.inbox)
+    }
+
+    /// The most that is queued on any one link.
+    pub(super) fn unsent(&self, io: &dyn Io) -> usize {
+        self.sessions().map(|session| io.unsent(session.link)).max().unwrap_or(0)
+    }
+
+    /// Says that this worker takes no more steps, unless it has said so.
+    pub(super) fn halt(&mut self, io: &mut dyn Io, halt: Halt) {
+        if let Some(own) = self.own.as_mut().filter(|own| own.halt.is_none()) {
+            own.halt = Some(halt.clone());
+            self.broadcast(io, &Message::Halt(halt));
+        }
+    }
+
+    /// For each worker, where it has halted, if it has.
+    pub(super) fn halts(&self) -> impl Iterator<Item = Option<&Halt>> {
+        self.statements().map(|said| said?.halt.as_ref())
+    }
+
+    fn begin(&mut self, evaluation: EvaluationId) {
+        (self.current, self.own, self.start, self.inbox) = (evaluation, None, None, Vec::new());
+        for session in self.peers.iter_mut().flatten().filter_map(|peer| peer.session.as_mut()) {
+            session.evaluations.retain(|&id, _| id >= evaluation);
+        }
+    }
+
+    fn next_trial(&self) -> EvaluationId {
+        EvaluationId { trials: self.current.trials + 1, ..self.current }
+    }
+
+    /// For each worker, this one included, what it has said of the current evaluation.
+    fn statements(&self) -> impl Iterator<Item = Option<&Statements>> {
+        self.peers.iter().map(|peer| match peer {
+            Some(peer) => peer.session.as_ref()?.evaluations.get(&self.current),
+            None => self.own.as_ref(),
+        })
+    }
+
+    fn broadcast(&self, io: &mut dyn Io, message: &Message) {
+        self.sessions().for_each(|session| io.send(session.link, message));
+    }
+
+    fn sessions(&self) -> impl Iterator<Item = &Session> {
+        self.peers.iter().flatten().filter_map(|peer| peer.session.as_ref())
+    }
+}
+
+impl Peer {
+    fn disconnect(&mut self, io: &mut dyn Io) {
+        if let Some(session) = self.session.take() {
+            io.close(session.link);
+        }
+        self.dialer.iter_mut().for_each(ReconnectingLink::on_closed);
+    }
+}
+
+impl Session {
+    fn open(io: &mut dyn Io, link: Link) -> Session {
+        io.send(link, &Message::Hello);
+        Session { link, has_answered: false, evaluations: BTreeMap::new() }
+    }
+
+    /// Takes note of a message, or gives it back if it is for the dataflow of the current evaluation.
+    fn receive(&mut self, message: Message, current: EvaluationId) -> Option<Bytes> {
+        match (message, self.evaluations.iter_mut().next_back()) {
+            (Message::Hello, _) => self.has_answered = true,
+            (Message::Start(id, start, kept), _) => _ = self.evaluations.insert(id, Statements::new(start, kept)),
+            (Message::Lineage(lineage), Some((_, said))) => said.lineage = lineage,
+            (Message::Halt(halt), Some((_, said))) => said.halt = Some(halt),
+            (Message::Dataflow(message), Some((&id, _))) if id == current => return Some(message),
+            // It is of an evaluation that this worker has left.
+            _ => {}
+        }
+        None
+    }
+}
+
+impl Statements {
+    fn new(start: Start, kept: Option<Cut>) -> Statements {
+        Statements { start, kept, lineage: Lineage::default(), halt: None }
+    }
+}

@@ -1,0 +1,240 @@
+//! Runs one worker of a copy that has several: its share of a dataflow, a step at a time on the node's own thread.
+//!
+//! A cut is a time of the dataflow, counted from the cut at which the `group` has loaded. Each worker gives it its own
+//! partition of the inputs as they come, and a cut's result is there once all workers have finished with that cut.
+//!
+//! Timely's channels have no limit. So a worker takes no step while one of its links is full, and is given only a few cuts
+//! beyond the last that is complete. A worker that is slow or paused thus holds back all, and their inputs wait on disk.
+//!
+//! When one outgrows its memory, all halt. Some may know of more complete cuts than others, and have published those. The
+//! others have then been sent all that it takes to know the same, so they catch up, and all fail at one cut.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use cutwater_datalog::{Plan, plan::RelationId, profile::Profile};
+use cutwater_engine::{Exhausted, Part, Time, Worker};
+use cutwater_protocol::Cut;
+use cutwater_rows::{Changes, Partition};
+use cutwater_runtime::{Fatal, Instant, Io};
+use cutwater_stream::{Arrival, Delta, Payload};
+use cutwater_topology::Program;
+
+use super::{
+    evaluation::{Evaluation, Output, Steps},
+    group::{Group, Halt},
+};
+
+/// How many cuts are in the dataflow at once. The work for a row in a loop grows with the square of the number that change it.
+const MAX_CUTS_IN_FLIGHT: usize = 64;
+/// The input that waits comes to about this many steps, and the dataflow is given this much at a time.
+const INPUT_STEPS: usize = 4;
+/// A link is full with this many steps' worth.
+const LINK_STEPS: usize = 64;
+/// How often a full link is looked at, if nothing else wakes the node.
+const FULL_LINK_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(super) struct WorkerRunner {
+    plan: Arc<Plan>,
+    memory: u64,
+    steps: Steps,
+    worker: Worker,
+    /// The first cut that has come, which is time 0, and the last.
+    cuts: Option<(Cut, Cut)>,
+    /// The rows of a cut that is still coming.
+    early: Vec<(usize, Payload)>,
+    /// The cuts that the dataflow has yet to be given whole.
+    input: VecDeque<Delta<Payload>>,
+    input_bytes: usize,
+    /// What is left of a list of the first of them.
+    list: Option<(RelationId, Changes)>,
+    /// The cuts that it has been given, and that are not complete.
+    in_flight: VecDeque<Cut>,
+    /// The first time that is not complete.
+    upper: Time,
+    output: VecDeque<(Cut, Output)>,
+    failure: Option<Halt>,
+}
+
+impl WorkerRunner {
+    pub(super) fn new(program: &Program, partition: Partition, steps: Steps) -> Self {
+        WorkerRunner {
+            plan: program.plan.clone(),
+            memory: program.memory,
+            steps,
+            worker: Worker::new(&program.plan, &program.unions(), partition),
+            cuts: None,
+            early: Vec::new(),
+            input: VecDeque::new(),
+            input_bytes: 0,
+            list: None,
+            in_flight: VecDeque::new(),
+            upper: 0,
+            output: VecDeque::new(),
+            failure: None,
+        }
+    }
+
+    fn cut_at(&self, time: Time) -> Cut {
+        Cut(self.cuts.expect("a cut has come").0.0 + u64::from(time))
+    }
+
+    /// The end of the times is a restart, after some years of cuts.
+    fn time_of(&self, cut: Cut) -> Time {
+        Time::try_from(cut.0 - self.cut_at(0).0).expect("at most 2^32 cuts between restarts")
+    }
+
+    /// Gives the dataflow some of the input.
+    fn feed(&mut self) {
+        let mut budget = INPUT_STEPS * self.steps.bytes;
+        while budget > 0 && self.can_feed() {
+            let cut = self.input[0].cut;
+            self.worker.advance_to(self.time_of(cut));
+            if let Some((input, mut rows)) = self.list.take() {
+                let some = rows.split_front(budget);
+                self.worker.push(input, &some);
+                budget = budget.saturating_sub(some.size());
+                self.list = (!rows.is_empty()).then_some((input, rows));
+            } else if let Some((input, rows)) = self.input[0].changes.pop() {
+                self.input_bytes -= rows.weight();
+                self.list = Some((RelationId(input), rows.into_changes()));
+            } else {
+                self.worker.advance_to(self.time_of(cut.next()));
+                self.in_flight.push_back(cut);
+                self.input.pop_front();
+            }
+        }
+    }
+
+    fn is_behind(&self) -> bool {
+        !(self.input.is_empty() && self.in_flight.is_empty() && self.output.is_empty())
+    }
+
+    fn can_feed(&self) -> bool {
+        !self.input.is_empty() && self.in_flight.len() < MAX_CUTS_IN_FLIGHT
+    }
+
+    /// Takes the results that are complete and before `limit`: the first, those that have rows, and the last.
+    fn collect(&mut self, group: &Group, limit: Time) -> Result<(), Fatal> {
+        let (mut results, upper) = self.worker.pull();
+        let upper = upper.min(limit);
+        let lower = std::mem::replace(&mut self.upper, upper);
+        if lower == upper {
+            return Ok(());
+        }
+        let last = self.cut_at(upper - 1);
+        group.check_history(last)?;
+        self.in_flight.retain(|&cut| cut > last);
+        for time in (lower == 0).then_some(0).into_iter().chain([upper - 1]) {
+            results.entry(time).or_default();
+        }
+        for (time, result) in results.into_iter().take_while(|&(time, _)| time < upper) {
+            let parts = result.into_iter().map(|(output, rows)| Part::Rows(output, rows)).chain([Part::End]);
+            let cut = self.cut_at(time);
+            self.output.extend(self.steps.compress(parts.collect()).into_iter().map(|part| (cut, part)));
+        }
+        Ok(())
+    }
+
+    /// Halts, and once all workers have, catches up with the furthest.
+    fn halt(&mut self, io: &mut dyn Io, group: &mut Group, exhausted: Exhausted) -> Result<(), Fatal> {
+        group.halt(io, Halt { cut: self.cut_at(self.upper), exhausted });
+        let halts: Option<Vec<_>> = group.halts().collect();
+        let Some(furthest) = halts.into_iter().flatten().max_by_key(|halt| halt.cut) else { return Ok(()) };
+        let limit = self.time_of(furthest.cut);
+        self.collect(group, limit)?;
+        while self.upper < limit {
+            assert!(!self.worker.is_idle(), "a worker learns what another has learnt");
+            self.worker.step();
+            self.collect(group, limit)?;
+        }
+        self.failure = Some(furthest.clone());
+        Ok(())
+    }
+}
+
+impl Evaluation for WorkerRunner {
+    fn has_room(&self) -> bool {
+        self.input_bytes < INPUT_STEPS * self.steps.bytes && self.input.len() < MAX_CUTS_IN_FLIGHT
+    }
+
+    fn push(&mut self, arrival: Arrival) {
+        match arrival {
+            Arrival::Rows(input, rows) => self.early.push((input, rows)),
+            Arrival::Withdrawn => self.early.clear(),
+            Arrival::Cut(mut delta) => {
+                delta.changes.append(&mut self.early);
+                self.cuts.get_or_insert((delta.cut, delta.cut)).1 = delta.cut;
+                self.input_bytes += delta.changes.iter().map(|(_, rows)| rows.weight()).sum::<usize>();
+                self.input.push_back(delta);
+            }
+        }
+    }
+
+    /// The other workers may have rows at the cuts that this one's inlet has passed over.
+    fn end_before(&mut self, end: Cut) {
+        if self.cuts.is_some_and(|(_, last)| last.next() < end) {
+            self.push(Arrival::Cut(Delta { cut: end.previous(), changes: Vec::new() }));
+        }
+    }
+
+    fn run(&mut self, io: &mut dyn Io, group: &mut Group) -> Result<Instant, Fatal> {
+        if self.cuts.is_none() || self.failure.is_some() || group.is_lost() {
+            return Ok(Instant::NEVER);
+        }
+        if self.has_output() {
+            return Ok(Instant::START);
+        }
+        group.receive().into_iter().for_each(|message| self.worker.receive(message));
+        let mut exhausted = group.halts().flatten().next().map(|halt| halt.exhausted.clone());
+        if exhausted.is_none() {
+            if group.unsent(io) >= LINK_STEPS * self.steps.bytes {
+                return Ok(io.now() + FULL_LINK_INTERVAL);
+            }
+            self.feed();
+            self.worker.step();
+            self.worker.send(|partition, message| group.send(io, partition, message));
+            exhausted = self.worker.outgrows(&self.plan, self.memory);
+        }
+        if let Some(exhausted) = exhausted {
+            return self.halt(io, group, exhausted).map(|()| Instant::NEVER);
+        }
+        self.collect(group, Time::MAX)?;
+        if self.is_behind() {
+            io.prefer_low_latency();
+        }
+        Ok(if self.can_feed() || !self.worker.is_idle() { Instant::START } else { Instant::NEVER })
+    }
+
+    fn next_cut(&self) -> Option<Cut> {
+        let incomplete = || self.is_behind().then(|| self.cut_at(self.upper));
+        self.output.front().map(|&(cut, _)| cut).or_else(incomplete)
+    }
+
+    fn pop(&mut self) -> Option<(Cut, Output)> {
+        self.output.pop_front()
+    }
+
+    fn exhausted(&self) -> Option<(Cut, &Exhausted)> {
+        self.failure.as_ref().filter(|_| self.output.is_empty()).map(|halt| (halt.cut, &halt.exhausted))
+    }
+
+    fn has_output(&self) -> bool {
+        !self.output.is_empty()
+    }
+
+    fn has_large_step(&self) -> bool {
+        self.input_bytes >= self.steps.bytes
+    }
+
+    fn awaits_only_input(&self) -> bool {
+        !self.is_behind()
+    }
+
+    fn profile(&self) -> Profile {
+        self.worker.profile(&self.plan)
+    }
+
+    fn undefined(&self) -> u64 {
+        self.worker.undefined()
+    }
+}
