@@ -18,6 +18,8 @@ pub enum ErrorCode {
     BadQuery,
     /// The row to explain does not fit its relation's columns.
     BadRow,
+    /// A network has errors, or cannot follow the present one.
+    BadNetwork,
     /// The string is no cursor.
     BadCursor,
     /// The token is missing, malformed or forged.
@@ -40,6 +42,8 @@ pub enum ErrorCode {
     UnknownRelation,
     /// The row to explain does not hold at that cut.
     UnknownRow,
+    /// The cluster does not remember such a revision.
+    UnknownRevision,
     /// The path does not take this method.
     WrongMethod,
     /// The body took too long to arrive.
@@ -48,7 +52,11 @@ pub enum ErrorCode {
     SeqConflict,
     /// A query of this name has another text.
     QueryConflict,
-    /// The query exceeded a quota, and is no longer evaluated.
+    /// Another network is being applied.
+    RevisionConflict,
+    /// A network would break queries.
+    BreaksQueries,
+    /// The query exceeded a quota, or a revision has broken it, and it is no longer evaluated.
     QueryFailed,
     /// The query was deleted while it was watched.
     QueryDeleted,

@@ -5,6 +5,8 @@ use std::{collections::BTreeSet, fmt};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::Rollout;
+
 /// The header of `/readyz` and `/v1/gateways` that says how many times gateways have moved. When it rises, the list has changed.
 pub const GATEWAY_MOVES: &str = "cutwater-gateway-moves";
 
@@ -20,6 +22,10 @@ pub struct Gateway {
 /// The cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
+    /// The number of the revision that is in force.
+    pub revision: u64,
+    /// The revision that is being built, if any.
+    pub staged: Option<Rollout>,
     /// The latest cut.
     pub cut: u64,
     /// When it was taken.
@@ -67,6 +73,19 @@ pub struct Node {
     pub lag_ms: Option<u64>,
     /// The source or program that it waits for, if its health is `waiting`.
     pub waiting_for: Option<String>,
+    /// Whether it runs a version of its program that is not in force. If it does not, this is left out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<Version>,
+}
+
+/// Why a version of a program is not in force.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Version {
+    /// Its revision is being built.
+    Staged,
+    /// A revision has replaced or removed it. It evaluates nothing more, and goes once the floor has passed that revision's cut.
+    Replaced,
 }
 
 /// How a node is.

@@ -2,8 +2,9 @@
 //!
 //! ```text
 //! up.lock        held by the one `up` that may use the folder
-//! cluster.json   the format, network and layout that the data belongs to
-//! cluster.bin    the same, checked and packed, for the nodes of the `up` that is running
+//! cluster.json   the format of the data, and the network and layout with which the cluster was started
+//! catalog        the latest catalog that the registry has sent, once the cluster has been changed
+//! cluster.bin    the catalog, checked and packed, for the nodes of the `up` that is running
 //! secret         unless --secret-file names another
 //! nodes.json     this host's nodes, and their processes
 //! nodes/NAME/    all that one node stores
@@ -23,7 +24,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use cutwater_topology::{Definition, FORMAT, Layout, Network, NodeKind, OLDEST_FORMAT, PackedNetwork};
+use cutwater_protocol::catalog::StoredCatalog;
+use cutwater_topology::{Catalog, Definition, FORMAT, Layout, NodeKind, OLDEST_FORMAT, PackedCatalog};
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +33,7 @@ use crate::Listing;
 
 const LOCK: &str = "up.lock";
 const RECORD: &str = "cluster.json";
+const CATALOG: &str = "catalog";
 const PACKED: &str = "cluster.bin";
 const SECRET: &str = "secret";
 const LISTINGS: &str = "nodes.json";
@@ -124,7 +127,10 @@ impl DataDir {
             read => read.with_context(|| format!("cannot read {}", path.display()))?,
         };
         let damaged = || {
-            format!("{} is damaged; if the version, the network and the flags are unchanged, delete it", path.display())
+            format!(
+                "{} is damaged; if the version, the network and the flags are those of its first start, delete it",
+                path.display()
+            )
         };
         let FormatOnly { format } = serde_json::from_slice(&bytes).with_context(damaged)?;
         ensure!(
@@ -145,16 +151,31 @@ impl DataDir {
         self.replace(RECORD, &serde_json::to_vec(record)?, READABLE, File::sync_all)
     }
 
-    /// Each `up` makes it anew, so it need not outlast a loss of power.
-    pub fn save_packed(&self, packed: &PackedNetwork) -> Result<()> {
-        self.replace(PACKED, &packed.0, READABLE, |_| Ok(()))
+    /// The latest catalog that this host has had from the registry. It is of version 0 if there has been none.
+    pub fn catalog(&self) -> Result<StoredCatalog> {
+        let path = self.0.join(CATALOG);
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(StoredCatalog::default()),
+            read => read.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let stored = postcard::from_bytes(&bytes).ok().filter(StoredCatalog::is_intact);
+        stored.with_context(|| format!("{} is damaged; copy that of another host, or delete it", path.display()))
     }
 
-    /// What was packed with this checksum, and its fingerprint.
-    pub fn unpack(&self, checksum: [u8; 32]) -> Result<((Network, Layout), [u8; 32])> {
+    /// It is durable before any node hears of it, so that no log server has a log of which its host has no record.
+    pub fn save_catalog(&self, stored: &StoredCatalog) -> Result<()> {
+        self.replace(CATALOG, &postcard::to_stdvec(stored)?, READABLE, File::sync_all)
+    }
+
+    /// Each `up` makes it anew, so it need not outlast a loss of power.
+    pub fn save_packed(&self, catalog: &Catalog) -> Result<()> {
+        self.replace(PACKED, &PackedCatalog::new(catalog).0, READABLE, |_| Ok(()))
+    }
+
+    /// The catalog that `up` has packed last.
+    pub fn unpack(&self) -> Result<Catalog> {
         let path = self.0.join(PACKED);
-        let packed = fs::read(&path).ok().map(PackedNetwork).filter(|packed| packed.checksum() == checksum);
-        let unpacked = packed.and_then(|packed| Some((packed.unpack()?, packed.fingerprint())));
+        let unpacked = fs::read(&path).ok().and_then(|bytes| PackedCatalog(bytes).unpack());
         unpacked.with_context(|| format!("{} is gone or damaged: start `up` again", path.display()))
     }
 

@@ -51,6 +51,8 @@ enum Command {
     Show(remote::Show),
     Profile(remote::ShowProfile),
     Status(remote::Status),
+    Apply(remote::Apply),
+    Rollback(remote::Rollback),
     TrustDisk(trust::TrustDisk),
     /// Print completions for a shell, as in `source <(cutwater completions bash)`
     Completions {
@@ -80,6 +82,8 @@ impl Cli {
             Command::Show(show) => show.run(),
             Command::Profile(profile) => profile.run(),
             Command::Status(status) => status.run(),
+            Command::Apply(apply) => apply.run(),
+            Command::Rollback(rollback) => rollback.run(),
             Command::TrustDisk(trust) => trust.run(),
             Command::Completions { shell } => {
                 let mut script = Vec::new();

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use cutwater_topology::{Network, Node, NodeKind, Publisher};
+use cutwater_topology::{Catalog, Node, NodeKind, Publisher};
 use serde::{Deserialize, Serialize};
 
 /// One entry of `nodes.json`.
@@ -34,14 +34,14 @@ pub struct Listing {
 }
 
 impl Listing {
-    pub(crate) fn new(node: &Node, network: &Network, tls: bool) -> Listing {
+    pub(crate) fn new(node: &Node, catalog: &Catalog, tls: bool) -> Listing {
         let source = |log: &Publisher| match log {
-            Publisher::Source(source) => Some(network.sources[source.0].name.clone()),
+            Publisher::Source(source) => catalog.source_name(*source).map(String::from),
             _ => None,
         };
         let (role, sources, program) = match &node.kind {
             NodeKind::Log { logs } => ("log", Some(logs.iter().filter_map(source).collect()), None),
-            NodeKind::Program { program, .. } => ("program", None, Some(network.programs[program].name.clone())),
+            NodeKind::Program { program, .. } => ("program", None, catalog.program(*program).map(|it| it.name.clone())),
             NodeKind::Query { .. } => ("query", None, None),
             NodeKind::Gateway => ("gateway", None, None),
             NodeKind::Examiner => ("examiner", None, None),

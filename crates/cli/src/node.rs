@@ -1,9 +1,19 @@
 //! `cutwater node`: one role in one process. Only `up` runs it.
 //!
 //! The network comes from the data folder, as `up` checked it, never from the operator's files, which may have changed. The
-//! rest comes as a [`NodeConfig`] on standard input, where no other process can read the secret.
+//! rest comes as a [`NodeConfig`] on standard input, where no other process can read the secret. Each further byte there says
+//! that `up` has packed a later catalog.
 
-use std::{convert::Infallible, io, mem, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    io,
+    io::{BufRead, Read},
+    mem,
+    path::PathBuf,
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use cutwater_compute::{ProgramNode, QueryEvaluator};
@@ -11,10 +21,10 @@ use cutwater_examiner::Examiner;
 use cutwater_gateway::Options;
 use cutwater_log::LogServer;
 use cutwater_runtime::{
-    Role, Secrets,
-    process::{Config, Process},
+    Event, Fatal, Instant, Io, Link, Role, Secrets,
+    process::{Config, Process, Waker},
 };
-use cutwater_topology::NodeKind;
+use cutwater_topology::{Catalog, NodeKind, Reconfigure};
 use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
@@ -54,15 +64,13 @@ impl Settings {
 pub struct NodeConfig {
     supervisor: u32,
     secrets: Secrets,
-    /// Of the packed network.
-    checksum: [u8; 32],
     settings: Settings,
 }
 
 impl NodeConfig {
     /// The configuration for this process's children.
-    pub fn new(secrets: Secrets, checksum: [u8; 32], settings: Settings) -> NodeConfig {
-        NodeConfig { supervisor: std::process::id(), secrets, checksum, settings }
+    pub fn new(secrets: Secrets, settings: Settings) -> NodeConfig {
+        NodeConfig { supervisor: std::process::id(), secrets, settings }
     }
 
     /// Ties this process's life to its supervisor's, and waits to hear from it.
@@ -70,8 +78,9 @@ impl NodeConfig {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         // Or `top` would show the name of the link by which it was started.
         rustix::thread::set_name(c"cutwater")?;
-        let node_config: NodeConfig =
-            serde_json::from_reader(io::stdin().lock()).context("only `up` can start a node")?;
+        let mut line = String::new();
+        io::stdin().lock().read_line(&mut line)?;
+        let node_config: NodeConfig = serde_json::from_str(&line).context("only `up` can start a node")?;
         ensure!(node_config.supervisor == std::os::unix::process::parent_id(), "`up` ended as this node started");
         Ok(node_config)
     }
@@ -88,11 +97,10 @@ impl RunNode {
     }
 
     fn serve(&self, node_config: NodeConfig) -> Result<Infallible> {
-        let NodeConfig { secrets, checksum, settings, .. } = node_config;
+        let NodeConfig { secrets, settings, .. } = node_config;
         let data = DataDir(self.data.clone());
-        let ((network, layout), fingerprint) = data.unpack(checksum)?;
-        let network = Arc::new(network);
-        let layout = Arc::new(layout);
+        let catalog = Arc::new(data.unpack()?);
+        let layout = catalog.layout.clone();
         let me = layout.iter().find(|(_, node)| node.name == self.name).context("there is no such node")?.0;
         let kind = layout.node(me).kind.clone();
         let mut process = Process::new(Config {
@@ -100,19 +108,19 @@ impl RunNode {
             addresses: layout.addresses(),
             listen: kind != NodeKind::Gateway,
             secrets: secrets.clone(),
-            fingerprint,
+            fingerprint: catalog.fingerprint(),
             dir: data.node_dir(&self.name),
             sockets: data.sockets(),
         })
         .context("cannot open its folder or its port")?;
         process.release_memory_with(Allocator::release);
-        let mut role: Box<dyn Role> = match kind {
-            NodeKind::Log { .. } => Box::new(LogServer::new(&mut process, network, layout, me, settings.for_logs())?),
+        let role: Box<dyn Reconfigure> = match kind {
+            NodeKind::Log { .. } => Box::new(LogServer::new(&mut process, catalog, me, settings.for_logs())?),
             NodeKind::Program { .. } => {
-                Box::new(ProgramNode::new(&mut process, network, layout, me)?.with_at_most(memory_for_rows()))
+                Box::new(ProgramNode::new(&mut process, catalog, me)?.with_at_most(memory_for_rows()))
             }
-            NodeKind::Query { .. } => Box::new(QueryEvaluator::new(&mut process, network, layout, me)?),
-            NodeKind::Examiner => Box::new(Examiner::new(&mut process, network, layout, me)),
+            NodeKind::Query { .. } => Box::new(QueryEvaluator::new(&mut process, catalog, me)?),
+            NodeKind::Examiner => Box::new(Examiner::new(&mut process, catalog, me)),
             NodeKind::Gateway => {
                 let flags = &settings.gateway;
                 let options = Options {
@@ -122,10 +130,11 @@ impl RunNode {
                     audit_file: flags.audit_file(),
                     dir: data.node_dir(&self.name),
                 };
-                return Err(cutwater_gateway::serve(process, network, layout, me, options).into());
+                Box::new(cutwater_gateway::serve(&mut process, catalog, me, &options)?)
             }
         };
-        let stop = process.run(role.as_mut());
+        let mut role = Following { role, catalogs: read_catalogs(data, process.waker())? };
+        let stop = process.run(&mut role);
         // To drop a role or its process might be to wait for their threads.
         mem::forget((role, process));
         Err(stop.into())
@@ -137,4 +146,34 @@ impl RunNode {
 fn memory_for_rows() -> u64 {
     let limits = [Resource::Data, Resource::As].into_iter().filter_map(|resource| getrlimit(resource).current);
     limits.min().map_or(u64::MAX, |bytes| (bytes >> 22) << 20)
+}
+
+/// A role that is given each catalog which `up` packs.
+struct Following {
+    role: Box<dyn Reconfigure>,
+    catalogs: mpsc::Receiver<Result<Catalog>>,
+}
+
+impl Role for Following {
+    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        self.role.handle(io, link, event)
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+        if let Some(catalog) = self.catalogs.try_iter().last() {
+            Arc::new(catalog.map_err(Fatal::config)?).configure(self.role.as_mut(), io)?;
+        }
+        self.role.poll(io)
+    }
+}
+
+/// Unpacks the catalog, on a thread of its own, whenever `up` says so.
+fn read_catalogs(data: DataDir, waker: Waker) -> io::Result<mpsc::Receiver<Result<Catalog>>> {
+    let (sender, catalogs) = mpsc::channel();
+    thread::Builder::new().name("catalog".into()).spawn(move || {
+        while io::stdin().read(&mut [0; 256]).is_ok_and(|read| read > 0) && sender.send(data.unpack()).is_ok() {
+            waker.wake();
+        }
+    })?;
+    Ok(catalogs)
 }

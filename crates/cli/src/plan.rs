@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeSet, io, io::Write, path::PathBuf, thread, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::value_parser;
-use cutwater_topology::{Host, Layout, Machine, Network, NodeKind, Placement};
+use cutwater_topology::{Catalog, Host, Layout, Machine, Network, NodeKind, Placement};
 use rustix::process::{Resource, getrlimit};
 
 use crate::Listing;
@@ -25,7 +25,8 @@ impl Plan {
     pub fn run(self) -> Result<()> {
         let network = Network::load(&self.network)?;
         let layout = self.placement.layout(&network, None)?;
-        let listings: Vec<_> = layout.nodes.values().map(|node| Listing::new(node, &network, false)).collect();
+        let catalog = Catalog::first(network, layout);
+        let listings: Vec<_> = catalog.layout.nodes.values().map(|node| Listing::new(node, &catalog, false)).collect();
         Ok(io::stdout().write_all(Listing::to_json(&listings).as_bytes())?)
     }
 }
@@ -94,6 +95,20 @@ impl PlacementFlags {
             );
         }
         Ok(layout)
+    }
+
+    /// Refuses flags that a cluster which has been changed cannot follow: its layout is then in its catalog.
+    pub fn check_against(&self, layout: &Layout) -> Result<()> {
+        let host = self.this_host()?;
+        let hosts = || Vec::from_iter(layout.hosts.iter().map(|member| &*member.host.name)).join(", ");
+        let member = layout.hosts.iter().find(|member| member.host.name == host);
+        let member = member.with_context(|| format!("{host} is none of the cluster's hosts, which are {}", hosts()))?;
+        ensure!(
+            member.port == self.port,
+            "the cluster has been changed, and so keeps its ports: give --port {}",
+            member.port
+        );
+        Ok(())
     }
 
     /// The name of this machine among the hosts.

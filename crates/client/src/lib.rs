@@ -5,6 +5,7 @@
 
 mod gateways;
 mod producer;
+mod revisions;
 mod watch;
 
 use std::{

@@ -21,7 +21,7 @@ use cutwater_protocol::{
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Job, Link, NodeId, Role, Service, decode};
 use cutwater_stream::{Inlet, Input};
-use cutwater_topology::{Layout, Network, Publisher, Shard};
+use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure, Shard};
 
 use crate::{
     task::{Supply, Task, Yield},
@@ -39,8 +39,7 @@ const READER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The role of an examiner.
 pub struct Examiner {
-    network: Arc<Network>,
-    layout: Arc<Layout>,
+    catalog: Arc<Catalog>,
     me: NodeId,
     cuts: Inlet,
     latest: Option<Cut>,
@@ -56,6 +55,8 @@ pub struct Examiner {
 struct Entry {
     asker: String,
     at: ExaminedCut,
+    /// It has the nodes of that cut's revision, which a later one may lack.
+    layout: Arc<Layout>,
     stage: Stage,
     /// Whether its gateway has hung up. A job cannot be stopped, so it keeps its place until it ends.
     is_cancelled: bool,
@@ -70,19 +71,19 @@ enum Stage {
 
 impl Examiner {
     /// The node `me`.
-    pub fn new(io: &mut dyn Io, network: Arc<Network>, layout: Arc<Layout>, me: NodeId) -> Self {
+    pub fn new(io: &mut dyn Io, catalog: Arc<Catalog>, me: NodeId) -> Self {
+        let layout = catalog.layout.clone();
         io.set_background(true);
         Examiner {
             cuts: Inlet::new(Input::partitions(&layout, me, Publisher::Cuts, &[])),
             latest: None,
             logs: Client::new(io, layout.clone()),
-            reporter: Reporter::new(&layout),
+            reporter: Reporter::new(&catalog),
             examinations: BTreeMap::new(),
             next_turn: 0,
             next_heartbeat: Instant::START,
             started: 0,
-            network,
-            layout,
+            catalog,
             me,
         }
     }
@@ -111,9 +112,13 @@ impl Examiner {
         if self.examinations.len() >= HELD && asker != Shard::OPERATOR {
             return Err(Failure::Unavailable("the examiner is full".to_owned()));
         }
+        let Some(revision) = self.catalog.revisions.iter().find(|revision| revision.number == at.revision) else {
+            return Err(Failure::Unavailable("the examiner does not have the revision of that cut".to_owned()));
+        };
         self.next_turn += 1;
-        let stage = Stage::Queued { turn: self.next_turn, task: Task::new(self.network.clone(), examination) };
-        self.examinations.insert(link, Entry { asker, at, stage, is_cancelled: false });
+        let stage = Stage::Queued { turn: self.next_turn, task: Task::new(revision.network.clone(), examination) };
+        self.examinations
+            .insert(link, Entry { asker, at, layout: self.catalog.layout.clone(), stage, is_cancelled: false });
         Ok(())
     }
 
@@ -185,7 +190,7 @@ impl Examiner {
 
     /// Takes one examination as far as it can go. Returns when to look at it again.
     fn advance(&mut self, io: &mut dyn Io, link: Link) -> Instant {
-        let Entry { at, stage, is_cancelled, .. } =
+        let Entry { at, layout, stage, is_cancelled, .. } =
             self.examinations.get_mut(&link).expect("an examination that is held");
         let failure = match stage {
             Stage::Queued { .. } => return Instant::NEVER,
@@ -193,10 +198,7 @@ impl Examiner {
                 None => return Instant::NEVER,
                 Some(_) if *is_cancelled => None,
                 Some(Yield::Needs(task, need)) => {
-                    *stage = Stage::Waiting(
-                        task,
-                        Wait::start(io, (&self.layout, self.me), (&mut self.logs, link), at, need),
-                    );
+                    *stage = Stage::Waiting(task, Wait::start(io, (layout, self.me), (&mut self.logs, link), at, need));
                     return Instant::START;
                 }
                 Some(Yield::Ended(Ok(document))) => {
@@ -251,6 +253,15 @@ fn send_part(io: &mut dyn Io, link: Link, mut rest: Bytes) -> Option<Stage> {
     let bytes = rest.split_to(rest.len().min(PART_BYTES));
     io.send(link, &Reply::Part { bytes, is_last: rest.is_empty() });
     (!rest.is_empty()).then(|| Stage::Answering { rest, deadline: io.now() + READER_TIMEOUT })
+}
+
+impl Reconfigure for Examiner {
+    fn reconfigure(&mut self, _: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
+        self.logs.reconfigure(catalog.layout.clone());
+        self.reporter.reconfigure(catalog);
+        self.catalog = catalog.clone();
+        Ok(())
+    }
 }
 
 impl Role for Examiner {

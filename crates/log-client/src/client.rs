@@ -81,6 +81,11 @@ impl<T> Client<T> {
         }
     }
 
+    /// Takes a later layout, which may have more logs.
+    pub fn reconfigure(&mut self, layout: Arc<Layout>) {
+        self.layout = layout;
+    }
+
     /// Whether the leader of a log is known. If it is not, the client starts to look for it at the next poll.
     pub fn has_leader(&mut self, log: Publisher) -> bool {
         self.leader(log).is_some()

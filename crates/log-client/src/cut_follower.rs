@@ -10,7 +10,7 @@ use cutwater_protocol::{Cut, Epoch, Lineage, Position};
 use cutwater_rows::{Row, Sign, Value};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
 use cutwater_stream::{Delta, Inlet, Input, Selection};
-use cutwater_topology::{Layout, Network, Publisher, SourceId};
+use cutwater_topology::{Layout, Publisher, SourceId};
 
 /// The number of the relation `time`.
 pub const TIME: usize = 0;
@@ -33,30 +33,34 @@ pub fn slot(log: Publisher) -> usize {
 pub struct CutVector {
     /// When it was taken, in milliseconds since 1970.
     pub time: u64,
+    /// By slot, up to the last log that has had an entry.
     positions: Vec<Position>,
 }
 
 impl CutVector {
     /// A source's position.
     pub fn position(&self, source: SourceId) -> Position {
-        self.positions[slot(Publisher::Source(source))]
+        self.at(slot(Publisher::Source(source)))
     }
 
     /// The registry's position.
     pub fn registry(&self) -> Position {
-        self.positions[slot(Publisher::Registry)]
+        self.at(slot(Publisher::Registry))
     }
 
     /// Whether it includes all these positions.
     pub fn includes(&self, positions: &[(SourceId, Position)]) -> bool {
         positions.iter().all(|&(source, position)| self.position(source) >= position)
     }
+
+    fn at(&self, slot: usize) -> Position {
+        self.positions.get(slot).copied().unwrap_or_default()
+    }
 }
 
 /// Follows the cut log.
 pub struct CutFollower {
     inlet: Inlet,
-    slots: usize,
     /// A cut that is not listed is the same as the one before it.
     vectors: VecDeque<(Cut, Arc<CutVector>)>,
     advanced: Option<Instant>,
@@ -64,15 +68,15 @@ pub struct CutFollower {
 
 impl CutFollower {
     /// A follower that knows no cut yet.
-    pub fn new(network: &Network, layout: &Layout, me: NodeId) -> Self {
-        CutFollower::of(&[TIME, HEAD], network, layout, me)
+    pub fn new(layout: &Layout, me: NodeId) -> Self {
+        CutFollower::of(&[TIME, HEAD], layout, me)
     }
 
     /// A follower of only these relations.
-    pub fn of(relations: &[usize], network: &Network, layout: &Layout, me: NodeId) -> Self {
+    pub fn of(relations: &[usize], layout: &Layout, me: NodeId) -> Self {
         let wanted = relations.iter().map(|&relation| (Publisher::Cuts, Selection::all(relation, relation)));
         let inlet = Inlet::new(Input::gather(layout, me, wanted));
-        CutFollower { inlet, slots: 1 + network.sources.len(), vectors: VecDeque::new(), advanced: None }
+        CutFollower { inlet, vectors: VecDeque::new(), advanced: None }
     }
 
     /// The epoch of its cuts. When a new one begins, [`CutFollower::handle`] stops the node.
@@ -140,14 +144,14 @@ impl CutFollower {
     }
 
     fn extend(&mut self, delta: &Delta) {
-        let origin = || CutVector { time: 0, positions: vec![Position(0); self.slots] };
-        let mut vector = self.vectors.back().map_or_else(origin, |(_, vector)| CutVector::clone(vector));
+        let mut vector = self.vectors.back().map_or_else(CutVector::default, |(_, vector)| CutVector::clone(vector));
         for (relation, changes) in &delta.changes {
             for (_, row) in changes.iter().filter(|&(sign, _)| sign == Sign::Insert) {
                 if *relation == TIME {
                     [vector.time] = numbers(row);
                 } else if *relation == HEAD {
                     let [slot, position] = numbers(row);
+                    vector.positions.resize(vector.positions.len().max(slot as usize + 1), Position(0));
                     vector.positions[slot as usize] = Position(position);
                 }
             }

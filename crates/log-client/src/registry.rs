@@ -1,29 +1,37 @@
 //! The rows of the registry's stream, from which a query evaluator learns what to evaluate and what to save.
 //!
-//! Every relation but `seal` has the tenant in its first column, so that an evaluator reads only its own shard. Deleting a
+//! Every relation but `seal` and `revision` has the tenant in its first column, so that an evaluator reads only its own shard. Deleting a
 //! query deletes all its rows. Moving its acknowledged cut, or its failure, drops its saved answer. The stream
 //! only says that there is one: an evaluator that needs it [fetches](cutwater_protocol::log::Request::Fetch) it.
 
 use cutwater_protocol::{Cut, Epoch, QueryId};
-use cutwater_rows::{Row, Value};
-use cutwater_stream::Selection;
-use cutwater_topology::Shard;
+use cutwater_rows::{Row, Sign, Value};
+use cutwater_stream::{Delta, Selection};
+use cutwater_topology::{RevisionId, Shard};
 
 /// How many relations the stream has.
-pub const RELATIONS: usize = 5;
+pub const RELATIONS: usize = 6;
 
 const QUERY: usize = 0;
 const ACKED: usize = 1;
 const FAILED: usize = 2;
 const SAVED: usize = 3;
 const SEAL: usize = 4;
+const REVISION: usize = 5;
 
 /// What the evaluator of a shard reads. Relation `r` comes under the label `first_label + r`.
 pub fn selections(shard: Shard, first_label: usize) -> impl Iterator<Item = Selection> {
     (0..RELATIONS).map(move |relation| Selection {
-        tenants: (relation != SEAL).then_some((0, shard)),
+        tenants: (relation < SEAL).then_some((0, shard)),
         ..Selection::all(relation, first_label + relation)
     })
+}
+
+/// The revision that a delta of the stream, with labels from 0, puts in force.
+pub fn revision_in(delta: &Delta) -> Option<RevisionId> {
+    let rows =
+        delta.changes.iter().filter(|(relation, _)| *relation == REVISION).flat_map(|(_, changes)| changes.iter());
+    rows.filter(|&(sign, _)| sign == Sign::Insert).map(|(_, row)| RevisionId(Columns(row.values()).number())).max()
 }
 
 /// One row.
@@ -40,6 +48,8 @@ pub enum RegistryRow<'a> {
     },
     /// Nothing more is acknowledged below this cut, and the floor waits until what is has been saved.
     Seal(Cut),
+    /// This revision is in force. The first has no row.
+    Revision(RevisionId),
 }
 
 /// What a row says of a query.
@@ -65,8 +75,10 @@ impl<'a> RegistryRow<'a> {
     /// What a row of one of the stream's relations says.
     pub fn decode(relation: usize, row: Row<'a>) -> Self {
         let mut columns = Columns(row.values());
-        if relation == SEAL {
-            return RegistryRow::Seal(Cut(columns.number()));
+        match relation {
+            SEAL => return RegistryRow::Seal(Cut(columns.number())),
+            REVISION => return RegistryRow::Revision(RevisionId(columns.number())),
+            _ => {}
         }
         let tenant = columns.text();
         let id = QueryId(columns.number());
@@ -87,6 +99,7 @@ impl<'a> RegistryRow<'a> {
         let number = |number: u64| Value::Number(number as i64);
         let (tenant, id, about) = match self {
             RegistryRow::Seal(cut) => return (SEAL, Row::encode([number(cut.0)])),
+            RegistryRow::Revision(id) => return (REVISION, Row::encode([number(id.0)])),
             RegistryRow::Query { tenant, id, about } => (tenant, id, about),
         };
         let (relation, rest): (_, &[Value]) = match about {

@@ -4,7 +4,7 @@
 
 use cutwater_protocol::report::{INTERVAL, Report};
 use cutwater_runtime::{Event, Instant, Io, Link, ReconnectingLink, Service};
-use cutwater_topology::{Layout, Publisher};
+use cutwater_topology::{Catalog, Publisher};
 
 /// No report is queued behind this many bytes that a replica has not taken.
 const UNSENT_BYTES: usize = cutwater_runtime::kib(16);
@@ -12,14 +12,22 @@ const UNSENT_BYTES: usize = cutwater_runtime::kib(16);
 /// Sends a node's reports.
 pub struct Reporter {
     replicas: Vec<ReconnectingLink>,
+    catalog: u64,
     due: Instant,
 }
 
 impl Reporter {
     /// A reporter whose first report is due at once.
-    pub fn new(layout: &Layout) -> Self {
+    pub fn new(catalog: &Catalog) -> Self {
         let dialer = |replica| ReconnectingLink::new(replica, Service::Report);
-        Reporter { replicas: layout.copies(Publisher::Cuts).into_iter().map(dialer).collect(), due: Instant::START }
+        let replicas = catalog.layout.copies(Publisher::Cuts).into_iter().map(dialer).collect();
+        Reporter { replicas, catalog: catalog.version, due: Instant::START }
+    }
+
+    /// The node has a later catalog, and says so at once.
+    pub fn reconfigure(&mut self, catalog: &Catalog) {
+        self.catalog = catalog.version;
+        self.expedite();
     }
 
     /// Takes an event on a link of `Service::Report` that this node dialed.
@@ -40,7 +48,7 @@ impl Reporter {
     pub fn poll(&mut self, io: &mut dyn Io, report: impl FnOnce() -> Report) -> Instant {
         if io.now() >= self.due {
             self.due = io.now() + INTERVAL;
-            let report = Report { cpu_wait: io.cpu_wait(), cpu_time: io.cpu_time(), ..report() };
+            let report = Report { catalog: self.catalog, cpu_wait: io.cpu_wait(), cpu_time: io.cpu_time(), ..report() };
             for replica in &mut self.replicas {
                 replica.dial(io);
                 if let Some(link) = replica.link().filter(|&link| io.unsent(link) < UNSENT_BYTES) {

@@ -117,6 +117,8 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
     let rest = |answer| registry.and_then(|registry| registry.bytes_to_come(answer));
     match request {
         Request::Change(Command::Seal { .. } | Command::Fail { .. } | Command::Expire(_)) => None,
+        // It may be what lets programs stop, or the floor rise.
+        Request::Change(Command::SetCatalog(_)) => None,
         Request::Change(Command::Delete { tenant, name }) if registry.is_some_and(|all| all.has(tenant, name)) => None,
         Request::Change(Command::GrantWithin { size, quota, .. }) if *size == 0 || size > quota => None,
         Request::Change(Command::GrantWithin { answer, size, .. }) => rest(answer).or(Some(*size)),

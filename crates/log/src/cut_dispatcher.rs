@@ -13,7 +13,7 @@ use cutwater_log_client::{
 use cutwater_protocol::report::Progress;
 use cutwater_rows::Sign;
 use cutwater_runtime::{Event, Instant, Io, Link, NodeId};
-use cutwater_topology::{Layout, Network, Publisher};
+use cutwater_topology::{Layout, Publisher};
 
 use crate::{
     machine::{Head, head_of},
@@ -21,7 +21,6 @@ use crate::{
 };
 
 pub(crate) struct CutDispatcher {
-    network: Arc<Network>,
     layout: Arc<Layout>,
     me: NodeId,
     cut_follower: CutFollower,
@@ -33,9 +32,9 @@ pub(crate) struct CutDispatcher {
 }
 
 impl CutDispatcher {
-    pub(crate) fn new(network: Arc<Network>, layout: Arc<Layout>, me: NodeId) -> Self {
-        let cut_follower = CutFollower::of(&[TIME, HEAD, LAGGING], &network, &layout, me);
-        CutDispatcher { network, layout, me, cut_follower, links: Vec::new(), heads: Vec::new(), lagging: false }
+    pub(crate) fn new(layout: Arc<Layout>, me: NodeId) -> Self {
+        let cut_follower = CutFollower::of(&[TIME, HEAD, LAGGING], &layout, me);
+        CutDispatcher { layout, me, cut_follower, links: Vec::new(), heads: Vec::new(), lagging: false }
     }
 
     pub(crate) fn latest(&self) -> Option<&CutVector> {
@@ -75,26 +74,32 @@ impl CutDispatcher {
         }
         if let Err(reason) = self.cut_follower.handle(io, link, event) {
             tracing::info!("following the cut log anew: {reason}");
-            for &link in self.links.iter() {
-                io.close(link);
-            }
-            *self = CutDispatcher::new(self.network.clone(), self.layout.clone(), self.me);
+            self.restart(io);
         }
+    }
+
+    /// Follows the cut log from the floor again. A new replica needs that, as its stream has to begin there.
+    pub(crate) fn restart(&mut self, io: &mut dyn Io) {
+        for &link in self.links.iter() {
+            io.close(link);
+        }
+        *self = CutDispatcher::new(self.layout.clone(), self.me);
     }
 
     /// Passes on the cuts that have come, and queues the writes that waited for them.
     pub(crate) fn poll(&mut self, io: &mut dyn Io, replicas: &mut [Replica]) -> Instant {
         let before = self.cut_follower.latest();
-        let CutDispatcher { network, cut_follower, heads, lagging, .. } = self;
+        let CutDispatcher { cut_follower, heads, lagging, .. } = self;
         let deadline = cut_follower.poll_with(io, |epoch, delta| {
             let is_first = heads.is_empty();
-            heads.resize(1 + network.sources.len(), Head::default());
+            grow(heads, replicas.last().filter(|last| last.log != Publisher::Cuts).map_or(0, |last| slot(last.log)));
             for (relation, changes) in &delta.changes {
                 for (sign, row) in changes.iter() {
                     match (*relation, sign) {
                         (LAGGING, _) => *lagging = sign == Sign::Insert,
                         (HEAD, Sign::Insert) => {
                             let (slot, head) = head_of(row);
+                            grow(heads, slot);
                             heads[slot] = head;
                         }
                         _ => {}
@@ -120,4 +125,9 @@ impl CutDispatcher {
         }
         deadline
     }
+}
+
+/// Makes room for a slot.
+fn grow(heads: &mut Vec<Head>, slot: usize) {
+    heads.resize(heads.len().max(slot + 1), Head::default());
 }

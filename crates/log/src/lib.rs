@@ -27,6 +27,7 @@ mod replica;
 mod server;
 mod startup;
 mod storage;
+mod supervisors;
 
 pub use server::{LogServer, Settings};
 pub use startup::trust_disk;

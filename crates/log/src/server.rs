@@ -16,7 +16,7 @@ use cutwater_protocol::{
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode};
 use cutwater_stream::Outlet;
-use cutwater_topology::{Layout, Network, Publisher};
+use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure};
 
 use crate::{
     admission::{DiskAdmission, with_quota},
@@ -29,6 +29,7 @@ use crate::{
     replica::{Replica, ReplyTo},
     startup,
     storage::Wal,
+    supervisors::Supervisors,
 };
 
 /// How many logs may replay their history at once, each on a thread.
@@ -58,8 +59,8 @@ impl Default for Settings {
 
 /// The role of a node with `NodeKind::Log`.
 pub struct LogServer {
-    network: Arc<Network>,
-    layout: Arc<Layout>,
+    catalog: Arc<Catalog>,
+    me: NodeId,
     settings: Settings,
     /// In the order of their logs, so the cut log's is first if there is one.
     replicas: Vec<Replica>,
@@ -72,6 +73,7 @@ pub struct LogServer {
     head_notifier: HeadNotifier,
     slow_peers: SlowPeers,
     gateways: GatewayList,
+    supervisors: Supervisors,
     outlet: Outlet,
     cut_dispatcher: CutDispatcher,
     cutter: Option<Cutter>,
@@ -90,21 +92,16 @@ pub struct LogServer {
 
 impl LogServer {
     /// Reads back whatever its disk holds. Each of its logs takes part once both other replicas have been heard.
-    pub fn new(
-        io: &mut dyn Io,
-        network: Arc<Network>,
-        layout: Arc<Layout>,
-        me: NodeId,
-        settings: Settings,
-    ) -> Result<Self, Fatal> {
-        let mut outlet = Outlet::default();
-        let (replicas, wal) = startup::recover(io, &network, &layout, me, &mut outlet)?;
+    pub fn new(io: &mut dyn Io, catalog: Arc<Catalog>, me: NodeId, settings: Settings) -> Result<Self, Fatal> {
+        let (layout, mut outlet) = (catalog.layout.clone(), Outlet::default());
+        let (replicas, wal) = startup::recover(io, &catalog, me, &mut outlet)?;
         let has_cut_log =
             replicas.first().ok_or_else(|| Fatal::config("a log server without logs"))?.log == Publisher::Cuts;
         Ok(LogServer {
             settings,
             slow_peers: SlowPeers::new(me, replicas.iter().map(|replica| replica.group.members), layout.slack),
             gateways: GatewayList::new(&layout),
+            supervisors: Supervisors::default(),
             replicas,
             wal,
             peers: Peers::new(io, &layout, me)?,
@@ -112,12 +109,12 @@ impl LogServer {
             told_leads_cuts: None,
             head_notifier: HeadNotifier::new(&layout),
             outlet,
-            cutter: has_cut_log.then(|| Cutter::new(io, &network, &layout, &settings)),
-            reporter: Reporter::new(&layout),
-            cut_dispatcher: CutDispatcher::new(network.clone(), layout.clone(), me),
-            disk: DiskAdmission::new(&network.limits),
-            network,
-            layout,
+            cutter: has_cut_log.then(|| Cutter::new(io, &catalog, &settings)),
+            reporter: Reporter::new(&catalog),
+            cut_dispatcher: CutDispatcher::new(layout.clone(), me),
+            disk: DiskAdmission::new(&catalog.network().limits),
+            catalog,
+            me,
             clients: BTreeMap::new(),
             compacting: 0,
             archiving: 0,
@@ -144,9 +141,9 @@ impl LogServer {
         self.replicas.iter().any(|replica| replica.group.is_recovering())
     }
 
-    fn find(&self, log: Publisher) -> Result<usize, Fatal> {
-        let found = self.replicas.binary_search_by_key(&log, |replica| replica.log);
-        found.map_err(|_| Fatal::protocol(format!("asked about {log:?}, which is not here")))
+    /// `None` for a log that another node has heard of first. Whatever is sent for it is sent again.
+    fn find(&self, log: Publisher) -> Option<usize> {
+        self.replicas.binary_search_by_key(&log, |replica| replica.log).ok()
     }
 
     fn handle_peer(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
@@ -189,7 +186,7 @@ impl LogServer {
     fn on_envelope(&mut self, io: &mut dyn Io, peer: NodeId, envelope: Envelope) -> Result<(), Fatal> {
         match envelope {
             Envelope::Log(log, message) => {
-                let replica = self.find(log)?;
+                let Some(replica) = self.find(log) else { return Ok(()) };
                 self.replicas[replica].group.on_message(io, peer, message, &self.wal, &mut self.peers)?;
             }
             Envelope::HeadAdvanced(log, head) => {
@@ -243,32 +240,32 @@ impl LogServer {
                 self.clients.insert(link, client);
                 io.send(link, &Notice::Leading(self.leading()));
             }
-            Call::Ask { id, term, request } => self.handle_request(io, ReplyTo { link, id }, term, request)?,
+            Call::Ask { id, term, request } => self.handle_request(io, ReplyTo { link, id }, term, request),
         }
         Ok(())
     }
 
-    fn handle_request(&mut self, io: &mut dyn Io, reply_to: ReplyTo, term: u64, request: Request) -> Result<(), Fatal> {
-        let at = self.find(request.log())?;
-        if self.replicas[at].serving_term() != Some(term) {
-            reply_to.refuse_as_deposed(io);
-        } else if let (Request::Status, Some(cutter)) = (&request, &self.cutter) {
+    fn handle_request(&mut self, io: &mut dyn Io, reply_to: ReplyTo, term: u64, request: Request) {
+        let Some(at) = self.find(request.log()).filter(|&at| self.replicas[at].serving_term() == Some(term)) else {
+            return reply_to.refuse_as_deposed(io);
+        };
+        if let (Request::Status, Some(cutter)) = (&request, &self.cutter) {
             let status = cutter.status(io.now(), &self.replicas[at], &self.cut_dispatcher);
             reply_to.reply(io, status);
         } else {
             match self.admit(io.now(), at, request) {
                 Ok(request) => {
-                    if let Request::Write { .. } = request {
-                        self.replicas[at]
-                            .group
-                            .count_write(|replica| self.layout.are_near(replica, reply_to.link.peer));
+                    if let Request::Write { .. } = request
+                        && let layout = &self.catalog.layout
+                        && layout.nodes.contains_key(&reply_to.link.peer)
+                    {
+                        self.replicas[at].group.count_write(|replica| layout.are_near(replica, reply_to.link.peer));
                     }
                     self.replicas[at].accept(io, reply_to, request, self.cut_dispatcher.latest());
                 }
                 Err(overload) => reply_to.reply(io, Reply::Overloaded(overload)),
             }
         }
-        Ok(())
     }
 
     /// Checks a request against this server's limits, and gives it as it is to be logged.
@@ -281,7 +278,7 @@ impl LogServer {
         match request {
             Request::Write { .. } if self.wal.is_full() => Err(Overload::InFlight),
             Request::Write { .. } if self.cut_dispatcher.is_lagging() => Err(Overload::Lag),
-            request => self.disk.admit(now, with_quota(request, &self.network), available, registry),
+            request => self.disk.admit(now, with_quota(request, self.catalog.network()), available, registry),
         }
     }
 
@@ -340,7 +337,7 @@ impl LogServer {
             replica.group.drive(&mut self.wal, &mut self.peers)?;
             leadership_moved |= replica.serving_term() != served;
             if let Some(term) = replica.serving_term().filter(|&term| Some(term) != served) {
-                tracing::info!(log = startup::name(&self.network, replica.log), term, "is elected leader");
+                tracing::info!(log = startup::name(&self.catalog, replica.log), term, "is elected leader");
             }
         }
         if leadership_moved {
@@ -403,7 +400,7 @@ impl LogServer {
         }
         for _ in 0..self.replicas.len() {
             self.compacting = (self.compacting + 1) % self.replicas.len();
-            if self.replicas[self.compacting].begin_compacting(io, &self.network)? {
+            if self.replicas[self.compacting].begin_compacting(io)? {
                 break;
             }
         }
@@ -455,25 +452,43 @@ impl LogServer {
     }
 }
 
+impl Reconfigure for LogServer {
+    fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
+        self.follow(io, &catalog.layout)?;
+        let logs = self.replicas.len();
+        startup::add_logs(io, catalog, self.me, &mut self.outlet, &mut self.replicas)?;
+        if self.replicas.len() > logs {
+            self.cut_dispatcher.restart(io);
+        }
+        if let Some(cutter) = &mut self.cutter {
+            cutter.reconfigure(catalog);
+        }
+        self.reporter.reconfigure(catalog);
+        self.catalog = catalog.clone();
+        Ok(())
+    }
+}
+
 impl Role for LogServer {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         match (link.service, link.dialed, &mut self.cutter) {
             (Service::Replication, ..) => self.handle_peer(io, link, event)?,
             (Service::Log, false, _) => self.handle_client(io, link, event)?,
-            (Service::Log, true, Some(cutter)) => cutter.client.handle(io, link, event)?,
+            (Service::Log, true, Some(cutter)) => cutter.handle(io, link, event)?,
             (Service::Stream, false, _) => self.outlet.handle(io, link, event)?,
             (Service::Stream, true, _) => self.cut_dispatcher.handle(io, link, event),
             (Service::Report, false, Some(cutter)) => {
                 if let Event::Received(message) = event {
                     let report: Report = decode(&message)?;
                     let lag = report.progress.map(|progress| self.cut_dispatcher.lag(progress)).unwrap_or_default();
-                    cutter.on_report(io.now(), link, &self.layout, report, lag);
+                    cutter.on_report(io.now(), link, &self.catalog, report, lag);
                 } else {
                     cutter.on_closed(link);
                 }
             }
             (Service::Report, true, _) => self.reporter.handle(link, &event),
             (Service::Ping, ..) => self.gateways.handle(io, link, event)?,
+            (Service::Catalog, ..) => self.supervisors.handle(link, event)?,
             _ => io.close(link),
         }
         Ok(())
@@ -496,6 +511,9 @@ impl Role for LogServer {
         if let Some(cutter) = &mut self.cutter {
             deadline = deadline.min(cutter.poll(io, &mut self.replicas[0]));
             self.replicas[0].group.drive(&mut self.wal, &mut self.peers)?;
+        }
+        if let Some(registry) = self.find(Publisher::Registry) {
+            self.supervisors.poll(io, &mut self.replicas[registry], ticked);
         }
         self.compact(io, ticked)?;
         if self.checkpoint(io.now())? {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io};
 
 use cutwater_runtime::{Disk, Fatal, Io, NodeId};
 use cutwater_stream::{Outlet, Stream};
-use cutwater_topology::{Layout, Network, Publisher};
+use cutwater_topology::{Catalog, Publisher};
 
 use crate::{
     consensus::{Group, Members},
@@ -35,29 +35,28 @@ pub(crate) fn is_trusted(disk: &dyn Disk) -> io::Result<bool> {
 /// Reads back this server's logs, in their order, and offers their streams. All that was read is durable afterwards.
 pub(crate) fn recover(
     io: &mut dyn Io,
-    network: &Network,
-    layout: &Layout,
+    catalog: &Catalog,
     me: NodeId,
     outlet: &mut Outlet,
 ) -> Result<(Vec<Replica>, Wal), Fatal> {
     let disk = io.disk();
     let trusted = is_trusted(&*disk)?;
     let (mut found, mut tombstoned) = (BTreeMap::new(), BTreeMap::new());
-    for (log, members) in Members::of_all(layout)?.into_iter().filter(|(_, members)| members.contains(me)) {
-        let files = LogFiles { disk: disk.clone(), log: name(network, log) };
-        outlet.offer(log, Stream::recover(disk.clone(), &format!("stream-{}", files.log))?);
+    for (log, members) in logs_of(catalog, me)? {
+        let files = LogFiles { disk: disk.clone(), log: name(catalog, log) };
         if files.has_tombstone()? {
             files.clear()?;
             tombstoned.insert(log, files.clone());
         }
-        let (snapshot, state) = Snapshot::recover(&files, State::decode)?.unzip();
-        let state = state.unwrap_or_else(|| State::new(network, log));
-        let store = LogStore::recover(files, snapshot.map(|snapshot| (snapshot, state.head.end)))?;
+        let (store, state) = open(log, files, outlet)?;
         found.insert(log, (members, store, state));
     }
     let mut wal = Wal::recover(disk.clone(), |log, vote, run| {
         // The first checkpoint would drop the records of a log that is not among these.
-        let (_, store, _) = found.get_mut(&log).ok_or_else(|| unknown_log(log))?;
+        let Some((_, store, _)) = found.get_mut(&log) else {
+            let is_unwritten = vote.term == 0 && run.entries.is_empty();
+            return if is_unwritten { Ok(()) } else { Err(unknown_log(log)) };
+        };
         if !tombstoned.contains_key(&log) {
             store.replay(vote, run);
         }
@@ -65,7 +64,7 @@ pub(crate) fn recover(
     })?;
     let (mut replicas, mut archives) = (Vec::new(), Vec::new());
     for (log, (members, store, state)) in found {
-        let mut group = Group::new(log, members, me, store, trusted, layout.slack)?;
+        let mut group = Group::new(log, members, me, store, trusted, catalog.layout.slack)?;
         archives.extend(group.checkpoint(&mut wal)?);
         replicas.push(Replica::new(log, group, state));
     }
@@ -81,6 +80,35 @@ pub(crate) fn recover(
     Ok((replicas, wal))
 }
 
+/// Opens the logs that a later catalog adds to a server that is running, and offers their streams. They have no records in
+/// the write-ahead log, as the host's data folder has had the catalog for longer than any node.
+pub(crate) fn add_logs(
+    io: &mut dyn Io,
+    catalog: &Catalog,
+    me: NodeId,
+    outlet: &mut Outlet,
+    replicas: &mut Vec<Replica>,
+) -> Result<(), Fatal> {
+    for (log, members) in logs_of(catalog, me)?.skip(replicas.len()) {
+        let (store, state) = open(log, LogFiles { disk: io.disk(), log: name(catalog, log) }, outlet)?;
+        replicas.push(Replica::new(log, Group::new(log, members, me, store, false, catalog.layout.slack)?, state));
+    }
+    Ok(())
+}
+
+/// In their order, in which a new one is last.
+fn logs_of(catalog: &Catalog, me: NodeId) -> Result<impl Iterator<Item = (Publisher, Members)> + use<>, Fatal> {
+    Ok(Members::of_all(&catalog.layout)?.into_iter().filter(move |(_, members)| members.contains(me)))
+}
+
+/// A log's snapshot and archive.
+fn open(log: Publisher, files: LogFiles, outlet: &mut Outlet) -> Result<(LogStore, State), Fatal> {
+    outlet.offer(log, Stream::recover(files.disk.clone(), &format!("stream-{}", files.log))?);
+    let (snapshot, state) = Snapshot::recover(&files, State::decode)?.unzip();
+    let state = state.unwrap_or_else(|| State::new(log));
+    Ok((LogStore::recover(files, snapshot.map(|snapshot| (snapshot, state.head.end)))?, state))
+}
+
 fn unknown_log(log: Publisher) -> io::Error {
     io::Error::other(format!(
         "the write-ahead log has records of {log:?}, which is none of this server's logs. It is left as it is. Start the \
@@ -88,11 +116,13 @@ fn unknown_log(log: Publisher) -> io::Error {
     ))
 }
 
-pub(crate) fn name(network: &Network, log: Publisher) -> String {
+pub(crate) fn name(catalog: &Catalog, log: Publisher) -> String {
     match log {
         Publisher::Cuts => "cuts".to_owned(),
         Publisher::Registry => "registry".to_owned(),
-        Publisher::Source(source) => format!("source-{}", network.sources[source.0].name),
+        Publisher::Source(source) => {
+            format!("source-{}", catalog.source_name(source).expect("a source that has a log"))
+        }
         Publisher::Program(_) => panic!("a program has no log"),
     }
 }

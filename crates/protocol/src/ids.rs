@@ -1,15 +1,6 @@
-//! The id of a log entry, and the meaning of a query's. Those of sources, programs and views come with the topology.
+//! The id of a log entry. Those of sources, programs and views come with the topology.
 
 use serde::{Deserialize, Serialize};
-
-use crate::{Position, QueryId};
-
-/// A query exists from the first cut at which the registry has this position.
-impl From<QueryId> for Position {
-    fn from(id: QueryId) -> Position {
-        Position(id.0)
-    }
-}
 
 /// Identifies a log entry, and by Raft's log matching property (§5.3) all entries before it. Of two logs, the one whose
 /// last entry has the greater id is the more up to date (§5.4.1).

@@ -11,10 +11,11 @@
 //! | [`examine`] | gateways | examiners |
 //! | [`report`] | every node | the cut log |
 //! | [`ping`] | gateways | the cut log |
+//! | [`catalog`] | supervisors | the registry |
 //!
 //! The frames of streams are private to `cutwater-stream`, which has both of their ends, as Raft's are to `cutwater-log`.
 
-mod cut;
+pub mod catalog;
 pub mod examine;
 mod gap;
 mod ids;
@@ -24,8 +25,8 @@ pub mod ping;
 pub mod report;
 pub mod watch;
 
-pub use cut::{Cut, Epoch, Position};
 pub use cutwater_datalog::QueryId;
+pub use cutwater_topology::{Cut, Epoch, Position};
 pub use gap::{GapNotice, Gaps};
 pub use ids::EntryId;
 pub use lineage::{BranchId, Lineage};

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use cutwater_topology::{Publisher, SourceId};
+use cutwater_topology::{Publisher, RevisionId, SourceId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Cut, Epoch, Position};
@@ -23,6 +23,12 @@ pub struct Report {
     pub failure: Option<Failure>,
     /// A cut within its gap that a program's copy has been able to evaluate from scratch.
     pub evaluable: Option<(Epoch, Cut)>,
+    /// The version of its catalog, which the reporter fills in.
+    pub catalog: u64,
+    /// The latest revision that a query evaluator has seen come into force, with the first cut at which it had that.
+    pub in_force: Option<(RevisionId, Cut)>,
+    /// The staged revision, once a query evaluator could switch to it without a wait.
+    pub prepared: Option<RevisionId>,
     /// The tenant whose cut a query evaluator needs, if that is behind the evaluator's own.
     pub slowest_tenant: Option<String>,
     /// The sources that a log server leads.
@@ -72,4 +78,9 @@ pub struct Progress {
     pub cut: Cut,
     /// The floor must not pass this: for a query evaluator the cut of its slowest tenant, and otherwise `cut`.
     pub needs: Cut,
+}
+
+impl Progress {
+    /// What a program needs that has been replaced, and has come to the cut at which it was.
+    pub const NEEDS_NOTHING: Cut = Cut(u64::MAX);
 }

@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cutwater_rows::{Changes, Sign};
+use cutwater_topology::RevisionId;
 use serde::{Deserialize, Serialize};
 
 use crate::{BranchId, Cut, Epoch, QueryId};
@@ -124,6 +125,8 @@ impl Heartbeat {
 pub struct Piece {
     /// The event's cut.
     pub cut: Cut,
+    /// The revision that is in force at it.
+    pub revision: RevisionId,
     /// The event's kind.
     pub kind: PieceKind,
     /// Through all pieces of an event, these are in the order of their queries, and a query's inserts come before its

@@ -23,6 +23,11 @@ const SMALL_MESSAGE_BYTES: usize = 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub usize);
 
+impl NodeId {
+    /// What every host's supervisor goes by. It only dials, and has no place in the layout.
+    pub const SUPERVISOR: NodeId = NodeId(u32::MAX as usize);
+}
+
 /// The protocol that a link carries. Each has its own messages, defined beside the code that speaks it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Service {
@@ -44,6 +49,8 @@ pub enum Service {
     Examine,
     /// A gateway asks a program for its profile.
     Profile,
+    /// A host's supervisor follows the catalog.
+    Catalog,
 }
 
 /// One connection between two nodes, as one of them sees it.

@@ -18,7 +18,7 @@ use cutwater_examiner::Examiner;
 use cutwater_gateway::Gateway;
 use cutwater_log::{LogServer, Settings};
 use cutwater_runtime::{IS_CRAMPED, NodeId, Secrets, mib, simulated::World};
-use cutwater_topology::{Layout, Limits, Network, NodeKind, Placement, Publisher};
+use cutwater_topology::{Catalog, Layout, Limits, Network, NodeKind, Placement, Publisher};
 
 use crate::{
     cut_recorder::CutRecorder,
@@ -88,38 +88,36 @@ impl Cluster {
         let (mut gateways, program_mode) = (Vec::new(), Rc::new(Cell::new(None)));
         let is_short_of_memory = Rc::new(Cell::new(spec.failures == Failures::Erratic));
         let settings = Settings { retention, ..Settings::default() };
+        let catalog = Catalog::first(network.clone(), layout.clone());
         for (me, node) in layout.iter() {
-            let (name, network, layout, replies) = (&node.name, network.clone(), layout.clone(), replies.clone());
+            let (name, catalog, replies) = (&node.name, catalog.clone(), replies.clone());
             let (program_mode, is_short_of_memory) = (program_mode.clone(), is_short_of_memory.clone());
-            let given = move || (network.clone(), layout.clone());
             match node.kind {
-                NodeKind::Log { .. } => {
-                    world.add(name, move |io| LogServer::new(io, given().0, given().1, me, settings))
-                }
+                NodeKind::Log { .. } => world.add(name, move |io| LogServer::new(io, catalog.clone(), me, settings)),
                 NodeKind::Program { .. } => world.add(name, move |io| {
                     let draw = io.random();
                     let is_small = program_mode.get().unwrap_or(draw.is_multiple_of(3));
-                    let node = ProgramNode::new(io, given().0, given().1, me)?;
+                    let node = ProgramNode::new(io, catalog.clone(), me)?;
                     let node = if is_short_of_memory.get() { node.with_at_most(short_memory(draw)) } else { node };
                     Ok(if is_small { node.with_steps_of(SMALL_STEP_BYTES) } else { node })
                 }),
                 NodeKind::Query { .. } => world.add(name, move |io| {
                     let pieces = 1 + io.random() as usize % MAX_PIECES;
-                    Ok(QueryEvaluator::new(io, given().0, given().1, me)?.saving_in(pieces))
+                    Ok(QueryEvaluator::new(io, catalog.clone(), me)?.saving_in(pieces))
                 }),
-                NodeKind::Examiner => world.add(name, move |io| Ok(Examiner::new(io, given().0, given().1, me))),
+                NodeKind::Examiner => world.add(name, move |io| Ok(Examiner::new(io, catalog.clone(), me))),
                 NodeKind::Gateway => {
                     gateways.push(me);
                     let secrets = Secrets::only("secret");
                     let wrapper = move |gateway| SimulatedGateway::new(gateway, replies.clone());
-                    world.add(name, move |io| Gateway::new(io, given().0, given().1, me, &secrets).map(&wrapper))
+                    world.add(name, move |io| Gateway::new(io, catalog.clone(), me, &secrets).map(&wrapper))
                 }
             };
             // Standby copies defer their large work: on some hosts for a moment, and on others for as long as they may.
             world.set_host_busy(me, me.0.is_multiple_of(3));
         }
-        let seen = (network.clone(), layout.clone(), history.clone());
-        world.add("cut-recorder", move |_| Ok(CutRecorder::new(&seen.0, &seen.1, seen.2.clone())));
+        let seen = (layout.clone(), history.clone());
+        world.add("cut-recorder", move |_| Ok(CutRecorder::new(&seen.0, seen.1.clone())));
         let (closing, limit, next_deadline) =
             (Cell::new(false), Cell::new((Duration::MAX, "")), Cell::new(Duration::MAX));
         let world = RefCell::new(world);

@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc};
 use cutwater_log_client::CutFollower;
 use cutwater_protocol::Cut;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role};
-use cutwater_topology::{Layout, Network, NodeKind};
+use cutwater_topology::{Layout, NodeKind};
 
 use crate::history::History;
 
@@ -16,10 +16,10 @@ pub(crate) struct CutRecorder {
 }
 
 impl CutRecorder {
-    pub(crate) fn new(network: &Network, layout: &Layout, history: Rc<RefCell<History>>) -> Self {
+    pub(crate) fn new(layout: &Layout, history: Rc<RefCell<History>>) -> Self {
         // It has no place in the layout, and prefers the same replicas as a gateway.
         let gateway = layout.nodes.values().position(|node| node.kind == NodeKind::Gateway).expect("a gateway");
-        CutRecorder { cut_follower: CutFollower::new(network, layout, NodeId(gateway)), history, next: Cut(0) }
+        CutRecorder { cut_follower: CutFollower::new(layout, NodeId(gateway)), history, next: Cut(0) }
     }
 }
 

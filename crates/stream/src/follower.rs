@@ -279,10 +279,8 @@ impl Follower {
         let selections = self.selections.clone();
         let in_gap = frontier.is_some_and(|(_, cut)| self.gaps.contains(cut));
         self.gaps.set(frontier.map_or(Cut(0), |(_, cut)| cut.next()), in_gap);
-        io.send(
-            link,
-            &Request::Subscribe { publisher: self.publisher, selections, after: frontier, in_gap, in_batches },
-        );
+        let (publisher, is_standby) = (self.publisher, self.standby);
+        io.send(link, &Request::Subscribe { publisher, selections, after: frontier, in_gap, in_batches, is_standby });
         self.subscribed = true;
         (self.is_late, self.late_rounds) = (false, 0);
         self.used_credit = 0;
@@ -358,6 +356,11 @@ impl Follower {
         copy.probed = None;
         self.subscribed = false;
         self.retry_at = Instant::START;
+    }
+
+    /// Whether another follows the same stream, or the same partition of one.
+    pub(crate) fn has_stream_of(&self, other: &Follower) -> bool {
+        self.publisher == other.publisher && self.copies[0].node == other.copies[0].node
     }
 
     fn link(&mut self, io: &mut dyn Io, copy: usize) -> Link {
@@ -461,7 +464,7 @@ pub(crate) mod tests {
         assert_eq!(failovers(|now| if (10_000..40_000).contains(&now) { 150 } else { 0 }), [10, 40]);
         // This one falls behind too gradually ever to be silent.
         assert!(matches!(failovers(|now| (now / 50).min(120))[..], [3..10]));
-        assert_eq!(failovers(|_| 30), []);
+        assert!(failovers(|_| 30).is_empty());
     }
 
     #[test]

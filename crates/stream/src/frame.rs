@@ -36,6 +36,7 @@ pub(crate) enum Request {
         after: Option<(Epoch, Cut)>,
         in_gap: bool,
         in_batches: bool,
+        is_standby: bool,
     },
     /// Send this many bytes more.
     Credit(usize),

@@ -150,6 +150,25 @@ impl Inlet {
         self.multiplexer.start_at(cut)
     }
 
+    /// Follows the inputs from the cut after this one, without a snapshot. The `earlier` inlets have between them followed
+    /// each of those inputs up to there. The lineage has at least that cut's branch.
+    pub fn after(inputs: Vec<Input>, (epoch, cut): (Epoch, Cut), lineage: &Lineage, earlier: &[&Inlet]) -> Self {
+        let (multiplexer, lineages) = (Multiplexer::after(inputs.len(), cut), vec![lineage.clone(); inputs.len()]);
+        let mut inlet =
+            Inlet { multiplexer, epoch: Some(epoch), lineage: lineage.clone(), lineages, ..Inlet::new(inputs) };
+        for in_gap in earlier.iter().flat_map(|inlet| &inlet.followers).filter(|follower| follower.gaps.contains(cut)) {
+            let same = inlet.followers.iter_mut().find(|follower| follower.has_stream_of(in_gap));
+            same.into_iter().for_each(|follower| follower.gaps.set(cut, true));
+        }
+        inlet.marks = inlet.followers.iter().filter(|follower| follower.gaps.contains(cut)).count() as i64;
+        inlet
+    }
+
+    /// The last cut that every input has reached, released or not.
+    pub fn reached(&self) -> Option<Cut> {
+        self.multiplexer.reached()
+    }
+
     /// The epoch of all that it releases. It is known by the first release.
     pub fn epoch(&self) -> Option<Epoch> {
         self.epoch
@@ -261,7 +280,12 @@ impl Inlet {
     /// The first is a snapshot. Cuts that are passed over changed nothing, and a delta may be empty, to show progress.
     /// Rows come under their selection's label, and a row that several inputs have comes once for each.
     pub fn release(&mut self) -> Option<Delta> {
-        let Delta { cut, changes } = self.release_cut()?;
+        self.release_through(Cut(u64::MAX))
+    }
+
+    /// The same, but no delta after the snapshot is of a cut beyond `limit`. One is of that very cut, once it has been reached.
+    pub fn release_through(&mut self, limit: Cut) -> Option<Delta> {
+        let Delta { cut, changes } = self.release_cut(limit)?;
         Some(Delta { cut, changes: changes.into_iter().map(|(label, rows)| (label, rows.into_changes())).collect() })
     }
 
@@ -271,7 +295,7 @@ impl Inlet {
         if std::mem::take(&mut self.withdrawn) {
             return Some(Arrival::Withdrawn);
         }
-        if let Some(delta) = self.release_cut() {
+        if let Some(delta) = self.release_cut(Cut(u64::MAX)) {
             return Some(Arrival::Cut(delta));
         }
         self.multiplexer.release_early().map(|chunk| Arrival::Rows(chunk.relation, chunk.changes))
@@ -298,7 +322,7 @@ impl Inlet {
     }
 
     /// Ends its subscriptions.
-    pub fn close(self, io: &mut dyn Io) {
+    pub fn close(&self, io: &mut dyn Io) {
         self.followers.iter().flat_map(Follower::links).for_each(|link| io.close(link));
     }
 
@@ -310,8 +334,8 @@ impl Inlet {
     }
 
     /// The next whole cut, without its marks.
-    fn release_cut(&mut self) -> Option<Delta<Payload>> {
-        let mut delta = self.multiplexer.release()?;
+    fn release_cut(&mut self, limit: Cut) -> Option<Delta<Payload>> {
+        let mut delta = self.multiplexer.release(limit)?;
         for (_, marks) in delta.changes.extract_if(.., |(label, _)| *label == GAP) {
             self.marks += marks.into_changes().iter().map(|(sign, _)| sign.count()).sum::<i64>();
         }

@@ -65,6 +65,12 @@ impl Multiplexer {
         Multiplexer { buffers: (0..inputs).map(|_| InputBuffer::default()).collect(), state: State::Loading { start } }
     }
 
+    /// A multiplexer without a snapshot, for a reader that has all up to the cut `upper`.
+    pub(crate) fn after(inputs: usize, upper: Cut) -> Self {
+        let buffer = |_| InputBuffer { upper: Some(upper), ..InputBuffer::default() };
+        Multiplexer { buffers: (0..inputs).map(buffer).collect(), state: State::Flowing { upper } }
+    }
+
     /// The last cut that has come whole from an input.
     pub(crate) fn upper(&self, input: usize) -> Option<Cut> {
         self.buffers[input].upper
@@ -166,11 +172,12 @@ impl Multiplexer {
     }
 
     /// The next cut that has rows, or else the last cut that every input has reached, without rows.
-    pub(crate) fn release(&mut self) -> Option<Delta<Payload>> {
+    /// After the snapshot, it is as if no input had come beyond `limit`.
+    pub(crate) fn release(&mut self, limit: Cut) -> Option<Delta<Payload>> {
         let delta = match self.state {
             State::Loading { start } => self.load(start)?,
             State::Flowing { upper } => {
-                let reached = self.reached().filter(|&reached| reached > upper)?;
+                let reached = self.reached().map(|reached| reached.min(limit)).filter(|&reached| reached > upper)?;
                 let cut =
                     self.buffers.iter().filter_map(|buffer| Some(buffer.chunks.front()?.cut)).fold(reached, Cut::min);
                 let mut changes = Vec::new();
@@ -205,7 +212,7 @@ impl Multiplexer {
     }
 
     /// The last cut that every input has reached.
-    fn reached(&self) -> Option<Cut> {
+    pub(crate) fn reached(&self) -> Option<Cut> {
         self.buffers.iter().map(|buffer| buffer.upper).min().flatten()
     }
 }

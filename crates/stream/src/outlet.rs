@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_protocol::{Cut, Epoch, Lineage};
-use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, decode};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
 use cutwater_topology::Publisher;
 
 use crate::{
@@ -69,6 +69,7 @@ struct Reader {
     /// The lineage that it was sent last.
     lineage: Option<Lineage>,
     in_batches: bool,
+    is_standby: bool,
     /// Whether its last turn took it to the end of the stream.
     caught_up: bool,
     next: Next,
@@ -121,9 +122,12 @@ impl Outlet {
             return Ok(());
         };
         match decode(&message)? {
-            Request::Subscribe { publisher, selections, after, in_gap, in_batches } => {
-                let offer =
-                    self.offers.get_mut(&publisher).ok_or_else(|| Fatal::protocol("asked for another's stream"))?;
+            Request::Subscribe { publisher, selections, after, in_gap, in_batches, is_standby } => {
+                // The reader may have heard of a new source before this node has.
+                let Some(offer) = self.offers.get_mut(&publisher) else {
+                    io.close(link);
+                    return Ok(());
+                };
                 let credit = CREDIT_BYTES as isize;
                 let reader = Reader {
                     selections,
@@ -131,6 +135,7 @@ impl Outlet {
                     in_gap: after.map(|_| in_gap),
                     lineage: None,
                     in_batches,
+                    is_standby,
                     caught_up: false,
                     next: Next::Undecided,
                     credit,
@@ -156,9 +161,9 @@ impl Outlet {
         Ok(())
     }
 
-    /// The nodes that have subscribed.
-    pub fn readers(&self) -> impl Iterator<Item = NodeId> {
-        self.subscriptions.keys().map(|link| link.peer)
+    /// Whether only standby copies have subscribed, if any.
+    pub fn has_only_standby_readers(&self) -> bool {
+        self.offers.values().flat_map(|offer| offer.readers.values()).all(|reader| reader.is_standby)
     }
 
     /// Whether every reader has all that there is, and so needs nothing until there is more.
@@ -373,6 +378,7 @@ mod tests {
                 after: None,
                 in_gap: false,
                 in_batches: false,
+                is_standby: false,
             };
             for _ in 0..READERS {
                 let link = io.connect(reader, Service::Stream);

@@ -19,7 +19,7 @@ use crate::{
     errors::{Errors, suggest},
     manifest::{Manifest, ProgramEntry, SourceEntry, Text, ViewEntry},
     order::order,
-    wiring::{Catalog, union},
+    wiring::{Offers, union},
 };
 
 impl Network {
@@ -34,18 +34,18 @@ impl Network {
         let plan = |files: &[File]| cutwater_datalog::compile(files).map(Arc::new);
         let plans = compile(definition, programs.iter().map(|program| &program.rules), plan, &mut report);
 
-        let mut catalog = Catalog::default();
+        let mut offers = Offers::default();
         for (id, (source, schema)) in sources.iter().zip(&schemas).enumerate() {
-            catalog.add(&source.name, Publisher::Source(SourceId(id)), schema.as_deref(), &mut report);
+            offers.add(&source.name, Publisher::Source(SourceId(id)), schema.as_deref(), &mut report);
         }
         for (id, (program, plan)) in programs.iter().zip(&plans).enumerate() {
             let relations = plan.as_ref().map(|plan| &plan.relations[..]);
-            catalog.add(&program.name, Publisher::Program(ProgramId(id)), relations, &mut report);
+            offers.add(&program.name, Publisher::Program(ProgramId(id)), relations, &mut report);
         }
         let wired: Vec<Wired> = (programs.iter().zip(&plans).enumerate())
-            .map(|(id, (program, plan))| wire(ProgramId(id), program, plan.as_deref(), &catalog, &mut report))
+            .map(|(id, (program, plan))| wire(ProgramId(id), program, plan.as_deref(), &offers, &mut report))
             .collect();
-        let views: Vec<View> = views.iter().filter_map(|view| publish(view, &catalog, &mut report)).collect();
+        let views: Vec<View> = views.iter().filter_map(|view| publish(view, &offers, &mut report)).collect();
         let resolve =
             |(source, schema): (_, &Option<Arc<_>>)| Some(resolve_keys(source, schema.as_ref()?, &mut report));
         let keys: Vec<_> = sources.iter().zip(&schemas).map(resolve).collect();
@@ -57,6 +57,7 @@ impl Network {
             name: source.name.to_string(),
             relations: schema.expect(sound),
             keys: keys.expect(sound),
+            ..Source::default()
         });
         let programs =
             programs.iter().zip(plans.iter().cloned()).zip(wired).map(|((program, plan), Wired { inputs, .. })| {
@@ -123,12 +124,12 @@ fn wire<'a>(
     id: ProgramId,
     program: &'a ProgramEntry,
     plan: Option<&Plan>,
-    catalog: &Catalog<'a>,
+    offers: &Offers<'a>,
     report: &mut Errors,
 ) -> Wired<'a> {
     let mut wired = Wired::default();
     for (name, patterns) in &program.inputs {
-        let found = catalog.resolve(patterns, Some(Publisher::Program(id)), report);
+        let found = offers.resolve(patterns, Some(Publisher::Program(id)), report);
         for found in &found {
             if let Publisher::Program(ProgramId(read)) = found.output.publisher {
                 wired.reads.entry(read).or_insert(found.pattern);
@@ -155,8 +156,8 @@ fn wire<'a>(
 }
 
 /// A view, unless an error leaves its columns unknown.
-fn publish<'a>(view: &'a ViewEntry, catalog: &Catalog<'a>, report: &mut Errors) -> Option<View> {
-    let found = catalog.resolve(&view.from, None, report);
+fn publish<'a>(view: &'a ViewEntry, offers: &Offers<'a>, report: &mut Errors) -> Option<View> {
+    let found = offers.resolve(&view.from, None, report);
     let columns = found.first()?.columns;
     let from = union(&found, view.name.get_ref(), columns, report);
     let audience = audience(view, columns, report)?;

@@ -11,6 +11,7 @@ use std::{
 
 use cutwater_datalog::{Diagnostic, Diagnostics, File};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use crate::{Network, errors::Errors, manifest::Manifest};
 
@@ -90,6 +91,26 @@ impl Definition {
             warnings.append(&mut found);
         }
         warnings
+    }
+
+    /// The text of the network file.
+    pub fn text(&self) -> &str {
+        &self.text
+    }
+
+    /// The path and the text of each file that it names, and that could be read.
+    pub fn files(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.files.iter().filter_map(|(path, text)| Some((path.as_str(), text.as_deref().ok()?)))
+    }
+
+    /// The same for two definitions with the same texts, wherever they were read from.
+    pub(crate) fn digest(&self) -> u64 {
+        let mut digest = Sha256::new();
+        for text in self.files().flat_map(|(path, text)| [path, text]).chain([self.text()]) {
+            digest.update((text.len() as u64).to_le_bytes());
+            digest.update(text);
+        }
+        u64::from_le_bytes(*digest.finalize().first_chunk().expect("a digest is longer"))
     }
 
     pub(crate) fn network_file(&self) -> File {

@@ -13,7 +13,7 @@ impl Network {
         let sources = compare(
             "source",
             [earlier, self],
-            |n| n.sources.iter().collect(),
+            |n| n.sources.iter().filter(|source| !source.is_removed).collect(),
             |source| &source.name,
             |old, new| {
                 if old.relations != new.relations {

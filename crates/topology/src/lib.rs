@@ -2,10 +2,13 @@
 //!
 //! A [`Definition`] is text. [`Network::check`] turns it into a [`Network`], or into all that is wrong with it, and
 //! [`Layout::plan`] gives the network its processes. Both are pure functions, so every host arrives at the same cluster.
+//! The two make its first [`Catalog`], which from then on changes only through the registry.
 
 mod balance;
+mod catalog;
 mod check;
 mod colocation;
+mod cut;
 mod definition;
 mod difference;
 mod errors;
@@ -22,12 +25,14 @@ mod versions;
 mod wiring;
 
 pub use balance::{Balancer, Placed};
+pub use catalog::{Catalog, Outcome, Reconfigure, Revision, RevisionId, Span, StageError, StageOptions, Staged};
+pub use cut::{Cut, Epoch, Position};
 pub use definition::{Definition, LoadError};
 pub use errors::suggest;
 pub use layout::{Layout, Member, Node, NodeKind, Shard};
 pub use limits::Limits;
 pub use network::{Audience, Network, Output, Program, ProgramId, Publisher, Source, SourceId, View, ViewId};
-pub use packed::PackedNetwork;
+pub use packed::PackedCatalog;
 pub use placement::{Host, Machine, Placement, PlacementError};
 pub use quotas::{Quota, QuotaExceeded, QuotaTable, Quotas};
 pub use size::ByteSize;

@@ -1,6 +1,9 @@
 //! A checked network: every name is resolved, all columns agree, and the programs form no cycle.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use cutwater_datalog::{
     Diagnostics,
@@ -45,9 +48,10 @@ pub struct Output {
 }
 
 /// Sources, programs and views. Numbering depends on names and inputs only, not on the order in the file.
+/// In a later revision, whatever has stayed the same keeps its id.
 #[derive(Clone, Debug, Default)]
 pub struct Network {
-    /// In the order of their names.
+    /// At first in the order of their names. A source keeps its place when it is removed.
     pub sources: Vec<Source>,
     /// Each comes after those that it reads.
     pub programs: BTreeMap<ProgramId, Program>,
@@ -67,7 +71,7 @@ impl Network {
         self.views.iter().find(|(_, view)| view.name == name).map(|(&id, _)| id)
     }
 
-    /// The source of this name.
+    /// The source of this name, even if it has been removed.
     pub fn source_named(&self, name: &str) -> Option<SourceId> {
         self.sources.iter().position(|source| source.name == name).map(SourceId)
     }
@@ -87,14 +91,32 @@ impl Network {
 }
 
 /// A replicated log of transactions.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Source {
     /// Its name.
     pub name: String,
-    /// Its schema.
+    /// Its schema. Stored rows name a relation by its index here, so one that is removed keeps its place.
     pub relations: Arc<[Relation]>,
     /// The index of each relation that has a key, and those of the key's columns, in order.
     pub keys: BTreeMap<usize, Vec<usize>>,
+    /// The relations that are no longer in its schema. They keep their rows, and take no writes.
+    pub removed_relations: BTreeSet<usize>,
+    /// Whether it is no longer in the network. It keeps its log, and takes no writes.
+    pub is_removed: bool,
+}
+
+impl Source {
+    /// The relations of its schema, each with its index.
+    pub fn schema(&self) -> impl Iterator<Item = (usize, &Relation)> {
+        self.relations.iter().enumerate().filter(|(index, _)| !self.removed_relations.contains(index))
+    }
+
+    /// The index of the relation that its schema has under this name.
+    pub fn relation_named(&self, name: &str) -> Option<usize> {
+        let is_it =
+            |(index, relation): &(usize, &Relation)| relation.name == name && !self.removed_relations.contains(index);
+        self.relations.iter().enumerate().find(is_it).map(|(index, _)| index)
+    }
 }
 
 /// Rules over the relations of sources and other programs.
@@ -115,6 +137,13 @@ pub struct Program {
 }
 
 impl Program {
+    /// Whether the two have the same stream and the same nodes, so that one can stay where a revision has the other.
+    pub fn is_same_version(&self, other: &Program) -> bool {
+        let Program { name, plan, inputs, sources: _, workers, memory } = self;
+        (name, plan, inputs, workers, memory)
+            == (&other.name, &other.plan, &other.inputs, &other.workers, &other.memory)
+    }
+
     /// The inputs that are the union of several relations, and so may get a row more than once.
     pub fn unions(&self) -> Vec<RelationId> {
         self.inputs.iter().filter(|(_, from)| from.len() > 1).map(|&(input, _)| input).collect()
@@ -134,6 +163,14 @@ pub struct View {
     pub audience: Audience,
     /// The sources that it depends on, through any path, in order.
     pub sources: Vec<SourceId>,
+}
+
+impl View {
+    /// Whether every query reads the one as it does the other. Only their rows may differ.
+    pub fn has_same_interface(&self, other: &View) -> bool {
+        let types = |view: &View| Vec::from_iter(view.columns.iter().map(|column| column.kind));
+        (&self.name, self.audience, types(self)) == (&other.name, other.audience, types(other))
+    }
 }
 
 /// Who may read a view, besides the operator, who sees every row of every view.

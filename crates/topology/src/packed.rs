@@ -1,9 +1,13 @@
-//! A checked network and its layout as bytes, which is how each of hundreds of processes gets them.
+//! A catalog as bytes, with its networks checked, which is how each of hundreds of processes gets it.
 //!
 //! Unpacking parses and compiles nothing, so it is quick and leaves no garbage. Equal plans and schemas are packed once,
 //! and shared again when unpacked. The bytes are for one build, and not for keeping.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    sync::Arc,
+};
 
 use cutwater_datalog::{
     Plan,
@@ -13,21 +17,27 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::{
-    FORMAT, Layout, Limits, Network, Output, Program, ProgramId, QuotaTable, Source, SourceId, View, ViewId,
-    WIRE_VERSION,
+    Catalog, Definition, FORMAT, Layout, Limits, Network, Output, Program, ProgramId, QuotaTable, Source, SourceId,
+    View, ViewId, WIRE_VERSION,
 };
 
-/// A network and its layout: their fingerprint, what that covers, the quotas, and the definition.
-pub struct PackedNetwork(pub Vec<u8>);
+/// A catalog, after a checksum of it.
+pub struct PackedCatalog(pub Vec<u8>);
 
-#[derive(Serialize, Deserialize)]
-struct Parts {
+/// What many sources, programs and revisions have in common.
+#[derive(Default, Serialize, Deserialize)]
+struct Shared {
     schemas: Vec<Arc<[Relation]>>,
     plans: Vec<Arc<Plan>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct PackedNetwork {
     sources: Vec<PackedSource>,
     programs: BTreeMap<ProgramId, PackedProgram>,
     views: BTreeMap<ViewId, View>,
-    layout: Layout,
+    quotas: QuotaTable,
+    definition: Arc<Definition>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -35,6 +45,8 @@ struct PackedSource {
     name: String,
     schema: usize,
     keys: BTreeMap<usize, Vec<usize>>,
+    removed_relations: BTreeSet<usize>,
+    is_removed: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,56 +59,96 @@ struct PackedProgram {
     memory: u64,
 }
 
-impl PackedNetwork {
-    /// Equal networks and layouts give equal bytes.
-    pub fn new(network: &Network, layout: &Layout) -> PackedNetwork {
+impl PackedCatalog {
+    /// Equal catalogs give equal bytes.
+    pub fn new(catalog: &Catalog) -> PackedCatalog {
+        let mut shared = Shared::default();
+        let Ok(packed) = catalog.convert(|_, network| Ok::<_, Infallible>(shared.pack(network)));
+        let bytes = postcard::to_stdvec(&(shared, packed)).expect("every catalog can be encoded");
+        PackedCatalog([&crc32c::crc32c(&bytes).to_le_bytes(), &bytes[..]].concat())
+    }
+
+    /// Nothing, if these are not such bytes.
+    pub fn unpack(&self) -> Option<Catalog> {
+        let (_, bytes) =
+            self.0.split_first_chunk().filter(|(sum, bytes)| **sum == crc32c::crc32c(bytes).to_le_bytes())?;
+        let (shared, packed): (Shared, Catalog<PackedNetwork>) = postcard::from_bytes(bytes).ok()?;
+        packed.convert(|_, network| shared.unpack(network).map(Arc::new).ok_or(())).ok()
+    }
+}
+
+impl Catalog {
+    /// A digest on which two nodes agree only if they are of one cluster, and have one [`WIRE_VERSION`] and one [`FORMAT`]:
+    /// log servers send one another entries and snapshots as they are stored.
+    pub fn fingerprint(&self) -> [u8; 32] {
+        let versions = [WIRE_VERSION, FORMAT].map(u32::to_le_bytes).concat();
+        Sha256::new().chain_update(versions).chain_update(self.cluster).finalize().into()
+    }
+}
+
+/// A digest on which two hosts agree only if they run the same plans and number everything alike. Their quotas and comments may
+/// differ, so that these can be changed on one host after another.
+pub(crate) fn digest(network: &Network, layout: &Layout) -> [u8; 32] {
+    let mut shared = Shared::default();
+    let PackedNetwork { sources, programs, views, .. } = shared.pack(network);
+    let parts = (shared.schemas, shared.plans, sources, programs, views, layout);
+    Sha256::digest(postcard::to_stdvec(&parts).expect("every network can be encoded")).into()
+}
+
+impl Shared {
+    fn pack(&mut self, network: &Network) -> PackedNetwork {
         let Network { sources, programs, views, quotas, definition, .. } = network.clone();
-        let (mut schemas, mut plans) = (Vec::new(), Vec::new());
-        let source =
-            |Source { name, relations, keys }| PackedSource { name, schema: index_in(&mut schemas, relations), keys };
+        let source = |Source { name, relations, keys, removed_relations, is_removed }| PackedSource {
+            name,
+            schema: index_in(&mut self.schemas, relations),
+            keys,
+            removed_relations,
+            is_removed,
+        };
         let sources = sources.into_iter().map(source).collect();
         let mut program = |Program { name, plan, inputs, sources, workers, memory }| PackedProgram {
             name,
-            plan: index_in(&mut plans, plan),
+            plan: index_in(&mut self.plans, plan),
             inputs,
             sources,
             workers,
             memory,
         };
         let programs = programs.into_iter().map(|(id, it)| (id, program(it))).collect();
-        let parts = Parts { schemas, plans, sources, programs, views, layout: layout.clone() };
-        let parts = postcard::to_stdvec(&parts).expect("every network can be encoded");
-        let versions = [WIRE_VERSION, FORMAT].map(u32::to_le_bytes).concat();
-        let fingerprint = Sha256::new().chain_update(versions).chain_update(&parts).finalize();
-        let packed = postcard::to_extend(&(quotas, definition), [&fingerprint[..], &parts].concat());
-        PackedNetwork(packed.expect("every network can be encoded"))
+        PackedNetwork { sources, programs, views, quotas, definition }
     }
 
-    /// A digest of all the bytes, by which a node knows that they are those that `up` packed.
-    pub fn checksum(&self) -> [u8; 32] {
-        Sha256::digest(&self.0).into()
-    }
-
-    /// A digest on which two nodes agree only if they run the same plans, number everything alike, and have one
-    /// [`WIRE_VERSION`] and one [`FORMAT`]: log servers send one another entries and snapshots as they are stored.
-    /// Their quotas may differ, so that these can be changed on one host after another.
-    pub fn fingerprint(&self) -> [u8; 32] {
-        *self.0.first_chunk().expect("a packed network starts with its fingerprint")
-    }
-
-    /// Nothing, if these are not such bytes.
-    pub fn unpack(&self) -> Option<(Network, Layout)> {
-        let (_fingerprint, parts, quotas, definition): ([u8; 32], Parts, QuotaTable, _) =
-            postcard::from_bytes(&self.0).ok()?;
-        let Parts { schemas, plans, sources, programs, views, layout } = parts;
-        let source =
-            |PackedSource { name, schema, keys }| Some(Source { name, relations: schemas.get(schema)?.clone(), keys });
-        let program = |PackedProgram { name, plan, inputs, sources, workers, memory }| {
-            Some(Program { name, plan: plans.get(plan)?.clone(), inputs, sources, workers, memory })
+    fn unpack(
+        &self,
+        PackedNetwork { sources, programs, views, quotas, definition }: &PackedNetwork,
+    ) -> Option<Network> {
+        let source = |packed: &PackedSource| {
+            Some(Source {
+                name: packed.name.clone(),
+                relations: self.schemas.get(packed.schema)?.clone(),
+                keys: packed.keys.clone(),
+                removed_relations: packed.removed_relations.clone(),
+                is_removed: packed.is_removed,
+            })
         };
-        let sources = sources.into_iter().map(source).collect::<Option<_>>()?;
-        let programs = programs.into_iter().map(|(id, it)| Some((id, program(it)?))).collect::<Option<_>>()?;
-        Some((Network { sources, programs, views, quotas, limits: Limits::default(), definition }, layout))
+        let program = |packed: &PackedProgram| {
+            Some(Program {
+                name: packed.name.clone(),
+                plan: self.plans.get(packed.plan)?.clone(),
+                inputs: packed.inputs.clone(),
+                sources: packed.sources.clone(),
+                workers: packed.workers,
+                memory: packed.memory,
+            })
+        };
+        Some(Network {
+            sources: sources.iter().map(source).collect::<Option<_>>()?,
+            programs: programs.iter().map(|(&id, it)| Some((id, program(it)?))).collect::<Option<_>>()?,
+            views: views.clone(),
+            quotas: quotas.clone(),
+            limits: Limits::default(),
+            definition: definition.clone(),
+        })
     }
 }
 

@@ -46,9 +46,9 @@ const CLIENTS_PER_CORE: usize = 2000;
 const MIN_CORES_PER_GATEWAY: usize = 4;
 /// What a log server or a gateway weighs, where a program weighs 1 for each stream that it reads. That is twice their
 /// share of the CPU: programs that lack it take their cuts in batches, but publishers that must wait fall ever further behind.
-const SERVER_WEIGHT: usize = 800;
+pub(crate) const SERVER_WEIGHT: usize = 800;
 /// What a copy of a shard's evaluator weighs.
-const EVALUATOR_WEIGHT: usize = 200;
+pub(crate) const EVALUATOR_WEIGHT: usize = 200;
 /// The most that a colocated group of programs may weigh. Larger ones would save few more packets, and load the hosts unevenly.
 const MAX_GROUP_WEIGHT: usize = 32;
 /// A node is waited for this many round trips longer: an election takes two, and so does the first message on a new link.
@@ -211,15 +211,15 @@ impl Counts {
 }
 
 /// The nodes so far, and what each host has to do.
-struct Placer<'a> {
+pub(crate) struct Placer<'a> {
     hosts: &'a [Host],
-    loads: HostLoads<'a>,
+    pub(crate) loads: HostLoads<'a>,
     /// Each node's name and kind, and the index of its host.
-    nodes: Vec<(String, NodeKind, usize)>,
+    pub(crate) nodes: Vec<(String, NodeKind, usize)>,
 }
 
 impl Placer<'_> {
-    fn new(hosts: &[Host]) -> Placer<'_> {
+    pub(crate) fn new(hosts: &[Host]) -> Placer<'_> {
         Placer { hosts, loads: HostLoads::new(hosts), nodes: Vec::new() }
     }
 
@@ -267,21 +267,27 @@ impl Placer<'_> {
             }
         }
         for (id, (program, hosts)) in programs.iter().zip(copies).enumerate() {
-            let (name, of) = (&program.name, program.workers);
-            // A program's name has no hyphen, so only these could be mistaken for another node's.
-            let prefix = if matches!(name.as_str(), "log" | "gateway" | "examiner") { "program-" } else { "" };
-            for (copy, hosts) in self.place_workers(program, hosts).into_iter().enumerate() {
-                for (partition, host) in Partition::all(of).zip(hosts) {
-                    let suffix = if of > 1 { format!("-{}of{of}", partition.index + 1) } else { String::new() };
-                    let kind = NodeKind::Program { program: ProgramId(id), copy, partition };
-                    self.nodes.push((format!("{prefix}{name}-{copy}{suffix}"), kind, host));
-                }
+            let hosts = self.place_workers(program, hosts);
+            self.add_program(ProgramId(id), program, hosts);
+        }
+    }
+
+    /// Adds a program's nodes, given the hosts of each copy's workers.
+    pub(crate) fn add_program(&mut self, id: ProgramId, program: &Program, hosts: Vec<Vec<usize>>) {
+        let (name, of) = (&program.name, program.workers);
+        // A program's name has no hyphen, so only these could be mistaken for another node's.
+        let prefix = if matches!(name.as_str(), "log" | "gateway" | "examiner") { "program-" } else { "" };
+        for (copy, hosts) in hosts.into_iter().enumerate() {
+            for (partition, host) in Partition::all(of).zip(hosts) {
+                let suffix = if of > 1 { format!("-{}of{of}", partition.index + 1) } else { String::new() };
+                let kind = NodeKind::Program { program: id, copy, partition };
+                self.nodes.push((format!("{prefix}{name}-{copy}{suffix}"), kind, host));
             }
         }
     }
 
     /// The hosts of each copy's workers, given those of their first. The copies choose in turn.
-    fn place_workers(&mut self, program: &Program, first_hosts: Vec<usize>) -> Vec<Vec<usize>> {
+    pub(crate) fn place_workers(&mut self, program: &Program, first_hosts: Vec<usize>) -> Vec<Vec<usize>> {
         let mut copies = Vec::from_iter(first_hosts.into_iter().map(|host| vec![host]));
         for _ in 1..program.workers {
             for copy in 0..copies.len() {
@@ -305,7 +311,7 @@ impl Placer<'_> {
     }
 
     /// Finds a host for a node, given those of its siblings, and adds the node's weight to it.
-    fn choose(&mut self, siblings: &[usize], weight: usize, allowed: impl Fn(usize) -> bool) -> usize {
+    pub(crate) fn choose(&mut self, siblings: &[usize], weight: usize, allowed: impl Fn(usize) -> bool) -> usize {
         let host = self.loads.best(siblings, allowed).expect("a host is left");
         self.loads.add(host, weight as u64);
         host

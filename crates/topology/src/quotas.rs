@@ -58,6 +58,14 @@ impl Default for Quotas {
 }
 
 impl Quotas {
+    /// The higher of each quota.
+    pub fn max(mut self, other: Quotas) -> Quotas {
+        for quota in Quota::ALL {
+            *self.field(quota) = self.get(quota).max(other.get(quota));
+        }
+        self
+    }
+
     /// The value of one quota.
     pub fn get(mut self, quota: Quota) -> u64 {
         *self.field(quota)

@@ -19,9 +19,9 @@ use crate::{
 
 /// What every source and program offers, by its name.
 #[derive(Default)]
-pub struct Catalog<'a>(BTreeMap<&'a str, CatalogEntry<'a>>);
+pub struct Offers<'a>(BTreeMap<&'a str, Offer<'a>>);
 
-struct CatalogEntry<'a> {
+struct Offer<'a> {
     publisher: Publisher,
     /// Unknown if its files have errors.
     relations: Option<&'a [Relation]>,
@@ -36,7 +36,7 @@ pub struct Match<'a> {
     relation: &'a str,
 }
 
-impl<'a> Catalog<'a> {
+impl<'a> Offers<'a> {
     /// Adds a source with its schema, or a program with the relations of its plan.
     pub fn add(
         &mut self,
@@ -46,7 +46,7 @@ impl<'a> Catalog<'a> {
         report: &mut Errors,
     ) {
         match self.0.entry(name.get_ref()) {
-            Entry::Vacant(free) => drop(free.insert(CatalogEntry { publisher, relations })),
+            Entry::Vacant(free) => drop(free.insert(Offer { publisher, relations })),
             Entry::Occupied(mut taken) => {
                 taken.get_mut().relations = None;
                 let help = "rename one of them, so that a pattern can tell them apart";
@@ -67,14 +67,14 @@ impl<'a> Catalog<'a> {
             return Vec::new();
         };
         let prefix = publishers.split('*').next().unwrap_or_default();
-        let catalog: Vec<_> = (self.0.range::<str, _>((Bound::Included(prefix), Bound::Unbounded)))
+        let matching: Vec<_> = (self.0.range::<str, _>((Bound::Included(prefix), Bound::Unbounded)))
             .take_while(|(name, _)| name.starts_with(prefix))
             .filter(|&(&name, entry)| {
                 name == publishers || Some(entry.publisher) != reader && matches(publishers, name)
             })
             .collect();
         let mut found = Vec::new();
-        for &(publisher, entry) in &catalog {
+        for &(publisher, entry) in &matching {
             for (index, Relation { name, columns, .. }) in entry.relations() {
                 if matches(relations, name) {
                     let output = Output { publisher: entry.publisher, relation: index };
@@ -83,8 +83,8 @@ impl<'a> Catalog<'a> {
             }
         }
         found.sort_by_key(|found| (found.publisher, found.relation));
-        if found.is_empty() && catalog.iter().all(|(_, entry)| entry.relations.is_some()) {
-            let (reason, help) = match catalog.first() {
+        if found.is_empty() && matching.iter().all(|(_, entry)| entry.relations.is_some()) {
+            let (reason, help) = match matching.first() {
                 None => {
                     let others = self.0.iter().filter(|(_, entry)| Some(entry.publisher) != reader);
                     let help = suggest(publishers, others.map(|(name, _)| *name));
@@ -98,7 +98,7 @@ impl<'a> Catalog<'a> {
     }
 }
 
-impl<'a> CatalogEntry<'a> {
+impl<'a> Offer<'a> {
     /// All of a source's relations, or a program's outputs.
     fn relations(&self) -> impl Iterator<Item = (usize, &'a Relation)> {
         let all = self.relations.unwrap_or_default().iter().enumerate();

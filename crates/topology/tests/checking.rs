@@ -1,7 +1,8 @@
 //! What a network file means, and what is said of one that is wrong.
 
 use cutwater_topology::{
-    Audience, Definition, Layout, LoadError, Network, Output, PackedNetwork, ProgramId, Publisher, Quota, Quotas,
+    Audience, Catalog, Definition, Layout, LoadError, Network, Output, PackedCatalog, ProgramId, Publisher, Quota,
+    Quotas,
 };
 
 const FACTS: &str = ".decl link(tenant: symbol, a: symbol)\n.decl note(text: symbol, n: number)\n";
@@ -194,9 +195,10 @@ fn quotas_reach_every_node_and_are_no_part_of_a_networks_identity() {
     let [before, after] = ["", "quotas.acme.queries = 1"].map(network);
     assert!(after.differences(&before).is_empty());
     let layout = Layout { shards: 1, ..Layout::default() };
-    let [packed_before, packed_after] = [&before, &after].map(|network| PackedNetwork::new(network, &layout));
+    let [packed_before, packed_after] =
+        [&before, &after].map(|network| Catalog::first(network.clone(), layout.clone()));
     assert_eq!(packed_before.fingerprint(), packed_after.fingerprint());
-    assert_eq!(packed_after.unpack().unwrap().0.quotas, after.quotas);
+    assert_eq!(PackedCatalog::new(&packed_after).unpack().unwrap().network().quotas, after.quotas);
 }
 
 #[test]

@@ -6,10 +6,9 @@ use std::{
 };
 
 use cutwater_topology::{
-    Definition, Host, Layout, Machine, Network, NodeKind, PackedNetwork, Placement, PlacementError, ProgramId,
+    Catalog, Definition, Host, Layout, Machine, Network, NodeKind, PackedCatalog, Placement, PlacementError, ProgramId,
     Publisher, Shard, SourceId,
 };
-use sha2::{Digest, Sha256};
 
 /// Each source has a chain of five programs. Two more, with awkward names, read the ends of all the chains.
 fn network(sources: usize) -> Network {
@@ -166,22 +165,21 @@ fn other_choices_and_further_hosts_leave_the_logs_where_they_are() {
 #[test]
 fn a_packed_cluster_unpacks_to_the_same_one_and_only_that_has_its_fingerprint() {
     let (network, layout) = (network(3), Layout::plan(&network(3), &on(2, 1)).unwrap());
-    let packed = PackedNetwork::new(&network, &layout);
-    let (unpacked, same_layout) = packed.unpack().unwrap();
-    assert_eq!((format!("{unpacked:?}"), &same_layout), (format!("{network:?}"), &layout));
-    assert!(Arc::ptr_eq(&unpacked.programs[&ProgramId(0)].plan, &unpacked.programs[&ProgramId(1)].plan));
-    assert_eq!(PackedNetwork::new(&unpacked, &layout).fingerprint(), packed.fingerprint());
-    assert_ne!(
-        PackedNetwork::new(&network, &Layout::plan(&network, &on(3, 1)).unwrap()).fingerprint(),
-        packed.fingerprint()
-    );
+    let catalog = Catalog::first(network.clone(), layout);
+    let unpacked = PackedCatalog::new(&catalog).unpack().unwrap();
+    assert_eq!(format!("{unpacked:?}"), format!("{catalog:?}"));
+    let programs = &unpacked.network().programs;
+    assert!(Arc::ptr_eq(&programs[&ProgramId(0)].plan, &programs[&ProgramId(1)].plan));
+    assert_eq!(Catalog::first(unpacked.network().clone(), unpacked.layout).fingerprint(), catalog.fingerprint());
+    let other_layout = Layout::plan(&network, &on(3, 1)).unwrap();
+    assert_ne!(Catalog::first(network, other_layout).fingerprint(), catalog.fingerprint());
 }
 
 /// Such a node would be let in, and could not decode what it was sent.
 #[test]
 fn the_fingerprint_is_not_that_of_a_version_whose_format_had_no_number() {
-    let packed = PackedNetwork::new(&network(3), &Layout::plan(&network(3), &on(2, 1)).unwrap());
-    assert_ne!(packed.fingerprint()[..], Sha256::digest(&packed.0)[..]);
+    let catalog = Catalog::first(network(3), Layout::plan(&network(3), &on(2, 1)).unwrap());
+    assert_ne!(catalog.fingerprint(), catalog.cluster);
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! for people, or with `--json` one document on each line.
 
 mod access;
+mod apply;
 mod feed;
 mod load;
 pub mod notation;
@@ -27,6 +28,7 @@ use serde::Serialize;
 use tabwriter::TabWriter;
 
 pub use self::{
+    apply::{Apply, Rollback},
     feed::Feed,
     profile::ShowProfile,
     query::Query,

@@ -4,7 +4,7 @@ use std::{io, io::Write};
 
 use anyhow::Result;
 use cutwater_api::{
-    Subject,
+    RolloutState, Subject,
     status::{FloorHolder, Health, Node, ProgramFailure, Status as Cluster},
 };
 use cutwater_topology::ByteSize;
@@ -36,8 +36,19 @@ impl Status {
         if self.json {
             return print_json(&document);
         }
-        let Cluster { cut, time, floor_held_back_by, overloaded, nodes, sources, programs, views, .. } =
-            serde_json::from_value(document)?;
+        let Cluster {
+            revision,
+            staged,
+            cut,
+            time,
+            floor_held_back_by,
+            overloaded,
+            nodes,
+            sources,
+            programs,
+            views,
+            ..
+        } = serde_json::from_value(document)?;
         let all = self.all || nodes.len() <= MAX_NODES_LISTED;
         let listed = nodes.iter().filter(|node| all || node.role != "program" || node.health != Health::Healthy);
         print_table(["NAME\tROLE\tHOST\tHEALTH\tCUT\tLAG".to_owned()].into_iter().chain(listed.map(describe_node)))?;
@@ -54,6 +65,14 @@ impl Status {
                     "the program {name} has failed at cut {cut}, beyond its memory of {memory}; its largest relation is {relation}"
                 )?;
             }
+        }
+        writeln!(out, "revision {revision} is in force")?;
+        if let Some(RolloutState::Building { revision, programs, caught_up }) = staged.map(|staged| staged.state) {
+            writeln!(
+                out,
+                "revision {revision} is being built: {caught_up} of {} programs have caught up",
+                programs.len()
+            )?;
         }
         for view in views.iter().filter(|view| !view.pace.held_back_by.is_empty()) {
             let blockers = Vec::from_iter(view.pace.held_back_by.iter().cloned());
@@ -74,7 +93,7 @@ impl Status {
     }
 }
 
-fn some_of(names: &[String]) -> String {
+pub(super) fn some_of(names: &[String]) -> String {
     match names.split_at_checked(MAX_BLOCKERS) {
         Some((first, rest @ [_, ..])) => format!("{} and {} more", first.join(", "), rest.len()),
         _ => names.join(", "),

@@ -1,25 +1,32 @@
 //! `cutwater up`: runs this host's nodes until it is told to stop.
 //!
 //! Whatever can be refused is refused in `preflight`, before any node starts or the record changes. Then `supervisor`
-//! keeps a process running for each node, and `readiness` tells the operator when the cluster can be used.
+//! keeps a process running for each node, `following` brings it each new catalog, and `readiness` tells the operator when the cluster can be used.
 
+mod following;
 mod preflight;
 mod readiness;
 mod supervisor;
 
-use std::{path::PathBuf, time::Instant};
+use std::{
+    path::PathBuf,
+    sync::mpsc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use cutwater_runtime::{Secrets, process::SocketFolder};
-use cutwater_topology::{Definition, FORMAT, Network, Node, NodeKind, PackedNetwork};
+use cutwater_topology::{Catalog, Definition, FORMAT, Layout, Network, Node, NodeKind};
 
-use self::supervisor::Supervisor;
+use self::{following::Known, supervisor::Supervisor};
 use crate::{
-    Listing,
     data_dir::{ClusterRecord, DataDir, read_optional_secret, read_secret},
     node::{NodeConfig, Settings},
     plan::PlacementFlags,
 };
+
+/// For how long the other hosts are asked for their catalog, before a network that this one has never had is refused.
+const ASKING_TIME: Duration = Duration::from_secs(3);
 
 /// Run a network's cluster, or this machine's part of it, in the foreground
 #[derive(clap::Args)]
@@ -50,44 +57,33 @@ impl Up {
     pub fn run_and(self, once_ready: impl FnOnce() + Send + 'static) -> Result<()> {
         let began = Instant::now();
         self.settings.logging.start();
-        let definition = Definition::read(&self.network)?;
-        let network = Network::check(&definition)?;
+        let network = Network::load(&self.network)?;
         let host = self.placement.this_host()?;
         self.settings.gateway.check()?;
 
         let data = DataDir::make(&self.data)?;
         let _lock = preflight::lock(&data)?;
-        let earlier = data.record()?;
-        if let Some(earlier) = &earlier {
-            preflight::same_network(earlier, &network, &data)?;
-        }
-        let layout = self.placement.layout(&network, earlier.as_ref().map(|earlier| &earlier.layout))?;
-        if let Some(earlier) = &earlier {
-            preflight::logs_stay(earlier, &layout, &host, &data)?;
-        }
+        let known = self.know(&data, network, &host)?;
+        let layout = known.catalog.layout.clone();
         let (here, elsewhere): (Vec<&Node>, Vec<&Node>) = layout.nodes.values().partition(|node| node.host == host);
         preflight::raise_open_file_limit(layout.nodes.len())?;
         preflight::ports_are_free(&here)?;
-        let secret_file = self.secret_file(&data, elsewhere.is_empty())?;
-        let accepted = self.accept_secret_file.as_deref().map_or(Ok(None), read_optional_secret)?;
-        let secrets = Secrets { current: read_secret(&secret_file)?, accepted };
+        let (secrets, secret_file) = self.secrets(&data, elsewhere.is_empty())?;
         let tls = self.settings.gateway.tls().is_some();
         data.save_record(&ClusterRecord {
             format: FORMAT,
-            definition,
-            layout: layout.clone(),
-            host,
+            definition: Definition::clone(&known.first.network().definition),
+            layout: Layout::clone(&known.first.layout),
+            host: host.clone(),
             secret_file,
             tls,
         })?;
-        let packed = PackedNetwork::new(&network, &layout);
-        data.save_packed(&packed)?;
         let _sockets = SocketFolder::make(data.sockets(), here.iter().map(|node| node.port))
             .with_context(|| format!("cannot make {}", data.sockets().display()))?;
 
-        let node_config = NodeConfig::new(secrets, packed.checksum(), self.settings);
-        let listings = here.iter().map(|node| Listing::new(node, &network, tls)).collect();
-        let supervisor = Supervisor::start(data, listings, &node_config)?;
+        let node_config = NodeConfig::new(secrets.clone(), self.settings);
+        let supervisor = Supervisor::start(data.clone(), host.clone(), tls, known.catalog.clone(), &node_config)?;
+        following::follow(&data, &host, secrets, known, supervisor.catalog_sender())?;
         let gateways = |nodes: &[&Node]| -> Vec<String> {
             nodes.iter().filter(|node| node.kind == NodeKind::Gateway).map(|node| node.url(tls)).collect()
         };
@@ -95,8 +91,45 @@ impl Up {
         supervisor.run()
     }
 
-    /// A secret is made only where all the nodes will get to see it.
-    fn secret_file(&self, data: &DataDir, only_host: bool) -> Result<PathBuf> {
+    /// The catalog to start by. Until the cluster has been changed, that follows from the network and the flags.
+    fn know(&self, data: &DataDir, network: Network, host: &str) -> Result<Known> {
+        let (record, mut stored) = (data.record()?, data.catalog()?);
+        let recorded = record.as_ref().map(|record| preflight::check_recorded(record, data)).transpose()?;
+        if stored.tag.version == 0 && recorded.as_ref().is_none_or(|recorded| network.differences(recorded).is_empty())
+        {
+            let layout = self.placement.layout(&network, record.as_ref().map(|record| &record.layout))?;
+            record.map_or(Ok(()), |record| preflight::logs_stay(&record, &layout, host, data))?;
+            let first = Catalog::first(network, layout);
+            return Ok(Known { catalog: first.clone(), first, tag: stored.tag });
+        }
+        let first = match recorded.zip(record) {
+            Some((recorded, record)) => Catalog::first(recorded, record.layout),
+            None => Catalog::first(network.clone(), self.placement.layout(&network, None)?),
+        };
+        let catalog =
+            if stored.tag.version == 0 { first.clone() } else { Catalog::decode(&stored.bytes, Some(&first))?.into() };
+        let mut known = Known { first, catalog, tag: stored.tag };
+        // The other hosts may have gone on to this network while this one was down.
+        if !known.catalog.has_had(&network) && known.catalog.layout.nodes.values().any(|node| node.host != host) {
+            let (sender, news) = mpsc::channel();
+            following::follow(data, host, self.secrets(data, false)?.0, known.clone(), move |news| {
+                sender.send(news).is_ok()
+            })?;
+            while !known.catalog.has_had(&network)
+                && let Ok(news) = news.recv_timeout(ASKING_TIME)
+            {
+                (known.catalog, stored) = news?;
+                known.tag = stored.tag;
+                data.save_catalog(&stored)?;
+            }
+        }
+        preflight::has_had(&known.catalog, &network, data)?;
+        self.placement.check_against(&known.catalog.layout)?;
+        Ok(known)
+    }
+
+    /// The secrets, and the file of the current one. A secret is made only where all the nodes will get to see it.
+    fn secrets(&self, data: &DataDir, only_host: bool) -> Result<(Secrets, PathBuf)> {
         let path = self.secret_file.clone().unwrap_or_else(|| data.secret_file());
         if self.secret_file.is_none() && !path.exists() {
             ensure!(
@@ -106,6 +139,8 @@ impl Up {
             );
             data.make_secret()?;
         }
-        std::path::absolute(&path).context("--secret-file names no file")
+        let path = std::path::absolute(&path).context("--secret-file names no file")?;
+        let accepted = self.accept_secret_file.as_deref().map_or(Ok(None), read_optional_secret)?;
+        Ok((Secrets { current: read_secret(&path)?, accepted }, path))
     }
 }

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use cutwater_runtime::process::listening_address;
-use cutwater_topology::{Layout, Network, Node, NodeKind};
+use cutwater_topology::{Catalog, Layout, Network, Node, NodeKind};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::data_dir::{ClusterRecord, DataDir};
@@ -54,22 +54,32 @@ pub fn lock(data: &DataDir) -> Result<File> {
     }
 }
 
-/// Logs and cursors mean something only under the rules that they were made with.
-pub fn same_network(earlier: &ClusterRecord, network: &Network, data: &DataDir) -> Result<()> {
+/// The network with which a folder's cluster was started.
+pub fn check_recorded(record: &ClusterRecord, data: &DataDir) -> Result<Network> {
     let folder = data.0.display();
-    let earlier = Network::check(&earlier.definition)
-        .map_err(|errors| anyhow!("this version does not take the network that {folder} belongs to\n\n{errors}"))?;
-    let mut differences = network.differences(&earlier);
+    Network::check(&record.definition)
+        .map_err(|errors| anyhow!("this version does not take the network that {folder} belongs to\n\n{errors}"))
+}
+
+/// `up` changes no rules, and does not let the operator believe that it has.
+pub fn has_had(catalog: &Catalog, network: &Network, data: &DataDir) -> Result<()> {
+    if catalog.has_had(network) {
+        if !catalog.present().is_like(network) {
+            tracing::warn!("the cluster goes on with revision {}, which is not this network", catalog.present().number);
+        }
+        return Ok(());
+    }
+    let mut differences = network.differences(&Network::check(&catalog.network().definition)?);
     if differences.len() > MAX_DIFFERENCES {
         let more = differences.split_off(MAX_DIFFERENCES).len();
         differences.push(format!("and {more} more"));
     }
-    ensure!(
-        differences.is_empty(),
-        "the data in {folder} belongs to another network:\n  {}\nundo these changes, or start afresh with another --data",
+    bail!(
+        "the data in {} belongs to another network:\n  {}\nstart it with a network that it has had, and then change it with \
+         `cutwater apply`",
+        data.0.display(),
         differences.join("\n  ")
-    );
-    Ok(())
+    )
 }
 
 /// A log server that started without its data would count as one whose disk was lost, and three such lose the log.

@@ -1,28 +1,38 @@
-//! Keeps one process running for each node of this host.
+//! Keeps one process running for each node that the catalog gives this host.
 //!
 //! A node must survive a crash at any moment, so it has no other way to stop: SIGKILL ends it, paused or not. The kernel
 //! sends that too if this process dies, as each node asks it to.
 //!
 //! A node waits for its configuration before it does anything, and gets it only once `nodes.json` names its process. So
 //! whoever reads that file knows of every process that may be using a node's folder.
+//!
+//! A new catalog is made durable, then packed, and only then do nodes start by it or hear of it.
 
 use std::{
-    io,
+    collections::BTreeMap,
+    fs, io,
     io::Write,
     os::unix::process::CommandExt,
     process::{Child, Command, Stdio},
-    sync::{mpsc, mpsc::Receiver},
+    sync::{
+        Arc, mpsc,
+        mpsc::{Receiver, Sender},
+    },
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
+use cutwater_protocol::catalog::StoredCatalog;
+use cutwater_runtime::NodeId;
+use cutwater_topology::Catalog;
 use indicatif::{ProgressBar, ProgressIterator, ProgressStyle};
 use signal_hook::{
     consts::{SIGCHLD, SIGINT, SIGTERM},
     iterator::Signals,
 };
 
+use super::following::News;
 use crate::{Allocator, Listing, data_dir::DataDir, node::NodeConfig};
 
 /// A node that has run this long was not in a crash loop.
@@ -31,37 +41,59 @@ const STABLE_AFTER: Duration = Duration::from_secs(5);
 const IMMEDIATE_RESTARTS: u32 = 3;
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(3);
+/// The nodes that a catalog adds start this far apart, so that hundreds do not all load their snapshots at once.
+const START_INTERVAL: Duration = Duration::from_millis(20);
+/// A catalog that could not be saved is tried again after this long.
+const SAVE_RETRY: Duration = Duration::from_secs(1);
 
 /// The processes of one host. Dropping it ends them.
 pub struct Supervisor {
     data: DataDir,
-    nodes: Vec<Supervised>,
+    host: String,
+    tls: bool,
+    catalog: Arc<Catalog>,
+    /// A later one that has yet to be saved.
+    next_catalog: Option<(Arc<Catalog>, StoredCatalog)>,
+    nodes: BTreeMap<NodeId, Supervised>,
     node_config: Vec<u8>,
-    signals: Receiver<i32>,
+    wakeups: (Sender<Wakeup>, Receiver<Wakeup>),
+}
+
+enum Wakeup {
+    Signal(i32),
+    Catalog(News),
 }
 
 /// One node, across its restarts.
 struct Supervised {
     listing: Listing,
     process: Option<Child>,
+    /// Whether that has been sent its configuration.
+    is_configured: bool,
     /// When its process started or, if it has none, when the next one is due.
     start: Instant,
     deaths_in_a_row: u32,
 }
 
 impl Supervisor {
-    /// Starts every node. The kernel ties them to the calling thread, which must be the one that goes on to `run`.
-    pub fn start(data: DataDir, listings: Vec<Listing>, node_config: &NodeConfig) -> Result<Supervisor> {
-        let node = |listing: Listing| {
-            let listing = Listing { dir: Some(data.node_dir(&listing.name)), ..listing };
-            Supervised { listing, process: None, start: Instant::now(), deaths_in_a_row: 0 }
-        };
-        let nodes = listings.into_iter().map(node).collect();
+    /// Starts every node of a host. The kernel ties them to the calling thread, which must be the one that goes on to `run`.
+    pub fn start(
+        data: DataDir,
+        host: String,
+        tls: bool,
+        catalog: Arc<Catalog>,
+        node_config: &NodeConfig,
+    ) -> Result<Supervisor> {
+        data.save_packed(&catalog)?;
+        let (node_config, wakeups) =
+            (format!("{}\n", serde_json::to_string(node_config)?).into_bytes(), mpsc::channel());
+        listen(wakeups.0.clone())?;
         let mut supervisor =
-            Supervisor { data, nodes, node_config: serde_json::to_vec(node_config)?, signals: listen()? };
+            Supervisor { data, host, tls, catalog, next_catalog: None, nodes: BTreeMap::new(), node_config, wakeups };
+        supervisor.add_nodes(Duration::ZERO);
         let style = ProgressStyle::with_template("starting nodes {bar:30} {pos}/{len}")?;
         let progress = ProgressBar::new(supervisor.nodes.len() as u64).with_style(style);
-        for node in supervisor.nodes.iter_mut().progress_with(progress) {
+        for node in supervisor.nodes.values_mut().progress_with(progress) {
             node.spawn(&supervisor.data).with_context(|| format!("cannot start {}", node.listing.name))?;
         }
         supervisor.publish()?;
@@ -69,17 +101,30 @@ impl Supervisor {
         Ok(supervisor)
     }
 
-    /// Restarts the nodes that die, until SIGINT or SIGTERM.
+    /// A way to give it a new catalog from another thread. It returns whether the supervisor is still there.
+    pub fn catalog_sender(&self) -> impl FnMut(News) -> bool + Send + use<> {
+        let sender = self.wakeups.0.clone();
+        move |news| sender.send(Wakeup::Catalog(news)).is_ok()
+    }
+
+    /// Restarts the nodes that die and follows the catalog, until SIGINT or SIGTERM.
     pub fn run(mut self) -> Result<()> {
         loop {
-            let due = self.nodes.iter().filter(|node| node.process.is_none()).map(|node| node.start).min();
-            let wait = due.map_or(Duration::MAX, |due| due.saturating_duration_since(Instant::now()));
-            let first = self.signals.recv_timeout(wait);
-            if first.into_iter().chain(self.signals.try_iter()).any(|signal| signal != SIGCHLD) {
-                return Ok(());
+            let due = self.nodes.values().filter(|node| node.process.is_none()).map(|node| node.start);
+            let due = due.chain(self.next_catalog.as_ref().map(|_| Instant::now() + SAVE_RETRY)).min();
+            let first = self
+                .wakeups
+                .1
+                .recv_timeout(due.map_or(Duration::MAX, |due| due.saturating_duration_since(Instant::now())));
+            for wakeup in first.into_iter().chain(self.wakeups.1.try_iter()) {
+                match wakeup {
+                    Wakeup::Signal(SIGCHLD) => {}
+                    Wakeup::Signal(_) => return Ok(()),
+                    Wakeup::Catalog(news) => self.next_catalog = Some(news.context("cannot follow the catalog")?),
+                }
             }
-            let mut changed = false;
-            for node in &mut self.nodes {
+            let mut changed = self.take_catalog().inspect_err(|error| tracing::error!("{error:#}")).unwrap_or(false);
+            for node in self.nodes.values_mut() {
                 changed |= node.check_process(&self.data)?;
             }
             if changed {
@@ -90,24 +135,85 @@ impl Supervisor {
         }
     }
 
+    /// Goes by the next catalog, if one has come. Returns whether it does.
+    fn take_catalog(&mut self) -> Result<bool> {
+        let Some((catalog, stored)) = &self.next_catalog else { return Ok(false) };
+        self.data.save_catalog(stored)?;
+        let (earlier, catalog) = (self.catalog.clone(), catalog.clone());
+        let continues = catalog.continues(&earlier);
+        if !continues {
+            tracing::warn!(
+                "the registry has a catalog that does not follow from this host's; starting all nodes again"
+            );
+            self.stop_nodes(|_| true);
+        }
+        self.data.save_packed(&catalog)?;
+        tracing::info!(version = catalog.version, revision = catalog.present().number, "has a new catalog");
+        (self.catalog, self.next_catalog) = (catalog.clone(), None);
+        self.stop_nodes(|id| {
+            catalog.layout.nodes.get(&id).is_none_or(|node| node.address() != earlier.layout.node(id).address())
+        });
+        for (&id, node) in &mut self.nodes {
+            node.listing = Listing {
+                pid: node.listing.pid,
+                dir: node.listing.dir.take(),
+                ..Listing::new(catalog.layout.node(id), &catalog, self.tls)
+            };
+            if catalog.concerns(&earlier, id) {
+                node.announce_catalog();
+            }
+        }
+        self.add_nodes(if continues { START_INTERVAL } else { Duration::ZERO });
+        Ok(true)
+    }
+
+    /// Takes on the nodes of this host that it lacks. They are due one after another, each after those that it reads.
+    fn add_nodes(&mut self, interval: Duration) {
+        let mut start = Instant::now();
+        for (id, node) in self.catalog.layout.iter().filter(|(_, node)| node.host == self.host) {
+            self.nodes.entry(id).or_insert_with(|| {
+                let listing = Listing {
+                    dir: Some(self.data.node_dir(&node.name)),
+                    ..Listing::new(node, &self.catalog, self.tls)
+                };
+                start += interval;
+                Supervised { listing, process: None, is_configured: false, start, deaths_in_a_row: 0 }
+            });
+        }
+    }
+
+    /// Ends some nodes for good, and deletes what they have derived. A log server's folder stays.
+    fn stop_nodes(&mut self, is_over: impl Fn(NodeId) -> bool) {
+        let mut over = Vec::from_iter(self.nodes.extract_if(.., |&id, _| is_over(id)).map(|(_, node)| node));
+        over.iter_mut().filter_map(|node| node.process.as_mut()).for_each(|process| drop(process.kill()));
+        for Supervised { listing, process, .. } in over {
+            process.map(|mut process| process.wait());
+            if listing.role != "log" {
+                fs::remove_dir_all(self.data.node_dir(&listing.name)).ok();
+            }
+        }
+    }
+
     fn publish(&self) -> Result<()> {
-        self.data.save_listings(self.nodes.iter().map(|node| &node.listing))
+        self.data.save_listings(self.nodes.values().map(|node| &node.listing))
     }
 
     /// A configuration fits in a pipe, so this never waits. A node that has died meanwhile is found by `run`.
     fn send_config(&mut self) {
-        for mut pipe in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()?.stdin.take()) {
-            pipe.write_all(&self.node_config).ok();
+        for node in self.nodes.values_mut().filter(|node| !node.is_configured) {
+            if let Some(pipe) = node.process.as_mut().and_then(|process| process.stdin.as_mut()) {
+                node.is_configured = pipe.write_all(&self.node_config).is_ok();
+            }
         }
     }
 }
 
 impl Drop for Supervisor {
     fn drop(&mut self) {
-        for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
+        for process in self.nodes.values_mut().filter_map(|node| node.process.as_mut()) {
             process.kill().ok();
         }
-        for node in &mut self.nodes {
+        for node in self.nodes.values_mut() {
             node.process.take().map(|mut process| process.wait());
             node.listing.pid = None;
         }
@@ -131,6 +237,13 @@ impl Supervised {
             self.schedule_restart(&error.to_string());
         }
         Ok(self.listing.pid != before)
+    }
+
+    /// Has its process unpack the catalog again. One that has yet to be configured has yet to unpack any.
+    fn announce_catalog(&mut self) {
+        if let Some(pipe) = self.process.as_mut().filter(|_| self.is_configured).and_then(|it| it.stdin.as_mut()) {
+            pipe.write_all(b"\n").ok();
+        }
     }
 
     fn schedule_restart(&mut self, reason: &str) {
@@ -158,7 +271,7 @@ impl Supervised {
             .process_group(0)
             .spawn()?;
         self.listing.pid = Some(process.id());
-        self.process = Some(process);
+        (self.process, self.is_configured) = (Some(process), false);
         Ok(())
     }
 }
@@ -168,12 +281,11 @@ fn backoff_after(deaths_in_a_row: u32) -> Duration {
     deaths_in_a_row.checked_sub(IMMEDIATE_RESTARTS + 1).map_or(Duration::ZERO, doubled)
 }
 
-/// The signals that this process gets from now on.
-fn listen() -> Result<Receiver<i32>> {
+/// Sends the signals that this process gets from now on.
+fn listen(sender: Sender<Wakeup>) -> Result<()> {
     let mut signals = Signals::new([SIGCHLD, SIGINT, SIGTERM]).context("cannot listen for signals")?;
-    let (sender, receiver) = mpsc::channel();
-    thread::spawn(move || signals.forever().try_for_each(|signal| sender.send(signal)));
-    Ok(receiver)
+    thread::spawn(move || signals.forever().try_for_each(|signal| sender.send(Wakeup::Signal(signal)).map_err(drop)));
+    Ok(())
 }
 
 #[cfg(test)]

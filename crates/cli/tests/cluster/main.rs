@@ -14,5 +14,6 @@ mod model;
 mod offline;
 mod producers;
 mod promises;
+mod revisions;
 mod security;
 mod supervision;

@@ -110,6 +110,15 @@ impl State {
         if let State::InGap(Some(trials)) = self { trials.succeeded } else { None }
     }
 
+    /// Gives up the trial that is running, if any.
+    pub(super) fn end_trial(&mut self, io: &mut dyn Io) {
+        if let State::InGap(Some(trials)) = self
+            && let Some(inlet) = trials.running.take().and_then(|trial| trial.inlet)
+        {
+            inlet.close(io);
+        }
+    }
+
     /// The inlet of a trial, if a link is one of its.
     pub(super) fn inlet_of(&mut self, link: Link) -> Option<&mut Inlet> {
         let State::InGap(Some(Trials { running: Some(trial), .. })) = self else { return None };
@@ -215,14 +224,12 @@ impl ProgramNode {
     pub(super) fn start_again(&mut self, io: &mut dyn Io) -> Pending {
         let kept = self.outlet.stream(self.publisher).extent().map(|kept| (kept.epoch, kept.upper));
         self.group.dissolve(io);
-        self.load(io, kept.max(self.inlet.epoch().map(|epoch| (epoch, self.inlet.floor()))), None)
+        self.load(io, kept.max(self.inlet.epoch().map(|epoch| (epoch, self.inlet.floor()))).max(self.span.since), None)
     }
 
     /// Begins to evaluate from scratch, at a cut or as soon after it as the inputs allow.
     fn load(&mut self, io: &mut dyn Io, start: Option<(Epoch, Cut)>, after_gap: Option<(Epoch, Cut)>) -> Pending {
-        if let State::InGap(Some(Trials { running: Some(trial), .. })) = &mut self.state {
-            trial.inlet.take().into_iter().for_each(|inlet| inlet.close(io));
-        }
+        self.state.end_trial(io);
         std::mem::replace(&mut self.inlet, self.setup.inlet(start)).close(io);
         self.runner = self.setup.runner(false);
         self.result.clear();

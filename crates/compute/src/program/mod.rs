@@ -11,12 +11,13 @@
 //! A copy may be a [`group`] of workers, each a node like this with a partition of the inputs and of the stream. They load at
 //! the last cut that all their streams hold, and each passes over the results that its own has already.
 //!
-//! [`gap`] has what a copy does when it outgrows its memory, or an input has.
+//! [`gap`] has what a copy does when it outgrows its memory, or an input has, and [`span`] where a version begins and ends.
 
 mod evaluation;
 mod gap;
 mod group;
 mod runner;
+mod span;
 mod worker;
 
 use std::{sync::Arc, time::Duration};
@@ -30,7 +31,7 @@ use cutwater_protocol::{
 use cutwater_rows::Partition;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service};
 use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Selection, Sharding, Stream};
-use cutwater_topology::{Audience, Layout, Network, NodeKind, Program, Publisher};
+use cutwater_topology::{Audience, Catalog, Layout, Network, NodeKind, Program, Publisher, Span};
 
 use self::{
     evaluation::{Evaluation, Output, Steps},
@@ -50,6 +51,9 @@ const REPORT_LEEWAY: Duration = Duration::from_millis(250);
 pub struct ProgramNode {
     setup: Setup,
     publisher: Publisher,
+    span: Span,
+    /// Whether it has come to the end of that.
+    is_finished: bool,
     inlet: Inlet,
     runner: Box<dyn Evaluation>,
     group: Group,
@@ -96,27 +100,32 @@ impl Setup {
 
 impl ProgramNode {
     /// The node `me`, with whatever is intact of the stream on its disk.
-    pub fn new(io: &mut dyn Io, network: Arc<Network>, layout: Arc<Layout>, me: NodeId) -> Result<Self, Fatal> {
+    pub fn new(io: &mut dyn Io, catalog: Arc<Catalog>, me: NodeId) -> Result<Self, Fatal> {
+        let layout = catalog.layout.clone();
         let NodeKind::Program { program, .. } = layout.node(me).kind else { panic!("{me:?} is no program") };
-        let publisher = Publisher::Program(program);
+        let network = catalog.network_of(program).expect("a program that has nodes");
+        let (publisher, span) = (Publisher::Program(program), catalog.span(program));
         let program = network.programs[&program].clone();
         let stream = Stream::recover(io.disk(), "stream")?;
-        let resume = stream.extent().map(|extent| (extent.epoch, extent.upper));
+        let resume = stream.extent().map(|extent| (extent.epoch, extent.upper)).max(span.since);
+        io.set_background(span.is_staged);
         let mut outlet = Outlet::default();
         outlet.offer(publisher, stream);
         let parallelism = Parallelism::new(network.limits.large_step_work);
         let shardings =
-            (0..program.plan.relations.len()).map(|relation| sharding(&network, &layout, publisher, relation));
+            (0..program.plan.relations.len()).map(|relation| sharding(network, &layout, publisher, relation));
         let steps = Steps { bytes: STEP_BYTES, parallelism, shardings: shardings.collect() };
         let setup = Setup { layout, me, program, steps };
         Ok(ProgramNode {
             publisher,
+            span,
+            is_finished: false,
             inlet: setup.inlet(resume),
             runner: setup.runner(false),
             group: Group::new(&setup.layout.group(me), me),
             deferral: Deferral::default(),
             outlet,
-            reporter: Reporter::new(&setup.layout),
+            reporter: Reporter::new(&catalog),
             own_gaps: OwnGaps::default(),
             state: State::Evaluating { after_gap: None },
             result: Vec::new(),
@@ -218,6 +227,9 @@ impl ProgramNode {
     /// Writes the changes of a cut, or all its rows if it is the first since loading. With `None`, it is within a gap.
     fn publish(&mut self, io: &mut dyn Io, cut: Cut, rows: Option<Vec<(usize, Payload)>>) -> Result<(), Fatal> {
         let epoch = self.inlet.epoch().expect("an inlet that has released a cut");
+        if self.cut.is_none() && self.span.is_staged {
+            self.reporter.expedite();
+        }
         let ends_gap = self.cut.is_none()
             && matches!(self.state, State::Evaluating { after_gap } | State::Failed { after_gap, .. } if after_gap == Some((epoch, cut)));
         let is_next = self.cut.replace(cut).is_some() || ends_gap;
@@ -280,9 +292,7 @@ impl Role for ProgramNode {
             (Service::Stream, true) => self.state.inlet_of(link).unwrap_or(&mut self.inlet).handle(io, link, event)?,
             (Service::Stream, false) => {
                 self.outlet.handle(io, link, event)?;
-                let is_standby = |node| self.setup.layout.node(node).kind.is_standby();
-                self.deferral
-                    .set_unread_standby(io, is_standby(self.setup.me) && self.outlet.readers().all(is_standby));
+                self.set_priority(io);
             }
             (Service::Report, true) => {
                 self.reporter.handle(link, &event);
@@ -303,6 +313,9 @@ impl Role for ProgramNode {
             self.start_again(io);
         }
         let forming = self.group.form(io);
+        if let Some(end) = self.end_of_span() {
+            return self.serve_only(io, end);
+        }
         let Pending { is_behind, deadline } = match self.state {
             State::Evaluating { .. } => self.evaluate(io)?,
             State::Failed { .. } => self.await_gap(io)?,

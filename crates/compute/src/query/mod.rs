@@ -28,6 +28,7 @@ mod events;
 mod history;
 mod ingest;
 mod registry_client;
+mod revisions;
 mod schedule;
 mod spool;
 mod subscribe;
@@ -42,7 +43,7 @@ use cutwater_protocol::{
     watch::{HEARTBEAT, Heartbeat},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service};
-use cutwater_topology::{Layout, Network, NodeKind, Shard, ViewId};
+use cutwater_topology::{Catalog, Layout, NodeKind, Reconfigure, RevisionId, Shard};
 
 use self::{
     events::{ReadResult, Requester, TenantEvent},
@@ -63,7 +64,8 @@ pub struct QueryEvaluator {
     watches: Watches,
     registry_client: RegistryClient,
     reporter: Reporter,
-    views: Vec<ViewId>,
+    /// What it last reported of revisions. A rollout waits for that, so a change is reported at once.
+    reported: (RevisionId, Option<RevisionId>),
     is_standby: bool,
     deferral: Deferral,
     lag: LagLimit,
@@ -73,22 +75,23 @@ pub struct QueryEvaluator {
 
 impl QueryEvaluator {
     /// The evaluator that the layout says `me` is.
-    pub fn new(io: &mut dyn Io, network: Arc<Network>, layout: Arc<Layout>, me: NodeId) -> Result<Self, Fatal> {
+    pub fn new(io: &mut dyn Io, catalog: Arc<Catalog>, me: NodeId) -> Result<Self, Fatal> {
+        let layout = catalog.layout.clone();
         let NodeKind::Query { shard, .. } = layout.node(me).kind else {
             return Err(Fatal::config("this is no query evaluator"));
         };
         spool::clear(&*io.disk())?;
         let cores = own_cores(io.cores(), &layout, me);
         Ok(QueryEvaluator {
-            views: network.views.keys().copied().collect(),
+            reported: Default::default(),
             is_standby: layout.node(me).kind.is_standby(),
             deferral: Deferral::default(),
-            lag: LagLimit::new(network.limits.tenant_lag),
-            tenants: Tenants::new(io, network.clone(), cores),
+            lag: LagLimit::new(catalog.network().limits.tenant_lag),
+            tenants: Tenants::new(io, catalog.present().clone(), cores),
             watches: Watches::default(),
             registry_client: RegistryClient::new(io, layout.clone()),
-            reporter: Reporter::new(&layout),
-            inputs: InputStreams::new(network, layout, me, shard),
+            reporter: Reporter::new(&catalog),
+            inputs: InputStreams::new(catalog, me, shard),
             next_heartbeat: Instant::START,
             next_report: Instant::START,
         })
@@ -102,7 +105,7 @@ impl QueryEvaluator {
 
     /// Dispatches the tenants' events. This runs before any watch is served, so no progress is sent for a query that
     /// has ended.
-    fn dispatch_events(&mut self, io: &mut dyn Io) {
+    fn dispatch_events(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
         let QueryEvaluator { inputs, tenants, watches, registry_client, .. } = self;
         for event in std::mem::take(&mut tenants.events) {
             match event {
@@ -114,7 +117,7 @@ impl QueryEvaluator {
                 TenantEvent::Failed { tenant, query, reason } => registry_client.fail(&tenant, query, reason),
                 TenantEvent::SaveAnswers(unsaved) => registry_client.queue_saves(unsaved),
                 TenantEvent::FetchAnswer(answer) => registry_client.fetch(answer),
-                TenantEvent::OpenView(view, cut) => inputs.open(view, cut, tenants),
+                TenantEvent::OpenView(view, cut) => inputs.open(io, view, cut, tenants)?,
                 TenantEvent::CutReached(key) => watches.complete_read(io.now(), key, None),
                 TenantEvent::ReadCompleted(result @ ReadResult { requester: Requester::Watch(key), .. }) => {
                     watches.complete_read(io.now(), key, Some(result));
@@ -124,6 +127,7 @@ impl QueryEvaluator {
                 }
             }
         }
+        Ok(())
     }
 
     fn heartbeat(&self) -> Heartbeat {
@@ -134,7 +138,7 @@ impl QueryEvaluator {
             return Heartbeat::default();
         }
         let backlog = &self.tenants.backlog;
-        let views = self.views.iter().map(|&view| backlog.upper(view));
+        let views = self.tenants.revisions.network().views.keys().map(|&view| backlog.upper(view));
         let streams = std::iter::once(Some(backlog.registry)).chain(views).collect();
         Heartbeat { epoch: Some(origin.epoch), streams, tenants: busy.unwrap_or(backlog.registry) }
     }
@@ -155,14 +159,24 @@ impl QueryEvaluator {
         let counters = stats.counters.into_iter().chain(own);
         let counters = counters.map(|(name, value)| (name.to_owned(), value)).collect();
         let slowest_tenant = slowest.map(|(_, name)| name[..name.floor_char_boundary(REPORTED_NAME_BYTES)].to_owned());
-        Report { progress, waiting_for: self.inputs.waiting_for(stream), slowest_tenant, counters, ..Report::default() }
+        let waiting_for = self.inputs.waiting_for(stream, &self.tenants);
+        let (in_force, prepared) =
+            (self.inputs.origin().map(|_| self.tenants.revisions.latest()), self.inputs.prepared());
+        Report { progress, waiting_for, in_force, prepared, slowest_tenant, counters, ..Report::default() }
+    }
+}
+
+impl Reconfigure for QueryEvaluator {
+    fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
+        self.reporter.reconfigure(catalog);
+        self.inputs.reconfigure(io, catalog.clone(), &self.tenants)
     }
 }
 
 impl Role for QueryEvaluator {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         match link.service {
-            Service::Stream if link.dialed => self.inputs.handle(io, link, event)?,
+            Service::Stream if link.dialed => self.inputs.handle(io, link, event, &self.tenants)?,
             Service::Log if link.dialed => self.registry_client.handle(io, link, event)?,
             Service::Report if link.dialed => self.reporter.handle(link, &event),
             Service::Watch => self.watches.handle(link, event, &mut self.tenants)?,
@@ -178,7 +192,7 @@ impl Role for QueryEvaluator {
             self.tenants.raise_floor(self.inputs.floor());
         }
         let collection = self.tenants.poll(io, &mut self.deferral)?;
-        self.dispatch_events(io);
+        self.dispatch_events(io)?;
         let mut deadline = self.inputs.poll(io).min(collection);
         if let Some(origin) = self.inputs.origin() {
             deadline = deadline.min(self.registry_client.poll(io, origin.epoch, &mut self.tenants));
@@ -188,8 +202,13 @@ impl Role for QueryEvaluator {
             self.next_heartbeat = io.now() + HEARTBEAT;
             self.watches.send_heartbeat(io, self.heartbeat());
         }
-        if io.now() >= self.next_report {
+        let is_due = io.now() >= self.next_report;
+        if is_due {
             self.tenants.maintain()?;
+        }
+        let revisions = (self.tenants.revisions.latest().0, self.inputs.prepared());
+        if std::mem::replace(&mut self.reported, revisions) != revisions || is_due {
+            self.reporter.expedite();
             let report = self.report(io);
             self.next_report = self.reporter.poll(io, || report);
         }

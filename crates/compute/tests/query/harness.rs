@@ -12,7 +12,9 @@ use cutwater_protocol::{
 use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Value};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode, simulated::World};
 use cutwater_stream::{Delta, Outlet, Stream};
-use cutwater_topology::{Definition, Layout, Limits, Network, Node, NodeKind, Publisher, Quotas, Shard, SourceId};
+use cutwater_topology::{
+    Catalog, Definition, Layout, Limits, Network, Node, NodeKind, Publisher, Quotas, Shard, SourceId,
+};
 
 use crate::fake_gateway::{FakeGateway, WatchLog};
 
@@ -118,7 +120,9 @@ impl Harness {
         });
         for me in [COPIES[0], COPIES[1], OPERATOR] {
             let (network, layout) = (network.clone(), layout.clone());
-            world.add("evaluator", move |io| QueryEvaluator::new(io, network.clone(), layout.clone(), me));
+            world.add("evaluator", move |io| {
+                QueryEvaluator::new(io, Catalog::first(network.clone(), layout.clone()), me)
+            });
         }
         world.add("gateway", |_| Ok(FakeGateway::default()));
         let mut harness =

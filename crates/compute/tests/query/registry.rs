@@ -13,7 +13,7 @@ use cutwater_protocol::{
 use cutwater_rows::{ChangesBuilder, Sign, Value};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, simulated::World};
 use cutwater_topology::{
-    Definition, Layout, Limits, Network, NodeKind, Placement, Publisher, Quotas, Shard, SourceId, ViewId,
+    Catalog, Definition, Layout, Limits, Network, NodeKind, Placement, Publisher, Quotas, Shard, SourceId, ViewId,
 };
 
 use crate::fake_gateway::FakeGateway;
@@ -61,12 +61,12 @@ impl Cluster {
         for (me, node) in layout.iter() {
             let (network, layout) = (network.clone(), layout.clone());
             match node.kind {
-                NodeKind::Log { .. } => {
-                    world.add(&node.name, move |io| LogServer::new(io, network.clone(), layout.clone(), me, settings))
-                }
-                NodeKind::Query { .. } => {
-                    world.add(&node.name, move |io| QueryEvaluator::new(io, network.clone(), layout.clone(), me))
-                }
+                NodeKind::Log { .. } => world.add(&node.name, move |io| {
+                    LogServer::new(io, Catalog::first(network.clone(), layout.clone()), me, settings)
+                }),
+                NodeKind::Query { .. } => world.add(&node.name, move |io| {
+                    QueryEvaluator::new(io, Catalog::first(network.clone(), layout.clone()), me)
+                }),
                 _ if gateways.is_empty() => {
                     world.add("user", move |io| Ok(User { client: Client::new(io, layout.clone()), reply: None }))
                 }

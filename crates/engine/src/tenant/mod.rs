@@ -103,6 +103,11 @@ impl Tenant {
         Tenant { budget, context: Context { parallelism, ..Context::default() }, ..Tenant::default() }
     }
 
+    /// Holds it to another budget from the next commit on.
+    pub fn set_budget(&mut self, budget: Budget) {
+        self.budget = budget;
+    }
+
     /// Stages changes of a view, which has any number that the caller likes. Its rows are counted, as the inputs of
     /// an [`Evaluator`](crate::Evaluator) are. This takes time in proportion to the changes, and is not metered.
     pub fn change(&mut self, view: usize, changes: &Changes) {

@@ -1,4 +1,5 @@
-//! The audit log: who registered or deleted a query, who looked inside, and who was refused. It is a file with a JSON object on each line.
+//! The audit log: who registered or deleted a query, applied a network or looked inside, and who was refused. It is a file with a
+//! JSON object on each line.
 //!
 //! A layer around the routes makes the lines, from a request's method and path and its response's status. It never reads a
 //! header, a query string or a body, so no line can hold a token or a row. A request takes effect even if its client has
@@ -39,6 +40,7 @@ const ACTIONS: &[(Method, &str, &str)] = &[
     (Method::POST, "/v1/queries/{name}/why", "why"),
     (Method::GET, "/v1/relations/{node}/{relation}", "show"),
     (Method::GET, "/v1/tenants/queries", "list_all"),
+    (Method::POST, "/v1/revisions", "apply"),
 ];
 /// Any other request is recorded only if it is refused with one of these, as the action `access`.
 const DENIALS: [StatusCode; 3] = [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN, StatusCode::TOO_MANY_REQUESTS];

@@ -8,7 +8,7 @@ use axum::{
     http::{header, request::Parts},
 };
 use cutwater_api::{ErrorCode, Grant, Subject, TokenError};
-use cutwater_topology::{Network, Shard, SourceId};
+use cutwater_topology::Shard;
 use serde::de::DeserializeOwned;
 
 use super::{
@@ -162,8 +162,4 @@ pub(crate) fn query_names<'a>(names: impl Iterator<Item = &'a str>) -> Result<Ve
     names.dedup();
     names.shrink_to_fit();
     if names.is_empty() { Err(Refusal::new(ErrorCode::BadRequest, "name at least one query")) } else { Ok(names) }
-}
-
-pub(crate) fn source_named(network: &Network, name: &str) -> Option<SourceId> {
-    network.source_named(name)
 }

@@ -39,7 +39,8 @@ use cutwater_runtime::{
     Fatal, NodeId, Secrets,
     process::{Process, listening_address, open_file_limit},
 };
-use cutwater_topology::{Layout, Network, Node, NodeKind};
+use cutwater_topology::{Catalog, Layout, Network, Node, NodeKind, Reconfigure};
+use tokio::sync::watch;
 
 pub use self::{audit::AuditFile, oidc::IdentityProvider, routes::openapi, tls::Tls};
 use self::{
@@ -75,8 +76,8 @@ pub struct Options {
 
 /// The state that the handlers of one HTTP thread share.
 struct AppState {
-    network: Arc<Network>,
-    layout: Arc<Layout>,
+    /// The role's, as of its last change.
+    catalog: watch::Receiver<Arc<Catalog>>,
     metrics: Arc<Metrics>,
     accounts: Arc<Accounts>,
     /// Only this thread takes the lock.
@@ -86,28 +87,36 @@ struct AppState {
     redirector: Redirector,
 }
 
-/// Runs a gateway on its port, until it cannot go on.
-pub fn serve(mut process: Process, network: Arc<Network>, layout: Arc<Layout>, me: NodeId, options: Options) -> Fatal {
-    match start(&mut process, network, layout, me, &options) {
-        Ok(mut driver) => process.run(&mut driver),
-        Err(fatal) => fatal,
+impl AppState {
+    fn catalog(&self) -> Arc<Catalog> {
+        self.catalog.borrow().clone()
+    }
+
+    /// That of the present revision.
+    fn network(&self) -> Arc<Network> {
+        self.catalog.borrow().network().clone()
+    }
+
+    fn layout(&self) -> Arc<Layout> {
+        self.catalog.borrow().layout.clone()
     }
 }
 
-fn start(
+/// Serves HTTP on a gateway's port, and gives the role for its process to run.
+pub fn serve(
     process: &mut Process,
-    network: Arc<Network>,
-    layout: Arc<Layout>,
+    catalog: Arc<Catalog>,
     me: NodeId,
     options: &Options,
-) -> Result<RoleDriver, Fatal> {
+) -> Result<impl Reconfigure + use<>, Fatal> {
+    let (network, layout) = (catalog.network().clone(), catalog.layout.clone());
     let metrics = Arc::new(Metrics::new());
     let tls = options.tls.clone().map(|tls| tls.watch(&metrics)).transpose().map_err(Fatal::config)?;
     let verifier = Verifier::new(options.secrets.all()).map_err(Fatal::config)?;
     let max_connections = limits::max_connections(&network.limits, open_file_limit(), &layout);
-    let gateway = Gateway::new(process, network.clone(), layout.clone(), me, &options.secrets)?;
-    let mut driver = RoleDriver::new(gateway);
-    let accounts = Arc::new(Accounts::new(network.clone(), max_connections));
+    let gateway = Gateway::new(process, catalog, me, &options.secrets)?;
+    let accounts = Arc::new(Accounts::new(&network, max_connections));
+    let mut driver = RoleDriver::new(gateway, accounts.clone());
     let start_oidc = |provider| OidcVerifier::start(provider, &options.dir, &metrics).map(Arc::new);
     let oidc = options.identity_provider.clone().map(start_oidc).transpose()?;
     let start_audit_log = |file| AuditLog::start(file, layout.node(me).name.clone(), &metrics);
@@ -117,8 +126,7 @@ fn start(
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (role, forwarder) = driver.new_handle(process.waker());
         let app = AppState {
-            network: network.clone(),
-            layout: layout.clone(),
+            catalog: driver.catalog.subscribe(),
             metrics: metrics.clone(),
             accounts: accounts.clone(),
             verifier: Mutex::new(verifier.clone()),

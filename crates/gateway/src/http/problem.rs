@@ -26,9 +26,12 @@ pub(crate) struct HttpError {
 
 fn status(code: ErrorCode) -> StatusCode {
     match code {
-        ErrorCode::BadRequest | ErrorCode::BadBody | ErrorCode::BadQuery | ErrorCode::BadRow | ErrorCode::BadCursor => {
-            StatusCode::BAD_REQUEST
-        }
+        ErrorCode::BadRequest
+        | ErrorCode::BadBody
+        | ErrorCode::BadQuery
+        | ErrorCode::BadRow
+        | ErrorCode::BadNetwork
+        | ErrorCode::BadCursor => StatusCode::BAD_REQUEST,
         ErrorCode::BadToken | ErrorCode::TokenExpired => StatusCode::UNAUTHORIZED,
         ErrorCode::Forbidden => StatusCode::FORBIDDEN,
         ErrorCode::UnknownPath
@@ -38,12 +41,16 @@ fn status(code: ErrorCode) -> StatusCode {
         | ErrorCode::UnknownProgram
         | ErrorCode::UnknownRelation
         | ErrorCode::UnknownRow
+        | ErrorCode::UnknownRevision
         | ErrorCode::QueryDeleted => StatusCode::NOT_FOUND,
         ErrorCode::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
         ErrorCode::BodyTooSlow => StatusCode::REQUEST_TIMEOUT,
-        ErrorCode::SeqConflict | ErrorCode::QueryConflict | ErrorCode::QueryFailed | ErrorCode::NotAcked => {
-            StatusCode::CONFLICT
-        }
+        ErrorCode::SeqConflict
+        | ErrorCode::QueryConflict
+        | ErrorCode::QueryFailed
+        | ErrorCode::NotAcked
+        | ErrorCode::RevisionConflict
+        | ErrorCode::BreaksQueries => StatusCode::CONFLICT,
         ErrorCode::CursorGone | ErrorCode::LogGone => StatusCode::GONE,
         ErrorCode::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
         ErrorCode::TooManyQueries
@@ -68,6 +75,14 @@ impl From<Diagnostics> for HttpError {
         let refusal = Refusal::new(ErrorCode::BadQuery, format!("line {line}, column {column}: {message}"));
         let errors = diagnostics.into_iter().map(rule_error).collect();
         HttpError { refusal, errors: Some(errors) }
+    }
+}
+
+impl HttpError {
+    /// The errors of a network.
+    pub(crate) fn bad_network(diagnostics: Diagnostics) -> Self {
+        let HttpError { refusal, errors } = diagnostics.into();
+        HttpError { refusal: Refusal { code: ErrorCode::BadNetwork, ..refusal }, errors }
     }
 }
 
@@ -99,7 +114,9 @@ impl From<QueryRejection> for HttpError {
 impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
         let HttpError { refusal: Refusal { code, mut detail, limit }, errors } = self;
-        detail.truncate(detail.floor_char_boundary(DETAIL_BYTES));
+        if code != ErrorCode::BreaksQueries {
+            detail.truncate(detail.floor_char_boundary(DETAIL_BYTES));
+        }
         let (status, first) = (status(code), errors.iter().flatten().next());
         let problem = Problem {
             title: status.canonical_reason().unwrap_or_default().to_owned(),

@@ -86,7 +86,7 @@ impl FromRequestParts<Arc<AppState>> for RedirectCheck {
     async fn from_request_parts(parts: &mut Parts, app: &Arc<AppState>) -> Result<Self, Self::Rejection> {
         let (connection, redirector) = (connection(parts), &app.redirector);
         let state = &connection.redirects;
-        let may_follow = || can_follow(&parts.headers, &app.layout.node(redirector.me).authority());
+        let may_follow = || can_follow(&parts.headers, &app.layout().node(redirector.me).authority());
         let reason = if redirector.policy.borrow().sheds(state.socket as u64) && !state.was_shed.load(Relaxed) {
             may_follow().then_some(Reason::Slow)
         } else if !state.count(&parts.uri) {
@@ -118,13 +118,14 @@ impl RedirectCheck {
             }
             Reason::Slow => {
                 state.was_shed.store(true, Relaxed);
-                let near =
-                    Vec::from_iter(healthy.iter().copied().filter(|&other| app.layout.are_near(other, redirector.me)));
+                let near = Vec::from_iter(
+                    healthy.iter().copied().filter(|&other| app.layout().are_near(other, redirector.me)),
+                );
                 (if near.is_empty() { healthy.clone() } else { near }, tried)
             }
         };
-        let url = app.layout.node(fastrand::choice(gateways)?).url(redirector.tls);
-        let name = &app.network.sources[source.0].name;
+        let url = app.layout().node(fastrand::choice(gateways)?).url(redirector.tls);
+        let name = app.network().sources[source.0].name.clone();
         Some(Redirect::temporary(&format!("{url}/v1/sources/{name}/{endpoint}?tried={tried}")))
     }
 }

@@ -9,6 +9,7 @@
 use std::{
     hash::BuildHasher,
     sync::{
+        Arc,
         atomic::{AtomicU64, Ordering},
         mpsc::{Receiver, Sender},
     },
@@ -17,13 +18,14 @@ use std::{
 
 use cutwater_api::ErrorCode;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, Role, process::Waker};
+use cutwater_topology::{Catalog, Reconfigure};
 use foldhash::{HashMap, fast::RandomState};
 use tokio::sync::{
     mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     oneshot, watch,
 };
 
-use super::fair_queue::FairQueue;
+use super::{fair_queue::FairQueue, limits::Accounts};
 use crate::{Gateway, RedirectPolicy, Refusal, Reply, Request, RequestId};
 
 /// The weight in the fair queue of a reply that opens or ends a stream.
@@ -56,6 +58,8 @@ pub(crate) struct RoleDriver {
     outboxes: Vec<Outbox>,
     /// The gateway's, as of its last poll.
     pub(crate) policy: watch::Sender<RedirectPolicy>,
+    pub(crate) catalog: watch::Sender<Arc<Catalog>>,
+    accounts: Arc<Accounts>,
 }
 
 struct Outbox {
@@ -73,9 +77,10 @@ type Replies = Vec<(RequestId, Reply)>;
 const SERIAL_BITS: u32 = 56;
 
 impl RoleDriver {
-    pub(crate) fn new(gateway: Gateway) -> Self {
+    pub(crate) fn new(gateway: Gateway, accounts: Arc<Accounts>) -> Self {
         let (sender, commands) = std::sync::mpsc::channel();
-        RoleDriver { gateway, commands, sender, outboxes: Vec::new(), policy: watch::Sender::default() }
+        let (policy, catalog) = (watch::Sender::default(), watch::Sender::new(gateway.catalog().clone()));
+        RoleDriver { gateway, commands, sender, outboxes: Vec::new(), policy, catalog, accounts }
     }
 
     /// A handle for one more thread, and the forwarder to run there.
@@ -86,6 +91,15 @@ impl RoleDriver {
         self.outboxes.push(Outbox { forwarder: reply_sender, replies: Vec::new() });
         let handle = RoleHandle { to_forwarder, next_id, hasher: RandomState::default() };
         (handle, forward(outgoing, replies, self.sender.clone(), waker))
+    }
+}
+
+impl Reconfigure for RoleDriver {
+    fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
+        self.gateway.reconfigure(io, catalog)?;
+        self.accounts.set_quotas(&catalog.network().quotas);
+        self.catalog.send_replace(catalog.clone());
+        Ok(())
     }
 }
 

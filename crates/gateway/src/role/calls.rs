@@ -28,6 +28,7 @@ pub(super) struct CallTag {
 pub(super) enum Purpose {
     Source,
     Registry,
+    Catalog,
     /// The reply is for a watch, and not for its client.
     Lookup,
     /// The tip, against which an acknowledgement's cursor is checked.
@@ -56,6 +57,9 @@ pub(super) fn interpret(purpose: Purpose, reply: log::Reply) -> Reply {
         log::Reply::Listed { queries, more } => Reply::Listed { queries, more },
         log::Reply::Scanned { queries, next } => Reply::Scanned { queries, next },
         log::Reply::Status(status) => Reply::Status(status),
+        log::Reply::Tip(tip) => Reply::Tip(tip),
+        log::Reply::Catalog(catalog) => Reply::CatalogVersion(catalog.tag.version),
+        log::Reply::Conflict if purpose == Purpose::Catalog => Reply::CatalogIsStale,
         refused => Reply::Refused(refusal(purpose, refused)),
     }
 }
@@ -79,6 +83,10 @@ pub(super) fn refusal(purpose: Purpose, reply: log::Reply) -> Refusal {
             format!("the positions in `follows` were not reached within {FOLLOWS_TIMEOUT:?}"),
         ),
         log::Reply::QuotaExceeded(exceeded) => exceeded.into(),
+        log::Reply::NoSuchView => {
+            Refusal::new(ErrorCode::Unavailable, "a new revision has changed the views; send the request again")
+        }
+        log::Reply::WouldBreak(broken) => Refusal::new(ErrorCode::BreaksQueries, broken.to_string()),
         log::Reply::NoSuchQuery(name) => unknown_query(&name),
         log::Reply::Overloaded(why) => {
             let limit = match why {

@@ -16,8 +16,6 @@ use crate::{Cursor, Refusal, cursor::CursorKey};
 const CUT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How many event headers are cached. Nearly all events are of the last few cuts.
 const CACHED_HEADERS: usize = 256;
-/// The revision of the network with which a cluster was started.
-const FIRST_REVISION: u64 = 1;
 
 /// All that an event says of its cut. It is made once for the thousands of events that share it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -90,19 +88,14 @@ impl Cuts {
         self.key.check(tip, cursor).ok_or_else(|| Refusal::new(ErrorCode::CursorGone, why))
     }
 
-    /// `None` if the cut is yet to be heard of, or below the floor and forgotten.
-    pub(super) fn event_header(&mut self, cut: Cut) -> Option<Arc<EventHeader>> {
+    /// The header of a cut at which the revision of this number is in force. `None` if the cut is yet to be heard of, or below the floor and forgotten.
+    pub(super) fn event_header(&mut self, cut: Cut, revision: u64) -> Option<Arc<EventHeader>> {
         let slot = cut.0 as usize % CACHED_HEADERS;
         if self.headers[slot].as_ref().is_none_or(|event_header| event_header.cut != cut) {
             let vector = self.follower.at(cut)?.clone();
             let cursor = self.key.name(self.epoch(), self.follower.lineage(), cut).to_string();
-            self.headers[slot] = Some(Arc::new(EventHeader {
-                cut,
-                revision: FIRST_REVISION,
-                cursor,
-                time: format_time(vector.time),
-                vector,
-            }));
+            self.headers[slot] =
+                Some(Arc::new(EventHeader { cut, revision, cursor, time: format_time(vector.time), vector }));
         }
         self.headers[slot].clone()
     }

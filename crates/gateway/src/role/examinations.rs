@@ -165,7 +165,11 @@ impl Entry {
     fn ask(&mut self, io: &mut dyn Io, shared: &mut Shared, layout: &Layout, cut: Cut) -> Result<(), Refusal> {
         let Examine { asker, question, cursor } = self.request.clone();
         let is_kept = cut >= shared.cuts.follower.floor();
-        let header = shared.cuts.event_header(cut).filter(|_| is_kept);
+        let revision = shared.catalog.revision_at((shared.cuts.epoch(), cut));
+        if is_kept && revision.is_none() {
+            return Err(unavailable("a revision is coming into force"));
+        }
+        let header = revision.and_then(|revision| shared.cuts.event_header(cut, revision.number)).filter(|_| is_kept);
         let header = header.ok_or_else(|| refusal(Failure::Gone, cursor.is_some()))?;
         let at = ExaminedCut {
             epoch: shared.cuts.epoch(),
@@ -176,7 +180,9 @@ impl Entry {
             cursor: header.cursor.clone(),
             time: header.time.clone(),
             registry: header.vector.registry(),
-            positions: (0..shared.network.sources.len()).map(|it| header.vector.position(SourceId(it))).collect(),
+            positions: (0..shared.catalog.network().sources.len())
+                .map(|it| header.vector.position(SourceId(it)))
+                .collect(),
         };
         let examiners = layout.examiners();
         let first = match Shard::of(asker.as_bytes(), examiners.len() as u32) {

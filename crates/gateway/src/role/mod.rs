@@ -28,7 +28,7 @@ use cutwater_protocol::{
     report::{Progress, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets, Service};
-use cutwater_topology::{Layout, Network, Publisher, SourceId};
+use cutwater_topology::{Catalog, Publisher, Reconfigure, SourceId};
 
 pub(crate) use self::cuts::format_time;
 use self::{
@@ -75,7 +75,7 @@ struct Ack {
 
 /// What all requests are served with: the cuts so far, and a client of the logs.
 struct Shared {
-    network: Arc<Network>,
+    catalog: Arc<Catalog>,
     cuts: Cuts,
     logs: Client<CallTag>,
     replies: Vec<(RequestId, Reply)>,
@@ -83,26 +83,26 @@ struct Shared {
 
 impl Gateway {
     /// A gateway that has yet to receive its first cut. The secrets are the cluster's, and sign cursors.
-    pub fn new(
-        io: &mut dyn Io,
-        network: Arc<Network>,
-        layout: Arc<Layout>,
-        me: NodeId,
-        secrets: &Secrets,
-    ) -> Result<Gateway, Fatal> {
-        let cuts = Cuts::new(CutFollower::new(&network, &layout, me), secrets);
+    pub fn new(io: &mut dyn Io, catalog: Arc<Catalog>, me: NodeId, secrets: &Secrets) -> Result<Gateway, Fatal> {
+        let layout = catalog.layout.clone();
+        let cuts = Cuts::new(CutFollower::new(&layout, me), secrets);
         Ok(Gateway {
             watches: Watches::new(&layout),
             examinations: Examinations::new(layout.clone()),
             profiles: Profiles::default(),
             unverified_acks: BTreeMap::new(),
             early_acks: BTreeMap::new(),
-            reporter: Reporter::new(&layout),
+            reporter: Reporter::new(&catalog),
             shedder: LoadShedder::new(&layout, me),
             has_discovered_all: false,
             receives_cuts: false,
-            shared: Shared { network, cuts, logs: Client::new(io, layout), replies: Vec::new() },
+            shared: Shared { catalog, cuts, logs: Client::new(io, layout), replies: Vec::new() },
         })
+    }
+
+    /// The latest catalog that it has been given.
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        &self.shared.catalog
     }
 
     /// Whether it can take writes and queries.
@@ -181,6 +181,11 @@ impl Gateway {
             Request::Examine(request) => self.examinations.open(io, shared, request_id, request),
             Request::Profile(node) => self.profiles.ask(io, request_id, node),
             Request::Status => shared.call(io, request_id, Purpose::Registry, log::Request::Status),
+            Request::Tip => shared.call(io, request_id, Purpose::Catalog, log::Request::Tip),
+            Request::CatalogVersion => shared.call(io, request_id, Purpose::Catalog, log::Request::Catalog),
+            Request::SetCatalog(change) => {
+                shared.call(io, request_id, Purpose::Catalog, log::Request::Change(Command::SetCatalog(change)));
+            }
         }
         Ok(())
     }
@@ -270,9 +275,20 @@ impl Gateway {
 
     /// `has_leader` starts the search for a leader, so it is called for every log, and not only up to the first without one.
     fn discover(&mut self) {
-        let sources = (0..self.shared.network.sources.len()).map(|source| Publisher::Source(SourceId(source)));
+        let sources =
+            (0..self.shared.catalog.network().sources.len()).map(|source| Publisher::Source(SourceId(source)));
         let leaderless = sources.chain([Publisher::Registry]).filter(|&log| !self.shared.logs.has_leader(log)).count();
         self.has_discovered_all = leaderless == 0 && self.watches.can_be_served();
+    }
+}
+
+impl Reconfigure for Gateway {
+    fn reconfigure(&mut self, _: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
+        self.shared.catalog = catalog.clone();
+        self.shared.logs.reconfigure(catalog.layout.clone());
+        self.reporter.reconfigure(catalog);
+        self.watches.wake_for_catalog();
+        Ok(())
     }
 }
 
@@ -286,7 +302,7 @@ impl Role for Gateway {
             Service::Profile => self.profiles.handle(io, &mut self.shared, link, event)?,
             Service::Report => self.reporter.handle(link, &event),
             Service::Ping => self.shedder.pinger.handle(io.now(), link, event)?,
-            Service::Replication | Service::Group => io.close(link),
+            Service::Replication | Service::Group | Service::Catalog => io.close(link),
         }
         Ok(())
     }

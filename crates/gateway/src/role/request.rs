@@ -5,8 +5,9 @@ use std::{sync::Arc, time::Duration};
 use cutwater_datalog::{Diagnostics, profile::Profile};
 use cutwater_protocol::{
     Position,
+    catalog::CatalogChange,
     log::{
-        LatestWrite, QueryName, RegisteredQuery, Registration, Status,
+        LatestWrite, QueryName, RegisteredQuery, Registration, Status, Tip,
         batch::Batch,
         pages::{Page, PageToken},
     },
@@ -97,6 +98,12 @@ pub enum Request {
     },
     /// Has an examiner answer a question: a [`Reply::Part`], and another for each credit, up to the last.
     Examine(Examine),
+    /// Asks for the latest cut: [`Reply::Tip`].
+    Tip,
+    /// Asks for the version of the catalog, which the gateway may have yet to get: [`Reply::CatalogVersion`].
+    CatalogVersion,
+    /// Replaces the catalog: [`Reply::Done`], or [`Reply::CatalogIsStale`] if another version has come first.
+    SetCatalog(CatalogChange),
 }
 
 impl Request {
@@ -186,6 +193,14 @@ pub enum Reply {
     Status(Box<Status>),
     /// The watch can be served. Its queries depend on these sources, which are in order.
     Opened(Vec<SourceId>),
+    /// From the next piece on, which is of another revision, they depend on these.
+    Sources(Vec<SourceId>),
+    /// The latest cut.
+    Tip(Tip),
+    /// The version of the registry's catalog.
+    CatalogVersion(u64),
+    /// The change was not made, or was made by an earlier attempt.
+    CatalogIsStale,
     /// An event or some of one, whose runs index [`Watch::queries`]. Give its weight back as credit once it is used.
     Piece(Arc<EventHeader>, Piece),
     /// The watch is over through no fault of its own: resume it after its last whole event, at any gateway.

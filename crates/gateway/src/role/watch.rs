@@ -5,10 +5,13 @@
 //!                                   ▲────────────┘ to another copy, after the last whole event
 //! ```
 //!
-//! No piece goes to the client before the gateway has its cut, and none goes twice. A watch that has passed on part of
+//! No piece goes to the client before the gateway has its cut and its revision, and none goes twice. A watch that has passed on part of
 //! an event cannot change copy, as the copies need not agree on the order of its rows: it is interrupted instead.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use cutwater_api::ErrorCode;
 use cutwater_protocol::{
@@ -18,7 +21,7 @@ use cutwater_protocol::{
     watch::{EndReason, Piece, PieceKind, Start, Subscription},
 };
 use cutwater_runtime::{Instant, Io};
-use cutwater_topology::{Publisher, Quota, QuotaExceeded, SourceId};
+use cutwater_topology::{Publisher, Quota, QuotaExceeded, Revision, RevisionId, SourceId, ViewId};
 
 use super::{
     Reply, RequestId, Shared, Watch, WatchStart, calls,
@@ -89,9 +92,11 @@ pub(super) struct WatchState {
     request_id: RequestId,
     pub(super) request: Watch,
     stage: Stage,
-    /// From the lookup: the queries' ids, and the sources on which they depend.
+    /// From the lookup: the queries' ids, and the views that they read.
     ids: Vec<QueryId>,
-    sources: Vec<SourceId>,
+    views: Vec<ViewId>,
+    /// The revision whose sources the client was last told of.
+    revision: RevisionId,
     /// The cut log's latest cut, after the lookup. No gateway had served a later one when the request came.
     tip: Cut,
     /// Where a new subscription would start.
@@ -118,7 +123,8 @@ impl WatchState {
             request,
             stage: Stage::LookingUp,
             ids: Vec::new(),
-            sources: Vec::new(),
+            views: Vec::new(),
+            revision: RevisionId::FIRST,
             tip: Cut(0),
             start,
             inbox: VecDeque::new(),
@@ -160,6 +166,10 @@ impl WatchState {
 
     pub(super) fn receive(&mut self, reply: watch::Reply) {
         self.inbox.push_back(reply);
+    }
+
+    pub(super) fn has_replies(&self) -> bool {
+        !self.inbox.is_empty()
     }
 
     pub(super) fn credit(&mut self, io: &mut dyn Io, weight: usize) {
@@ -271,10 +281,7 @@ impl WatchState {
             self.start = Start::After(cut);
         }
         self.ids = queries.iter().map(|query| query.id).collect();
-        let views = queries.iter().flat_map(|query| &query.views);
-        self.sources = views.flat_map(|view| &shared.network.views[view].sources).copied().collect();
-        self.sources.sort_unstable();
-        self.sources.dedup();
+        self.views = BTreeSet::from_iter(queries.iter().flat_map(|query| &query.views).copied()).into_iter().collect();
         self.stage = Stage::Resolved;
         Ok(())
     }
@@ -333,6 +340,10 @@ impl WatchState {
                     self.inbox.push_front(watch::Reply::Piece(id, piece));
                     return Ok(Some((Publisher::Cuts, cut)));
                 }
+                watch::Reply::Piece(id, piece) if piece.revision.0 > context.shared.catalog.version => {
+                    self.inbox.push_front(watch::Reply::Piece(id, piece));
+                    return Ok(None);
+                }
                 watch::Reply::Piece(_, piece) => self.emit(context, piece)?,
                 // What may yet be refused for taking too long opens only with its first piece.
                 watch::Reply::Accepted(_)
@@ -348,17 +359,31 @@ impl WatchState {
     fn open(&mut self, shared: &mut Shared) {
         if !self.opened {
             self.opened = true;
-            shared.replies.push((self.request_id, Reply::Opened(std::mem::take(&mut self.sources))));
+            shared.replies.push((self.request_id, Reply::Opened(self.follow(shared.catalog.present()))));
         }
+    }
+
+    /// Goes by a revision from now on, and gives the sources on which the queries depend in that.
+    fn follow(&mut self, revision: &Revision) -> Vec<SourceId> {
+        self.revision = revision.id;
+        let views = self.views.iter().filter_map(|view| revision.network.views.get(view));
+        BTreeSet::from_iter(views.flat_map(|view| &view.sources).copied()).into_iter().collect()
     }
 
     /// Hands the client a piece with its cut's header, unless it is progress that the client does not want yet.
     fn emit(&mut self, context: &mut Context, piece: Piece) -> Result<(), WatchEnd> {
         // The floor has overtaken a slow reader. The evaluator knows what, if anything, can still be served.
-        let Some(event_header) = context.shared.cuts.event_header(piece.cut) else {
+        let Shared { catalog, cuts, .. } = &mut *context.shared;
+        let Some(event_header) =
+            catalog.revision(piece.revision).and_then(|it| cuts.event_header(piece.cut, it.number))
+        else {
             return Ok(self.fail_over(context, FailoverReason::Lost)?);
         };
         self.open(context.shared);
+        if piece.revision != self.revision {
+            let sources = self.follow(context.shared.catalog.revision(piece.revision).expect("just found"));
+            context.shared.replies.push((self.request_id, Reply::Sources(sources)));
+        }
         let answered = piece.last && self.start == Start::Answer;
         self.is_within_event = !piece.last;
         if piece.last {
@@ -393,7 +418,7 @@ impl WatchState {
             )),
             EndReason::Gone => Err(new_epoch()),
             EndReason::Trimmed => {
-                let limit = context.shared.network.quotas.of(&self.request.tenant).history;
+                let limit = context.shared.catalog.network().quotas.of(&self.request.tenant).history;
                 Err(gone(&format!(
                     "what comes next is no longer kept: {}",
                     QuotaExceeded { quota: Quota::History, limit }

@@ -124,13 +124,19 @@ impl Watches {
         self.evaluators.poll(io).min(self.deadlines.first().unwrap_or(Instant::NEVER))
     }
 
+    /// Makes due the watches that have a piece of a revision which the gateway did not know.
+    pub(super) fn wake_for_catalog(&mut self) {
+        self.due
+            .extend(self.watches.iter().filter(|(_, watch)| watch.has_replies()).map(|(&request_id, _)| request_id));
+    }
+
     /// Makes due the watches whose cut or position has been reached.
     fn wake_for_cuts(&mut self, shared: &Shared) {
         let follower = &shared.cuts.follower;
         let Some(latest) = follower.latest().filter(|&latest| self.latest != Some(latest)) else { return };
         self.latest = Some(latest);
         let vector = follower.at(latest).expect("the follower has its latest cut");
-        let sources = (0..shared.network.sources.len()).map(SourceId);
+        let sources = (0..shared.catalog.network().sources.len()).map(SourceId);
         let positions = sources.map(|source| (Publisher::Source(source), vector.position(source).0));
         for (log, reached) in positions.chain([(Publisher::Registry, vector.registry().0), (Publisher::Cuts, latest.0)])
         {

@@ -19,7 +19,7 @@ use cutwater_runtime::{
     Fatal, NodeId, Secrets,
     process::{Config, Process, SocketFolder},
 };
-use cutwater_topology::{Layout, Network, NodeKind};
+use cutwater_topology::{Catalog, Layout, Network, NodeKind};
 use reqwest::blocking::{Client, RequestBuilder, Response};
 use serde_json::{Value, json};
 
@@ -82,28 +82,27 @@ fn run(network: Arc<Network>, layout: Arc<Layout>, me: NodeId, dir: &Path, tls: 
         sockets: dir.join("sockets"),
     })?;
     match node.kind {
-        NodeKind::Log { .. } => LogServer::new(&mut process, network, layout, me, Settings::default())
+        NodeKind::Log { .. } => LogServer::new(&mut process, Catalog::first(network, layout), me, Settings::default())
             .map(|mut role| process.run(&mut role)),
-        NodeKind::Query { .. } => {
-            QueryEvaluator::new(&mut process, network, layout, me).map(|mut role| process.run(&mut role))
-        }
+        NodeKind::Query { .. } => QueryEvaluator::new(&mut process, Catalog::first(network, layout), me)
+            .map(|mut role| process.run(&mut role)),
         NodeKind::Examiner => {
-            let mut role = Examiner::new(&mut process, network, layout, me);
+            let mut role = Examiner::new(&mut process, Catalog::first(network, layout), me);
             Ok(process.run(&mut role))
         }
-        _ => Ok(serve(
-            process,
-            network,
-            layout,
+        _ => serve(
+            &mut process,
+            Catalog::first(network, layout),
             me,
-            Options {
+            &Options {
                 secrets: Secrets::only(SECRET),
                 tls: Some(tls),
                 identity_provider: None,
                 audit_file: None,
                 dir: dir.join(&node.name),
             },
-        )),
+        )
+        .map(|mut role| process.run(&mut role)),
     }
 }
 

@@ -17,7 +17,7 @@ use cutwater_protocol::{
 };
 use cutwater_rows::{ChangesBuilder, Sign};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets, Service, simulated::World};
-use cutwater_topology::{Layout, Network, NodeKind, Shard, SourceId};
+use cutwater_topology::{Catalog, Layout, Network, NodeKind, Shard, SourceId};
 
 use crate::{SECRET, plan};
 
@@ -80,19 +80,26 @@ impl Cluster {
             let settings = Settings { retention: RETENTION, ..Settings::default() };
             match node.kind {
                 NodeKind::Log { .. } => {
-                    world.add(name, move |io| LogServer::new(io, network.clone(), layout.clone(), me, settings));
+                    world.add(name, move |io| {
+                        LogServer::new(io, Catalog::first(network.clone(), layout.clone()), me, settings)
+                    });
                 }
                 NodeKind::Query { .. } => {
-                    world.add(name, move |io| QueryEvaluator::new(io, network.clone(), layout.clone(), me));
+                    world.add(name, move |io| {
+                        QueryEvaluator::new(io, Catalog::first(network.clone(), layout.clone()), me)
+                    });
                 }
                 NodeKind::Examiner => {
-                    world.add(name, move |io| Ok(Examiner::new(io, network.clone(), layout.clone(), me)));
+                    world.add(name, move |io| {
+                        Ok(Examiner::new(io, Catalog::first(network.clone(), layout.clone()), me))
+                    });
                 }
                 _ => {
                     let keep =
                         |gateway| BufferedGateway { gateway, replies: BTreeMap::new(), cuts_from: None, held: None };
                     gateway = world.add(name, move |io| {
-                        Gateway::new(io, network.clone(), layout.clone(), me, &Secrets::only(SECRET)).map(keep)
+                        Gateway::new(io, Catalog::first(network.clone(), layout.clone()), me, &Secrets::only(SECRET))
+                            .map(keep)
                     });
                 }
             }

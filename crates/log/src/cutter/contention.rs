@@ -47,14 +47,20 @@ impl Contention {
         for (id, node) in layout.iter().filter(|(_, node)| !node.kind.is_standby()) {
             let stage = match node.kind {
                 NodeKind::Log { .. } => 0,
-                NodeKind::Program { .. } => 1,
+                NodeKind::Program { program, .. } if network.programs.contains_key(&program) => 1,
                 NodeKind::Query { .. } => 2,
                 NodeKind::Gateway => 3,
-                NodeKind::Examiner => continue,
+                NodeKind::Program { .. } | NodeKind::Examiner => continue,
             };
             stages[stage].hosts.entry(node.host.clone()).or_default().push(id);
         }
         Contention { stages, samples: BTreeMap::new() }
+    }
+
+    /// Takes the present network, and a later layout.
+    pub(super) fn reconfigure(&mut self, network: &Network, layout: &Layout) {
+        self.stages = Contention::new(network, layout).stages;
+        self.samples.retain(|node, _| layout.nodes.contains_key(node));
     }
 
     /// Takes the totals that a node has reported. Those begin again from zero when the node restarts.

@@ -14,7 +14,7 @@ use cutwater_protocol::{
     report::{Failure, Report},
 };
 use cutwater_runtime::{Instant, Io, Link};
-use cutwater_topology::{Layout, NodeKind, ProgramId, Publisher};
+use cutwater_topology::{Catalog, Layout, NodeKind, ProgramId, Publisher};
 
 use super::health::{FRESH, Health};
 use crate::machine::{Begins, Cuts};
@@ -47,14 +47,18 @@ impl GapKeeper {
     }
 
     /// A report has come on a link, and is in `health`.
-    pub(super) fn on_report(&mut self, now: Instant, link: Link, layout: &Layout, health: &Health) {
+    pub(super) fn on_report(&mut self, now: Instant, link: Link, catalog: &Catalog, health: &Health) {
+        let layout = &catalog.layout;
         let Some(program) = program_of(layout, link) else { return };
         if self.links.insert((program, link)) {
             self.owed.insert((program, link));
         }
         let verdict = match health.last_report(now, link.peer) {
             Some((&Report { evaluable: Some((epoch, cut)), .. }, _)) => Some(Verdict::Evaluable(epoch, cut)),
-            Some((Report { failure: Some(_), .. }, _)) if now >= self.has_heard_all => {
+            // A staged program that fails has its revision refused instead.
+            Some((Report { failure: Some(_), .. }, _))
+                if now >= self.has_heard_all && !catalog.span(program).is_staged =>
+            {
                 failure_of_all(now, program, layout, health).map(Verdict::Failed)
             }
             _ => None,

@@ -2,12 +2,14 @@
 //!
 //! A *unit* is a program or a shard of tenants, with all its copies. It has come as far as its best copy. A copy that has
 //! workers is silent if any one of them is, as the others can do nothing without it.
+//!
+//! A program that is staged or has been replaced is no unit: it has no write refused, and holds the floor only while it lives.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_protocol::{Cut, Epoch, log::NodeStatus, report::Report};
 use cutwater_runtime::{Instant, NodeId};
-use cutwater_topology::{Layout, NodeKind};
+use cutwater_topology::{Layout, NodeKind, ProgramId};
 
 /// A node is silent once its last report is this old.
 pub(super) const FRESH: Duration = Duration::from_secs(4);
@@ -23,13 +25,15 @@ pub(super) struct Health {
     units: Vec<Vec<NodeId>>,
     /// For each node that is one of several workers, all of them.
     groups: BTreeMap<NodeId, Vec<NodeId>>,
+    /// The copies of the programs of other revisions than the present one.
+    others: Vec<NodeId>,
     nodes: BTreeMap<NodeId, Option<LastReport>>,
 }
 
-struct LastReport {
-    report: Report,
+pub(super) struct LastReport {
+    pub(super) report: Report,
     at: Instant,
-    lag: Duration,
+    pub(super) lag: Duration,
     trend: LagTrend,
 }
 
@@ -50,19 +54,29 @@ struct LagTrend {
 
 impl Health {
     pub(super) fn new(layout: &Layout) -> Self {
+        let mut health =
+            Health { units: Vec::new(), others: Vec::new(), groups: BTreeMap::new(), nodes: BTreeMap::new() };
+        health.reconfigure(layout, |_| false);
+        health
+    }
+
+    /// Takes a later layout, and keeps the reports of the nodes that stay.
+    pub(super) fn reconfigure(&mut self, layout: &Layout, is_of_another_revision: impl Fn(ProgramId) -> bool) {
+        self.others.clear();
         let mut programs = BTreeMap::<_, Vec<_>>::new();
         let mut shards = BTreeMap::<_, Vec<_>>::new();
         for (id, node) in layout.iter() {
             match node.kind {
+                NodeKind::Program { program, .. } if is_of_another_revision(program) => self.others.push(id),
                 NodeKind::Program { program, .. } => programs.entry(program).or_default().push(id),
                 NodeKind::Query { shard, .. } => shards.entry(shard).or_default().push(id),
                 NodeKind::Log { .. } | NodeKind::Gateway | NodeKind::Examiner => {}
             }
         }
-        let units = programs.into_values().chain(shards.into_values()).collect();
-        let groups =
+        self.units = programs.into_values().chain(shards.into_values()).collect();
+        self.groups =
             layout.nodes.keys().map(|&id| (id, layout.group(id))).filter(|(_, group)| group.len() > 1).collect();
-        Health { units, groups, nodes: layout.nodes.keys().map(|&id| (id, None)).collect() }
+        self.nodes = layout.nodes.keys().map(|&id| (id, self.nodes.remove(&id).flatten())).collect();
     }
 
     /// Takes a report from a node that lags by so much.
@@ -93,11 +107,11 @@ impl Health {
     /// How far towards a cut the floor may rise now: to the least that a live copy needs. Not at all if a unit has none.
     /// A copy that has failed needs nothing: it starts again from the floor, if the others go on without it.
     pub(super) fn allowed(&self, now: Instant, epoch: Epoch, floor: Cut) -> Option<Cut> {
-        let least = |unit: &Vec<NodeId>| {
-            let working = self.live(now, unit).filter(|last| last.report.failure.is_none());
-            working.map(|last| last.needs(epoch)).min().flatten()
-        };
-        self.units.iter().map(least).fold(Some(floor), Option::min)
+        let working = |last: &&LastReport| last.report.failure.is_none();
+        let least =
+            |unit: &Vec<NodeId>| self.live(now, unit).filter(working).map(|last| last.needs(epoch)).min().flatten();
+        let others = self.live(now, &self.others).filter(working).map(|last| last.needs(epoch));
+        self.units.iter().map(least).chain(others).fold(Some(floor), Option::min)
     }
 
     /// The copies that the floor has to wait for, given the cut that it is `due` at and the `lag` of a node at any cut.
@@ -143,7 +157,8 @@ impl Health {
         unit.iter().filter_map(move |&node| self.fresh(now, node))
     }
 
-    fn fresh(&self, now: Instant, node: NodeId) -> Option<&LastReport> {
+    /// A node's last report, unless it is silent.
+    pub(super) fn fresh(&self, now: Instant, node: NodeId) -> Option<&LastReport> {
         let fresh = |node: &NodeId| self.nodes[node].as_ref().filter(|last| now - last.at < FRESH);
         fresh(&node).filter(|_| self.groups.get(&node).into_iter().flatten().all(|worker| fresh(worker).is_some()))
     }
@@ -175,7 +190,7 @@ impl LagTrend {
 mod tests {
     use cutwater_protocol::report::Progress;
     use cutwater_rows::Partition;
-    use cutwater_topology::{Node, ProgramId, Publisher};
+    use cutwater_topology::{Node, Publisher};
 
     use super::*;
     use crate::cutter::floor::Floor;

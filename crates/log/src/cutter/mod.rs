@@ -16,6 +16,7 @@ mod floor;
 mod gaps;
 mod health;
 mod pace;
+mod rollout;
 
 use std::{
     sync::Arc,
@@ -28,11 +29,11 @@ use cutwater_protocol::{
     log::{Reply, Status},
     report::{Progress, Report},
 };
-use cutwater_runtime::{Instant, Io, Link, NodeId};
-use cutwater_topology::{Layout, Network, Publisher};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
+use cutwater_topology::{Catalog, Publisher};
 
 pub(crate) use self::floor::FLOOR_STEPS;
-use self::{contention::Contention, floor::Floor, gaps::GapKeeper, health::Health, pace::Pace};
+use self::{contention::Contention, floor::Floor, gaps::GapKeeper, health::Health, pace::Pace, rollout::Rollout};
 use crate::{
     Settings,
     consensus::generation,
@@ -46,8 +47,9 @@ const CONFIRMATION_LASTS: Duration = Duration::from_secs(1);
 
 pub(crate) struct Cutter {
     /// Seals cuts in the registry.
-    pub(crate) client: Client<(Epoch, Cut)>,
-    retention: Duration,
+    client: Client<(Epoch, Cut)>,
+    rollout: Rollout,
+    settings: Settings,
     /// By slot.
     observed: Vec<Observed>,
     health: Health,
@@ -68,38 +70,60 @@ struct Observed {
 }
 
 impl Cutter {
-    pub(crate) fn new(io: &mut dyn Io, network: &Network, layout: &Arc<Layout>, settings: &Settings) -> Self {
-        Cutter {
+    pub(crate) fn new(io: &mut dyn Io, catalog: &Arc<Catalog>, settings: &Settings) -> Self {
+        let (network, layout) = (catalog.network(), &catalog.layout);
+        let mut cutter = Cutter {
             client: Client::new(io, layout.clone()),
-            retention: settings.retention,
-            observed: vec![Observed::default(); 1 + network.sources.len()],
+            rollout: Rollout::new(io, catalog.clone()),
+            settings: *settings,
+            observed: Vec::new(),
             health: Health::new(layout),
             contention: Contention::new(network, layout),
             floor: None,
             gaps: GapKeeper::new(io.now()),
             pace: Pace::new(settings.pace, network, layout),
             proposed: EntryId::default(),
-        }
+        };
+        cutter.reconfigure(catalog);
+        cutter
+    }
+
+    /// Takes a later catalog.
+    pub(crate) fn reconfigure(&mut self, catalog: &Arc<Catalog>) {
+        let (network, layout) = (catalog.network(), &catalog.layout);
+        self.observed_at(network.sources.len());
+        let is_of_another_revision =
+            |program| !network.programs.contains_key(&program) && catalog.program(program).is_some();
+        self.health.reconfigure(layout, is_of_another_revision);
+        self.contention.reconfigure(network, layout);
+        self.pace.reconfigure(Pace::new(self.settings.pace, network, layout));
+        self.rollout.reconfigure(catalog.clone());
+    }
+
+    /// Takes an event on a link of `Service::Log` that this node dialed.
+    pub(crate) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        self.rollout.client.handle(io, link, event.clone())?;
+        self.client.handle(io, link, event)
     }
 
     /// A replica of a source or of the registry has applied this much.
     pub(crate) fn observe(&mut self, log: Publisher, head: Head) {
-        let furthest = &mut self.observed[slot(log)].furthest;
+        let furthest = &mut self.observed_at(slot(log)).furthest;
         *furthest = head.max(*furthest);
     }
 
     /// A log's leader knows that no replica is further than what has been observed.
     pub(crate) fn confirm_head(&mut self, now: Instant, log: Publisher) {
-        self.observed[slot(log)].confirmed = Some(now);
+        self.observed_at(slot(log)).confirmed = Some(now);
     }
 
     /// Takes a report from a node that lags by so much.
-    pub(crate) fn on_report(&mut self, now: Instant, link: Link, layout: &Layout, report: Report, lag: Duration) {
+    pub(crate) fn on_report(&mut self, now: Instant, link: Link, catalog: &Catalog, report: Report, lag: Duration) {
         let node = link.peer;
         self.contention.on_report(now, node, &report);
         self.pace.review(now, || self.contention.on_path(now));
         self.health.on_report(now, node, report, lag);
-        self.gaps.on_report(now, link, layout, &self.health);
+        self.gaps.on_report(now, link, catalog, &self.health);
     }
 
     /// A link on which reports came has closed.
@@ -152,11 +176,12 @@ impl Cutter {
             Some(epoch) => self.gaps.lead(io, replica.group.term(), epoch, cuts),
             None => self.gaps.follow(),
         }
-        let deadline = self.client.poll(io);
+        let floor = cuts.epoch.filter(|_| leads).map(|epoch| (epoch, cuts.floor));
+        let deadline = self.client.poll(io).min(self.rollout.poll(io, &self.health, floor));
         if !leads || replica.head().end < self.proposed || !replica.group.takes_proposals() {
             return deadline;
         }
-        let moved = self.observed.iter().zip(&cuts.heads).any(|(observed, &known)| observed.furthest > known);
+        let moved = self.observed.iter().enumerate().any(|(slot, observed)| observed.furthest > cuts.head(slot));
         // Reads wait for a leader's first cut.
         let due = self.pace.due(moved || self.gaps.has_verdict() || cuts.entry.term != replica.group.term());
         if io.now() < due {
@@ -169,11 +194,17 @@ impl Cutter {
         deadline
     }
 
+    /// A log may be heard of before the catalog that has it.
+    fn observed_at(&mut self, slot: usize) -> &mut Observed {
+        self.observed.resize(self.observed.len().max(slot + 1), Observed::default());
+        &mut self.observed[slot]
+    }
+
     fn advance_floor(&mut self, io: &mut dyn Io, epoch: Epoch, cuts: &Cuts, leads: bool) {
         if self.floor.as_ref().is_some_and(|floor| floor.epoch() != epoch) {
             self.floor = None;
         }
-        let floor = self.floor.get_or_insert_with(|| Floor::new(self.retention, epoch));
+        let floor = self.floor.get_or_insert_with(|| Floor::new(self.settings.retention, epoch));
         while let Some((sealed, reply)) = self.client.take_reply() {
             floor.on_seal_reply(sealed, &reply);
         }
@@ -190,9 +221,9 @@ impl Cutter {
             return Some(CutEntry { begins: Begins::Epoch(io.random()), time, ..CutEntry::default() });
         };
         let observed = self.observed.iter().map(|observed| observed.furthest).enumerate();
-        let heads: Vec<_> = observed.filter(|&(slot, head)| head > cuts.heads[slot]).collect();
+        let heads: Vec<_> = observed.filter(|&(slot, head)| head > cuts.head(slot)).collect();
         let is_new_generation =
-            |&(slot, head): &(usize, Head)| generation(head.end.term) > generation(cuts.heads[slot].end.term);
+            |&(slot, head): &(usize, Head)| generation(head.end.term) > generation(cuts.head(slot).end.term);
         if generation(term) > generation(cuts.entry.term) || heads.iter().any(is_new_generation) {
             let confirmed =
                 self.observed.iter().all(|log| log.confirmed.is_some_and(|at| now - at < CONFIRMATION_LASTS));

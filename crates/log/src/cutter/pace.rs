@@ -55,6 +55,13 @@ impl Pace {
         Pace::within(chosen.map_or(shortest..=shortest * MAX_SLOWDOWN * factor, |chosen| chosen..=chosen))
     }
 
+    /// Takes the bounds of a pace that was made for a later network.
+    pub(super) fn reconfigure(&mut self, later: Pace) {
+        if later.bounds != self.bounds {
+            *self = Pace { last: self.last, ..later };
+        }
+    }
+
     fn within(bounds: RangeInclusive<Duration>) -> Self {
         let interval = *bounds.start();
         Pace {

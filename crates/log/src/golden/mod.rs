@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, fmt::Debug, fs, sync::Arc};
 use bytes::Bytes;
 use cutwater_protocol::{
     BranchId, Cut, EntryId, Epoch, Position, QueryId,
+    catalog::{CatalogChange, CatalogTag, StoredCatalog},
     log::{
         AnswerId, Command, Format3Allowance, IdempotencyKey, Registration, Transaction,
         batch::{Batch, BatchBuilder, Header},
@@ -17,7 +18,7 @@ use cutwater_protocol::{
 };
 use cutwater_rows::{ChangesBuilder, Sign, Value};
 use cutwater_runtime::{Disk, simulated::SimulatedDisk};
-use cutwater_topology::{Definition, FORMAT, Network, OLDEST_FORMAT, ProgramId, Publisher, SourceId, ViewId};
+use cutwater_topology::{FORMAT, OLDEST_FORMAT, ProgramId, Publisher, RevisionId, SourceId, ViewId};
 use serde::de::DeserializeOwned;
 
 use crate::{
@@ -127,6 +128,12 @@ fn commands() -> Vec<Command> {
         Command::Seal { epoch: EPOCH, cut: Cut(700) },
         Command::GrantWithin { answer: AnswerId { cut, ..answer(11) }, size: 400, quota: 300, capacity: 9000 },
         Command::Expire(answer(2)),
+        Command::SetCatalog(CatalogChange {
+            catalog: StoredCatalog { tag: CatalogTag { version: 1, checksum: u32::MAX - 3 }, bytes: "opaque".into() },
+            revision: RevisionId(300),
+            views: vec![ViewId(0), ViewId(200)],
+            spares_queries_of: Some(vec![ViewId(0), ViewId(200), ViewId(201)]),
+        }),
     ]);
     commands
 }
@@ -171,8 +178,7 @@ fn entries_of<'a>(stored: &'a Stored, log: &'a str) -> impl Iterator<Item = &'a 
 }
 
 fn replay(stored: &Stored, (name, log): (&str, Publisher)) -> State {
-    let definition = Definition::new("[sources.s]\nschema = 's.dl'", [("s.dl", ".decl r(x: number)")]);
-    let mut state = State::new(&Network::check(&definition).unwrap(), log);
+    let mut state = State::new(log);
     for (index, entry) in (1..).zip(entries_of(stored, name)) {
         state.apply(EntryId { term: VOTE.term, index }, entry, &mut Effects::default());
     }

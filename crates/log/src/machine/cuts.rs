@@ -55,7 +55,7 @@ pub(crate) struct ProgramGaps {
 }
 
 /// The latest cut.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Cuts {
     /// `None` until the first entry.
     pub(crate) epoch: Option<Epoch>,
@@ -63,6 +63,7 @@ pub(crate) struct Cuts {
     /// The entry that made it.
     pub(crate) entry: EntryId,
     pub(crate) time: u64,
+    /// By slot. Those beyond its end have had no entry.
     pub(crate) heads: Vec<Head>,
     pub(crate) floor: Cut,
     pub(crate) lagging: bool,
@@ -71,10 +72,9 @@ pub(crate) struct Cuts {
 }
 
 impl Cuts {
-    pub(super) fn new(slots: usize) -> Self {
-        let heads = vec![Head::default(); slots];
-        let (entry, lineage, failed) = Default::default();
-        Cuts { epoch: None, cut: Cut(0), entry, time: 0, heads, floor: Cut(0), lagging: false, lineage, failed }
+    /// How far the log in a slot has come in the cut.
+    pub(crate) fn head(&self, slot: usize) -> Head {
+        self.heads.get(slot).copied().unwrap_or_default()
     }
 
     pub(super) fn apply(&mut self, entry: CutEntry, end: EntryId, effects: &mut Effects) -> Reply {
@@ -104,6 +104,7 @@ impl Cuts {
             }
         }
         for (slot, head) in entry.heads {
+            self.heads.resize(self.heads.len().max(slot + 1), Head::default());
             let known = self.heads[slot];
             let continues = head > known && generation(head.end.term) == generation(known.end.term);
             if continues || begins_epoch {
@@ -184,7 +185,7 @@ mod tests {
     #[test]
     fn a_cut_is_the_maximum_of_what_was_observed_and_the_cut_before() {
         let head = |index| Head { end: EntryId { term: 1, index }, position: Position(index) };
-        let mut cuts = Cuts::new(2);
+        let mut cuts = Cuts::default();
         for entry in [
             CutEntry { begins: Begins::Epoch(7), time: 10, ..CutEntry::default() },
             CutEntry { time: 30, heads: vec![(0, head(5)), (1, head(5))], floor: Cut(1), ..CutEntry::default() },

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use cutwater_protocol::{Cut, EntryId, Epoch, Lineage};
 use serde::Deserialize;
 
-use super::{Head, registry::Registry, rows::RowSet, source, source::Producers};
+use super::{Head, registry::Format3Registry, rows::RowSet, source, source::Producers};
 
 #[derive(Deserialize)]
 pub(super) struct State {
@@ -18,7 +18,7 @@ pub(super) struct State {
 #[derive(Deserialize)]
 enum StateMachine {
     Source(Source),
-    Registry(Registry),
+    Registry(Format3Registry),
     Cuts(Cuts),
 }
 
@@ -56,7 +56,7 @@ impl From<State> for super::State {
     fn from(State { head, machine }: State) -> Self {
         let machine = match machine {
             StateMachine::Source(source) => super::StateMachine::Source(source.into()),
-            StateMachine::Registry(registry) => super::StateMachine::Registry(registry),
+            StateMachine::Registry(registry) => super::StateMachine::Registry(registry.into()),
             StateMachine::Cuts(cuts) => super::StateMachine::Cuts(cuts.into()),
         };
         super::State { head, machine, partial_entry: Vec::new() }

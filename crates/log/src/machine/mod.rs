@@ -4,6 +4,7 @@
 //! and deleted.
 
 mod answers;
+mod catalog;
 mod cuts;
 mod effects;
 mod format3;
@@ -16,7 +17,7 @@ mod source;
 
 pub(crate) use cuts::{Begins, CutEntry, Cuts, head_of};
 use cutwater_protocol::{EntryId, Position, log::Reply};
-use cutwater_topology::{Network, Publisher};
+use cutwater_topology::Publisher;
 pub(crate) use effects::Effects;
 pub(crate) use registry::Registry;
 use serde::{Deserialize, Serialize};
@@ -50,11 +51,11 @@ pub(crate) enum StateMachine {
 
 impl State {
     /// The state of an empty log.
-    pub(crate) fn new(network: &Network, log: Publisher) -> State {
+    pub(crate) fn new(log: Publisher) -> State {
         let machine = match log {
             Publisher::Source(_) => StateMachine::Source(source::Source::default()),
             Publisher::Registry => StateMachine::Registry(Registry::default()),
-            Publisher::Cuts => StateMachine::Cuts(Cuts::new(1 + network.sources.len())),
+            Publisher::Cuts => StateMachine::Cuts(Cuts::default()),
             Publisher::Program(_) => panic!("a program has no log"),
         };
         State { head: Head::default(), machine, partial_entry: Vec::new() }

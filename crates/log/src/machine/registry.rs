@@ -1,4 +1,4 @@
-//! The registry: every tenant's queries, with their acknowledgements, failures and saved answers.
+//! The registry: every tenant's queries, with their acknowledgements, failures and saved answers; and the catalog.
 //!
 //! An acknowledged cut stays good beyond the retention, but the floor must move on. So the cut log first seals a cut here, after
 //! which nothing is acknowledged below it, and waits until each cursor that already is has had its answer saved, or has
@@ -13,20 +13,26 @@ use bytes::Bytes;
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{
     Cut, Epoch, Position, QueryId,
+    catalog::{BrokenQueries, CatalogChange},
     log::{AnswerId, Command, Query, QueryName, RegisteredQuery, Registration, Reply},
 };
 use cutwater_rows::{Row, Sign};
-use cutwater_topology::{Quota, QuotaExceeded};
+use cutwater_topology::{Quota, QuotaExceeded, RevisionId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Effects,
     answers::{Answer, Saving, Usage},
+    catalog::{CatalogState, are_among},
     format3_limits,
 };
 
 /// About what a query takes of a snapshot beyond its names and its text.
 const QUERY_BYTES: usize = 128;
+/// A refusal names no more of the queries that a network would break.
+const BROKEN_NAMED: usize = 100;
+const VIEW_IS_GONE: &str =
+    "a revision of the network has removed a view that it reads, or changed its column types or audience";
 
 type Cursor = (Epoch, Cut);
 
@@ -43,6 +49,25 @@ pub(crate) struct Registry {
     shares: format3_limits::Shares,
     /// What the queries take of a snapshot, without their answers.
     query_bytes: u64,
+    pub(crate) catalog: CatalogState,
+}
+
+/// What format 3 had of it.
+#[derive(Deserialize)]
+pub(super) struct Format3Registry {
+    names: BTreeMap<String, BTreeMap<String, QueryId>>,
+    queries: BTreeMap<QueryId, Registered>,
+    seal: Option<Cursor>,
+    unsaved: BTreeSet<(Cursor, QueryId)>,
+    saved: Usage,
+    shares: format3_limits::Shares,
+    query_bytes: u64,
+}
+
+impl From<Format3Registry> for Registry {
+    fn from(Format3Registry { names, queries, seal, unsaved, saved, shares, query_bytes }: Format3Registry) -> Self {
+        Registry { names, queries, seal, unsaved, saved, shares, query_bytes, catalog: CatalogState::default() }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,6 +96,7 @@ impl Registry {
             Command::Save { answer, offset, piece } => self.save(&answer, offset, piece, effects),
             Command::Expire(answer) => self.expire(&answer, Reply::Gone, effects),
             Command::Seal { epoch, cut } => self.seal((epoch, cut), effects),
+            Command::SetCatalog(change) => self.set_catalog(change, effects),
             // Only logs of format 3 have these two.
             Command::Register(registration) => self.register(next, registration, format3_limits::QUERIES, effects),
             Command::Grant { answer, size, allowance } => {
@@ -134,13 +160,14 @@ impl Registry {
 
     /// The answers are not in the stream.
     pub(super) fn snapshot_bytes(&self) -> u64 {
-        2 * self.query_bytes + self.saved.total
+        2 * self.query_bytes + self.saved.total + self.catalog.stored.bytes.len() as u64
     }
 
     pub(super) fn list_rows(&self, rows: &mut Effects) {
         if let Some((_, cut)) = self.seal {
             emit(rows, Sign::Insert, RegistryRow::Seal(cut));
         }
+        self.emit_revision(rows, Sign::Insert);
         for query in self.queries.values() {
             query.emit_all(rows, Sign::Insert);
         }
@@ -155,6 +182,9 @@ impl Registry {
         if let Some(query) = self.find(&tenant, &name) {
             return if query.text == text { Reply::Same(query.known.id) } else { Reply::Conflict };
         }
+        if !self.catalog.has_views(&views) {
+            return Reply::NoSuchView;
+        }
         if self.names.get(&tenant).map_or(0, BTreeMap::len) as u64 >= quota {
             return Reply::QuotaExceeded(QuotaExceeded { quota: Quota::Queries, limit: quota });
         }
@@ -165,6 +195,41 @@ impl Registry {
         self.query_bytes += query.bytes();
         self.queries.insert(id, query);
         Reply::Created(id)
+    }
+
+    /// A new revision and the failures of the queries that it breaks are one entry, and so take effect at one cut.
+    fn set_catalog(&mut self, change: CatalogChange, effects: &mut Effects) -> Reply {
+        if !self.catalog.is_followed_by(&change) {
+            return Reply::Conflict;
+        }
+        if let Some(views) = &change.spares_queries_of
+            && let count @ 1.. = self.broken_by(views).count()
+        {
+            let first = self.broken_by(views).take(BROKEN_NAMED).map(|it| (it.tenant.clone(), it.name.clone()));
+            return Reply::WouldBreak(BrokenQueries { first: first.collect(), count });
+        }
+        if change.revision == self.catalog.revision {
+            self.catalog = change.into();
+            return Reply::Done;
+        }
+        for (tenant, id) in Vec::from_iter(self.broken_by(&change.views).map(|it| (it.tenant.clone(), it.known.id))) {
+            self.fail(&tenant, id, VIEW_IS_GONE.to_owned(), effects);
+        }
+        self.emit_revision(effects, Sign::Delete);
+        self.catalog = change.into();
+        self.emit_revision(effects, Sign::Insert);
+        Reply::Done
+    }
+
+    /// The live queries that read any but these views.
+    fn broken_by(&self, views: &[ViewId]) -> impl Iterator<Item = &Registered> {
+        self.queries.values().filter(|query| query.known.failure.is_none() && !are_among(&query.known.views, views))
+    }
+
+    fn emit_revision(&self, effects: &mut Effects, sign: Sign) {
+        if self.catalog.revision != RevisionId::FIRST {
+            emit(effects, sign, RegistryRow::Revision(self.catalog.revision));
+        }
     }
 
     fn delete(&mut self, tenant: &str, name: String, effects: &mut Effects) -> Reply {

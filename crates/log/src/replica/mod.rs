@@ -27,7 +27,7 @@ use cutwater_protocol::{
 };
 use cutwater_runtime::{Fatal, Io, Job};
 use cutwater_stream::Outlet;
-use cutwater_topology::{Network, Publisher, SourceId};
+use cutwater_topology::{Publisher, SourceId};
 pub(crate) use requests::ReplyTo;
 
 use self::{
@@ -218,7 +218,7 @@ impl Replica {
     }
 
     /// Starts moving the snapshot up to the floor, if that is due, and returns whether it has.
-    pub(crate) fn begin_compacting(&mut self, io: &mut dyn Io, network: &Network) -> io::Result<bool> {
+    pub(crate) fn begin_compacting(&mut self, io: &mut dyn Io) -> io::Result<bool> {
         let risen = self.boundaries.as_ref().filter(|boundaries| boundaries.has_risen);
         let Some(head) = risen.map(|boundaries| boundaries.floor.head) else { return Ok(false) };
         let ApplierSlot::Local(applier) = &self.applier else { return Ok(false) };
@@ -229,7 +229,7 @@ impl Replica {
             && self.group.commit_if_present(head.end)
         {
             self.compaction_checked_at = head.end.index;
-            let empty = State::new(network, self.log);
+            let empty = State::new(self.log);
             self.compaction =
                 Compaction::start(io, self.group.store_mut(), empty, head, applier.state.snapshot_bytes())?;
         }
@@ -402,6 +402,9 @@ impl Replica {
                 (Request::Scan { from, bytes }, Some(StateMachine::Registry(registry))) => registry.scan(from, bytes),
                 (Request::Fetch { answer, offset }, Some(StateMachine::Registry(registry))) => {
                     registry.fetch(&answer, offset)
+                }
+                (Request::Catalog, Some(StateMachine::Registry(registry))) => {
+                    Reply::Catalog(registry.catalog.stored.clone())
                 }
                 (Request::Tip, Some(StateMachine::Cuts(cuts))) => cuts.tip(),
                 (request, _) => panic!("{:?} cannot answer {request:?}", self.log),

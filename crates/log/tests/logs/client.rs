@@ -10,7 +10,7 @@ use cutwater_protocol::{
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service};
 use cutwater_stream::{Delta, Inlet, Input, Selection};
-use cutwater_topology::{Layout, Network, Publisher, SourceId};
+use cutwater_topology::{Catalog, Layout, Network, Publisher, SourceId};
 
 use crate::checker::{Checker, Rows};
 
@@ -56,10 +56,10 @@ impl TestClient {
             client: Client::new(io, layout.clone()),
             next_request_id: 0,
             replies: BTreeMap::new(),
-            cut_follower: CutFollower::new(&network, &layout, me),
+            cut_follower: CutFollower::new(&layout, me),
             readers: readers.collect(),
             checker: Checker::default(),
-            reporter: Reporter::new(&layout),
+            reporter: Reporter::new(&Catalog::first(network.clone(), layout.clone())),
             next_report: Instant::START,
             report_script: Box::new(|progress| Some(Report { progress, ..Report::default() })),
             network,
@@ -104,7 +104,7 @@ impl Role for TestClient {
         } else if !self.cut_follower.owns(link) {
             io.close(link);
         } else if self.cut_follower.handle(io, link, event).is_err() {
-            self.cut_follower = CutFollower::new(&self.network, &self.layout, self.me);
+            self.cut_follower = CutFollower::new(&self.layout, self.me);
         }
         Ok(())
     }

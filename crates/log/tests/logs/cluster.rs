@@ -12,7 +12,7 @@ use cutwater_runtime::{
     Io, NodeId,
     simulated::{Image, World},
 };
-use cutwater_topology::{Layout, Network, Node, NodeKind, ProgramId, Publisher, Source, SourceId};
+use cutwater_topology::{Catalog, Layout, Network, Node, NodeKind, ProgramId, Publisher, Source, SourceId};
 
 use crate::{checker::MARKS, client::TestClient};
 
@@ -22,7 +22,7 @@ pub const LOG: Publisher = Publisher::Source(SOURCE);
 
 /// So many sources, and nothing else.
 pub fn network(sources: usize) -> Network {
-    let source = |id| Source { name: format!("s{id}"), relations: Arc::new([]), keys: Default::default() };
+    let source = |id| Source { name: format!("s{id}"), ..Source::default() };
     Network { sources: (0..sources).map(source).collect(), ..Network::default() }
 }
 
@@ -237,7 +237,7 @@ fn add_server(
     settings: Settings,
 ) -> NodeId {
     let (network, layout, incarnation) = (network.clone(), layout.clone(), layout.node(id).incarnation);
-    let boot = move |io: &mut dyn Io| LogServer::new(io, network.clone(), layout.clone(), id, settings);
+    let boot = move |io: &mut dyn Io| LogServer::new(io, Catalog::first(network.clone(), layout.clone()), id, settings);
     world.add_at(World::machine(id, incarnation), &format!("log-{}.{}", id.0, incarnation.0), boot)
 }
 

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Cut, Epoch, Lineage, Position, QueryId,
+    catalog::{BrokenQueries, CatalogChange, StoredCatalog},
     log::{
         batch::Batch,
         pages::{Page, PageToken},
@@ -100,6 +101,8 @@ pub enum Request {
         /// How large the page may be, unless it has only one query.
         bytes: usize,
     },
+    /// Asks for the catalog, with every change that was answered before: [`Reply::Catalog`].
+    Catalog,
 }
 
 /// A tenant, and the name of one of its queries.
@@ -117,6 +120,7 @@ impl Request {
             | Request::Lookup { .. }
             | Request::List { .. }
             | Request::Scan { .. }
+            | Request::Catalog
             | Request::Fetch { .. } => Publisher::Registry,
             Request::Status | Request::Tip => Publisher::Cuts,
         }
@@ -218,8 +222,8 @@ pub struct Format3Allowance {
 /// A transaction on the registry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Makes a query: [`Reply::Created`], [`Reply::Same`], [`Reply::Conflict`] or [`Reply::QuotaExceeded`]. The leader logs
-    /// it as a [`Command::RegisterWithin`].
+    /// Makes a query: [`Reply::Created`], [`Reply::Same`], [`Reply::Conflict`], [`Reply::QuotaExceeded`] or
+    /// [`Reply::NoSuchView`]. The leader logs it as a [`Command::RegisterWithin`].
     Register(Registration),
     /// Deletes a query: [`Reply::Done`] or [`Reply::NoSuchQuery`].
     Delete {
@@ -299,6 +303,8 @@ pub enum Command {
     /// Lets a cursor expire, as its answer cannot be saved: [`Reply::Gone`], or [`Reply::Done`] if the floor does not wait
     /// for that answer.
     Expire(AnswerId),
+    /// Replaces the catalog: [`Reply::Done`]; [`Reply::Conflict`] if another version has come first; or [`Reply::WouldBreak`].
+    SetCatalog(CatalogChange),
 }
 
 /// The answer to a [`Request`].
@@ -360,6 +366,12 @@ pub enum Reply {
         /// Where the next page begins, if one follows.
         next: Option<QueryName>,
     },
+    /// The catalog.
+    Catalog(StoredCatalog),
+    /// Nothing changed: the query was compiled against a revision whose views are no longer all there.
+    NoSuchView,
+    /// Nothing changed, for the sake of these queries.
+    WouldBreak(BrokenQueries),
 }
 
 /// The latest cut, and its history. The leader that answers has taken it itself, so no undone history has it.

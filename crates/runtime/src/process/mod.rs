@@ -42,6 +42,10 @@ use crate::{Address, AddressBook, Disk, Fatal, Incarnation, Instant, Io, Link, N
 /// The longest that other events are deferred for the links that a role awaits.
 const MAX_DEFERRAL: Duration = Duration::from_millis(150);
 
+/// The fingerprint that every node accepts from a dialer with the secret. It is a supervisor's, which may have yet to learn
+/// what its cluster runs.
+pub const ANY_CLUSTER: [u8; 32] = *b"a supervisor follows the catalog";
+
 /// What a process needs to know of its cluster.
 pub struct Config {
     /// Which node it is.

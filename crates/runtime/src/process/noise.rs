@@ -24,6 +24,7 @@ use snow::{
     resolvers::{DefaultResolver, FallbackResolver, RingResolver},
 };
 
+use super::ANY_CLUSTER;
 use crate::{Incarnation, NodeId, Secrets, Service};
 
 const PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
@@ -62,9 +63,15 @@ impl Credentials {
         Credentials { me, incarnation, fingerprint, keys: secrets.all().map(derive).collect() }
     }
 
-    fn start(&self, key: &[u8; 32], peer: Option<NodeId>, protection: Protection) -> HandshakeState {
+    fn start(
+        &self,
+        key: &[u8; 32],
+        fingerprint: &[u8; 32],
+        peer: Option<NodeId>,
+        protection: Protection,
+    ) -> HandshakeState {
         let listener = (peer.unwrap_or(self.me).0 as u64).to_le_bytes();
-        let prologue = [&self.fingerprint[..], &listener, &[protection as u8]].concat();
+        let prologue = [&fingerprint[..], &listener, &[protection as u8]].concat();
         let build = || {
             // ring has the faster AES-GCM, but no X25519 that snow can use.
             let resolver = FallbackResolver::new(Box::new(RingResolver), Box::new(DefaultResolver));
@@ -104,7 +111,7 @@ impl Handshake {
         protection: Protection,
         out: &mut Vec<u8>,
     ) -> Handshake {
-        let mut state = credentials.start(&credentials.keys[0], Some(peer), protection);
+        let mut state = credentials.start(&credentials.keys[0], &credentials.fingerprint, Some(peer), protection);
         put_frame(out, HANDSHAKE_BYTES, |message| state.write_message(&[], message));
         Handshake::Dialed(Box::new(state), service)
     }
@@ -122,11 +129,13 @@ impl Handshake {
         match self {
             Handshake::Accepted(protection) => {
                 // Trying a key takes some hashing. The costly Diffie-Hellman comes only once one has matched.
-                let try_key = |key| {
-                    let mut state = credentials.start(key, None, protection);
+                let try_key = |(key, fingerprint)| {
+                    let mut state = credentials.start(key, fingerprint, None, protection);
                     state.read_message(message, &mut []).ok().map(|_| state)
                 };
-                let Some(mut state) = credentials.keys.iter().find_map(try_key) else {
+                let with_each_key = |fingerprint| credentials.keys.iter().map(move |key| (key, fingerprint));
+                let mut candidates = [&credentials.fingerprint, &ANY_CLUSTER].into_iter().flat_map(with_each_key);
+                let Some(mut state) = candidates.find_map(try_key) else {
                     if message.len() == HANDSHAKE_BYTES {
                         out.extend([0; LENGTH_BYTES]);
                     }

@@ -68,7 +68,7 @@ impl Runner for Story {
     /// Tells what is released, and then what holds the next cut up and what is held back.
     fn end_block(&mut self, _: &Block) -> Result<String, Box<dyn Error>> {
         let (multiplexer, mut out) = (self.multiplexer.as_mut().ok_or("no inputs")?, String::new());
-        while let Some(Delta { cut, changes }) = multiplexer.release() {
+        while let Some(Delta { cut, changes }) = multiplexer.release(Cut(u64::MAX)) {
             write!(out, "release cut={cut}")?;
             changes.iter().for_each(|(input, changes)| out.push_str(&written(&self.names[*input], changes)));
             writeln!(out)?;

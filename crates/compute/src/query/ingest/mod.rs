@@ -1,36 +1,40 @@
 //! Ingestion: follows the registry and each view, through an inlet each, and queues their rows for the tenants.
 //!
 //! Views are not multiplexed with one another here, because a view that lags must delay only the tenants that read it.
-//! Each is read as fast as it arrives, and partitioned by tenant into the backlog.
+//! Each is read as far as the registry has come, and partitioned by tenant into the backlog.
 //!
 //! The evaluator starts at one cut: the registry's first or the floor, whichever is later. Every view has a snapshot
-//! there.
+//! there. A cut of the registry that brings a revision waits until the catalog has that.
 
 mod backlog;
+mod difference;
+mod input;
 mod interests;
 mod partition;
+mod view;
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
-use cutwater_engine::PublicView;
 use cutwater_log_client::registry;
 use cutwater_protocol::{Cut, Epoch, Lineage};
-use cutwater_runtime::{Event, Fatal, Instant, Io, Job, Link, NodeId};
-use cutwater_stream::{Delta, Inlet, Input, Selection};
-use cutwater_topology::{Audience, Layout, Network, Publisher, Shard, ViewId};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
+use cutwater_stream::{Delta, Inlet, Input};
+use cutwater_topology::{Catalog, Publisher, Revision, RevisionId, Shard, ViewId};
 use foldhash::HashMap;
 
-use self::partition::{Owner, partition_by_tenant};
 pub(crate) use self::{
     backlog::{Backlog, QueueKey, Upstream},
     interests::Interests,
     partition::Partition,
 };
-use super::schedule::Tenants;
+use self::{
+    input::InputStream,
+    partition::Owner,
+    view::{Reader, ViewStream, revision_is_gone},
+};
+use super::{revisions::Revisions, schedule::Tenants};
 
-/// How much of one stream is ingested before the tenants run: this many deltas, or this many bytes of them.
-const ROUND_DELTAS: usize = 32;
-const ROUND_BYTES: usize = cutwater_runtime::kib(256);
+const NO_LIMIT: Cut = Cut(u64::MAX);
 
 /// Where an evaluator started.
 #[derive(Clone, Copy)]
@@ -41,33 +45,18 @@ pub(crate) struct Origin {
 
 /// All streams that an evaluator follows.
 pub(crate) struct InputStreams {
-    network: Arc<Network>,
-    layout: Arc<Layout>,
-    me: NodeId,
-    shard: Shard,
+    reader: Reader,
     registry: InputStream,
+    /// The registry's deltas that wait for the catalog, or at the start for the cut of the origin.
+    held: VecDeque<Delta>,
+    /// Whether the catalog is what they wait for.
+    awaits_catalog: bool,
     views: Vec<ViewStream>,
-    /// For each node, the index of the stream to which its last event belonged. Few nodes serve more than one.
-    last_stream: HashMap<NodeId, usize>,
+    /// For each node, the index of the view to which its last event belonged. Few nodes serve more than one.
+    last_view: HashMap<NodeId, usize>,
+    /// The cut of the origin, from the registry's first delta on.
+    start: Option<Cut>,
     origin: Option<Origin>,
-}
-
-/// One of those streams.
-struct InputStream {
-    inlet: Inlet,
-    /// Whether the inlet may have something to release.
-    is_dirty: bool,
-    /// When the inlet is to be polled.
-    due: Instant,
-}
-
-struct ViewStream {
-    view: ViewId,
-    stream: InputStream,
-    /// The cut at which its snapshot is needed, until that has come.
-    snapshot_cut: Option<Cut>,
-    /// A large delta that is being prepared on another thread.
-    preparing: Option<Job<(Cut, ViewUpdate)>>,
 }
 
 /// One delta of a view, made ready for the tenants.
@@ -79,19 +68,29 @@ pub(crate) enum ViewUpdate {
 }
 
 impl InputStreams {
-    pub(crate) fn new(network: Arc<Network>, layout: Arc<Layout>, me: NodeId, shard: Shard) -> Self {
+    pub(crate) fn new(catalog: Arc<Catalog>, me: NodeId, shard: Shard) -> Self {
         let wanted = registry::selections(shard, 0).map(|selection| (Publisher::Registry, selection));
-        let registry = InputStream::new(Inlet::new(Input::gather(&layout, me, wanted)));
         InputStreams {
-            network,
-            layout,
-            me,
-            shard,
-            registry,
+            registry: InputStream::new(Inlet::new(Input::gather(&catalog.layout, me, wanted))),
+            reader: Reader { catalog, me, shard },
+            held: VecDeque::new(),
+            awaits_catalog: false,
             views: Vec::new(),
-            last_stream: HashMap::default(),
+            last_view: HashMap::default(),
+            start: None,
             origin: None,
         }
+    }
+
+    /// Takes a later catalog, and starts on the differences that its revisions make.
+    pub(crate) fn reconfigure(
+        &mut self,
+        io: &mut dyn Io,
+        catalog: Arc<Catalog>,
+        tenants: &Tenants,
+    ) -> Result<(), Fatal> {
+        (self.reader.catalog, self.awaits_catalog) = (catalog, false);
+        self.views.iter_mut().try_for_each(|view| view.look_ahead(io, &self.reader, &tenants.revisions))
     }
 
     /// Known once the registry has been loaded.
@@ -109,180 +108,121 @@ impl InputStreams {
         self.registry.inlet.floor()
     }
 
+    /// The staged revision, if every view could switch to it without a wait.
+    pub(crate) fn prepared(&self) -> Option<RevisionId> {
+        let staged = self.reader.catalog.staged.as_ref().filter(|_| self.origin.is_some())?.revision.id;
+        self.views.iter().all(|view| view.is_prepared_for(staged)).then_some(staged)
+    }
+
     /// The publisher for which a stream waits; `None` if it is the evaluator that is behind.
-    pub(crate) fn waiting_for(&self, upstream: Upstream) -> Option<Publisher> {
-        let view = self.views.iter().find(|open| Upstream::View(open.view) == upstream);
-        let stream = view.map_or(&self.registry, |open| &open.stream);
-        (!stream.is_dirty).then(|| stream.inlet.slowest())
+    pub(crate) fn waiting_for(&self, upstream: Upstream, tenants: &Tenants) -> Option<Publisher> {
+        match self.views.iter().find(|open| Upstream::View(open.view) == upstream) {
+            Some(open) => open.waiting_for(tenants),
+            None => (self.awaits_catalog || !self.registry.has_more(NO_LIMIT)).then_some(Publisher::Registry),
+        }
     }
 
     /// Whether [`InputStreams::ingest`] may find more.
     pub(crate) fn has_more(&self, tenants: &Tenants) -> bool {
-        let has_more = |open: &ViewStream| open.stream.is_dirty && open.preparing.is_none() && !open.is_paused(tenants);
-        self.registry.is_dirty || self.views.iter().any(has_more)
+        !self.awaits_catalog && self.registry.has_more(NO_LIMIT) || self.views.iter().any(|open| open.has_more(tenants))
     }
 
-    /// Follows a view from a cut on, unless it is followed already.
-    pub(crate) fn open(&mut self, view: ViewId, cut: Cut, tenants: &mut Tenants) {
-        let Some(Origin { epoch, .. }) = self.origin else { return };
-        if self.views.iter().any(|open| open.view == view) {
-            return;
+    /// Follows a view from a cut on, unless it is followed already, or has been.
+    pub(crate) fn open(&mut self, io: &mut dyn Io, view: ViewId, cut: Cut, tenants: &mut Tenants) -> Result<(), Fatal> {
+        if let Some(Origin { epoch, .. }) = self.origin.filter(|_| !tenants.backlog.views.contains_key(&view)) {
+            let opened = ViewStream::open(io, &self.reader, &tenants.revisions, view, (epoch, cut))?;
+            tenants.backlog.add_view(view, opened.is_public());
+            self.views.push(opened);
         }
-        let owner = self.owner(view);
-        let shard = if let Owner::NamedIn(column) = owner { Some((column, self.shard)) } else { None };
-        let from = self.network.views[&view].from.iter();
-        let wanted =
-            from.map(|from| (from.publisher, Selection { tenants: shard, ..Selection::all(from.relation, 0) }));
-        let inlet = Inlet::resuming(Input::gather(&self.layout, self.me, wanted), Some((epoch, cut)));
-        self.views.push(ViewStream { view, stream: InputStream::new(inlet), snapshot_cut: Some(cut), preparing: None });
-        tenants.backlog.add_view(view, matches!(owner, Owner::Everyone));
+        Ok(())
     }
 
     /// Takes an event on a link of `Service::Stream`.
-    pub(crate) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
-        let likely = self.last_stream.get(&link.peer).copied();
-        let mut indexes = likely.into_iter().chain(0..=self.views.len());
-        let Some(index) = indexes.find(|&index| self.stream(index).inlet.owns(link)) else { return Ok(()) };
-        self.last_stream.insert(link.peer, index);
-        let stream = self.stream(index);
-        stream.is_dirty = true;
-        stream.due = Instant::START;
-        stream.inlet.handle(io, link, event)
+    pub(crate) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event, tenants: &Tenants) -> Result<(), Fatal> {
+        if self.registry.inlet.owns(link) {
+            return self.registry.handle(io, link, event);
+        }
+        let mut indexes = self.last_view.get(&link.peer).copied().into_iter().chain(0..self.views.len());
+        let Some(index) = indexes.find(|&index| self.views[index].owns(link)) else { return Ok(()) };
+        self.last_view.insert(link.peer, index);
+        self.views[index].handle(io, &self.reader, &tenants.revisions, link, event)
     }
 
     /// Ingests one round's worth of each stream.
     pub(crate) fn ingest(&mut self, io: &mut dyn Io, tenants: &mut Tenants) -> Result<(), Fatal> {
-        for delta in self.registry.release_round() {
-            let origin = self.origin.unwrap_or_else(|| self.begin(delta.cut, tenants));
-            tenants.ingest_registry(origin, delta);
+        if !self.awaits_catalog {
+            self.held.extend(self.registry.release_round(NO_LIMIT));
+            self.ingest_registry(io, tenants)?;
         }
-        let Some(Origin { epoch, .. }) = self.origin else { return Ok(()) };
-        for index in 0..self.views.len() {
-            let owner = self.owner(self.views[index].view);
-            // No tenant is ahead of the registry, so this check precedes every cut that is served. A view of another
-            // epoch passes it, and stops the evaluator with its snapshot.
-            self.views[index].stream.inlet.check_against(epoch, self.lineage())?;
-            if !self.views[index].is_paused(tenants) {
-                self.views[index].ingest(io, epoch, owner, tenants)?;
-            }
+        for view in &mut self.views {
+            view.ingest(io, &self.reader, self.registry.inlet.lineage(), tenants)?;
+        }
+        for over in self.views.extract_if(.., |view| view.is_over()) {
+            tenants.end_view(over.view);
+            self.last_view.clear();
         }
         Ok(())
     }
 
     /// Keeps the subscriptions going.
     pub(crate) fn poll(&mut self, io: &mut dyn Io) -> Instant {
-        let mut deadline = Instant::NEVER;
-        for index in 0..=self.views.len() {
-            let stream = self.stream(index);
-            if stream.due <= io.now() {
-                stream.due = stream.inlet.poll(io);
-            }
-            deadline = deadline.min(stream.due);
+        let deadline = self.registry.poll(io);
+        self.views.iter_mut().map(|view| view.poll(io)).fold(deadline, Instant::min)
+    }
+
+    fn ingest_registry(&mut self, io: &mut dyn Io, tenants: &mut Tenants) -> Result<(), Fatal> {
+        let is_new = self.origin.is_none();
+        let Some(origin) = self.begin(tenants)? else { return Ok(()) };
+        if is_new {
+            self.open_views(io, origin.cut, tenants)?;
         }
-        deadline
-    }
-
-    fn begin(&mut self, first: Cut, tenants: &mut Tenants) -> Origin {
-        let epoch = self.registry.inlet.epoch().expect("known by the first release");
-        // No query exists at cut 0, so starting after it loses nothing and leaves a cut before every registration.
-        let cut = first.max(self.floor()).max(Cut(1));
-        tracing::info!(%cut, "starts");
-        let origin = Origin { epoch, cut };
-        self.origin = Some(origin);
-        // The operator's evaluator opens only the views that its queries read, or it would hold every row there is.
-        for view in Vec::from_iter(self.network.views.keys().copied()) {
-            if !matches!(self.owner(view), Owner::Operator) {
-                self.open(view, cut, tenants);
-            }
-        }
-        origin
-    }
-
-    fn owner(&self, view: ViewId) -> Owner {
-        match (self.shard, self.network.views[&view].audience) {
-            (Shard::Operator, _) | (_, Audience::Operator) => Owner::Operator,
-            (_, Audience::Tenant { column }) => Owner::NamedIn(column),
-            (_, Audience::Public) => Owner::Everyone,
-        }
-    }
-
-    /// The registry's stream comes first, and then the views'.
-    fn stream(&mut self, index: usize) -> &mut InputStream {
-        if index == 0 { &mut self.registry } else { &mut self.views[index - 1].stream }
-    }
-}
-
-impl InputStream {
-    fn new(inlet: Inlet) -> Self {
-        InputStream { inlet, is_dirty: false, due: Instant::START }
-    }
-
-    /// The deltas of one round. Only the last can be larger than `ROUND_BYTES`, or begin or end a gap.
-    fn release_round(&mut self) -> Vec<Delta> {
-        let (mut deltas, mut bytes) = (Vec::new(), 0);
-        let is_in_gap = self.inlet.is_in_gap();
-        while self.is_dirty
-            && deltas.len() < ROUND_DELTAS
-            && bytes <= ROUND_BYTES
-            && self.inlet.is_in_gap() == is_in_gap
-        {
-            self.due = Instant::START;
-            match self.inlet.release() {
-                Some(delta) => {
-                    bytes += size(&delta);
-                    deltas.push(delta);
-                }
-                None => self.is_dirty = false,
-            }
-        }
-        deltas
-    }
-}
-
-impl ViewStream {
-    /// Backpressure from a full history. A snapshot is exempt: the floor waits for it, and only a rising floor frees
-    /// space.
-    fn is_paused(&self, tenants: &Tenants) -> bool {
-        tenants.history.is_full() && tenants.backlog.upper(self.view).is_some()
-    }
-
-    fn ingest(&mut self, io: &mut dyn Io, epoch: Epoch, owner: Owner, tenants: &mut Tenants) -> Result<(), Fatal> {
-        if let Some(job) = &mut self.preparing {
-            let Some((cut, update)) = job.finished() else { return Ok(()) };
-            self.preparing = None;
-            tenants.ingest_view(self.view, cut, update);
-        }
-        for delta in self.stream.release_round() {
+        while let Some(delta) = self.held.front() {
             let cut = delta.cut;
-            if let Some(snapshot_cut) = self.snapshot_cut.take()
-                && (snapshot_cut != cut || self.stream.inlet.epoch() != Some(epoch))
-            {
-                return Err(Fatal::FellBehind(
-                    "a view is of another epoch than the registry, or the floor has passed its start".to_owned(),
-                ));
-            }
-            let public = tenants.backlog.public_views.get(&self.view).map(|public| public.rows.clone());
-            if size(&delta) > ROUND_BYTES {
-                self.preparing = Some(Job::start(io, move || (cut, prepare(delta, owner, public))));
-            } else {
-                tenants.ingest_view(self.view, cut, prepare(delta, owner, public));
-            }
-        }
-        if let Some(cut) = self.stream.inlet.released() {
-            tenants.mark_view(self.view, cut, self.stream.inlet.is_in_gap());
+            let Some(id) = registry::revision_in(delta).filter(|_| cut > origin.cut) else {
+                tenants.ingest_registry(origin, self.held.pop_front().expect("just seen"));
+                continue;
+            };
+            let Some(revision) = self.revision(id)? else { return Ok(()) };
+            tracing::info!(revision = revision.number, %cut, "a revision comes into force");
+            tenants.revisions.push(cut, revision);
+            tenants.ingest_registry(origin, self.held.pop_front().expect("just seen"));
+            self.views.iter_mut().try_for_each(|view| view.look_ahead(io, &self.reader, &tenants.revisions))?;
+            self.open_views(io, cut, tenants)?;
         }
         Ok(())
     }
-}
 
-fn size(delta: &Delta) -> usize {
-    delta.changes.iter().map(|(_, changes)| changes.size()).sum()
-}
+    /// The origin, once it is known which revision is in force there.
+    fn begin(&mut self, tenants: &mut Tenants) -> Result<Option<Origin>, Fatal> {
+        let Some(first) = self.held.front().filter(|_| self.origin.is_none()) else { return Ok(self.origin) };
+        // No query exists at cut 0, so starting after it loses nothing and leaves a cut before every registration.
+        let cut = *self.start.get_or_insert(first.cut.max(self.registry.inlet.floor()).max(Cut(1)));
+        if self.registry.cut() < Some(cut) {
+            return Ok(None);
+        }
+        let last = self.held.iter().filter(|delta| delta.cut <= cut).filter_map(registry::revision_in).next_back();
+        let Some(revision) = self.revision(last.unwrap_or(RevisionId::FIRST))? else { return Ok(None) };
+        tracing::info!(%cut, revision = revision.number, "starts");
+        tenants.revisions = Revisions::new(cut, revision);
+        self.origin = Some(Origin { epoch: self.registry.inlet.epoch().expect("known by the first release"), cut });
+        Ok(self.origin)
+    }
 
-fn prepare(delta: Delta, owner: Owner, public: Option<PublicView>) -> ViewUpdate {
-    let Some(public) = public else { return ViewUpdate::Partitioned(partition_by_tenant(delta, owner)) };
-    let keys = public.publish(delta.cut.0, delta.changes.iter().map(|(_, changes)| changes));
-    // A large delta is published on another thread, while tenants may begin to read by columns that its keys leave out.
-    let size = size(&delta);
-    ViewUpdate::Published { size, keys: (size <= ROUND_BYTES).then_some(keys) }
+    /// A revision that the registry has named, unless the catalog has yet to come.
+    fn revision(&mut self, id: RevisionId) -> Result<Option<Revision>, Fatal> {
+        let found = self.reader.catalog.revision(id).cloned();
+        self.awaits_catalog = found.is_none();
+        if found.is_none() && id.0 <= self.reader.catalog.version { Err(revision_is_gone()) } else { Ok(found) }
+    }
+
+    /// Opens the new views of the latest revision. The operator's evaluator opens only those that its queries read, or it
+    /// would hold every row there is.
+    fn open_views(&mut self, io: &mut dyn Io, cut: Cut, tenants: &mut Tenants) -> Result<(), Fatal> {
+        for (&id, view) in &tenants.revisions.network().clone().views {
+            if !matches!(self.reader.owner(view.audience), Owner::Operator) {
+                self.open(io, id, cut, tenants)?;
+            }
+        }
+        Ok(())
+    }
 }

@@ -25,7 +25,7 @@ use cutwater_protocol::{Cut, Gaps, QueryId};
 use cutwater_rows::{Changes, Sign};
 use cutwater_runtime::{Instant, Io};
 use cutwater_stream::Delta;
-use cutwater_topology::{Network, Shard, ViewId};
+use cutwater_topology::{Limits, Revision, Shard, ViewId};
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 
@@ -35,6 +35,7 @@ use super::{
     events::{AckedAnswer, ReadRequest, Requester, TenantEvent},
     history::History,
     ingest::{Backlog, Origin, Upstream, ViewUpdate},
+    revisions::Revisions,
     tenant::{Query, QueryText, Step, Task, Tenant, TenantId},
 };
 use crate::deferral::Deferral;
@@ -43,7 +44,8 @@ use crate::deferral::Deferral;
 const STEPS_PER_POLL: usize = 128;
 
 pub(crate) struct Tenants {
-    network: Arc<Network>,
+    limits: Limits,
+    pub(crate) revisions: Revisions,
     pub(crate) backlog: Backlog,
     pub(crate) history: History,
     /// The events that have yet to be dispatched.
@@ -69,12 +71,14 @@ pub(crate) struct Stats {
 }
 
 impl Tenants {
-    pub(crate) fn new(io: &mut dyn Io, network: Arc<Network>, cores: usize) -> Self {
+    pub(crate) fn new(io: &mut dyn Io, present: Revision, cores: usize) -> Self {
+        let limits = present.network.limits;
         Tenants {
-            backlog: Backlog::new(io.disk(), network.limits),
-            history: History::new(io.disk(), network.limits),
-            pool: WorkerPool::new(cores, network.limits.evaluator_threads),
-            network,
+            backlog: Backlog::new(io.disk(), limits),
+            history: History::new(io.disk(), limits),
+            pool: WorkerPool::new(cores, limits.evaluator_threads),
+            limits,
+            revisions: Revisions::new(Cut(0), present),
             events: Vec::new(),
             ids: HashMap::default(),
             tenants: IndexMap::default(),
@@ -204,6 +208,12 @@ impl Tenants {
         }
     }
 
+    /// A view has been removed, and holds back no tenant any more.
+    pub(crate) fn end_view(&mut self, view: ViewId) {
+        self.backlog.views.insert(view, Some(Cut(u64::MAX)));
+        self.wake(Upstream::View(view), Cut(u64::MAX));
+    }
+
     /// Ingests the registry's next delta.
     pub(crate) fn ingest_registry(&mut self, origin: Origin, Delta { cut, mut changes }: Delta) {
         // In the order of the relations, a query's registration precedes its other attributes, and the seal is last.
@@ -213,7 +223,7 @@ impl Tenants {
                 for (sign, row) in changes.iter().filter(|&(sign, _)| sign == wanted) {
                     match (sign, RegistryRow::decode(*relation, row)) {
                         (Sign::Insert, RegistryRow::Seal(seal)) => self.seal(seal),
-                        (Sign::Delete, RegistryRow::Seal(_)) => {}
+                        (Sign::Delete, RegistryRow::Seal(_)) | (_, RegistryRow::Revision(_)) => {}
                         (_, RegistryRow::Query { about: QueryAttribute::Acked(other, _), .. })
                             if other != origin.epoch => {}
                         (_, RegistryRow::Query { tenant, id, about }) => {
@@ -280,6 +290,8 @@ impl Tenants {
             passed = passed.min(tenant.cut).min(pending.map_or(passed, Cut::previous));
         }
         self.backlog.compact(io, passed);
+        let ingested = self.backlog.slowest().0.unwrap_or_default();
+        self.revisions.forget_before(passed.min(ingested).min(self.history.floor));
         let sum = |count: fn(&Tenant) -> u64| self.tenants.values().map(count).sum::<u64>();
         let counters = vec![
             ("tenants", self.tenants.len() as u64),
@@ -303,9 +315,10 @@ impl Tenants {
         if let Some((stream, cut)) = tenant.waits_for.take() {
             self.waiting.remove(&(stream, cut, id));
         }
+        tenant.follow_quotas(&self.revisions, &self.backlog);
         match tenant.step(&self.backlog, &self.history, &mut self.events) {
             Step::Task(mut task) => {
-                let prefers_pool = self.round >= self.network.limits.evaluator_inline_tasks && self.pool.has_room();
+                let prefers_pool = self.round >= self.limits.evaluator_inline_tasks && self.pool.has_room();
                 if !prefers_pool && task.try_inline()? {
                     self.finish(*task)?;
                 } else {
@@ -349,7 +362,7 @@ impl Tenants {
         let tenant = self.tenants.get_mut(&owner).expect("just found or created");
         let ended = match (sign, about, tenant.queries.get_mut(&id)) {
             (Sign::Insert, QueryAttribute::Registered { text, .. }, _) => {
-                let network = self.network.clone();
+                let network = self.revisions.network().clone();
                 let is_operator = name == Shard::OPERATOR;
                 let text = QueryText { rules: text.into(), network, is_operator, is_restored: cut <= origin.cut };
                 tenant.register(id, cut.max(origin.cut), text);
@@ -391,8 +404,8 @@ impl Tenants {
         let tenant = Tenant::new(
             id,
             text.into(),
-            self.network.quotas.of(text),
-            Parallelism::new(self.network.limits.large_step_work),
+            self.revisions.quotas(text, Cut(0)),
+            Parallelism::new(self.limits.large_step_work),
         );
         self.next_id += 1;
         self.ids.insert(name.into(), id);

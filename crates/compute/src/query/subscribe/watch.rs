@@ -220,9 +220,13 @@ impl Watch {
             State::Following if self.is_one_shot => return Ok(Next::Over),
             State::Reading(_) => return Ok(Next::Nothing),
             _ if self.credit <= 0 => return Ok(Next::Nothing),
-            State::Sending { kind, cut, ref mut runs, .. } => {
-                Piece { cut, kind, runs: split_front(runs, room), last: runs.is_empty() }
-            }
+            State::Sending { kind, cut, ref mut runs, .. } => Piece {
+                cut,
+                revision: tenants.revisions.at(cut).id,
+                kind,
+                runs: split_front(runs, room),
+                last: runs.is_empty(),
+            },
             State::Following if self.is_current && now < self.last_event + self.progress => {
                 return Ok(Next::ProgressAt(self.progress_due()));
             }
@@ -233,7 +237,13 @@ impl Watch {
                 if cut < needed {
                     return Ok(if gaps.is_open() { Next::Nothing } else { Next::ProgressFrom(needed) });
                 }
-                Piece { cut, kind: PieceKind::Progress, runs: Vec::new(), last: true }
+                Piece {
+                    cut,
+                    revision: tenants.revisions.at(cut).id,
+                    kind: PieceKind::Progress,
+                    runs: Vec::new(),
+                    last: true,
+                }
             }
             State::Following if self.has_lost_diffs(tenants) || self.is_in_gap(tenants) => {
                 return Ok(Next::Ended(EndReason::Gone));
@@ -318,7 +328,13 @@ impl Watch {
             at = DiffOffset { id: at.id.next(), offset: 0, sign: entry.is_continued.then_some(sign), ..at };
         }
         self.state = State::SendingDiff(at);
-        Ok(Piece { cut, kind: PieceKind::Diff, runs, last: at.query == self.queries.len() })
+        Ok(Piece {
+            cut,
+            revision: tenants.revisions.at(cut).id,
+            kind: PieceKind::Diff,
+            runs,
+            last: at.query == self.queries.len(),
+        })
     }
 }
 

@@ -20,7 +20,7 @@ use std::{
 
 use cutwater_engine::{Budget, Parallelism, Tenant as Engine, Usage};
 use cutwater_protocol::{Cut, QueryId};
-use cutwater_topology::{Quotas, ViewId};
+use cutwater_topology::{Quotas, RevisionId, ViewId};
 
 pub(crate) use self::{
     frontier::Step,
@@ -32,6 +32,7 @@ use super::{
     events::{ReadRequest, Requester},
     history::History,
     ingest::{Backlog, Partition, QueueKey, Upstream},
+    revisions::Revisions,
 };
 
 /// Unique within one run of an evaluator.
@@ -42,6 +43,8 @@ pub(crate) struct Tenant {
     pub(crate) id: TenantId,
     pub(crate) name: Arc<str>,
     pub(crate) quotas: Quotas,
+    /// The revision whose quotas those are, once it has come to that.
+    quotas_of: Option<RevisionId>,
     /// `None` during a task.
     engine: Option<Box<Engine>>,
     /// As of the last task.
@@ -84,12 +87,12 @@ struct ViewState {
 
 impl Tenant {
     pub(crate) fn new(id: TenantId, name: Arc<str>, quotas: Quotas, parallelism: Parallelism) -> Self {
-        let budget = Budget { rows: quotas.rows, bytes: quotas.memory, work: quotas.work };
         Tenant {
             id,
             name,
             quotas,
-            engine: Some(Box::new(Engine::with_parallelism(budget, parallelism))),
+            quotas_of: None,
+            engine: Some(Box::new(Engine::with_parallelism(budget(quotas), parallelism))),
             usage: Usage::default(),
             cut: Cut(0),
             rows: 0,
@@ -105,6 +108,19 @@ impl Tenant {
             plan_budget: quotas.memory as usize,
             removed: Vec::new(),
         }
+    }
+
+    /// Takes the quotas that it has from its cut on, unless it is in a task.
+    pub(crate) fn follow_quotas(&mut self, revisions: &Revisions, backlog: &Backlog) {
+        if self.quotas_of == Some(revisions.latest().0) {
+            return;
+        }
+        self.catch_up(backlog);
+        let Some(engine) = &mut self.engine else { return };
+        let quotas = revisions.quotas(&self.name, self.cut.next());
+        engine.set_budget(budget(quotas));
+        self.plan_budget = (self.plan_budget + quotas.memory as usize).saturating_sub(self.quotas.memory as usize);
+        (self.quotas, self.quotas_of) = (quotas, Some(revisions.at(self.cut.next()).id));
     }
 
     /// A query, unless it has been deleted or given up.
@@ -178,4 +194,8 @@ impl Tenant {
         let readers = BTreeSet::new();
         self.views.entry(view).or_insert(ViewState { queue, pending: None, taken: None, readers })
     }
+}
+
+fn budget(quotas: Quotas) -> Budget {
+    Budget { rows: quotas.rows, bytes: quotas.memory, work: quotas.work }
 }

@@ -21,7 +21,6 @@ use serde::{
     de::{DeserializeSeed, Error, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor},
 };
 
-use super::extract::source_named;
 use crate::Refusal;
 
 /// The longest name of a producer. The log remembers every one.
@@ -274,7 +273,7 @@ impl<'de> Visitor<'de> for Follows<'_> {
 
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Self::Value, A::Error> {
         let mut follows = Vec::new();
-        let find = |name: &str| source_named(self.0, name);
+        let find = |name: &str| self.0.source_named(name);
         while let Some(source) = members.next_key_seed(Seed(Name("there is no source", find)))? {
             let place = follows.binary_search_by_key(&source, |&(other, _)| other).err();
             follows
@@ -300,7 +299,7 @@ impl<'de> Visitor<'de> for Clears<'_, '_> {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut names: A) -> Result<(), A::Error> {
         let Output { source, batch, .. } = self.0;
-        let find = |name: &str| source.relations.iter().position(|known| known.name == name);
+        let find = |name: &str| source.relation_named(name);
         while let Some(index) = names.next_element_seed(Seed(Name("this source has no relation", find)))? {
             if batch.clears() == BATCH_CLEARS {
                 return Err(Error::custom(format_args!("a batch may `clear` {BATCH_CLEARS} times")));
@@ -327,7 +326,7 @@ impl<'de> Visitor<'de> for Lists<'_, '_> {
 
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<(), A::Error> {
         let Lists(Output { source, batch, row }, sign) = self;
-        let find = |name: &str| source.relations.iter().position(|known| known.name == name);
+        let find = |name: &str| source.relation_named(name);
         while let Some(index) = members.next_key_seed(Seed(Name("this source has no relation", find)))? {
             if batch.has_list(sign, index) {
                 return Err(Error::custom("this name comes twice"));

@@ -1,6 +1,6 @@
 //! What is accepted comes back from the log as it was sent, and what is refused says why.
 
-use cutwater_topology::Definition;
+use cutwater_topology::{Catalog, Definition, Layout};
 use fastrand::Rng;
 
 use super::*;
@@ -21,11 +21,12 @@ fn check(body: &str) -> String {
         Err(refusal) => return refusal.detail,
     };
     let read = |seed| {
-        let (mut encoder, mut out) = (LogEncoder::new(network.clone(), SourceId(0), Position(6)), Vec::new());
+        let (mut encoder, mut out) =
+            (LogEncoder::new(Catalog::first(network.clone(), Layout::default()), SourceId(0), Position(6)), Vec::new());
         for page in any_split(&mut Rng::with_seed(seed), twice.clone().into()) {
             encoder.feed(page);
             let mut limit_bytes = out.len() + 1;
-            while encoder.render(&mut out, limit_bytes) {
+            while encoder.render(&mut out, limit_bytes).unwrap() {
                 limit_bytes = out.len() + 1;
             }
         }

@@ -8,7 +8,7 @@ use std::{io::Write, sync::Arc, vec};
 use cutwater_api::StreamError;
 use cutwater_protocol::watch::{Piece, PieceKind, RowRun};
 use cutwater_rows::Sign;
-use cutwater_topology::{Network, SourceId};
+use cutwater_topology::{Catalog, SourceId};
 
 use super::json::{RowEncoder, put_each, put_json, put_key};
 use crate::{EventHeader, Refusal};
@@ -21,13 +21,18 @@ const LINE_BYTES: usize = 16 << 10;
 const HEADER_BYTES: usize = 256;
 
 /// Writes what an event or an answer says of its cut.
+#[derive(Default)]
 pub(crate) struct HeaderEncoder {
-    pub(crate) network: Arc<Network>,
-    /// The sources whose positions are named.
-    pub(crate) sources: Vec<SourceId>,
+    /// The sources whose positions are named, with their names.
+    sources: Vec<(SourceId, String)>,
 }
 
 impl HeaderEncoder {
+    pub(crate) fn new(catalog: &Catalog, sources: Vec<SourceId>) -> Self {
+        let named = |source| (source, catalog.source_name(source).expect("a source keeps its name").to_owned());
+        HeaderEncoder { sources: sources.into_iter().map(named).collect() }
+    }
+
     /// The members `cut`, `revision`, `time` and `positions`.
     fn put(&self, out: &mut Vec<u8>, header: &EventHeader) {
         out.extend_from_slice(b"\"cut\":");
@@ -37,8 +42,8 @@ impl HeaderEncoder {
         out.extend_from_slice(b",\"time\":\"");
         out.extend_from_slice(header.time.as_bytes());
         out.extend_from_slice(b"\",\"positions\":{");
-        put_each(out, &self.sources, |out, source| {
-            put_key(out, &self.network.sources[source.0].name);
+        put_each(out, &self.sources, |out, (source, name)| {
+            put_key(out, name);
             put_json(out, &header.vector.position(*source));
         });
         out.push(b'}');
@@ -70,7 +75,7 @@ impl PartialPiece {
 
 /// Renders the events of one watch.
 pub(crate) struct EventEncoder {
-    headers: HeaderEncoder,
+    pub(crate) headers: HeaderEncoder,
     queries: Vec<String>,
     /// Whether an event has begun and not ended.
     is_within_event: bool,
@@ -181,7 +186,7 @@ impl EventEncoder {
 /// Renders one answer.
 pub(crate) struct AnswerEncoder {
     /// Until the first piece.
-    headers: Option<HeaderEncoder>,
+    pub(crate) headers: Option<HeaderEncoder>,
     rows: RowEncoder,
 }
 
@@ -215,7 +220,6 @@ impl AnswerEncoder {
 mod tests {
     use cutwater_log_client::CutVector;
     use cutwater_protocol::Cut;
-    use cutwater_topology::Definition;
     use fastrand::Rng;
     use serde_json::{Value, json};
 
@@ -226,7 +230,13 @@ mod tests {
 
     /// The pieces of an event, cut anywhere, and its changes.
     fn any_event(rng: &mut Rng) -> (Vec<Piece>, Value) {
-        let piece = || Piece { cut: Cut(1), kind: PieceKind::Diff, runs: Vec::new(), last: false };
+        let piece = || Piece {
+            cut: Cut(1),
+            revision: Default::default(),
+            kind: PieceKind::Diff,
+            runs: Vec::new(),
+            last: false,
+        };
         let (mut pieces, mut changes) = (vec![piece()], json!({}));
         for (query, name) in QUERIES.into_iter().enumerate() {
             let [inserts, deletes] = [Sign::Insert, Sign::Delete].map(|sign| {
@@ -247,8 +257,7 @@ mod tests {
 
     #[test]
     fn an_event_is_the_same_however_it_is_cut_into_pieces_and_frames_with_comments_between() {
-        let definition = Definition::new("sources.s.schema = 's.dl'", [("s.dl", ".decl flag()")]);
-        let headers = HeaderEncoder { network: Network::check(&definition).unwrap().into(), sources: Vec::new() };
+        let headers = HeaderEncoder::default();
         let mut events = EventEncoder::new(headers, QUERIES.map(String::from).into());
         let header = Arc::new(EventHeader {
             cut: Cut(1),

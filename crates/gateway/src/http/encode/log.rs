@@ -14,12 +14,12 @@ use cutwater_protocol::{
     },
 };
 use cutwater_rows::Sign;
-use cutwater_topology::{Network, SourceId};
+use cutwater_topology::{Catalog, SourceId};
 
 use super::json::{RowEncoder, put_each, put_json, put_key};
 
 pub(crate) struct LogEncoder {
-    network: Arc<Network>,
+    pub(crate) catalog: Arc<Catalog>,
     source: SourceId,
     /// That of the last transaction that has begun.
     position: u64,
@@ -30,29 +30,30 @@ pub(crate) struct LogEncoder {
 }
 
 impl LogEncoder {
-    pub(crate) fn new(network: Arc<Network>, source: SourceId, Position(position): Position) -> Self {
-        LogEncoder { network, source, position, parser: Parser::default(), list: None, rows: RowEncoder::default() }
+    pub(crate) fn new(catalog: Arc<Catalog>, source: SourceId, Position(position): Position) -> Self {
+        LogEncoder { catalog, source, position, parser: Parser::default(), list: None, rows: RowEncoder::default() }
     }
 
     pub(crate) fn feed(&mut self, page: Bytes) {
         self.parser.feed(page);
     }
 
-    /// Writes until `out` is long enough. Returns false if it needs another page before that.
-    pub(crate) fn render(&mut self, out: &mut Vec<u8>, limit_bytes: usize) -> bool {
+    /// Writes until `out` is long enough. Returns false if it needs another page before that, and `None` if the log names
+    /// a source or a relation that the catalog has yet to get.
+    pub(crate) fn render(&mut self, out: &mut Vec<u8>, limit_bytes: usize) -> Option<bool> {
         while out.len() < limit_bytes && !self.rows.render(out, limit_bytes) {
             match self.parser.take() {
-                Some(Item::Begin(header, clears)) => self.begin(out, header, &clears),
-                Some(Item::Relation(sign, relation)) => self.enter(out, sign, relation),
+                Some(Item::Begin(header, clears)) => self.begin(out, header, &clears)?,
+                Some(Item::Relation(sign, relation)) => self.enter(out, sign, relation)?,
                 Some(Item::Rows(bytes)) => self.rows.feed(bytes),
                 Some(Item::End) => out.extend_from_slice(if self.list.take().is_some() { b"]}}\n" } else { b"}\n" }),
-                None => return false,
+                None => return Some(false),
             }
         }
-        true
+        Some(true)
     }
 
-    fn begin(&mut self, out: &mut Vec<u8>, header: Header, clears: &[usize]) {
+    fn begin(&mut self, out: &mut Vec<u8>, header: Header, clears: &[usize]) -> Option<()> {
         let Header { idempotency_key, follows, checkpoint, continued } = header;
         self.position += 1;
         out.extend_from_slice(b"{\"position\":");
@@ -72,29 +73,32 @@ impl LogEncoder {
         }
         if !follows.is_empty() {
             out.extend_from_slice(b",\"follows\":{");
-            put_each(out, &follows, |out, (other, position)| {
-                put_key(out, &self.network.sources[other.0].name);
+            let named = follows.iter().map(|&(other, position)| Some((self.catalog.source_name(other)?, position)));
+            put_each(out, &named.collect::<Option<Vec<_>>>()?, |out, (name, position)| {
+                put_key(out, name);
                 put_json(out, position);
             });
             out.push(b'}');
         }
         if !clears.is_empty() {
-            let relations = &self.network.sources[self.source.0].relations;
+            let names = clears.iter().map(|&relation| self.catalog.relation_name(self.source, relation));
             out.extend_from_slice(b",\"clear\":[");
-            put_each(out, clears, |out, &relation| put_json(out, &relations[relation].name));
+            put_each(out, &names.collect::<Option<Vec<_>>>()?, put_json);
             out.push(b']');
         }
+        Some(())
     }
 
-    fn enter(&mut self, out: &mut Vec<u8>, sign: Sign, relation: usize) {
+    fn enter(&mut self, out: &mut Vec<u8>, sign: Sign, relation: usize) -> Option<()> {
         out.extend_from_slice(match (self.list.replace(sign), sign) {
             (None, Sign::Delete) => b",\"delete\":{",
             (None, Sign::Insert) => b",\"insert\":{",
             (Some(Sign::Delete), Sign::Insert) => b"]},\"insert\":{",
             (Some(_), _) => b"],",
         });
-        put_key(out, &self.network.sources[self.source.0].relations[relation].name);
+        put_key(out, self.catalog.relation_name(self.source, relation)?);
         out.push(b'[');
         self.rows.begin_list();
+        Some(())
     }
 }

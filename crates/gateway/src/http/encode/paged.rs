@@ -9,6 +9,7 @@ use axum::{
     http::header,
     response::{IntoResponse, Response},
 };
+use cutwater_api::ErrorCode;
 use cutwater_protocol::log::PAGE_BYTES;
 use futures_util::{StreamExt, stream};
 
@@ -27,6 +28,8 @@ pub(crate) enum Step {
     NeedsPage,
     /// The response is complete.
     Done,
+    /// It names something of a revision that this gateway has yet to hear of.
+    Stale,
 }
 
 /// A long response, and how far it has been written.
@@ -78,6 +81,9 @@ impl<P: PagedResponse> Pager<P> {
         }
         let mut text = Vec::new();
         self.step = self.response.render(&mut text, self.window.frame_bytes());
+        if self.step == Step::Stale {
+            return Err(Refusal::new(ErrorCode::Unavailable, "this gateway has yet to get a new revision; try again"));
+        }
         Ok(text.into())
     }
 }

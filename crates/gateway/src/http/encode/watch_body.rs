@@ -15,9 +15,10 @@ use std::{
 use bytes::Bytes;
 use cutwater_api::TokenError;
 use cutwater_protocol::watch::PieceKind;
+use cutwater_topology::Catalog;
 use hyper::body::{Body, Frame};
 use tokio::{
-    sync::mpsc::UnboundedReceiver,
+    sync::{mpsc::UnboundedReceiver, watch},
     time::{Instant, Sleep, sleep_until},
 };
 
@@ -34,6 +35,7 @@ const CREDIT_BYTES: usize = 8 << 10;
 
 /// Receives the replies of an open watch, and returns credit for them. Dropping it cancels the watch.
 struct WatchReceiver {
+    catalog: watch::Receiver<Arc<Catalog>>,
     request: PendingRequest,
     replies: UnboundedReceiver<Reply>,
     window: Window,
@@ -48,15 +50,24 @@ impl WatchReceiver {
         let (request, mut replies) = app.role.stream(&watch.tenant.clone(), crate::Request::Watch(watch));
         match replies.recv().await.unwrap_or(Reply::Interrupted) {
             Reply::Opened(sources) => Ok((
-                WatchReceiver { request, replies, window, partial: None, consumed: 0 },
-                HeaderEncoder { network: app.network.clone(), sources },
+                WatchReceiver { catalog: app.catalog.clone(), request, replies, window, partial: None, consumed: 0 },
+                HeaderEncoder::new(&app.catalog(), sources),
             )),
             other => Err(other.into_refusal()),
         }
     }
 
-    fn poll_reply(&mut self, context: &mut Context<'_>) -> Poll<Reply> {
-        self.replies.poll_recv(context).map(|reply| reply.unwrap_or(Reply::Interrupted))
+    /// The next piece, or the end. A change of the sources goes straight into the `headers`.
+    fn poll_reply(&mut self, context: &mut Context<'_>, mut headers: Option<&mut HeaderEncoder>) -> Poll<Reply> {
+        loop {
+            match ready!(self.replies.poll_recv(context)).unwrap_or(Reply::Interrupted) {
+                Reply::Sources(sources) => {
+                    *headers.as_deref_mut().expect("an answer is of one cut") =
+                        HeaderEncoder::new(&self.catalog.borrow(), sources);
+                }
+                reply => return Poll::Ready(reply),
+            }
+        }
     }
 
     /// Makes a frame of a piece. Keeps the rest for the next, or else returns credit for it.
@@ -103,7 +114,7 @@ impl Body for AnswerBody {
         let piece = match receiver.partial.take() {
             Some(piece) => piece,
             None if *has_last_piece => return Poll::Ready(None),
-            None => match ready!(receiver.poll_reply(context)) {
+            None => match ready!(receiver.poll_reply(context, encoder.headers.as_mut())) {
                 Reply::Piece(header, piece) => PartialPiece::new(header, piece),
                 // An error aborts the connection, so that part of an answer cannot be taken for all of it.
                 _ => return Poll::Ready(Some(Err(io::ErrorKind::Interrupted.into()))),
@@ -157,7 +168,7 @@ impl EventBody {
         if let Some(piece) = self.receiver.partial.take() {
             return Poll::Ready(self.render(piece));
         }
-        let reply = self.receiver.poll_reply(context);
+        let reply = self.receiver.poll_reply(context, Some(&mut self.encoder.headers));
         if reply.is_pending() {
             ready!(self.timer.as_mut().poll(context));
         }

@@ -2,10 +2,13 @@
 //!
 //! Whatever is counted is a semaphore, and whoever uses it holds a permit, so nothing is left counted when a client goes.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{
+    Arc, Mutex,
+    atomic::{AtomicU64, Ordering},
+};
 
 use cutwater_api::{ErrorCode, Subject};
-use cutwater_topology::{Network, Quota, QuotaExceeded, Quotas, Shard};
+use cutwater_topology::{Network, Quota, QuotaExceeded, QuotaTable, Quotas, Shard};
 use foldhash::HashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
@@ -26,15 +29,31 @@ const PAGE_FETCHES: usize = 4;
 
 /// The accounts of the subjects that have made requests lately.
 pub(crate) struct Accounts {
-    network: Arc<Network>,
+    source_body_bytes: usize,
+    /// Its lock is taken only under that of the accounts.
+    quotas: Mutex<QuotaTable>,
     capacity: Arc<Capacity>,
     by_subject: Mutex<HashMap<Subject, Arc<Account>>>,
 }
 
 impl Accounts {
-    pub(crate) fn new(network: Arc<Network>, max_connections: usize) -> Self {
+    pub(crate) fn new(network: &Network, max_connections: usize) -> Self {
         let capacity = Capacity::new(&network.limits, max_connections).into();
-        Accounts { network, capacity, by_subject: Mutex::default() }
+        let (source_body_bytes, quotas) = (network.limits.source_body_bytes, network.quotas.clone().into());
+        Accounts { source_body_bytes, quotas, capacity, by_subject: Mutex::default() }
+    }
+
+    /// Holds every subject to other quotas from now on. Whatever has been admitted stays.
+    pub(crate) fn set_quotas(&self, table: &QuotaTable) {
+        let accounts = self.by_subject.lock().expect("a panic ends the process");
+        self.quotas.lock().expect("a panic ends the process").clone_from(table);
+        for (subject, account) in accounts.iter() {
+            let quotas = self.quotas_of(subject);
+            for counter in [&account.connections, &account.streams, &account.watched_queries] {
+                counter.limit.store(quotas.get(counter.quota), Ordering::Relaxed);
+            }
+            account.requests.set_rate(quotas.requests);
+        }
     }
 
     pub(super) fn get(&self, subject: &Subject) -> Arc<Account> {
@@ -48,12 +67,17 @@ impl Accounts {
         accounts.entry(subject.clone()).or_insert_with(|| self.open(subject).into()).clone()
     }
 
+    fn quotas_of(&self, subject: &Subject) -> Quotas {
+        let quotas = self.quotas.lock().expect("a panic ends the process");
+        match subject {
+            Subject::Tenant(name) => quotas.of(name),
+            Subject::Operator | Subject::Monitor => quotas.of(Shard::OPERATOR),
+            other => quotas.of(&other.to_string()),
+        }
+    }
+
     fn open(&self, subject: &Subject) -> Account {
-        let quotas = match subject {
-            Subject::Tenant(name) => self.network.quotas.of(name),
-            Subject::Operator | Subject::Monitor => self.network.quotas.of(Shard::OPERATOR),
-            other => self.network.quotas.of(&other.to_string()),
-        };
+        let quotas = self.quotas_of(subject);
         Account {
             subject: subject.clone(),
             capacity: self.capacity.clone(),
@@ -61,7 +85,7 @@ impl Accounts {
             streams: QuotaCounter::new(quotas, Quota::Streams),
             watched_queries: QuotaCounter::new(quotas, Quota::WatchedQueries),
             requests: RateLimiter::new(quotas.requests),
-            large_bodies: Semaphore::new(self.network.limits.source_body_bytes),
+            large_bodies: Semaphore::new(self.source_body_bytes),
             large_stream_windows: Semaphore::new(LARGE_STREAM_WINDOWS).into(),
             large_read_windows: Semaphore::new(LARGE_READ_WINDOWS).into(),
             page_fetches: Semaphore::new(PAGE_FETCHES),
@@ -151,19 +175,22 @@ impl Account {
 
 /// What is left of a quota that counts things.
 struct QuotaCounter {
-    free: Arc<Semaphore>,
-    exceeded: QuotaExceeded,
+    /// It only counts: it has far more permits than any limit, which can then change.
+    permits: Arc<Semaphore>,
+    quota: Quota,
+    limit: AtomicU64,
 }
 
 impl QuotaCounter {
     fn new(quotas: Quotas, quota: Quota) -> Self {
-        let limit = quotas.get(quota);
-        let free = Semaphore::new(limit.min(Semaphore::MAX_PERMITS as u64) as usize).into();
-        QuotaCounter { free, exceeded: QuotaExceeded { quota, limit } }
+        QuotaCounter { permits: Semaphore::new(Semaphore::MAX_PERMITS).into(), quota, limit: quotas.get(quota).into() }
     }
 
     fn take(&self, amount: usize) -> Result<OwnedSemaphorePermit, QuotaExceeded> {
-        self.free.clone().try_acquire_many_owned(amount as u32).map_err(|_| self.exceeded)
+        let (permit, limit) =
+            (self.permits.clone().try_acquire_many_owned(amount as u32), self.limit.load(Ordering::Relaxed));
+        let used = Semaphore::MAX_PERMITS - self.permits.available_permits();
+        permit.ok().filter(|_| used as u64 <= limit).ok_or(QuotaExceeded { quota: self.quota, limit })
     }
 }
 
@@ -199,7 +226,7 @@ mod tests {
     use super::*;
 
     fn accounts() -> Accounts {
-        Accounts::new(Arc::default(), 100_000)
+        Accounts::new(&Network::default(), 100_000)
     }
 
     fn account(accounts: &Accounts, subject: &str) -> Arc<Account> {

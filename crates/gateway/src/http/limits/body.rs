@@ -87,7 +87,7 @@ mod tests {
     use crate::http::limits::Accounts;
 
     fn sources() -> [Arc<Account>; 2] {
-        let accounts = Accounts::new(Arc::default(), 100);
+        let accounts = Accounts::new(&Default::default(), 100);
         ["source:north", "source:south"].map(|subject| accounts.get(&subject.parse().unwrap()))
     }
 

@@ -6,7 +6,10 @@
 //! which all come at once, are thus spread out and not refused.
 
 use std::{
-    sync::{Mutex, MutexGuard},
+    sync::{
+        Mutex, MutexGuard,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
@@ -21,20 +24,24 @@ const BURST: Duration = Duration::from_millis(250);
 const MAX_DELAY: Duration = Duration::from_secs(5);
 
 pub(super) struct RateLimiter {
-    per_second: u64,
+    per_second: AtomicU64,
     /// The moment until which the rate is used up: GCRA's theoretical arrival time.
     used_until: Mutex<Instant>,
 }
 
 impl RateLimiter {
     pub(super) fn new(per_second: u64) -> Self {
-        RateLimiter { per_second, used_until: Instant::now().into() }
+        RateLimiter { per_second: per_second.into(), used_until: Instant::now().into() }
+    }
+
+    pub(super) fn set_rate(&self, per_second: u64) {
+        self.per_second.store(per_second, Ordering::Relaxed);
     }
 
     /// Waits until `bytes` may pass, of which a request is [`REQUEST_BYTES`].
     pub(super) async fn acquire(&self, bytes: usize) -> Result<(), QuotaExceeded> {
         let now = Instant::now();
-        let delay = self.reserve(bytes, now).ok_or(QuotaExceeded { quota: Quota::Requests, limit: self.per_second })?;
+        let delay = self.reserve(bytes, now).ok_or(QuotaExceeded { quota: Quota::Requests, limit: self.rate() })?;
         if !delay.is_zero() {
             sleep_until(now + delay).await;
         }
@@ -47,13 +54,17 @@ impl RateLimiter {
     }
 
     fn reserve(&self, bytes: usize, now: Instant) -> Option<Duration> {
-        let nanoseconds = (bytes as u64 * 1_000_000_000 / REQUEST_BYTES as u64).checked_div(self.per_second)?;
+        let nanoseconds = (bytes as u64 * 1_000_000_000 / REQUEST_BYTES as u64).checked_div(self.rate())?;
         let mut used_until = self.used_until();
         let delay = used_until.saturating_duration_since(now + BURST);
         (delay < MAX_DELAY).then(|| {
             *used_until = now.max(*used_until) + Duration::from_nanos(nanoseconds);
             delay
         })
+    }
+
+    fn rate(&self) -> u64 {
+        self.per_second.load(Ordering::Relaxed)
     }
 
     fn used_until(&self) -> MutexGuard<'_, Instant> {

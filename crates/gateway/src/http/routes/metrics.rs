@@ -67,11 +67,12 @@ pub(super) async fn read_metrics(State(app): State<Arc<AppState>>, _: Observer) 
         reported.is_ok().into(),
     );
     if let Ok(reported) = reported {
-        let status = describe_cluster(&app.network, &app.layout, &reported);
+        let catalog = app.catalog();
+        let status = describe_cluster(&catalog, &reported);
         add_progress(&cluster, &status);
         add_failures(&cluster, &status);
-        add_sources(&cluster, &app.network, &reported);
-        add_reported(&cluster, app.layout.nodes.keys().zip(&status.nodes), &reported);
+        add_sources(&cluster, catalog.network(), &reported);
+        add_reported(&cluster, catalog.layout.nodes.keys().zip(&status.nodes), &reported);
     }
     let families = [app.metrics.registry.gather(), cluster.gather()].concat();
     let text = TextEncoder::new().encode_to_string(&families).expect("a gathered family has a name and a series");
@@ -93,6 +94,7 @@ fn node_gauge<'a>(registry: &Registry, options: Opts, values: impl Iterator<Item
 /// How far the cluster, each node and each view have come.
 fn add_progress(registry: &Registry, status: &Status) {
     gauge(registry, "cut", "Number of the latest cut.", status.cut as f64);
+    gauge(registry, "revision", "Number of the revision that is in force.", status.revision as f64);
     gauge(registry, "floor_cut", "Number of the cut below which history may be gone.", status.floor as f64);
     let help = "Whether writes are refused because they come faster than they can be evaluated (1 or 0).";
     gauge(registry, "overloaded", help, status.overloaded.into());

@@ -6,6 +6,7 @@ mod metrics;
 mod openapi;
 mod programs;
 mod queries;
+mod revisions;
 mod sources;
 mod status;
 mod watch;
@@ -39,6 +40,9 @@ fn api() -> OpenApiRouter<Arc<AppState>> {
         .routes(routes!(inside::list_all_queries))
         .routes(routes!(programs::read_rules))
         .routes(routes!(programs::read_profile))
+        .routes(routes!(revisions::apply))
+        .routes(routes!(revisions::read_rollout))
+        .routes(routes!(revisions::read_network))
         .routes(routes!(status::ready))
         .routes(routes!(status::list_gateways))
         .routes(routes!(status::read_status))

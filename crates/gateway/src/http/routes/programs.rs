@@ -32,7 +32,7 @@ pub(super) async fn read_rules(
     Operator(account): Operator,
     PathParameter(name): PathParameter,
 ) -> Result<Json<Vec<RuleFile>>, HttpError> {
-    let network = app.network.clone();
+    let network = app.network();
     find(&network, &name)?;
     let files = account.run_blocking(move || network.definition.rules_of(&name)).await;
     Ok(Json(files.into_iter().map(|File { name, text }| RuleFile { name, text }).collect()))
@@ -51,7 +51,8 @@ pub(super) async fn read_profile(
     Operator(account): Operator,
     PathParameter(name): PathParameter,
 ) -> Result<Json<Profile>, HttpError> {
-    let (network, layout) = (app.network.clone(), app.layout.clone());
+    let catalog = app.catalog();
+    let (network, layout) = (catalog.network().clone(), catalog.layout.clone());
     let nodes = layout.copies(Publisher::Program(find(&network, &name)?));
     let mut copies = nodes.into_iter().map(|node| layout.group(node)).collect::<Vec<_>>();
     copies.dedup();

@@ -42,7 +42,7 @@ pub(super) async fn register_query(
     OwnerWithBody(owner, body): OwnerWithBody,
 ) -> Result<StatusCode, HttpError> {
     let name = query_name(&name?.0)?;
-    let (network, tenant, query) = (app.network.clone(), owner.tenant.clone(), name.clone());
+    let (network, tenant, query) = (app.network(), owner.tenant.clone(), name.clone());
     let check = move || Request::register(&network, tenant, query, text(&body)?);
     let request = owner.account.run_blocking(check).await?;
     match app.role.call(request).await {
@@ -185,6 +185,7 @@ pub(super) fn describe_columns(columns: &[plan::Column]) -> Vec<Column> {
     responses((status = OK, description = "The views, in the order of their names", body = Vec<View>)),
 )]
 pub(super) async fn list_views(State(app): State<Arc<AppState>>, owner: Owner) -> Json<Vec<View>> {
-    let readable = app.network.views.values().filter(|view| view.audience.admits(owner.tenant == Shard::OPERATOR));
-    Json(readable.map(|view| describe_view(&app.network, view)).collect())
+    let network = app.network();
+    let readable = network.views.values().filter(|view| view.audience.admits(owner.tenant == Shard::OPERATOR));
+    Json(readable.map(|view| describe_view(&network, view)).collect())
 }

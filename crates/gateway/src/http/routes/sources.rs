@@ -24,7 +24,7 @@ use crate::{
         AppState, decode,
         decode::BodyKind,
         encode::{LogEncoder, PagedResponse, Step},
-        extract::{Caller, PathParameter, QueryString, source_named},
+        extract::{Caller, PathParameter, QueryString},
         limits::Account,
         problem::HttpError,
         redirects::RedirectCheck,
@@ -94,16 +94,20 @@ async fn write(
     body: Body,
 ) -> Result<Response, HttpError> {
     let (body, _reservation) = account.read_body(body, BODY_BYTES).await?;
+    let network = app.network();
+    if network.sources[source.0].is_removed {
+        let why = format!("the source `{}` has been removed, and takes no writes", network.sources[source.0].name);
+        return Err(Refusal::new(ErrorCode::UnknownSource, why).into());
+    }
     if let Some(redirect) = redirect.target(app, source, body_kind.endpoint()) {
         return Ok(redirect.into_response());
     }
     let batch = if body.len() <= INLINE_BYTES {
-        let batch = decode::parse(&app.network, source, body_kind, &body)?;
+        let batch = decode::parse(&network, source, body_kind, &body)?;
         // A small body is part of the connection's buffer, which can be used again only once it is let go.
         drop(body);
         batch
     } else {
-        let network = app.network.clone();
         account.run_blocking(move || decode::parse(&network, source, body_kind, &body)).await?
     };
     let count = batch.count() as u64;
@@ -157,7 +161,7 @@ pub(super) async fn list_relations(
     PathParameter(name): PathParameter,
 ) -> Result<Json<Vec<Relation>>, HttpError> {
     let source = own_source(&app, &reader(subject, &name), &name)?;
-    Ok(Json(describe_relations(&app.network.sources[source.0])))
+    Ok(Json(describe_relations(&app.network().sources[source.0])))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -189,7 +193,7 @@ pub(super) async fn read_log(
     let subject = reader(subject, &name);
     let source = own_source(&app, &subject, &name)?;
     let (after, limit) = (Position(after.unwrap_or(0)), limit.unwrap_or(DEFAULT_LIMIT));
-    let encoder = LogEncoder::new(app.network.clone(), source, after);
+    let encoder = LogEncoder::new(app.catalog(), source, after);
     let log = Log { source, from: PageToken::after(after), limit, encoder };
     Ok(log.respond(app, account, "application/x-ndjson").await?)
 }
@@ -206,7 +210,8 @@ fn own_source(app: &AppState, subject: &Subject, name: &str) -> Result<SourceId,
             format!("this needs a token for `source:{name}`, not `{subject}`"),
         ));
     }
-    source_named(&app.network, name)
+    app.network()
+        .source_named(name)
         .ok_or_else(|| Refusal::new(ErrorCode::UnknownSource, format!("there is no source `{name}`")))
 }
 
@@ -227,15 +232,17 @@ impl PagedResponse for Log {
         };
         let ended = (page.next.position().0 - from.position().0) as usize;
         (self.from, self.limit) = (page.next, if page.bytes.is_empty() { 0 } else { limit - ended });
+        self.encoder.catalog = app.catalog();
         self.encoder.feed(page.bytes);
         Ok(())
     }
 
     fn render(&mut self, out: &mut Vec<u8>, limit_bytes: usize) -> Step {
         match (self.encoder.render(out, limit_bytes), self.limit) {
-            (true, _) => Step::FrameFull,
-            (false, 0) => Step::Done,
-            (false, _) => Step::NeedsPage,
+            (Some(true), _) => Step::FrameFull,
+            (Some(false), 0) => Step::Done,
+            (Some(false), _) => Step::NeedsPage,
+            (None, _) => Step::Stale,
         }
     }
 }

@@ -14,12 +14,16 @@ use cutwater_api::{
     ErrorCode, Subject,
     status::{
         FloorHolder, Gateway, Health, Hold, Inputs, Node, Pace, Program, ProgramFailure, Relation, Source, Status,
-        ViewStatus,
+        Version, ViewStatus,
     },
 };
-use cutwater_protocol::{log, log::NodeStatus, report::SourceReport};
+use cutwater_protocol::{
+    Cut, log,
+    log::NodeStatus,
+    report::{Progress, SourceReport},
+};
 use cutwater_runtime::NodeId;
-use cutwater_topology::{Layout, Network, NodeKind, Output, ProgramId, Publisher, Shard, SourceId};
+use cutwater_topology::{Catalog, Network, NodeKind, Output, ProgramId, Publisher, Shard, SourceId};
 
 use super::queries::{describe_columns, describe_view};
 use crate::{
@@ -33,9 +37,9 @@ use crate::{
 };
 
 /// A node reports every second, and is silent once it has not for this long.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Whatever lags by more is late: it is the time within which notifications are promised.
-const MAX_LAG: Duration = Duration::from_secs(2);
+pub(super) const MAX_LAG: Duration = Duration::from_secs(2);
 const REGISTRY: &str = "the registry";
 
 type Nodes = BTreeMap<NodeId, Node>;
@@ -67,7 +71,8 @@ pub(super) async fn list_gateways(
     if caller.subject == Subject::Monitor {
         return Err(Refusal::new(ErrorCode::Forbidden, "a monitor may read only /metrics and /v1/status").into());
     }
-    let nodes = app.layout.nodes.values().filter(|node| node.kind == NodeKind::Gateway);
+    let layout = app.layout();
+    let nodes = layout.nodes.values().filter(|node| node.kind == NodeKind::Gateway);
     Ok(Json(nodes.map(|node| Gateway { url: node.url(app.redirector.tls), zone: node.zone.clone() }).collect()))
 }
 
@@ -79,7 +84,7 @@ pub(super) async fn list_gateways(
     responses((status = OK, description = "Every node, and the network that they run", body = Status)),
 )]
 pub(super) async fn read_status(State(app): State<Arc<AppState>>, _: Observer) -> Result<Json<Status>, HttpError> {
-    Ok(Json(describe_cluster(&app.network, &app.layout, &fetch(&app).await?)))
+    Ok(Json(describe_cluster(&app.catalog(), &fetch(&app).await?)))
 }
 
 pub(super) async fn fetch(app: &AppState) -> Result<log::Status, Refusal> {
@@ -95,8 +100,9 @@ pub(super) fn source_reports(status: &log::Status, source: SourceId) -> impl Ite
     recent.flat_map(|node| &node.report.sources).filter(move |(id, _)| *id == source).map(|(_, report)| report)
 }
 
-pub(super) fn describe_cluster(network: &Network, layout: &Layout, status: &log::Status) -> Status {
-    let node = |(id, node)| (id, describe_node(network, node, status.of(id)));
+pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Status {
+    let (network, layout) = (catalog.network(), &catalog.layout);
+    let node = |(id, node)| (id, describe_node(catalog, node, status.of(id), status.cut));
     let mut nodes: Nodes = layout.iter().map(node).collect();
     // For each program that is in a gap, since when.
     let (mut programs, mut gaps) = (Programs::new(), BTreeMap::new());
@@ -110,7 +116,7 @@ pub(super) fn describe_cluster(network: &Network, layout: &Layout, status: &log:
             failure.map(|&(_, since)| (Publisher::Program(id), since)).or(waits.min_by_key(|&(_, since)| since));
         if let Some((cause, since)) = cause {
             gaps.insert(Publisher::Program(id), since);
-            let input = failure.is_none().then(|| name_of(network, cause));
+            let input = name_of(catalog, cause).filter(|_| failure.is_none());
             copies.iter().for_each(|copy| put_in_gap(nodes.get_mut(copy), input, status.time.saturating_sub(since)));
         }
         let failure = failure.map(|(failure, since)| ProgramFailure {
@@ -133,12 +139,14 @@ pub(super) fn describe_cluster(network: &Network, layout: &Layout, status: &log:
         ViewStatus { view: describe_view(network, view), inputs, pace }
     };
     Status {
+        revision: catalog.present().number,
+        staged: super::revisions::describe_staged(catalog, status),
         cut: status.cut.0,
         time: format_time(status.time),
         floor: status.floor.0,
         floor_held_back_by: floor_holders(&nodes, status),
         overloaded: status.lagging,
-        sources: network.sources.iter().enumerate().map(source).collect(),
+        sources: network.sources.iter().enumerate().filter(|(_, source)| !source.is_removed).map(source).collect(),
         views: network.views.values().map(view).collect(),
         programs: programs.into_values().collect(),
         nodes: nodes.into_values().collect(),
@@ -150,13 +158,26 @@ pub(super) fn describe_relations(source: &cutwater_topology::Source) -> Vec<Rela
         let key = source.keys.get(&index).into_iter().flatten().map(|&column| relation.columns[column].name.clone());
         Relation { name: relation.name.clone(), columns: describe_columns(&relation.columns), key: key.collect() }
     };
-    source.relations.iter().enumerate().map(describe).collect()
+    source.schema().map(describe).collect()
 }
 
-fn describe_node(network: &Network, node: &cutwater_topology::Node, reported: Option<&NodeStatus>) -> Node {
+fn describe_node(
+    catalog: &Catalog,
+    node: &cutwater_topology::Node,
+    reported: Option<&NodeStatus>,
+    latest: Cut,
+) -> Node {
+    // A program that has been replaced has nothing to do at any later cut.
+    let finished = |reported: &NodeStatus| {
+        let mut reported = NodeStatus { lag: Duration::ZERO, ..reported.clone() };
+        reported.report.progress.as_mut().filter(|progress| progress.needs == Progress::NEEDS_NOTHING)?.cut = latest;
+        Some(reported)
+    };
+    let finished = reported.and_then(finished);
+    let reported = finished.as_ref().or(reported);
     let (role, program, shard) = match node.kind {
         NodeKind::Log { .. } => ("log", None, None),
-        NodeKind::Program { program, .. } => ("program", Some(network.programs[&program].name.clone()), None),
+        NodeKind::Program { program, .. } => ("program", catalog.program(program).map(|it| it.name.clone()), None),
         NodeKind::Query { shard: Shard::Tenants { index, .. }, .. } => ("query", None, Some(index.to_string())),
         NodeKind::Query { shard: Shard::Operator, .. } => ("query", None, Some("operator".into())),
         NodeKind::Gateway => ("gateway", None, None),
@@ -183,7 +204,14 @@ fn describe_node(network: &Network, node: &cutwater_topology::Node, reported: Op
         health,
         cut: reported.and_then(|reported| Some(reported.report.progress?.cut.0)),
         lag_ms: lag.map(|lag| lag.as_millis() as u64),
-        waiting_for: awaited.map(|publisher| name_of(network, publisher).into()),
+        waiting_for: awaited.and_then(|publisher| Some(name_of(catalog, publisher)?.into())),
+        version: match node.kind {
+            NodeKind::Program { program, .. } if catalog.span(program).is_staged => Some(Version::Staged),
+            NodeKind::Program { program, .. } if !catalog.network().programs.contains_key(&program) => {
+                Some(Version::Replaced)
+            }
+            _ => None,
+        },
     }
 }
 
@@ -252,10 +280,10 @@ fn upstream<'a>(network: &Network, programs: &Programs, outputs: impl Iterator<I
     let mut inputs = Inputs { input_sources: Vec::new(), input_programs: Vec::new() };
     let mut worst = Pace { lag_ms: Some(0), held_back_by: BTreeSet::new() };
     for publisher in outputs.map(|output| output.publisher).collect::<BTreeSet<_>>() {
-        let Publisher::Program(program) = publisher else {
-            inputs.input_sources.push(name_of(network, publisher).into());
-            continue;
-        };
+        if let Publisher::Source(source) = publisher {
+            inputs.input_sources.push(network.sources[source.0].name.clone());
+        }
+        let Publisher::Program(program) = publisher else { continue };
         let Program { name, pace, .. } = &programs[&program];
         inputs.input_programs.push(name.clone());
         worst.lag_ms = worst.lag_ms.zip(pace.lag_ms).map(|(worst, own)| worst.max(own));
@@ -264,12 +292,12 @@ fn upstream<'a>(network: &Network, programs: &Programs, outputs: impl Iterator<I
     (inputs, worst)
 }
 
-fn name_of(network: &Network, publisher: Publisher) -> &str {
+fn name_of(catalog: &Catalog, publisher: Publisher) -> Option<&str> {
     match publisher {
-        Publisher::Cuts => "the cut log",
-        Publisher::Registry => REGISTRY,
-        Publisher::Source(source) => &network.sources[source.0].name,
-        Publisher::Program(program) => &network.programs[&program].name,
+        Publisher::Cuts => Some("the cut log"),
+        Publisher::Registry => Some(REGISTRY),
+        Publisher::Source(source) => catalog.source_name(source),
+        Publisher::Program(program) => Some(&catalog.program(program)?.name),
     }
 }
 
@@ -279,11 +307,8 @@ fn names(nodes: &Nodes, chosen: &[NodeId]) -> Vec<String> {
 
 #[cfg(test)]
 mod tests {
-    use cutwater_protocol::{
-        Cut, Epoch,
-        report::{Progress, Report},
-    };
-    use cutwater_topology::{Definition, Placement};
+    use cutwater_protocol::{Epoch, report::Report};
+    use cutwater_topology::{Definition, Layout, Placement};
 
     use super::*;
 
@@ -322,7 +347,7 @@ mod tests {
         };
         let describe =
             |ViewStatus { view, pace, .. }| format!("{} {:?} {:?}", view.name, pace.lag_ms, pace.held_back_by);
-        describe_cluster(&network, &layout, &reported).views.into_iter().map(describe).collect()
+        describe_cluster(&Catalog::first(network, layout), &reported).views.into_iter().map(describe).collect()
     }
 
     #[test]

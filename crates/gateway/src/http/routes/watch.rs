@@ -19,7 +19,7 @@ use crate::{
     http::{
         AppState,
         encode::{AnswerBody, EventBody},
-        extract::{Owner, PathParameter, QueryString, query_name, query_names, source_named},
+        extract::{Owner, PathParameter, QueryString, query_name, query_names},
         problem::HttpError,
     },
 };
@@ -56,7 +56,7 @@ pub(super) async fn read_answer(
     PathParameter(name): PathParameter,
     QueryString(parameters): QueryString<AnswerParameters>,
 ) -> Result<Response, HttpError> {
-    let begin = WatchStart::Answer { at_least: at_least(&app.network, parameters.at_least.as_deref())? };
+    let begin = WatchStart::Answer { at_least: at_least(&app.network(), parameters.at_least.as_deref())? };
     let window = account.read_window();
     let (queries, stale_ok) = (vec![query_name(&name)?], parameters.stale.is_some());
     let watch = Watch { tenant, queries, begin, stale_ok, progress: Duration::MAX, window: window.bytes };
@@ -110,7 +110,7 @@ pub(super) async fn watch_queries(
             Refusal::new(ErrorCode::BadRequest, format!("`progress_ms` must be {MIN_PROGRESS_MS} or more")).into()
         );
     }
-    let at_least = at_least(&app.network, parameters.at_least.as_deref())?;
+    let at_least = at_least(&app.network(), parameters.at_least.as_deref())?;
     // A browser that reconnects repeats the address, and adds the header: so the header is the later of the two.
     let last_event = headers.get("last-event-id").filter(|id| !id.is_empty());
     let last_event = last_event.map(|id| String::from_utf8_lossy(id.as_bytes()));
@@ -132,7 +132,7 @@ pub(super) async fn watch_queries(
 fn at_least(network: &Network, list: Option<&str>) -> Result<Vec<(SourceId, Position)>, Refusal> {
     let parse = |item: &str| {
         let (name, position) = item.split_once(':')?;
-        Some((source_named(network, name)?, Position(position.parse().ok()?)))
+        Some((network.source_named(name)?, Position(position.parse().ok()?)))
     };
     let refuse = |item| {
         Refusal::new(ErrorCode::BadRequest, format!("`at_least` lists SOURCE:POSITION of known sources, not {item:?}"))

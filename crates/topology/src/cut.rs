@@ -2,11 +2,19 @@
 
 use std::fmt;
 
+use cutwater_datalog::QueryId;
 use serde::{Deserialize, Serialize};
 
 /// How many of a source's transactions are included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Position(pub u64);
+
+/// A query exists from the first cut at which the registry has this position.
+impl From<QueryId> for Position {
+    fn from(id: QueryId) -> Position {
+        Position(id.0)
+    }
+}
 
 /// The number of one vector of positions. At cut 0 every source is at position 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

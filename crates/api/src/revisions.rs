@@ -1,0 +1,77 @@
+//! The documents by which the operator changes the network.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The text of a network.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NetworkText {
+    /// The network file.
+    pub network: String,
+    /// Each file that it names, by the path that it gives.
+    pub files: BTreeMap<String, String>,
+}
+
+/// The network that is in force, and the one before.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Networks {
+    /// The number of the revision that is in force.
+    pub revision: u64,
+    /// Its text.
+    pub present: NetworkText,
+    /// That of the revision before, unless this is the first.
+    pub previous: Option<NetworkText>,
+}
+
+/// A network to apply.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Apply {
+    /// Its text.
+    #[serde(flatten)]
+    pub text: NetworkText,
+    /// Whether it may end the queries that it breaks.
+    #[serde(default)]
+    pub break_queries: bool,
+    /// It is refused unless it has caught up within so many milliseconds. The default is ten minutes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeout_ms: Option<u64>,
+}
+
+/// How far an applied network has come.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Rollout {
+    /// By which to ask again. Unlike a revision's number, it is not used again after a refusal.
+    pub id: u64,
+    /// Its state.
+    #[serde(flatten)]
+    pub state: RolloutState,
+}
+
+/// The state of a [`Rollout`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum RolloutState {
+    /// Its programs are catching up, or the views are switching to them.
+    Building {
+        /// The number that it is to have.
+        revision: u64,
+        /// The programs that are new, changed, or downstream of those.
+        programs: Vec<String>,
+        /// How many of those have a copy that has caught up.
+        caught_up: usize,
+    },
+    /// It has come into force.
+    InForce {
+        /// Its number.
+        revision: u64,
+        /// Its first cut.
+        cut: u64,
+    },
+    /// It has been discarded, and has changed nothing.
+    Refused {
+        /// Why.
+        reason: String,
+    },
+}

@@ -1,0 +1,100 @@
+//! `cutwater apply` and `cutwater rollback`: change the network of a running cluster, and wait until that is in force.
+//!
+//! The cluster carries the change out by itself. If the command is interrupted, running it again waits for the same one.
+
+use std::{path::PathBuf, thread, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use cutwater_api::{Apply as Request, NetworkText, RolloutState, Subject};
+use cutwater_client::Client;
+use cutwater_topology::Network;
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::json;
+
+use super::{access::Access, print_json, status::some_of};
+use crate::counted;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Change the running cluster's network, at one cut
+///
+/// New and changed programs are built beside the present ones while traffic flows. Then every subscriber gets the whole effect
+/// in one diff. A refusal changes nothing.
+#[derive(clap::Args)]
+pub struct Apply {
+    /// The network file
+    network: PathBuf,
+    #[command(flatten)]
+    terms: Terms,
+}
+
+/// Apply the network before the present one, as a new revision
+#[derive(clap::Args)]
+pub struct Rollback {
+    #[command(flatten)]
+    terms: Terms,
+}
+
+#[derive(clap::Args)]
+struct Terms {
+    /// End the queries that read a view which goes, or gets other column types or another audience
+    #[arg(long)]
+    break_queries: bool,
+    /// Give up unless the new programs have caught up within this time [default: 10m]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
+    #[command(flatten)]
+    access: Access,
+}
+
+impl Apply {
+    pub fn run(self) -> Result<()> {
+        let definition = Network::load(&self.network)?.definition;
+        let files = definition.files().map(|(path, text)| (path.to_owned(), text.to_owned())).collect();
+        let text = NetworkText { network: definition.text().to_owned(), files };
+        self.terms.apply(&self.terms.access.client(Subject::Operator)?, text)
+    }
+}
+
+impl Rollback {
+    pub fn run(self) -> Result<()> {
+        let client = self.terms.access.client(Subject::Operator)?;
+        let previous = client.networks()?.previous.context("the cluster has had only one network")?;
+        self.terms.apply(&client, previous)
+    }
+}
+
+impl Terms {
+    fn apply(&self, client: &Client, text: NetworkText) -> Result<()> {
+        let timeout_ms = self.timeout.map(|timeout| timeout.as_millis() as u64);
+        let mut rollout = client.apply(&Request { text, break_queries: self.break_queries, timeout_ms })?;
+        let mut progress = None;
+        loop {
+            match rollout.state {
+                RolloutState::Building { revision, programs, caught_up } => {
+                    progress.get_or_insert_with(|| announce(revision, &programs)).set_position(caught_up as u64);
+                }
+                RolloutState::InForce { revision, cut } => {
+                    progress.inspect(ProgressBar::finish_and_clear);
+                    eprintln!("revision {revision} is in force from cut {cut}");
+                    return print_json(&json!({"revision": revision, "cut": cut}));
+                }
+                RolloutState::Refused { reason } => {
+                    progress.inspect(ProgressBar::finish_and_clear);
+                    bail!("the network is refused, and nothing has changed: {reason}")
+                }
+            }
+            thread::sleep(POLL_INTERVAL);
+            rollout = client.rollout(rollout.id).context("the change goes on; run this again to wait for it")?;
+        }
+    }
+}
+
+fn announce(revision: u64, programs: &[String]) -> ProgressBar {
+    match programs {
+        [] => eprintln!("revision {revision} rebuilds no program"),
+        _ => eprintln!("revision {revision} builds {}: {}", counted(programs.len(), "program"), some_of(programs)),
+    }
+    let style = ProgressStyle::with_template("catching up {bar:30} {pos}/{len} ({elapsed})").expect("a good template");
+    ProgressBar::new(programs.len() as u64).with_style(style)
+}

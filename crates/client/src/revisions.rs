@@ -1,0 +1,23 @@
+//! Changing the cluster's network, which needs the operator's token.
+
+use cutwater_api::{Apply, Networks, Rollout};
+use reqwest::Method;
+
+use crate::{Client, Error, parse};
+
+impl Client {
+    /// Has the cluster build a network and put it in force. Ask for the [`rollout`](Client::rollout) until that has ended.
+    pub fn apply(&self, apply: &Apply) -> Result<Rollout, Error> {
+        parse(self.call(Method::POST, &["revisions"], |request| request.json(apply))?)
+    }
+
+    /// How far an applied network has come.
+    pub fn rollout(&self, id: u64) -> Result<Rollout, Error> {
+        parse(self.call(Method::GET, &["rollouts", &id.to_string()], |request| request)?)
+    }
+
+    /// The text of the network that is in force, and of the one before.
+    pub fn networks(&self) -> Result<Networks, Error> {
+        parse(self.call(Method::GET, &["network"], |request| request)?)
+    }
+}

@@ -1,0 +1,57 @@
+//! Where a version of a program begins and ends.
+//!
+//! One that a revision has brought starts no earlier than where that was staged, and runs at a low priority until the commit.
+//! One that a revision has replaced stops at that revision's first cut, and frees its evaluator. Until the floor is there it
+//! still serves its stream, to whoever replays from the floor.
+
+use std::sync::Arc;
+
+use cutwater_protocol::{
+    Cut, Epoch,
+    report::{Progress, Report},
+};
+use cutwater_runtime::{Fatal, Instant, Io};
+use cutwater_topology::{Catalog, Publisher, Reconfigure};
+
+use super::ProgramNode;
+
+impl ProgramNode {
+    /// Nobody waits for a staged version, nor for a standby that no first copy reads.
+    pub(super) fn set_priority(&mut self, io: &mut dyn Io) {
+        let is_standby = self.setup.layout.node(self.setup.me).kind.is_standby();
+        self.deferral.set_unread_standby(io, is_standby && self.outlet.has_only_standby_readers());
+        if self.span.is_staged {
+            io.set_background(true);
+        }
+    }
+
+    /// The cut that it has come to, if nobody needs a later one. Workers go on, as one that restarts needs all the others.
+    pub(super) fn end_of_span(&self) -> Option<(Epoch, Cut)> {
+        let reached = self.inlet.epoch().zip(self.cut).filter(|_| self.setup.program.workers == 1)?;
+        (reached >= self.span.until?).then_some(reached)
+    }
+
+    /// Lets go of its inputs and its rows, and serves its stream.
+    pub(super) fn serve_only(&mut self, io: &mut dyn Io, (epoch, cut): (Epoch, Cut)) -> Result<Instant, Fatal> {
+        if !std::mem::replace(&mut self.is_finished, true) {
+            self.inlet.close(io);
+            self.state.end_trial(io);
+            self.runner = self.setup.runner(false);
+        }
+        let progress = Some(Progress { epoch, cut, needs: Progress::NEEDS_NOTHING });
+        Ok(self.outlet.poll(io)?.min(self.reporter.poll(io, || Report { progress, ..Report::default() })))
+    }
+}
+
+impl Reconfigure for ProgramNode {
+    fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
+        // Its supervisor is about to stop a node that the catalog lacks.
+        if let Publisher::Program(program) = self.publisher
+            && catalog.program(program).is_some()
+        {
+            self.span = catalog.span(program);
+            self.set_priority(io);
+        }
+        Ok(())
+    }
+}

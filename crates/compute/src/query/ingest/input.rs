@@ -1,0 +1,78 @@
+//! One stream that an evaluator follows: an inlet, and when it next needs attention.
+
+use cutwater_protocol::Cut;
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link};
+use cutwater_stream::{Delta, Inlet};
+
+/// How much of one stream is ingested before the tenants run: this many deltas, or this many bytes of them.
+const ROUND_DELTAS: usize = 32;
+pub(super) const ROUND_BYTES: usize = cutwater_runtime::kib(256);
+
+pub(super) struct InputStream {
+    pub(super) inlet: Inlet,
+    /// Whether the inlet may have something to release.
+    is_dirty: bool,
+    /// Whether it has more than the last limit let it release.
+    is_held: bool,
+    /// When the inlet is to be polled.
+    due: Instant,
+}
+
+impl InputStream {
+    pub(super) fn new(inlet: Inlet) -> Self {
+        InputStream { inlet, is_dirty: false, is_held: false, due: Instant::START }
+    }
+
+    /// The last cut released.
+    pub(super) fn cut(&self) -> Option<Cut> {
+        self.inlet.released()
+    }
+
+    pub(super) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        self.is_dirty = true;
+        self.due = Instant::START;
+        self.inlet.handle(io, link, event)
+    }
+
+    /// Whether it may have something to release, up to a cut.
+    pub(super) fn has_more(&self, limit: Cut) -> bool {
+        self.is_dirty || self.is_held && self.cut() < Some(limit)
+    }
+
+    /// The deltas of one round, up to a cut. Only the last can be larger than `ROUND_BYTES`, or begin or end a gap.
+    pub(super) fn release_round(&mut self, limit: Cut) -> Vec<Delta> {
+        let (mut deltas, mut bytes) = (Vec::new(), 0);
+        let is_in_gap = self.inlet.is_in_gap();
+        while self.has_more(limit)
+            && deltas.len() < ROUND_DELTAS
+            && bytes <= ROUND_BYTES
+            && self.inlet.is_in_gap() == is_in_gap
+        {
+            self.due = Instant::START;
+            match self.inlet.release_through(limit) {
+                Some(delta) => {
+                    self.is_dirty = true;
+                    bytes += size(&delta);
+                    deltas.push(delta);
+                }
+                None => {
+                    self.is_dirty = false;
+                    self.is_held = self.cut() >= Some(limit) && self.inlet.reached() > self.cut();
+                }
+            }
+        }
+        deltas
+    }
+
+    /// Keeps the subscriptions going.
+    pub(super) fn poll(&mut self, io: &mut dyn Io) -> Instant {
+        if self.due <= io.now() {
+            self.due = self.inlet.poll(io);
+        }
+        self.due
+    }
+}
+
+pub(super) fn size(delta: &Delta) -> usize {
+    delta.changes.iter().map(|(_, changes)| changes.size()).sum()
+}

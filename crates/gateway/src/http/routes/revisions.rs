@@ -1,0 +1,168 @@
+//! Changing the network. A gateway only checks and stages a revision; the cut log's leader takes it from there.
+//!
+//! So a rollout goes on whatever becomes of its client or its gateway, and applying the same text again joins it.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{Json, body::Body, extract::State};
+use cutwater_api::{Apply, ErrorCode, NetworkText, Networks, Rollout, RolloutState};
+use cutwater_protocol::{catalog::CatalogChange, log};
+use cutwater_topology::{
+    Catalog, Definition, Network, NodeKind, Outcome, Revision, RevisionId, StageError, StageOptions,
+};
+
+use super::status::{self, MAX_LAG, REPORT_TIMEOUT};
+use crate::{
+    Refusal, Reply, Request,
+    http::{
+        AppState,
+        extract::{Operator, PathParameter},
+        problem::HttpError,
+    },
+};
+
+/// The largest network, with all its files.
+const BODY_BYTES: usize = 16 << 20;
+/// How long a revision has to catch up, unless the operator says otherwise.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long the registry's catalog may take to get to this gateway.
+const CATALOG_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often a revision is staged again because another change has come first.
+const ATTEMPTS: usize = 10;
+
+/// Apply a network
+///
+/// Its programs are built beside the present ones, and it then comes into force at one cut. Ask for its rollout until that has
+/// ended. The text that is being built, or else is in force, changes nothing: so a request can be sent again.
+#[utoipa::path(
+    post, path = "/v1/revisions", tag = "revisions", request_body = Apply,
+    responses((status = OK, description = "The network is staged, or was already", body = Rollout)),
+)]
+pub(super) async fn apply(
+    State(app): State<Arc<AppState>>,
+    Operator(account): Operator,
+    body: Body,
+) -> Result<Json<Rollout>, HttpError> {
+    let (body, _reservation) = account.read_body(body, BODY_BYTES).await?;
+    let check = move || {
+        let Apply { text, break_queries, timeout_ms } =
+            serde_json::from_slice(&body).map_err(|error| Refusal::new(ErrorCode::BadBody, error.to_string()))?;
+        let files = text.files.iter().map(|(path, text)| (path.as_str(), text.as_str()));
+        let network = Network::check(&Definition::new(&text.network, files)).map_err(HttpError::bad_network)?;
+        let timeout = timeout_ms.map_or(DEFAULT_TIMEOUT, Duration::from_millis);
+        Ok::<_, HttpError>((Arc::new(network), StageOptions { breaks_queries: break_queries, timeout }))
+    };
+    let (network, options) = account.run_blocking(check).await?;
+    for _ in 0..ATTEMPTS {
+        let catalog = latest_catalog(&app).await?;
+        if let Some(revision) = catalog.repeated_by(&network.definition) {
+            return Ok(Json(describe(&app, &catalog, revision.id).await?));
+        }
+        let tip = match app.role.call(Request::Tip).await {
+            Reply::Tip(tip) => tip,
+            other => return Err(other.into_refusal().into()),
+        };
+        let network = network.clone();
+        let stage = move || {
+            let next = catalog.stage(&network, (tip.epoch, tip.cut), options)?;
+            Ok((CatalogChange::guarded(&next, &next), next))
+        };
+        let (change, next) = account.run_blocking(stage).await.map_err(refusal)?;
+        match app.role.call(Request::SetCatalog(change)).await {
+            Reply::Done => return Ok(Json(describe(&app, &next, RevisionId(next.version)).await?)),
+            Reply::CatalogIsStale => {}
+            other => return Err(other.into_refusal().into()),
+        }
+    }
+    Err(Refusal::new(ErrorCode::Unavailable, "the catalog keeps changing; send the request again").into())
+}
+
+/// Ask how far an applied network has come
+#[utoipa::path(
+    get, path = "/v1/rollouts/{id}", tag = "revisions",
+    params(("id" = u64, Path, description = "From the answer to applying it")),
+    responses((status = OK, description = "Its state", body = Rollout)),
+)]
+pub(super) async fn read_rollout(
+    State(app): State<Arc<AppState>>,
+    _: Operator,
+    PathParameter(id): PathParameter<u64>,
+) -> Result<Json<Rollout>, HttpError> {
+    Ok(Json(describe(&app, &*catalog_from(&app, id).await?, RevisionId(id)).await?))
+}
+
+/// Read the text of the network that is in force, and of the one before
+///
+/// To roll back, apply the one before.
+#[utoipa::path(
+    get, path = "/v1/network", tag = "revisions",
+    responses((status = OK, description = "The two", body = Networks)),
+)]
+pub(super) async fn read_network(State(app): State<Arc<AppState>>, _: Operator) -> Result<Json<Networks>, HttpError> {
+    let catalog = latest_catalog(&app).await?;
+    let text = |definition: &Definition| NetworkText {
+        network: definition.text().to_owned(),
+        files: definition.files().map(|(path, text)| (path.to_owned(), text.to_owned())).collect(),
+    };
+    let (present, previous) = (text(&catalog.network().definition), catalog.previous_definition().map(text));
+    Ok(Json(Networks { revision: catalog.present().number, present, previous }))
+}
+
+/// The catalog with every change that was answered before, at any gateway.
+async fn latest_catalog(app: &AppState) -> Result<Arc<Catalog>, Refusal> {
+    match app.role.call(Request::CatalogVersion).await {
+        Reply::CatalogVersion(version) => catalog_from(app, version).await,
+        other => Err(other.into_refusal()),
+    }
+}
+
+/// The gateway's catalog, once that has at least this version.
+async fn catalog_from(app: &AppState, version: u64) -> Result<Arc<Catalog>, Refusal> {
+    let mut catalog = app.catalog.clone();
+    let arrived = tokio::time::timeout(CATALOG_TIMEOUT, catalog.wait_for(|catalog| catalog.version >= version)).await;
+    let stale = || Refusal::new(ErrorCode::Unavailable, "this gateway has yet to get the latest catalog; try again");
+    arrived.ok().and_then(Result::ok).map(|catalog| catalog.clone()).ok_or_else(stale)
+}
+
+fn refusal(error: StageError) -> Refusal {
+    let code = match error {
+        StageError::Busy(_) | StageError::TooMany => ErrorCode::RevisionConflict,
+        StageError::Incompatible { .. } | StageError::Placement(_) => ErrorCode::BadNetwork,
+    };
+    Refusal::new(code, error.to_string())
+}
+
+async fn describe(app: &AppState, catalog: &Catalog, id: RevisionId) -> Result<Rollout, Refusal> {
+    let state = match (catalog.outcome(id), catalog.revision(id)) {
+        (Some(Outcome::InForce { number, cut }), _) => RolloutState::InForce { revision: number, cut: cut.0 },
+        (Some(Outcome::Refused(reason)), _) => RolloutState::Refused { reason },
+        (None, Some(&Revision { number, in_force_at: Some((_, cut)), .. })) => {
+            RolloutState::InForce { revision: number, cut: cut.0 }
+        }
+        (None, Some(revision)) => building(catalog, revision, &status::fetch(app).await?),
+        (None, None) => return Err(Refusal::new(ErrorCode::UnknownRevision, "no such rollout is remembered")),
+    };
+    Ok(Rollout { id: id.0, state })
+}
+
+pub(super) fn describe_staged(catalog: &Catalog, status: &log::Status) -> Option<Rollout> {
+    let revision = &catalog.staged.as_ref()?.revision;
+    Some(Rollout { id: revision.id.0, state: building(catalog, revision, status) })
+}
+
+fn building(catalog: &Catalog, revision: &Revision, status: &log::Status) -> RolloutState {
+    let mut earlier = catalog.revisions.iter().rev().filter(|earlier| earlier.id < revision.id);
+    let earlier = &earlier.next().unwrap_or(revision).network.programs;
+    let new = || revision.network.programs.iter().filter(|(id, _)| !earlier.contains_key(id));
+    let caught_up = catalog.layout.iter().filter_map(|(id, node)| {
+        let NodeKind::Program { program, .. } = node.kind else { return None };
+        let reported = status.of(id).filter(|reported| reported.age <= REPORT_TIMEOUT && reported.lag <= MAX_LAG)?;
+        reported.report.progress.map(|_| program)
+    });
+    let caught_up = std::collections::BTreeSet::from_iter(caught_up);
+    RolloutState::Building {
+        revision: revision.number,
+        programs: new().map(|(_, program)| program.name.clone()).collect(),
+        caught_up: new().filter(|(id, _)| caught_up.contains(id)).count(),
+    }
+}

@@ -1,0 +1,82 @@
+//! Follows the catalog for a host's supervisor. [`cutwater_protocol::catalog`] has the protocol.
+//!
+//! It costs nothing while the catalog does not change.
+
+use std::sync::Arc;
+
+use cutwater_protocol::{
+    catalog::{CatalogTag, Follow, StoredCatalog},
+    log::{Reply, envelope::Notice},
+};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, ReconnectingLink, Role, Service, decode};
+use cutwater_topology::{Catalog, Publisher};
+
+/// Keeps a link to each replica of the registry, and takes whichever catalog comes first.
+pub struct CatalogFollower {
+    /// What the cluster runs while the registry has no catalog.
+    first: Arc<Catalog>,
+    catalog: Arc<Catalog>,
+    /// Its id rises with each catalog, so that an answer to an earlier one is ignored.
+    follow: Follow,
+    replicas: Vec<ReconnectingLink>,
+    news: Option<StoredCatalog>,
+}
+
+impl CatalogFollower {
+    /// A follower for a host whose version 0 is `first`, and that has the `catalog` with this tag.
+    pub fn new(first: Arc<Catalog>, catalog: Arc<Catalog>, has: CatalogTag) -> Self {
+        let link = |replica| ReconnectingLink::new(replica, Service::Catalog);
+        let replicas = catalog.layout.copies(Publisher::Registry).into_iter().map(link).collect();
+        CatalogFollower { first, catalog, follow: Follow { id: 0, has }, replicas, news: None }
+    }
+
+    /// The latest catalog with its stored form, if it has changed since the last call.
+    pub fn take_news(&mut self) -> Option<(Arc<Catalog>, StoredCatalog)> {
+        self.news.take().map(|stored| (self.catalog.clone(), stored))
+    }
+
+    fn adopt(&mut self, io: &mut dyn Io, stored: StoredCatalog) -> Result<(), Fatal> {
+        self.catalog = match stored.tag.version {
+            0 => self.first.clone(),
+            _ => Arc::new(Catalog::decode(&stored.bytes, Some(&self.catalog))?),
+        };
+        self.follow = Follow { id: self.follow.id + 1, has: stored.tag };
+        self.news = Some(stored);
+        for replica in self.catalog.layout.copies(Publisher::Registry) {
+            io.set_address(replica, &self.catalog.layout.node(replica).address());
+        }
+        self.replicas.iter().filter_map(ReconnectingLink::link).for_each(|link| io.send(link, &self.follow));
+        Ok(())
+    }
+}
+
+impl Role for CatalogFollower {
+    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        let Some(replica) = self.replicas.iter_mut().find(|replica| replica.link() == Some(link)) else {
+            return Ok(());
+        };
+        let Event::Received(message) = event else {
+            replica.on_closed();
+            return Ok(());
+        };
+        match decode(&message)? {
+            Notice::Reply { id, .. } | Notice::Deposed { id } if id != self.follow.id => {}
+            Notice::Reply { reply: Reply::Catalog(stored), .. } if stored.tag != self.follow.has => {
+                self.adopt(io, stored)?
+            }
+            _ => io.send(link, &self.follow),
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+        let mut deadline = Instant::NEVER;
+        for replica in &mut self.replicas {
+            if let Some(link) = replica.dial(io) {
+                io.send(link, &self.follow);
+            }
+            deadline = deadline.min(replica.deadline());
+        }
+        Ok(deadline)
+    }
+}

@@ -1,0 +1,192 @@
+//! The rollout: takes a staged revision through its steps, at the cut log's leader, which has every node's report and the floor.
+//!
+//! It is a reconciler: it keeps no state that matters, and finds the next step from the catalog and the reports. Each step is a
+//! compare-and-swap in the registry, so a deposed leader, or one whose catalog is stale, does no harm. No answer depends on when
+//! a step is taken. A commit that comes too early only makes tenants wait.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use cutwater_log_client::Client;
+use cutwater_protocol::{
+    Cut, Epoch,
+    catalog::CatalogChange,
+    log::{Command, Reply, Request},
+};
+use cutwater_runtime::{Instant, Io, NodeId};
+use cutwater_topology::{ByteSize, Catalog, NodeKind, Publisher, RevisionId, SourceId, Staged};
+
+use super::health::{Health, LastReport};
+
+/// The time between two looks at the reports, while there is a step to wait for.
+const INTERVAL: Duration = Duration::from_millis(50);
+/// A step is taken again if no later catalog has come within this time.
+const RETRY: Duration = Duration::from_secs(2);
+/// A staged program has caught up once it lags by no more than this.
+const CAUGHT_UP: Duration = Duration::from_millis(500);
+
+pub(super) struct Rollout {
+    pub(super) client: Client<RevisionId>,
+    catalog: Arc<Catalog>,
+    /// When this node first heard of the staged revision.
+    staged_since: Option<(RevisionId, Instant)>,
+    /// A staged revision whose commit the registry has refused, and why.
+    refused: Option<(RevisionId, String)>,
+    next_look: Instant,
+}
+
+impl Rollout {
+    pub(super) fn new(io: &mut dyn Io, catalog: Arc<Catalog>) -> Self {
+        let client = Client::new(io, catalog.layout.clone());
+        Rollout { client, catalog, staged_since: None, refused: None, next_look: Instant::START }
+    }
+
+    pub(super) fn reconfigure(&mut self, catalog: Arc<Catalog>) {
+        (self.catalog, self.next_look) = (catalog, Instant::START);
+    }
+
+    /// Takes the next step if it is due. Only the leader is given the floor.
+    pub(super) fn poll(&mut self, io: &mut dyn Io, health: &Health, floor: Option<(Epoch, Cut)>) -> Instant {
+        let now = io.now();
+        while let Some((revision, reply)) = self.client.take_reply() {
+            if let Reply::WouldBreak(broken) = reply {
+                (self.refused, self.next_look) = (Some((revision, broken.to_string())), now);
+            }
+        }
+        let staged = self.catalog.staged.as_ref().map(|staged| staged.revision.id);
+        if staged != self.staged_since.map(|(revision, _)| revision) {
+            self.staged_since = staged.map(|revision| (revision, now));
+        }
+        // The server's ticks poll it often enough.
+        if let Some(floor) = floor.filter(|_| now >= self.next_look) {
+            self.next_look = now + INTERVAL;
+            if let Some(change) = self.next_step(now, health, floor) {
+                self.next_look = now + RETRY;
+                self.client.submit(io, staged.unwrap_or_default(), Request::Change(Command::SetCatalog(change)), RETRY);
+            }
+        }
+        self.client.poll(io)
+    }
+
+    fn next_step(&self, now: Instant, health: &Health, floor: (Epoch, Cut)) -> Option<CatalogChange> {
+        let (catalog, reports) = (&*self.catalog, Reports { catalog: &self.catalog, health, now, epoch: floor.0 });
+        if let Some((staged, (id, since))) = catalog.staged.as_ref().zip(self.staged_since) {
+            let refused = self.refused.as_ref().filter(|(refused, _)| *refused == id).map(|(_, reason)| reason.clone());
+            let reason = match (refused.or_else(|| reports.failure(staged)), reports.straggler(staged)) {
+                (None, None) => return Some(CatalogChange::guarded(&catalog.commit(), catalog)),
+                (None, Some(node)) => (now - since >= staged.options.timeout).then(|| {
+                    format!("`{}` did not catch up within {:?}", catalog.layout.node(node).name, staged.options.timeout)
+                }),
+                (reason, _) => reason,
+            };
+            if let Some(reason) = reason {
+                tracing::warn!(revision = staged.revision.number, reason, "a staged revision is discarded");
+                return Some(CatalogChange::to(&catalog.discard(reason)));
+            }
+        }
+        let next = reports.first_cut().map(|cut| catalog.record_cut((floor.0, cut))).or_else(|| catalog.collect(floor));
+        next.as_ref().map(CatalogChange::to)
+    }
+}
+
+/// What the nodes have lately said.
+struct Reports<'a> {
+    catalog: &'a Catalog,
+    health: &'a Health,
+    now: Instant,
+    epoch: Epoch,
+}
+
+impl Reports<'_> {
+    fn of(&self, node: NodeId) -> Option<&LastReport> {
+        self.health.fresh(self.now, node)
+    }
+
+    fn is_staged(&self, publisher: Publisher) -> bool {
+        matches!(publisher, Publisher::Program(program) if !self.catalog.network().programs.contains_key(&program))
+    }
+
+    /// Says which of the staged programs has outgrown its memory, if any has.
+    fn failure(&self, staged: &Staged) -> Option<String> {
+        self.catalog.layout.iter().find_map(|(id, node)| {
+            let NodeKind::Program { program, .. } = node.kind else { return None };
+            let new = staged
+                .revision
+                .network
+                .programs
+                .get(&program)
+                .filter(|_| self.is_staged(Publisher::Program(program)))?;
+            let failure = self.of(id)?.report.failure.as_ref()?;
+            let (name, memory, relation) = (&new.name, ByteSize(new.memory), &failure.relation);
+            Some(format!(
+                "the program `{name}` outgrew its memory of {memory} at cut {}, most of all in `{relation}`",
+                failure.cut
+            ))
+        })
+    }
+
+    /// A node that the commit has to wait for: any that lives and is not ready, and a silent one that has no substitute.
+    fn straggler(&self, staged: &Staged) -> Option<NodeId> {
+        let (id, network, layout) = (staged.revision.id, &staged.revision.network, &self.catalog.layout);
+        // Of each new program's partition and of each shard: one copy, and whether any lives.
+        let mut units = BTreeMap::new();
+        for (node, kind) in layout.iter().map(|(id, node)| (id, &node.kind)) {
+            let last = self.of(node);
+            let (unit, is_ready) = match *kind {
+                NodeKind::Program { program, partition, .. }
+                    if network.programs.contains_key(&program) && self.is_staged(Publisher::Program(program)) =>
+                {
+                    (Some((Some((program, partition)), None)), last.is_none_or(|last| self.has_caught_up(last)))
+                }
+                NodeKind::Query { shard, .. } => {
+                    (Some((None, Some(shard))), last.is_none_or(|last| last.report.prepared == Some(id)))
+                }
+                // A log takes no write until all its replicas have heard of one another.
+                NodeKind::Log { ref logs } if logs.iter().any(|&log| self.is_new_log(staged, log)) => {
+                    (None, last.is_some_and(|last| last.report.catalog >= id.0 && last.report.progress.is_some()))
+                }
+                NodeKind::Log { .. } | NodeKind::Gateway => (None, last.is_none_or(|last| last.report.catalog >= id.0)),
+                _ => continue,
+            };
+            if !is_ready {
+                return Some(node);
+            }
+            if let Some(unit) = unit {
+                units.entry(unit).or_insert((node, false)).1 |= last.is_some();
+            }
+        }
+        units.into_values().find_map(|(node, lives)| (!lives).then_some(node))
+    }
+
+    /// One that only waits for an input that is in force is as prompt as it can be.
+    fn has_caught_up(&self, LastReport { report, lag, .. }: &LastReport) -> bool {
+        let is_prompt = *lag <= CAUGHT_UP || report.waiting_for.is_some_and(|input| !self.is_staged(input));
+        is_prompt && report.progress.is_some_and(|progress| progress.epoch == self.epoch)
+    }
+
+    fn is_new_log(&self, staged: &Staged, log: Publisher) -> bool {
+        let Publisher::Source(SourceId(source)) = log else { return false };
+        let [present, staged] = [self.catalog.network(), &staged.revision.network]
+            .map(|network| network.sources.get(source).is_some_and(|source| !source.is_removed));
+        staged && !present
+    }
+
+    /// The first cut of the present revision, if that has yet to be recorded, and every gateway and log server that lives
+    /// knows of the commit. So whoever is told that the revision is in force can use it at any gateway.
+    fn first_cut(&self) -> Option<Cut> {
+        let present = self.catalog.present();
+        if present.in_force_at.is_some() || present.id == RevisionId::FIRST {
+            return None;
+        }
+        let mut first = None;
+        for (id, node) in self.catalog.layout.iter() {
+            let Some(LastReport { report, .. }) = self.of(id) else { continue };
+            if matches!(node.kind, NodeKind::Gateway | NodeKind::Log { .. }) && report.catalog < self.catalog.version {
+                return None;
+            }
+            let is_of_epoch = report.progress.is_some_and(|progress| progress.epoch == self.epoch);
+            let seen = report.in_force.filter(|&(revision, _)| revision == present.id && is_of_epoch);
+            first = first.into_iter().chain(seen.map(|(_, cut)| cut)).min();
+        }
+        first
+    }
+}

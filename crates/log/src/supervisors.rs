@@ -1,0 +1,52 @@
+//! Sends the catalog to the hosts' supervisors. [`cutwater_protocol::catalog`] has the protocol.
+
+use std::collections::BTreeMap;
+
+use cutwater_protocol::{
+    catalog::{CatalogTag, Follow},
+    log::{Reply, Request},
+};
+use cutwater_runtime::{Event, Fatal, Io, Link, decode};
+
+use crate::{
+    machine::StateMachine,
+    replica::{Replica, ReplyTo},
+};
+
+#[derive(Default)]
+pub(crate) struct Supervisors {
+    /// Those that have yet to get an answer.
+    waiting: BTreeMap<Link, Follow>,
+    /// The catalog with which they were last compared.
+    compared: CatalogTag,
+}
+
+impl Supervisors {
+    /// Takes an event on a link of `Service::Catalog`.
+    pub(crate) fn handle(&mut self, link: Link, event: Event) -> Result<(), Fatal> {
+        match event {
+            Event::Received(message) => self.waiting.insert(link, decode(&message)?),
+            Event::Closed => self.waiting.remove(&link),
+        };
+        Ok(())
+    }
+
+    /// Answers those whose catalog is not the one in this server's replica of the registry: at each tick, and when that changes.
+    pub(crate) fn poll(&mut self, io: &mut dyn Io, registry: &mut Replica, ticked: bool) {
+        let Some(StateMachine::Registry(state)) = registry.machine() else { return };
+        if std::mem::replace(&mut self.compared, state.catalog.stored.tag) == self.compared && !ticked {
+            return;
+        }
+        let stored = state.catalog.stored.clone();
+        self.waiting.retain(|&link, &mut Follow { id, has }| {
+            if has.version < stored.tag.version {
+                ReplyTo { link, id }.reply(io, Reply::Catalog(stored.clone()));
+            } else if has != stored.tag && registry.serving_term().is_some() {
+                registry.accept(io, ReplyTo { link, id }, Request::Catalog, None);
+            } else {
+                return true;
+            }
+            false
+        });
+    }
+}

@@ -1,0 +1,107 @@
+//! The catalog in the registry, and how it gets to each host's supervisor, on a link of `Service::Catalog`.
+//!
+//! A supervisor tells each replica of the registry which catalog it [has](Follow). A replica sends a
+//! [`Reply::Catalog`](crate::log::Reply::Catalog) once it has applied a later one, and needs no majority for that, as whatever
+//! it has applied is committed. Only a leader sends one that is not later, after a linearizable read: the logs have then been
+//! restored. Each `Follow` gets at most one [`Notice`](crate::log::envelope::Notice).
+
+use bytes::Bytes;
+use cutwater_topology::{Catalog, Network, RevisionId, ViewId};
+use serde::{Deserialize, Serialize};
+
+/// Names a catalog without its contents. The default is that of version 0, which the registry does not have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogTag {
+    /// Its version.
+    pub version: u64,
+    /// Tells it from one with that version in a history that was undone.
+    pub checksum: u32,
+}
+
+/// A catalog as the registry has it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredCatalog {
+    /// Which.
+    pub tag: CatalogTag,
+    /// For [`Catalog::decode`]; none at version 0.
+    pub bytes: Bytes,
+}
+
+impl StoredCatalog {
+    /// The stored form of a catalog of a version above 0.
+    pub fn new(catalog: &Catalog) -> StoredCatalog {
+        let bytes = Bytes::from(catalog.encode());
+        StoredCatalog { tag: CatalogTag { version: catalog.version, checksum: crc32c::crc32c(&bytes) }, bytes }
+    }
+
+    /// Whether its bytes are those that its tag names.
+    pub fn is_intact(&self) -> bool {
+        self.tag.checksum == crc32c::crc32c(&self.bytes)
+    }
+}
+
+/// The entry that replaces the catalog. It repeats the little that the registry has to understand of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogChange {
+    /// The new catalog. Its version must be the next.
+    pub catalog: StoredCatalog,
+    /// Its present revision.
+    pub revision: RevisionId,
+    /// That revision's views. A query that reads any other fails.
+    pub views: Vec<ViewId>,
+    /// If given, nothing changes unless all live queries read only these views.
+    pub spares_queries_of: Option<Vec<ViewId>>,
+}
+
+impl CatalogChange {
+    /// The change to a catalog, from the version before it.
+    pub fn to(next: &Catalog) -> CatalogChange {
+        let (revision, views) = (next.present().id, views_of(next.network()));
+        CatalogChange { catalog: StoredCatalog::new(next), revision, views, spares_queries_of: None }
+    }
+
+    /// The same, but refused if the revision that is staged in `staging` would break a query, and may not.
+    pub fn guarded(next: &Catalog, staging: &Catalog) -> CatalogChange {
+        let guarded = staging.staged.as_ref().filter(|staged| !staged.options.breaks_queries);
+        CatalogChange { spares_queries_of: guarded.map(|it| views_of(&it.revision.network)), ..CatalogChange::to(next) }
+    }
+}
+
+fn views_of(network: &Network) -> Vec<ViewId> {
+    network.views.keys().copied().collect()
+}
+
+/// The queries that a network would break.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BrokenQueries {
+    /// The tenant and the name of the first ones.
+    pub first: Vec<(String, String)>,
+    /// How many there are.
+    pub count: usize,
+}
+
+impl std::fmt::Display for BrokenQueries {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(
+            "it would break queries, as it removes a view that they read or changes its column types or audience; ",
+        )?;
+        f.write_str("`--break-queries` ends them:")?;
+        for (tenant, name) in &self.first {
+            let owner = if tenant == cutwater_topology::Shard::OPERATOR { "the operator" } else { tenant };
+            write!(f, "\n  `{name}` of {owner}")?;
+        }
+        match self.count - self.first.len() {
+            0 => Ok(()),
+            more => write!(f, "\n  and {more} more"),
+        }
+    }
+}
+
+/// From a supervisor.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Follow {
+    /// The number that the answer is to have.
+    pub id: u64,
+    /// The catalog that it has.
+    pub has: CatalogTag,
+}

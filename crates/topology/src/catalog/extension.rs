@@ -1,0 +1,97 @@
+//! Adds to a running cluster's layout what a staged revision needs. No node that is there moves.
+//!
+//! A new version of a program goes where the present one is, so its programs stay together and its hosts keep their loads once
+//! the old one has stopped. A new source's log goes to the log servers that have fewest.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cutwater_runtime::{Incarnation, NodeId};
+
+use super::RevisionId;
+use crate::{
+    Host, Layout, Member, Network, Node, NodeKind, PlacementError, Program, Publisher, Shard, SourceId, colocation,
+    placement::{EVALUATOR_WEIGHT, Placer, SERVER_WEIGHT},
+};
+
+impl Layout {
+    /// Adds the logs and programs of the `staged` network that it lacks. New nodes get the ids from `next_node` on.
+    pub(super) fn extend(
+        &mut self,
+        present: &Network,
+        staged: &Network,
+        revision: RevisionId,
+        next_node: &mut usize,
+    ) -> Result<(), PlacementError> {
+        for source in (0..staged.sources.len()).map(SourceId) {
+            self.add_log(Publisher::Source(source));
+        }
+        let hosts = Vec::from_iter(self.hosts.iter().map(|member| member.host.clone()));
+        let mut placer = Placer::new(&hosts);
+        let index = |node: &Node| hosts.iter().position(|host| host.name == node.host).expect("a host of the cluster");
+        for node in self.nodes.values() {
+            placer.loads.add(index(node), weight(&node.kind, present) as u64);
+        }
+        let replicas = self.evaluators(Shard::Operator).len();
+        for (&id, program) in staged.programs.iter().filter(|(id, _)| !present.programs.contains_key(id)) {
+            let is_predecessor = |(_, old): &(_, &Program)| old.name == program.name && old.workers == program.workers;
+            let copies = if let Some((&old, _)) = present.programs.iter().find(is_predecessor) {
+                let hosts = Vec::from_iter(self.copies(Publisher::Program(old)).iter().map(|&it| index(self.node(it))));
+                hosts.chunks(program.workers as usize).map(Vec::from).collect()
+            } else {
+                let mut first_hosts = Vec::new();
+                for _ in 0..replicas {
+                    first_hosts.push(
+                        placer.choose(&first_hosts, colocation::weight(program), |host| !self.hosts[host].is_draining),
+                    );
+                }
+                placer.place_workers(program, first_hosts)
+            };
+            placer.add_program(id, program, copies);
+        }
+        let mut ports = BTreeMap::new();
+        for (name, kind, host) in placer.nodes {
+            let free = ports.entry(host).or_insert_with(|| self.free_ports(&self.hosts[host]));
+            let Host { name: host, zone } = hosts[host].clone();
+            let port = free.next().ok_or_else(|| PlacementError::OutOfPorts(host.clone()))?;
+            // A node's folder has its name, and must not be that of a version with other rules.
+            let name = format!("{name}-v{}", revision.0);
+            self.nodes.insert(NodeId(*next_node), Node { name, host, zone, port, incarnation: Incarnation(0), kind });
+            *next_node += 1;
+        }
+        Ok(())
+    }
+
+    /// Gives a log its replicas, unless it has them. The set with the built-in logs gets it only if there is no other.
+    fn add_log(&mut self, log: Publisher) {
+        let sets = self.nodes.values().filter_map(|node| match &node.kind {
+            NodeKind::Log { logs } => Some(logs),
+            _ => None,
+        });
+        let set = sets.min_by_key(|logs| (!logs.contains(&log), logs.contains(&Publisher::Cuts), logs.len()));
+        let Some(set) = set.filter(|logs| !logs.contains(&log)).cloned() else { return };
+        for node in self.nodes.values_mut() {
+            if let NodeKind::Log { logs } = &mut node.kind
+                && *logs == set
+            {
+                logs.push(log);
+            }
+        }
+    }
+
+    /// The ports from a host's first on that none of its nodes has.
+    fn free_ports(&self, member: &Member) -> impl Iterator<Item = u16> + use<> {
+        let taken =
+            BTreeSet::from_iter(self.nodes.values().filter(|node| node.host == member.host.name).map(|node| node.port));
+        (member.port..=u16::MAX).filter(move |port| !taken.contains(port))
+    }
+}
+
+/// What a node weighs, as in a first layout. A program that has been replaced does no more work.
+fn weight(kind: &NodeKind, present: &Network) -> usize {
+    match kind {
+        NodeKind::Log { .. } | NodeKind::Gateway => SERVER_WEIGHT,
+        NodeKind::Query { shard: Shard::Tenants { .. }, .. } => EVALUATOR_WEIGHT,
+        NodeKind::Program { program, .. } => present.programs.get(program).map_or(0, colocation::weight),
+        _ => colocation::IDLE_WEIGHT,
+    }
+}

@@ -1,0 +1,398 @@
+//! The catalog: all that says what a cluster runs, as one value that is replaced by compare-and-swap in the registry.
+//!
+//! A *revision* is one numbered network. A new one is built beside the present one, as Nix builds a generation, and then
+//! takes its place at one cut:
+//!
+//! ```text
+//!   stage ──▶ commit ──▶ record its cut ──▶ collect the revision before, once the floor is there
+//!     └─────▶ discard
+//! ```
+//!
+//! Each step is a pure function from a catalog to the next. A catalog has every revision that was in force at some cut from
+//! the floor on, and its layout has the nodes of them all. So a node needs only the latest catalog, and may skip any before.
+//!
+//! The id of a source, a relation, a program's version, a view, a node or a revision is never used for another.
+
+mod extension;
+mod numbering;
+mod stored;
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use cutwater_runtime::{Fatal, Io, NodeId, Role};
+use serde::{Deserialize, Serialize};
+
+use self::numbering::{NextIds, SourceTable};
+use crate::{
+    Cut, Definition, Epoch, FORMAT, Layout, Network, Node, NodeKind, PlacementError, Program, ProgramId, SourceId,
+    packed,
+};
+
+/// How many revisions may wait for the floor. Each has its text in the catalog, and its replaced programs have processes.
+const MAX_REVISIONS: usize = 256;
+/// Of how many revisions the outcome is remembered, for whoever has staged them and has yet to ask.
+const OUTCOMES_KEPT: usize = 32;
+
+/// The version of the catalog that staged a revision. Unlike its number, that is not used again if it is discarded.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RevisionId(pub u64);
+
+impl RevisionId {
+    /// That of the network with which a cluster was started.
+    pub const FIRST: RevisionId = RevisionId(0);
+}
+
+/// A cluster's networks and nodes. `N` is a network in another form only while the catalog is stored or packed.
+///
+/// It is stored by the names of its fields, so a new one needs `#[serde(default)]`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Catalog<N = Arc<Network>> {
+    /// Rises by one with each change. Every host works out version 0 for itself, and the registry does not have it.
+    pub version: u64,
+    /// A digest of version 0, by which the nodes of one cluster know one another.
+    pub cluster: [u8; 32],
+    /// The format in which nodes store their data.
+    pub format: u32,
+    /// Every node that is to run.
+    pub layout: Arc<Layout>,
+    /// From the revision in force at the floor to the present one. There is at least one.
+    pub revisions: Vec<Revision<N>>,
+    /// The revision that is being built.
+    pub staged: Option<Staged<N>>,
+    past: Past,
+}
+
+/// What a catalog remembers of revisions that it may no longer have.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Past {
+    next: NextIds,
+    sources: SourceTable,
+    /// The text of the revision before the present one.
+    previous: Option<Arc<Definition>>,
+    /// The digest of each definition that has been in force.
+    definitions: BTreeSet<u64>,
+    outcomes: VecDeque<(RevisionId, Outcome)>,
+}
+
+/// One numbered network.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Revision<N = Arc<Network>> {
+    /// Its id.
+    pub id: RevisionId,
+    /// What clients know it by: 1 for the first, and one more for each that comes into force.
+    pub number: u64,
+    /// Its network, in which whatever has stayed the same has its earlier id.
+    pub network: N,
+    /// A cut from before it was staged, at which its new programs start. The first revision has none.
+    pub staged_at: Option<(Epoch, Cut)>,
+    /// The first cut at which it is in force, once that has been recorded.
+    pub in_force_at: Option<(Epoch, Cut)>,
+}
+
+/// A revision that is not yet in force.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Staged<N = Arc<Network>> {
+    /// The revision.
+    pub revision: Revision<N>,
+    /// What the operator has asked for.
+    pub options: StageOptions,
+}
+
+/// The terms on which a revision is to come into force.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StageOptions {
+    /// Whether it may end the queries that read a view which it lacks.
+    pub breaks_queries: bool,
+    /// It is discarded unless it has caught up within this time.
+    pub timeout: Duration,
+}
+
+/// What has become of a revision that was staged.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// It came into force.
+    InForce {
+        /// Its number.
+        number: u64,
+        /// Its first cut.
+        cut: Cut,
+    },
+    /// It was discarded, for this reason.
+    Refused(String),
+}
+
+/// Why a network cannot be staged.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StageError {
+    /// Another is staged, or the present one has yet to have its cut recorded.
+    #[error("another network is being applied, as revision {0}; apply this one when that is done")]
+    Busy(u64),
+    /// Too many revisions wait for the floor.
+    #[error("{MAX_REVISIONS} revisions are within the retention; apply this one when the floor has passed the oldest")]
+    TooMany,
+    /// Stored rows would get another meaning.
+    #[error("`{relation}` would have other {what}; add a relation with another name, and bridge the two with a rule")]
+    Incompatible {
+        /// As `SOURCE.RELATION`.
+        relation: String,
+        /// `columns` or `keys`.
+        what: &'static str,
+    },
+    /// Its new nodes do not fit.
+    #[error(transparent)]
+    Placement(#[from] PlacementError),
+}
+
+/// The cuts for which one version of a program is needed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Span {
+    /// Nobody reads it before this cut.
+    pub since: Option<(Epoch, Cut)>,
+    /// Nor from this cut on, at which it was replaced or removed.
+    pub until: Option<(Epoch, Cut)>,
+    /// Whether its revision has yet to be committed.
+    pub is_staged: bool,
+}
+
+/// A role that follows the catalog while it runs. Nodes learn of a change at different times.
+pub trait Reconfigure: Role {
+    /// Takes a later catalog, whose addresses `io` already has. The role is polled next.
+    fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal>;
+}
+
+impl Catalog {
+    /// Version 0, in which a network that has just been checked is revision 1.
+    pub fn first(network: impl Into<Arc<Network>>, layout: impl Into<Arc<Layout>>) -> Arc<Catalog> {
+        let (network, layout) = (network.into(), layout.into());
+        let past = Past {
+            next: NextIds::after(&network, &layout),
+            sources: SourceTable::of(&network),
+            previous: None,
+            definitions: [network.definition.digest()].into(),
+            outcomes: VecDeque::new(),
+        };
+        let cluster = packed::digest(&network, &layout);
+        let first = Revision { id: RevisionId::FIRST, number: 1, network, staged_at: None, in_force_at: None };
+        Arc::new(Catalog { version: 0, cluster, format: FORMAT, layout, revisions: vec![first], staged: None, past })
+    }
+
+    /// The last revision that has been committed.
+    pub fn present(&self) -> &Revision {
+        self.revisions.last().expect("a catalog has a revision")
+    }
+
+    /// The network of the present revision.
+    pub fn network(&self) -> &Arc<Network> {
+        &self.present().network
+    }
+
+    /// Its revisions in order, the staged one last.
+    pub fn all_revisions(&self) -> impl DoubleEndedIterator<Item = &Revision> {
+        self.revisions.iter().chain(self.staged.as_ref().map(|staged| &staged.revision))
+    }
+
+    /// A revision, unless it is yet to be staged, or has been discarded or collected.
+    pub fn revision(&self, id: RevisionId) -> Option<&Revision> {
+        self.all_revisions().find(|revision| revision.id == id)
+    }
+
+    /// The revision in force at a cut, as far as this catalog knows of commits. `None` if that has been collected, or if a
+    /// revision may have come into force by then whose cut has yet to be recorded.
+    pub fn revision_at(&self, at: (Epoch, Cut)) -> Option<&Revision> {
+        let may_have_begun = |revision: &&Revision| revision.in_force_at.or(revision.staged_at) <= Some(at);
+        self.revisions.iter().rfind(may_have_begun).filter(|it| it.in_force_at.is_some() || it.id == RevisionId::FIRST)
+    }
+
+    /// The latest network that has a version of a program.
+    pub fn network_of(&self, program: ProgramId) -> Option<&Arc<Network>> {
+        self.all_revisions().rev().map(|it| &it.network).find(|network| network.programs.contains_key(&program))
+    }
+
+    /// A version of a program, unless it has been discarded or collected.
+    pub fn program(&self, program: ProgramId) -> Option<&Program> {
+        Some(&self.network_of(program)?.programs[&program])
+    }
+
+    /// The cuts for which a version of a program is needed.
+    pub fn span(&self, program: ProgramId) -> Span {
+        let has = |revision: &Revision| revision.network.programs.contains_key(&program);
+        let mut from_first = self.all_revisions().skip_while(|revision| !has(revision));
+        let Some(first) = from_first.next() else { return Span::default() };
+        let until = from_first.find(|revision| !has(revision)).and_then(|revision| revision.in_force_at);
+        Span { since: first.staged_at, until, is_staged: first.id > self.present().id }
+    }
+
+    /// The name of any source that has a log, be it removed or staged.
+    pub fn source_name(&self, source: SourceId) -> Option<&str> {
+        self.past.sources.name(source)
+    }
+
+    /// The name of any relation that such a source has had.
+    pub fn relation_name(&self, source: SourceId, relation: usize) -> Option<&str> {
+        self.past.sources.relation_name(source, relation)
+    }
+
+    /// The text of the revision before the present one, if there was any.
+    pub fn previous_definition(&self) -> Option<&Definition> {
+        self.past.previous.as_deref()
+    }
+
+    /// Whether a network is one that the cluster has had or is building. Of one that it has collected, only the very
+    /// text is recognised.
+    pub fn has_had(&self, network: &Network) -> bool {
+        self.past.definitions.contains(&network.definition.digest())
+            || self.all_revisions().rev().any(|revision| revision.is_like(network))
+    }
+
+    /// The revision that applying a definition would only repeat: the staged one, or else the present one.
+    pub fn repeated_by(&self, definition: &Definition) -> Option<&Revision> {
+        self.all_revisions().next_back().filter(|latest| latest.network.definition.digest() == definition.digest())
+    }
+
+    /// What has become of a revision, unless that is still open or long ago.
+    pub fn outcome(&self, id: RevisionId) -> Option<Outcome> {
+        let remembered = self.past.outcomes.iter().find(|(known, _)| *known == id).map(|(_, outcome)| outcome.clone());
+        remembered.or((id == RevisionId::FIRST).then_some(Outcome::InForce { number: 1, cut: Cut(0) }))
+    }
+
+    /// Whether the nodes that run by an earlier catalog can go on by this one. Not so after the logs have been restored.
+    pub fn continues(&self, earlier: &Catalog) -> bool {
+        let is_kept = |old: &Revision| {
+            let is_same = |new: &Revision| new.network.definition.digest() == old.network.definition.digest();
+            old.id == RevisionId::FIRST || self.revision(old.id).is_none_or(is_same)
+        };
+        let has_its_name =
+            |(id, old): (NodeId, &Node)| self.layout.nodes.get(&id).is_none_or(|new| new.name == old.name);
+        self.cluster == earlier.cluster
+            && self.version > earlier.version
+            && earlier.all_revisions().all(is_kept)
+            && earlier.layout.iter().all(has_its_name)
+    }
+
+    /// Whether a node that has an earlier catalog needs this one. A program's inputs never change, so hundreds of
+    /// processes are spared most changes.
+    pub fn concerns(&self, earlier: &Catalog, node: NodeId) -> bool {
+        let NodeKind::Program { program, .. } = self.layout.node(node).kind else { return true };
+        let has_moved = |(id, old): (NodeId, &Node)| {
+            self.layout.nodes.get(&id).is_some_and(|new| new.incarnation != old.incarnation)
+        };
+        let (old, new) = (earlier.span(program), self.span(program));
+        (old.until, old.is_staged) != (new.until, new.is_staged) || earlier.layout.iter().any(has_moved)
+    }
+
+    /// Tells a role of this catalog.
+    pub fn configure(self: &Arc<Self>, role: &mut dyn Reconfigure, io: &mut dyn Io) -> Result<(), Fatal> {
+        for (id, node) in self.layout.iter() {
+            io.set_address(id, &node.address());
+        }
+        role.reconfigure(io, self)
+    }
+
+    /// The next version, as yet without a change.
+    pub fn next(&self) -> Catalog {
+        Catalog { version: self.version + 1, ..self.clone() }
+    }
+
+    /// Stages a network that has just been checked, and adds the nodes that it needs. `at` is a cut that has been taken.
+    pub fn stage(&self, network: &Network, at: (Epoch, Cut), options: StageOptions) -> Result<Catalog, StageError> {
+        let latest = self.all_revisions().next_back().expect("a catalog has a revision");
+        if latest.id != RevisionId::FIRST && latest.in_force_at.is_none() {
+            return Err(StageError::Busy(latest.number));
+        }
+        if self.revisions.len() >= MAX_REVISIONS {
+            return Err(StageError::TooMany);
+        }
+        let mut next = self.next();
+        let Past { next: ids, sources, .. } = &mut next.past;
+        sources.extend(network)?;
+        let network = Arc::new(numbering::continue_from(self.network(), network, sources, ids));
+        let id = RevisionId(next.version);
+        Arc::make_mut(&mut next.layout).extend(self.network(), &network, id, &mut ids.node)?;
+        let revision = Revision { id, number: latest.number + 1, network, staged_at: Some(at), in_force_at: None };
+        next.staged = Some(Staged { revision, options });
+        Ok(next)
+    }
+
+    /// Makes the staged revision the present one. It is in force from the first cut that includes this change.
+    pub fn commit(&self) -> Catalog {
+        let mut next = self.next();
+        let Staged { revision, .. } = next.staged.take().expect("a revision is staged");
+        next.past.previous = Some(self.network().definition.clone());
+        next.past.definitions.insert(revision.network.definition.digest());
+        next.revisions.push(revision);
+        next
+    }
+
+    /// Drops the staged revision and its nodes. Its new sources keep their empty logs, but not their relations.
+    pub fn discard(&self, reason: String) -> Catalog {
+        let mut next = self.next();
+        let Staged { revision, .. } = next.staged.take().expect("a revision is staged");
+        next.past.sources.release_beyond(self.network());
+        next.conclude(revision.id, Outcome::Refused(reason));
+        next.drop_unused_nodes();
+        next
+    }
+
+    /// Records the first cut of the present revision, at which the programs that it has replaced can stop.
+    pub fn record_cut(&self, at: (Epoch, Cut)) -> Catalog {
+        let mut next = self.next();
+        let present = next.revisions.last_mut().expect("a catalog has a revision");
+        present.in_force_at = Some(at);
+        let (id, number) = (present.id, present.number);
+        next.conclude(id, Outcome::InForce { number, cut: at.1 });
+        next
+    }
+
+    /// Drops the revisions that are in force at no cut from the floor on, and their nodes. `None` if there are none.
+    pub fn collect(&self, floor: (Epoch, Cut)) -> Option<Catalog> {
+        let at_floor = self.revisions.iter().rposition(|revision| revision.in_force_at.is_some_and(|at| at <= floor));
+        let oldest = at_floor.filter(|&oldest| oldest > 0)?;
+        let mut next = self.next();
+        next.revisions.drain(..oldest);
+        next.drop_unused_nodes();
+        Some(next)
+    }
+
+    fn conclude(&mut self, id: RevisionId, outcome: Outcome) {
+        if self.past.outcomes.len() == OUTCOMES_KEPT {
+            self.past.outcomes.pop_front();
+        }
+        self.past.outcomes.push_back((id, outcome));
+    }
+
+    fn drop_unused_nodes(&mut self) {
+        let used = BTreeSet::from_iter(self.all_revisions().flat_map(|it| it.network.programs.keys().copied()));
+        let is_unused = |kind: &NodeKind| matches!(kind, NodeKind::Program { program, .. } if !used.contains(program));
+        Arc::make_mut(&mut self.layout).nodes.retain(|_, node| !is_unused(&node.kind));
+    }
+}
+
+impl Revision {
+    /// Whether a network that has just been checked differs from it only in its comments, spacing or quotas.
+    pub fn is_like(&self, network: &Network) -> bool {
+        Network::check(&self.network.definition).is_ok_and(|own| network.differences(&own).is_empty())
+    }
+}
+
+impl<N> Catalog<N> {
+    /// The same catalog with each network in another form.
+    pub(crate) fn convert<M, E>(
+        &self,
+        mut convert: impl FnMut(RevisionId, &N) -> Result<M, E>,
+    ) -> Result<Catalog<M>, E> {
+        let mut revision = |&Revision { id, number, ref network, staged_at, in_force_at }: &Revision<N>| {
+            Ok(Revision { id, number, network: convert(id, network)?, staged_at, in_force_at })
+        };
+        let revisions = self.revisions.iter().map(&mut revision).collect::<Result<_, E>>()?;
+        let staged = match &self.staged {
+            Some(staged) => Some(Staged { revision: revision(&staged.revision)?, options: staged.options }),
+            None => None,
+        };
+        let Catalog { version, cluster, format, ref layout, ref past, .. } = *self;
+        Ok(Catalog { version, cluster, format, layout: layout.clone(), revisions, staged, past: past.clone() })
+    }
+}
