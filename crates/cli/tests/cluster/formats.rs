@@ -123,7 +123,7 @@ fn a_folder_of_format_3_serves_what_it_did_with_its_own_layout_and_is_then_of_th
     cluster.up(&["--retention", "1d"]);
     assert_serves_the_same(&cluster);
     assert_eq!((&before["format"], &record(&cluster)["format"]), (&3.into(), &FORMAT.into()));
-    assert_eq!(names(record(&cluster)), names(before));
+    assert_eq!(names(record(&cluster)), [names(before), vec!["examiner-0".into()]].concat(), "that role is new");
     assert_eq!(files(&cluster, "log-0", ".snapshot"), [] as [PathBuf; 0], "derived data is discarded");
 
     // An empty replica is sent the old snapshots, and the folder is then opened as one of the present format.
