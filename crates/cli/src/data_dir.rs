@@ -5,6 +5,8 @@
 //! cluster.json   the format of the data, and the network and layout with which the cluster was started
 //! catalog        the latest catalog that the registry has sent, once the cluster has been changed
 //! cluster.bin    the catalog, checked and packed, for the nodes of the `up` that is running
+//! backup         from `restore`, until the first `up` has made the logs from it
+//! restored       the catalog with which that `up` began the cluster
 //! secret         unless --secret-file names another
 //! nodes.json     this host's nodes, and their processes
 //! nodes/NAME/    all that one node stores
@@ -18,7 +20,7 @@ use std::{
     fs,
     fs::{DirEntry, File},
     io,
-    io::{ErrorKind, Write},
+    io::{ErrorKind, Read},
     os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
@@ -35,6 +37,9 @@ const LOCK: &str = "up.lock";
 const RECORD: &str = "cluster.json";
 const CATALOG: &str = "catalog";
 const PACKED: &str = "cluster.bin";
+const BACKUP: &str = "backup";
+const RESTORED: &str = "restored";
+const NODES: &str = "nodes";
 const SECRET: &str = "secret";
 const LISTINGS: &str = "nodes.json";
 
@@ -111,7 +116,16 @@ impl DataDir {
 
     /// Where a node stores what it stores.
     pub fn node_dir(&self, name: &str) -> PathBuf {
-        self.0.join("nodes").join(name)
+        self.0.join(NODES).join(name)
+    }
+
+    /// Removes all that the nodes have stored.
+    pub fn remove_node_dirs(&self) -> Result<()> {
+        let path = self.0.join(NODES);
+        match fs::remove_dir_all(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.with_context(|| format!("cannot remove {}", path.display())),
+        }
     }
 
     /// Where the nodes have their Unix sockets.
@@ -148,28 +162,28 @@ impl DataDir {
     }
 
     pub fn save_record(&self, record: &ClusterRecord) -> Result<()> {
-        self.replace(RECORD, &serde_json::to_vec(record)?, READABLE, File::sync_all)
+        self.replace(RECORD, &serde_json::to_vec(record)?[..], READABLE, File::sync_all)
     }
 
-    /// The latest catalog that this host has had from the registry. It is of version 0 if there has been none.
+    /// The latest catalog that this host has had from the registry. If there has been none, that with which the cluster began.
     pub fn catalog(&self) -> Result<StoredCatalog> {
-        let path = self.0.join(CATALOG);
-        let bytes = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(StoredCatalog::default()),
-            read => read.with_context(|| format!("cannot read {}", path.display()))?,
+        let Some(path) = [CATALOG, RESTORED].into_iter().map(|name| self.0.join(name)).find(|path| path.exists())
+        else {
+            return Ok(StoredCatalog::default());
         };
+        let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let stored = postcard::from_bytes(&bytes).ok().filter(StoredCatalog::is_intact);
         stored.with_context(|| format!("{} is damaged; copy that of another host, or delete it", path.display()))
     }
 
     /// It is durable before any node hears of it, so that no log server has a log of which its host has no record.
     pub fn save_catalog(&self, stored: &StoredCatalog) -> Result<()> {
-        self.replace(CATALOG, &postcard::to_stdvec(stored)?, READABLE, File::sync_all)
+        self.replace(CATALOG, &postcard::to_stdvec(stored)?[..], READABLE, File::sync_all)
     }
 
     /// Each `up` makes it anew, so it need not outlast a loss of power.
     pub fn save_packed(&self, catalog: &Catalog) -> Result<()> {
-        self.replace(PACKED, &PackedCatalog::new(catalog).0, READABLE, |_| Ok(()))
+        self.replace(PACKED, &PackedCatalog::new(catalog).0[..], READABLE, |_| Ok(()))
     }
 
     /// The catalog that `up` has packed last.
@@ -188,6 +202,29 @@ impl DataDir {
         self.replace(LISTINGS, Listing::to_json(listings).as_bytes(), READABLE, |_| Ok(()))
     }
 
+    /// Where a backup is between `restore` and `up`.
+    pub fn backup_file(&self) -> PathBuf {
+        self.0.join(BACKUP)
+    }
+
+    pub fn save_backup(&self, backup: File) -> Result<()> {
+        self.replace(BACKUP, backup, PRIVATE, File::sync_all)
+    }
+
+    /// Replaces the backup with the catalog of the logs that have been made from it. It must be gone for good before a node
+    /// starts, or a later `up` would go back to it.
+    pub fn finish_restoring(&self, first: &StoredCatalog) -> Result<()> {
+        self.replace(RESTORED, &postcard::to_stdvec(first)?[..], READABLE, File::sync_all)?;
+        let (nodes, backup) = (self.0.join(NODES), self.backup_file());
+        let finish = || {
+            fs::create_dir_all(&nodes)?;
+            File::open(&nodes)?.sync_all()?;
+            fs::remove_file(&backup)?;
+            File::open(&self.0)?.sync_all()
+        };
+        finish().with_context(|| format!("cannot remove {}", backup.display()))
+    }
+
     /// Where the secret is, unless the operator names a file.
     pub fn secret_file(&self) -> PathBuf {
         self.0.join(SECRET)
@@ -201,12 +238,12 @@ impl DataDir {
     }
 
     /// Only the holder of the lock writes, so a draft has a fixed name, and a crash leaves no more than that one.
-    fn replace(&self, name: &str, bytes: &[u8], mode: u32, sync: fn(&File) -> io::Result<()>) -> Result<()> {
+    fn replace(&self, name: &str, mut contents: impl Read, mode: u32, sync: fn(&File) -> io::Result<()>) -> Result<()> {
         let path = self.0.join(name);
         let draft = self.0.join(format!(".{name}.draft"));
-        let write = || {
+        let mut write = || {
             let mut file = File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
-            file.write_all(bytes)?;
+            io::copy(&mut contents, &mut file)?;
             sync(&file)?;
             fs::rename(&draft, &path)?;
             sync(&File::open(&self.0)?)

@@ -14,6 +14,7 @@ mod logging;
 mod node;
 mod plan;
 mod remote;
+mod restore;
 mod test;
 mod trust;
 mod up;
@@ -53,6 +54,8 @@ enum Command {
     Status(remote::Status),
     Apply(remote::Apply),
     Rollback(remote::Rollback),
+    Backup(remote::TakeBackup),
+    Restore(restore::Restore),
     TrustDisk(trust::TrustDisk),
     /// Print completions for a shell, as in `source <(cutwater completions bash)`
     Completions {
@@ -84,6 +87,8 @@ impl Cli {
             Command::Status(status) => status.run(),
             Command::Apply(apply) => apply.run(),
             Command::Rollback(rollback) => rollback.run(),
+            Command::Backup(backup) => backup.run(),
+            Command::Restore(restore) => restore.run(),
             Command::TrustDisk(trust) => trust.run(),
             Command::Completions { shell } => {
                 let mut script = Vec::new();

@@ -10,6 +10,7 @@ mod watch;
 
 use std::{
     cell::Cell,
+    io,
     sync::Arc,
     thread,
     time::{Duration, Instant, SystemTime},
@@ -27,7 +28,7 @@ use reqwest::{
     redirect::Policy,
 };
 use serde::de::DeserializeOwned;
-use tokio::{runtime, runtime::Runtime};
+use tokio::{runtime, runtime::Runtime, time::timeout};
 
 use self::gateways::{Attempt, Gateways, below};
 pub use self::{
@@ -44,6 +45,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(35);
 /// A live stream carries something at least every 5 s.
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(7);
+/// A backup carries nothing while the state of a log is being made.
+const BACKUP_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a token lasts that the client signs for one request.
 const TOKEN_TTL: Duration = Duration::from_secs(3600);
 
@@ -235,6 +238,18 @@ impl Client {
     /// Each node's health, cut and lag. It is for the operator.
     pub fn status(&self) -> Result<serde_json::Value, Error> {
         parse(self.call(Method::GET, &["status"], |request| request)?)
+    }
+
+    /// Writes a backup of the cluster to a file. It is for the operator.
+    pub fn backup(&self, file: &mut impl io::Write) -> Result<(), Error> {
+        let (attempt, mut response) =
+            self.retry(&["backup"], RESPONSE_TIMEOUT, |url| self.http.get(url), async |_, head| Ok(head))?;
+        loop {
+            let chunk = self.runtime.block_on(async { timeout(BACKUP_IDLE_TIMEOUT, response.chunk()).await });
+            let chunk = chunk.map_err(|late| late.to_string()).and_then(|it| it.map_err(|error| root_cause(&error)));
+            let Some(chunk) = chunk.map_err(|reason| attempt.unavailable(reason))? else { return Ok(()) };
+            file.write_all(&chunk).map_err(|error| Error::Unusable(error.to_string()))?;
+        }
     }
 
     /// The `producer` and `seq` for a write of so many transactions.

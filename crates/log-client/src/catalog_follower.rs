@@ -36,10 +36,17 @@ impl CatalogFollower {
     }
 
     fn adopt(&mut self, io: &mut dyn Io, stored: StoredCatalog) -> Result<(), Fatal> {
-        self.catalog = match stored.tag.version {
-            0 => self.first.clone(),
-            _ => Arc::new(Catalog::decode(&stored.bytes, Some(&self.catalog))?),
+        let catalog = match stored.tag.version {
+            0 => (!self.catalog.is_restored()).then(|| self.first.clone()),
+            _ => Some(Arc::new(Catalog::decode(&stored.bytes, Some(&self.catalog))?)),
         };
+        let Some(catalog) = catalog.filter(|catalog| !self.catalog.is_foreign_to(catalog)) else {
+            tracing::warn!(
+                "a log server belongs to another cluster: restore the same backup on every host, and give `up` the same flags"
+            );
+            return Ok(());
+        };
+        self.catalog = catalog;
         self.follow = Follow { id: self.follow.id + 1, has: stored.tag };
         self.news = Some(stored);
         for replica in self.catalog.layout.copies(Publisher::Registry) {

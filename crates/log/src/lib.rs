@@ -12,9 +12,11 @@
 //! | `replica` | one log at one server: its requests, its state, its stream |
 //! | `cutter` | when to take a cut, when to raise the floor, and when to refuse writes |
 //! | `admission` | whether the disks have space for a request |
+//! | `backup` | how the logs of a new cluster are made from a backup |
 //! | `server` | the loop that drives them all |
 
 mod admission;
+mod backup;
 mod consensus;
 mod cut_dispatcher;
 mod cutter;
@@ -29,5 +31,6 @@ mod startup;
 mod storage;
 mod supervisors;
 
+pub use backup::{Backup, Summary};
 pub use server::{LogServer, Settings};
 pub use startup::trust_disk;

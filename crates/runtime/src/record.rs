@@ -82,6 +82,16 @@ pub fn read(file: &dyn File, offset: u64, length: usize) -> io::Result<Bytes> {
     Ok(bytes.slice(HEADER_BYTES..checked))
 }
 
+/// The payload of a reader's next record. Fails with `UnexpectedEof` if that is not all there.
+pub fn read_next(reader: &mut impl io::Read, max_bytes: usize) -> io::Result<Bytes> {
+    let mut bytes = vec![0; HEADER_BYTES];
+    reader.read_exact(&mut bytes)?;
+    bytes.resize(announced(&bytes, max_bytes)?.expect("a whole header"), 0);
+    reader.read_exact(&mut bytes[HEADER_BYTES..])?;
+    check(&bytes, max_bytes)?;
+    Ok(Bytes::from(bytes).slice(HEADER_BYTES..))
+}
+
 fn announced(mut bytes: &[u8], max_bytes: usize) -> Result<Option<usize>, Corruption> {
     if bytes.len() < HEADER_BYTES {
         return Ok(None);

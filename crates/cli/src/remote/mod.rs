@@ -5,6 +5,7 @@
 
 mod access;
 mod apply;
+mod backup;
 mod feed;
 mod load;
 pub mod notation;
@@ -29,6 +30,7 @@ use tabwriter::TabWriter;
 
 pub use self::{
     apply::{Apply, Rollback},
+    backup::TakeBackup,
     feed::Feed,
     profile::ShowProfile,
     query::Query,
@@ -49,7 +51,7 @@ fn input(file: Option<&Path>, missing: &'static str) -> Result<Box<dyn Read + Se
     Ok(Box::new(io::stdin()))
 }
 
-fn print_json(document: &impl Serialize) -> Result<()> {
+pub fn print_json(document: &impl Serialize) -> Result<()> {
     Ok(writeln!(io::stdout(), "{}", serde_json::to_string(document)?)?)
 }
 

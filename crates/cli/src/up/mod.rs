@@ -15,6 +15,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use cutwater_protocol::catalog::StoredCatalog;
 use cutwater_runtime::{Secrets, process::SocketFolder};
 use cutwater_topology::{Catalog, Definition, FORMAT, Layout, Network, Node, NodeKind};
 
@@ -23,6 +24,7 @@ use crate::{
     data_dir::{ClusterRecord, DataDir, read_optional_secret, read_secret},
     node::{NodeConfig, Settings},
     plan::PlacementFlags,
+    restore::Restoring,
 };
 
 /// For how long the other hosts are asked for their catalog, before a network that this one has never had is refused.
@@ -63,7 +65,14 @@ impl Up {
 
         let data = DataDir::make(&self.data)?;
         let _lock = preflight::lock(&data)?;
-        let known = self.know(&data, network, &host)?;
+        let restoring = Restoring::find(&data, &self.placement)?;
+        let known = match &restoring {
+            Some(Restoring { catalog, .. }) => {
+                preflight::has_had(catalog, &network, &data)?;
+                Known { first: catalog.clone(), catalog: catalog.clone(), tag: StoredCatalog::new(catalog).tag }
+            }
+            None => self.know(&data, network, &host)?,
+        };
         let layout = known.catalog.layout.clone();
         let (here, elsewhere): (Vec<&Node>, Vec<&Node>) = layout.nodes.values().partition(|node| node.host == host);
         preflight::raise_open_file_limit(layout.nodes.len())?;
@@ -78,6 +87,7 @@ impl Up {
             secret_file,
             tls,
         })?;
+        restoring.map_or(Ok(()), |restoring| restoring.finish(&data, &host))?;
         let _sockets = SocketFolder::make(data.sockets(), here.iter().map(|node| node.port))
             .with_context(|| format!("cannot make {}", data.sockets().display()))?;
 

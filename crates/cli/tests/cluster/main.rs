@@ -1,5 +1,6 @@
 //! Tests of the real binary: whole clusters of processes, with sockets and disks, on the networks in `diamond/` and `estate/`.
 
+mod backups;
 mod commands;
 mod diffs;
 mod failures;

@@ -39,6 +39,12 @@ impl Model {
         Model { history: self.history, ..Model::with_clients(client) }
     }
 
+    /// Forgets the writes after a position, as a restore does.
+    pub fn go_back_to(self, position: u64) -> Model {
+        self.history.borrow_mut().truncate(position as usize + 1);
+        self
+    }
+
     /// One transaction. Another tenant gets the reverse of each edge, which `acme` must never see.
     pub fn write(&self, delete: &[Edge], insert: &[Edge]) {
         let rows = |edges: &[Edge]| Vec::from_iter(edges.iter().flat_map(|&(a, b)| [("acme", a, b), ("other", b, a)]));

@@ -15,7 +15,7 @@ use crate::{
 const REACH: &str = "reach(t, a, c) :- reach(t, a, b), edge(t, b, c).";
 /// In place of that: paths of two edges, and no longer ones.
 const TWO_HOPS: &str = "reach(t, a, c) :- edge(t, a, b), edge(t, b, c).";
-const NOTES: &str = "
+pub const NOTES: &str = "
     [sources.board]
     schema = 'board.dl'
     [views.notes]
@@ -23,16 +23,16 @@ const NOTES: &str = "
     public = true";
 
 /// The revision and the cut that a command prints.
-fn change(cluster: &Cluster, arguments: &[&str]) -> (u64, u64) {
+pub fn change(cluster: &Cluster, arguments: &[&str]) -> (u64, u64) {
     let printed: Value = serde_json::from_str(&printed(&mut cluster.command(arguments))).unwrap();
     (printed["revision"].as_u64().unwrap(), printed["cut"].as_u64().unwrap())
 }
 
-fn apply(cluster: &Cluster) -> (u64, u64) {
+pub fn apply(cluster: &Cluster) -> (u64, u64) {
     change(cluster, &["apply", "network.toml"])
 }
 
-fn append(cluster: &Cluster, file: &str, text: &str) {
+pub fn append(cluster: &Cluster, file: &str, text: &str) {
     fs::write(cluster.path(file), fs::read_to_string(cluster.path(file)).unwrap_or_default() + text).unwrap();
 }
 
@@ -40,12 +40,12 @@ fn next_diff(watch: &mut Watch) -> Event {
     std::iter::repeat_with(|| watch.next_event().unwrap()).find(|event| event.kind == EventKind::Diff).unwrap()
 }
 
-fn write(client: &Client, source: &str, transaction: Value) -> Result<u64, Error> {
+pub fn write(client: &Client, source: &str, transaction: Value) -> Result<u64, Error> {
     client.write_as_is(source, &serde_json::from_value(transaction).unwrap())
 }
 
 #[track_caller]
-fn code<T: std::fmt::Debug>(outcome: Result<T, Error>) -> ErrorCode {
+pub fn code<T: std::fmt::Debug>(outcome: Result<T, Error>) -> ErrorCode {
     match outcome {
         Err(Error::Refused(problem)) => problem.code,
         other => panic!("{other:?}"),

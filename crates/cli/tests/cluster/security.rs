@@ -17,10 +17,10 @@ use crate::{
     model::{Model, QUERIES, Subscriber, rules},
 };
 
-const ADDRESSES: [&str; 3] = ["127.0.0.1", "127.0.0.2", "127.0.0.3"];
+pub const ADDRESSES: [&str; 3] = ["127.0.0.1", "127.0.0.2", "127.0.0.3"];
 
 /// Starts the diamond on three hosts. Each has a gateway on its first port, and files with the secrets `old` and `new`.
-fn start_hosts() -> [Cluster; 3] {
+pub fn start_hosts() -> [Cluster; 3] {
     let mut hosts = ADDRESSES.map(|_| Cluster::prepare());
     let port = hosts[0].port;
     thread::scope(|scope| {
@@ -33,12 +33,12 @@ fn start_hosts() -> [Cluster; 3] {
     hosts
 }
 
-fn up(host: &mut Cluster, address: &str, secret_flags: &[&str]) {
+pub fn up(host: &mut Cluster, address: &str, secret_flags: &[&str]) {
     host.up(&[&["--hosts", &ADDRESSES.join(","), "--host", address], secret_flags].concat());
 }
 
 /// A client of these hosts' gateways, whose tokens are signed with this secret.
-fn client(port: u16, addresses: &[&str], secret: &str, subject: &str) -> Client {
+pub fn client(port: u16, addresses: &[&str], secret: &str, subject: &str) -> Client {
     let urls = addresses.iter().map(|address| format!("http://{address}:{port}").parse().unwrap()).collect();
     let credential = Credential::Secret(secret.into(), subject.parse().unwrap());
     Client::new(urls, credential, None).unwrap().with_timeout(TIMEOUT)

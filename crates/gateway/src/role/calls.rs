@@ -60,6 +60,7 @@ pub(super) fn interpret(purpose: Purpose, reply: log::Reply) -> Reply {
         log::Reply::Tip(tip) => Reply::Tip(tip),
         log::Reply::Catalog(catalog) => Reply::CatalogVersion(catalog.tag.version),
         log::Reply::Conflict if purpose == Purpose::Catalog => Reply::CatalogIsStale,
+        log::Reply::Exported(exported) => Reply::Exported(exported),
         refused => Reply::Refused(refusal(purpose, refused)),
     }
 }

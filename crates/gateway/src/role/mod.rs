@@ -186,6 +186,7 @@ impl Gateway {
             Request::SetCatalog(change) => {
                 shared.call(io, request_id, Purpose::Catalog, log::Request::Change(Command::SetCatalog(change)));
             }
+            Request::Export(export) => shared.call(io, request_id, Purpose::Source, log::Request::Export(export)),
         }
         Ok(())
     }

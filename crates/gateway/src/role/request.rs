@@ -8,6 +8,7 @@ use cutwater_protocol::{
     catalog::CatalogChange,
     log::{
         LatestWrite, QueryName, RegisteredQuery, Registration, Status, Tip,
+        backup::{Export, Exported},
         batch::Batch,
         pages::{Page, PageToken},
     },
@@ -104,6 +105,8 @@ pub enum Request {
     CatalogVersion,
     /// Replaces the catalog: [`Reply::Done`], or [`Reply::CatalogIsStale`] if another version has come first.
     SetCatalog(CatalogChange),
+    /// Reads a log's state for a backup: [`Reply::Exported`].
+    Export(Export),
 }
 
 impl Request {
@@ -191,6 +194,8 @@ pub enum Reply {
     Profile(Profile),
     /// The state of the cluster.
     Status(Box<Status>),
+    /// How far a log's state has come.
+    Exported(Exported),
     /// The watch can be served. Its queries depend on these sources, which are in order.
     Opened(Vec<SourceId>),
     /// From the next piece on, which is of another revision, they depend on these.

@@ -93,6 +93,11 @@ impl CutBoundaries {
         }
     }
 
+    /// The last entry that a cut holds, if the cut is one of those that are known.
+    pub(super) fn head_at(&self, cut: Cut) -> Option<Head> {
+        (self.moves[0].cut..=self.upper).contains(&cut).then(|| self.at(cut).head)
+    }
+
     fn at(&self, cut: Cut) -> CutBoundary {
         CutBoundary { cut, head: self.moves[self.count_through(cut) - 1].head }
     }

@@ -32,21 +32,15 @@ impl Compaction {
         head: Head,
         live: u64,
     ) -> io::Result<Option<Self>> {
-        let old = store.snapshot().cloned();
-        let blocks = store.blocks_through(head.end.index)?;
-        let saved: u64 = blocks.iter().map(|block| block.size() as u64).sum();
-        let size = old.as_ref().map_or(0, Snapshot::size);
+        let replay = Replay::new(store, empty, head)?;
+        let saved: u64 = replay.blocks.iter().map(|block| block.size() as u64).sum();
+        let size = replay.snapshot.as_ref().map_or(0, Snapshot::size);
         if (saved + size.saturating_sub(live)) * COMPACTION_RATIO < size {
             return Ok(None);
         }
         let snapshot = Snapshot::create(&store.files, head.end.index, io.random())?;
         let new = snapshot.clone();
-        let job = Job::start(io, move || {
-            let state = replay(old.map_or(Ok(empty), |old| old.read(State::decode))?, &blocks, head.end.index)?;
-            assert_eq!(state.head, head, "a replay ends where the cut says");
-            assert!(state.is_stable(), "no cut ends in a slice, or in a source that is held");
-            new.write(&state)
-        });
+        let job = Job::start(io, move || new.write(&replay.run()?));
         Ok(Some(Compaction { head, snapshot, job }))
     }
 
@@ -68,12 +62,31 @@ impl Compaction {
     }
 }
 
-fn replay(mut state: State, blocks: &[Block], through: u64) -> io::Result<State> {
-    for block in blocks {
-        let mut effects = Effects::default();
-        for (end, data) in read_entries(block)?.between(state.head.end.index, through).iter() {
-            state.apply(end, data, &mut effects);
-        }
+/// What it takes to make a log's state at the end of a cut. It can be run on any thread, whatever becomes of the log.
+pub(super) struct Replay {
+    pub(super) head: Head,
+    snapshot: Option<Snapshot>,
+    /// Where it starts if there is no snapshot.
+    empty: State,
+    blocks: Vec<Block>,
+}
+
+impl Replay {
+    /// The head must be committed, and not before the store's snapshot.
+    pub(super) fn new(store: &mut LogStore, empty: State, head: Head) -> io::Result<Replay> {
+        Ok(Replay { head, snapshot: store.snapshot().cloned(), empty, blocks: store.blocks_through(head.end.index)? })
     }
-    Ok(state)
+
+    pub(super) fn run(self) -> io::Result<State> {
+        let mut state = self.snapshot.map_or(Ok(self.empty), |snapshot| snapshot.read(State::decode))?;
+        for block in &self.blocks {
+            let mut effects = Effects::default();
+            for (end, data) in read_entries(block)?.between(state.head.end.index, self.head.end.index).iter() {
+                state.apply(end, data, &mut effects);
+            }
+        }
+        assert_eq!(state.head, self.head, "a replay ends where the cut says");
+        assert!(state.is_stable(), "no cut ends in a slice, or in a source that is held");
+        Ok(state)
+    }
 }

@@ -13,6 +13,7 @@
 mod applier;
 mod boundaries;
 mod compaction;
+mod exports;
 mod positions;
 mod requests;
 
@@ -34,6 +35,7 @@ use self::{
     applier::{Applier, Outcome, Publication, Task},
     boundaries::{CutBoundary, ResumePoint},
     compaction::Compaction,
+    exports::Exports,
     positions::PositionIndex,
     requests::Requests,
 };
@@ -75,6 +77,7 @@ pub(crate) struct Replica {
     compaction: Option<Compaction>,
     /// The index at the last floor for which compaction was considered.
     compaction_checked_at: u64,
+    exports: Exports,
 }
 
 /// Where the applier is.
@@ -101,6 +104,7 @@ impl Replica {
             idle_at: None,
             compaction: None,
             compaction_checked_at: 0,
+            exports: Exports::default(),
         };
         replica.start_from(state);
         replica
@@ -190,6 +194,7 @@ impl Replica {
             self.finish_task(io, outlet, outcome)?;
         }
         self.answer_reads(io)?;
+        self.exports.expire(io);
         if self.idle_at == Some(self.group.committed()) || self.is_replaying() && !may_replay {
             return Ok(false);
         }
@@ -407,6 +412,7 @@ impl Replica {
                     Reply::Catalog(registry.catalog.stored.clone())
                 }
                 (Request::Tip, Some(StateMachine::Cuts(cuts))) => cuts.tip(),
+                (Request::Export(export), _) => self.export(io, export)?,
                 (request, _) => panic!("{:?} cannot answer {request:?}", self.log),
             };
             reply_to.reply(io, reply);

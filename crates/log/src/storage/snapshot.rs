@@ -78,7 +78,7 @@ impl Snapshot {
 
     /// Fills an empty file, and makes it durable.
     pub(crate) fn write(&self, state: &impl Serialize) -> io::Result<()> {
-        let bytes = postcard::to_stdvec(&(HEADER, FORMAT, state)).expect("every state can be encoded");
+        let bytes = encode_state(state);
         let (full, last) = bytes.split_at(bytes.len() - bytes.len() % CHUNK_BYTES);
         for (count, chunk) in (1..).zip(full.chunks(CHUNK_BYTES)) {
             self.append_bytes(chunk)?;
@@ -97,7 +97,7 @@ impl Snapshot {
             bytes.extend_from_slice(&self.chunk(number)?.bytes);
         }
         // Format 3 could end in a full chunk, so such a file is taken for cut off only if it does not decode.
-        decode_whole(&bytes, decode).map_err(|why| match self.size() % RECORD_BYTES {
+        decode_state(&bytes, decode).map_err(|why| match self.size() % RECORD_BYTES {
             0 => malformed("a snapshot that is cut off"),
             _ => unreadable(&self.name, why),
         })
@@ -136,7 +136,12 @@ impl Snapshot {
     }
 }
 
-fn decode_whole<T>(bytes: &[u8], decode: Decode<T>) -> Result<T, String> {
+/// A snapshot's value.
+pub(crate) fn encode_state(state: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(&(HEADER, FORMAT, state)).expect("every state can be encoded")
+}
+
+pub(crate) fn decode_state<T>(bytes: &[u8], decode: Decode<T>) -> Result<T, String> {
     let (format, bytes) = match bytes {
         [HEADER, rest @ ..] => postcard::take_from_bytes(rest).map_err(|error| error.to_string())?,
         _ => (OLDEST_FORMAT, bytes),

@@ -2,6 +2,7 @@
 //!
 //! Any request may be answered with [`Reply::Overloaded`] or [`Reply::Unknown`]. Each names its other replies.
 
+pub mod backup;
 pub mod batch;
 pub mod envelope;
 pub mod pages;
@@ -18,6 +19,7 @@ use crate::{
     Cut, Epoch, Lineage, Position, QueryId,
     catalog::{BrokenQueries, CatalogChange, StoredCatalog},
     log::{
+        backup::{Export, Exported},
         batch::Batch,
         pages::{Page, PageToken},
     },
@@ -103,6 +105,8 @@ pub enum Request {
     },
     /// Asks for the catalog, with every change that was answered before: [`Reply::Catalog`].
     Catalog,
+    /// Reads a log's state for a backup: [`Reply::Exported`] or [`Reply::Gone`].
+    Export(Export),
 }
 
 /// A tenant, and the name of one of its queries.
@@ -123,6 +127,7 @@ impl Request {
             | Request::Catalog
             | Request::Fetch { .. } => Publisher::Registry,
             Request::Status | Request::Tip => Publisher::Cuts,
+            Request::Export(export) => export.log,
         }
     }
 
@@ -372,6 +377,8 @@ pub enum Reply {
     NoSuchView,
     /// Nothing changed, for the sake of these queries.
     WouldBreak(BrokenQueries),
+    /// How far a log's state has come, for a backup.
+    Exported(Exported),
 }
 
 /// The latest cut, and its history. The leader that answers has taken it itself, so no undone history has it.

@@ -62,7 +62,7 @@ impl Layout {
     }
 
     /// Gives a log its replicas, unless it has them. The set with the built-in logs gets it only if there is no other.
-    fn add_log(&mut self, log: Publisher) {
+    pub(super) fn add_log(&mut self, log: Publisher) {
         let sets = self.nodes.values().filter_map(|node| match &node.kind {
             NodeKind::Log { logs } => Some(logs),
             _ => None,

@@ -15,6 +15,7 @@
 
 mod extension;
 mod numbering;
+mod restoring;
 mod stored;
 
 use std::{
@@ -53,7 +54,7 @@ impl RevisionId {
 pub struct Catalog<N = Arc<Network>> {
     /// Rises by one with each change. Every host works out version 0 for itself, and the registry does not have it.
     pub version: u64,
-    /// A digest of version 0, by which the nodes of one cluster know one another.
+    /// A digest of version 0, or of the one that a restore made, by which the nodes of one cluster know one another.
     pub cluster: [u8; 32],
     /// The format in which nodes store their data.
     pub format: u32,
@@ -76,6 +77,9 @@ struct Past {
     /// The digest of each definition that has been in force.
     definitions: BTreeSet<u64>,
     outcomes: VecDeque<(RevisionId, Outcome)>,
+    /// Whether the cluster began with a backup.
+    #[serde(default)]
+    is_restored: bool,
 }
 
 /// One numbered network.
@@ -174,6 +178,7 @@ impl Catalog {
             previous: None,
             definitions: [network.definition.digest()].into(),
             outcomes: VecDeque::new(),
+            is_restored: false,
         };
         let cluster = packed::digest(&network, &layout);
         let first = Revision { id: RevisionId::FIRST, number: 1, network, staged_at: None, in_force_at: None };

@@ -1,5 +1,6 @@
 //! The routes: a module for each group of endpoints. The handlers' attributes are the source of the OpenAPI document.
 
+mod backup;
 mod console;
 mod inside;
 mod metrics;
@@ -46,6 +47,7 @@ fn api() -> OpenApiRouter<Arc<AppState>> {
         .routes(routes!(status::ready))
         .routes(routes!(status::list_gateways))
         .routes(routes!(status::read_status))
+        .routes(routes!(backup::take_backup))
         .routes(routes!(metrics::read_metrics))
         .routes(routes!(openapi::read_openapi))
 }

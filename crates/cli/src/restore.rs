@@ -1,0 +1,101 @@
+//! `cutwater restore`, and the first `up` after it.
+//!
+//! Which logs a host is to have follows from the flags of `up`. So `restore` only checks the backup and puts it in the data
+//! folder. `up` makes this host's logs from it, and removes it before any node starts. If that is interrupted, it begins anew.
+
+use std::{
+    fs,
+    fs::File,
+    io::{BufReader, ErrorKind, Seek},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+use cutwater_log::{Backup, Summary};
+use cutwater_protocol::catalog::StoredCatalog;
+use cutwater_runtime::{Disk, process::FileDisk};
+use cutwater_topology::{Catalog, Network, NodeKind};
+
+use crate::{data_dir::DataDir, plan::PlacementFlags, remote::print_json};
+
+/// Put a backup into an empty folder, from which `up` then starts a new cluster
+///
+/// For several hosts, restore the same backup on each. They need not be the hosts that the backup was taken on.
+#[derive(clap::Args)]
+pub struct Restore {
+    /// What `cutwater backup` has saved
+    file: PathBuf,
+    /// The new cluster's data folder on this host
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+}
+
+impl Restore {
+    pub fn run(self) -> Result<()> {
+        let is_empty = match fs::read_dir(&self.data) {
+            Err(error) if error.kind() == ErrorKind::NotFound => true,
+            entries => {
+                entries.with_context(|| format!("cannot read {}", self.data.display()))?.flatten().all(is_no_data)
+            }
+        };
+        ensure!(is_empty, "{} is not empty: restore into another folder", self.data.display());
+        let mut file = File::open(&self.file).with_context(|| format!("cannot read {}", self.file.display()))?;
+        let summary = verify(&file).with_context(|| format!("{} cannot be restored", self.file.display()))?;
+        file.rewind()?;
+        DataDir::make(&self.data)?.save_backup(file)?;
+        print_json(&summary)
+    }
+}
+
+/// Reads a backup as a restore would.
+pub fn verify(file: &File) -> Result<Summary> {
+    Ok(Backup::open(BufReader::new(file))?.verify()?)
+}
+
+/// A folder counts as empty with a secret in it, as a mount point, or after a `restore` that was interrupted.
+fn is_no_data(entry: fs::DirEntry) -> bool {
+    ["secret", "lost+found", ".backup.draft"].iter().any(|name| entry.file_name() == *name)
+}
+
+/// A backup in a data folder, of which `up` has yet to make the logs.
+pub struct Restoring {
+    backup: Backup<BufReader<File>>,
+    /// The new cluster's first.
+    pub catalog: Arc<Catalog>,
+}
+
+impl Restoring {
+    /// Lays out the backup's network by the flags, if the folder has a backup.
+    pub fn find(data: &DataDir, placement: &PlacementFlags) -> Result<Option<Restoring>> {
+        let path = data.backup_file();
+        let backup = match File::open(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            file => file.and_then(|file| Backup::open(BufReader::new(file))).with_context(|| unusable(&path))?,
+        };
+        let Backup { header, catalog, .. } = &backup;
+        let checked = Network::check(&catalog.network().definition)?;
+        let catalog = catalog.restore(&checked, placement.layout(&checked, None)?, header.id, header.at).into();
+        Ok(Some(Restoring { backup, catalog }))
+    }
+
+    /// Makes the disks of this host's log servers, and removes the backup.
+    pub fn finish(self, data: &DataDir, host: &str) -> Result<()> {
+        data.remove_node_dirs()?;
+        let mut servers = Vec::new();
+        for node in self.catalog.layout.nodes.values().filter(|node| node.host == host) {
+            if let NodeKind::Log { logs } = &node.kind {
+                let disk: Arc<dyn Disk> = Arc::new(FileDisk::open(&data.node_dir(&node.name))?);
+                servers.push((logs, disk));
+            }
+        }
+        let disks_of =
+            |log| servers.iter().filter(|(logs, _)| logs.contains(&log)).map(|(_, disk)| disk.clone()).collect();
+        self.backup.restore(&self.catalog, disks_of).with_context(|| unusable(&data.backup_file()))?;
+        data.finish_restoring(&StoredCatalog::new(&self.catalog))
+    }
+}
+
+fn unusable(backup: &Path) -> String {
+    format!("cannot make the logs from {}", backup.display())
+}

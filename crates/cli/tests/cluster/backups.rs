@@ -1,0 +1,163 @@
+//! `backup` and `restore`.
+
+use std::{fs, thread};
+
+use cutwater_api::ErrorCode;
+use cutwater_client::{Client, Start};
+use fastrand::Rng;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{Cluster, printed, refused, wait_for},
+    model::{GATEWAYS, Model, QUERIES},
+    revisions::{NOTES, append, apply, change, code, write},
+    security::{ADDRESSES, client, start_hosts, up},
+};
+
+const BACKUP: [&str; 2] = ["backup", "saved"];
+const RESTORE: [&str; 4] = ["restore", "saved", "--data", "data"];
+
+/// Replaces a host's data with the backup. The secret stays.
+fn restore(cluster: &mut Cluster) -> String {
+    cluster.stop(Signal::TERM);
+    let secret = fs::read(cluster.path("data/secret"));
+    fs::remove_dir_all(cluster.path("data")).unwrap();
+    let summary = printed(&mut cluster.command(&RESTORE));
+    secret.into_iter().for_each(|secret| fs::write(cluster.path("data/secret"), secret).unwrap());
+    summary
+}
+
+fn position(tenant: &Client) -> u64 {
+    tenant.answer("far", &Default::default()).unwrap().cut_info.positions["cloud"]
+}
+
+#[track_caller]
+fn assert_is_gone(tenant: &Client, cursor: &str) {
+    assert_eq!(code(tenant.watch(&QUERIES, Start::After(cursor.into())).next_event()), ErrorCode::CursorGone);
+}
+
+#[test]
+fn a_backup_under_writes_has_every_earlier_one_and_no_cursor_outlives_its_restore() {
+    let mut cluster = Cluster::prepare();
+    cluster.up(&["--retention", "1s"]);
+    let (model, mut random) = (Model::new(&cluster), Rng::with_seed(21));
+    model.churn(&mut random, 50);
+    let before = model.subscribe().events[0].cursor.clone();
+    model.tenant.acknowledge(&QUERIES, &before).unwrap();
+    let summary = thread::scope(|scope| {
+        let backup = scope.spawn(|| printed(&mut cluster.command(&BACKUP)));
+        while !backup.is_finished() {
+            model.churn(&mut random, 1);
+        }
+        backup.join().unwrap()
+    });
+    model.churn(&mut random, 10);
+    let mut undone = vec![before, model.subscribe().events[0].cursor.clone()];
+
+    // The second restore undoes what the first went on to.
+    let mut model = model;
+    for _ in 0..2 {
+        assert_eq!(restore(&mut cluster), summary);
+        cluster.up(&[]);
+        assert_eq!(model.tenant.queries().unwrap().len(), QUERIES.len());
+        let saved = position(&model.tenant);
+        assert!(saved >= 50, "an acknowledged write is not in the backup");
+        model = model.go_back_to(saved).change_clients(|subject| cluster.client(subject, &GATEWAYS));
+        let mut subscriber = model.subscribe();
+        model.churn(&mut random, 20);
+        subscriber.catch_up();
+        undone.iter().for_each(|cursor| assert_is_gone(&model.tenant, cursor));
+        assert!(model.tenant.watch(&QUERIES, Start::Acked).next_event().is_err());
+        undone.push(subscriber.events.last().unwrap().cursor.clone());
+    }
+
+    // A later start does not go back to the backup, with or without the host's copy of the catalog.
+    cluster.stop(Signal::KILL);
+    fs::remove_file(cluster.path("data/catalog")).ok();
+    cluster.up(&[]);
+    model.subscribe().catch_up();
+}
+
+#[test]
+fn a_revised_cluster_is_restored_onto_other_hosts_with_its_producers_and_its_removed_sources() {
+    let mut old = Cluster::start();
+    let (model, mut random) = (Model::new(&old), Rng::with_seed(22));
+    let note = |seq: u64| json!({"producer": "p", "seq": seq, "insert": {"note": [[seq]]}});
+    model.churn(&mut random, 20);
+    append(&old, "board.dl", ".decl note(n: number)");
+    append(&old, "network.toml", NOTES);
+    append(&old, "reach.dl", ".decl unused(n: number)\nunused(1).");
+    apply(&old);
+    write(&old.client("source:board", &GATEWAYS), "board", note(1)).unwrap();
+    change(&old, &["rollback"]);
+    let summary: Value = serde_json::from_str(&printed(&mut old.command(&BACKUP))).unwrap();
+    assert_eq!(summary["revision"], 3);
+    old.stop(Signal::TERM);
+
+    let mut hosts = start_hosts();
+    for host in &mut hosts {
+        fs::copy(old.path("saved"), host.path("saved")).unwrap();
+        restore(host);
+    }
+    up_all(&mut hosts);
+    let client = |subject: &str| client(hosts[0].port, &ADDRESSES, "old", subject);
+    let model = model.change_clients(client);
+    let mut subscriber = model.subscribe();
+    assert_eq!(subscriber.events[0].cut_info.revision, 3);
+    assert_eq!(change(&hosts[0], &["rollback"]).0, 4);
+    let board = client("source:board");
+    assert_eq!([note(1), note(2)].map(|note| write(&board, "board", note).unwrap()), [1, 2]);
+    model.churn(&mut random, 20);
+    subscriber.catch_up();
+}
+
+fn up_all(hosts: &mut [Cluster; 3]) {
+    thread::scope(|scope| {
+        for (host, address) in hosts.iter_mut().zip(ADDRESSES) {
+            scope.spawn(move || up(host, address, &["--secret-file", "old"]));
+        }
+    });
+}
+
+#[test]
+fn a_host_that_is_restored_among_those_of_the_old_cluster_stays_apart_from_them() {
+    let mut hosts = start_hosts();
+    let (port, mut random) = (hosts[0].port, Rng::with_seed(23));
+    let model = Model::with_clients(|subject| client(port, &ADDRESSES[1..], "old", subject));
+    model.churn(&mut random, 10);
+    printed(&mut hosts[0].command(&BACKUP));
+    model.churn(&mut random, 10);
+    let mut subscriber = model.subscribe();
+
+    restore(&mut hosts[0]);
+    let mut up = hosts[0].up_command();
+    up.args(["--hosts", &ADDRESSES.join(","), "--host", ADDRESSES[0], "--secret-file", "old"]);
+    hosts[0].spawn(up.stderr(fs::File::create(hosts[1].path("said")).unwrap()));
+    let said = || fs::read_to_string(hosts[1].path("said")).unwrap();
+    wait_for("the warning", || said().contains("restore the same backup on every host").then_some(()));
+    model.churn(&mut random, 10);
+    subscriber.catch_up();
+    assert!(hosts.iter().all(|host| !host.path("data/catalog").exists()), "a host has taken the other's catalog");
+}
+
+#[test]
+fn a_backup_that_is_damaged_or_cut_off_is_refused_before_anything_is_written() {
+    let cluster = Cluster::start();
+    Model::new(&cluster).churn(&mut Rng::with_seed(24), 5);
+    printed(&mut cluster.command(&BACKUP));
+    refused(&mut cluster.command(&RESTORE), "data is not empty");
+    let tenant = cluster.client("tenant:acme", &GATEWAYS);
+    assert_eq!(code(tenant.backup(&mut Vec::new())), ErrorCode::Forbidden);
+
+    let whole = fs::read(cluster.path("saved")).unwrap();
+    let mut spoilt = vec![[&whole[..], b"!"].concat()];
+    for at in (0..whole.len()).step_by(whole.len() / 30).chain([whole.len() - 1]) {
+        spoilt.extend([whole[..at].to_vec(), [&whole[..at], &[!whole[at]], &whole[at + 1..]].concat()]);
+    }
+    for bytes in spoilt {
+        fs::write(cluster.path("spoilt"), bytes).unwrap();
+        refused(&mut cluster.command(&["restore", "spoilt", "--data", "new"]), "spoilt cannot be restored");
+        assert!(!cluster.path("new").exists());
+    }
+}

@@ -1,0 +1,119 @@
+//! Taking a backup: the state of every log at one cut, collected from their leaders as the client reads.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use axum::{extract::State, response::Response};
+use cutwater_api::ErrorCode;
+use cutwater_protocol::log::{
+    Tip,
+    backup::{Export, Exported, Header, MAGIC},
+};
+use cutwater_runtime::record;
+use cutwater_topology::{FORMAT, Publisher};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Refusal, Reply, Request,
+    http::{
+        AppState,
+        encode::{PagedResponse, Step},
+        extract::Operator,
+        problem::HttpError,
+    },
+};
+
+/// For how long a log that does not answer is asked again, and a cut with all earlier writes is waited for.
+const TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Take a backup
+///
+/// It has all that cannot be recomputed, at one cut. That holds every write that was acknowledged before the request, but for
+/// those that `continued` keeps out. If a log fails meanwhile for long, the response is broken off.
+#[utoipa::path(
+    get, path = "/v1/backup", tag = "operations",
+    responses((
+        status = OK, description = "The file that `cutwater restore` reads",
+        content_type = "application/octet-stream", body = String,
+    )),
+)]
+pub(super) async fn take_backup(
+    State(app): State<Arc<AppState>>,
+    Operator(account): Operator,
+) -> Result<Response, HttpError> {
+    let catalog = app.catalog();
+    let sources = catalog.network().sources.len();
+    let logs = Vec::from_iter(Header::logs(sources));
+    let at = choose_cut(&app, &logs).await?;
+    let header = Header { id: fastrand::u64(..), at: (at.epoch, at.cut), sources, catalog: catalog.encode().into() };
+    let mut unsent = MAGIC.to_vec();
+    record::put_value(&mut unsent, &FORMAT);
+    record::put_value(&mut unsent, &header);
+    let backup = Backup { at, logs: logs.into(), offset: 0, unsent };
+    Ok(backup.respond(app, account, "application/octet-stream").await?)
+}
+
+/// The first of the latest cuts that has all that the logs had when they were first asked.
+async fn choose_cut(app: &AppState, logs: &[Publisher]) -> Result<Tip, Refusal> {
+    let (deadline, mut wanted) = (Instant::now() + TIMEOUT, None);
+    while Instant::now() < deadline {
+        let at = match app.role.call(Request::Tip).await {
+            Reply::Tip(tip) => tip,
+            other => return Err(other.into_refusal()),
+        };
+        let pins = logs.iter().map(async |&log| match ask(app, Export { log, at: at.clone(), offset: None }).await? {
+            Exported::Pinned { position, stable } => Ok((position, stable)),
+            other => panic!("{other:?} is no reply to a pin"),
+        });
+        let pins: Result<_, Refusal> = futures_util::future::try_join_all(pins).await;
+        let (positions, stable): (Vec<_>, Vec<_>) = pins?.into_iter().unzip();
+        if positions.iter().zip(wanted.get_or_insert(stable)).all(|(position, wanted)| position >= wanted) {
+            return Ok(at);
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+    Err(Refusal::new(ErrorCode::NotReached, format!("no cut came to hold the latest writes within {TIMEOUT:?}")))
+}
+
+/// Outlasts a change of leader.
+async fn ask(app: &AppState, export: Export) -> Result<Exported, Refusal> {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        match app.role.call(Request::Export(export.clone())).await {
+            Reply::Exported(exported) => return Ok(exported),
+            Reply::Refused(why) if why.code == ErrorCode::Unavailable && Instant::now() < deadline => {}
+            other => return Err(other.into_refusal()),
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+struct Backup {
+    at: Tip,
+    /// Those that are left, and how much has come of the first.
+    logs: VecDeque<Publisher>,
+    offset: u64,
+    unsent: Vec<u8>,
+}
+
+impl PagedResponse for Backup {
+    async fn fetch(&mut self, app: &AppState, _: usize) -> Result<(), Refusal> {
+        let export = Export { log: self.logs[0], at: self.at.clone(), offset: Some(self.offset) };
+        let Exported::Page(page) = ask(app, export).await? else {
+            sleep(RETRY_INTERVAL).await;
+            return Ok(());
+        };
+        record::put(&mut self.unsent, &page);
+        self.offset += page.len() as u64;
+        if page.is_empty() {
+            self.logs.pop_front();
+            self.offset = 0;
+        }
+        Ok(())
+    }
+
+    fn render(&mut self, out: &mut Vec<u8>, _: usize) -> Step {
+        out.append(&mut self.unsent);
+        if self.logs.is_empty() { Step::Done } else { Step::NeedsPage }
+    }
+}

@@ -1,0 +1,162 @@
+//! Reads a backup, and makes the disks of a new cluster's log servers from it.
+//!
+//! Each state becomes the snapshot at which its log begins, so a restored replica is like one that has just compacted.
+//! Two entries are added. The registry gets a catalog with the new hosts. The cut log gets a cut that begins an epoch and is
+//! its floor, so no cursor of the old cluster is good in the new. Each host restores by itself, so both are functions of the
+//! backup and the layout.
+
+use std::{fmt::Display, io, io::Read, sync::Arc};
+
+use bytes::Bytes;
+use cutwater_log_client::cut_follower::slot;
+use cutwater_protocol::{
+    EntryId,
+    catalog::{CatalogChange, StoredCatalog},
+    log::{
+        Command,
+        backup::{Header, MAGIC},
+    },
+};
+use cutwater_runtime::{Disk, record};
+use cutwater_topology::{Catalog, FORMAT, Publisher, SourceId};
+use serde::{Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    machine::{Begins, CutEntry, Cuts, Effects, Head, State, StateMachine, encode_entry},
+    startup::name,
+    storage::{LogFiles, Snapshot, decode_state, encode_state},
+};
+
+/// No record of a backup is longer, so a damaged length allocates no more.
+const RECORD_BYTES: usize = cutwater_runtime::mib(256);
+
+/// A state as a backup has it: a snapshot's value, and then a checksum. That covers the whole way from the log's leader,
+/// also if there was more than one.
+pub(crate) fn encode(state: &State) -> Bytes {
+    let mut bytes = encode_state(state);
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    bytes.into()
+}
+
+/// A backup that is being read. Its errors say what is wrong with it.
+pub struct Backup<R> {
+    /// What it is of.
+    pub header: Header,
+    /// The catalog at its cut.
+    pub catalog: Catalog,
+    registry: State,
+    reader: R,
+}
+
+impl<R: Read> Backup<R> {
+    /// Reads its header and its catalog.
+    pub fn open(mut reader: R) -> io::Result<Self> {
+        let mut magic = Vec::new();
+        reader.by_ref().take(MAGIC.len() as u64).read_to_end(&mut magic)?;
+        if magic != MAGIC {
+            return Err(invalid("it is no backup of Cutwater"));
+        }
+        let format: u32 = read_value(&mut reader)?;
+        if format > FORMAT {
+            return Err(invalid(format!("it is of format {format}, and this version reads none after {FORMAT}")));
+        }
+        let (header, registry): (Header, _) = (read_value(&mut reader)?, read_state(&mut reader)?);
+        let StateMachine::Registry(machine) = &registry.machine else { return Err(invalid("it has no registry")) };
+        let StoredCatalog { tag, bytes } = &machine.catalog.stored;
+        let mut catalog =
+            Catalog::decode(if tag.version == 0 { &header.catalog } else { bytes }, None).map_err(invalid)?;
+        catalog.version = tag.version;
+        Ok(Backup { catalog, header, registry, reader })
+    }
+
+    /// Reads it to its end, and checks that it is whole, that every state decodes, and that all are of one cut.
+    pub fn verify(mut self) -> io::Result<Summary> {
+        self.read_rest(|_, _| Ok(()))?;
+        let present = self.catalog.present();
+        Ok(Summary { cut: self.header.at.1.0, revision: present.number })
+    }
+
+    /// Writes each log to the disks that are to have a replica of it here, which must be empty. The `catalog` is one from
+    /// [`Catalog::restore`].
+    pub fn restore(mut self, catalog: &Catalog, disks_of: impl Fn(Publisher) -> Vec<Arc<dyn Disk>>) -> io::Result<()> {
+        let write = |log, state: &State| {
+            disks_of(log).into_iter().filter(|_| state.head.end.index > 0).try_for_each(|disk| {
+                Snapshot::create(&LogFiles { disk, log: name(catalog, log) }, state.head.end.index, 0)?.write(state)
+            })
+        };
+        let mut cuts = self.read_rest(write)?;
+        append(&mut self.registry, &Command::SetCatalog(CatalogChange::to(catalog)));
+        write(Publisher::Registry, &self.registry)?;
+        // The log of a source that was only staged begins anew.
+        let StateMachine::Cuts(Cuts { heads, .. }) = &cuts.machine else { unreachable!("it has been checked") };
+        let unsaved =
+            (slot(Publisher::Source(SourceId(self.header.sources)))..heads.len()).map(|it| (it, Head::default()));
+        let heads = unsaved.chain([(slot(Publisher::Registry), self.registry.head)]).collect();
+        append(&mut cuts, &CutEntry { begins: Begins::Epoch(self.header.id), heads, ..CutEntry::default() });
+        write(Publisher::Cuts, &cuts)
+    }
+
+    /// Gives `take` each source's state, one at a time, and returns the cut log's.
+    fn read_rest(&mut self, take: impl Fn(Publisher, &State) -> io::Result<()>) -> io::Result<State> {
+        let mut saved = vec![self.registry.head];
+        for source in (0..self.header.sources).map(SourceId) {
+            let state = read_state(&mut self.reader)?;
+            take(Publisher::Source(source), &state)?;
+            saved.push(state.head);
+        }
+        let state = read_state(&mut self.reader)?;
+        let StateMachine::Cuts(cuts) = &state.machine else { return Err(invalid("it has no cut log")) };
+        if saved.iter().enumerate().any(|(slot, &head)| cuts.head(slot) != head) {
+            return Err(invalid("its logs are not of one cut"));
+        }
+        if cuts.heads.iter().skip(saved.len()).any(|head| head.position.0 > 0) {
+            return Err(invalid("it lacks a source that was added while it was taken"));
+        }
+        match self.reader.read(&mut [0])? {
+            0 => Ok(state),
+            _ => Err(invalid("it goes on after its end")),
+        }
+    }
+}
+
+/// What a backup that is sound is of.
+#[derive(Serialize)]
+pub struct Summary {
+    /// The number of its cut.
+    pub cut: u64,
+    /// The revision in force there.
+    pub revision: u64,
+}
+
+fn read_state(reader: &mut impl Read) -> io::Result<State> {
+    let mut bytes = Vec::new();
+    while let page @ [_, ..] = &read_record(reader)?[..] {
+        bytes.extend_from_slice(page);
+    }
+    let checked = bytes.split_last_chunk().filter(|(value, checksum)| xxh3_64(value).to_le_bytes() == **checksum);
+    let (value, _) = checked.ok_or_else(|| invalid("it is damaged: a log's checksum is wrong"))?;
+    decode_state(value, State::decode).map_err(|why| invalid(format!("a log is unreadable: {why}")))
+}
+
+/// Applies one more entry, as if its last leader had.
+fn append(state: &mut State, entry: &impl Serialize) {
+    let end = EntryId { index: state.head.end.index + 1, ..state.head.end };
+    state.apply(end, &encode_entry(entry), &mut Effects::default());
+}
+
+fn read_value<T: DeserializeOwned>(reader: &mut impl Read) -> io::Result<T> {
+    postcard::from_bytes(&read_record(reader)?).map_err(|why| invalid(format!("its header is unreadable: {why}")))
+}
+
+fn read_record(reader: &mut impl Read) -> io::Result<Bytes> {
+    record::read_next(reader, RECORD_BYTES).map_err(|error| match error.kind() {
+        io::ErrorKind::UnexpectedEof => invalid("it is cut off"),
+        io::ErrorKind::InvalidData => invalid(format!("it is damaged: it has {error}")),
+        _ => error,
+    })
+}
+
+fn invalid(reason: impl Display) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, reason.to_string())
+}

@@ -1,0 +1,65 @@
+//! A backup: the state of every log at one cut. A gateway collects it from the logs' leaders.
+//!
+//! ```text
+//!   MAGIC   the format   a Header   for each of its logs: the pages of its state, and an empty page
+//! ```
+//!
+//! All but the magic bytes are checksummed records. The pages are opaque here. This layout is part of the stored format.
+
+use bytes::Bytes;
+use cutwater_topology::{Cut, Epoch, Publisher, SourceId};
+use serde::{Deserialize, Serialize};
+
+use super::Tip;
+use crate::Position;
+
+/// How a backup begins.
+pub const MAGIC: &[u8] = b"cutwater backup\n";
+
+/// What a backup is of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// A random number, which tells it from every other backup.
+    pub id: u64,
+    /// Its cut.
+    pub at: (Epoch, Cut),
+    /// How many sources it has. The registry's state comes first, then theirs by their ids, and then the cut log's.
+    pub sources: usize,
+    /// A catalog from before the cut, in its stored form. It is for a registry that has none yet.
+    pub catalog: Bytes,
+}
+
+impl Header {
+    /// The logs of a backup with so many sources, in their order.
+    pub fn logs(sources: usize) -> impl Iterator<Item = Publisher> {
+        let sources = (0..sources).map(|source| Publisher::Source(SourceId(source)));
+        [Publisher::Registry].into_iter().chain(sources).chain([Publisher::Cuts])
+    }
+}
+
+/// Asks a log's leader about its state at a cut. [`Reply::Gone`](super::Reply::Gone) says that the floor has passed it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Export {
+    /// The log.
+    pub log: Publisher,
+    /// The cut, and its history.
+    pub at: Tip,
+    /// Where the page that is wanted begins. Without one, the leader only keeps what it will need to make the state.
+    pub offset: Option<u64>,
+}
+
+/// The answer to an [`Export`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Exported {
+    /// The leader can make the state, for some minutes, even if the floor passes the cut.
+    Pinned {
+        /// The log's position at the cut.
+        position: Position,
+        /// The furthest position that a cut could have now.
+        stable: Position,
+    },
+    /// The state is being made. Ask again.
+    Pending,
+    /// Some of it, or nothing at its end. Every replica has the same bytes.
+    Page(Bytes),
+}
