@@ -1,6 +1,6 @@
 //! `backup` and `restore`.
 
-use std::{fs, thread};
+use std::{fs, io, thread};
 
 use cutwater_api::ErrorCode;
 use cutwater_client::{Client, Start};
@@ -77,6 +77,45 @@ fn a_backup_under_writes_has_every_earlier_one_and_no_cursor_outlives_its_restor
     fs::remove_file(cluster.path("data/catalog")).ok();
     cluster.up(&[]);
     model.subscribe().catch_up();
+}
+
+const MIB: usize = 1 << 20;
+
+/// A file in memory, which has a fault injected after its first MiB.
+struct Interrupted<F> {
+    bytes: Vec<u8>,
+    fault: Option<F>,
+}
+
+impl<F: FnOnce()> io::Write for Interrupted<F> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if let Some(inject) = self.fault.take_if(|_| self.bytes.len() >= MIB) {
+            inject();
+        }
+        self.bytes.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn a_backup_outlasts_a_change_of_leader_within_a_log() {
+    let mut cluster = Cluster::start();
+    let model = Model::new(&cluster);
+    // It is more than the sockets on the way can hold.
+    let rows = Vec::from_iter((0..400).map(|edge| ("t".repeat(MIB / 10), edge, edge)));
+    write(&cluster.client("source:cloud", &GATEWAYS), "cloud", json!({"insert": {"edge": rows}})).unwrap();
+    let mut file = Interrupted { bytes: Vec::new(), fault: Some(|| cluster.restart(&["log-0", "log-1", "log-2"])) };
+    cluster.client("operator", &GATEWAYS).backup(&mut file).unwrap();
+    assert!(file.fault.is_none());
+    fs::write(cluster.path("saved"), file.bytes).unwrap();
+
+    restore(&mut cluster);
+    cluster.up(&[]);
+    assert_eq!(position(&model.tenant), 1);
+    assert_eq!(printed(&mut cluster.command(&["show", "cloud.edge"])).lines().count(), rows.len());
 }
 
 #[test]
