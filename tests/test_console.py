@@ -4,8 +4,10 @@ import itertools
 import os
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from cluster import ROOT
 from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=60_000)
@@ -168,6 +170,41 @@ def test_a_programs_panel_has_its_rules_its_sizes_and_its_profile(page, demo):
     expect(page.locator("#relations tr", has_text="public").locator("td").nth(1)).to_have_text("5")
     page.get_by_role("button", name="Show all").click()
     expect(page.locator("#program")).to_be_hidden()
+
+
+AUDIT = """
+[programs.audit]
+rules = "audit.dl"
+inputs.route = ["infra.route"]
+"""
+
+
+def test_a_revision_is_shown_as_it_is_built_and_then_drawn(page, demo):
+    page.goto(demo.console)
+    expect(page.locator("#latest-cut")).to_contain_text("revision 1")
+    network = shutil.copytree(ROOT / "examples/cloud", demo.folder / "cloud")
+    (network / "audit.dl").write_text(".decl route(t: symbol, a: symbol, b: symbol)\n.input route\n.output route")
+    for name, text in [("network.toml", AUDIT), ("routing.dl", '\npublic("acme", "lobby").')]:
+        (network / name).write_text((network / name).read_text() + text)
+
+    # A revision waits for each shard, and so for as long as the test likes.
+    demo.signal(signal.SIGSTOP, "query-0-0", "query-0-1")
+    with ThreadPoolExecutor() as pool:
+        applied = pool.submit(demo.run, "apply", network / "network.toml", check=True)
+        try:
+            expect(page.locator("#build")).to_contain_text("Revision 2 is being built: 3 of 3 programs caught up")
+            expect(page.locator(".box.rebuilt .name")).to_have_text(["routing", "exposure"])
+        finally:
+            demo.signal(signal.SIGCONT, "query-0-0", "query-0-1")
+        applied.result()
+    expect(page.locator("#latest-cut")).to_contain_text("revision 2")
+    expect(page.locator("#build")).to_be_hidden()
+    page.locator('.box[data-name="audit"]').click()
+    expect(page.locator("#selection")).to_have_text("Reads infra.")
+
+    demo.run("rollback", check=True)
+    expect(page.locator('.box[data-name="audit"]')).to_have_count(0)
+    expect(page.locator("#nodes-title")).to_have_text("Nodes")
 
 
 def repeat_network(route):

@@ -1,4 +1,4 @@
-// Draws the network once, and then colours it with each status.
+// Draws a network once, and then colours it with each status.
 
 import { pluralize, duration, svg } from "./dom.js";
 import { BOX, layOut } from "./layout.js";
@@ -80,6 +80,10 @@ function drawBox({ members, label, x, y, height }, choose) {
     element.classList.toggle(
       "chosen",
       ids.some((id) => chosen.has(id)),
+    );
+    element.classList.toggle(
+      "rebuilt",
+      current.some(({ isRebuilt }) => isRebuilt),
     );
     lag.textContent = kind === "source" ? "" : duration(lags.includes(null) ? null : Math.max(...lags));
     marks.forEach((mark) => mark.update(now, chosen));

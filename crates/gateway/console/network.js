@@ -22,7 +22,7 @@ const STATE_OF_HEALTH = {
 };
 
 export async function startNetwork() {
-  let status, parts, colour, choice;
+  let status, parts, drawn, colour, choice;
   const show = () => {
     colour(parts, new Set(choice?.ids));
     showNodes(status, parts, choice);
@@ -45,17 +45,21 @@ export async function startNetwork() {
     }
     find("#network").classList.remove("stale");
     parts = partsOf(status);
-    colour ??= drawGraph(find("#graph"), [...parts.values()], choose);
-    find("#latest-cut").textContent = `cut ${status.cut} · ${clock(status.time)} UTC`;
+    const shape = shapeOf(parts);
+    if (shape !== drawn) [drawn, colour] = [shape, drawGraph(find("#graph"), [...parts.values()], choose)];
+    if (choice?.ids.some((id) => !parts.has(id))) choice = undefined;
+    find("#latest-cut").textContent = `revision ${status.revision} · cut ${status.cut} · ${clock(status.time)} UTC`;
+    showBuild(status.staged);
     showSummary(...summary(status, [...parts.values()]));
     show();
   }
 }
 
 /** The sources, programs and views by id, each with its inputs, its nodes and its state. */
-function partsOf({ nodes, sources, programs, views }) {
+function partsOf({ nodes, sources, programs, views, staged }) {
   for (const node of nodes) node.state = STATE_OF_HEALTH[node.health];
   const named = new Map(nodes.map((node) => [node.name, node]));
+  const rebuilt = new Set(staged?.programs);
   const part = (kind) => (given) => {
     const { name, input_sources = [], input_programs = [], held_back_by = [] } = given;
     const inputs = [
@@ -64,10 +68,16 @@ function partsOf({ nodes, sources, programs, views }) {
     ];
     const own = (given.nodes ?? []).map((name) => named.get(name));
     const id = `${kind} ${name}`;
-    return [id, { ...given, id, kind, inputs, nodes: own, held_back_by, state: stateOf(kind, own, held_back_by) }];
+    const state = stateOf(kind, own, held_back_by);
+    const isRebuilt = kind === "program" && rebuilt.has(name);
+    return [id, { ...given, id, kind, inputs, nodes: own, held_back_by, state, isRebuilt }];
   };
   return new Map([...sources.map(part("source")), ...programs.map(part("program")), ...views.map(part("view"))]);
 }
+
+/** All that the graph's drawing depends on, which a revision may change. */
+const shapeOf = (parts) =>
+  JSON.stringify([...parts.values()].map(({ id, inputs, nodes }) => [id, inputs, nodes.map(({ name }) => name)]));
 
 function stateOf(kind, nodes, heldBackBy) {
   if (heldBackBy.length) return nodes.some(({ name }) => heldBackBy.includes(name)) ? "stalled" : "waiting";
@@ -76,7 +86,8 @@ function stateOf(kind, nodes, heldBackBy) {
   return down ? "degraded" : "healthy";
 }
 
-function summary({ nodes, overloaded }, parts) {
+function summary({ nodes: all, overloaded }, parts) {
+  const nodes = all.filter(({ version }) => !version);
   const names = (some) =>
     listed(
       some.map(({ name }) => name),
@@ -105,6 +116,15 @@ function showSummary(state, text) {
   const line = find("#summary");
   line.dataset.state = state;
   if (line.textContent !== text) line.textContent = text;
+}
+
+function showBuild(staged) {
+  find("#build").hidden = !staged;
+  if (!staged) return;
+  const { revision, programs, caught_up } = staged;
+  Object.assign(find("#build progress"), { max: programs.length + 1, value: caught_up });
+  const built = programs.length ? `${caught_up} of ${pluralize(programs.length, "program")} caught up` : "no new programs";
+  find("#build span").textContent = `Revision ${revision} is being built: ${built}`;
 }
 
 function showNodes({ nodes }, parts, choice) {
@@ -139,13 +159,13 @@ function describe(chosen, parts) {
     .join(" ");
 }
 
-function drawNode({ name, host, port, state, health, waiting_for, cut, lag_ms }) {
+function drawNode({ name, host, port, state, health, waiting_for, cut, lag_ms, version }) {
   return html(
     "li",
     { "data-state": state, title: `${host}:${port}` },
     html("b", {}, name),
     html("span", { class: "lag" }, duration(lag_ms)),
-    html("span", { class: "faint" }, waiting_for ? `waits for ${waiting_for}` : health),
+    html("span", { class: "faint" }, [version, waiting_for ? `waits for ${waiting_for}` : health].filter(Boolean).join(", ")),
     html("span", { class: "faint" }, cut === null ? "" : `cut ${cut}`),
   );
 }
