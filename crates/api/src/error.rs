@@ -44,6 +44,8 @@ pub enum ErrorCode {
     UnknownRow,
     /// The cluster does not remember such a revision.
     UnknownRevision,
+    /// The cluster has no such host.
+    UnknownHost,
     /// The path does not take this method.
     WrongMethod,
     /// The body took too long to arrive.
@@ -54,6 +56,8 @@ pub enum ErrorCode {
     QueryConflict,
     /// Another network is being applied.
     RevisionConflict,
+    /// Another host has that name, or the host to drain is the last.
+    HostConflict,
     /// A network would break queries.
     BreaksQueries,
     /// The query exceeded a quota, or a revision has broken it, and it is no longer evaluated.

@@ -4,6 +4,7 @@
 //! gateway parses writes and renders events by hand, in one pass; its tests hold that code to these types.
 
 mod error;
+mod hosts;
 mod inside;
 pub mod programs;
 mod queries;
@@ -14,6 +15,7 @@ pub mod status;
 mod token;
 
 pub use error::{ErrorCode, Problem, RuleError, StreamError};
+pub use hosts::{Join, Membership, Shards};
 pub use inside::{Explanation, RelationRows, Step, StepKind, TenantQuery, Why};
 pub use queries::{Acknowledgement, Answer, Change, CutInfo, Event, EventKind, Query};
 pub use revisions::{Apply, NetworkText, Networks, Rollout, RolloutState};

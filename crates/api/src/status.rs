@@ -38,6 +38,12 @@ pub struct Status {
     pub floor_held_back_by: Vec<FloorHolder>,
     /// Whether writes are refused because they come faster than they can be evaluated.
     pub overloaded: bool,
+    /// Among how many shards the tenants are divided.
+    pub shards: u32,
+    /// Among how many they are to be.
+    pub wanted_shards: u32,
+    /// Every machine.
+    pub hosts: Vec<Host>,
     /// Every process.
     pub nodes: Vec<Node>,
     /// Every source.
@@ -46,6 +52,37 @@ pub struct Status {
     pub programs: Vec<Program>,
     /// Every view.
     pub views: Vec<ViewStatus>,
+}
+
+/// A machine.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Host {
+    /// Its name or address.
+    pub name: String,
+    /// Its zone, if hosts have zones.
+    pub zone: Option<String>,
+    /// How it is now.
+    pub health: HostHealth,
+    /// Whether the operator wants no node on it.
+    pub draining: bool,
+    /// Whether it has lately been silent or slow for so long that programs and evaluators leave it, and none comes.
+    pub avoided: bool,
+    /// How many nodes it is to run.
+    pub nodes: usize,
+    /// How many it does, unless its `up` is silent.
+    pub processes: Option<usize>,
+}
+
+/// How a machine is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HostHealth {
+    /// It is heard, and keeps up.
+    Healthy,
+    /// A third of its programs and evaluators are behind their other copies.
+    Slow,
+    /// None of its nodes reports or, if it has none, its `up` does not.
+    Silent,
 }
 
 /// One process.

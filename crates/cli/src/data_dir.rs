@@ -23,6 +23,7 @@ use std::{
     io::{ErrorKind, Read},
     os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -67,6 +68,9 @@ pub struct ClusterRecord {
     pub secret_file: PathBuf,
     /// Whether the gateways serve HTTPS.
     pub tls: bool,
+    /// The cluster's, if this host has joined.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retention: Option<Duration>,
 }
 
 /// The part of a [`ClusterRecord`] that every version can read.
@@ -159,6 +163,12 @@ impl DataDir {
     /// The record, where there has to be one.
     pub fn started(&self) -> Result<ClusterRecord> {
         self.record()?.with_context(|| format!("no cluster has been started with --data {}", self.0.display()))
+    }
+
+    /// The record with the layout by which `up` went last, in which gateways may have moved.
+    pub fn with_latest_layout(&self, record: ClusterRecord) -> ClusterRecord {
+        let changed = self.0.join(CATALOG).exists().then(|| self.unpack().ok()).flatten();
+        ClusterRecord { layout: changed.map_or(record.layout, |catalog| Layout::clone(&catalog.layout)), ..record }
     }
 
     pub fn save_record(&self, record: &ClusterRecord) -> Result<()> {

@@ -37,7 +37,7 @@ pub struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Demo(demo::Demo),
-    Up(up::Up),
+    Up(Box<up::Up>),
     Plan(plan::Plan),
     Check(check::Check),
     Eval(eval::Eval),
@@ -52,6 +52,8 @@ enum Command {
     Show(remote::Show),
     Profile(remote::ShowProfile),
     Status(remote::Status),
+    Drain(remote::Drain),
+    Reshard(remote::Reshard),
     Apply(remote::Apply),
     Rollback(remote::Rollback),
     Backup(remote::TakeBackup),
@@ -84,6 +86,8 @@ impl Cli {
             Command::Why(why) => why.run(),
             Command::Show(show) => show.run(),
             Command::Profile(profile) => profile.run(),
+            Command::Drain(drain) => drain.run(),
+            Command::Reshard(reshard) => reshard.run(),
             Command::Status(status) => status.run(),
             Command::Apply(apply) => apply.run(),
             Command::Rollback(rollback) => rollback.run(),

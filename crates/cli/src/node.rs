@@ -41,9 +41,12 @@ pub struct RunNode {
 /// The flags of `up` that are for its nodes. They may differ from one start to the next.
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct Settings {
-    /// How long history is kept, so that a watch can resume, as in 5s, 10m or 1h
-    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
-    retention: Duration,
+    /// How long history is kept, so that a watch can resume, as in 5s, 10m or 1h [default: 10m, or with --join the cluster's]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub retention: Option<Duration>,
+    /// Programs and query evaluators leave a host that has been silent for this long, or slow for twice as long
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
+    move_after: Duration,
     /// The least time between two cuts. A longer one costs less CPU, and delays diffs [default: by the size of the network, and longer while CPU is short]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pace: Option<Duration>,
@@ -55,7 +58,8 @@ pub struct Settings {
 
 impl Settings {
     fn for_logs(&self) -> cutwater_log::Settings {
-        cutwater_log::Settings { retention: self.retention, pace: self.pace }
+        let retention = self.retention.unwrap_or(cutwater_log::Settings::default().retention);
+        cutwater_log::Settings { retention, pace: self.pace, move_after: self.move_after }
     }
 }
 

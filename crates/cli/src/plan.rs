@@ -34,18 +34,18 @@ impl Plan {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Placement")]
 pub struct PlacementFlags {
-    /// Nodes take TCP ports from this one upward; a host's first gateway has this one
-    #[arg(long, default_value_t = Placement::default().port, value_parser = value_parser!(u16).range(1..))]
-    port: u16,
+    /// Nodes take TCP ports from this one upward; a host's first gateway has this one [default: 7400, or with --join the cluster's]
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    pub port: Option<u16>,
     /// Copies of each program and of each query evaluator
     #[arg(long, value_name = "N", default_value_t = Placement::default().replicas as u8)]
     replicas: u8,
     /// All the machines, in the same order on each, as NAME or NAME@ZONE [default: 127.0.0.1]
     #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
     hosts: Vec<Host>,
-    /// Which of them this machine is
-    #[arg(long, value_name = "A", requires = "hosts")]
-    host: Option<Host>,
+    /// Which of them this machine is; with --join, its NAME or NAME@ZONE
+    #[arg(long, value_name = "A")]
+    pub host: Option<Host>,
     /// Log servers, a multiple of three; fixed once there is data [default: as before, or by the sources and machines]
     #[arg(long, value_name = "N")]
     log_servers: Option<u16>,
@@ -68,7 +68,7 @@ impl PlacementFlags {
         let mut placement = Placement {
             hosts: self.hosts(),
             machine: Some(this_machine()),
-            port: self.port,
+            port: self.port(),
             replicas: self.replicas.into(),
             log_servers: self.log_servers.map(usize::from),
             shards: self.shards.map(usize::from),
@@ -104,7 +104,7 @@ impl PlacementFlags {
         let member = layout.hosts.iter().find(|member| member.host.name == host);
         let member = member.with_context(|| format!("{host} is none of the cluster's hosts, which are {}", hosts()))?;
         ensure!(
-            member.port == self.port,
+            member.port == self.port(),
             "the cluster has been changed, and so keeps its ports: give --port {}",
             member.port
         );
@@ -117,6 +117,10 @@ impl PlacementFlags {
         hosts.retain(|host| self.host.as_ref().is_none_or(|this| this.name == host.name));
         ensure!(hosts.len() == 1, "say with --host which one of --hosts this machine is");
         Ok(hosts.remove(0).name)
+    }
+
+    fn port(&self) -> u16 {
+        self.port.unwrap_or(Placement::default().port)
     }
 
     fn hosts(&self) -> Vec<Host> {

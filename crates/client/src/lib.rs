@@ -17,7 +17,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use cutwater_api::{Acknowledgement, ProducerState, mint, programs::Profile, status::Relation};
+use cutwater_api::{
+    Acknowledgement, Join, Membership, ProducerState, Shards, mint, programs::Profile, status::Relation,
+};
 pub use cutwater_api::{
     Answer, Change, CutInfo, ErrorCode, Event, EventKind, Explanation, Positions, Problem, Query, RelationRows, Row,
     RuleError, Step, StepKind, Subject, TenantQuery, Transaction, Why,
@@ -233,6 +235,26 @@ impl Client {
     /// Every tenant's queries. It is for the operator.
     pub fn all_queries(&self) -> Result<Vec<TenantQuery>, Error> {
         parse(self.call(Method::GET, &["tenants", "queries"], |request| request)?)
+    }
+
+    /// Has a host join the cluster. Like the next three, it is for the operator.
+    pub fn join(&self, host: &str, join: &Join) -> Result<Membership, Error> {
+        parse(self.call(Method::PUT, &["hosts", host], |request| request.json(join))?)
+    }
+
+    /// What a host that has joined needs to run its nodes.
+    pub fn membership(&self, host: &str) -> Result<Membership, Error> {
+        parse(self.call(Method::GET, &["hosts", host], |request| request)?)
+    }
+
+    /// Has every node leave a host. [`Client::status`] shows when they have.
+    pub fn drain(&self, host: &str) -> Result<(), Error> {
+        self.call(Method::POST, &["hosts", host, "drain"], |request| request).map(drop)
+    }
+
+    /// Has the tenants divided among so many shards. [`Client::status`] shows when they are.
+    pub fn set_shards(&self, shards: u32) -> Result<(), Error> {
+        self.call(Method::PUT, &["shards"], |request| request.json(&Shards { shards })).map(drop)
     }
 
     /// Each node's health, cut and lag. It is for the operator.

@@ -1,12 +1,13 @@
 //! Follows the catalog for a host's supervisor. [`cutwater_protocol::catalog`] has the protocol.
 //!
-//! It costs nothing while the catalog does not change.
+//! While the catalog does not change, it costs only the heartbeats.
 
 use std::sync::Arc;
 
 use cutwater_protocol::{
-    catalog::{CatalogTag, Follow, StoredCatalog},
+    catalog::{CatalogTag, Follow, FromSupervisor, StoredCatalog},
     log::{Reply, envelope::Notice},
+    report::INTERVAL,
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, ReconnectingLink, Role, Service, decode};
 use cutwater_topology::{Catalog, Publisher};
@@ -20,6 +21,7 @@ pub struct CatalogFollower {
     follow: Follow,
     replicas: Vec<ReconnectingLink>,
     news: Option<StoredCatalog>,
+    next_heartbeat: Instant,
 }
 
 impl CatalogFollower {
@@ -27,12 +29,33 @@ impl CatalogFollower {
     pub fn new(first: Arc<Catalog>, catalog: Arc<Catalog>, has: CatalogTag) -> Self {
         let link = |replica| ReconnectingLink::new(replica, Service::Catalog);
         let replicas = catalog.layout.copies(Publisher::Registry).into_iter().map(link).collect();
-        CatalogFollower { first, catalog, follow: Follow { id: 0, has }, replicas, news: None }
+        CatalogFollower {
+            first,
+            catalog,
+            follow: Follow { id: 0, has },
+            replicas,
+            news: None,
+            next_heartbeat: Instant::START,
+        }
     }
 
     /// The latest catalog with its stored form, if it has changed since the last call.
     pub fn take_news(&mut self) -> Option<(Arc<Catalog>, StoredCatalog)> {
         self.news.take().map(|stored| (self.catalog.clone(), stored))
+    }
+
+    /// Tells the replicas how many processes the host has, if that is due. Says when it next is.
+    pub fn heartbeat(&mut self, io: &mut dyn Io, host: &str, processes: usize) -> Instant {
+        if io.now() >= self.next_heartbeat {
+            self.next_heartbeat = io.now() + INTERVAL;
+            let heartbeat = FromSupervisor::Heartbeat { host: host.to_owned(), processes };
+            for link in self.replicas.iter().filter_map(ReconnectingLink::link) {
+                if io.unsent(link) == 0 {
+                    io.send(link, &heartbeat);
+                }
+            }
+        }
+        self.next_heartbeat
     }
 
     fn adopt(&mut self, io: &mut dyn Io, stored: StoredCatalog) -> Result<(), Fatal> {
@@ -52,7 +75,10 @@ impl CatalogFollower {
         for replica in self.catalog.layout.copies(Publisher::Registry) {
             io.set_address(replica, &self.catalog.layout.node(replica).address());
         }
-        self.replicas.iter().filter_map(ReconnectingLink::link).for_each(|link| io.send(link, &self.follow));
+        self.replicas
+            .iter()
+            .filter_map(ReconnectingLink::link)
+            .for_each(|link| io.send(link, &FromSupervisor::Follow(self.follow)));
         Ok(())
     }
 }
@@ -71,7 +97,7 @@ impl Role for CatalogFollower {
             Notice::Reply { reply: Reply::Catalog(stored), .. } if stored.tag != self.follow.has => {
                 self.adopt(io, stored)?
             }
-            _ => io.send(link, &self.follow),
+            _ => io.send(link, &FromSupervisor::Follow(self.follow)),
         }
         Ok(())
     }
@@ -80,7 +106,7 @@ impl Role for CatalogFollower {
         let mut deadline = Instant::NEVER;
         for replica in &mut self.replicas {
             if let Some(link) = replica.dial(io) {
-                io.send(link, &self.follow);
+                io.send(link, &FromSupervisor::Follow(self.follow));
             }
             deadline = deadline.min(replica.deadline());
         }

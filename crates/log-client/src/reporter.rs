@@ -48,7 +48,13 @@ impl Reporter {
     pub fn poll(&mut self, io: &mut dyn Io, report: impl FnOnce() -> Report) -> Instant {
         if io.now() >= self.due {
             self.due = io.now() + INTERVAL;
-            let report = Report { catalog: self.catalog, cpu_wait: io.cpu_wait(), cpu_time: io.cpu_time(), ..report() };
+            let report = Report {
+                incarnation: io.incarnation(),
+                catalog: self.catalog,
+                cpu_wait: io.cpu_wait(),
+                cpu_time: io.cpu_time(),
+                ..report()
+            };
             for replica in &mut self.replicas {
                 replica.dial(io);
                 if let Some(link) = replica.link().filter(|&link| io.unsent(link) < UNSENT_BYTES) {

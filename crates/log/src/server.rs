@@ -49,11 +49,13 @@ pub struct Settings {
     pub retention: Duration,
     /// The least time between two cuts. If not given, it follows the size of the network and the CPU that is to spare.
     pub pace: Option<Duration>,
+    /// For how long a host may be silent before its programs and evaluators move.
+    pub move_after: Duration,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Settings { retention: Duration::from_secs(600), pace: None }
+        Settings { retention: Duration::from_secs(600), pace: None, move_after: Duration::from_secs(30) }
     }
 }
 
@@ -479,16 +481,14 @@ impl Role for LogServer {
             (Service::Stream, true, _) => self.cut_dispatcher.handle(io, link, event),
             (Service::Report, false, Some(cutter)) => {
                 if let Event::Received(message) = event {
-                    let report: Report = decode(&message)?;
-                    let lag = report.progress.map(|progress| self.cut_dispatcher.lag(progress)).unwrap_or_default();
-                    cutter.on_report(io.now(), link, &self.catalog, report, lag);
+                    cutter.on_report(io.now(), link, &self.catalog, decode(&message)?, &self.cut_dispatcher);
                 } else {
                     cutter.on_closed(link);
                 }
             }
             (Service::Report, true, _) => self.reporter.handle(link, &event),
             (Service::Ping, ..) => self.gateways.handle(io, link, event)?,
-            (Service::Catalog, ..) => self.supervisors.handle(link, event)?,
+            (Service::Catalog, _, cutter) => self.supervisors.handle(io.now(), link, event, cutter.as_mut())?,
             _ => io.close(link),
         }
         Ok(())

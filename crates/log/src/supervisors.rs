@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use cutwater_protocol::{
-    catalog::{CatalogTag, Follow},
+    catalog::{CatalogTag, Follow, FromSupervisor},
     log::{Reply, Request},
 };
-use cutwater_runtime::{Event, Fatal, Io, Link, decode};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
 
 use crate::{
+    cutter::Cutter,
     machine::StateMachine,
     replica::{Replica, ReplyTo},
 };
@@ -22,12 +23,23 @@ pub(crate) struct Supervisors {
 }
 
 impl Supervisors {
-    /// Takes an event on a link of `Service::Catalog`.
-    pub(crate) fn handle(&mut self, link: Link, event: Event) -> Result<(), Fatal> {
-        match event {
-            Event::Received(message) => self.waiting.insert(link, decode(&message)?),
-            Event::Closed => self.waiting.remove(&link),
+    /// Takes an event on a link of `Service::Catalog`. Heartbeats are for the cutter.
+    pub(crate) fn handle(
+        &mut self,
+        now: Instant,
+        link: Link,
+        event: Event,
+        cutter: Option<&mut Cutter>,
+    ) -> Result<(), Fatal> {
+        let Event::Received(message) = event else {
+            self.waiting.remove(&link);
+            return Ok(());
         };
+        match (decode(&message)?, cutter) {
+            (FromSupervisor::Follow(follow), _) => drop(self.waiting.insert(link, follow)),
+            (FromSupervisor::Heartbeat { host, processes }, Some(cutter)) => cutter.on_heartbeat(now, &host, processes),
+            (FromSupervisor::Heartbeat { .. }, None) => {}
+        }
         Ok(())
     }
 

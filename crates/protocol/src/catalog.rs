@@ -18,6 +18,27 @@ pub struct CatalogTag {
     pub checksum: u32,
 }
 
+impl CatalogTag {
+    /// That of a catalog's stored form.
+    pub fn of(version: u64, bytes: &[u8]) -> CatalogTag {
+        CatalogTag { version, checksum: crc32c::crc32c(bytes) }
+    }
+}
+
+/// From a supervisor to each replica of the registry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromSupervisor {
+    /// It wants any other catalog than the one that it has.
+    Follow(Follow),
+    /// Once a second, so that the cut log knows which hosts could start a node.
+    Heartbeat {
+        /// Its host's name.
+        host: String,
+        /// How many processes it has.
+        processes: usize,
+    },
+}
+
 /// A catalog as the registry has it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredCatalog {
@@ -31,7 +52,7 @@ impl StoredCatalog {
     /// The stored form of a catalog of a version above 0.
     pub fn new(catalog: &Catalog) -> StoredCatalog {
         let bytes = Bytes::from(catalog.encode());
-        StoredCatalog { tag: CatalogTag { version: catalog.version, checksum: crc32c::crc32c(&bytes) }, bytes }
+        StoredCatalog { tag: CatalogTag::of(catalog.version, &bytes), bytes }
     }
 
     /// Whether its bytes are those that its tag names.

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use cutwater_runtime::Incarnation;
 use cutwater_topology::{Publisher, RevisionId, SourceId};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,8 @@ pub struct Report {
     pub failure: Option<Failure>,
     /// A cut within its gap that a program's copy has been able to evaluate from scratch.
     pub evaluable: Option<(Epoch, Cut)>,
+    /// Which incarnation of its node it is, which the reporter fills in.
+    pub incarnation: Incarnation,
     /// The version of its catalog, which the reporter fills in.
     pub catalog: u64,
     /// The latest revision that a query evaluator has seen come into force, with the first cut at which it had that.
@@ -83,4 +86,26 @@ pub struct Progress {
 impl Progress {
     /// What a program needs that has been replaced, and has come to the cut at which it was.
     pub const NEEDS_NOTHING: Cut = Cut(u64::MAX);
+}
+
+/// What the reports show of a host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostStatus {
+    /// How it is now.
+    pub state: HostState,
+    /// Whether it has lately been silent or slow for so long that programs and evaluators leave it.
+    pub is_avoided: bool,
+    /// How many processes its supervisor has, unless that is silent.
+    pub processes: Option<usize>,
+}
+
+/// How a host is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HostState {
+    /// It is heard, and keeps up.
+    Healthy,
+    /// Many of its nodes trail their other copies.
+    Slow,
+    /// None of its nodes reports or, if it has none, its supervisor does not.
+    Silent,
 }

@@ -119,10 +119,27 @@ impl NodeKind {
         matches!(self, NodeKind::Program { copy: 1.., .. } | NodeKind::Query { copy: 1.., .. } | NodeKind::Examiner)
     }
 
+    /// Whether it leaves a host that is dead or slow without being told to. Log servers hold data, and clients know gateways.
+    pub fn moves_by_itself(&self) -> bool {
+        !matches!(self, NodeKind::Log { .. } | NodeKind::Gateway)
+    }
+
+    /// If it is an evaluator of tenants, among how many shards those are divided.
+    pub fn shards(&self) -> Option<u32> {
+        if let NodeKind::Query { shard: Shard::Tenants { of, .. }, .. } = self { Some(*of) } else { None }
+    }
+
     /// The rows that it reads and publishes: all of them, unless it is one of several workers.
     pub fn partition(&self) -> Partition {
         if let NodeKind::Program { partition, .. } = self { *partition } else { Partition::WHOLE }
     }
+}
+
+/// Nodes that stand in for one another: a log's servers, a program's or an evaluator's copies, the gateways or the examiners.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Family {
+    /// Each is one node, or the workers of one copy.
+    pub copies: Vec<Vec<NodeId>>,
 }
 
 /// Whose queries an evaluator has.
@@ -207,6 +224,22 @@ impl Layout {
         );
         workers.sort_by_key(|&worker| self.node(worker).kind.partition());
         workers
+    }
+
+    /// Every node, in its family.
+    pub fn families(&self) -> Vec<Family> {
+        let mut families = BTreeMap::<_, BTreeMap<usize, Vec<NodeId>>>::new();
+        for (id, node) in self.iter() {
+            let (family, copy) = match node.kind {
+                NodeKind::Log { ref logs } => ((0, logs.first().copied(), None), id.0),
+                NodeKind::Gateway => ((1, None, None), id.0),
+                NodeKind::Query { shard, copy } => ((2, None, Some(shard)), copy),
+                NodeKind::Program { program, copy, .. } => ((3, Some(Publisher::Program(program)), None), copy),
+                NodeKind::Examiner => ((4, None, None), id.0),
+            };
+            families.entry(family).or_default().entry(copy).or_default().push(id);
+        }
+        families.into_values().map(|copies| Family { copies: copies.into_values().collect() }).collect()
     }
 
     /// The copies of a shard's query evaluator, in order.

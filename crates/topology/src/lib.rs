@@ -25,11 +25,13 @@ mod versions;
 mod wiring;
 
 pub use balance::{Balancer, Placed};
-pub use catalog::{Catalog, Outcome, Reconfigure, Revision, RevisionId, Span, StageError, StageOptions, Staged};
+pub use catalog::{
+    Catalog, HostChange, HostError, Outcome, Reconfigure, Revision, RevisionId, Span, StageError, StageOptions, Staged,
+};
 pub use cut::{Cut, Epoch, Position};
 pub use definition::{Definition, LoadError};
 pub use errors::suggest;
-pub use layout::{Layout, Member, Node, NodeKind, Shard};
+pub use layout::{Family, Layout, Member, Node, NodeKind, Shard};
 pub use limits::Limits;
 pub use network::{Audience, Network, Output, Program, ProgramId, Publisher, Source, SourceId, View, ViewId};
 pub use packed::PackedCatalog;

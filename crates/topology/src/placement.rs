@@ -122,6 +122,13 @@ impl FromStr for Host {
     }
 }
 
+impl std::fmt::Display for Host {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.name)?;
+        self.zone.iter().try_for_each(|zone| write!(f, "@{zone}"))
+    }
+}
+
 /// Why there is no such layout.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PlacementError {

@@ -3,7 +3,10 @@
 //! A secret that was found on this machine is used only for the cluster that it was found with, unless the operator
 //! names both, so no token is ever sent to an address that its cluster does not have.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, bail};
 use cutwater_api::Subject;
@@ -61,10 +64,11 @@ impl SecretFlags {
     /// That of `--data`, or else of the one cluster on this machine that has these gateways.
     fn record(&self, gateways: &[Url]) -> Result<ClusterRecord> {
         if let Some(path) = &self.data {
-            return DataDir(path.clone()).started();
+            let data = DataDir(path.clone());
+            return Ok(data.with_latest_layout(data.started()?));
         }
         let mut found: Vec<(DataDir, ClusterRecord)> = (DataDir::in_use().into_iter())
-            .filter_map(|data| Some((data.clone(), data.record().ok()??)))
+            .filter_map(|data| Some((data.clone(), data.with_latest_layout(data.record().ok()??))))
             .filter(|(_, record)| gateways.iter().all(|url| record.gateways().contains(url)))
             .collect();
         match found.len() {
@@ -93,12 +97,13 @@ impl Access {
             (None, Some(path)) => Credential::Secret(read_secret(path)?, subject),
             (None, None) => Credential::Secret(read_secret(&record()?.secret_file)?, subject),
         };
-        let root = self.ca_cert.as_ref().map(|path| {
-            let read = || anyhow::Ok(Certificate::from_pem(&fs::read(path)?)?);
-            read().with_context(|| format!("cannot read a certificate from {}", path.display()))
-        });
-        Ok(Client::new(gateways, credential, root.transpose()?)?)
+        Ok(Client::new(gateways, credential, self.ca_cert.as_deref().map(read_certificate).transpose()?)?)
     }
+}
+
+pub fn read_certificate(path: &Path) -> Result<Certificate> {
+    let read = || anyhow::Ok(Certificate::from_pem(&fs::read(path)?)?);
+    read().with_context(|| format!("cannot read a certificate from {}", path.display()))
 }
 
 impl Owner {

@@ -7,6 +7,7 @@ mod access;
 mod apply;
 mod backup;
 mod feed;
+mod hosts;
 mod load;
 pub mod notation;
 mod profile;
@@ -29,9 +30,11 @@ use serde::Serialize;
 use tabwriter::TabWriter;
 
 pub use self::{
+    access::read_certificate,
     apply::{Apply, Rollback},
     backup::TakeBackup,
     feed::Feed,
+    hosts::{Drain, Reshard},
     profile::ShowProfile,
     query::Query,
     read::{Answer, Watch},

@@ -5,7 +5,7 @@ use std::{io, io::Write};
 use anyhow::Result;
 use cutwater_api::{
     RolloutState, Subject,
-    status::{FloorHolder, Health, Node, ProgramFailure, Status as Cluster},
+    status::{FloorHolder, Health, Host, HostHealth, Node, ProgramFailure, Status as Cluster},
 };
 use cutwater_topology::ByteSize;
 use serde_json::Value;
@@ -37,6 +37,9 @@ impl Status {
             return print_json(&document);
         }
         let Cluster {
+            hosts,
+            shards,
+            wanted_shards,
             revision,
             staged,
             cut,
@@ -74,6 +77,10 @@ impl Status {
                 programs.len()
             )?;
         }
+        hosts.iter().filter_map(describe_host).try_for_each(|line| writeln!(out, "{line}"))?;
+        if shards != wanted_shards {
+            writeln!(out, "the tenants are going from {shards} shards to {wanted_shards}")?;
+        }
         for view in views.iter().filter(|view| !view.pace.held_back_by.is_empty()) {
             let blockers = Vec::from_iter(view.pace.held_back_by.iter().cloned());
             writeln!(out, "the view {} is held back by {}", view.view.name, some_of(&blockers))?;
@@ -98,6 +105,19 @@ pub(super) fn some_of(names: &[String]) -> String {
         Some((first, rest @ [_, ..])) => format!("{} and {} more", first.join(", "), rest.len()),
         _ => names.join(", "),
     }
+}
+
+/// Nothing, if it has nodes and is well.
+fn describe_host(Host { name, health, draining, avoided, nodes, .. }: &Host) -> Option<String> {
+    let states = [
+        (*health == HostHealth::Silent, "silent"),
+        (*health == HostHealth::Slow, "slow"),
+        (*avoided, "avoided"),
+        (*draining, if *nodes == 0 { "drained" } else { "draining" }),
+    ];
+    let states = Vec::from_iter(states.into_iter().filter_map(|(holds, state)| holds.then_some(state)));
+    let states = if states.is_empty() { (*nodes == 0).then_some("up".to_owned())? } else { states.join(" and ") };
+    Some(format!("the host {name} is {states}, with {}", crate::counted(*nodes, "node")))
 }
 
 fn describe_holder(FloorHolder { name, reason, tenant }: &FloorHolder) -> String {

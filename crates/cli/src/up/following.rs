@@ -1,6 +1,12 @@
 //! Brings the supervisor each new catalog, from a thread that follows the registry.
 
-use std::{sync::Arc, thread};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    thread,
+};
 
 use anyhow::{Context, Result};
 use cutwater_log_client::CatalogFollower;
@@ -19,7 +25,7 @@ pub type News = Result<(Arc<Catalog>, StoredCatalog), Fatal>;
 /// What a host knows of its cluster.
 #[derive(Clone)]
 pub struct Known {
-    /// Version 0, from the network and the flags of the first start.
+    /// Version 0, from the network and the flags of the first start; or the one by which the host joined.
     pub first: Arc<Catalog>,
     pub catalog: Arc<Catalog>,
     pub tag: CatalogTag,
@@ -27,6 +33,8 @@ pub struct Known {
 
 struct Forwarder<F> {
     follower: CatalogFollower,
+    host: String,
+    processes: Option<Arc<AtomicUsize>>,
     deliver: F,
 }
 
@@ -39,23 +47,28 @@ impl<F: FnMut(News) -> bool> Role for Forwarder<F> {
         if self.follower.take_news().is_some_and(|news| !(self.deliver)(Ok(news))) {
             return Err(Fatal::config("nobody wants the catalog"));
         }
-        self.follower.poll(io)
+        let deadline = self.follower.poll(io)?;
+        let processes = self.processes.as_ref().map(|processes| processes.load(Relaxed));
+        Ok(processes.map_or(deadline, |processes| deadline.min(self.follower.heartbeat(io, &self.host, processes))))
     }
 }
 
-/// Delivers each catalog that differs from the one before, until that returns false.
+/// Delivers each catalog that differs from the one before, until that returns false. Given the supervisor's count of
+/// processes, it also tells the cluster that this host is up.
 pub fn follow(
     data: &DataDir,
     host: &str,
     secrets: Secrets,
     Known { first, catalog, tag }: Known,
+    processes: Option<Arc<AtomicUsize>>,
     deliver: impl FnMut(News) -> bool + Send + 'static,
 ) -> Result<()> {
     let (me, mut addresses) = (NodeId::SUPERVISOR, catalog.layout.addresses());
     addresses.learn(me, &Address { host: host.to_owned(), ..Address::default() });
     let (dir, sockets) = (data.0.clone(), data.sockets());
     let config = Config { me, addresses, listen: false, secrets, fingerprint: ANY_CLUSTER, dir, sockets };
-    let mut forwarder = Forwarder { follower: CatalogFollower::new(first, catalog, tag), deliver };
+    let mut forwarder =
+        Forwarder { follower: CatalogFollower::new(first, catalog, tag), host: host.to_owned(), processes, deliver };
     let run = move || {
         let stop = Process::new(config).map_or_else(Fatal::from, |mut process| process.run(&mut forwarder));
         (forwarder.deliver)(Err(stop));

@@ -4,6 +4,7 @@
 //! keeps a process running for each node, `following` brings it each new catalog, and `readiness` tells the operator when the cluster can be used.
 
 mod following;
+mod joining;
 mod preflight;
 mod readiness;
 mod supervisor;
@@ -14,16 +15,20 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use cutwater_api::Subject;
+use cutwater_client::{Client, Credential};
 use cutwater_protocol::catalog::StoredCatalog;
 use cutwater_runtime::{Secrets, process::SocketFolder};
 use cutwater_topology::{Catalog, Definition, FORMAT, Layout, Network, Node, NodeKind};
+use reqwest::Url;
 
-use self::{following::Known, supervisor::Supervisor};
+use self::{following::Known, joining::Newcomer, supervisor::Supervisor};
 use crate::{
     data_dir::{ClusterRecord, DataDir, read_optional_secret, read_secret},
     node::{NodeConfig, Settings},
     plan::PlacementFlags,
+    remote::read_certificate,
     restore::Restoring,
 };
 
@@ -34,7 +39,15 @@ const ASKING_TIME: Duration = Duration::from_secs(3);
 #[derive(clap::Args)]
 pub struct Up {
     /// The network file
-    network: PathBuf,
+    #[arg(required_unless_present = "join")]
+    network: Option<PathBuf>,
+    /// Join the running cluster that has one of these gateways, which then moves nodes to this machine
+    #[arg(long, value_name = "URL,…", value_delimiter = ',', requires_all = ["host", "secret_file"])]
+    #[arg(conflicts_with_all = ["network", "hosts", "replicas", "log_servers", "shards", "gateways", "round_trip"])]
+    join: Vec<Url>,
+    /// Trust only this certificate of those gateways, in PEM
+    #[arg(long, value_name = "FILE", requires = "join")]
+    ca_cert: Option<PathBuf>,
     /// Where the nodes store their data; started on it again, the cluster continues where it was
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
@@ -56,29 +69,36 @@ impl Up {
     }
 
     /// Runs the cluster, and `once_ready` on another thread when it is ready.
-    pub fn run_and(self, once_ready: impl FnOnce() + Send + 'static) -> Result<()> {
+    pub fn run_and(mut self, once_ready: impl FnOnce() + Send + 'static) -> Result<()> {
         let began = Instant::now();
         self.settings.logging.start();
-        let network = Network::load(&self.network)?;
-        let host = self.placement.this_host()?;
+        let network = self.network.as_deref().map(Network::load).transpose()?;
+        let joining = self.placement.host.clone().filter(|_| network.is_none());
+        let host = joining.as_ref().map_or_else(|| self.placement.this_host(), |host| Ok(host.name.clone()))?;
+        let tls = self.settings.gateway.tls().is_some();
         self.settings.gateway.check()?;
 
         let data = DataDir::make(&self.data)?;
         let _lock = preflight::lock(&data)?;
         let restoring = Restoring::find(&data, &self.placement)?;
-        let known = match &restoring {
-            Some(Restoring { catalog, .. }) => {
+        let (known, retention) = match (network, &restoring) {
+            (Some(network), Some(Restoring { catalog, .. })) => {
                 preflight::has_had(catalog, &network, &data)?;
-                Known { first: catalog.clone(), catalog: catalog.clone(), tag: StoredCatalog::new(catalog).tag }
+                (Known { first: catalog.clone(), catalog: catalog.clone(), tag: StoredCatalog::new(catalog).tag }, None)
             }
-            None => self.know(&data, network, &host)?,
+            (Some(network), None) => (self.know(&data, network, &host)?, None),
+            (None, Some(_)) => bail!("a restored folder starts a cluster, and cannot join one"),
+            (None, None) => {
+                let newcomer = Newcomer { host: joining.expect("a required flag"), port: self.placement.port, tls };
+                joining::join(self.client(&data)?, &data, newcomer)?
+            }
         };
+        self.settings.retention = self.settings.retention.or(retention);
         let layout = known.catalog.layout.clone();
         let (here, elsewhere): (Vec<&Node>, Vec<&Node>) = layout.nodes.values().partition(|node| node.host == host);
         preflight::raise_open_file_limit(layout.nodes.len())?;
         preflight::ports_are_free(&here)?;
         let (secrets, secret_file) = self.secrets(&data, elsewhere.is_empty())?;
-        let tls = self.settings.gateway.tls().is_some();
         data.save_record(&ClusterRecord {
             format: FORMAT,
             definition: Definition::clone(&known.first.network().definition),
@@ -86,6 +106,7 @@ impl Up {
             host: host.clone(),
             secret_file,
             tls,
+            retention,
         })?;
         restoring.map_or(Ok(()), |restoring| restoring.finish(&data, &host))?;
         let _sockets = SocketFolder::make(data.sockets(), here.iter().map(|node| node.port))
@@ -93,7 +114,7 @@ impl Up {
 
         let node_config = NodeConfig::new(secrets.clone(), self.settings);
         let supervisor = Supervisor::start(data.clone(), host.clone(), tls, known.catalog.clone(), &node_config)?;
-        following::follow(&data, &host, secrets, known, supervisor.catalog_sender())?;
+        following::follow(&data, &host, secrets, known, Some(supervisor.process_count()), supervisor.catalog_sender())?;
         let gateways = |nodes: &[&Node]| -> Vec<String> {
             nodes.iter().filter(|node| node.kind == NodeKind::Gateway).map(|node| node.url(tls)).collect()
         };
@@ -122,7 +143,7 @@ impl Up {
         // The other hosts may have gone on to this network while this one was down.
         if !known.catalog.has_had(&network) && known.catalog.layout.nodes.values().any(|node| node.host != host) {
             let (sender, news) = mpsc::channel();
-            following::follow(data, host, self.secrets(data, false)?.0, known.clone(), move |news| {
+            following::follow(data, host, self.secrets(data, false)?.0, known.clone(), None, move |news| {
                 sender.send(news).is_ok()
             })?;
             while !known.catalog.has_had(&network)
@@ -136,6 +157,12 @@ impl Up {
         preflight::has_had(&known.catalog, &network, data)?;
         self.placement.check_against(&known.catalog.layout)?;
         Ok(known)
+    }
+
+    /// The operator's client of the cluster to join.
+    fn client(&self, data: &DataDir) -> Result<Client> {
+        let credential = Credential::Secret(self.secrets(data, false)?.0.current, Subject::Operator);
+        Ok(Client::new(self.join.clone(), credential, self.ca_cert.as_deref().map(read_certificate).transpose()?)?)
     }
 
     /// The secrets, and the file of the current one. A secret is made only where all the nodes will get to see it.

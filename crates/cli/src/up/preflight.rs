@@ -101,6 +101,12 @@ pub fn logs_stay(earlier: &ClusterRecord, layout: &Layout, host: &str, data: &Da
     Ok(())
 }
 
+/// Or the cluster would give it nodes that nobody can reach.
+pub fn is_this_machine(host: &str) -> Result<()> {
+    let listener = TcpListener::bind((listening_address(host), 0));
+    listener.map(drop).with_context(|| format!("{host} is no address of this machine: check --host"))
+}
+
 /// A killed node keeps its port until it has ended, so this also keeps two processes out of one node's folder.
 pub fn ports_are_free(nodes: &[&Node]) -> Result<()> {
     for Node { name, host, port, .. } in nodes {

@@ -15,7 +15,9 @@ use std::{
     os::unix::process::CommandExt,
     process::{Child, Command, Stdio},
     sync::{
-        Arc, mpsc,
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+        mpsc,
         mpsc::{Receiver, Sender},
     },
     thread,
@@ -55,6 +57,7 @@ pub struct Supervisor {
     /// A later one that has yet to be saved.
     next_catalog: Option<(Arc<Catalog>, StoredCatalog)>,
     nodes: BTreeMap<NodeId, Supervised>,
+    process_count: Arc<AtomicUsize>,
     node_config: Vec<u8>,
     wakeups: (Sender<Wakeup>, Receiver<Wakeup>),
 }
@@ -88,8 +91,17 @@ impl Supervisor {
         let (node_config, wakeups) =
             (format!("{}\n", serde_json::to_string(node_config)?).into_bytes(), mpsc::channel());
         listen(wakeups.0.clone())?;
-        let mut supervisor =
-            Supervisor { data, host, tls, catalog, next_catalog: None, nodes: BTreeMap::new(), node_config, wakeups };
+        let mut supervisor = Supervisor {
+            data,
+            host,
+            tls,
+            catalog,
+            next_catalog: None,
+            nodes: BTreeMap::new(),
+            process_count: Arc::default(),
+            node_config,
+            wakeups,
+        };
         supervisor.add_nodes(Duration::ZERO);
         let style = ProgressStyle::with_template("starting nodes {bar:30} {pos}/{len}")?;
         let progress = ProgressBar::new(supervisor.nodes.len() as u64).with_style(style);
@@ -105,6 +117,11 @@ impl Supervisor {
     pub fn catalog_sender(&self) -> impl FnMut(News) -> bool + Send + use<> {
         let sender = self.wakeups.0.clone();
         move |news| sender.send(Wakeup::Catalog(news)).is_ok()
+    }
+
+    /// How many processes it has, for another thread to read.
+    pub fn process_count(&self) -> Arc<AtomicUsize> {
+        self.process_count.clone()
     }
 
     /// Restarts the nodes that die and follows the catalog, until SIGINT or SIGTERM.
@@ -195,6 +212,7 @@ impl Supervisor {
     }
 
     fn publish(&self) -> Result<()> {
+        self.process_count.store(self.nodes.values().filter(|node| node.process.is_some()).count(), Relaxed);
         self.data.save_listings(self.nodes.values().map(|node| &node.listing))
     }
 

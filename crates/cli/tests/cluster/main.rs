@@ -8,6 +8,7 @@ mod formats;
 mod gateways;
 mod harness;
 mod history;
+mod hosts;
 mod inside;
 mod limits;
 mod logging;

@@ -42,6 +42,9 @@ const ACTIONS: &[(Method, &str, &str)] = &[
     (Method::GET, "/v1/tenants/queries", "list_all"),
     (Method::POST, "/v1/revisions", "apply"),
     (Method::GET, "/v1/backup", "backup"),
+    (Method::PUT, "/v1/hosts/{name}", "join"),
+    (Method::POST, "/v1/hosts/{name}/drain", "drain"),
+    (Method::PUT, "/v1/shards", "reshard"),
 ];
 /// Any other request is recorded only if it is refused with one of these, as the action `access`.
 const DENIALS: [StatusCode; 3] = [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN, StatusCode::TOO_MANY_REQUESTS];

@@ -132,7 +132,7 @@ pub fn serve(
             verifier: Mutex::new(verifier.clone()),
             oidc: oidc.clone(),
             role,
-            redirector: Redirector::new(&layout, me, tls.is_some(), driver.policy.subscribe()),
+            redirector: Redirector::new(me, tls.is_some(), driver.policy.subscribe()),
         };
         threads.push((runtime.handle().clone(), routes::router(app, audit_log.clone())));
         // As a task, the forwarder runs after the handlers that are ready, and so batches their requests.

@@ -42,6 +42,7 @@ fn status(code: ErrorCode) -> StatusCode {
         | ErrorCode::UnknownRelation
         | ErrorCode::UnknownRow
         | ErrorCode::UnknownRevision
+        | ErrorCode::UnknownHost
         | ErrorCode::QueryDeleted => StatusCode::NOT_FOUND,
         ErrorCode::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
         ErrorCode::BodyTooSlow => StatusCode::REQUEST_TIMEOUT,
@@ -50,6 +51,7 @@ fn status(code: ErrorCode) -> StatusCode {
         | ErrorCode::QueryFailed
         | ErrorCode::NotAcked
         | ErrorCode::RevisionConflict
+        | ErrorCode::HostConflict
         | ErrorCode::BreaksQueries => StatusCode::CONFLICT,
         ErrorCode::CursorGone | ErrorCode::LogGone => StatusCode::GONE,
         ErrorCode::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,

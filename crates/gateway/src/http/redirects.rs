@@ -92,7 +92,7 @@ impl FromRequestParts<Arc<AppState>> for RedirectCheck {
         } else if !state.count(&parts.uri) {
             None
         } else if may_follow()
-            && redirector.zones.0.len() > 1
+            && Zones::new(&app.layout()).0.len() > 1
             && shortest_round_trip(state.socket) > MAX_NEAR_ROUND_TRIP
         {
             Some(Reason::Far)
@@ -112,7 +112,8 @@ impl RedirectCheck {
         let (healthy, tried) = (&redirector.policy.borrow().healthy, state.tried.load(Relaxed));
         let (gateways, tried) = match reason {
             Reason::Far => {
-                let next = redirector.zones.next(redirector.me, source, tried, |gateway| healthy.contains(&gateway))?;
+                let next = Zones::new(&app.layout())
+                    .next(redirector.me, source, tried, |gateway| healthy.contains(&gateway))?;
                 state.settle();
                 next
             }
@@ -134,13 +135,12 @@ impl RedirectCheck {
 pub(crate) struct Redirector {
     me: NodeId,
     pub(crate) tls: bool,
-    zones: Zones,
     policy: watch::Receiver<RedirectPolicy>,
 }
 
 impl Redirector {
-    pub(crate) fn new(layout: &Layout, me: NodeId, tls: bool, policy: watch::Receiver<RedirectPolicy>) -> Redirector {
-        Redirector { me, tls, zones: Zones::new(layout), policy }
+    pub(crate) fn new(me: NodeId, tls: bool, policy: watch::Receiver<RedirectPolicy>) -> Redirector {
+        Redirector { me, tls, policy }
     }
 }
 

@@ -2,6 +2,9 @@
 //!
 //! Watches are at the first copy of their evaluator, which has each cut soonest, unless `CopySelector` names a better one. Only
 //! when that changes are a copy's watches looked at, so a heartbeat costs the same however many there are.
+//!
+//! When the tenants are divided anew, the old and the new evaluators run side by side for a while. Both give the same diffs, so a
+//! watch goes over as it would to another copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -56,6 +59,8 @@ struct Evaluator {
     unsubscribed: BTreeSet<RequestId>,
     /// Whether a copy has ever said that it has loaded the registry.
     loaded: bool,
+    /// Whether its shard is one of the present division of the tenants.
+    is_in_use: bool,
     /// The copy that the log named last as the best.
     logged: usize,
 }
@@ -69,20 +74,41 @@ struct CopyLink {
 
 impl Evaluators {
     pub(super) fn new(layout: &Layout) -> Self {
-        let mut nodes = BTreeMap::new();
-        let mut evaluators = BTreeMap::new();
-        for (id, node) in layout.iter() {
-            if let NodeKind::Query { shard, copy } = node.kind {
-                nodes.insert(id, (shard, copy));
-                evaluators.entry(shard).or_insert_with(|| Evaluator::new(layout, shard));
+        let mut evaluators = Evaluators { shards: 0, evaluators: BTreeMap::new(), nodes: BTreeMap::new(), next_id: 0 };
+        evaluators.add(layout);
+        evaluators
+    }
+
+    /// Takes a later layout, and gives the watches that are now without a copy.
+    pub(super) fn reconfigure(&mut self, io: &mut dyn Io, layout: &Layout) -> Vec<(RequestId, FailoverReason)> {
+        let mut lost = Vec::new();
+        self.evaluators.values_mut().for_each(|evaluator| lost.extend(std::mem::take(&mut evaluator.unsubscribed)));
+        for (_, (shard, _)) in self.nodes.extract_if(.., |node, _| !layout.nodes.contains_key(node)) {
+            for CopyLink { connection, watches, .. } in
+                self.evaluators.remove(&shard).into_iter().flat_map(|it| it.copies)
+            {
+                connection.link().into_iter().for_each(|link| io.close(link));
+                lost.extend(watches.into_values());
             }
         }
-        Evaluators { shards: layout.shards, evaluators, nodes, next_id: 0 }
+        self.add(layout);
+        lost.into_iter().map(|request_id| (request_id, FailoverReason::Lost)).collect()
+    }
+
+    fn add(&mut self, layout: &Layout) {
+        self.shards = layout.shards;
+        for (id, node) in layout.iter() {
+            if let NodeKind::Query { shard, copy } = node.kind {
+                self.nodes.insert(id, (shard, copy));
+                let evaluator = self.evaluators.entry(shard).or_insert_with(|| Evaluator::new(layout, shard));
+                evaluator.is_in_use = node.kind.shards().is_none_or(|of| of == layout.shards);
+            }
+        }
     }
 
     /// Whether every shard has had a copy that could take watches.
     pub(super) fn have_loaded(&self) -> bool {
-        self.evaluators.values().all(|evaluator| evaluator.loaded)
+        self.evaluators.values().all(|evaluator| evaluator.loaded || !evaluator.is_in_use)
     }
 
     /// Subscribes a watch at a good copy. If there is none, the watch is among the [`EvaluatorEvent::Failovers`] once there is.
@@ -118,9 +144,10 @@ impl Evaluators {
             self.of(tenant).unsubscribed.remove(&request_id);
             return;
         };
-        let (_, copy) = self.nodes[&link.peer];
-        self.of(tenant).copies[copy].watches.remove(&id);
-        io.send(link, &Request::Cancel(id));
+        if let Some(&(shard, copy)) = self.nodes.get(&link.peer) {
+            self.evaluators.get_mut(&shard).expect("every shard has an evaluator").copies[copy].watches.remove(&id);
+            io.send(link, &Request::Cancel(id));
+        }
     }
 
     pub(super) fn handle(
@@ -178,10 +205,10 @@ impl Evaluator {
         };
         let copies: Vec<_> = layout.evaluators(shard).into_iter().map(copy_link).collect();
         let selector = CopySelector::new(copies.len(), layout.slack);
-        Evaluator { copies, selector, unsubscribed: BTreeSet::new(), loaded: false, logged: 0 }
+        Evaluator { copies, selector, unsubscribed: BTreeSet::new(), loaded: false, is_in_use: false, logged: 0 }
     }
 
-    /// The watches that are not at the best copy.
+    /// The watches that are not at the best copy of an evaluator that is in use.
     fn failovers(&mut self) -> Vec<(RequestId, FailoverReason)> {
         let unsubscribed = std::mem::take(&mut self.unsubscribed);
         let mut failovers: Vec<_> =
@@ -191,7 +218,7 @@ impl Evaluator {
         if left != best {
             tracing::info!(from = self.copies[left].name, to = self.copies[best].name, "watches change copy");
         }
-        for (index, copy) in self.copies.iter().enumerate().filter(|&(index, _)| index != best) {
+        for (index, copy) in self.copies.iter().enumerate().filter(|&(index, _)| index != best || !self.is_in_use) {
             let reason = if self.selector.is_lost(index) { FailoverReason::Lost } else { FailoverReason::Behind };
             failovers.extend(copy.watches.values().map(|&request_id| (request_id, reason)));
         }

@@ -284,11 +284,12 @@ impl Gateway {
 }
 
 impl Reconfigure for Gateway {
-    fn reconfigure(&mut self, _: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
+    fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
         self.shared.catalog = catalog.clone();
         self.shared.logs.reconfigure(catalog.layout.clone());
         self.reporter.reconfigure(catalog);
         self.watches.wake_for_catalog();
+        self.watches.follow_evaluators(io, &mut self.shared);
         Ok(())
     }
 }

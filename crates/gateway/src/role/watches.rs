@@ -80,6 +80,13 @@ impl Watches {
         }
     }
 
+    /// Goes by the evaluators of a later catalog.
+    pub(super) fn follow_evaluators(&mut self, io: &mut dyn Io, shared: &mut Shared) {
+        for (request_id, reason) in self.evaluators.reconfigure(io, &shared.catalog.layout) {
+            self.update(io, shared, request_id, |watch, context| watch.fail_over(context, reason));
+        }
+    }
+
     pub(super) fn on_lookup(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId, reply: log::Reply) {
         self.update(io, shared, request_id, |watch, context| watch.on_lookup(context, reply));
     }

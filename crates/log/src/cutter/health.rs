@@ -25,7 +25,7 @@ pub(super) struct Health {
     units: Vec<Vec<NodeId>>,
     /// For each node that is one of several workers, all of them.
     groups: BTreeMap<NodeId, Vec<NodeId>>,
-    /// The copies of the programs of other revisions than the present one.
+    /// The copies of the programs of other revisions than the present one, and the evaluators that are not in use.
     others: Vec<NodeId>,
     nodes: BTreeMap<NodeId, Option<LastReport>>,
 }
@@ -69,6 +69,9 @@ impl Health {
             match node.kind {
                 NodeKind::Program { program, .. } if is_of_another_revision(program) => self.others.push(id),
                 NodeKind::Program { program, .. } => programs.entry(program).or_default().push(id),
+                NodeKind::Query { .. } if node.kind.shards().is_some_and(|of| of != layout.shards) => {
+                    self.others.push(id)
+                }
                 NodeKind::Query { shard, .. } => shards.entry(shard).or_default().push(id),
                 NodeKind::Log { .. } | NodeKind::Gateway | NodeKind::Examiner => {}
             }
@@ -76,7 +79,9 @@ impl Health {
         self.units = programs.into_values().chain(shards.into_values()).collect();
         self.groups =
             layout.nodes.keys().map(|&id| (id, layout.group(id))).filter(|(_, group)| group.len() > 1).collect();
-        self.nodes = layout.nodes.keys().map(|&id| (id, self.nodes.remove(&id).flatten())).collect();
+        let mut kept =
+            |id, incarnation| self.nodes.remove(&id).flatten().filter(|last| last.report.incarnation >= incarnation);
+        self.nodes = layout.iter().map(|(id, node)| (id, kept(id, node.incarnation))).collect();
     }
 
     /// Takes a report from a node that lags by so much.

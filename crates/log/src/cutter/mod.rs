@@ -15,6 +15,8 @@ mod contention;
 mod floor;
 mod gaps;
 mod health;
+mod hosts;
+mod moves;
 mod pace;
 mod rollout;
 
@@ -33,7 +35,10 @@ use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
 use cutwater_topology::{Catalog, Publisher};
 
 pub(crate) use self::floor::FLOOR_STEPS;
-use self::{contention::Contention, floor::Floor, gaps::GapKeeper, health::Health, pace::Pace, rollout::Rollout};
+use self::{
+    contention::Contention, floor::Floor, gaps::GapKeeper, health::Health, hosts::Seen, moves::Mover, pace::Pace,
+    rollout::Rollout,
+};
 use crate::{
     Settings,
     consensus::generation,
@@ -49,6 +54,7 @@ pub(crate) struct Cutter {
     /// Seals cuts in the registry.
     client: Client<(Epoch, Cut)>,
     rollout: Rollout,
+    mover: Mover,
     settings: Settings,
     /// By slot.
     observed: Vec<Observed>,
@@ -75,6 +81,7 @@ impl Cutter {
         let mut cutter = Cutter {
             client: Client::new(io, layout.clone()),
             rollout: Rollout::new(io, catalog.clone()),
+            mover: Mover::new(settings.move_after),
             settings: *settings,
             observed: Vec::new(),
             health: Health::new(layout),
@@ -117,13 +124,36 @@ impl Cutter {
         self.observed_at(slot(log)).confirmed = Some(now);
     }
 
-    /// Takes a report from a node that lags by so much.
-    pub(crate) fn on_report(&mut self, now: Instant, link: Link, catalog: &Catalog, report: Report, lag: Duration) {
-        let node = link.peer;
+    /// Takes a report, unless its node is known to have moved since.
+    pub(crate) fn on_report(
+        &mut self,
+        now: Instant,
+        link: Link,
+        catalog: &Catalog,
+        report: Report,
+        cuts: &CutDispatcher,
+    ) {
+        let (node, Report { incarnation, progress, .. }) = (link.peer, &report);
+        if catalog.layout.nodes.get(&node).is_some_and(|node| *incarnation < node.incarnation) {
+            return;
+        }
+        let lag = progress.map(|progress| cuts.lag(progress)).unwrap_or_default();
+        let lag_of_need = progress.map(|progress| match progress.needs {
+            Progress::NEEDS_NOTHING => Duration::ZERO,
+            cut => cuts.lag(Progress { cut, ..progress }),
+        });
+        self.mover
+            .hosts
+            .on_report(node, Seen { at: now, incarnation: *incarnation, catalog: report.catalog, lag: lag_of_need });
         self.contention.on_report(now, node, &report);
         self.pace.review(now, || self.contention.on_path(now));
         self.health.on_report(now, node, report, lag);
         self.gaps.on_report(now, link, catalog, &self.health);
+    }
+
+    /// A host's supervisor has said how many processes it has.
+    pub(crate) fn on_heartbeat(&mut self, now: Instant, host: &str, processes: usize) {
+        self.mover.hosts.on_supervisor(now, host, processes);
     }
 
     /// A link on which reports came has closed.
@@ -162,6 +192,8 @@ impl Cutter {
             lagging,
             failures,
             nodes,
+            hosts: self.mover.hosts.statuses(now),
+            retention: self.settings.retention,
         }))
     }
 
@@ -177,7 +209,9 @@ impl Cutter {
             None => self.gaps.follow(),
         }
         let floor = cuts.epoch.filter(|_| leads).map(|epoch| (epoch, cuts.floor));
-        let deadline = self.client.poll(io).min(self.rollout.poll(io, &self.health, floor));
+        let now = io.now();
+        let moves = |catalog: &Catalog| self.mover.next_step(now, catalog, |node| self.contention.cost(node));
+        let deadline = self.client.poll(io).min(self.rollout.poll(io, &self.health, floor, moves));
         if !leads || replica.head().end < self.proposed || !replica.group.takes_proposals() {
             return deadline;
         }

@@ -44,8 +44,15 @@ impl Rollout {
         (self.catalog, self.next_look) = (catalog, Instant::START);
     }
 
-    /// Takes the next step if it is due. Only the leader is given the floor.
-    pub(super) fn poll(&mut self, io: &mut dyn Io, health: &Health, floor: Option<(Epoch, Cut)>) -> Instant {
+    /// Takes the next step if it is due. Only the leader is given the floor. Without a step of its own, it takes
+    /// the `other`.
+    pub(super) fn poll(
+        &mut self,
+        io: &mut dyn Io,
+        health: &Health,
+        floor: Option<(Epoch, Cut)>,
+        other: impl FnOnce(&Catalog) -> Option<Catalog>,
+    ) -> Instant {
         let now = io.now();
         while let Some((revision, reply)) = self.client.take_reply() {
             if let Reply::WouldBreak(broken) = reply {
@@ -59,7 +66,8 @@ impl Rollout {
         // The server's ticks poll it often enough.
         if let Some(floor) = floor.filter(|_| now >= self.next_look) {
             self.next_look = now + INTERVAL;
-            if let Some(change) = self.next_step(now, health, floor) {
+            let other = || other(&self.catalog).as_ref().map(CatalogChange::to);
+            if let Some(change) = self.next_step(now, health, floor).or_else(other) {
                 self.next_look = now + RETRY;
                 self.client.submit(io, staged.unwrap_or_default(), Request::Change(Command::SetCatalog(change)), RETRY);
             }

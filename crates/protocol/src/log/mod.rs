@@ -23,6 +23,7 @@ use crate::{
         batch::Batch,
         pages::{Page, PageToken},
     },
+    report::HostStatus,
     report::{Failure, Report},
 };
 
@@ -460,6 +461,10 @@ pub struct Status {
     pub failures: BTreeMap<ProgramId, (Failure, u64)>,
     /// `None` for a node that has not been heard.
     pub nodes: BTreeMap<NodeId, Option<NodeStatus>>,
+    /// By name.
+    pub hosts: BTreeMap<String, HostStatus>,
+    /// For how long history is kept.
+    pub retention: Duration,
 }
 
 impl Status {

@@ -14,6 +14,7 @@
 //! The id of a source, a relation, a program's version, a view, a node or a revision is never used for another.
 
 mod extension;
+mod hosts;
 mod numbering;
 mod restoring;
 mod stored;
@@ -27,6 +28,7 @@ use std::{
 use cutwater_runtime::{Fatal, Io, NodeId, Role};
 use serde::{Deserialize, Serialize};
 
+pub use self::hosts::{HostChange, HostError};
 use self::numbering::{NextIds, SourceTable};
 use crate::{
     Cut, Definition, Epoch, FORMAT, Layout, Network, Node, NodeKind, PlacementError, Program, ProgramId, SourceId,

@@ -2,6 +2,7 @@
 
 mod backup;
 mod console;
+mod hosts;
 mod inside;
 mod metrics;
 mod openapi;
@@ -44,6 +45,9 @@ fn api() -> OpenApiRouter<Arc<AppState>> {
         .routes(routes!(revisions::apply))
         .routes(routes!(revisions::read_rollout))
         .routes(routes!(revisions::read_network))
+        .routes(routes!(hosts::join, hosts::read_membership))
+        .routes(routes!(hosts::drain))
+        .routes(routes!(hosts::set_shards))
         .routes(routes!(status::ready))
         .routes(routes!(status::list_gateways))
         .routes(routes!(status::read_status))

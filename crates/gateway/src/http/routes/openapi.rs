@@ -23,6 +23,7 @@ use crate::http::problem;
         (name = "sources", description = "With the token of a source"),
         (name = "queries", description = "With the token of a tenant, or of the operator"),
         (name = "revisions", description = "With the token of the operator"),
+        (name = "hosts", description = "With the token of the operator"),
         (name = "operations", description = "With the token of a monitor or of the operator, if any"),
     ),
     components(schemas(Problem, StreamError)),

@@ -27,8 +27,8 @@ const BODY_BYTES: usize = 16 << 20;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long the registry's catalog may take to get to this gateway.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(5);
-/// How often a revision is staged again because another change has come first.
-const ATTEMPTS: usize = 10;
+/// How often a change of the catalog is made again because another has come first.
+pub(super) const ATTEMPTS: usize = 10;
 
 /// Apply a network
 ///
@@ -74,7 +74,11 @@ pub(super) async fn apply(
             other => return Err(other.into_refusal().into()),
         }
     }
-    Err(Refusal::new(ErrorCode::Unavailable, "the catalog keeps changing; send the request again").into())
+    Err(keeps_changing().into())
+}
+
+pub(super) fn keeps_changing() -> Refusal {
+    Refusal::new(ErrorCode::Unavailable, "the catalog keeps changing; send the request again")
 }
 
 /// Ask how far an applied network has come
@@ -109,7 +113,7 @@ pub(super) async fn read_network(State(app): State<Arc<AppState>>, _: Operator) 
 }
 
 /// The catalog with every change that was answered before, at any gateway.
-async fn latest_catalog(app: &AppState) -> Result<Arc<Catalog>, Refusal> {
+pub(super) async fn latest_catalog(app: &AppState) -> Result<Arc<Catalog>, Refusal> {
     match app.role.call(Request::CatalogVersion).await {
         Reply::CatalogVersion(version) => catalog_from(app, version).await,
         other => Err(other.into_refusal()),

@@ -13,8 +13,8 @@ use axum::{Json, extract::State};
 use cutwater_api::{
     ErrorCode, Subject,
     status::{
-        FloorHolder, Gateway, Health, Hold, Inputs, Node, Pace, Program, ProgramFailure, Relation, Source, Status,
-        Version, ViewStatus,
+        FloorHolder, GATEWAY_MOVES, Gateway, Health, Hold, Inputs, Node, Pace, Program, ProgramFailure, Relation,
+        Source, Status, Version, ViewStatus,
     },
 };
 use cutwater_protocol::{
@@ -42,6 +42,7 @@ pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) const MAX_LAG: Duration = Duration::from_secs(2);
 const REGISTRY: &str = "the registry";
 
+type Moves = [(&'static str, String); 1];
 type Nodes = BTreeMap<NodeId, Node>;
 type Programs = BTreeMap<ProgramId, Program>;
 
@@ -52,9 +53,9 @@ type Programs = BTreeMap<ProgramId, Program>;
     get, path = "/readyz", tag = "operations", security(()),
     responses((status = OK, description = "It can", content_type = "text/plain", body = String)),
 )]
-pub(super) async fn ready(State(app): State<Arc<AppState>>) -> Result<&'static str, HttpError> {
+pub(super) async fn ready(State(app): State<Arc<AppState>>) -> Result<(Moves, &'static str), HttpError> {
     app.role.execute(Request::Ready).await?;
-    Ok("ready\n")
+    Ok((gateway_moves(&app.layout()), "ready\n"))
 }
 
 /// List the gateways
@@ -67,13 +68,21 @@ pub(super) async fn ready(State(app): State<Arc<AppState>>) -> Result<&'static s
 pub(super) async fn list_gateways(
     State(app): State<Arc<AppState>>,
     caller: Caller,
-) -> Result<Json<Vec<Gateway>>, HttpError> {
+) -> Result<(Moves, Json<Vec<Gateway>>), HttpError> {
     if caller.subject == Subject::Monitor {
         return Err(Refusal::new(ErrorCode::Forbidden, "a monitor may read only /metrics and /v1/status").into());
     }
     let layout = app.layout();
     let nodes = layout.nodes.values().filter(|node| node.kind == NodeKind::Gateway);
-    Ok(Json(nodes.map(|node| Gateway { url: node.url(app.redirector.tls), zone: node.zone.clone() }).collect()))
+    let gateways = nodes.map(|node| Gateway { url: node.url(app.redirector.tls), zone: node.zone.clone() });
+    Ok((gateway_moves(&layout), Json(gateways.collect())))
+}
+
+/// The gateways' ids come before those of the many programs, so this looks at few nodes.
+fn gateway_moves(layout: &cutwater_topology::Layout) -> Moves {
+    let is_gateway = |node: &&cutwater_topology::Node| node.kind == NodeKind::Gateway;
+    let gateways = layout.nodes.values().skip_while(|node| !is_gateway(node)).take_while(is_gateway);
+    [(GATEWAY_MOVES, gateways.map(|node| node.incarnation.0).sum::<u32>().to_string())]
 }
 
 /// Read the state of the cluster
@@ -146,6 +155,9 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
         floor: status.floor.0,
         floor_held_back_by: floor_holders(&nodes, status),
         overloaded: status.lagging,
+        shards: layout.shards,
+        wanted_shards: layout.wanted_shards.unwrap_or(layout.shards),
+        hosts: super::hosts::describe_hosts(layout, status),
         sources: network.sources.iter().enumerate().filter(|(_, source)| !source.is_removed).map(source).collect(),
         views: network.views.values().map(view).collect(),
         programs: programs.into_values().collect(),
@@ -342,6 +354,8 @@ mod tests {
             floor_holders,
             seal_is_overdue,
             lagging: false,
+            hosts: BTreeMap::new(),
+            retention: Duration::ZERO,
             failures: Default::default(),
             nodes,
         };

@@ -1,0 +1,33 @@
+//! The documents by which an operator changes a cluster's hosts, and the number of its shards.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// A machine that wants to join.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Join {
+    /// Its zone, if hosts have zones.
+    pub zone: Option<String>,
+    /// The first of its nodes' ports. Without one it keeps what it has, or gets that of the cluster's first host.
+    pub port: Option<u16>,
+}
+
+/// What a host needs to run its nodes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Membership {
+    /// The cluster's networks and nodes, in a form that only `cutwater up` reads, as Base64.
+    pub catalog: String,
+    /// For how long the cluster keeps history.
+    pub retention_ms: u64,
+    /// Whether its gateways serve HTTPS.
+    pub tls: bool,
+}
+
+/// How the tenants are to be divided.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Shards {
+    /// Among how many shards, each with evaluators of its own.
+    pub shards: u32,
+}

@@ -1,0 +1,109 @@
+//! `cutwater drain` and `cutwater reshard`: change where a running cluster's nodes are, and wait until that is done.
+//!
+//! The cluster carries the change out by itself. If the command is interrupted, running it again waits for the same one.
+
+use std::{collections::BTreeSet, thread, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use cutwater_api::{
+    Subject,
+    status::{Health, Status},
+};
+use cutwater_client::Client;
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::json;
+
+use super::{access::Access, print_json, status::some_of};
+use crate::counted;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A log's replicas are each on a host of their own only with so many.
+const LOG_REPLICAS: usize = 3;
+
+/// Move every node off a host, and wait until nothing runs there
+///
+/// Each node moves when another copy can do its work meanwhile. The host may be dead. Once this returns, the log servers that
+/// it had have caught up elsewhere, and its data folder can be deleted.
+#[derive(clap::Args)]
+pub struct Drain {
+    /// The host's name
+    host: String,
+    #[command(flatten)]
+    access: Access,
+}
+
+/// Divide the tenants among another number of query evaluators, while they watch
+#[derive(clap::Args)]
+pub struct Reshard {
+    /// How many shards there are to be
+    shards: u32,
+    #[command(flatten)]
+    access: Access,
+}
+
+impl Drain {
+    pub fn run(self) -> Result<()> {
+        let client = self.access.client(Subject::Operator)?;
+        let name = self.host.split('@').next().unwrap_or_default();
+        let before: Status = serde_json::from_value(client.status()?)?;
+        client.drain(name)?;
+        let others = before.hosts.iter().filter(|host| !host.draining && host.name != name).count();
+        if others < LOG_REPLICAS {
+            eprintln!("with {} left, a log will have several replicas on one", counted(others, "host"));
+        }
+        let mut leaving = BTreeSet::from_iter(before.nodes.into_iter().filter(|it| it.host == name).map(|it| it.name));
+        let mut has_been_draining = false;
+        wait(&client, |status| {
+            let host = status.hosts.iter().find(|host| host.name == name);
+            // A gateway may have yet to hear of the change.
+            let Some(host) = host.filter(|host| host.draining) else {
+                ensure!(!has_been_draining, "{name} has joined again");
+                return Ok(vec![name.to_owned()]);
+            };
+            has_been_draining = true;
+            leaving.extend(status.nodes.iter().filter(|node| node.host == name).map(|node| node.name.clone()));
+            let awaited = status.nodes.iter().filter(|node| {
+                node.host == name
+                    || leaving.contains(&node.name) && matches!(node.health, Health::Silent | Health::Loading)
+            });
+            let supervisor = host.processes.is_some_and(|processes| processes > 0).then(|| name.to_owned());
+            Ok(awaited.map(|node| node.name.clone()).chain(supervisor).collect())
+        })?;
+        eprintln!("nothing runs on {name}");
+        print_json(&json!({"host": name, "moved": leaving}))
+    }
+}
+
+impl Reshard {
+    pub fn run(self) -> Result<()> {
+        let client = self.access.client(Subject::Operator)?;
+        client.set_shards(self.shards)?;
+        let mut has_been_wanted = false;
+        wait(&client, |status| {
+            ensure!(
+                status.wanted_shards == self.shards || !has_been_wanted,
+                "another number of shards has been asked for"
+            );
+            has_been_wanted = status.wanted_shards == self.shards;
+            let is_done = has_been_wanted && status.shards == self.shards;
+            Ok(if is_done { Vec::new() } else { vec!["the new evaluators".to_owned()] })
+        })?;
+        eprintln!("the tenants are divided among {}", counted(self.shards as usize, "shard"));
+        print_json(&json!({"shards": self.shards}))
+    }
+}
+
+/// Reads the status until nothing is `awaited`.
+fn wait(client: &Client, mut awaited: impl FnMut(&Status) -> Result<Vec<String>>) -> Result<()> {
+    let spinner = ProgressBar::new_spinner().with_style(ProgressStyle::with_template("{spinner} {msg} ({elapsed})")?);
+    loop {
+        let status = client.status().context("the change goes on; run this again to wait for it")?;
+        let awaited = awaited(&serde_json::from_value(status)?)?;
+        if awaited.is_empty() {
+            spinner.finish_and_clear();
+            return Ok(());
+        }
+        spinner.set_message(format!("waiting for {}", some_of(&awaited)));
+        thread::sleep(POLL_INTERVAL);
+    }
+}

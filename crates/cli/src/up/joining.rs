@@ -1,0 +1,84 @@
+//! `cutwater up --join`: gets the catalog from a gateway of a running cluster, in place of a network file and flags.
+//!
+//! Only a host with an empty folder asks to join, so a restart does not undo a drain. One with a folder asks only for the latest
+//! catalog, and can do without: it needs that only if all the registry's replicas have moved while it was down.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use cutwater_api::{Join, Membership};
+use cutwater_client::Client;
+use cutwater_protocol::catalog::{CatalogTag, StoredCatalog};
+use cutwater_topology::{Catalog, Host};
+
+use super::{following::Known, preflight};
+use crate::data_dir::DataDir;
+
+/// For how long a host that has a folder waits for an answer.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The machine that joins.
+pub struct Newcomer {
+    pub host: Host,
+    pub port: Option<u16>,
+    pub tls: bool,
+}
+
+/// Gives the catalog to start by, which is then in the folder, and the cluster's retention if that is known.
+pub fn join(
+    client: Client,
+    data: &DataDir,
+    Newcomer { host, port, tls }: Newcomer,
+) -> Result<(Known, Option<Duration>)> {
+    let Some(record) = data.record()? else {
+        preflight::is_this_machine(&host.name)?;
+        let membership = client.join(&host.name, &Join { zone: host.zone, port }).context("cannot join")?;
+        let (catalog, retention) = adopt(data, &membership, None, tls)?;
+        return Ok((Known { first: catalog.clone(), catalog, tag: data.catalog()?.tag }, Some(retention)));
+    };
+    ensure!(record.host == host.name, "{} belongs to --host {}", data.0.display(), record.host);
+    let (first, stored) = (Catalog::first(preflight::check_recorded(&record, data)?, record.layout), data.catalog()?);
+    let known =
+        if stored.tag.version == 0 { first.clone() } else { Catalog::decode(&stored.bytes, Some(&first))?.into() };
+    let (catalog, retention) = match client.with_timeout(RESTART_TIMEOUT).membership(&host.name) {
+        Ok(membership) => {
+            adopt(data, &membership, Some(known), tls).map(|(catalog, retention)| (catalog, Some(retention)))?
+        }
+        Err(error) => {
+            tracing::warn!(%error, "going by the catalog in the folder");
+            (known, record.retention)
+        }
+    };
+    Ok((Known { first, catalog, tag: data.catalog()?.tag }, retention))
+}
+
+/// Saves the cluster's catalog, if it is later than the `known` one, and gives the later.
+fn adopt(
+    data: &DataDir,
+    membership: &Membership,
+    known: Option<Arc<Catalog>>,
+    tls: bool,
+) -> Result<(Arc<Catalog>, Duration)> {
+    ensure!(
+        tls == membership.tls,
+        "give --tls-cert and --tls-key if, and only if, the cluster's other hosts have them"
+    );
+    let (bytes, retention) =
+        (BASE64_STANDARD.decode(&membership.catalog)?, Duration::from_millis(membership.retention_ms));
+    let catalog = Catalog::decode(&bytes, known.as_deref())?;
+    if let Some(known) = known {
+        ensure!(
+            known.cluster == catalog.cluster,
+            "{} belongs to another cluster: choose another --data",
+            data.0.display()
+        );
+        if !catalog.continues(&known) {
+            return Ok((known, retention));
+        }
+    }
+    if catalog.version > 0 {
+        data.save_catalog(&StoredCatalog { tag: CatalogTag::of(catalog.version, &bytes), bytes: bytes.into() })?;
+    }
+    Ok((Arc::new(catalog), retention))
+}

@@ -1,0 +1,168 @@
+//! Changing the hosts. A gateway only records what the operator wants; the cut log's leader moves the nodes.
+//!
+//! So a change goes on whatever becomes of its client or its gateway, and each request can be sent again.
+
+use std::sync::Arc;
+
+use axum::{Json, body::Body, extract::State, http::StatusCode};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use cutwater_api::{ErrorCode, Join, Membership, Shards, status};
+use cutwater_protocol::{catalog::CatalogChange, log, report::HostState};
+use cutwater_topology::{Catalog, Host, HostChange, HostError, Layout, Member};
+use serde::de::DeserializeOwned;
+
+use super::revisions::{ATTEMPTS, keeps_changing, latest_catalog};
+use crate::{
+    Refusal, Reply, Request,
+    http::{
+        AppState,
+        extract::{Operator, PathParameter},
+        problem::HttpError,
+    },
+};
+
+const BODY_BYTES: usize = 4 << 10;
+
+/// Have a host join
+///
+/// `cutwater up --join` sends this. A host that was draining takes nodes again.
+#[utoipa::path(
+    put, path = "/v1/hosts/{name}", tag = "hosts", request_body = Join,
+    params(("name" = String, Path, description = "The name or address by which the other hosts reach it")),
+    responses((status = OK, description = "It has joined", body = Membership)),
+)]
+pub(super) async fn join(
+    State(app): State<Arc<AppState>>,
+    operator: Operator,
+    PathParameter(name): PathParameter<String>,
+    body: Body,
+) -> Result<Json<Membership>, HttpError> {
+    let Join { zone, port } = read(&operator, body).await?;
+    let host = Host { name, zone };
+    if host.to_string().parse().as_ref() != Ok(&host) || port == Some(0) {
+        return Err(Refusal::new(ErrorCode::BadRequest, "that is no host's name, zone or port").into());
+    }
+    let joining = |layout: &Layout| {
+        let port = port.unwrap_or(layout.hosts[layout.host_index(&host.name).unwrap_or(0)].port);
+        HostChange::Join(Member { host: host.clone(), port, is_draining: false })
+    };
+    membership(&app, &operator, change(&app, &operator, joining).await?).await
+}
+
+/// Read what a host needs to run its nodes
+///
+/// `cutwater up --join` asks for this when it starts again.
+#[utoipa::path(
+    get, path = "/v1/hosts/{name}", tag = "hosts",
+    params(("name" = String, Path, description = "Its name")),
+    responses((status = OK, description = "It is one of the hosts", body = Membership)),
+)]
+pub(super) async fn read_membership(
+    State(app): State<Arc<AppState>>,
+    operator: Operator,
+    PathParameter(name): PathParameter<String>,
+) -> Result<Json<Membership>, HttpError> {
+    let catalog = latest_catalog(&app).await?;
+    catalog.layout.host_index(&name).ok_or_else(|| refusal(HostError::Unknown(name)))?;
+    membership(&app, &operator, catalog).await
+}
+
+/// Drain a host
+///
+/// Its nodes move to other hosts, each when another copy can do its work meanwhile. `/v1/status` shows how many are left.
+#[utoipa::path(
+    post, path = "/v1/hosts/{name}/drain", tag = "hosts",
+    params(("name" = String, Path, description = "Its name")),
+    responses((status = NO_CONTENT, description = "It is draining, or was already")),
+)]
+pub(super) async fn drain(
+    State(app): State<Arc<AppState>>,
+    operator: Operator,
+    PathParameter(name): PathParameter<String>,
+) -> Result<StatusCode, HttpError> {
+    change(&app, &operator, |_| HostChange::Drain(name.clone())).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Divide the tenants among another number of shards
+///
+/// New evaluators are built beside the present ones, and watches then go over to them. `/v1/status` shows the number in use.
+#[utoipa::path(
+    put, path = "/v1/shards", tag = "hosts", request_body = Shards,
+    responses((status = NO_CONTENT, description = "That number is wanted from now on")),
+)]
+pub(super) async fn set_shards(
+    State(app): State<Arc<AppState>>,
+    operator: Operator,
+    body: Body,
+) -> Result<StatusCode, HttpError> {
+    let Shards { shards } = read(&operator, body).await?;
+    change(&app, &operator, |_| HostChange::Shards(shards)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+pub(super) fn describe_hosts(layout: &Layout, reported: &log::Status) -> Vec<status::Host> {
+    let mut nodes = std::collections::BTreeMap::<_, usize>::new();
+    layout.nodes.values().for_each(|node| *nodes.entry(&node.host).or_default() += 1);
+    let describe = |Member { host, is_draining, .. }: &Member| {
+        let reported = reported.hosts.get(&host.name);
+        let health = match reported.map_or(HostState::Silent, |reported| reported.state) {
+            HostState::Healthy => status::HostHealth::Healthy,
+            HostState::Slow => status::HostHealth::Slow,
+            HostState::Silent => status::HostHealth::Silent,
+        };
+        status::Host {
+            name: host.name.clone(),
+            zone: host.zone.clone(),
+            health,
+            draining: *is_draining,
+            avoided: reported.is_some_and(|reported| reported.is_avoided),
+            nodes: nodes.get(&host.name).copied().unwrap_or(0),
+            processes: reported.and_then(|reported| reported.processes),
+        }
+    };
+    layout.hosts.iter().map(describe).collect()
+}
+
+async fn read<T: DeserializeOwned>(Operator(account): &Operator, body: Body) -> Result<T, HttpError> {
+    let (body, _reservation) = account.read_body(body, BODY_BYTES).await?;
+    Ok(serde_json::from_slice(&body).map_err(|error| Refusal::new(ErrorCode::BadBody, error.to_string()))?)
+}
+
+/// Records a change, and gives a catalog that has it.
+async fn change(
+    app: &AppState,
+    Operator(account): &Operator,
+    wanted: impl Fn(&Layout) -> HostChange,
+) -> Result<Arc<Catalog>, Refusal> {
+    for _ in 0..ATTEMPTS {
+        let catalog = latest_catalog(app).await?;
+        let Some(next) = catalog.change_hosts(&wanted(&catalog.layout)).map_err(refusal)? else { return Ok(catalog) };
+        let (change, next) = account.run_blocking(move || (CatalogChange::to(&next), next)).await;
+        match app.role.call(Request::SetCatalog(change)).await {
+            Reply::Done => return Ok(Arc::new(next)),
+            Reply::CatalogIsStale => {}
+            other => return Err(other.into_refusal()),
+        }
+    }
+    Err(keeps_changing())
+}
+
+async fn membership(
+    app: &AppState,
+    Operator(account): &Operator,
+    catalog: Arc<Catalog>,
+) -> Result<Json<Membership>, HttpError> {
+    let retention_ms = super::status::fetch(app).await?.retention.as_millis() as u64;
+    let catalog = account.run_blocking(move || BASE64_STANDARD.encode(catalog.encode())).await;
+    Ok(Json(Membership { catalog, retention_ms, tls: app.redirector.tls }))
+}
+
+fn refusal(error: HostError) -> Refusal {
+    let code = match error {
+        HostError::Unknown(_) => ErrorCode::UnknownHost,
+        HostError::Taken(_) | HostError::Last(_) => ErrorCode::HostConflict,
+        HostError::Shards => ErrorCode::BadBody,
+    };
+    Refusal::new(code, error.to_string())
+}

@@ -1,0 +1,202 @@
+//! Which hosts are well: what the reports of their nodes and their supervisors show over time.
+//!
+//! A host is *silent* while none of its nodes reports, and *slow* while a third of its programs and evaluators trail their
+//! other copies. One that stays so is *avoided*: those nodes leave it, and none comes for a while, twice as long each time.
+//!
+//! Time counts only while this replica leads and keeps looking, as one that was paused or cut off finds everybody silent. No
+//! host becomes avoided while a quarter of them are unwell: then the network or the load is at fault, and to rebuild so many
+//! nodes would make it worse. Kubernetes stops evicting pods for the same reason.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use cutwater_protocol::report::{HostState, HostStatus};
+use cutwater_runtime::{Incarnation, Instant, NodeId, slowness::Penalty};
+use cutwater_topology::{Family, Layout, Node, NodeKind};
+
+/// A node or a supervisor is silent once its last report is this old.
+const FRESH: Duration = Duration::from_secs(3);
+/// A first copy trails if it lags by this much more than another.
+const TRAILING: Duration = Duration::from_millis(250);
+/// And a standby, which may defer its work for seconds, by this much.
+const STANDBY_TRAILING: Duration = Duration::from_secs(5);
+/// A node still counts as trailing for this long after it was last seen to.
+const TRAILING_GAP: Duration = Duration::from_secs(5);
+/// One whose lag is this far below its mean over so many looks is catching up, and so is not slow.
+const CATCHING_UP: Duration = Duration::from_secs(2);
+const MEAN_LOOKS: u32 = 20;
+/// Slowness is less certain than silence, and has to last so many times as long.
+const SLOW_FACTOR: u32 = 2;
+/// A host is first avoided for so many times as long as it had to be silent.
+const PENALTY_FACTOR: u32 = 4;
+/// Hosts are not left while one in so many is unwell, unless that is a single one.
+const UNWELL_DIVISOR: usize = 4;
+
+pub(super) struct Hosts {
+    /// For how long a host may be silent.
+    timeout: Duration,
+    nodes: BTreeMap<NodeId, Seen>,
+    hosts: BTreeMap<String, HostRecord>,
+    trailing: BTreeMap<NodeId, Trailing>,
+    last_look: Instant,
+}
+
+/// A node's last report.
+#[derive(Clone, Copy)]
+pub(super) struct Seen {
+    pub(super) at: Instant,
+    pub(super) incarnation: Incarnation,
+    /// The version of its catalog.
+    pub(super) catalog: u64,
+    /// Of the cut that it needs. `None` while it loads or recovers.
+    pub(super) lag: Option<Duration>,
+}
+
+struct HostRecord {
+    /// When its supervisor was last heard, and how many processes that had.
+    supervisor: Option<(Instant, usize)>,
+    /// Since when it has been in the state that it is in.
+    state: (HostState, Instant),
+    penalty: Penalty,
+}
+
+/// A time in which a node has been behind its other copies.
+struct Trailing {
+    last_seen: Instant,
+    lag: Duration,
+    /// A moving average.
+    mean_lag: Duration,
+}
+
+impl Hosts {
+    pub(super) fn new(timeout: Duration) -> Self {
+        let (nodes, hosts, trailing) = Default::default();
+        Hosts { timeout, nodes, hosts, trailing, last_look: Instant::START }
+    }
+
+    pub(super) fn on_report(&mut self, node: NodeId, seen: Seen) {
+        self.nodes.insert(node, seen);
+    }
+
+    pub(super) fn on_supervisor(&mut self, now: Instant, host: &str, processes: usize) {
+        self.record(now, host).supervisor = Some((now, processes));
+    }
+
+    /// The last report of a node's present incarnation, unless that is silent.
+    pub(super) fn seen(&self, now: Instant, layout: &Layout, node: NodeId) -> Option<Seen> {
+        let is_fresh = |seen: &Seen| seen.incarnation == layout.node(node).incarnation && now - seen.at < FRESH;
+        self.nodes.get(&node).copied().filter(is_fresh)
+    }
+
+    /// The lag of a copy, which is that of its worst worker. `None` unless all of those serve.
+    pub(super) fn lag(&self, now: Instant, layout: &Layout, copy: &[NodeId]) -> Option<Duration> {
+        copy.iter().try_fold(Duration::ZERO, |worst, &node| Some(worst.max(self.seen(now, layout, node)?.lag?)))
+    }
+
+    /// Whether a host's programs and evaluators are to leave it.
+    pub(super) fn is_avoided(&self, now: Instant, host: &str) -> bool {
+        self.hosts.get(host).is_some_and(|record| record.penalty.is_in_force(now))
+    }
+
+    /// Whether a host could start a node now, and would run it well.
+    pub(super) fn can_take_nodes(&self, now: Instant, host: &str) -> bool {
+        let is_well = |record: &HostRecord| record.state.0 == HostState::Healthy && record.processes(now).is_some();
+        self.hosts.get(host).is_some_and(is_well) && !self.is_avoided(now, host)
+    }
+
+    /// Whether a node has lately been behind its other copies.
+    pub(super) fn is_trailing(&self, node: NodeId) -> bool {
+        self.trailing.contains_key(&node)
+    }
+
+    pub(super) fn statuses(&self, now: Instant) -> BTreeMap<String, HostStatus> {
+        let status = |record: &HostRecord| HostStatus {
+            state: record.state.0,
+            is_avoided: record.penalty.is_in_force(now),
+            processes: record.processes(now),
+        };
+        self.hosts.iter().map(|(name, record)| (name.clone(), status(record))).collect()
+    }
+
+    /// Judges every host. The leader calls this about once a second.
+    pub(super) fn look(&mut self, now: Instant, layout: &Layout, families: &[Family]) {
+        let has_kept_looking = now - std::mem::replace(&mut self.last_look, now) < FRESH;
+        self.nodes.retain(|node, _| layout.nodes.contains_key(node));
+        self.find_trailing(now, layout, families);
+        let mut nodes = BTreeMap::<_, Vec<_>>::from_iter(layout.hosts.iter().map(|it| (&it.host.name, Vec::new())));
+        layout.iter().for_each(|(id, node)| nodes.entry(&node.host).or_default().push((id, node)));
+        self.hosts.retain(|name, record| nodes.contains_key(name) || record.processes(now).is_some());
+        let mut unwell = Vec::new();
+        for (&name, nodes) in &nodes {
+            let state = self.judge(now, layout, name, nodes);
+            let record = self.record(now, name);
+            if record.state.0 != state || !has_kept_looking {
+                record.state = (state, now);
+            }
+            if state != HostState::Healthy && nodes.iter().any(|(_, node)| node.kind.moves_by_itself()) {
+                unwell.push(name);
+            }
+        }
+        let in_use = nodes.values().filter(|nodes| !nodes.is_empty()).count();
+        if unwell.len() == 1 || unwell.len() * UNWELL_DIVISOR < in_use {
+            unwell.into_iter().for_each(|name| self.avoid_if_overdue(now, name));
+        }
+    }
+
+    fn avoid_if_overdue(&mut self, now: Instant, host: &str) {
+        let timeout = self.timeout;
+        let HostRecord { state: (state, since), penalty, .. } = self.record(now, host);
+        if now - *since >= timeout * if *state == HostState::Slow { SLOW_FACTOR } else { 1 } {
+            if !penalty.is_in_force(now) {
+                tracing::warn!(host, ?state, "programs and evaluators are to leave a host");
+            }
+            penalty.impose(now);
+        }
+    }
+
+    fn judge(&self, now: Instant, layout: &Layout, host: &str, nodes: &[(NodeId, &Node)]) -> HostState {
+        let is_heard = match nodes {
+            [] => self.hosts.get(host).is_some_and(|record| record.processes(now).is_some()),
+            _ => nodes.iter().any(|&(node, _)| self.seen(now, layout, node).is_some()),
+        };
+        let is_slow = |node| self.trailing.get(node).is_some_and(|it| it.lag + CATCHING_UP > it.mean_lag);
+        let slow = nodes.iter().filter(|(node, _)| is_slow(node)).count();
+        let derived = nodes.iter().filter(|(_, node)| node.kind.moves_by_itself() && node.kind != NodeKind::Examiner);
+        match is_heard {
+            false => HostState::Silent,
+            true if slow > 0 && slow * 3 >= derived.count() => HostState::Slow,
+            true => HostState::Healthy,
+        }
+    }
+
+    fn find_trailing(&mut self, now: Instant, layout: &Layout, families: &[Family]) {
+        for Family { copies } in families {
+            let Some(best) = copies.iter().filter_map(|copy| self.lag(now, layout, copy)).min() else { continue };
+            for &node in copies.iter().flatten() {
+                let kind = &layout.node(node).kind;
+                let margin = layout.slack + if kind.is_standby() { STANDBY_TRAILING } else { TRAILING };
+                let lag = self.lag(now, layout, &[node]).filter(|&lag| kind.moves_by_itself() && lag > best + margin);
+                if let Some(lag) = lag {
+                    let before = self.trailing.get(&node).map_or(lag, |trailing| trailing.mean_lag);
+                    let mean_lag = (before * (MEAN_LOOKS - 1) + lag) / MEAN_LOOKS;
+                    self.trailing.insert(node, Trailing { last_seen: now, lag, mean_lag });
+                }
+            }
+        }
+        self.trailing.retain(|_, trailing| now - trailing.last_seen < TRAILING_GAP);
+    }
+
+    fn record(&mut self, now: Instant, host: &str) -> &mut HostRecord {
+        let penalty = Penalty::new(self.timeout * PENALTY_FACTOR);
+        self.hosts.entry(host.to_owned()).or_insert(HostRecord {
+            supervisor: None,
+            state: (HostState::Silent, now),
+            penalty,
+        })
+    }
+}
+
+impl HostRecord {
+    fn processes(&self, now: Instant) -> Option<usize> {
+        self.supervisor.filter(|&(at, _)| now - at < FRESH).map(|(_, processes)| processes)
+    }
+}

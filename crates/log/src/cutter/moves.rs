@@ -1,0 +1,260 @@
+//! The mover: decides at the cut log's leader which nodes move to which hosts, and brings in new evaluators.
+//!
+//! Like the [rollout](super::rollout) it is a reconciler, whose every step is a compare-and-swap of the catalog. Its order is:
+//!
+//! 1. Every node leaves a host that is draining. Programs and evaluators leave one that is [avoided](super::hosts).
+//! 2. The evaluators of the wanted number of shards are added, are used once they have caught up, and the old ones are dropped.
+//! 3. Once all has been calm for a while, copies that share a host or a zone are parted, and busy hosts are relieved.
+//!
+//! A node that moves starts empty. So one copy of a thing moves at a time, and only if another can do its work meanwhile. A log
+//! server needs both others, as the [fence](crate::consensus) does. Reports of an earlier incarnation never count, and a step is
+//! void if any other has been taken since it was planned, so two leaders cannot move two replicas at once either.
+
+use std::time::Duration;
+
+use cutwater_runtime::{Incarnation, Instant, NodeId};
+use cutwater_topology::{Balancer, Catalog, Family, Host, Layout, Node, NodeKind, Placed, PlacementError, Shard};
+
+use super::hosts::Hosts;
+
+/// The time between two looks at the reports.
+const INTERVAL: Duration = Duration::from_millis(500);
+/// A copy can do another's work if it lags by at most this much more.
+const CAUGHT_UP: Duration = Duration::from_millis(500);
+/// No node that works is moved while so many for each host are rebuilding.
+const REBUILDS_PER_HOST: usize = 8;
+/// Evaluators that are out of use are kept for this long, so that a watch can finish the event that it is in.
+const OLD_EVALUATORS_KEPT: Duration = Duration::from_secs(10);
+/// Clients have learned where one gateway has gone within this time, and only then does the next move.
+const GATEWAYS_LEARNED: Duration = Duration::from_secs(2);
+/// The least that a log server or a gateway, and an evaluator, count for. So an idle cluster keeps room for its load.
+const SERVER_COST: u64 = 200;
+const EVALUATOR_COST: u64 = 50;
+
+pub(super) struct Mover {
+    pub(super) hosts: Hosts,
+    /// For how long all must be calm before nodes move for balance, by which time their costs have settled.
+    calm_needed: Duration,
+    calm_since: Instant,
+    /// The version of the catalog, and since when it has been that.
+    version: (u64, Instant),
+    next_look: Instant,
+}
+
+impl Mover {
+    /// Nodes leave a host that has been silent for `timeout`.
+    pub(super) fn new(timeout: Duration) -> Self {
+        let (calm_since, next_look) = (Instant::START, Instant::START);
+        Mover {
+            hosts: Hosts::new(timeout),
+            calm_needed: timeout / 2,
+            calm_since,
+            version: (0, Instant::START),
+            next_look,
+        }
+    }
+
+    /// The next catalog, if there is a step to take. Only the leader asks.
+    pub(super) fn next_step(
+        &mut self,
+        now: Instant,
+        catalog: &Catalog,
+        cost: impl Fn(NodeId) -> u64,
+    ) -> Option<Catalog> {
+        if now < self.next_look {
+            return None;
+        }
+        let was_leading = now - std::mem::replace(&mut self.next_look, now + INTERVAL) < 4 * INTERVAL;
+        let (layout, families) = (&*catalog.layout, catalog.layout.families());
+        self.hosts.look(now, layout, &families);
+        if self.version.0 != catalog.version {
+            self.version = (catalog.version, now);
+        }
+        let unchanged_for = now - self.version.1;
+        let machines = Vec::from_iter(layout.hosts.iter().map(|member| member.host.clone()));
+        let mut plan = Plan::new(now, catalog, &self.hosts, &machines, &families, cost)?;
+        if !was_leading || plan.rebuilding > 0 || catalog.staged.is_some() {
+            self.calm_since = now;
+        }
+        plan.evacuate(&families, unchanged_for);
+        if plan.moves.is_empty() {
+            if let Some(step) = plan.reshard(unchanged_for) {
+                return or_log(step);
+            }
+            if now - self.calm_since >= self.calm_needed {
+                self.calm_since = now;
+                plan.balance();
+            }
+        }
+        for &(node, host) in &plan.moves {
+            let Node { name, host: from, .. } = layout.node(node);
+            tracing::info!(node = name, from, to = machines[host].name, "a node is to move");
+        }
+        or_log(Some(&plan.moves).filter(|moves| !moves.is_empty()).map(|moves| catalog.move_nodes(moves))?)
+    }
+}
+
+fn or_log(step: Result<Catalog, PlacementError>) -> Option<Catalog> {
+    step.inspect_err(|error| tracing::warn!(%error, "cannot place a node")).ok()
+}
+
+/// The moves of one step.
+struct Plan<'a> {
+    now: Instant,
+    catalog: &'a Catalog,
+    layout: &'a Layout,
+    hosts: &'a Hosts,
+    balancer: Balancer<'a>,
+    /// The balancer's nodes, in the order of the families and their copies.
+    nodes: Vec<NodeId>,
+    /// By host, whether it may be given nodes.
+    is_open: Vec<bool>,
+    /// How many programs and evaluators are loading or trailing, or have moved and are yet to be heard.
+    rebuilding: usize,
+    moves: Vec<(NodeId, usize)>,
+}
+
+impl<'a> Plan<'a> {
+    /// `None` for a layout that does not list its hosts.
+    fn new(
+        now: Instant,
+        catalog: &'a Catalog,
+        hosts: &'a Hosts,
+        machines: &'a [Host],
+        families: &[Family],
+        cost: impl Fn(NodeId) -> u64,
+    ) -> Option<Self> {
+        let layout = &*catalog.layout;
+        let indexes = std::collections::BTreeMap::from_iter(machines.iter().map(|host| &host.name).zip(0..));
+        let (mut nodes, mut placed, mut rebuilding) = (Vec::new(), Vec::new(), 0);
+        for (family, Family { copies }) in families.iter().enumerate() {
+            let all_serve = copies.iter().all(|copy| hosts.lag(now, layout, copy).is_some());
+            for (copy, workers) in copies.iter().enumerate() {
+                for &id in workers {
+                    let Node { host, kind, incarnation, .. } = layout.node(id);
+                    // To move one worker would restart them all.
+                    let movable = all_serve && workers.len() == 1 && is_in_use(catalog, kind);
+                    let cost = cost(id).max(least_cost(kind));
+                    placed.push(Placed { host: *indexes.get(host)?, cost, family: Some(family), copy, movable });
+                    nodes.push(id);
+                    let is_behind = |seen: super::hosts::Seen| seen.lag.is_none() || hosts.is_trailing(id);
+                    let is_rebuilding = hosts.seen(now, layout, id).map_or(*incarnation > Incarnation(0), is_behind);
+                    rebuilding += usize::from(is_rebuilding && is_in_use(catalog, kind));
+                }
+            }
+        }
+        let is_open =
+            layout.hosts.iter().map(|it| !it.is_draining && hosts.can_take_nodes(now, &it.host.name)).collect();
+        let balancer = Balancer::new(machines, placed);
+        Some(Plan { now, catalog, layout, hosts, balancer, nodes, is_open, rebuilding, moves: Vec::new() })
+    }
+
+    fn evacuate(&mut self, families: &[Family], unchanged_for: Duration) {
+        let draining = Vec::from_iter(self.layout.hosts.iter().filter(|it| it.is_draining).map(|it| &it.host.name));
+        let mut indexes = 0..;
+        for Family { copies } in families {
+            let before = self.moves.len();
+            for (copy, workers) in copies.iter().enumerate() {
+                let has_another_moved = self.moves.len() > before;
+                for (&id, index) in workers.iter().zip(&mut indexes) {
+                    let Node { host, kind, .. } = self.layout.node(id);
+                    let is_avoided = kind.moves_by_itself() && self.hosts.is_avoided(self.now, host);
+                    let must_wait = has_another_moved || *kind == NodeKind::Gateway && unchanged_for < GATEWAYS_LEARNED;
+                    if (is_avoided || draining.contains(&host)) && !must_wait && self.can_spare(copies, copy) {
+                        self.move_away(index, copies);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Whether a copy can start afresh without a loss.
+    fn can_spare(&self, copies: &[Vec<NodeId>], copy: usize) -> bool {
+        let lag = |copy: usize| self.hosts.lag(self.now, self.layout, &copies[copy]);
+        let mut others = (0..copies.len()).filter(|&other| other != copy).map(lag);
+        match (&self.layout.node(copies[copy][0]).kind, lag(copy)) {
+            (NodeKind::Log { .. }, _) => others.all(|lag| lag.is_some()),
+            (_, None) => true,
+            (_, Some(own)) => {
+                self.has_room() && (copies.len() == 1 || others.flatten().any(|lag| lag <= own + CAUGHT_UP))
+            }
+        }
+    }
+
+    /// A log's replicas share a host only for want of others, and not as one of those is down for a while.
+    fn move_away(&mut self, index: usize, copies: &[Vec<NodeId>]) {
+        let (id, layout) = (self.nodes[index], self.layout);
+        let has_sibling =
+            |host: usize| copies.iter().any(|copy| layout.node(copy[0]).host == layout.hosts[host].host.name);
+        let keeps_apart = matches!(layout.node(id).kind, NodeKind::Log { .. })
+            && (0..layout.hosts.len()).any(|host| !layout.hosts[host].is_draining && !has_sibling(host));
+        let host = self.balancer.destination(index, |host| self.is_open[host] && !(keeps_apart && has_sibling(host)));
+        self.moves.extend(host.map(|host| (id, host)));
+    }
+
+    fn balance(&mut self) {
+        let is_open = self.is_open.clone();
+        let mut are_apart = false;
+        while self.has_room() {
+            let separation = if are_apart { None } else { self.balancer.next_separation(|host| is_open[host]) };
+            are_apart = separation.is_none();
+            let Some((index, host)) = separation.or_else(|| self.balancer.next_move(|host| is_open[host])) else {
+                return;
+            };
+            self.balancer.pin_family(index);
+            self.moves.push((self.nodes[index], host));
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.rebuilding + self.moves.len() < REBUILDS_PER_HOST * self.layout.hosts.len()
+    }
+
+    /// The next step towards the wanted number of shards, given for how long the catalog has been as it is.
+    fn reshard(&mut self, unchanged_for: Duration) -> Option<Result<Catalog, PlacementError>> {
+        let (catalog, layout, wanted) = (self.catalog, self.layout, self.layout.wanted_shards?);
+        let evaluators = |of| layout.iter().filter(move |(_, node)| node.kind.shards() == Some(of)).map(|(id, _)| id);
+        if evaluators(wanted).next().is_none() {
+            return Some(catalog.add_evaluators(&self.place_evaluators(wanted)?));
+        }
+        let seen = |node| self.hosts.seen(self.now, layout, node);
+        if wanted != layout.shards {
+            // A tenant that waits for something does so in either division.
+            let present = evaluators(layout.shards).filter_map(|node| seen(node)?.lag).max().unwrap_or_default();
+            let is_ready = |node| seen(node).and_then(|seen| seen.lag).is_some_and(|lag| lag <= present + CAUGHT_UP);
+            return evaluators(wanted).all(is_ready).then(|| Ok(catalog.use_evaluators(wanted)));
+        }
+        let gateways = layout.iter().filter(|(_, node)| node.kind == NodeKind::Gateway);
+        let all_know = gateways.filter_map(|(id, _)| seen(id)).all(|seen| seen.catalog >= catalog.version);
+        catalog.drop_evaluators().filter(|_| all_know && unchanged_for >= OLD_EVALUATORS_KEPT).map(Ok)
+    }
+
+    /// For each shard, the hosts of its copies.
+    fn place_evaluators(&mut self, shards: u32) -> Option<Vec<Vec<usize>>> {
+        let replicas = self.layout.evaluators(Shard::Operator).len();
+        let mut place = |family, copy| {
+            let node = Placed { host: 0, cost: EVALUATOR_COST, family: Some(family), copy, movable: false };
+            self.balancer.add(node, |host| self.is_open[host])
+        };
+        // There are no more families than nodes.
+        let families = (self.layout.nodes.len()..).take(shards as usize);
+        families.map(|family| (0..replicas).map(|copy| place(family, copy)).collect()).collect()
+    }
+}
+
+/// Whether it is a program of the present revision, or an evaluator to which watches go.
+fn is_in_use(catalog: &Catalog, kind: &NodeKind) -> bool {
+    match kind {
+        NodeKind::Program { program, .. } => catalog.network().programs.contains_key(program),
+        NodeKind::Query { .. } => kind.shards().is_none_or(|of| of == catalog.layout.shards),
+        NodeKind::Log { .. } | NodeKind::Gateway | NodeKind::Examiner => false,
+    }
+}
+
+fn least_cost(kind: &NodeKind) -> u64 {
+    match kind {
+        NodeKind::Log { .. } | NodeKind::Gateway => SERVER_COST,
+        NodeKind::Query { shard: Shard::Tenants { .. }, .. } => EVALUATOR_COST,
+        NodeKind::Program { .. } | NodeKind::Query { .. } | NodeKind::Examiner => 0,
+    }
+}

@@ -1,0 +1,145 @@
+//! The steps of a catalog that change its hosts, and what runs on them.
+//!
+//! The operator says only what is wanted: that a host joins or drains, or how many shards there are to be. The cut log's leader
+//! then takes the other steps, each when it is safe.
+
+use std::sync::Arc;
+
+use cutwater_runtime::{Incarnation, NodeId};
+
+use super::Catalog;
+use crate::{Layout, Member, Node, NodeKind, PlacementError, Shard};
+
+/// The most shards that tenants can be divided among.
+const MAX_SHARDS: u32 = 1024;
+
+/// What an operator asks of the hosts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum HostChange {
+    /// A machine is to take nodes. If one of its name has some, it takes that one's place.
+    Join(Member),
+    /// The machine of this name is to have no nodes.
+    Drain(String),
+    /// The tenants are to be divided among so many shards.
+    Shards(u32),
+}
+
+/// Why the hosts cannot be changed so.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HostError {
+    /// No host has this name.
+    #[error("the cluster has no host `{0}`; `cutwater status` lists those that it has")]
+    Unknown(String),
+    /// A host of this name has nodes, and another zone or port.
+    #[error("the cluster has a host `{0}` with another zone or first port; drain that first, or choose another name")]
+    Taken(String),
+    /// It is the last that is not draining.
+    #[error("no other host could take the nodes of `{0}`; have one join first")]
+    Last(String),
+    /// The number is out of range.
+    #[error("the number of shards must be from 1 to {MAX_SHARDS}")]
+    Shards,
+}
+
+impl Catalog {
+    /// Records what an operator wants. `None` if that is recorded already.
+    pub fn change_hosts(&self, change: &HostChange) -> Result<Option<Catalog>, HostError> {
+        let mut next = self.next();
+        let layout = Arc::make_mut(&mut next.layout);
+        match change {
+            HostChange::Join(member) => layout.join(member)?,
+            HostChange::Drain(name) => {
+                let index = layout.host_index(name).ok_or_else(|| HostError::Unknown(name.clone()))?;
+                layout.hosts[index].is_draining = true;
+                if layout.hosts.iter().all(|member| member.is_draining) {
+                    return Err(HostError::Last(name.clone()));
+                }
+            }
+            &HostChange::Shards(shards @ 1..=MAX_SHARDS) => layout.wanted_shards = Some(shards),
+            HostChange::Shards(_) => return Err(HostError::Shards),
+        }
+        Ok((next.layout != self.layout).then_some(next))
+    }
+
+    /// Gives nodes their next incarnation, each on the host of some index.
+    pub fn move_nodes(&self, moves: &[(NodeId, usize)]) -> Result<Catalog, PlacementError> {
+        let mut next = self.next();
+        let layout = Arc::make_mut(&mut next.layout);
+        for &(id, host) in moves {
+            let Node { name, incarnation, kind, .. } = layout.node(id).clone();
+            let moved = Node { incarnation: Incarnation(incarnation.0 + 1), ..layout.new_node(name, kind, host)? };
+            layout.nodes.insert(id, moved);
+        }
+        Ok(next)
+    }
+
+    /// Adds evaluators that no watch uses yet: for each shard, a copy on each of some hosts.
+    pub fn add_evaluators(&self, hosts: &[Vec<usize>]) -> Result<Catalog, PlacementError> {
+        let (mut next, of) = (self.next(), hosts.len() as u32);
+        let layout = Arc::make_mut(&mut next.layout);
+        for (index, copies) in (0..).zip(hosts) {
+            for (copy, &host) in copies.iter().enumerate() {
+                let name = format!("query-{index}-{copy}-v{}", next.version);
+                let node =
+                    layout.new_node(name, NodeKind::Query { shard: Shard::Tenants { index, of }, copy }, host)?;
+                layout.nodes.insert(NodeId(next.past.next.node), node);
+                next.past.next.node += 1;
+            }
+        }
+        Ok(next)
+    }
+
+    /// Sends watches to the evaluators of so many shards.
+    pub fn use_evaluators(&self, shards: u32) -> Catalog {
+        let mut next = self.next();
+        Arc::make_mut(&mut next.layout).shards = shards;
+        next
+    }
+
+    /// Drops the evaluators that are neither in use nor wanted. `None` if there are none.
+    pub fn drop_evaluators(&self) -> Option<Catalog> {
+        let kept = [self.layout.shards, self.layout.wanted_shards.unwrap_or(self.layout.shards)];
+        let is_kept = |node: &Node| node.kind.shards().is_none_or(|of| kept.contains(&of));
+        self.layout.nodes.values().any(|node| !is_kept(node)).then(|| {
+            let mut next = self.next();
+            Arc::make_mut(&mut next.layout).nodes.retain(|_, node| is_kept(node));
+            next
+        })
+    }
+}
+
+impl Layout {
+    /// Where a host is among the hosts.
+    pub fn host_index(&self, name: &str) -> Option<usize> {
+        self.hosts.iter().position(|member| member.host.name == name)
+    }
+
+    /// The nodes of a host.
+    pub fn nodes_on<'a>(&'a self, host: &'a str) -> impl Iterator<Item = (NodeId, &'a Node)> {
+        self.iter().filter(move |(_, node)| node.host == host)
+    }
+
+    fn join(&mut self, member: &Member) -> Result<(), HostError> {
+        let name = &member.host.name;
+        let Some(index) = self.host_index(name) else {
+            self.hosts.push(member.clone());
+            return Ok(());
+        };
+        let known = &self.hosts[index];
+        if (&known.host, known.port) != (&member.host, member.port) && self.nodes_on(name).next().is_some() {
+            return Err(HostError::Taken(name.clone()));
+        }
+        self.hosts[index] = member.clone();
+        Ok(())
+    }
+
+    /// A node on the lowest port that is free on a host. The first is left for a gateway, so that clients find one there.
+    fn new_node(&self, name: String, kind: NodeKind, host: usize) -> Result<Node, PlacementError> {
+        let Member { host, port: first, .. } = &self.hosts[host];
+        let taken = Vec::from_iter(self.nodes_on(&host.name).map(|(_, node)| node.port));
+        let mut ports = (*first..=u16::MAX).skip(usize::from(kind != NodeKind::Gateway));
+        let port =
+            ports.find(|port| !taken.contains(port)).ok_or_else(|| PlacementError::OutOfPorts(host.name.clone()))?;
+        Ok(Node { name, host: host.name.clone(), zone: host.zone.clone(), port, incarnation: Incarnation(0), kind })
+    }
+}
