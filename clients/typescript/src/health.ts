@@ -125,7 +125,9 @@ export class Health {
     this.#isMonitoring = true;
     while (this.#gateways.some(isInUse)) {
       await sleep(CHECK_INTERVAL_MS);
-      if (this.count > 1) await Promise.all(this.#gateways.filter(isInUse).map((gateway) => this.#check(gateway)));
+      // The current one is checked even if it has answered meanwhile, as it may have news of the others.
+      const checked = this.#gateways.filter((gateway) => isInUse(gateway) || gateway === this.#current);
+      if (this.count > 1) await Promise.all(checked.map((gateway) => this.#check(gateway)));
     }
     this.#isMonitoring = false;
   }

@@ -149,13 +149,13 @@ impl Gateways {
         known.inspect(|&index| list.current = index).is_some()
     }
 
-    /// Checks the gateways for which something waits, for ever.
+    /// Checks the gateways that are in use, for ever.
     pub(crate) async fn monitor(self: Arc<Self>) {
         loop {
             sleep(CHECK_INTERVAL).await;
             let count = self.lock().gateways.len();
             for index in 0..count {
-                if count > 1 && self.lock().gateways[index].left.receiver_count() > 0 {
+                if count > 1 && self.lock().is_in_use(index) {
                     self.check(index).await;
                 }
             }
@@ -248,6 +248,13 @@ impl Gateways {
 
     fn lock(&self) -> MutexGuard<'_, List> {
         self.list.lock().expect("nothing panics while it holds the list of gateways")
+    }
+}
+
+impl List {
+    /// Whether something waits for a gateway, or it has just answered.
+    fn is_in_use(&self, index: usize) -> bool {
+        self.gateways[index].left.receiver_count() > 0 || index == self.current && self.has_new_token
     }
 }
 

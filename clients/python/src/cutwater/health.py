@@ -120,7 +120,8 @@ class Health:
         while True:
             time.sleep(CHECK_INTERVAL)
             for gateway in self._gateways:
-                if gateway.waiting and len(self._gateways) > 1:
+                is_in_use = gateway.waiting or (gateway is self._current and self._has_succeeded)
+                if is_in_use and len(self._gateways) > 1:
                     self._check(gateway)
             self._learn()
             with self._lock:
