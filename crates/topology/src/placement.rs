@@ -274,7 +274,7 @@ impl Placer<'_> {
             }
         }
         for (id, (program, hosts)) in programs.iter().zip(copies).enumerate() {
-            let hosts = self.place_workers(program, hosts);
+            let hosts = self.place_workers(program, hosts, |_| true);
             self.add_program(ProgramId(id), program, hosts);
         }
     }
@@ -294,12 +294,17 @@ impl Placer<'_> {
     }
 
     /// The hosts of each copy's workers, given those of their first. The copies choose in turn.
-    pub(crate) fn place_workers(&mut self, program: &Program, first_hosts: Vec<usize>) -> Vec<Vec<usize>> {
+    pub(crate) fn place_workers(
+        &mut self,
+        program: &Program,
+        first_hosts: Vec<usize>,
+        allowed: impl Fn(usize) -> bool,
+    ) -> Vec<Vec<usize>> {
         let mut copies = Vec::from_iter(first_hosts.into_iter().map(|host| vec![host]));
         for _ in 1..program.workers {
             for copy in 0..copies.len() {
                 let others = [&copies[..copy], &copies[copy + 1..]].concat().concat();
-                let host = self.loads.best_for_worker(&copies[copy], &others, |_| true).expect("a host");
+                let host = self.loads.best_for_worker(&copies[copy], &others, &allowed).expect("a host");
                 self.loads.add(host, colocation::weight(program) as u64);
                 copies[copy].push(host);
             }

@@ -3,13 +3,11 @@
 //! A new version of a program goes where the present one is, so its programs stay together and its hosts keep their loads once
 //! the old one has stopped. A new source's log goes to the log servers that have fewest.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use cutwater_runtime::{Incarnation, NodeId};
+use cutwater_runtime::NodeId;
 
 use super::RevisionId;
 use crate::{
-    Host, Layout, Member, Network, Node, NodeKind, PlacementError, Program, Publisher, Shard, SourceId, colocation,
+    Layout, Network, Node, NodeKind, PlacementError, Program, Publisher, Shard, SourceId, colocation,
     placement::{EVALUATOR_WEIGHT, Placer, SERVER_WEIGHT},
 };
 
@@ -38,24 +36,18 @@ impl Layout {
                 let hosts = Vec::from_iter(self.copies(Publisher::Program(old)).iter().map(|&it| index(self.node(it))));
                 hosts.chunks(program.workers as usize).map(Vec::from).collect()
             } else {
-                let mut first_hosts = Vec::new();
+                let (mut first_hosts, is_open) = (Vec::new(), |host: usize| !self.hosts[host].is_draining);
                 for _ in 0..replicas {
-                    first_hosts.push(
-                        placer.choose(&first_hosts, colocation::weight(program), |host| !self.hosts[host].is_draining),
-                    );
+                    first_hosts.push(placer.choose(&first_hosts, colocation::weight(program), is_open));
                 }
-                placer.place_workers(program, first_hosts)
+                placer.place_workers(program, first_hosts, is_open)
             };
             placer.add_program(id, program, copies);
         }
-        let mut ports = BTreeMap::new();
         for (name, kind, host) in placer.nodes {
-            let free = ports.entry(host).or_insert_with(|| self.free_ports(&self.hosts[host]));
-            let Host { name: host, zone } = hosts[host].clone();
-            let port = free.next().ok_or_else(|| PlacementError::OutOfPorts(host.clone()))?;
             // A node's folder has its name, and must not be that of a version with other rules.
-            let name = format!("{name}-v{}", revision.0);
-            self.nodes.insert(NodeId(*next_node), Node { name, host, zone, port, incarnation: Incarnation(0), kind });
+            let node = self.new_node(format!("{name}-v{}", revision.0), kind, host)?;
+            self.nodes.insert(NodeId(*next_node), node);
             *next_node += 1;
         }
         Ok(())
@@ -76,13 +68,6 @@ impl Layout {
                 logs.push(log);
             }
         }
-    }
-
-    /// The ports from a host's first on that none of its nodes has.
-    fn free_ports(&self, member: &Member) -> impl Iterator<Item = u16> + use<> {
-        let taken =
-            BTreeSet::from_iter(self.nodes.values().filter(|node| node.host == member.host.name).map(|node| node.port));
-        (member.port..=u16::MAX).filter(move |port| !taken.contains(port))
     }
 }
 

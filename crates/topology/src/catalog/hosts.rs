@@ -134,7 +134,7 @@ impl Layout {
     }
 
     /// A node on the lowest port that is free on a host. The first is left for a gateway, so that clients find one there.
-    fn new_node(&self, name: String, kind: NodeKind, host: usize) -> Result<Node, PlacementError> {
+    pub(super) fn new_node(&self, name: String, kind: NodeKind, host: usize) -> Result<Node, PlacementError> {
         let Member { host, port: first, .. } = &self.hosts[host];
         let taken = Vec::from_iter(self.nodes_on(&host.name).map(|(_, node)| node.port));
         let mut ports = (*first..=u16::MAX).skip(usize::from(kind != NodeKind::Gateway));
