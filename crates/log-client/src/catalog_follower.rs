@@ -97,6 +97,10 @@ impl Role for CatalogFollower {
             Notice::Reply { reply: Reply::Catalog(stored), .. } if stored.tag != self.follow.has => {
                 self.adopt(io, stored)?
             }
+            Notice::Reply { reply: Reply::CatalogWanted, .. } => {
+                io.send(link, &FromSupervisor::Catalog(StoredCatalog::new(&self.catalog)));
+                io.send(link, &FromSupervisor::Follow(self.follow));
+            }
             _ => io.send(link, &FromSupervisor::Follow(self.follow)),
         }
         Ok(())

@@ -1,9 +1,9 @@
 //! Sends the catalog to the hosts' supervisors. [`cutwater_protocol::catalog`] has the protocol.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_protocol::{
-    catalog::{CatalogTag, Follow, FromSupervisor},
+    catalog::{CatalogTag, Follow, FromSupervisor, StoredCatalog},
     log::{Reply, Request},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
@@ -14,12 +14,19 @@ use crate::{
     replica::{Replica, ReplyTo},
 };
 
+/// A replica that is recovering asks one supervisor for a later catalog this often. An ordinary restart is over by then.
+const ASKING_INTERVAL: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
 pub(crate) struct Supervisors {
     /// Those that have yet to get an answer.
     waiting: BTreeMap<Link, Follow>,
     /// The catalog with which they were last compared.
     compared: CatalogTag,
+    /// While the replica is recovering, when it is next to ask for a catalog.
+    next_asking: Option<Instant>,
+    /// The latest that it has been given since.
+    relayed: StoredCatalog,
 }
 
 impl Supervisors {
@@ -38,7 +45,8 @@ impl Supervisors {
         match (decode(&message)?, cutter) {
             (FromSupervisor::Follow(follow), _) => drop(self.waiting.insert(link, follow)),
             (FromSupervisor::Heartbeat { host, processes }, Some(cutter)) => cutter.on_heartbeat(now, &host, processes),
-            (FromSupervisor::Heartbeat { .. }, None) => {}
+            (FromSupervisor::Catalog(later), _) if later.tag.version > self.relayed.tag.version => self.relayed = later,
+            (FromSupervisor::Heartbeat { .. } | FromSupervisor::Catalog(_), _) => {}
         }
         Ok(())
     }
@@ -49,12 +57,19 @@ impl Supervisors {
         if std::mem::replace(&mut self.compared, state.catalog.stored.tag) == self.compared && !ticked {
             return;
         }
-        let stored = state.catalog.stored.clone();
+        if !registry.group.is_recovering() {
+            (self.next_asking, self.relayed) = (None, StoredCatalog::default());
+        }
+        let next_asking = self.next_asking.get_or_insert(io.now() + ASKING_INTERVAL);
+        let stored = std::cmp::max_by_key(&self.relayed, &state.catalog.stored, |stored| stored.tag.version).clone();
         self.waiting.retain(|&link, &mut Follow { id, has }| {
             if has.version < stored.tag.version {
                 ReplyTo { link, id }.reply(io, Reply::Catalog(stored.clone()));
             } else if has != stored.tag && registry.serving_term().is_some() {
                 registry.accept(io, ReplyTo { link, id }, Request::Catalog, None);
+            } else if has.version > stored.tag.version && io.now() >= *next_asking {
+                *next_asking = io.now() + ASKING_INTERVAL;
+                ReplyTo { link, id }.reply(io, Reply::CatalogWanted);
             } else {
                 return true;
             }

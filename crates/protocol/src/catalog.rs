@@ -4,6 +4,10 @@
 //! [`Reply::Catalog`](crate::log::Reply::Catalog) once it has applied a later one, and needs no majority for that, as whatever
 //! it has applied is committed. Only a leader sends one that is not later, after a linearizable read: the logs have then been
 //! restored. Each `Follow` gets at most one [`Notice`](crate::log::envelope::Notice).
+//!
+//! A replica that has moved starts only once its new host has the catalog that says so, and the other two cannot recover from a
+//! restart without it. They may not have applied that catalog, though some supervisor has acted on it. So a replica that stays
+//! in recovery [asks](crate::log::Reply::CatalogWanted) a supervisor for its later catalog, and passes that on.
 
 use bytes::Bytes;
 use cutwater_topology::{Catalog, Network, RevisionId, ViewId};
@@ -30,6 +34,8 @@ impl CatalogTag {
 pub enum FromSupervisor {
     /// It wants any other catalog than the one that it has.
     Follow(Follow),
+    /// Its catalog, which was asked for.
+    Catalog(StoredCatalog),
     /// Once a second, so that the cut log knows which hosts could start a node.
     Heartbeat {
         /// Its host's name.

@@ -380,6 +380,8 @@ pub enum Reply {
     WouldBreak(BrokenQueries),
     /// How far a log's state has come, for a backup.
     Exported(Exported),
+    /// To a supervisor: this replica cannot recover, and would pass on the later catalog that it has.
+    CatalogWanted,
 }
 
 /// The latest cut, and its history. The leader that answers has taken it itself, so no undone history has it.
