@@ -73,6 +73,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [How `up` starts, stops and is found](supervising-nodes.md)
 - [A node unpacks the network, and does not check it](nodes-get-a-packed-network.md)
 - [Placement is greedy, and logs go first](placement.md)
+- [Moving nodes: joining, draining, dead hosts and shards](moving-nodes.md)
 - [Producers and leaders move to the same zone, and waits grow with the round trip](zones-and-round-trips.md)
 - [A Unix socket takes no files from strangers](files-from-strangers.md)
 

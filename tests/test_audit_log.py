@@ -57,6 +57,20 @@ def test_it_says_who_registered_deleted_or_was_refused_and_holds_no_token_and_no
     assert path.stat().st_mode & 0o077 == 0
 
 
+def test_it_says_who_changed_the_hosts(cluster, path):
+    operator = cluster.token("operator")
+    cluster.request("POST", "/v1/hosts/127.0.0.1/drain", operator)
+    cluster.request("PUT", "/v1/hosts/other", operator, json={})
+    cluster.request("POST", "/v1/hosts/other/drain", operator)
+    cluster.request("PUT", "/v1/shards", operator, json={"shards": 2})
+    assert summaries(path, 4) == [
+        "operator drain refused: POST /v1/hosts/127.0.0.1/drain 409 host_conflict",
+        "operator join done: PUT /v1/hosts/other 200 None",
+        "operator drain done: POST /v1/hosts/other/drain 204 None",
+        "operator reshard done: PUT /v1/shards 204 None",
+    ]
+
+
 def test_a_client_that_disconnects_before_the_answer_is_recorded_all_the_same(cluster, path):
     acme = cluster.token("tenant:acme")
     cluster.signal(signal.SIGSTOP, "log-0", "log-1", "log-2")
