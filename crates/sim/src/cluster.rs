@@ -5,6 +5,7 @@
 
 use std::{
     cell::{Cell, RefCell, RefMut},
+    collections::BTreeSet,
     future::poll_fn,
     pin::{Pin, pin},
     rc::Rc,
@@ -18,13 +19,15 @@ use cutwater_examiner::Examiner;
 use cutwater_gateway::Gateway;
 use cutwater_log::{LogServer, Settings};
 use cutwater_runtime::{IS_CRAMPED, NodeId, Secrets, mib, simulated::World};
-use cutwater_topology::{Catalog, Layout, Limits, Network, NodeKind, Placement, Publisher};
+use cutwater_topology::{Catalog, Layout, Limits, Network, Node, NodeKind, Placement, Publisher};
 
 use crate::{
     cut_recorder::CutRecorder,
     failures::{Failures, short_memory},
     history::History,
     random_network::RandomNetwork,
+    revisions::Revisions,
+    supervisors::{HOSTS, Host},
     transport::{Replies, SimulatedGateway},
 };
 
@@ -33,17 +36,24 @@ const SMALL_STEP_BYTES: usize = 24;
 /// Evaluators save answers in up to so many pieces, so that faults fall within one, and another copy finishes it.
 const MAX_PIECES: usize = 32;
 
-/// The work that one query may do in one cut: far more than an honest one needs, and yet cheap to use up.
-const WORK: u64 = 20_000;
 /// So small that a disk which is filling up is sometimes noticed in time, and sometimes runs full.
 const LOW_WATERMARK: u64 = 2000;
 /// No node of a run has work for so many steps on end.
 const MAX_BUSY_STEPS: u32 = 500;
 
+/// An id that no layout of a run comes to.
+pub(crate) const RECORDER: NodeId = NodeId(100_000);
+
 pub(crate) struct Cluster {
-    pub(crate) spec: RandomNetwork,
+    /// These three are of the first revision.
+    pub(crate) spec: Rc<RandomNetwork>,
     pub(crate) network: Arc<Network>,
     pub(crate) layout: Arc<Layout>,
+    /// With every node that has been started, of any revision.
+    pub(crate) started: RefCell<Layout>,
+    /// Those of them that a later catalog has stopped for good.
+    removed: RefCell<BTreeSet<NodeId>>,
+    pub(crate) hosts: [Rc<RefCell<Host>>; HOSTS],
     pub(crate) gateways: Vec<NodeId>,
     pub(crate) retention: Duration,
     pub(crate) replies: Rc<RefCell<Replies>>,
@@ -54,7 +64,6 @@ pub(crate) struct Cluster {
     /// Whether a program that starts may be short of memory.
     pub(crate) is_short_of_memory: Rc<Cell<bool>>,
     /// If given, each program that starts has small steps, or has not. Otherwise it draws that.
-    #[cfg_attr(not(test), expect(dead_code))]
     pub(crate) program_mode: Rc<Cell<Option<bool>>>,
     /// How many more steps on end a program may take, for the cuts that it has to replay.
     pub(crate) replay_steps: Cell<u32>,
@@ -68,14 +77,13 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     pub(crate) fn new(world: World, spec: RandomNetwork, placement: &Placement, retention: Duration) -> Cluster {
-        let mut network = Network::check(&spec.definition()).unwrap_or_else(|errors| panic!("{errors}"));
-        network.quotas.default.work = WORK;
+        let network = Network::check(&spec.definition()).unwrap_or_else(|errors| panic!("{errors}"));
         Cluster::of(world, network, spec, placement, retention)
     }
 
     /// A cluster of any network, which `spec` need not describe.
     pub(crate) fn of(
-        mut world: World,
+        world: World,
         mut network: Network,
         spec: RandomNetwork,
         placement: &Placement,
@@ -84,59 +92,74 @@ impl Cluster {
         network.limits = limits();
         let network = Arc::new(network);
         let layout = Arc::new(Layout::plan(&network, placement).expect("a placement that fits"));
-        let (replies, history) = (Rc::<RefCell<Replies>>::default(), Rc::<RefCell<History>>::default());
-        let (mut gateways, program_mode) = (Vec::new(), Rc::new(Cell::new(None)));
-        let is_short_of_memory = Rc::new(Cell::new(spec.failures == Failures::Erratic));
-        let settings = Settings { retention, ..Settings::default() };
-        let catalog = Catalog::first(network.clone(), layout.clone());
-        for (me, node) in layout.iter() {
-            let (name, catalog, replies) = (&node.name, catalog.clone(), replies.clone());
-            let (program_mode, is_short_of_memory) = (program_mode.clone(), is_short_of_memory.clone());
-            match node.kind {
-                NodeKind::Log { .. } => world.add(name, move |io| LogServer::new(io, catalog.clone(), me, settings)),
-                NodeKind::Program { .. } => world.add(name, move |io| {
-                    let draw = io.random();
-                    let is_small = program_mode.get().unwrap_or(draw.is_multiple_of(3));
-                    let node = ProgramNode::new(io, catalog.clone(), me)?;
-                    let node = if is_short_of_memory.get() { node.with_at_most(short_memory(draw)) } else { node };
-                    Ok(if is_small { node.with_steps_of(SMALL_STEP_BYTES) } else { node })
-                }),
-                NodeKind::Query { .. } => world.add(name, move |io| {
-                    let pieces = 1 + io.random() as usize % MAX_PIECES;
-                    Ok(QueryEvaluator::new(io, catalog.clone(), me)?.saving_in(pieces))
-                }),
-                NodeKind::Examiner => world.add(name, move |io| Ok(Examiner::new(io, catalog.clone(), me))),
-                NodeKind::Gateway => {
-                    gateways.push(me);
-                    let secrets = Secrets::only("secret");
-                    let wrapper = move |gateway| SimulatedGateway::new(gateway, replies.clone());
-                    world.add(name, move |io| Gateway::new(io, catalog.clone(), me, &secrets).map(&wrapper))
-                }
-            };
-            // Standby copies defer their large work: on some hosts for a moment, and on others for as long as they may.
-            world.set_host_busy(me, me.0.is_multiple_of(3));
-        }
-        let seen = (layout.clone(), history.clone());
-        world.add("cut-recorder", move |_| Ok(CutRecorder::new(&seen.0, seen.1.clone())));
-        let (closing, limit, next_deadline) =
-            (Cell::new(false), Cell::new((Duration::MAX, "")), Cell::new(Duration::MAX));
-        let world = RefCell::new(world);
-        Cluster {
+        let (spec, catalog) = (Rc::new(spec), Catalog::first(network.clone(), layout.clone()));
+        let history = Rc::new(RefCell::new(History { revisions: Revisions::new(spec.clone()), ..History::default() }));
+        let cluster = Cluster {
+            started: RefCell::new(Layout::clone(&layout)),
+            removed: RefCell::default(),
+            hosts: [(); HOSTS].map(|()| Rc::new(RefCell::new(Host::new(catalog.clone())))),
+            gateways: layout.iter().filter(|(_, node)| node.kind == NodeKind::Gateway).map(|(id, _)| id).collect(),
+            retention,
+            replies: Rc::default(),
+            closing: Cell::new(false),
+            is_mended: Cell::new(false),
+            is_short_of_memory: Rc::new(Cell::new(spec.failures == Failures::Erratic)),
+            program_mode: Rc::default(),
+            replay_steps: Cell::new(0),
+            limit: Cell::new((Duration::MAX, "")),
+            world: RefCell::new(world),
+            history: history.clone(),
+            next_deadline: Cell::new(Duration::MAX),
             spec,
             network,
-            layout,
-            gateways,
-            retention,
-            replies,
-            closing,
-            is_mended: Cell::new(false),
-            is_short_of_memory,
-            program_mode,
-            replay_steps: Cell::new(0),
-            limit,
-            world,
-            history,
-            next_deadline,
+            layout: layout.clone(),
+        };
+        layout.iter().for_each(|(me, node)| cluster.add_node(me, node));
+        cluster.world().add_at(RECORDER, "cut-recorder", move |_| Ok(CutRecorder::new(&layout, history.clone())));
+        cluster
+    }
+
+    /// Starts a node for the first time. Each time that it starts, it goes by the catalog that its host then has.
+    pub(crate) fn add_node(&self, me: NodeId, node: &Node) {
+        self.started.borrow_mut().nodes.insert(me, node.clone());
+        let (mut world, name, host) = (self.world(), &node.name, self.host_of(me).clone());
+        let catalog = move || host.borrow().catalog.clone();
+        let (program_mode, is_short_of_memory) = (self.program_mode.clone(), self.is_short_of_memory.clone());
+        let settings = Settings { retention: self.retention, ..Settings::default() };
+        match node.kind {
+            NodeKind::Log { .. } => world.add_at(me, name, move |io| LogServer::new(io, catalog(), me, settings)),
+            NodeKind::Program { .. } => world.add_at(me, name, move |io| {
+                let draw = io.random();
+                let is_small = program_mode.get().unwrap_or(draw.is_multiple_of(3));
+                let node = ProgramNode::new(io, catalog(), me)?;
+                let node = if is_short_of_memory.get() { node.with_at_most(short_memory(draw)) } else { node };
+                Ok(if is_small { node.with_steps_of(SMALL_STEP_BYTES) } else { node })
+            }),
+            NodeKind::Query { .. } => world.add_at(me, name, move |io| {
+                let pieces = 1 + io.random() as usize % MAX_PIECES;
+                Ok(QueryEvaluator::new(io, catalog(), me)?.saving_in(pieces))
+            }),
+            NodeKind::Examiner => world.add_at(me, name, move |io| Ok(Examiner::new(io, catalog(), me))),
+            NodeKind::Gateway => {
+                let (secrets, replies) = (Secrets::only("secret"), self.replies.clone());
+                let wrapper = move |gateway| SimulatedGateway::new(gateway, replies.clone());
+                world.add_at(me, name, move |io| Gateway::new(io, catalog(), me, &secrets).map(&wrapper))
+            }
+        };
+        // Standby copies defer their large work: on some hosts for a moment, and on others for as long as they may.
+        world.set_host_busy(me, me.0.is_multiple_of(3));
+    }
+
+    /// Stops a node for good.
+    pub(crate) fn remove_node(&self, node: NodeId) {
+        self.removed.borrow_mut().insert(node);
+        self.world().kill(node);
+    }
+
+    /// Starts a node that is down, unless it has been removed.
+    pub(crate) fn start(&self, node: NodeId) {
+        if !self.removed.borrow().contains(&node) {
+            self.world().start(node);
         }
     }
 
@@ -152,13 +175,21 @@ impl Cluster {
         self.world().now()
     }
 
-    /// All but the cut recorder.
+    /// All that are to run, but for the cut recorder and the supervisors.
     pub(crate) fn nodes(&self) -> Vec<NodeId> {
-        self.layout.nodes.keys().copied().collect()
+        self.started.borrow().nodes.keys().copied().filter(|node| !self.removed.borrow().contains(node)).collect()
+    }
+
+    pub(crate) fn node(&self, node: NodeId) -> Node {
+        self.started.borrow().node(node).clone()
+    }
+
+    pub(crate) fn host_of(&self, node: NodeId) -> &Rc<RefCell<Host>> {
+        &self.hosts[node.0 % HOSTS]
     }
 
     pub(crate) fn logs_at(&self, node: NodeId) -> &[Publisher] {
-        if let NodeKind::Log { logs } = &self.layout.node(node).kind { logs } else { &[] }
+        if let Some(Node { kind: NodeKind::Log { logs }, .. }) = self.layout.nodes.get(&node) { logs } else { &[] }
     }
 
     /// Waits until `condition` finds something, or else until the deadline.
@@ -196,7 +227,7 @@ impl Cluster {
                 && let Some(node) = world.step(next_deadline)
             {
                 if let Some(beyond) = world.restless_steps(node).checked_sub(MAX_BUSY_STEPS) {
-                    let node = self.layout.node(node);
+                    let node = self.node(node);
                     let is_replay = matches!(node.kind, NodeKind::Program { .. }) && beyond < self.replay_steps.get();
                     assert!(is_replay, "{} spins", node.name);
                 }
@@ -235,6 +266,20 @@ pub(crate) async fn join_all<'a>(tasks: impl IntoIterator<Item = Task<'a>>) {
     poll_fn(|context| {
         tasks.retain_mut(|task| task.as_mut().poll(context).is_pending());
         if tasks.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+}
+
+/// Runs a task to its end, and another for no longer than that.
+pub(crate) async fn alongside(main: impl Future<Output = ()>, other: impl Future<Output = ()>) {
+    let mut main = pin!(main);
+    let mut other = pin!(async {
+        other.await;
+        std::future::pending::<()>().await;
+    });
+    poll_fn(|context| {
+        _ = other.as_mut().poll(context);
+        main.as_mut().poll(context)
     })
     .await;
 }

@@ -17,9 +17,10 @@ use fastrand::Rng;
 use crate::{
     cluster::{join_all, task},
     history::{Edit, Event},
+    operator::Operator,
     oracle::Oracle,
     promises::Record,
-    random_network::{Query, RELATIONS},
+    random_network::{Query, RELATIONS, RandomNetwork},
     scenario::fail_on_timeout,
     subscriber::Subscriber,
     transport::retry,
@@ -53,19 +54,25 @@ pub(crate) fn short_memory(draw: u64) -> u64 {
     if (draw >> 8).is_multiple_of(2) { (draw >> 16) % SHORT_MEMORY } else { u64::MAX }
 }
 
-/// With no more writes, sees that whatever depends on no failed program goes on. Then mends all programs.
+/// With no more writes, sees that whatever depends on no failed program goes on. Then mends all programs,
+/// by a revision or by deleting the row.
 pub(crate) async fn stand_and_mend(rng: &mut Rng, writers: Vec<Writer<'_>>, subscribers: &mut [Subscriber<'_>]) {
     let cluster = writers[0].cluster;
     fail_on_timeout(cluster, "what depends on no failed program does not go on");
     cluster.sleep(STANDING_TIME).await;
     let Reply::Status(status) = retry(cluster, rng, Request::Status).await.0 else { panic!("no status") };
-    let name = |id| cluster.network.programs[id].name[1..].parse::<usize>().expect("a program is named by its index");
-    let failed = BTreeSet::from_iter(status.failures.keys().map(name));
+    let (spec, catalog) = (cluster.history().revisions.present(), cluster.hosts[0].borrow().catalog.clone());
+    let failed = status.failures.keys().filter_map(|id| catalog.network().programs.get(id));
+    let failed = BTreeSet::from_iter(failed.map(|it| it.name[1..].parse().expect("a program is named by its index")));
     let positions = Vec::from_iter(writers.iter().map(|it| (it.source, cluster.history().position(it.source))));
-    let is_spared = |subscriber: &&mut Subscriber| cluster.spec.programs_of(subscriber.queries()).is_disjoint(&failed);
+    let is_spared = |subscriber: &&mut Subscriber| spec.programs_of(subscriber.queries()).is_disjoint(&failed);
     join_all(subscribers.iter_mut().filter(is_spared).map(|subscriber| task(subscriber.catch_up(&positions)))).await;
     cluster.history().standing = Some((status.cut, failed));
 
+    if spec.is_revised && rng.bool() {
+        let mend = |network: &mut RandomNetwork| network.programs.iter_mut().for_each(|it| it.runs_away = false);
+        return Operator { cluster, rng: rng.fork() }.apply(mend).await;
+    }
     cluster.is_mended.set(true);
     for mut writer in writers {
         let symbols = writer.symbols;
@@ -79,8 +86,7 @@ pub(crate) async fn stand_and_mend(rng: &mut Rng, writers: Vec<Writer<'_>>, subs
 impl Record<'_> {
     /// The first cut between two at which some queries have no answer.
     pub(crate) fn first_failure(&self, oracle: &mut Oracle, queries: &[Query], after: Cut, before: Cut) -> Option<Cut> {
-        let (programs, mut passed) = (self.spec.programs_of(queries), self.cuts.range(after.next()..before));
-        passed.find(|(_, vector)| !oracle.failed(&self.positions(vector)).is_disjoint(&programs)).map(|(&cut, _)| cut)
+        self.states(after.next()..before).find(|(_, state)| !oracle.has_answers(queries, state)).map(|(cut, _)| cut)
     }
 
     /// Promise 9. That no event is of a cut at which a program failed, and that none passes over one unless it is merged,
@@ -96,12 +102,17 @@ impl Record<'_> {
             if *at - self.last_write_in(&before.vector) >= retention || self.history.is_void(before.cut) {
                 continue;
             }
-            let programs = self.spec.programs_of(queries);
             let Some(begin) = self.first_failure(oracle, queries, before.cut, end) else {
                 panic!("promise 9: a merged diff from cut {} to {end}, and nothing failed", before.cut)
             };
+            // Another revision has other programs.
+            if before.revision != after.event_header.revision {
+                continue;
+            }
+            let spec = self.spec_of(&self.state_of(before));
+            let programs = spec.programs_of(queries);
             for other in self.history.events.iter().filter(|it| (begin..end).contains(&it.after.event_header.cut)) {
-                let is_spared = !self.spec.programs_of(&other.queries).is_superset(&programs);
+                let is_spared = !spec.programs_of(&other.queries).is_superset(&programs);
                 assert!(is_spared, "promise 9: a gap from {begin} to {end} has cut {}", other.after.event_header.cut);
             }
         }
@@ -110,8 +121,9 @@ impl Record<'_> {
     /// Promise 9. At rest, the status names each program that runs away, and none that could be evaluated.
     pub(crate) fn failed_programs_are_named(&self, oracle: &mut Oracle) {
         let Some((cut, named)) = &self.history.standing else { return };
-        let failed = oracle.failed(&self.positions(self.cuts[cut]));
-        let is_cause = |&program: &usize| self.spec.programs_before(program).is_disjoint(&failed);
+        let (_, state) = self.states(*cut..=*cut).next().expect("a cut that has been heard of");
+        let failed = oracle.failed(&state);
+        let is_cause = |&program: &usize| self.spec_of(&state).programs_before(program).is_disjoint(&failed);
         let causes = BTreeSet::from_iter(failed.iter().copied().filter(is_cause));
         assert!(causes.is_subset(named) && named.is_subset(&failed), "promise 9: {named:?} are named, of {failed:?}");
     }

@@ -15,7 +15,7 @@ use cutwater_log_client::CutVector;
 use cutwater_protocol::{Cut, Epoch, Position, log::Transaction, watch::PieceKind};
 use cutwater_topology::{Publisher, SourceId};
 
-use crate::random_network::Query;
+use crate::{random_network::Query, revisions::Revisions};
 
 /// Some pages of a log, as they were read back.
 pub(crate) struct LogRead {
@@ -40,6 +40,7 @@ pub(crate) struct History {
     /// From a write to its event, in a healthy cluster.
     pub(crate) delays: Vec<Duration>,
     pub(crate) cuts: BTreeMap<Cut, Arc<CutVector>>,
+    pub(crate) revisions: Revisions,
     pub(crate) floor: Cut,
     /// The latest epoch, with the first cut that was heard of it.
     pub(crate) epoch: Option<(Epoch, Cut)>,
@@ -191,7 +192,7 @@ impl History {
             ("cursors too old", self.expiries.iter().filter(|expiry| !expiry.merged).count()),
             ("queries given up", self.failures.len()),
         ];
-        counts.into_iter().map(|(name, count)| (name, count as u64))
+        counts.into_iter().chain(self.revisions.counts()).map(|(name, count)| (name, count as u64))
     }
 }
 

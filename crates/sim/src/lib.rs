@@ -3,7 +3,7 @@
 //! A whole cluster runs in one thread: the real log servers, programs, query evaluators and gateways, in a simulated world.
 //!
 //! ```text
-//!   seed ─▶ scenario ─┬─ random_network ─▶ cluster ◀── nemesis
+//!   seed ─▶ scenario ─┬─ random_network ─▶ cluster ◀── nemesis, operator
 //!                     └─ writers, subscribers ─▶ history ─▶ one checker for each promise ◀── oracle
 //! ```
 //!
@@ -18,16 +18,19 @@ mod explanations;
 mod failures;
 mod history;
 mod nemesis;
+mod operator;
 mod oracle;
 mod promises;
 mod random_network;
 #[cfg(test)]
 mod restarts;
 mod restore;
+mod revisions;
 mod scenario;
 mod subscriber;
+mod supervisors;
 mod transport;
 mod writer;
 
 pub use history::Summary;
-pub use scenario::{run, run_with_failures, run_with_feeds, run_with_workers};
+pub use scenario::{run, run_with_failures, run_with_feeds, run_with_revisions, run_with_workers};

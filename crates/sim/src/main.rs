@@ -12,7 +12,7 @@ use std::{
 };
 
 use clap::Parser;
-use cutwater_sim::{Summary, run, run_with_failures, run_with_feeds, run_with_workers};
+use cutwater_sim::{Summary, run, run_with_failures, run_with_feeds, run_with_revisions, run_with_workers};
 use tracing_subscriber::EnvFilter;
 
 /// After this many seeds, and each time again, it says how far it has come.
@@ -39,6 +39,9 @@ struct Arguments {
     /// Gives programs workers, in runs of all those kinds.
     #[arg(long, conflicts_with_all = ["feeds", "failures"])]
     workers: bool,
+    /// Applies, discards and rolls back revisions, in runs of all those kinds.
+    #[arg(long, conflicts_with_all = ["feeds", "failures", "workers"])]
+    revisions: bool,
     /// Goes on after a seed has failed.
     #[arg(long)]
     keep_going: bool,
@@ -58,7 +61,8 @@ struct Outcome {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, threads, feeds, failures, workers, keep_going, digests, trace } = Arguments::parse();
+    let Arguments { seed, count, threads, feeds, failures, workers, revisions, keep_going, digests, trace } =
+        Arguments::parse();
     if let Some(filter) = trace {
         tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::new(filter))
@@ -77,6 +81,7 @@ fn main() -> ExitCode {
         (true, _) => run_with_feeds,
         (_, true) => run_with_failures,
         _ if workers => run_with_workers,
+        _ if revisions => run_with_revisions,
         _ => run,
     };
     let (next, outcome) = (AtomicU64::new(seed), Mutex::new(Outcome::default()));

@@ -144,7 +144,7 @@ impl Nemesis<'_> {
 
     /// Mostly one node, and a log server as often as not; or else all that share a kind, or any few, or all.
     fn targets(&self, rng: &mut Rng) -> Vec<NodeId> {
-        let (nodes, layout) = (self.cluster.nodes(), &self.cluster.layout);
+        let (nodes, layout) = (self.cluster.nodes(), self.cluster.started.borrow());
         let one = if rng.bool() { self.replicas(rng)[rng.usize(..3)] } else { nodes[rng.usize(..nodes.len())] };
         match (rng.u8(..12), &layout.node(one).kind) {
             (0 | 1, NodeKind::Log { logs }) => {
@@ -327,7 +327,7 @@ impl Nemesis<'_> {
     }
 
     fn announce(&self, fault: Fault, nodes: &[NodeId]) {
-        let names = Vec::from_iter(nodes.iter().map(|&node| &self.cluster.layout.node(node).name));
+        let names = Vec::from_iter(nodes.iter().map(|&node| self.cluster.node(node).name));
         tracing::info!("{fault:?} of {names:?}");
         self.cluster.history().faults += 1;
     }
@@ -340,15 +340,15 @@ impl Nemesis<'_> {
     /// Brings nodes back, and perhaps the network.
     pub(crate) fn heal(&self, nodes: &[NodeId], network: bool) {
         tracing::info!("heals {:?}, network: {network}", Vec::from_iter(nodes.iter().map(|node| node.0)));
-        let mut world = self.cluster.world();
+        let cluster = self.cluster;
         if network {
-            world.heal();
+            cluster.world().heal();
         }
         for &node in nodes {
-            world.disk(node).repair();
-            world.delay_messages(node, Duration::ZERO);
-            world.resume(node);
-            world.start(node);
+            cluster.world().disk(node).repair();
+            cluster.world().delay_messages(node, Duration::ZERO);
+            cluster.world().resume(node);
+            cluster.start(node);
         }
     }
 }

@@ -25,16 +25,26 @@ use crate::{
 /// The rows of each of [`RELATIONS`].
 type Offered = [Rows; 2];
 
+/// All that the answers at a cut depend on.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct State {
+    /// The index of a revision.
+    pub(crate) revision: usize,
+    pub(crate) positions: Vec<Position>,
+}
+
 pub(crate) struct Oracle<'a> {
-    spec: &'a RandomNetwork,
+    /// Each revision's network.
+    specs: Vec<&'a RandomNetwork>,
     /// Each source's rows at each of its positions.
     sources: Vec<Vec<Offered>>,
-    programs: Vec<Rules>,
+    /// By their text.
+    programs: BTreeMap<&'a str, Rules>,
     queries: BTreeMap<Query, Rules>,
-    views: BTreeMap<Vec<Position>, Rc<[Rows]>>,
+    views: BTreeMap<State, Rc<[Rows]>>,
     /// The programs that have no value there.
-    failed: BTreeMap<Vec<Position>, BTreeSet<usize>>,
-    answers: BTreeMap<(Query, Vec<Position>), Rc<Database>>,
+    failed: BTreeMap<State, BTreeSet<usize>>,
+    answers: BTreeMap<(Query, State), Rc<Database>>,
 }
 
 struct Rules {
@@ -54,7 +64,7 @@ impl Rules {
 }
 
 impl<'a> Oracle<'a> {
-    pub(crate) fn new(spec: &'a RandomNetwork, logs: &[Vec<&Edit>]) -> Self {
+    pub(crate) fn new(specs: Vec<&'a RandomNetwork>, logs: &[Vec<&Edit>]) -> Self {
         let replay = |log: &Vec<&Edit>| {
             let mut states = vec![Offered::default()];
             for edit in log {
@@ -62,7 +72,7 @@ impl<'a> Oracle<'a> {
                 edit.clears.iter().for_each(|relation| rows[*relation].clear());
                 edit.deletes.iter().for_each(|(relation, row)| rows[*relation].retain(|old| !old.starts_with(row)));
                 for (relation, row) in &edit.inserts {
-                    if spec.has_feeds && *relation == KEYED {
+                    if specs[0].has_feeds && *relation == KEYED {
                         rows[KEYED].retain(|old| !old.starts_with(&row[..KEY.len()]));
                     }
                     rows[*relation].insert(row.clone());
@@ -72,9 +82,9 @@ impl<'a> Oracle<'a> {
             states
         };
         Oracle {
-            spec,
             sources: logs.iter().map(replay).collect(),
-            programs: spec.programs.iter().map(|program| Rules::new(&program.rules)).collect(),
+            specs,
+            programs: BTreeMap::new(),
             queries: BTreeMap::new(),
             views: BTreeMap::new(),
             failed: BTreeMap::new(),
@@ -82,26 +92,31 @@ impl<'a> Oracle<'a> {
         }
     }
 
-    /// A query's answer, given each source's position.
-    pub(crate) fn answer(&mut self, query: &Query, positions: &[Position]) -> &Rows {
-        let key = (query.clone(), positions.to_vec());
+    /// A query's answer.
+    pub(crate) fn answer(&mut self, query: &Query, state: &State) -> &Rows {
+        let key = (query.clone(), state.clone());
         if !self.answers.contains_key(&key) {
-            let answer = self.evaluate(query, positions);
+            let answer = self.evaluate(query, state);
             self.answers.insert(key.clone(), answer);
         }
         &self.answers[&key]["answer"]
     }
 
-    /// The programs that run away, given each source's position, and those that depend on them.
-    pub(crate) fn failed(&mut self, positions: &[Position]) -> BTreeSet<usize> {
-        self.views(positions);
-        self.failed[positions].clone()
+    /// The programs that run away, and those that depend on them.
+    pub(crate) fn failed(&mut self, state: &State) -> BTreeSet<usize> {
+        self.views(state);
+        self.failed[state].clone()
     }
 
-    fn evaluate(&mut self, query: &Query, positions: &[Position]) -> Rc<Database> {
-        let (views, owner) = (self.views(positions), Constant::Symbol(query.tenant.into()));
+    /// Whether some queries depend on none of those.
+    pub(crate) fn has_answers(&mut self, queries: &[Query], state: &State) -> bool {
+        self.failed(state).is_disjoint(&self.specs[state.revision].programs_of(queries))
+    }
+
+    fn evaluate(&mut self, query: &Query, state: &State) -> Rc<Database> {
+        let (views, owner) = (self.views(state), Constant::Symbol(query.tenant.into()));
         let visible = |&view: &usize| {
-            let sees_all = self.spec.views[view].public || query.tenant == Shard::OPERATOR;
+            let sees_all = self.specs[state.revision].views[view].public || query.tenant == Shard::OPERATOR;
             (format!("v{view}"), views[view].iter().filter(|row| sees_all || row[0] == owner).cloned().collect())
         };
         let inputs = query.views_read().iter().map(visible).collect();
@@ -110,8 +125,9 @@ impl<'a> Oracle<'a> {
         self.queries.entry(query.clone()).or_insert_with(rules).evaluate(inputs)
     }
 
-    fn views(&mut self, positions: &[Position]) -> Rc<[Rows]> {
-        let Oracle { spec, sources, programs, views, failed, .. } = self;
+    fn views(&mut self, state: &State) -> Rc<[Rows]> {
+        let Oracle { specs, sources, programs, views, failed, .. } = self;
+        let (spec, positions) = (specs[state.revision], &state.positions);
         let from_scratch = || {
             let mut derived: Vec<Rc<Database>> = Vec::new();
             let union = |derived: &[Rc<Database>], offers: &[Offer]| -> Rows {
@@ -122,18 +138,19 @@ impl<'a> Oracle<'a> {
                 offers.iter().flat_map(rows).cloned().collect()
             };
             let (failed, trigger) =
-                (failed.entry(positions.to_vec()).or_default(), TRIGGER.map(|it| Constant::Symbol(it.into())));
-            for (index, (program, rules)) in spec.programs.iter().zip(programs).enumerate() {
+                (failed.entry(state.clone()).or_default(), TRIGGER.map(|it| Constant::Symbol(it.into())));
+            for (index, program) in spec.programs.iter().enumerate() {
                 let runs_away = program.runs_away && union(&derived, &program.inputs[0]).contains(&trigger[..]);
                 if runs_away || !spec.programs_before(index).is_disjoint(failed) {
                     failed.insert(index);
                 }
                 let inputs = INPUTS.iter().zip(&program.inputs);
                 let inputs = inputs.map(|(input, from)| (input.to_string(), union(&derived, from))).collect();
+                let rules = programs.entry(&program.rules).or_insert_with(|| Rules::new(&program.rules));
                 derived.push(rules.evaluate(inputs));
             }
             spec.views.iter().map(|view| union(&derived, &view.from)).collect()
         };
-        views.entry(positions.to_vec()).or_insert_with(from_scratch).clone()
+        views.entry(state.clone()).or_insert_with(from_scratch).clone()
     }
 }

@@ -2,9 +2,10 @@
 //!
 //! That everything arrives in the end is required by the scenario, which does not end before.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::RangeBounds, time::Duration};
 
 use cutwater_datalog::plan::Constant;
+use cutwater_gateway::EventHeader;
 use cutwater_log_client::CutVector;
 use cutwater_protocol::{Cut, Position, watch::PieceKind};
 use cutwater_topology::{Publisher, Shard, SourceId};
@@ -12,14 +13,15 @@ use cutwater_topology::{Publisher, Shard, SourceId};
 use crate::{
     failures::Failures,
     history::{Event, Expiry, History, LogRead, Write},
-    oracle::Oracle,
-    random_network::RandomNetwork,
+    oracle::{Oracle, State},
+    random_network::{Query, RandomNetwork},
 };
 
 const NOTIFIED_WITHIN: Duration = Duration::from_secs(2);
 
 /// What the checkers go by.
 pub(crate) struct Record<'a> {
+    /// The first revision, for what they all have in common.
     pub(crate) spec: &'a RandomNetwork,
     pub(crate) history: &'a History,
     /// Every cut that anyone heard of.
@@ -28,17 +30,20 @@ pub(crate) struct Record<'a> {
     logs: Vec<Vec<&'a Write>>,
 }
 
-pub(crate) fn check(spec: &RandomNetwork, retention: Duration, history: &History) {
+pub(crate) fn check(retention: Duration, history: &History) {
+    let specs = Vec::from_iter(history.revisions.in_force.iter().map(|revision| &*revision.spec));
+    let spec = specs[0];
     let cuts = one_chain_of_cuts(history);
     let last = cuts.values().next_back().expect("a cut");
     let logs = sources(spec).map(|source| nothing_lost_or_doubled(history, source, last.position(source))).collect();
     let record = Record { spec, history, cuts, logs };
     record.writes_follow_what_they_name();
     record.no_cut_has_part_of_a_transaction();
+    record.events_name_their_revision();
     record.tenants_see_only_their_own();
     record.subscribers_only_move_forward();
     let edits = Vec::from_iter(record.logs.iter().map(|log| Vec::from_iter(log.iter().map(|write| &write.edit))));
-    let oracle = &mut Oracle::new(spec, &edits);
+    let oracle = &mut Oracle::new(specs, &edits);
     record.answers_are_exact(oracle);
     record.gaps_are_crossed_alike(oracle, retention);
     record.failed_programs_are_named(oracle);
@@ -122,12 +127,12 @@ impl Record<'_> {
         for event @ Event { queries, kind, before, after, .. } in &self.history.events {
             let cut = after.event_header.cut;
             assert!(!event.redundant, "promise 2: the {kind:?} at cut {cut} repeats a row, or deletes an absent one");
-            let named = queries.iter().flat_map(|query| self.spec.sources_of(query));
+            let state = self.state_of(&after.event_header);
+            let named = queries.iter().flat_map(|query| self.spec_of(&state).sources_of(query));
             assert!(named.map(SourceId).all(|id| event.sources.contains(&id)), "promise 2: a source is not named");
             let first = before.as_ref().filter(|_| *kind != PieceKind::Merged).map_or(cut, |it| it.event_header.cut);
-            let programs = self.spec.programs_of(queries);
-            for (passed, vector) in self.cuts.range(first..=cut) {
-                let has_answers = oracle.failed(&self.positions(vector)).is_disjoint(&programs);
+            for (passed, state) in self.states(first..=cut) {
+                let has_answers = oracle.has_answers(queries, &state);
                 assert!(
                     has_answers,
                     "promise 2: the {kind:?} at cut {cut} speaks of cut {passed}, where a program failed"
@@ -136,9 +141,9 @@ impl Record<'_> {
             if let Some(before) = before.as_ref().filter(|_| *kind != PieceKind::Merged) {
                 let changed = before.answers != after.answers;
                 assert_eq!(changed, *kind == PieceKind::Diff, "promise 2: the {kind:?} at cut {cut} is misnamed");
-                for (passed, vector) in self.cuts.range(before.event_header.cut.next()..cut) {
+                for (passed, state) in self.states(before.event_header.cut.next()..cut) {
                     for (query, held) in queries.iter().zip(&before.answers) {
-                        let same = oracle.answer(query, &self.positions(vector)) == held;
+                        let same = oracle.answer(query, &state) == held;
                         assert!(
                             same,
                             "promise 2: {query:?} changed at cut {passed}, and no diff came before cut {cut}"
@@ -147,7 +152,7 @@ impl Record<'_> {
                 }
             }
             for (query, held) in queries.iter().zip(&after.answers) {
-                let right = oracle.answer(query, &self.positions(&after.event_header.vector));
+                let right = oracle.answer(query, &state);
                 let wrong = || format!("{:.300}", format!("{:?}", Vec::from_iter(right.symmetric_difference(held))));
                 assert!(right == held, "promise 2: after the {kind:?} at cut {cut}, {query:?} is wrong in {}", wrong());
             }
@@ -213,7 +218,10 @@ impl Record<'_> {
             for (query, answer) in
                 queries.iter().zip(&after.answers).filter(|(query, _)| query.tenant != Shard::OPERATOR)
             {
-                let public = query.views_read().iter().any(|&view| self.spec.views[view].public);
+                let public = query
+                    .views_read()
+                    .iter()
+                    .any(|&view| self.spec_of(&self.state_of(&after.event_header)).views[view].public);
                 let own = answer.iter().all(|row| row[0] == Constant::Symbol(query.tenant.into()));
                 assert!(
                     public || own,
@@ -228,10 +236,11 @@ impl Record<'_> {
         }
     }
 
-    /// Promise 7. That a runaway is ended ahead of any event is a case of promise 2.
+    /// Promise 7, and a revision breaks only the queries that it must and may. That a runaway is ended ahead of any event is a case of promise 2.
     fn only_runaways_fail(&self) {
         for queries in &self.history.failures {
-            assert!(queries.iter().any(|query| query.runaway), "promise 7: one of {queries:?} failed");
+            let may_fail = |query: &Query| query.runaway || self.history.revisions.may_have_broken(query);
+            assert!(queries.iter().any(may_fail), "promise 7: one of {queries:?} failed");
         }
     }
 
@@ -240,7 +249,22 @@ impl Record<'_> {
         self.included(vector).map(|write| write.first_sent).max().unwrap_or_default()
     }
 
-    pub(crate) fn positions(&self, vector: &CutVector) -> Vec<Position> {
+    /// The cuts in a range that anyone has heard of, and whose revision is known.
+    pub(crate) fn states(&self, cuts: impl RangeBounds<Cut>) -> impl Iterator<Item = (Cut, State)> {
+        self.cuts.range(cuts).filter_map(|(&cut, vector)| {
+            Some((cut, State { revision: self.history.revisions.at(cut)?, positions: self.positions(vector) }))
+        })
+    }
+
+    pub(crate) fn state_of(&self, event: &EventHeader) -> State {
+        State { revision: event.revision as usize - 1, positions: self.positions(&event.vector) }
+    }
+
+    pub(crate) fn spec_of(&self, state: &State) -> &RandomNetwork {
+        &self.history.revisions.in_force[state.revision].spec
+    }
+
+    fn positions(&self, vector: &CutVector) -> Vec<Position> {
         sources(self.spec).map(|source| vector.position(source)).collect()
     }
 

@@ -19,6 +19,9 @@ pub(crate) const COLUMNS: &str = "(tenant: symbol, a: symbol, b: symbol)";
 pub(crate) const KEYED: usize = 1;
 pub(crate) const KEY: [usize; 2] = [0, 1];
 
+/// The work that one query may do in one cut: far more than an honest one needs, and yet cheap to use up.
+const WORK: u64 = 20_000;
+
 /// Ways to derive `OUT` from `LEFT` and `RIGHT`.
 const RULES: [&str; 8] = [
     "OUT(t, a, b) :- LEFT(t, a, b).",
@@ -39,8 +42,15 @@ const RUNAWAY_MEANING: &str = r#"OUT("", "", "") :- LEFT(_, "0", "1")."#;
 /// A relation of a source or of a program: the index of that among both, sources first, and one of [`RELATIONS`].
 pub(crate) type Offer = (usize, usize);
 
+#[derive(Clone, Default)]
 pub(crate) struct RandomNetwork {
     pub(crate) sources: usize,
+    /// Whether the last of those has yet to be added, or has been removed.
+    pub(crate) lacks_last_source: bool,
+    /// Whether the sources declare their relations in the other order.
+    pub(crate) is_schema_reversed: bool,
+    /// Whether an operator applies revisions.
+    pub(crate) is_revised: bool,
     /// Whether writers do as feeds do: they use keys, clear relations, and send transactions in parts.
     pub(crate) has_feeds: bool,
     pub(crate) failures: Failures,
@@ -49,6 +59,7 @@ pub(crate) struct RandomNetwork {
     pub(crate) views: Vec<View>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Program {
     pub(crate) workers: u32,
     pub(crate) rules: String,
@@ -58,6 +69,7 @@ pub(crate) struct Program {
     pub(crate) runs_away: bool,
 }
 
+#[derive(Clone)]
 pub(crate) struct View {
     pub(crate) from: Vec<Offer>,
     /// If not, each tenant sees its own rows.
@@ -78,13 +90,7 @@ impl RandomNetwork {
         let sources = rng.usize(1..=3);
         let programs: Vec<_> = (0..rng.usize(0..=4)).map(|index| Program::new(rng, sources + index)).collect();
         let view = |_| View { from: union(rng, sources + programs.len()), public: rng.u8(..4) == 0 };
-        RandomNetwork {
-            sources,
-            has_feeds: false,
-            failures: Failures::Never,
-            views: (0..3).map(view).collect(),
-            programs,
-        }
+        RandomNetwork { sources, views: (0..3).map(view).collect(), programs, ..RandomNetwork::default() }
     }
 
     /// One in which at least one program can fail.
@@ -150,8 +156,8 @@ impl RandomNetwork {
         };
         let names = |offers: &[Offer]| format!("{:?}", Vec::from_iter(offers.iter().map(name)));
         let keys = if self.has_feeds { "\nkeys.f = ['tenant', 'a']" } else { "" };
-        let mut lines =
-            Vec::from_iter((0..self.sources).map(|index| format!("[sources.s{index}]\nschema = 'source.dl'{keys}")));
+        let sources = 0..self.sources - usize::from(self.lacks_last_source);
+        let mut lines = Vec::from_iter(sources.map(|index| format!("[sources.s{index}]\nschema = 'source.dl'{keys}")));
         for (index, program) in self.programs.iter().enumerate() {
             lines.push(format!("[programs.p{index}]\nrules = 'p{index}.dl'\nworkers = {}", program.workers));
             if program.runs_away {
@@ -165,21 +171,23 @@ impl RandomNetwork {
             let audience = if view.public { "public = true" } else { "tenant_column = 'tenant'" };
             lines.push(format!("[views.v{index}]\nfrom = {}\n{audience}", names(&view.from)));
         }
+        lines.push(format!("[quotas.default]\nwork = {WORK}"));
         lines.join("\n")
     }
 
     pub(crate) fn definition(&self) -> Definition {
-        let schema = RELATIONS.map(|relation| format!(".decl {relation}{COLUMNS}\n")).concat();
+        let mut schema = RELATIONS.map(|relation| format!(".decl {relation}{COLUMNS}\n"));
+        schema.rotate_left(usize::from(self.is_schema_reversed));
         let paths = Vec::from_iter((0..self.programs.len()).map(|index| format!("p{index}.dl")));
         let text = |program: &Program| program.rules.clone() + if program.runs_away { failures::RUNAWAY } else { "" };
         let texts = Vec::from_iter(self.programs.iter().map(text));
         let rules = paths.iter().zip(&texts).map(|(path, text)| (&**path, &**text));
-        Definition::new(&self.manifest(), rules.chain([("source.dl", &*schema)]))
+        Definition::new(&self.manifest(), rules.chain([("source.dl", &*schema.concat())]))
     }
 }
 
 impl Program {
-    fn new(rng: &mut Rng, earlier: usize) -> Program {
+    pub(crate) fn new(rng: &mut Rng, earlier: usize) -> Program {
         let mut rules = RELATIONS.map(|output| format!(".decl {output}{COLUMNS} .output {output}\n")).concat();
         if rng.u8(..20) == 0 {
             return Program {
@@ -228,7 +236,7 @@ fn instantiate(rules: &str, output: &str, [left, right]: [&str; 2]) -> String {
 }
 
 /// One or two relations of the first so many producers, and more often of the later ones, which makes long paths.
-fn union(rng: &mut Rng, producers: usize) -> Vec<Offer> {
+pub(crate) fn union(rng: &mut Rng, producers: usize) -> Vec<Offer> {
     let count = if rng.u8(..3) == 0 { 2 } else { 1 };
     let offer = |_| (rng.usize(..producers).max(rng.usize(..producers)), rng.usize(..RELATIONS.len()));
     let mut offers: Vec<_> = (0..count).map(offer).collect();

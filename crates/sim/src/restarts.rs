@@ -56,11 +56,10 @@ fn restart_with((workers, has_small_steps): (u32, bool), replay_steps: u32) {
     let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).");
     let programs = vec![Program { rules, workers, inputs: vec![vec![(0, 0)]], runs_away: false }];
     let spec = RandomNetwork {
-        has_feeds: false,
-        failures: Default::default(),
         sources: 1,
         programs,
         views: vec![View { from: vec![(1, 0)], public: true }],
+        ..RandomNetwork::default()
     };
     let placement = Placement { shards: Some(1), ..Placement::default() };
     let cluster = &Cluster::new(World::new(13), spec, &placement, RETENTION);
@@ -116,7 +115,7 @@ async fn restart_each(cluster: &Cluster) {
 }
 
 async fn keep_writing(cluster: &Cluster) {
-    let row = |sign, count: u64| encode(sign, &[(0, vec![Constant::Symbol(count.to_string().into()); 3])]);
+    let row = |sign, count: u64| encode(sign, &[(0, vec![Constant::Symbol(count.to_string().into()); 3])], [0, 1]);
     for seq in (1..).take_while(|_| !cluster.closing.get()) {
         let idempotency_key = Some(IdempotencyKey { producer: "writer".into(), seq });
         let (deletes, inserts) = (row(Sign::Delete, seq - 1), row(Sign::Insert, seq));

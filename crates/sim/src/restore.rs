@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use cutwater_runtime::NodeId;
 use fastrand::Rng;
 
 use crate::{
+    cluster::RECORDER,
     promises,
     scenario::{fail_on_timeout, random_duration},
     subscriber::Subscriber,
@@ -32,16 +32,16 @@ pub(crate) async fn restore_the_logs(rng: &mut Rng, mut writer: Writer<'_>, mut 
     let (checkpoint, held) = (cluster.history().checkpoint(), subscriber.accumulated.clone());
     logs.iter().for_each(|&log| cluster.world().start(log));
     write_and_follow(rng, 10, &mut writer, &mut subscriber).await;
-    promises::check(&cluster.spec, cluster.retention, &cluster.history());
+    promises::check(cluster.retention, &cluster.history());
 
     tracing::info!("the logs are restored");
-    let (recorder, share) = (NodeId(cluster.layout.nodes.len()), [0.0, 0.5, 1.0][rng.usize(..3)]);
-    let stopped = derived.into_iter().filter(|_| rng.f32() < share).chain(logs.clone()).chain([recorder]);
+    let share = [0.0, 0.5, 1.0][rng.usize(..3)];
+    let stopped = derived.into_iter().filter(|_| rng.f32() < share).chain(logs.clone()).chain([RECORDER]);
     let stopped = Vec::from_iter(stopped);
     stopped.iter().for_each(|&node| cluster.world().kill(node));
     logs.iter().zip(copies).for_each(|(&log, copy)| cluster.world().disk(log).restore(copy));
     cluster.history().roll_back(checkpoint);
-    stopped.iter().for_each(|&node| cluster.world().start(node));
+    stopped.iter().for_each(|&node| cluster.start(node));
 
     let undone = std::mem::replace(&mut subscriber.accumulated, held).expect("it has caught up");
     subscriber.expect_gone(&undone).await;

@@ -18,13 +18,15 @@ use fastrand::Rng;
 
 use crate::{
     Summary,
-    cluster::{Cluster, Task, join_all, task},
+    cluster::{Cluster, Task, alongside, join_all, task},
     failures::{Failures, stand_and_mend},
     nemesis::{Fault, Nemesis},
+    operator::{Operator, settle},
     promises,
     random_network::RandomNetwork,
     restore::restore_the_logs,
     subscriber::Subscriber,
+    supervisors::{keep_hosts_behind, supervise},
     transport::retry,
     writer::Writer,
 };
@@ -58,6 +60,11 @@ pub fn run_with_workers(seed: u64) -> Summary {
     run_seed(seed, RandomNetwork::with_workers)
 }
 
+/// Any of those, while an operator applies revisions.
+pub fn run_with_revisions(seed: u64) -> Summary {
+    run_seed(seed, RandomNetwork::with_revisions)
+}
+
 fn run_seed(seed: u64, network: fn(&mut Rng) -> RandomNetwork) -> Summary {
     let mut rng = Rng::with_seed(seed);
     let spec = network(&mut rng);
@@ -70,10 +77,14 @@ fn run_seed(seed: u64, network: fn(&mut Rng) -> RandomNetwork) -> Summary {
     let retention = Duration::from_secs([1, 2, 3, 5, 600][rng.usize(..5)]);
     tracing::info!("{placement:?}, a retention of {retention:?}, and\n{}", spec.manifest());
     let cluster = Cluster::new(World::new(seed), spec, &placement, retention);
-    cluster.block_on(run_scenario(&cluster, rng));
+    if cluster.spec.is_revised {
+        cluster.block_on(alongside(run_scenario(&cluster, rng.fork()), supervise(&cluster, rng)));
+    } else {
+        cluster.block_on(run_scenario(&cluster, rng));
+    }
 
     let (history, world) = (cluster.history(), cluster.world());
-    promises::check(&cluster.spec, retention, &history);
+    promises::check(retention, &history);
     let false_alarm =
         world.fatal_errors().iter().find(|(_, why)| history.restores == 0 && why.contains("were restored"));
     assert_eq!(false_alarm, None, "a node stops for a restore, and there was none");
@@ -149,20 +160,33 @@ async fn run_fault_phases(cluster: &Cluster, mut rng: Rng) {
         cluster.world().set_latencies(if rng.bool() { Latencies::ROUGH } else { Latencies::CALM });
         let end = cluster.now() + Duration::from_secs(rng.u64(4..=30) / phases);
         let nemesis = Nemesis { cluster, faults: &faults, end, lossy_replica: rng.usize(..3) };
-        join_all((0..rng.usize(1..=3)).map(|_| task(nemesis.inject_faults(rng.fork())))).await;
+        let mut tasks = Vec::from_iter((0..rng.usize(1..=3)).map(|_| task(nemesis.inject_faults(rng.fork()))));
+        if cluster.spec.is_revised && rng.bool() {
+            tasks.push(task(keep_hosts_behind(cluster, rng.fork(), end)));
+        }
+        let operators = if cluster.spec.is_revised { rng.usize(1..=2) } else { 0 };
+        let operators = Vec::from_iter((0..operators).map(|_| task(Operator { cluster, rng: rng.fork() }.run())));
+        alongside(join_all(tasks), join_all(operators)).await;
         if cluster.is_short_of_memory.replace(false) {
-            let is_program = |node: &NodeId| matches!(cluster.layout.node(*node).kind, NodeKind::Program { .. });
+            let is_program = |node: &NodeId| matches!(cluster.node(*node).kind, NodeKind::Program { .. });
             cluster.nodes().into_iter().filter(is_program).for_each(|node| cluster.world().kill(node));
         }
         nemesis.heal(&cluster.nodes(), true);
         cluster.world().set_latencies(Latencies::CALM);
         cluster.closing.set(phase == phases);
+        if cluster.spec.is_revised && phase == phases {
+            // The last source's writers wait for this, and no revision that is still on its way can come after it.
+            Operator { cluster, rng: rng.fork() }.apply(|network| network.lacks_last_source = false).await;
+        }
         recover(cluster, &mut rng).await;
         if phase == phases {
             cluster.sleep_until(end + SETTLING_TIME).await;
             recover(cluster, &mut rng).await;
         } else if rng.u8(..6) == 0 {
             fail_on_timeout(cluster, "a trusted disk starts no epoch");
+            if cluster.spec.is_revised {
+                Operator { cluster, rng: rng.fork() }.revise().await;
+            }
             nemesis.force_an_epoch(&mut rng).await;
             recover(cluster, &mut rng).await;
         }
@@ -176,6 +200,7 @@ async fn recover(cluster: &Cluster, rng: &mut Rng) {
         Reply::Status(status) => *status,
         reply => panic!("a request for the status is answered with {reply:?}"),
     };
+    settle(cluster).await;
     fail_on_timeout(cluster, "the cut log does not answer");
     let cut = status().await.cut;
     fail_on_timeout(cluster, "a node does not catch up");
@@ -187,6 +212,11 @@ async fn recover(cluster: &Cluster, rng: &mut Rng) {
     fail_on_timeout(cluster, "the floor does not rise");
     let floor = cluster.history().floor;
     while cluster.closing.get() && cluster.retention < SETTLING_TIME && cluster.history().floor == floor {
+        cluster.sleep(Duration::from_millis(500)).await;
+    }
+    fail_on_timeout(cluster, "a replaced revision is not collected");
+    let has_replaced = || cluster.hosts.iter().any(|host| host.borrow().catalog.revisions.len() > 1);
+    while cluster.closing.get() && cluster.retention < SETTLING_TIME && has_replaced() {
         cluster.sleep(Duration::from_millis(500)).await;
     }
 }

@@ -279,9 +279,9 @@ impl<'a> Subscriber<'a> {
     /// Takes one reply, if one comes in time, and says whether the stream goes on.
     async fn take(&mut self, stream: &mut Stream<'a>, deadline: Duration, expected: &[ErrorCode]) -> Option<bool> {
         let reply = stream.exchange.next(deadline).await?;
-        let goes_on = matches!(reply, Reply::Opened(_) | Reply::Piece(..));
+        let goes_on = matches!(reply, Reply::Opened(_) | Reply::Sources(_) | Reply::Piece(..));
         match reply {
-            Reply::Opened(sources) => stream.sources = sources,
+            Reply::Opened(sources) | Reply::Sources(sources) => stream.sources = sources,
             Reply::Piece(event_header, piece) => {
                 assert!(
                     piece.cut == event_header.cut && stream.pieces.iter().all(|first| first.cut == piece.cut),
@@ -366,6 +366,9 @@ impl<'a> Subscriber<'a> {
     async fn expect(&mut self, begin: WatchStart, refusal: ErrorCode, what: &str) {
         let request = Request::Watch(self.watch(begin));
         if let Some(reply) = attempt(self.cluster, &mut self.rng, request).await {
+            if code(&reply) == Some(ErrorCode::QueryFailed) && self.cluster.spec.is_revised {
+                return self.cluster.history().failures.push(self.queries.clone());
+            }
             assert_eq!(code(&reply), Some(refusal), "{what} is answered with {reply:?}");
         }
     }

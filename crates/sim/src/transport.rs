@@ -7,12 +7,14 @@ use std::{
     cell::RefCell,
     collections::{BTreeMap, VecDeque},
     rc::Rc,
+    sync::Arc,
     time::Duration,
 };
 
 use cutwater_api::ErrorCode;
 use cutwater_gateway::{Gateway, Reply, Request, RequestId};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role};
+use cutwater_topology::{Catalog, Network, Reconfigure};
 use fastrand::Rng;
 
 use crate::{cluster::Cluster, scenario::random_duration};
@@ -46,6 +48,12 @@ enum Command {
 impl SimulatedGateway {
     pub(crate) fn new(gateway: Gateway, replies: Rc<RefCell<Replies>>) -> Self {
         SimulatedGateway { gateway, commands: Vec::new(), replies }
+    }
+}
+
+impl Reconfigure for SimulatedGateway {
+    fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
+        self.gateway.reconfigure(io, catalog)
     }
 }
 
@@ -94,7 +102,9 @@ impl<'a> Exchange<'a> {
         replies.queues.insert(request_id, VecDeque::new());
         tracing::debug!("{:?} request {} to {gateway:?}: {:.400}", cluster.now(), request_id.0, format!("{request:?}"));
         let exchange = Exchange { cluster, gateway, deaths: cluster.world().deaths(gateway), request_id };
-        if !exchange.send(Command::Submit(request)) {
+        let network =
+            cluster.world().try_role(gateway).map(|it: &SimulatedGateway| it.gateway.catalog().network().clone());
+        if !network.and_then(|network| admit(&network, request)).is_some_and(|it| exchange.send(Command::Submit(it))) {
             replies.queues.insert(request_id, [Reply::Interrupted].into());
         }
         exchange
@@ -129,6 +139,17 @@ impl Drop for Exchange<'_> {
             self.send(Command::Cancel);
             self.cluster.replies.borrow_mut().queues.remove(&self.request_id);
         }
+    }
+}
+
+/// What the HTTP handlers make of a request, by the network that their gateway has at the time.
+fn admit(network: &Network, request: Request) -> Option<Request> {
+    match request {
+        Request::Register(query) => Request::register(network, query.tenant, query.name, query.text).ok(),
+        Request::Write { source, .. } | Request::Read { source, .. } | Request::LatestWrite { source, .. } => {
+            network.sources.get(source.0).filter(|source| !source.is_removed).map(|_| request)
+        }
+        request => Some(request),
     }
 }
 

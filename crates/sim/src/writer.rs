@@ -94,7 +94,7 @@ impl Writer<'_> {
 
     async fn send(&mut self, seq: u64, edits: Vec<Edit>, part: Part) -> Option<Position> {
         let (cluster, source, continued) = (self.cluster, self.source, part == Part::Continued);
-        let count = edits.len() as u64;
+        let (count, ids) = (edits.len() as u64, self.relation_ids().await);
         let other = SourceId(self.rng.usize(..cluster.spec.sources));
         // Any position may be followed, so one within a batch too.
         let followed = Position(cluster.history().position(other).0.saturating_sub(self.rng.u64(..3)));
@@ -107,7 +107,7 @@ impl Writer<'_> {
         };
         let (mut batch, index) = (BatchBuilder::default(), cluster.history().writes.len());
         if cluster.spec.has_feeds {
-            batch.declare_key(KEYED, &KEY);
+            batch.declare_key(ids[KEYED], &KEY);
         }
         for (number, edit) in (0..).zip(edits) {
             let transaction = Transaction {
@@ -115,11 +115,11 @@ impl Writer<'_> {
                 follows: header.follows.clone(),
                 checkpoint: header.checkpoint.clone().filter(|_| number + 1 == count),
                 continued,
-                clears: edit.clears.clone(),
-                deletes: encode(Sign::Delete, &edit.deletes),
-                inserts: encode(Sign::Insert, &edit.inserts),
+                clears: edit.clears.iter().map(|&relation| ids[relation]).collect(),
+                deletes: encode(Sign::Delete, &edit.deletes, ids),
+                inserts: encode(Sign::Insert, &edit.inserts, ids),
             };
-            edit.clears.iter().for_each(|&relation| batch.clear(relation));
+            transaction.clears.iter().for_each(|&relation| batch.clear(relation));
             batch.push_transaction(&transaction.deletes, &transaction.inserts);
             let (first_sent, acknowledged) = (cluster.now(), Vec::new());
             cluster.history().writes.push(Write { source, batch: index, edit, transaction, first_sent, acknowledged });
@@ -152,6 +152,17 @@ impl Writer<'_> {
         Some(position)
     }
 
+    /// What the cluster has numbered its source's [`RELATIONS`], once a revision has added that.
+    async fn relation_ids(&self) -> [usize; 2] {
+        let known = || {
+            let catalog = self.cluster.hosts[self.source.0].borrow().catalog.clone();
+            let relations = &catalog.network().sources.get(self.source.0)?.relations;
+            let [e, f] = RELATIONS.map(|name| relations.iter().position(|relation| relation.name == name));
+            Some([e?, f?])
+        };
+        self.cluster.wait(Duration::MAX, known).await.expect("no deadline")
+    }
+
     /// Asks where it left off.
     async fn confirm(&mut self, latest: LatestWrite) {
         let request = Request::LatestWrite { source: self.source, producer: self.producer.clone().expect("a name") };
@@ -164,7 +175,11 @@ impl Writer<'_> {
     async fn reuse_seq(&mut self, seq: u64) {
         let transaction = Transaction {
             idempotency_key: self.producer.clone().map(|producer| IdempotencyKey { producer, seq }),
-            inserts: encode(Sign::Insert, &[(0, vec![Constant::Symbol("misuse".into()); 3])]),
+            inserts: encode(
+                Sign::Insert,
+                &[(0, vec![Constant::Symbol("misuse".into()); 3])],
+                self.relation_ids().await,
+            ),
             ..Transaction::default()
         };
         let request = Request::Write { source: self.source, batch: transaction.into() };
@@ -215,11 +230,14 @@ impl Writer<'_> {
     }
 }
 
-pub(crate) fn encode(sign: Sign, rows: &[(usize, Vec<Constant>)]) -> Vec<(usize, Changes)> {
+pub(crate) fn encode(sign: Sign, rows: &[(usize, Vec<Constant>)], ids: [usize; 2]) -> Vec<(usize, Changes)> {
     let mut changes = RELATIONS.map(|_| ChangesBuilder::default());
     for (relation, row) in rows {
         let null = (row.len() == KEY.len()).then_some(Value::NULL);
         changes[*relation].push_values(sign, row.iter().map(Constant::value).chain(null));
     }
-    changes.iter_mut().map(ChangesBuilder::finish).enumerate().filter(|(_, changes)| !changes.is_empty()).collect()
+    ids.into_iter()
+        .zip(changes.iter_mut().map(ChangesBuilder::finish))
+        .filter(|(_, changes)| !changes.is_empty())
+        .collect()
 }
