@@ -31,6 +31,8 @@ enum Message {
     Dataflow(Bytes),
     /// Some worker has outgrown its memory, so the sender takes no more steps.
     Halt(Halt),
+    /// Its version has been replaced, and the sender's stream has every cut that is needed of it.
+    Finished,
 }
 
 /// Where a worker has halted.
@@ -53,6 +55,8 @@ pub(super) struct Group {
     peers: Vec<Option<Peer>>,
     is_formed: bool,
     is_lost: bool,
+    /// Whether this worker has said so, since the group formed.
+    has_finished: bool,
     current: EvaluationId,
     /// What this worker has said of the current evaluation, and the cut at which all have agreed to start it.
     own: Option<Statements>,
@@ -72,6 +76,7 @@ struct Peer {
 struct Session {
     link: Link,
     has_answered: bool,
+    has_finished: bool,
     /// Of the current evaluation, and of later ones if it is ahead.
     evaluations: BTreeMap<EvaluationId, Statements>,
 }
@@ -92,7 +97,7 @@ impl Group {
             (node != me).then_some(Peer { node, dialer, session: None })
         };
         let (peers, current) = (workers.iter().map(peer).collect(), EvaluationId::default());
-        Group { peers, is_formed: false, is_lost: false, current, own: None, start: None, inbox: Vec::new() }
+        Group { peers, is_formed: false, is_lost: false, has_finished: false, current, own: None, start: None, inbox: Vec::new() }
     }
 
     /// Takes an event on a link of `Service::Group`.
@@ -152,7 +157,7 @@ impl Group {
     /// Closes its links, and begins to form again.
     pub(super) fn dissolve(&mut self, io: &mut dyn Io) {
         self.peers.iter_mut().flatten().for_each(|peer| peer.disconnect(io));
-        (self.is_formed, self.is_lost) = (false, false);
+        (self.is_formed, self.is_lost, self.has_finished) = (false, false, false);
         self.begin(EvaluationId::default());
     }
 
@@ -260,6 +265,14 @@ impl Group {
         self.statements().map(|said| said?.halt.as_ref())
     }
 
+    /// Says that this worker needs no later cut. Returns whether none does, so that it may stop.
+    pub(super) fn finish(&mut self, io: &mut dyn Io) -> bool {
+        if self.is_formed && !std::mem::replace(&mut self.has_finished, true) {
+            self.broadcast(io, &Message::Finished);
+        }
+        self.is_formed && !self.is_lost && self.sessions().all(|session| session.has_finished)
+    }
+
     fn begin(&mut self, evaluation: EvaluationId) {
         (self.current, self.own, self.start, self.inbox) = (evaluation, None, None, Vec::new());
         for session in self.peers.iter_mut().flatten().filter_map(|peer| peer.session.as_mut()) {
@@ -300,13 +313,14 @@ impl Peer {
 impl Session {
     fn open(io: &mut dyn Io, link: Link) -> Session {
         io.send(link, &Message::Hello);
-        Session { link, has_answered: false, evaluations: BTreeMap::new() }
+        Session { link, has_answered: false, has_finished: false, evaluations: BTreeMap::new() }
     }
 
     /// Takes note of a message, or gives it back if it is for the dataflow of the current evaluation.
     fn receive(&mut self, message: Message, current: EvaluationId) -> Option<Bytes> {
         match (message, self.evaluations.iter_mut().next_back()) {
             (Message::Hello, _) => self.has_answered = true,
+            (Message::Finished, _) => self.has_finished = true,
             (Message::Start(id, start, kept), _) => _ = self.evaluations.insert(id, Statements::new(start, kept)),
             (Message::Lineage(lineage), Some((_, said))) => said.lineage = lineage,
             (Message::Halt(halt), Some((_, said))) => said.halt = Some(halt),

@@ -313,7 +313,7 @@ impl Role for ProgramNode {
             self.start_again(io);
         }
         let forming = self.group.form(io);
-        if let Some(end) = self.end_of_span() {
+        if let Some(end) = self.end_of_span(io) {
             return self.serve_only(io, end);
         }
         let Pending { is_behind, deadline } = match self.state {

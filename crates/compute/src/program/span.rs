@@ -25,10 +25,11 @@ impl ProgramNode {
         }
     }
 
-    /// The cut that it has come to, if nobody needs a later one. Workers go on, as one that restarts needs all the others.
-    pub(super) fn end_of_span(&self) -> Option<(Epoch, Cut)> {
-        let reached = self.inlet.epoch().zip(self.cut).filter(|_| self.setup.program.workers == 1)?;
-        (reached >= self.span.until?).then_some(reached)
+    /// The last cut of its stream, if nobody needs a later one of any worker. So a copy that starts with that loads nothing.
+    pub(super) fn end_of_span(&mut self, io: &mut dyn Io) -> Option<(Epoch, Cut)> {
+        let until = self.span.until?;
+        let reached = self.outlet.stream(self.publisher).extent().map(|kept| (kept.epoch, kept.upper))?;
+        (reached >= until && self.group.finish(io)).then_some(reached)
     }
 
     /// Lets go of its inputs and its rows, and serves its stream.

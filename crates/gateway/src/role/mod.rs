@@ -276,8 +276,8 @@ impl Gateway {
 
     /// `has_leader` starts the search for a leader, so it is called for every log, and not only up to the first without one.
     fn discover(&mut self) {
-        let sources =
-            (0..self.shared.catalog.network().sources.len()).map(|source| Publisher::Source(SourceId(source)));
+        let sources = self.shared.catalog.network().sources.iter().enumerate().filter(|(_, source)| !source.is_removed);
+        let sources = sources.map(|(source, _)| Publisher::Source(SourceId(source)));
         let leaderless = sources.chain([Publisher::Registry]).filter(|&log| !self.shared.logs.has_leader(log)).count();
         self.has_discovered_all = leaderless == 0 && self.watches.can_be_served();
     }

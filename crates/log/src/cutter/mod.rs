@@ -256,11 +256,11 @@ impl Cutter {
         };
         let observed = self.observed.iter().map(|observed| observed.furthest).enumerate();
         let heads: Vec<_> = observed.filter(|&(slot, head)| head > cuts.head(slot)).collect();
-        let is_new_generation =
-            |&(slot, head): &(usize, Head)| generation(head.end.term) > generation(cuts.head(slot).end.term);
+        let is_new_generation = |&(slot, head): &(usize, Head)| !cuts.is_continued_by(slot, head);
         if generation(term) > generation(cuts.entry.term) || heads.iter().any(is_new_generation) {
-            let confirmed =
-                self.observed.iter().all(|log| log.confirmed.is_some_and(|at| now - at < CONFIRMATION_LASTS));
+            // A log that no cut has anything of, as that of a staged source, may never have had a leader.
+            let mut logs = self.observed.iter().enumerate().filter(|&(slot, _)| cuts.head(slot) > Head::default());
+            let confirmed = logs.all(|(_, log)| log.confirmed.is_some_and(|at| now - at < CONFIRMATION_LASTS));
             return confirmed.then(|| CutEntry {
                 begins: Begins::Epoch(io.random()),
                 time,

@@ -77,6 +77,12 @@ impl Cuts {
         self.heads.get(slot).copied().unwrap_or_default()
     }
 
+    /// Whether a later head of a log has all that cuts have had of it. One of a later generation may have lost some.
+    pub(crate) fn is_continued_by(&self, slot: usize, head: Head) -> bool {
+        let known = self.head(slot);
+        head > known && (known == Head::default() || generation(head.end.term) == generation(known.end.term))
+    }
+
     pub(super) fn apply(&mut self, entry: CutEntry, end: EntryId, effects: &mut Effects) -> Reply {
         self.emit_time(effects, Sign::Delete);
         self.cut = if self.epoch.is_some() { self.cut.next() } else { Cut(0) };
@@ -105,9 +111,7 @@ impl Cuts {
         }
         for (slot, head) in entry.heads {
             self.heads.resize(self.heads.len().max(slot + 1), Head::default());
-            let known = self.heads[slot];
-            let continues = head > known && generation(head.end.term) == generation(known.end.term);
-            if continues || begins_epoch {
+            if self.is_continued_by(slot, head) || begins_epoch {
                 self.emit_head(effects, Sign::Delete, slot);
                 self.heads[slot] = head;
                 self.emit_head(effects, Sign::Insert, slot);
