@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cut, Epoch};
+use crate::{Cut, Epoch, Lineage};
 
 /// Some gaps. Each begins at its first cut, and ends at the first cut after it. The last may still be open.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +25,8 @@ pub struct GapNotice {
     pub cut: Cut,
     /// All that end above the floor.
     pub gaps: Gaps,
+    /// The branches of the cuts, for a version that has been replaced and follows no input any more.
+    pub lineage: Lineage,
 }
 
 impl Gaps {

@@ -51,7 +51,7 @@ pub(crate) struct Cluster {
     pub(crate) layout: Arc<Layout>,
     /// With every node that has been started, of any revision.
     pub(crate) started: RefCell<Layout>,
-    /// Those of them that a later catalog has stopped for good.
+    /// Those of them that a later catalog has stopped.
     removed: RefCell<BTreeSet<NodeId>>,
     pub(crate) hosts: [Rc<RefCell<Host>>; HOSTS],
     pub(crate) gateways: Vec<NodeId>,
@@ -119,8 +119,11 @@ impl Cluster {
         cluster
     }
 
-    /// Starts a node for the first time. Each time that it starts, it goes by the catalog that its host then has.
+    /// Starts a node that is new, or has been removed. Each time that it starts, it goes by the catalog that its host then has.
     pub(crate) fn add_node(&self, me: NodeId, node: &Node) {
+        if self.removed.borrow_mut().remove(&me) {
+            return self.start(me);
+        }
         self.started.borrow_mut().nodes.insert(me, node.clone());
         let (mut world, name, host) = (self.world(), &node.name, self.host_of(me).clone());
         let catalog = move || host.borrow().catalog.clone();
@@ -150,10 +153,13 @@ impl Cluster {
         world.set_host_busy(me, me.0.is_multiple_of(3));
     }
 
-    /// Stops a node for good.
+    /// Stops a node, and deletes what it has derived.
     pub(crate) fn remove_node(&self, node: NodeId) {
         self.removed.borrow_mut().insert(node);
         self.world().kill(node);
+        if self.logs_at(node).is_empty() {
+            self.world().disk(node).wipe();
+        }
     }
 
     /// Starts a node that is down, unless it has been removed.

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, ops::Range, rc::Rc};
 
-use cutwater_protocol::Cut;
+use cutwater_protocol::{Cut, Epoch};
 use cutwater_topology::{Catalog, Definition, Outcome, RevisionId};
 use fastrand::Rng;
 
@@ -111,16 +111,14 @@ pub(crate) struct Revisions {
 pub(crate) struct InForce {
     id: RevisionId,
     pub(crate) spec: Rc<RandomNetwork>,
-    /// From where it was staged to its first cut.
-    pub(crate) building: Range<Cut>,
-    /// Whether an epoch began meanwhile. It may then have been in force for the last cuts of the one before, too.
-    spans_epochs: bool,
+    first: Cut,
+    /// If an epoch began before that was recorded, the cuts of the one before at which it may have been in force too.
+    unknown: Range<Cut>,
 }
 
 impl Revisions {
     pub(crate) fn new(first: Rc<RandomNetwork>) -> Revisions {
-        let in_force =
-            InForce { id: RevisionId::FIRST, spec: first.clone(), building: Cut(0)..Cut(0), spans_epochs: false };
+        let in_force = InForce { id: RevisionId::FIRST, spec: first.clone(), first: Cut(0), unknown: Cut(0)..Cut(0) };
         Revisions { proposed: vec![(first.definition(), first)], in_force: vec![in_force], ..Revisions::default() }
     }
 
@@ -138,7 +136,7 @@ impl Revisions {
     }
 
     /// Takes a catalog that has come to a host. Each comes to the host of the cut log's leader, or there would be no next.
-    pub(crate) fn note(&mut self, catalog: &Catalog) {
+    pub(crate) fn note(&mut self, catalog: &Catalog, epoch: Option<(Epoch, Cut)>) {
         if let Some(staged) = &catalog.staged {
             self.staged.insert(staged.revision.id);
             self.may_break.extend(staged.options.breaks_queries.then_some(staged.revision.id));
@@ -148,24 +146,21 @@ impl Revisions {
         for revision in &catalog.revisions {
             let Some((staged_at, first)) = revision.staged_at.zip(revision.in_force_at) else { continue };
             if revision.number as usize > self.in_force.len() {
-                let (spec, spans_epochs) = (self.spec_of(&revision.network.definition), staged_at.0 != first.0);
-                self.in_force.push(InForce { id: revision.id, spec, building: staged_at.1..first.1, spans_epochs });
+                let epoch_began = epoch.filter(|&(epoch, _)| epoch == first.0).map_or(first.1, |(_, cut)| cut);
+                let epoch_began = if staged_at.0 == first.0 { staged_at.1 } else { epoch_began };
+                let (spec, unknown) = (self.spec_of(&revision.network.definition), staged_at.1..epoch_began);
+                self.in_force.push(InForce { id: revision.id, spec, first: first.1, unknown });
             }
             let known = &self.in_force[revision.number as usize - 1];
-            assert_eq!(
-                (known.id, known.building.end),
-                (revision.id, first.1),
-                "promise 8: a revision names two things"
-            );
+            assert_eq!((known.id, known.first), (revision.id, first.1), "promise 8: a revision names two things");
             assert!(!self.discarded.contains(&revision.id), "promise 8: a revision is refused, and in force");
         }
     }
 
     /// The index of the one in force at a cut, unless that is not known.
     pub(crate) fn at(&self, cut: Cut) -> Option<usize> {
-        let index = self.in_force.iter().rposition(|revision| revision.building.end <= cut).expect("the first");
-        let is_open =
-            self.in_force.get(index + 1).is_some_and(|next| next.spans_epochs && next.building.contains(&cut));
+        let index = self.in_force.iter().rposition(|revision| revision.first <= cut).expect("the first");
+        let is_open = self.in_force.get(index + 1).is_some_and(|next| next.unknown.contains(&cut));
         (!is_open).then_some(index)
     }
 
@@ -191,7 +186,7 @@ impl Record<'_> {
     /// Promise 8. Each event names the revision of its cut, and so revisions never go back along a stream.
     pub(crate) fn events_name_their_revision(&self) {
         let revisions = &self.history.revisions;
-        assert!(revisions.in_force.is_sorted_by_key(|it| it.building.end), "promise 8: revisions are out of order");
+        assert!(revisions.in_force.is_sorted_by_key(|it| it.first), "promise 8: revisions are out of order");
         for event in &self.history.events {
             let header = &event.after.event_header;
             let is_right = revisions.at(header.cut).is_none_or(|index| index as u64 + 1 == header.revision);

@@ -108,14 +108,16 @@ fn take_catalog(cluster: &Cluster, host: usize, catalog: Arc<Catalog>, tag: Cata
         catalog.present().number
     );
     let earlier = cluster.hosts[host].replace(Host { catalog: catalog.clone(), tag, news: None }).catalog;
-    assert!(catalog.continues(&earlier), "catalog {} does not follow from {}", catalog.version, earlier.version);
-    cluster.history().revisions.note(&catalog);
+    let continues = catalog.continues(&earlier);
+    assert!(continues || cluster.history().restores > 0, "catalog {} follows {}", catalog.version, earlier.version);
+    let epoch = cluster.history().epoch;
+    cluster.history().revisions.note(&catalog, epoch);
     let is_here = |node: &NodeId| node.0 % HOSTS == host;
-    let is_over = |node: &NodeId| is_here(node) && !catalog.layout.nodes.contains_key(node);
+    let is_over = |node: &NodeId| is_here(node) && !(continues && catalog.layout.nodes.contains_key(node));
     for node in cluster.nodes().into_iter().filter(is_over) {
         cluster.remove_node(node);
     }
-    let is_concerned = |node: &NodeId| !earlier.layout.nodes.contains_key(node) || catalog.concerns(&earlier, *node);
+    let is_concerned = |node: &NodeId| !cluster.nodes().contains(node) || catalog.concerns(&earlier, *node);
     catalog.layout.nodes.keys().copied().filter(is_here).filter(is_concerned).collect()
 }
 
@@ -123,7 +125,7 @@ fn take_catalog(cluster: &Cluster, host: usize, catalog: Arc<Catalog>, tag: Cata
 fn start_or_tell(cluster: &Cluster, node: NodeId) -> bool {
     let catalog = cluster.host_of(node).borrow().catalog.clone();
     let Some(described) = catalog.layout.nodes.get(&node) else { return true };
-    if !cluster.world().has(node) {
+    if !cluster.nodes().contains(&node) {
         cluster.add_node(node, described);
         return true;
     }

@@ -1,6 +1,6 @@
 //! Ingest programs: they write batches to a source, send again what went unanswered, and read the log back.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_api::ErrorCode;
 use cutwater_datalog::plan::Constant;
@@ -236,8 +236,6 @@ pub(crate) fn encode(sign: Sign, rows: &[(usize, Vec<Constant>)], ids: [usize; 2
         let null = (row.len() == KEY.len()).then_some(Value::NULL);
         changes[*relation].push_values(sign, row.iter().map(Constant::value).chain(null));
     }
-    ids.into_iter()
-        .zip(changes.iter_mut().map(ChangesBuilder::finish))
-        .filter(|(_, changes)| !changes.is_empty())
-        .collect()
+    let lists = BTreeMap::from_iter(ids.into_iter().zip(changes.iter_mut().map(ChangesBuilder::finish)));
+    lists.into_iter().filter(|(_, changes)| !changes.is_empty()).collect()
 }

@@ -173,7 +173,7 @@ impl ProgramNode {
             State::Failed { tried, .. } => tried,
             // A copy that loads within a gap cannot tell what has changed since it began.
             _ if self.cut.is_none() => {
-                self.last_change = cut;
+                self.last_change = cut.max(Cut(1));
                 cut.previous()
             }
             _ => cut,

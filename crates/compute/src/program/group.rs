@@ -97,7 +97,16 @@ impl Group {
             (node != me).then_some(Peer { node, dialer, session: None })
         };
         let (peers, current) = (workers.iter().map(peer).collect(), EvaluationId::default());
-        Group { peers, is_formed: false, is_lost: false, has_finished: false, current, own: None, start: None, inbox: Vec::new() }
+        Group {
+            peers,
+            is_formed: false,
+            is_lost: false,
+            has_finished: false,
+            current,
+            own: None,
+            start: None,
+            inbox: Vec::new(),
+        }
     }
 
     /// Takes an event on a link of `Service::Group`.

@@ -39,6 +39,11 @@ impl ProgramNode {
             self.state.end_trial(io);
             self.runner = self.setup.runner(false);
         }
+        if let Some(notice) = self.own_gaps.of(epoch)
+            && !self.outlet.follow(self.publisher, notice.epoch, &notice.lineage)?
+        {
+            return Err(Fatal::Restored("this copy's stream was"));
+        }
         let progress = Some(Progress { epoch, cut, needs: Progress::NEEDS_NOTHING });
         Ok(self.outlet.poll(io)?.min(self.reporter.poll(io, || Report { progress, ..Report::default() })))
     }

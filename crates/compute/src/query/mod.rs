@@ -153,7 +153,7 @@ impl QueryEvaluator {
         let progress = self.inputs.origin().zip(ingested).map(|(origin, cut)| Progress {
             epoch: origin.epoch,
             cut,
-            needs: slowest.as_ref().map_or(cut, |&(needs, _)| needs),
+            needs: slowest.as_ref().map_or(cut, |&(needs, _)| needs).min(self.inputs.floor_limit(&self.tenants)),
         });
         let own = [("watches", self.watches.len() as u64), ("failed_queries_total", self.registry_client.given_up)];
         let counters = stats.counters.into_iter().chain(own);

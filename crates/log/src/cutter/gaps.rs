@@ -28,8 +28,8 @@ pub(super) struct GapKeeper {
     /// The links on which programs report, and those of them that are owed a notice.
     links: BTreeSet<(ProgramId, Link)>,
     owed: BTreeSet<(ProgramId, Link)>,
-    /// The term and the epoch in which the copies were last told, and the cut.
-    told: Option<(u64, Epoch)>,
+    /// The term in which the copies were last told, that of the latest cut then, and the epoch; and the cut.
+    told: Option<(u64, u64, Epoch)>,
     told_cut: Cut,
     /// What the latest reports call for.
     verdicts: BTreeMap<ProgramId, Verdict>,
@@ -78,7 +78,8 @@ impl GapKeeper {
 
     /// At the leader: tells each copy once, and at every cut while its program has gaps.
     pub(super) fn lead(&mut self, io: &mut dyn Io, term: u64, epoch: Epoch, cuts: &Cuts) {
-        if self.told.replace((term, epoch)) != Some((term, epoch)) {
+        let now = Some((term, cuts.entry.term, epoch));
+        if std::mem::replace(&mut self.told, now) != now {
             self.owed.clone_from(&self.links);
         }
         if std::mem::replace(&mut self.told_cut, cuts.cut) != cuts.cut && !cuts.failed.is_empty() {
@@ -87,7 +88,10 @@ impl GapKeeper {
         self.owed.retain(|&(program, link)| {
             let is_full = io.unsent(link) >= UNSENT_BYTES;
             if !is_full {
-                io.send(link, &GapNotice { epoch, cut: cuts.cut, gaps: cuts.gaps(program) });
+                io.send(
+                    link,
+                    &GapNotice { epoch, cut: cuts.cut, gaps: cuts.gaps(program), lineage: cuts.lineage.clone() },
+                );
             }
             is_full
         });
@@ -101,6 +105,12 @@ impl GapKeeper {
                 Verdict::Evaluable(of, cut) => of == epoch && gaps.first_outside(cut).is_none(),
             }
         });
+    }
+
+    /// At the leader: ends the open gaps of versions that are gone, which have no copies to do so.
+    pub(super) fn forget_removed(&mut self, epoch: Epoch, cuts: &Cuts, catalog: &Catalog) {
+        let removed = cuts.failures().filter(|&(program, _)| catalog.has_dropped(program));
+        self.verdicts.extend(removed.map(|(program, _)| (program, Verdict::Evaluable(epoch, cuts.cut))));
     }
 
     /// Whether a gap is to begin or to end.

@@ -205,7 +205,10 @@ impl Cutter {
             self.advance_floor(io, epoch, cuts, leads);
         }
         match cuts.epoch.filter(|_| leads) {
-            Some(epoch) => self.gaps.lead(io, replica.group.term(), epoch, cuts),
+            Some(epoch) => {
+                self.gaps.forget_removed(epoch, cuts, &self.rollout.catalog);
+                self.gaps.lead(io, replica.group.term(), epoch, cuts);
+            }
             None => self.gaps.follow(),
         }
         let floor = cuts.epoch.filter(|_| leads).map(|epoch| (epoch, cuts.floor));

@@ -26,7 +26,7 @@ const CAUGHT_UP: Duration = Duration::from_millis(500);
 
 pub(super) struct Rollout {
     pub(super) client: Client<RevisionId>,
-    catalog: Arc<Catalog>,
+    pub(super) catalog: Arc<Catalog>,
     /// When this node first heard of the staged revision.
     staged_since: Option<(RevisionId, Instant)>,
     /// A staged revision whose commit the registry has refused, and why.

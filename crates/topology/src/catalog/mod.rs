@@ -224,6 +224,11 @@ impl Catalog {
         Some(&self.network_of(program)?.programs[&program])
     }
 
+    /// Whether a version of a program has been discarded or collected, and is not just yet to be heard of.
+    pub fn has_dropped(&self, program: ProgramId) -> bool {
+        program.0 < self.past.next.program && self.program(program).is_none()
+    }
+
     /// The cuts for which a version of a program is needed.
     pub fn span(&self, program: ProgramId) -> Span {
         let has = |revision: &Revision| revision.network.programs.contains_key(&program);

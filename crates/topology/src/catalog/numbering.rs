@@ -17,7 +17,7 @@ use crate::{Layout, Network, Output, Program, ProgramId, Publisher, Source, Sour
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct NextIds {
     pub(super) node: usize,
-    program: usize,
+    pub(super) program: usize,
     view: usize,
 }
 

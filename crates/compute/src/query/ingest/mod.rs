@@ -108,6 +108,13 @@ impl InputStreams {
         self.registry.inlet.floor()
     }
 
+    /// The floor stays before a revision's first cut until the catalog has that, as no evaluator that starts later could tell it.
+    pub(crate) fn floor_limit(&self, tenants: &Tenants) -> Cut {
+        let (latest, first) = tenants.revisions.latest();
+        let is_unrecorded = self.reader.catalog.revision(latest).is_some_and(|it| it.in_force_at.is_none());
+        if is_unrecorded && latest != RevisionId::FIRST { first.previous() } else { NO_LIMIT }
+    }
+
     /// The staged revision, if every view could switch to it without a wait.
     pub(crate) fn prepared(&self) -> Option<RevisionId> {
         let staged = self.reader.catalog.staged.as_ref().filter(|_| self.origin.is_some())?.revision.id;
