@@ -71,6 +71,19 @@ def test_it_says_who_changed_the_hosts(cluster, path):
     ]
 
 
+def test_it_says_who_looked_inside_and_not_at_which_row(cluster, path):
+    acme, operator = cluster.token("tenant:acme"), cluster.token("operator")
+    cluster.request("POST", "/v1/queries/mine/why", acme, content='{"row": ["a-private-name"]}')
+    for target, token in [("/v1/relations/infra/route", operator), ("/v1/tenants/queries", operator)]:
+        cluster.request("GET", target, token)
+    assert summaries(path, 3) == [
+        "tenant:acme why refused: POST /v1/queries/mine/why 404 unknown_query",
+        "operator show done: GET /v1/relations/infra/route 200 None",
+        "operator list_all done: GET /v1/tenants/queries 200 None",
+    ]
+    assert "a-private-name" not in path.read_text()
+
+
 def test_a_client_that_disconnects_before_the_answer_is_recorded_all_the_same(cluster, path):
     acme = cluster.token("tenant:acme")
     cluster.signal(signal.SIGSTOP, "log-0", "log-1", "log-2")

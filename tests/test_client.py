@@ -179,3 +179,15 @@ def test_refusals_say_why(demo):
     with pytest.raises(Refused) as refused:
         next_diff(watch)
     assert refused.value.code == "query_deleted"
+
+
+def test_a_row_that_a_diff_deleted_is_explained_at_the_cursor_before(demo):
+    acme, [row] = demo.client("tenant:acme"), DATABASE
+    inserted = demo.infra().write(insert=ROUTE)
+    before = acme.answer("alarms", at_least=FIRST_ROWS | {"infra": inserted}).cursor
+    acme.answer("alarms", at_least={"infra": demo.infra().write(delete=ROUTE)})
+    with pytest.raises(Refused, match="no such row"):
+        acme.why("alarms", row)
+    assert [node.kind for node in acme.why("alarms", row, cursor=before).nodes] == ["rule", "view", "absent"]
+    nodes = demo.client("operator").why("alarms", row, tenant="acme", cursor=before).nodes
+    assert (ROUTE["route"][0], "infra", inserted) in [(node.row, node.source, node.position) for node in nodes]

@@ -1,8 +1,18 @@
 /** Writing, querying and watching. */
 
-import { type Answer, type LatestWrite, type Positions, readAnswer, readEvent, type WatchEvent } from "./documents.js";
+import {
+  type Answer,
+  type Explanation,
+  type LatestWrite,
+  type Positions,
+  readAtCut,
+  readEvent,
+  type Row,
+  type WatchEvent,
+} from "./documents.js";
 import { type Problem, Refused } from "./errors.js";
 import { Gateways, segment, type Token } from "./gateways.js";
+import { stringifyValue } from "./json.js";
 import { Producer, type ProducerOptions } from "./producer.js";
 import { readEvents } from "./sse.js";
 
@@ -36,6 +46,18 @@ export interface WatchOptions extends SnapshotOptions {
   after?: string | undefined;
   /** After so long without a diff, a `progress` event comes. The default is a second. */
   progressMs?: number;
+}
+
+export interface WhyOptions extends CallOptions {
+  /** The cut at which the row is to hold. The default is the latest. */
+  cursor?: string | undefined;
+  /** Whose query it is, if the operator asks about a tenant's. */
+  tenant?: string | undefined;
+  /** To go on from a `truncated` node: its relation, and its program if it has one. */
+  relation?: string | undefined;
+  program?: string | undefined;
+  /** At about how many nodes the explanation is cut off. */
+  limit?: number | undefined;
 }
 
 /** One subject's connection to one cluster. */
@@ -88,7 +110,14 @@ export class Client {
   /** A query's answer. It is no older than any that was served before. */
   async answer(name: string, options: SnapshotOptions = {}): Promise<Answer> {
     const path = `queries/${segment(name)}/answer?${new URLSearchParams(snapshotParameters(options))}`;
-    return readAnswer(await this.#gateways.send({ method: "GET", path, signal: options.signal }));
+    return readAtCut(await this.#gateways.send({ method: "GET", path, signal: options.signal }));
+  }
+
+  /** Why a row is in a query's answer. A tenant's explanation ends at its views, and the operator's at the sources. */
+  async why(name: string, row: Row, { signal, ...options }: WhyOptions = {}): Promise<Explanation> {
+    const text = JSON.stringify({ row: [], ...options }).replace("[]", () => `[${row.map(stringifyValue).join()}]`);
+    const body = { type: "application/json", text };
+    return readAtCut(await this.#gateways.send({ method: "POST", path: `queries/${segment(name)}/why`, body, signal }));
   }
 
   /**

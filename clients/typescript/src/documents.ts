@@ -41,6 +41,25 @@ export interface WatchEvent<Query extends string = string> extends Cut {
   readonly merged: boolean;
 }
 
+/** Why a row holds at one cut. */
+export interface Explanation extends Cut {
+  /** The first is the row. A node's `premises` are indexes here. */
+  readonly nodes: readonly Step[];
+}
+
+/** One node of an explanation. `program` says whose relation it is, unless it is the query's or a source's. */
+export type Step = { readonly relation: string; readonly program?: string } & Readonly<
+  | { kind: "rule"; row: Row; premises: readonly number[]; file?: string; line: number; text: string; subsumed?: true }
+  | { kind: "view"; row: Row; premises?: readonly number[] }
+  | { kind: "fact"; row: Row; source: string; position: number | null }
+  | { kind: "absent"; row: Pattern }
+  | { kind: "aggregate"; row: Pattern; text: string; value: Value; premises?: readonly number[]; rows?: readonly Row[] }
+  | { kind: "truncated"; row: Row }
+>;
+
+/** A row in which `null` stands for any value. */
+export type Pattern = readonly (Value | null)[];
+
 /** The last transaction of a producer that its source has. */
 export interface LatestWrite {
   readonly seq: number;
@@ -50,9 +69,9 @@ export interface LatestWrite {
 
 type AsSent<Document> = Omit<Document, "time"> & { time: string };
 
-export function readAnswer(text: string): Answer {
-  const sent = parse(text) as AsSent<Answer>;
-  return { ...sent, time: new Date(sent.time) };
+export function readAtCut<Document extends Cut>(text: string): Document {
+  const sent = parse(text) as AsSent<Document>;
+  return { ...sent, time: new Date(sent.time) } as unknown as Document;
 }
 
 export function readEvent<Query extends string>(

@@ -1,8 +1,20 @@
 /** A client of Cutwater, which does what is easy to get wrong: retrying safely, failing over and resuming. */
 
 export { ACKED, Client } from "./client.js";
-export type { CallOptions, ClientOptions, SnapshotOptions, WatchOptions } from "./client.js";
-export type { Answer, Change, Cut, LatestWrite, Positions, Row, Value, WatchEvent } from "./documents.js";
+export type { CallOptions, ClientOptions, SnapshotOptions, WatchOptions, WhyOptions } from "./client.js";
+export type {
+  Answer,
+  Change,
+  Cut,
+  Explanation,
+  LatestWrite,
+  Pattern,
+  Positions,
+  Row,
+  Step,
+  Value,
+  WatchEvent,
+} from "./documents.js";
 export { Aborted, CutwaterError, Refused, Unavailable } from "./errors.js";
 export type { RuleError } from "./errors.js";
 export type { Producer, ProducerOptions, Receipt, Rows, Transaction } from "./producer.js";

@@ -89,3 +89,16 @@ test("a watch ends with its reason: a signal, a closed client or a deleted query
   assert.deepEqual([refusal.status, refusal.code, refusal.errors[0]?.line], [400, "bad_query", 2]);
   assert.match(refusal.message, /itme\(name, n\).*\^\^\^/s);
 });
+
+test("a row is explained down to its view, and for the operator down to its transaction", async (t) => {
+  const cluster = await Cluster.start(t);
+  const row = ["$& []", 2n ** 63n - 1n];
+  const producer = cluster.client("source:shop").producer("shop");
+  const position = await producer.write({ insert: { item: [row] } });
+  const acme = cluster.client("tenant:acme");
+  const { cursor } = await acme.answer("items", { atLeast: { shop: position } });
+  assert.deepEqual((await acme.why("items", row)).nodes.slice(1), [{ kind: "view", relation: "item", row }]);
+  const { nodes } = await cluster.client("operator").why("items", row, { tenant: "acme", cursor });
+  assert.deepEqual(nodes.at(-1), { kind: "fact", relation: "item", row, source: "shop", position });
+  await assert.rejects(acme.why("items", ["other", 1]), { code: "unknown_row" });
+});

@@ -11,7 +11,7 @@ from weakref import WeakSet
 import httpx
 from httpx_sse import EventSource, ServerSentEvent
 
-from .documents import Answer, Event, LatestWrite, Positions, read_answer, read_event
+from .documents import Answer, Event, Explanation, LatestWrite, Positions, read_answer, read_event, read_explanation
 from .errors import Refused
 from .gateways import Gateways
 from .producer import BUFFER_BYTES, Producer
@@ -100,6 +100,26 @@ class Client:
         """
         parameters = _snapshot(at_least, stale)
         return read_answer(self._gateways.send("GET", f"{_query(name)}/answer", params=parameters).json())
+
+    def why(
+        self,
+        name: str,
+        row: Sequence[str | int | None],
+        *,
+        cursor: str | None = None,
+        tenant: str | None = None,
+        relation: str | None = None,
+        program: str | None = None,
+        limit: int | None = None,
+    ) -> Explanation:
+        """Why a row is in a query's answer, at a `cursor` or else at the latest cut.
+
+        A tenant's explanation ends at its views. The operator's goes on to the sources, and may be of a `tenant`'s query.
+        One of more than `limit` nodes is cut off: to go on, give a `truncated` node's row, `relation` and `program`.
+        """
+        given = {"cursor": cursor, "tenant": tenant, "relation": relation, "program": program, "limit": limit}
+        body = {"row": list(row)} | {key: value for key, value in given.items() if value is not None}
+        return read_explanation(self._gateways.send("POST", f"{_query(name)}/why", json=body).json())
 
     def watch(
         self,

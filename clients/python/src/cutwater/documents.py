@@ -1,7 +1,7 @@
 """What the cluster sends."""
 
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from datetime import datetime
 from typing import Any, Literal
 
@@ -52,6 +52,41 @@ class Event(Stamp):
 
 
 @dataclass(frozen=True)
+class Step:
+    """One node of an explanation. Which of the optional fields it has depends on its kind."""
+
+    kind: Literal["rule", "view", "fact", "absent", "aggregate", "truncated"]
+    relation: str
+    row: tuple[str | int | None, ...]
+    """In an `absent` row or an `aggregate`, `None` stands for any value."""
+    premises: tuple[int, ...] = ()
+    """The indexes of the nodes that it rests on."""
+    program: str | None = None
+    """Whose relation it is, unless it is the query's or a source's."""
+    file: str | None = None
+    line: int | None = None
+    text: str | None = None
+    """A rule or an aggregate, as it is written."""
+    subsumed: bool = False
+    """Whether a recursion derived it on the way to a better row."""
+    source: str | None = None
+    position: int | None = None
+    """Of the transaction that wrote a fact, if that is still kept."""
+    value: str | int | None = None
+    """An aggregate's result."""
+    rows: tuple[Row, ...] = ()
+    """The first few rows that a `count` or a `sum` is over."""
+
+
+@dataclass(frozen=True)
+class Explanation(Stamp):
+    """Why a row holds at one cut."""
+
+    nodes: tuple[Step, ...]
+    """The first is the row."""
+
+
+@dataclass(frozen=True)
 class LatestWrite:
     """The last transaction of a producer that its source has."""
 
@@ -62,6 +97,15 @@ class LatestWrite:
 
 def read_answer(document: Any) -> Answer:
     return Answer(document["cursor"], *_cut(document), _rows(document["rows"]))
+
+
+def read_explanation(document: Any) -> Explanation:
+    def frozen(value: Any) -> Any:
+        return tuple(map(frozen, value)) if isinstance(value, list) else value
+
+    known = [field.name for field in fields(Step)]
+    nodes = (Step(**{name: frozen(node[name]) for name in known if name in node}) for node in document["nodes"])
+    return Explanation(document["cursor"], *_cut(document), tuple(nodes))
 
 
 def read_event(kind: Any, cursor: str, document: Any, queries: Iterable[str]) -> Event:
