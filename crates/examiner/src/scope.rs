@@ -80,7 +80,9 @@ impl<'n> Scope<'n> {
         let plan = self.rules.plan(relations.iter().copied());
         let plan = plan.map_err(|errors| Failure::TooLarge(errors.0[0].message.clone()))?;
         let wanted = Vec::from_iter(plan.inputs().flat_map(|(_, input)| self.inputs[&input.name].clone()));
+        tracing::debug!(?relations, "loading");
         let loaded = cluster.load(wanted).await;
+        tracing::debug!(bytes = loaded.values().map(Changes::size).sum::<usize>(), "evaluating");
         let (mut origins, mut inputs) = (BTreeMap::new(), Vec::new());
         for (id, Relation { name, .. }) in plan.inputs() {
             let from = Vec::from_iter(self.inputs[name].iter().map(|wanted| (wanted.output, loaded[wanted].clone())));
@@ -88,6 +90,7 @@ impl<'n> Scope<'n> {
             origins.insert(name.clone(), from);
         }
         let mut tables = evaluate_ranked(&plan, &inputs, self.budget).map_err(|limit| self.failure(limit))?;
+        tracing::debug!(bytes = tables.values().map(|table| table.rows.size()).sum::<usize>(), "evaluated");
         tables.extend(inputs.into_iter().map(|(id, rows)| (id, RankedRows { rows, ranks: Vec::new() })));
         Ok(Evaluated { plan, tables, origins })
     }
