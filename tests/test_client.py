@@ -191,3 +191,26 @@ def test_a_row_that_a_diff_deleted_is_explained_at_the_cursor_before(demo):
     assert [node.kind for node in acme.why("alarms", row, cursor=before).nodes] == ["rule", "view", "absent"]
     nodes = demo.client("operator").why("alarms", row, tenant="acme", cursor=before).nodes
     assert (ROUTE["route"][0], "infra", inserted) in [(node.row, node.source, node.position) for node in nodes]
+
+
+def test_a_relation_is_replaced_in_parts_that_appear_at_one_cut(demo):
+    acme, infra = demo.client("tenant:acme"), demo.client("source:infra")
+    producer = infra.producer("infra", "snapshot")
+    producer.write(insert=ROUTE)
+    routes = demo.run("show", "infra.route").splitlines()
+    watch = acme.watch("alarms", at_least=FIRST_ROWS | {"infra": 2}, progress_ms=10)
+    assert next(watch).changes["alarms"].insert == DATABASE
+
+    producer.write(clear=["route"], continued=True)
+    assert infra.latest_write("infra", "snapshot").continued
+    assert acme.answer("alarms").positions["infra"] == 2
+    for route in routes:
+        producer.send(insert={"route": [route.split("\t")]}, continued=True)
+    restored = producer.write()
+    for event in watch:
+        assert event.kind == "progress" and event.positions["infra"] in (2, restored)
+        if event.positions["infra"] == restored:
+            break
+
+    cleared = producer.write(clear=["route"])
+    assert acme.answer("alarms", at_least={"infra": cleared}).rows == NOTHING

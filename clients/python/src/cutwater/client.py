@@ -75,7 +75,7 @@ class Client:
             if refusal.code != "unknown_producer":
                 raise
             return None
-        return LatestWrite(latest["seq"], latest["position"], latest["checkpoint"])
+        return LatestWrite(latest["seq"], latest["position"], latest["checkpoint"], latest.get("continued", False))
 
     def add_query(self, name: str, rules: str) -> None:
         """Registers a query. It is no error if the same one exists."""

@@ -93,6 +93,8 @@ class LatestWrite:
     seq: int
     position: int
     checkpoint: str | None
+    continued: bool = False
+    """Whether the producer has yet to end a transaction that it sends in parts."""
 
 
 def read_answer(document: Any) -> Answer:

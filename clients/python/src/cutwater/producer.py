@@ -33,9 +33,10 @@ class _Transaction:
     """Two are equal if they say the same."""
 
     changes: bytes
-    """The members `delete` and `insert`, as JSON."""
+    """The members `clear`, `delete` and `insert`, as JSON."""
     follows: Positions
     checkpoint: str | None
+    continued: bool
     stops_producer: bool = field(compare=False)
     """Whether its caller may have sent more before it hears of a refusal."""
     seq: int = field(default=0, compare=False)
@@ -98,15 +99,19 @@ class Producer:
         *,
         insert: Rows | None = None,
         delete: Rows | None = None,
+        clear: Sequence[str] = (),
         follows: Positions | None = None,
         checkpoint: str | None = None,
+        continued: bool = False,
     ) -> Receipt:
         """Queues a transaction. It blocks only while the buffer is full, and if it raises, it has queued nothing.
 
-        Deletes apply first. No cut holds it without the positions that it `follows`. The `checkpoint` of a producer's
-        latest transaction is kept, for `Client.latest_write`.
+        The relations in `clear` are emptied first, and then the deletes apply. No cut holds it without the positions
+        that it `follows`. The `checkpoint` of a producer's latest transaction is kept, for `Client.latest_write`.
+        One that is `continued` is in no cut, nor is any later write to the source, until this producer sends one that is not.
         """
-        transaction = _Transaction(_encode(insert, delete), dict(follows or {}), checkpoint, stops_producer=True)
+        changes = _encode(insert, delete, clear)
+        transaction = _Transaction(changes, dict(follows or {}), checkpoint, continued, stops_producer=True)
         self._enqueue(transaction)
         return Receipt(self, transaction)
 
@@ -115,14 +120,17 @@ class Producer:
         *,
         insert: Rows | None = None,
         delete: Rows | None = None,
+        clear: Sequence[str] = (),
         follows: Positions | None = None,
         checkpoint: str | None = None,
+        continued: bool = False,
     ) -> int:
         """Sends a transaction, and waits for its position. If it is refused, the producer goes on without it.
 
         After `Unavailable`, the same call made again by the same thread is the same transaction, and is applied once.
         """
-        transaction = _Transaction(_encode(insert, delete), dict(follows or {}), checkpoint, stops_producer=False)
+        changes = _encode(insert, delete, clear)
+        transaction = _Transaction(changes, dict(follows or {}), checkpoint, continued, stops_producer=False)
         if transaction != getattr(self._caller, "unsettled", None):
             self._enqueue(transaction)
             self._caller.unsettled = transaction
@@ -208,10 +216,10 @@ class Producer:
                 self._is_sending, self._most = False, None
                 self._changed.notify_all()
             elif not self._batch:
-                size = 0
+                size, terms = 0, (self._queue[0].follows, self._queue[0].continued)
                 for transaction in islice(self._queue, self._most):
                     size += len(transaction.changes)
-                    if self._batch and (size > BATCH_BYTES or transaction.follows != self._batch[0].follows):
+                    if self._batch and (size > BATCH_BYTES or (transaction.follows, transaction.continued) != terms):
                         break
                     self._batch.append(transaction)
             return self._batch
@@ -219,6 +227,8 @@ class Producer:
     def _post(self, batch: list[_Transaction]) -> int:
         first, last = batch[0], batch[-1]
         header = {"producer": self.name, "seq": first.seq, "follows": first.follows, "checkpoint": last.checkpoint}
+        if last.continued:
+            header["continued"] = True
         if first is last:
             path, changes = "transactions", first.changes
         else:
@@ -243,11 +253,11 @@ class Producer:
                 self._settle([Aborted(refusal)] * len(self._queue))
 
 
-def _encode(insert: Rows | None, delete: Rows | None) -> bytes:
+def _encode(insert: Rows | None, delete: Rows | None, clear: Sequence[str]) -> bytes:
     def lists(rows: Rows | None) -> dict[str, list[Sequence[str | int]]]:
         return {relation: [list(row) for row in some] for relation, some in (rows or {}).items()}
 
-    return _members({"delete": lists(delete), "insert": lists(insert)})
+    return _members(({"clear": clear} if clear else {}) | {"delete": lists(delete), "insert": lists(insert)})
 
 
 def _members(document: Mapping[str, object]) -> bytes:
