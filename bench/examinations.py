@@ -1,4 +1,4 @@
-"""Asks the cluster that the audit is running why rows are in their answers, one after another, and times that."""
+"""Puts questions to the cluster that the audit is running, one after another, and times them."""
 
 import json
 import random
@@ -11,50 +11,66 @@ from contextlib import contextmanager
 import samples
 
 
-@contextmanager
-def asking(record, workload, binary, name):
-    """Gives the list of explanations, each with its `seconds`. They are of random rows of the queries with this name."""
+class Asker:
+    """Explains random rows of the queries with one name, or previews one of the workload's networks."""
 
-    def run(*arguments):
-        urls = ",".join(node["url"] for node in samples.nodes(record) if "url" in node)
-        access = ["--url", urls, "--secret-file", record / "data/secret", "--json"]
-        ran = subprocess.run([binary, *arguments, *access], capture_output=True, text=True)
+    def __init__(self, record, workload, binary):
+        self.record, self.workload, self.binary, self.lines = record, workload, binary, []
+        self.queries = list(map(json.loads, (workload / "queries.jsonl").read_text().splitlines()))
+        self.loaded = {path.stem: path.read_bytes().count(b"\n") for path in workload.glob("load/*.jsonl")}
+
+    def run(self, *arguments):
+        urls = ",".join(node["url"] for node in samples.nodes(self.record) if "url" in node)
+        access = ["--url", urls, "--secret-file", self.record / "data/secret"]
+        ran = subprocess.run([self.binary, *arguments, *access], capture_output=True, text=True)
         return json.loads(ran.stdout) if ran.returncode == 0 else None
 
-    def work():
-        while not done.wait(0.05):
-            tenant = ["--tenant", random.choice(tenants)]
-            answer = run("answer", name, *tenant)
-            # The traffic has begun once a source is beyond its initial facts.
-            if answer and answer["rows"] and any(at > loaded[source] for source, at in answer["positions"].items()):
-                began, row = time.monotonic(), json.dumps(random.choice(answer["rows"]))
-                explanation = run("why", name, row, "--at", answer["cursor"], *tenant)
-                asked.append((explanation or {}) | {"seconds": time.monotonic() - began})
+    def answer_in_traffic(self, query):
+        """The traffic has begun once a source is beyond its initial facts."""
+        answer = self.run("answer", query["name"], "--tenant", query["tenant"], "--json")
+        return answer if answer and any(at > self.loaded[source] for source, at in answer["positions"].items()) else None
 
-    queries = map(json.loads, (workload / "queries.jsonl").read_text().splitlines())
-    tenants = [query["tenant"] for query in queries if query["name"] == name]
-    loaded = {path.stem: path.read_bytes().count(b"\n") for path in workload.glob("load/*.jsonl")}
-    asked, done = [], threading.Event()
-    thread = threading.Thread(target=work)
-    thread.start()
-    try:
-        yield asked
-    finally:
-        done.set()
-        thread.join()
+    def why(self, name):
+        query = random.choice([query for query in self.queries if query["name"] == name])
+        if (answer := self.answer_in_traffic(query)) and answer["rows"]:
+            row = json.dumps(random.choice(answer["rows"]))
+            command = ["why", name, row, "--at", answer["cursor"], "--tenant", query["tenant"], "--json"]
+            return command, lambda printed: {
+                "nodes": len(printed["nodes"]),
+                "programs": len({node["program"] for node in printed["nodes"] if "program" in node}),
+            }
+
+    def preview(self, name):
+        if self.answer_in_traffic(self.queries[0]):
+            command = ["apply", self.workload / f"{name}.toml", "--preview"]
+            return command, lambda printed: {"answers": len(printed["queries"])}
+
+    @contextmanager
+    def repeating(self, question, name):
+        """`question(name)` gives a command and what to count in its output, unless there is nothing to ask yet."""
+
+        def work():
+            while not done.wait(0.05):
+                if asked := question(name):
+                    began, printed = time.monotonic(), self.run(*asked[0])
+                    # The last is cut off when the cluster stops.
+                    if printed or not done.is_set():
+                        outcomes.append(printed and {"seconds": time.monotonic() - began} | asked[1](printed))
+
+        outcomes, done, thread = [], threading.Event(), threading.Thread(target=work)
+        thread.start()
+        try:
+            yield
+        finally:
+            done.set()
+            thread.join()
+            self.lines.append(f"{question.__name__} {name}: {summary(outcomes)}")
 
 
-def summary(asked):
-    answered = [one for one in asked if "nodes" in one]
-    if not answered:
-        return f"why: none of {len(asked)} answered"
+def summary(outcomes):
+    def spread(key):
+        values = [one[key] for one in answered]
+        return f"; {key} median {statistics.median(values):.4g}, max {max(values):.4g}"
 
-    def spread(measure):
-        values = list(map(measure, answered))
-        return f"median {statistics.median(values):.3g}, max {max(values):.3g}"
-
-    return (
-        f"why: {len(answered)} of {len(asked)} answered; seconds {spread(lambda one: one['seconds'])}; "
-        f"nodes {spread(lambda one: len(one['nodes']))}; "
-        f"programs {spread(lambda one: len({node['program'] for node in one['nodes'] if 'program' in node}))}"
-    )
+    answered = list(filter(None, outcomes))
+    return f"{len(answered)} of {len(outcomes)} answered" + "".join(map(spread, answered[0] if answered else ()))

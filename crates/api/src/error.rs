@@ -62,6 +62,8 @@ pub enum ErrorCode {
     BreaksQueries,
     /// The query exceeded a quota, or a revision has broken it, and it is no longer evaluated.
     QueryFailed,
+    /// A program on which an explanation, a relation or a preview depends has failed at that cut.
+    ProgramFailed,
     /// The query was deleted while it was watched.
     QueryDeleted,
     /// The queries do not all have the same acknowledged cursor.
@@ -80,7 +82,7 @@ pub enum ErrorCode {
     TooManyRequests,
     /// The token's subject has as many connections to this gateway as it may have.
     TooManyConnections,
-    /// Evaluating from scratch, to explain a row or show a relation, takes more than a quota or a limit allows.
+    /// Evaluating from scratch, to explain a row, show a relation or preview a network, takes more than a quota or a limit allows.
     TooMuchWork,
     /// The positions in `follows` or `at_least` were not reached in time.
     NotReached,

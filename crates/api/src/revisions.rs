@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::Change;
+
 /// The text of a network.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NetworkText {
@@ -74,4 +76,47 @@ pub enum RolloutState {
         /// Why.
         reason: String,
     },
+}
+
+/// What applying a network would do, if it came into force at one cut.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Preview {
+    /// That cut.
+    pub cut: u64,
+    /// The revision that is in force at it, with which the network is compared.
+    pub revision: u64,
+    /// The programs that are new, changed, or downstream of those.
+    pub rebuilt: Vec<String>,
+    /// The queries that would end.
+    pub broken: Vec<BrokenQuery>,
+    /// Each other answer that would change, by tenant and then by name.
+    pub queries: Vec<AnswerPreview>,
+}
+
+/// A query that a network would end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BrokenQuery {
+    /// Whose it is; `null` for the operator's own.
+    #[schema(required)]
+    pub tenant: Option<String>,
+    /// Its name.
+    pub query: String,
+    /// The view that it would lack, or the quota that it would exceed.
+    pub reason: String,
+}
+
+/// How a network would change one answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct AnswerPreview {
+    /// Whose it is; `null` for the operator's own.
+    #[schema(required)]
+    pub tenant: Option<String>,
+    /// The query's name.
+    pub query: String,
+    /// How many rows it would gain.
+    pub inserts: usize,
+    /// How many it would lose.
+    pub deletes: usize,
+    /// A few of each.
+    pub sample: Change,
 }

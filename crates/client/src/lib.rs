@@ -287,11 +287,21 @@ impl Client {
         path: &[&str],
         complete: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Bytes, Error> {
+        self.call_within(RESPONSE_TIMEOUT, method, path, complete)
+    }
+
+    fn call_within(
+        &self,
+        within: Duration,
+        method: Method,
+        path: &[&str],
+        complete: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Bytes, Error> {
         let request = |url| complete(self.http.request(method.clone(), url));
         let read = async |attempt: &Attempt, response: Response| {
             response.bytes().await.map_err(|error| attempt.unavailable(root_cause(&error)))
         };
-        self.retry(path, RESPONSE_TIMEOUT, request, read).map(|(_, body)| body)
+        self.retry(path, within, request, read).map(|(_, body)| body)
     }
 
     /// Goes from gateway to gateway while the outcome is unknown, at least as many times as gateways were named.

@@ -6,8 +6,9 @@
 //!
 //! - `role` takes the gateways' questions, and gives each asker its turn.
 //! - `task` lets an examination be straight-line code, which `wait` gets the rows and replies for.
-//! - `why` and `show` are the examinations, and `scope` evaluates a query or a program for them.
+//! - `why`, `show` and `preview` are the examinations, and `scope` evaluates a query or a program for the first two.
 
+mod preview;
 mod role;
 mod scope;
 mod show;

@@ -116,7 +116,8 @@ impl Examiner {
             return Err(Failure::Unavailable("the examiner does not have the revision of that cut".to_owned()));
         };
         self.next_turn += 1;
-        let stage = Stage::Queued { turn: self.next_turn, task: Task::new(revision.network.clone(), examination) };
+        let task = Task::new(self.catalog.clone(), revision.network.clone(), examination);
+        let stage = Stage::Queued { turn: self.next_turn, task };
         self.examinations
             .insert(link, Entry { asker, at, layout: self.catalog.layout.clone(), stage, is_cancelled: false });
         Ok(())

@@ -52,9 +52,8 @@ impl<'n> Scope<'n> {
             (relation.name.clone(), view.from.iter().map(|&output| Wanted { output, owner }).collect())
         };
         let inputs = rules.relations().iter().filter(|relation| relation.input).map(input).collect();
-        let quotas = network.quotas.of(tenant);
-        let budget = Budget { rows: quotas.rows, bytes: quotas.memory, work: quotas.work };
-        Ok(Scope { rules, inputs, budget, is_query: true, search_work: quotas.work })
+        let budget = budget(network, tenant);
+        Ok(Scope { rules, inputs, budget, is_query: true, search_work: budget.work })
     }
 
     pub fn of_program(network: &'n Network, id: ProgramId) -> Self {
@@ -115,6 +114,11 @@ impl Evaluated {
         let found = self.plan.outputs().chain(self.plan.inputs()).find(|(_, relation)| relation.name == name);
         found.and_then(|(id, _)| self.tables.get(&id)).map(|table| table.rows.clone()).unwrap_or_default()
     }
+}
+
+pub(crate) fn budget(network: &Network, tenant: &str) -> Budget {
+    let quotas = network.quotas.of(tenant);
+    Budget { rows: quotas.rows, bytes: quotas.memory, work: quotas.work }
 }
 
 /// Each row of some sets, once.

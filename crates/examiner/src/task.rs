@@ -18,9 +18,9 @@ use cutwater_protocol::{
 };
 use cutwater_rows::{Changes, ChangesBuilder, Value};
 use cutwater_stream::Selection;
-use cutwater_topology::{Network, Output, Publisher, Shard, SourceId};
+use cutwater_topology::{Catalog, Network, Output, Publisher, Shard, SourceId};
 
-use crate::{show::show, why::why};
+use crate::{preview::preview, show::show, why::why};
 
 /// What an examination waits for.
 pub(crate) enum Need {
@@ -57,13 +57,14 @@ struct Exchange {
 
 impl Task {
     /// `network` is that of the cut's revision.
-    pub fn new(network: Arc<Network>, Examination { asker, question, at }: Examination) -> Task {
+    pub fn new(catalog: Arc<Catalog>, network: Arc<Network>, Examination { asker, question, at }: Examination) -> Task {
         let exchange = Arc::<Mutex<Exchange>>::default();
         let cluster = Cluster { network, at, exchange: exchange.clone() };
         let future = async move {
             match question {
                 Question::Why(question) => why(&cluster, question, asker == Shard::OPERATOR).await,
                 Question::Show { node, relation } => show(&cluster, &node, &relation).await,
+                Question::Preview(definition) => preview(&cluster, &catalog, &definition).await,
             }
         };
         Task { future: Box::pin(future), exchange }

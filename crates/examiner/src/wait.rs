@@ -79,9 +79,7 @@ impl Wait {
                 {
                     unavailable("the logs were restored")
                 }
-                Some(snapshot) if snapshot.cut == at.cut && inlet.is_in_gap() => {
-                    unavailable("a program on which this depends has failed at this cut")
-                }
+                Some(snapshot) if snapshot.cut == at.cut && inlet.is_in_gap() => Ok(Err(Failure::InGap)),
                 Some(snapshot) if snapshot.cut == at.cut => Ok(Ok(Supply::Rows(snapshot.changes))),
                 Some(_) => Ok(Err(Failure::Gone)),
                 None if io.now() >= *deadline => unavailable("the rows at this cut did not come in time"),

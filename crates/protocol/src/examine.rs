@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cutwater_datalog::plan::Constant;
-use cutwater_topology::QuotaExceeded;
+use cutwater_topology::{Definition, QuotaExceeded};
 use serde::{Deserialize, Serialize};
 
 use crate::{Cut, Epoch, Lineage, Position};
@@ -72,6 +72,8 @@ pub enum Question {
         /// One that it declares.
         relation: String,
     },
+    /// What applying this network would do.
+    Preview(Box<Definition>),
 }
 
 /// A row to explain.
@@ -130,4 +132,6 @@ pub enum Failure {
     TooMany,
     /// The examiner lacks something for now.
     Unavailable(String),
+    /// The cut is within a gap of a stream that is needed.
+    InGap,
 }

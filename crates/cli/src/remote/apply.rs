@@ -11,7 +11,7 @@ use cutwater_topology::Network;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 
-use super::{access::Access, print_json, status::some_of};
+use super::{access::Access, preview, print_json, status::some_of};
 use crate::counted;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -37,6 +37,9 @@ pub struct Rollback {
 
 #[derive(clap::Args)]
 struct Terms {
+    /// Change nothing, and say what would be rebuilt, what would break, and how each answer would change
+    #[arg(long)]
+    preview: bool,
     /// End the queries that read a view which goes, or gets other column types or another audience
     #[arg(long)]
     break_queries: bool,
@@ -66,6 +69,9 @@ impl Rollback {
 
 impl Terms {
     fn apply(&self, client: &Client, text: NetworkText) -> Result<()> {
+        if self.preview {
+            return preview::print(&client.preview(&text)?);
+        }
         let timeout_ms = self.timeout.map(|timeout| timeout.as_millis() as u64);
         let mut rollout = client.apply(&Request { text, break_queries: self.break_queries, timeout_ms })?;
         let mut progress = None;

@@ -10,6 +10,7 @@ mod feed;
 mod hosts;
 mod load;
 pub mod notation;
+mod preview;
 mod profile;
 mod query;
 mod read;

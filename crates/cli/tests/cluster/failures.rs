@@ -7,7 +7,7 @@ use cutwater_client::{Client, Event, EventKind, Positions, Start, Watch};
 use rustix::process::Signal;
 
 use crate::{
-    harness::{Cluster, printed, wait_for},
+    harness::{Cluster, printed, refused, wait_for},
     model::GATEWAYS,
 };
 
@@ -98,6 +98,24 @@ fn a_failure_is_named_and_holds_up_only_what_depends_on_it_for_longer_than_the_r
         status(&cluster).nodes.iter().all(|node| node.health == Health::Healthy).then_some(())
     });
     assert_eq!(processes, Vec::from_iter(cluster.nodes().iter().map(|node| node.pid)));
+}
+
+#[test]
+fn nothing_that_depends_on_a_failed_program_is_explained_or_shown_within_its_gap() {
+    let (cluster, tenant) = start(&[]);
+    let (mut watch, before) = subscribe(&tenant);
+    fail(&cluster);
+    let within = tenant.answer("edges", &write(&cluster, &["-i", "edge(b, c)"])).unwrap().cursor;
+    write(&cluster, &["-d", CYCLE]);
+    let after = next_diff(&mut watch);
+
+    let why = |query, cursor: &str| cluster.command(&["why", query, "b", "--tenant", "acme", "--at", cursor]);
+    for cursor in [&before.cursor, &after.cursor] {
+        assert!(printed(&mut why("seen", cursor)).contains("depth.hops(b, 2)"));
+    }
+    assert!(printed(&mut why("edges", &within)).contains("cloud.edge(a, b)"));
+    refused(&mut why("seen", &within), "has failed, and has no rows at this cut");
+    refused(&mut cluster.command(&["show", "visible.seen", "--at", &within]), "has failed");
 }
 
 #[test]

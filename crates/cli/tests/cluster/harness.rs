@@ -95,6 +95,11 @@ impl Cluster {
         wait_for("`up` to end", || up.try_wait().unwrap()).success()
     }
 
+    /// Signals `up` alone, and does not wait.
+    pub fn signal_up(&self, signal: Signal) {
+        kill_process(Pid::from_child(self.up.as_ref().expect("a running cluster")), signal).unwrap();
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }

@@ -1,14 +1,15 @@
 //! Looking inside a running cluster: `why`, `show`, and the list of all tenants' queries.
 
-use std::fs;
+use std::{fs, process::Stdio, time::Duration};
 
-use cutwater_client::{Client, Error, ErrorCode, Explanation, Positions, StepKind, Transaction, Why};
+use cutwater_client::{Client, Error, ErrorCode, Explanation, Positions, Start, StepKind, Transaction, Why};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::{
     harness::{Cluster, printed, refused, wait_for},
     model::{GATEWAYS, rules},
+    revisions::{REACH, TWO_HOPS, apply, next_diff},
 };
 
 /// Inserts or deletes edges, and gives the cursor of a cut that has them.
@@ -91,6 +92,53 @@ fn a_deleted_row_is_explained_at_the_cursor_before_until_that_is_gone() {
     // Whether the log still has the transaction depends on when it was compacted.
     let nodes = operator.why("hops", &Why { tenant: Some("acme".into()), ..row(json!([2, 4])) }).unwrap().nodes;
     assert!(matches!(nodes.last().unwrap().kind, StepKind::Fact { position: None | Some(1), .. }));
+}
+
+/// The revision of an explanation, and whether it quotes a rule.
+fn quotes(operator: &Client, why: Why, rule: &str) -> Result<(u64, bool), Error> {
+    let Explanation { cut_info, nodes, .. } = operator.why("hops", &Why { tenant: Some("acme".into()), ..why })?;
+    let is_it = |kind: &StepKind| matches!(kind, StepKind::Rule { text, .. } if text == rule);
+    Ok((cut_info.revision, nodes.iter().any(|node| is_it(&node.kind))))
+}
+
+#[test]
+fn an_explanation_has_the_rules_of_its_cuts_revision() {
+    let cluster = start(&[], "");
+    let operator = cluster.client("operator", &GATEWAYS);
+    let before = write(&cluster, json!({"insert": {"edge": [["acme", 1, 2], ["acme", 2, 3], ["acme", 3, 4]]}}));
+    cluster.edit("reach.dl", REACH, TWO_HOPS);
+    apply(&cluster);
+    assert_eq!(quotes(&operator, row(json!([1, 3])), TWO_HOPS).unwrap(), (2, true));
+    assert!(quotes(&operator, row(json!([1, 4])), REACH).is_err());
+    let earlier = Why { cursor: Some(before.clone()), ..row(json!([1, 4])) };
+    assert_eq!(quotes(&operator, earlier, REACH).unwrap(), (1, true));
+    let count = |cursor| operator.relation_rows("far", "far", cursor).unwrap().rows.len();
+    assert_eq!([Some(&*before), None].map(count), [3, 2]);
+}
+
+#[test]
+fn a_gateway_that_has_missed_a_commit_explains_nothing_by_the_old_rules() {
+    const WAITED_FOR: [&str; 2] = ["query-operator-0", "query-operator-1"];
+    let cluster = start(&[], "");
+    let (acme, operator) = (cluster.client("tenant:acme", &GATEWAYS), cluster.client("operator", &GATEWAYS[..1]));
+    let before = write(&cluster, json!({"insert": {"edge": [["acme", 1, 2], ["acme", 2, 3], ["acme", 3, 4]]}}));
+    let mut watch = acme.watch(&["hops"], Start::After(before));
+
+    // Nodes get the catalog from `up`, which is stopped between the staging and the commit.
+    cluster.signal(&WAITED_FOR, Signal::STOP);
+    cluster.edit("reach.dl", REACH, TWO_HOPS);
+    let mut command =
+        cluster.command(&["apply", "network.toml"]).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    wait_for("the new programs", || (operator.status().unwrap()["staged"]["caught_up"] == 2).then_some(()));
+    cluster.signal_up(Signal::STOP);
+    cluster.signal(&WAITED_FOR, Signal::CONT);
+    let cursor = Some(next_diff(&mut watch).cursor);
+    let ask = |client: &Client| quotes(client, Why { cursor: cursor.clone(), ..row(json!([1, 3])) }, TWO_HOPS);
+    let meanwhile = ask(&cluster.client("operator", &GATEWAYS[..1]).with_timeout(Duration::ZERO));
+    cluster.signal_up(Signal::CONT);
+    assert!(matches!(meanwhile, Err(Error::Unavailable { .. })), "{meanwhile:?}");
+    assert_eq!(ask(&operator).unwrap(), (2, true));
+    command.wait().unwrap();
 }
 
 #[test]

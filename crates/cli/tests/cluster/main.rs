@@ -14,6 +14,7 @@ mod limits;
 mod logging;
 mod model;
 mod offline;
+mod previews;
 mod producers;
 mod promises;
 mod revisions;

@@ -12,9 +12,9 @@ use crate::{
     model::{GATEWAYS, Model, rules},
 };
 
-const REACH: &str = "reach(t, a, c) :- reach(t, a, b), edge(t, b, c).";
+pub const REACH: &str = "reach(t, a, c) :- reach(t, a, b), edge(t, b, c).";
 /// In place of that: paths of two edges, and no longer ones.
-const TWO_HOPS: &str = "reach(t, a, c) :- edge(t, a, b), edge(t, b, c).";
+pub const TWO_HOPS: &str = "reach(t, a, c) :- edge(t, a, b), edge(t, b, c).";
 pub const NOTES: &str = "
     [sources.board]
     schema = 'board.dl'
@@ -36,7 +36,7 @@ pub fn append(cluster: &Cluster, file: &str, text: &str) {
     fs::write(cluster.path(file), fs::read_to_string(cluster.path(file)).unwrap_or_default() + text).unwrap();
 }
 
-fn next_diff(watch: &mut Watch) -> Event {
+pub fn next_diff(watch: &mut Watch) -> Event {
     std::iter::repeat_with(|| watch.next_event().unwrap()).find(|event| event.kind == EventKind::Diff).unwrap()
 }
 
@@ -52,7 +52,7 @@ pub fn code<T: std::fmt::Debug>(outcome: Result<T, Error>) -> ErrorCode {
     }
 }
 
-fn programs(cluster: &Cluster) -> BTreeSet<String> {
+pub fn programs(cluster: &Cluster) -> BTreeSet<String> {
     cluster.nodes().into_iter().filter(|node| node.program.is_some()).map(|node| node.name).collect()
 }
 

@@ -49,6 +49,7 @@ fn status(code: ErrorCode) -> StatusCode {
         ErrorCode::SeqConflict
         | ErrorCode::QueryConflict
         | ErrorCode::QueryFailed
+        | ErrorCode::ProgramFailed
         | ErrorCode::NotAcked
         | ErrorCode::RevisionConflict
         | ErrorCode::HostConflict

@@ -37,7 +37,7 @@ pub(super) enum Purpose {
     Acknowledge,
     /// The tip, once an acknowledgement is durable. That counts if the gateway's history is still the present one.
     Confirm,
-    /// The tip, which settles the cut of an examination.
+    /// The tip and then the catalog, which settle the cut of an examination and its revision.
     Examine,
 }
 

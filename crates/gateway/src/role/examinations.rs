@@ -1,8 +1,8 @@
 //! Questions for the examiners: settles which cut each is about, and passes its document on a part at a time.
 //!
 //! ```text
-//!   Confirming ──▶ Resolved ──▶ Asking ──▶ Reading
-//!                      ▲──────────┘ to another examiner, if this one is lost or silent
+//!   Confirming ──▶ AskingForCatalog ──▶ Resolved ──▶ Asking ──▶ Reading
+//!                                           ▲──────────┘ to another examiner, if this one is lost or silent
 //! ```
 //!
 //! An asker's questions go first to one examiner, whichever gateway they come to, so that its limits there count.
@@ -52,13 +52,17 @@ struct Entry {
     /// When it is sent again or refused, unless something comes first.
     deadline: Instant,
     attempts: usize,
+    /// The version of a catalog that has every revision up to the cut. The gateway's own may be older.
+    catalog: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     /// It asks the cut log for its tip.
     Confirming,
-    /// It waits for the gateway to have this cut, or for its next attempt.
+    /// It asks the registry for the catalog's version, now that this cut has been taken.
+    AskingForCatalog(Cut),
+    /// It waits for the gateway to have this cut and to know its revision, or for its next attempt.
     Resolved(Cut),
     Asking(Cut, Link),
     /// The client has some of the document.
@@ -78,15 +82,23 @@ impl Examinations {
 
     pub fn open(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId, request: Examine) {
         shared.call(io, request_id, Purpose::Examine, log::Request::Tip);
-        let entry = Entry { request, stage: Stage::Confirming, deadline: Instant::NEVER, attempts: 0 };
+        let entry = Entry { request, stage: Stage::Confirming, deadline: Instant::NEVER, attempts: 0, catalog: 0 };
         self.by_request.insert(request_id, entry);
     }
 
-    pub fn on_tip(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId, reply: log::Reply) {
+    pub fn on_log_reply(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId, reply: log::Reply) {
         let Some(entry) = self.by_request.get_mut(&request_id) else { return };
+        if let (Stage::AskingForCatalog(cut), log::Reply::Catalog(catalog)) = (entry.stage, &reply) {
+            (entry.stage, entry.catalog) = (Stage::Resolved(cut), catalog.tag.version);
+            entry.deadline = io.now() + TIMEOUT;
+            return;
+        }
         let resolve = |tip: log::Tip| entry.request.cursor.map_or(Ok(tip.cut), |it| shared.cuts.resolve(&tip, it));
         match shared.confirm(reply).and_then(resolve) {
-            Ok(cut) => (entry.stage, entry.deadline) = (Stage::Resolved(cut), io.now() + TIMEOUT),
+            Ok(cut) => {
+                entry.stage = Stage::AskingForCatalog(cut);
+                shared.call(io, request_id, Purpose::Examine, log::Request::Catalog);
+            }
             Err(refusal) => self.refuse(io, shared, request_id, refusal),
         }
     }
@@ -149,7 +161,7 @@ impl Entry {
     fn advance(&mut self, io: &mut dyn Io, shared: &mut Shared, layout: &Layout) -> Result<(), Refusal> {
         let is_due = io.now() >= self.deadline;
         match self.stage {
-            Stage::Resolved(cut) if shared.cuts.has_reached(cut) && (is_due || self.attempts == 0) => {
+            Stage::Resolved(cut) if self.knows(shared, cut) && (is_due || self.attempts == 0) => {
                 self.ask(io, shared, layout, cut)?;
             }
             _ if !is_due => {}
@@ -157,18 +169,23 @@ impl Entry {
                 io.close(link);
                 (self.stage, self.deadline) = (Stage::Resolved(cut), io.now() + RETRY_INTERVAL);
             }
+            Stage::Resolved(_) => return Err(unavailable("this gateway has yet to learn of the cut or its revision")),
             _ => return Err(unavailable("no examiner answered")),
         }
         Ok(())
+    }
+
+    /// Whether the gateway can tell the positions and the revision of a cut, or else that it is gone.
+    fn knows(&self, Shared { cuts, catalog, .. }: &Shared, cut: Cut) -> bool {
+        cuts.has_reached(cut)
+            && catalog.version >= self.catalog
+            && (cut < cuts.follower.floor() || catalog.revision_at((cuts.epoch(), cut)).is_some())
     }
 
     fn ask(&mut self, io: &mut dyn Io, shared: &mut Shared, layout: &Layout, cut: Cut) -> Result<(), Refusal> {
         let Examine { asker, question, cursor } = self.request.clone();
         let is_kept = cut >= shared.cuts.follower.floor();
         let revision = shared.catalog.revision_at((shared.cuts.epoch(), cut));
-        if is_kept && revision.is_none() {
-            return Err(unavailable("a revision is coming into force"));
-        }
         let header = revision.and_then(|revision| shared.cuts.event_header(cut, revision.number)).filter(|_| is_kept);
         let header = header.ok_or_else(|| refusal(Failure::Gone, cursor.is_some()))?;
         let at = ExaminedCut {
@@ -209,6 +226,10 @@ fn refusal(failure: Failure, has_cursor: bool) -> Refusal {
             Refusal::new(ErrorCode::CursorGone, "the cursor is older than the retention, or than the query")
         }
         Failure::Gone => unavailable("the cut left the retention before the examination was over"),
+        Failure::InGap => Refusal::new(
+            ErrorCode::ProgramFailed,
+            "a program on which this depends has failed, and has no rows at this cut; ask at an earlier or a later one",
+        ),
         Failure::OverQuota(exceeded) => Refusal { code: ErrorCode::TooMuchWork, ..exceeded.into() },
         Failure::TooLarge(detail) => Refusal::at_limit(ErrorCode::TooMuchWork, "examination_size", detail),
         Failure::TooMany => {

@@ -251,7 +251,7 @@ impl Gateway {
                     progressed = true;
                 }
                 Purpose::Examine => {
-                    self.examinations.on_tip(io, &mut self.shared, request_id, reply);
+                    self.examinations.on_log_reply(io, &mut self.shared, request_id, reply);
                     progressed = true;
                 }
                 Purpose::Verify => {

@@ -319,14 +319,17 @@ impl Catalog {
             return Err(StageError::TooMany);
         }
         let mut next = self.next();
-        let Past { next: ids, sources, .. } = &mut next.past;
-        sources.extend(network)?;
-        let network = Arc::new(numbering::continue_from(self.network(), network, sources, ids));
+        let network = Arc::new(next.past.number(self.network(), network)?);
         let id = RevisionId(next.version);
-        Arc::make_mut(&mut next.layout).extend(self.network(), &network, id, &mut ids.node)?;
+        Arc::make_mut(&mut next.layout).extend(self.network(), &network, id, &mut next.past.next.node)?;
         let revision = Revision { id, number: latest.number + 1, network, staged_at: Some(at), in_force_at: None };
         next.staged = Some(Staged { revision, options });
         Ok(next)
+    }
+
+    /// A network that has just been checked, with the ids that it would have as the revision after `present`.
+    pub fn successor(&self, present: &Network, network: &Network) -> Result<Network, StageError> {
+        self.past.clone().number(present, network)
     }
 
     /// Makes the staged revision the present one. It is in force from the first cut that includes this change.
@@ -380,6 +383,13 @@ impl Catalog {
         let used = BTreeSet::from_iter(self.all_revisions().flat_map(|it| it.network.programs.keys().copied()));
         let is_unused = |kind: &NodeKind| matches!(kind, NodeKind::Program { program, .. } if !used.contains(program));
         Arc::make_mut(&mut self.layout).nodes.retain(|_, node| !is_unused(&node.kind));
+    }
+}
+
+impl Past {
+    fn number(&mut self, present: &Network, network: &Network) -> Result<Network, StageError> {
+        self.sources.extend(network)?;
+        Ok(numbering::continue_from(present, network, &self.sources, &mut self.next))
     }
 }
 

@@ -110,7 +110,7 @@ pub(super) async fn read_relation(
 }
 
 /// An examiner's document, as a response. A refusal after the first part aborts the connection.
-async fn examine(
+pub(super) async fn examine(
     app: &AppState,
     asker: String,
     question: Question,

@@ -43,6 +43,7 @@ fn api() -> OpenApiRouter<Arc<AppState>> {
         .routes(routes!(programs::read_rules))
         .routes(routes!(programs::read_profile))
         .routes(routes!(revisions::apply))
+        .routes(routes!(revisions::preview))
         .routes(routes!(revisions::read_rollout))
         .routes(routes!(revisions::read_network))
         .routes(routes!(hosts::join, hosts::read_membership))

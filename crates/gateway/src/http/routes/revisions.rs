@@ -4,14 +4,17 @@
 
 use std::{sync::Arc, time::Duration};
 
-use axum::{Json, body::Body, extract::State};
-use cutwater_api::{Apply, ErrorCode, NetworkText, Networks, Rollout, RolloutState};
-use cutwater_protocol::{catalog::CatalogChange, log};
+use axum::{Json, body::Body, extract::State, response::Response};
+use cutwater_api::{Apply, ErrorCode, NetworkText, Networks, Preview, Rollout, RolloutState};
+use cutwater_protocol::{catalog::CatalogChange, examine::Question, log};
 use cutwater_topology::{
-    Catalog, Definition, Network, NodeKind, Outcome, Revision, RevisionId, StageError, StageOptions,
+    Catalog, Definition, Network, NodeKind, Outcome, Revision, RevisionId, Shard, StageError, StageOptions,
 };
 
-use super::status::{self, MAX_LAG, REPORT_TIMEOUT};
+use super::{
+    inside::examine,
+    status::{self, MAX_LAG, REPORT_TIMEOUT},
+};
 use crate::{
     Refusal, Reply, Request,
     http::{
@@ -44,15 +47,13 @@ pub(super) async fn apply(
     body: Body,
 ) -> Result<Json<Rollout>, HttpError> {
     let (body, _reservation) = account.read_body(body, BODY_BYTES).await?;
-    let check = move || {
-        let Apply { text, break_queries, timeout_ms } =
-            serde_json::from_slice(&body).map_err(|error| Refusal::new(ErrorCode::BadBody, error.to_string()))?;
-        let files = text.files.iter().map(|(path, text)| (path.as_str(), text.as_str()));
-        let network = Network::check(&Definition::new(&text.network, files)).map_err(HttpError::bad_network)?;
+    let parse = move || {
+        let Apply { text, break_queries, timeout_ms } = serde_json::from_slice(&body).map_err(bad_body)?;
+        let network = check(&text)?;
         let timeout = timeout_ms.map_or(DEFAULT_TIMEOUT, Duration::from_millis);
         Ok::<_, HttpError>((Arc::new(network), StageOptions { breaks_queries: break_queries, timeout }))
     };
-    let (network, options) = account.run_blocking(check).await?;
+    let (network, options) = account.run_blocking(parse).await?;
     for _ in 0..ATTEMPTS {
         let catalog = latest_catalog(&app).await?;
         if let Some(revision) = catalog.repeated_by(&network.definition) {
@@ -79,6 +80,38 @@ pub(super) async fn apply(
 
 pub(super) fn keeps_changing() -> Refusal {
     Refusal::new(ErrorCode::Unavailable, "the catalog keeps changing; send the request again")
+}
+
+/// Preview a network
+///
+/// It changes nothing. An examiner evaluates what would be rebuilt, at the latest cut, and compares every answer. That can take
+/// minutes, and no diff waits for it.
+#[utoipa::path(
+    post, path = "/v1/previews", tag = "revisions", request_body = NetworkText,
+    responses((status = OK, description = "What applying it would do", body = Preview)),
+)]
+pub(super) async fn preview(
+    State(app): State<Arc<AppState>>,
+    Operator(account): Operator,
+    body: Body,
+) -> Result<Response, HttpError> {
+    let (body, _reservation) = account.read_body(body, BODY_BYTES).await?;
+    let catalog = latest_catalog(&app).await?;
+    let parse = move || {
+        let network = check(&serde_json::from_slice(&body).map_err(bad_body)?)?;
+        catalog.successor(catalog.network(), &network).map_err(refusal)?;
+        Ok::<_, HttpError>(Question::Preview(Box::new(Definition::clone(&network.definition))))
+    };
+    Ok(examine(&app, Shard::OPERATOR.to_owned(), account.run_blocking(parse).await?, None).await?)
+}
+
+fn bad_body(error: serde_json::Error) -> Refusal {
+    Refusal::new(ErrorCode::BadBody, error.to_string())
+}
+
+fn check(text: &NetworkText) -> Result<Network, HttpError> {
+    let files = text.files.iter().map(|(path, text)| (path.as_str(), text.as_str()));
+    Network::check(&Definition::new(&text.network, files)).map_err(HttpError::bad_network)
 }
 
 /// Ask how far an applied network has come

@@ -1,0 +1,75 @@
+//! What `apply --preview` prints: the counts as JSON, and on standard error an account for a person.
+
+use std::{cmp::Reverse, collections::BTreeSet};
+
+use anyhow::Result;
+use cutwater_api::{AnswerPreview, BrokenQuery, Preview};
+use serde_json::json;
+
+use super::{
+    notation::{show_row, show_value},
+    print_json,
+    status::some_of,
+};
+use crate::counted;
+
+/// How many answers, and how many broken queries, a person is shown.
+const SHOWN: usize = 10;
+
+pub(super) fn print(Preview { cut, revision, rebuilt, broken, queries }: &Preview) -> Result<()> {
+    eprintln!("compared with revision {revision} at cut {cut}; nothing has changed");
+    match &rebuilt[..] {
+        [] => eprintln!("it would rebuild no program"),
+        _ => eprintln!("it would build {}: {}", counted(rebuilt.len(), "program"), some_of(rebuilt)),
+    }
+    describe_broken(broken);
+    describe_answers(queries);
+    let counts = |it: &AnswerPreview| {
+        let AnswerPreview { tenant, query, inserts, deletes, .. } = it;
+        json!({"tenant": tenant, "query": query, "inserts": inserts, "deletes": deletes})
+    };
+    let mut document = json!({"cut": cut, "queries": Vec::from_iter(queries.iter().map(counts))});
+    if !broken.is_empty() {
+        document["broken"] = json!(broken);
+    }
+    print_json(&document)
+}
+
+fn describe_broken(broken: &[BrokenQuery]) {
+    if broken.is_empty() {
+        return eprintln!("it would break no query");
+    }
+    eprintln!("it would break {} of the queries:", broken.len());
+    for BrokenQuery { tenant, query, reason } in broken.iter().take(SHOWN) {
+        eprintln!("  `{query}` of {}: {reason}", owner(tenant));
+    }
+    describe_rest(broken.len());
+}
+
+/// The largest changes first.
+fn describe_answers(answers: &[AnswerPreview]) {
+    if answers.is_empty() {
+        return eprintln!("it would change no answer");
+    }
+    let tenants = counted(BTreeSet::from_iter(answers.iter().map(|answer| &answer.tenant)).len(), "tenant");
+    let (inserts, deletes) = answers.iter().fold((0, 0), |sums, it| (sums.0 + it.inserts, sums.1 + it.deletes));
+    eprintln!("it would change {} of {tenants}, by +{inserts} -{deletes} rows:", counted(answers.len(), "answer"));
+    let mut largest = Vec::from_iter(answers);
+    largest.sort_by_key(|answer| Reverse(answer.inserts + answer.deletes));
+    for AnswerPreview { tenant, query, inserts, deletes, sample } in largest.into_iter().take(SHOWN) {
+        eprintln!("  `{query}` of {}: +{inserts} -{deletes}", owner(tenant));
+        sample.delete.iter().for_each(|row| eprintln!("    - {}", show_row(query, row)));
+        sample.insert.iter().for_each(|row| eprintln!("    + {}", show_row(query, row)));
+    }
+    describe_rest(answers.len());
+}
+
+fn describe_rest(count: usize) {
+    if count > SHOWN {
+        eprintln!("  and {} more", count - SHOWN);
+    }
+}
+
+fn owner(tenant: &Option<String>) -> String {
+    tenant.as_deref().map_or("the operator".to_owned(), |name| show_value(&name.into()))
+}

@@ -1,0 +1,148 @@
+//! From the views' differences to those of the answers. A query is evaluated only if its tenant's rows of its views differ.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cutwater_api::{AnswerPreview, Change, Preview};
+use cutwater_datalog::QueryId;
+use cutwater_engine::{Outcome, PublicView, Tenant};
+use cutwater_protocol::log::RegisteredQuery;
+use cutwater_rows::{Changes, ChangesBuilder, Sign, Tally, Value};
+use cutwater_topology::{Audience, Network, Shard, View, ViewId};
+
+use super::{broken, one_thread, owner, programs::Relations};
+use crate::{
+    scope::{budget, to_json},
+    task::Cluster,
+};
+
+/// How many inserted rows of an answer are shown, and how many deleted ones. A longer row is never shown.
+const SAMPLE_ROWS: usize = 3;
+const SAMPLE_ROW_BYTES: usize = 1024;
+/// The versions of a public view.
+const BEFORE: u64 = 1;
+const AFTER: u64 = 2;
+
+/// Some rows or changes of a view, for each of its readers.
+struct Shares {
+    all: Vec<Changes>,
+    /// If the view has a tenant's column.
+    by_tenant: Option<BTreeMap<Vec<u8>, Changes>>,
+}
+
+impl Shares {
+    fn new(view: &View, all: Vec<Changes>) -> Shares {
+        let Audience::Tenant { column } = view.audience else { return Shares { all, by_tenant: None } };
+        let mut lists = BTreeMap::<_, ChangesBuilder>::new();
+        for (sign, row) in all.iter().flat_map(Changes::iter) {
+            let Some(Value::Symbol(tenant)) = row.values().nth(column) else { panic!("a row names no tenant") };
+            lists.entry(tenant).or_default().push(sign, row);
+        }
+        let by_tenant = lists.into_iter().map(|(tenant, mut list)| (tenant.to_vec(), list.finish())).collect();
+        Shares { all, by_tenant: Some(by_tenant) }
+    }
+
+    fn of(&self, tenant: &str) -> &[Changes] {
+        match self.by_tenant.as_ref().filter(|_| tenant != Shard::OPERATOR) {
+            Some(by_tenant) => by_tenant.get(tenant.as_bytes()).map_or(&[], std::slice::from_ref),
+            None => &self.all,
+        }
+    }
+}
+
+/// The views that queries read, before and after.
+#[derive(Default)]
+struct Views {
+    rows: BTreeMap<ViewId, Shares>,
+    differences: BTreeMap<ViewId, Shares>,
+    /// Stored once, for all tenants.
+    public: BTreeMap<ViewId, PublicView>,
+}
+
+/// Adds the answers that would change, and the queries that would outgrow their quotas. `queries` are by tenant.
+pub(super) async fn compare(
+    cluster: &Cluster,
+    next: &Network,
+    mut relations: Relations,
+    queries: &[RegisteredQuery],
+    preview: &mut Preview,
+) {
+    let (present, mut views) = (&*cluster.network, Views::default());
+    for id in views_of(queries) {
+        let (old, new) = (&present.views[&id], &next.views[&id]);
+        let lost = Vec::from_iter(old.from.iter().filter(|output| !new.from.contains(output)));
+        let gained = Vec::from_iter(new.from.iter().filter(|output| !old.from.contains(output)));
+        relations.load(cluster, [&lost[..], &gained].concat()).await;
+        let mut tally = Tally::default();
+        relations.rows(gained).for_each(|rows| tally.add_all(rows));
+        relations.rows(lost).for_each(|rows| tally.subtract_all(rows));
+        views.differences.insert(id, Shares::new(old, Vec::from_iter((!tally.is_empty()).then(|| tally.to_changes()))));
+    }
+    let differs = |query: &&RegisteredQuery| {
+        query.known.views.iter().any(|view| !views.differences[view].of(&query.tenant).is_empty())
+    };
+    let affected = Vec::from_iter(queries.iter().filter(differs));
+    for id in views_of(affected.iter().copied()) {
+        let view = &present.views[&id];
+        relations.load(cluster, &view.from).await;
+        if view.audience == Audience::Public {
+            let public = views.public.entry(id).or_default();
+            public.publish(BEFORE, relations.rows(&view.from));
+            public.publish(AFTER, views.differences[&id].all.iter());
+        } else {
+            views.rows.insert(id, Shares::new(view, relations.rows(&view.from).cloned().collect()));
+        }
+    }
+    drop(relations);
+    for own in affected.chunk_by(|a, b| a.tenant == b.tenant) {
+        for (place, outcome) in views.outcomes(present, next, own) {
+            match outcome {
+                Outcome::Changed(changes) => preview.queries.push(describe(own[place], &changes)),
+                Outcome::Failed(exceeded) => preview.broken.push(broken(own[place], exceeded.to_string())),
+            }
+        }
+    }
+}
+
+fn views_of<'q>(queries: impl IntoIterator<Item = &'q RegisteredQuery>) -> BTreeSet<ViewId> {
+    queries.into_iter().flat_map(|query| query.known.views.iter().copied()).collect()
+}
+
+impl Views {
+    /// What the revision's cut would do to some queries of one tenant, each by its place among them.
+    fn outcomes(&self, present: &Network, next: &Network, queries: &[&RegisteredQuery]) -> Vec<(usize, Outcome)> {
+        let (name, read) = (&queries[0].tenant, views_of(queries.iter().copied()));
+        let mut tenant = Tenant::with_parallelism(budget(present, name), one_thread());
+        self.public.iter().filter(|(id, _)| read.contains(id)).for_each(|(id, rows)| tenant.share(id.0, rows));
+        for (place, query) in queries.iter().enumerate() {
+            let (plan, views) = present.compile_query(&query.text, name == Shard::OPERATOR).expect("a live query");
+            tenant.restore(QueryId(place as u64), &plan, &Vec::from_iter(views.iter().map(|view| view.0)));
+        }
+        let commit = |tenant: &mut Tenant, version, changes: &BTreeMap<ViewId, Shares>| {
+            for id in read.iter().filter(|id| !self.public.contains_key(id)) {
+                tenant.change_all(id.0, changes[id].of(name));
+            }
+            tenant.advance_public(version);
+            tenant.commit(u64::MAX).expect("the fuel is unlimited")
+        };
+        let mut outcomes = commit(&mut tenant, BEFORE, &self.rows);
+        outcomes.retain(|(_, outcome)| matches!(outcome, Outcome::Failed(_)));
+        tenant.set_budget(budget(next, name));
+        outcomes.extend(commit(&mut tenant, AFTER, &self.differences));
+        outcomes.into_iter().map(|(query, outcome)| (query.0 as usize, outcome)).collect()
+    }
+}
+
+fn describe(query: &RegisteredQuery, changes: &[Changes]) -> AnswerPreview {
+    let rows = |wanted| changes.iter().flat_map(Changes::iter).filter(move |(sign, _)| *sign == wanted).map(|it| it.1);
+    let sample = |sign| {
+        let short = rows(sign).filter(|row| row.as_bytes().len() <= SAMPLE_ROW_BYTES);
+        short.take(SAMPLE_ROWS).map(|row| row.values().map(to_json).collect()).collect()
+    };
+    AnswerPreview {
+        tenant: owner(query),
+        query: query.name.clone(),
+        inserts: rows(Sign::Insert).count(),
+        deletes: rows(Sign::Delete).count(),
+        sample: Change { insert: sample(Sign::Insert), delete: sample(Sign::Delete) },
+    }
+}

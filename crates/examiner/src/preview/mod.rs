@@ -1,0 +1,85 @@
+//! What applying a network would do to every answer, at one cut, without applying it.
+//!
+//! `programs` evaluates from scratch the programs that `apply` would build, over the streams of those that would stay.
+//! `answers` then gives each tenant whose views would differ its queries, and the difference as one commit. So the counts are
+//! those of the diff that subscribers would get if the revision came into force at this cut.
+//!
+//! It all runs on the examination's one thread, and reads a few streams at a time.
+
+mod answers;
+mod programs;
+
+use cutwater_api::{BrokenQuery, Preview};
+use cutwater_engine::Parallelism;
+use cutwater_protocol::{
+    examine::Failure,
+    log::{self, QueryName, RegisteredQuery},
+};
+use cutwater_runtime::mib;
+use cutwater_topology::{Catalog, Definition, Network, Shard, ViewId};
+
+use crate::task::Cluster;
+
+/// The size of a page of the registry's queries.
+const PAGE_BYTES: usize = mib(1) / 4;
+
+pub(crate) async fn preview(cluster: &Cluster, catalog: &Catalog, next: &Definition) -> Result<Vec<u8>, Failure> {
+    // The gateway has checked it, and has said what is wrong with it.
+    let next = Network::check(next).ok().and_then(|checked| catalog.successor(&cluster.network, &checked).ok());
+    let next = next.ok_or_else(|| Failure::Unavailable("another network has been applied meanwhile".to_owned()))?;
+    let mut preview = Preview { cut: cluster.at.cut.0, revision: cluster.at.revision, ..Preview::default() };
+    let rebuilt = next.programs.iter().filter(|(id, _)| !cluster.network.programs.contains_key(id));
+    preview.rebuilt = rebuilt.map(|(_, program)| program.name.clone()).collect();
+
+    let mut kept = Vec::new();
+    for query in live_queries(cluster).await {
+        match query.known.views.iter().find(|view| !next.views.contains_key(view)) {
+            Some(view) => preview.broken.push(broken(&query, view_is_gone(&cluster.network, &next, *view))),
+            None => kept.push(query),
+        }
+    }
+    let relations = programs::evaluate(cluster, &next).await?;
+    answers::compare(cluster, &next, relations, &kept, &mut preview).await;
+    Ok(serde_json::to_vec(&preview).expect("every document can be encoded"))
+}
+
+/// Those that the cut includes, by tenant and then by name.
+async fn live_queries(cluster: &Cluster) -> Vec<RegisteredQuery> {
+    let (mut all, mut from) = (Vec::new(), Some(QueryName::default()));
+    while let Some(first) = from {
+        let scan = log::Request::Scan { from: first, bytes: PAGE_BYTES };
+        let Some(log::Reply::Scanned { queries, next }) = cluster.call(vec![scan]).await.pop() else {
+            unreachable!("the reply to a scan")
+        };
+        let is_live = |query: &RegisteredQuery| {
+            query.known.failure.is_none()
+                && query.known.id.0 <= cluster.at.registry.0
+                && query.known.views.iter().all(|view| cluster.network.views.contains_key(view))
+        };
+        all.extend(queries.into_iter().filter(is_live));
+        from = next;
+    }
+    all
+}
+
+fn view_is_gone(present: &Network, next: &Network, view: ViewId) -> String {
+    let name = &present.views[&view].name;
+    match next.view_named(name) {
+        Some(_) => format!("the view `{name}` would have other column types or another audience"),
+        None => format!("the view `{name}` would be removed"),
+    }
+}
+
+fn broken(query: &RegisteredQuery, reason: String) -> BrokenQuery {
+    BrokenQuery { tenant: owner(query), query: query.name.clone(), reason }
+}
+
+/// As documents name it.
+fn owner(query: &RegisteredQuery) -> Option<String> {
+    (query.tenant != Shard::OPERATOR).then(|| query.tenant.clone())
+}
+
+/// The engine's pool has the priority of the nodes that make diffs.
+fn one_thread() -> Parallelism {
+    Parallelism::default().with_at_most(1)
+}

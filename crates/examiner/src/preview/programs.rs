@@ -1,0 +1,72 @@
+//! The programs that a network would rebuild, evaluated in turn at the cut.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cutwater_engine::{DeltaRules, Evaluator, Part};
+use cutwater_protocol::examine::Failure;
+use cutwater_rows::Changes;
+use cutwater_topology::{ByteSize, Network, Output, Program, ProgramId, Publisher};
+
+use super::one_thread;
+use crate::task::{Cluster, Wanted};
+
+/// The rows of some relations of the present network and of the next. What both have is the same in both.
+#[derive(Default)]
+pub(super) struct Relations(BTreeMap<Output, Vec<Changes>>);
+
+impl Relations {
+    /// Loads those that it lacks. One that no stream has yet is empty.
+    pub async fn load(&mut self, cluster: &Cluster, outputs: impl IntoIterator<Item = &Output>) {
+        let present = &cluster.network;
+        let is_published = |output: &&Output| match output.publisher {
+            Publisher::Source(id) => present.sources.get(id.0).is_some_and(|it| output.relation < it.relations.len()),
+            Publisher::Program(id) => present.programs.contains_key(&id),
+            Publisher::Cuts | Publisher::Registry => unreachable!("no input is a built-in log"),
+        };
+        let missing = outputs.into_iter().filter(is_published).filter(|output| !self.0.contains_key(output));
+        let missing = Vec::from_iter(missing.map(|&output| Wanted { output, owner: None }));
+        self.0.extend(cluster.load(missing).await.into_iter().map(|(wanted, rows)| (wanted.output, vec![rows])));
+    }
+
+    /// The rows of each in turn, so that a row of their union may come several times.
+    pub fn rows<'a>(&self, outputs: impl IntoIterator<Item = &'a Output>) -> impl Iterator<Item = &Changes> {
+        outputs.into_iter().filter_map(|output| self.0.get(output)).flatten()
+    }
+}
+
+/// Returns at least those relations of the new programs that views have. Any other is dropped after its last reader.
+pub(super) async fn evaluate(cluster: &Cluster, next: &Network) -> Result<Relations, Failure> {
+    let rebuilt = || next.programs.iter().filter(|(id, _)| !cluster.network.programs.contains_key(id));
+    let in_views = BTreeSet::from_iter(next.views.values().flat_map(|view| &view.from));
+    let last_reader = BTreeMap::from_iter(rebuilt().flat_map(|(&id, it)| inputs(it).map(move |input| (input, id))));
+    let mut relations = Relations::default();
+    for (&id, program) in Vec::from_iter(rebuilt()) {
+        relations.load(cluster, Vec::from_iter(inputs(program))).await;
+        run(id, program, &mut relations)?;
+        relations.0.retain(|output, _| in_views.contains(output) || last_reader.get(output) > Some(&id));
+    }
+    Ok(relations)
+}
+
+fn inputs(program: &Program) -> impl Iterator<Item = &Output> {
+    program.inputs.iter().flat_map(|(_, from)| from)
+}
+
+/// With the evaluator that its copies would have, and within their memory.
+fn run(id: ProgramId, program: &Program, relations: &mut Relations) -> Result<(), Failure> {
+    let memory = program.memory.saturating_mul(program.workers.into());
+    let mut evaluator = DeltaRules::with_parallelism(&program.plan, one_thread()).with_memory(memory);
+    for (input, from) in &program.inputs {
+        relations.rows(from).for_each(|rows| evaluator.push(Part::Rows(*input, rows.clone())));
+    }
+    evaluator.push(Part::End);
+    while let Some(Part::Rows(relation, rows)) = evaluator.pull() {
+        let output = Output { publisher: Publisher::Program(id), relation: relation.0 };
+        relations.0.entry(output).or_default().push(rows);
+    }
+    let Some(exhausted) = evaluator.exhausted() else { return Ok(()) };
+    let (name, memory, relation) = (&program.name, ByteSize(memory), exhausted.relation);
+    Err(Failure::TooLarge(format!(
+        "the program `{name}` would outgrow its memory of {memory}, most of all in `{relation}`"
+    )))
+}
