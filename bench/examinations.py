@@ -28,7 +28,9 @@ class Asker:
     def answer_in_traffic(self, query):
         """The traffic has begun once a source is beyond its initial facts."""
         answer = self.run("answer", query["name"], "--tenant", query["tenant"], "--json")
-        return answer if answer and any(at > self.loaded[source] for source, at in answer["positions"].items()) else None
+        return (
+            answer if answer and any(at > self.loaded[source] for source, at in answer["positions"].items()) else None
+        )
 
     def why(self, name):
         query = random.choice([query for query in self.queries if query["name"] == name])
@@ -54,7 +56,7 @@ class Asker:
                 if asked := question(name):
                     began, printed = time.monotonic(), self.run(*asked[0])
                     # The last is cut off when the cluster stops.
-                    if printed or not done.is_set():
+                    if printed or self.answer_in_traffic(self.queries[0]):
                         outcomes.append(printed and {"seconds": time.monotonic() - began} | asked[1](printed))
 
         outcomes, done, thread = [], threading.Event(), threading.Thread(target=work)

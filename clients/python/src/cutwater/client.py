@@ -114,7 +114,7 @@ class Client:
     ) -> Explanation:
         """Why a row is in a query's answer, at a `cursor` or else at the latest cut.
 
-        A tenant's explanation ends at its views. The operator's goes on to the sources, and may be of a `tenant`'s query.
+        A tenant's explanation ends at its views. The operator's reaches the sources, and may be of a `tenant`'s query.
         One of more than `limit` nodes is cut off: to go on, give a `truncated` node's row, `relation` and `program`.
         """
         given = {"cursor": cursor, "tenant": tenant, "relation": relation, "program": program, "limit": limit}

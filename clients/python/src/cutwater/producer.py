@@ -108,7 +108,7 @@ class Producer:
 
         The relations in `clear` are emptied first, and then the deletes apply. No cut holds it without the positions
         that it `follows`. The `checkpoint` of a producer's latest transaction is kept, for `Client.latest_write`.
-        One that is `continued` is in no cut, nor is any later write to the source, until this producer sends one that is not.
+        A part that is `continued` keeps itself and all after it out of every cut, until this producer sends the last.
         """
         changes = _encode(insert, delete, clear)
         transaction = _Transaction(changes, dict(follows or {}), checkpoint, continued, stops_producer=True)
