@@ -129,7 +129,8 @@ impl Record<'_> {
             assert!(!event.redundant, "promise 2: the {kind:?} at cut {cut} repeats a row, or deletes an absent one");
             let state = self.state_of(&after.event_header);
             let named = queries.iter().flat_map(|query| self.spec_of(&state).sources_of(query));
-            assert!(named.map(SourceId).all(|id| event.sources.contains(&id)), "promise 2: a source is not named");
+            let unnamed = named.map(SourceId).find(|id| !event.sources.contains(id));
+            assert_eq!(unnamed, None, "promise 2: a source is not named at cut {cut}, for {queries:?}");
             let first = before.as_ref().filter(|_| *kind != PieceKind::Merged).map_or(cut, |it| it.event_header.cut);
             for (passed, state) in self.states(first..=cut) {
                 let has_answers = oracle.has_answers(queries, &state);

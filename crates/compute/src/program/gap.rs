@@ -171,12 +171,11 @@ impl ProgramNode {
         tracing::info!(%cut, is_own, "a gap begins");
         let tried = match self.state {
             State::Failed { tried, .. } => tried,
-            // A copy that loads within a gap cannot tell what has changed since it began.
-            _ if self.cut.is_none() => {
-                self.last_change = cut.max(Cut(1));
+            // A copy that has not failed here makes a trial, even if no input changes: it may have more memory than those that did.
+            _ => {
+                self.last_change = self.last_change.max(cut).max(Cut(1));
                 cut.previous()
             }
-            _ => cut,
         };
         self.runner = self.setup.runner(false);
         self.result.clear();

@@ -8,21 +8,25 @@ use std::sync::Arc;
 use cutwater_protocol::Cut;
 use cutwater_topology::{Network, Quotas, Revision, RevisionId};
 
-/// Each revision with its first cut, in order. The first also stands for all earlier cuts.
-pub(crate) struct Revisions(Vec<(Cut, Revision)>);
+pub(crate) struct Revisions {
+    /// Each revision with its first cut, in order. The first also stands for all earlier cuts.
+    kept: Vec<(Cut, Revision)>,
+    /// The ids of those before, each with the first cut of the next. A slow reader may still be within an event of any.
+    forgotten: Vec<(RevisionId, Cut)>,
+}
 
 impl Revisions {
     pub(crate) fn new(cut: Cut, revision: Revision) -> Self {
-        Revisions(vec![(cut, revision)])
+        Revisions { kept: vec![(cut, revision)], forgotten: Vec::new() }
     }
 
     pub(crate) fn push(&mut self, cut: Cut, revision: Revision) {
-        self.0.push((cut, revision));
+        self.kept.push((cut, revision));
     }
 
     /// The last one, with its first cut.
     pub(crate) fn latest(&self) -> (RevisionId, Cut) {
-        let (cut, revision) = self.0.last().expect("there is always one");
+        let (cut, revision) = self.kept.last().expect("there is always one");
         (revision.id, *cut)
     }
 
@@ -31,28 +35,36 @@ impl Revisions {
         &self.at(Cut(u64::MAX)).network
     }
 
-    /// The one in force at a cut.
+    /// The one in force at a cut from the floor on.
     pub(crate) fn at(&self, cut: Cut) -> &Revision {
-        &self.0[self.index_at(cut)].1
+        &self.kept[self.index_at(cut)].1
+    }
+
+    /// The id of the one in force at any cut.
+    pub(crate) fn id_at(&self, cut: Cut) -> RevisionId {
+        let forgotten = self.forgotten.get(self.forgotten.partition_point(|&(_, until)| until <= cut));
+        forgotten.map_or_else(|| self.at(cut).id, |&(id, _)| id)
     }
 
     /// Those that come into force after a cut.
     pub(crate) fn after(&self, cut: Cut) -> &[(Cut, Revision)] {
-        &self.0[self.index_at(cut) + 1..]
+        &self.kept[self.index_at(cut) + 1..]
     }
 
     /// The highest quotas that a tenant has from a cut on. So one that is behind is held to no quota before its time.
     pub(crate) fn quotas(&self, tenant: &str, cut: Cut) -> Quotas {
-        let quotas = self.0[self.index_at(cut)..].iter().map(|(_, revision)| revision.network.quotas.of(tenant));
+        let quotas = self.kept[self.index_at(cut)..].iter().map(|(_, revision)| revision.network.quotas.of(tenant));
         quotas.reduce(Quotas::max).expect("there is always one")
     }
 
-    /// Forgets those that are in force at no cut from this one on.
+    /// Forgets all but the ids of those that are in force at no cut from this one on.
     pub(crate) fn forget_before(&mut self, cut: Cut) {
-        self.0.drain(..self.index_at(cut));
+        let oldest = self.index_at(cut);
+        self.forgotten.extend(self.kept.windows(2).take(oldest).map(|pair| (pair[0].1.id, pair[1].0)));
+        self.kept.drain(..oldest);
     }
 
     fn index_at(&self, cut: Cut) -> usize {
-        self.0.iter().rposition(|&(first, _)| first <= cut).unwrap_or(0)
+        self.kept.iter().rposition(|&(first, _)| first <= cut).unwrap_or(0)
     }
 }

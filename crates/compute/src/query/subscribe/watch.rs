@@ -222,7 +222,7 @@ impl Watch {
             _ if self.credit <= 0 => return Ok(Next::Nothing),
             State::Sending { kind, cut, ref mut runs, .. } => Piece {
                 cut,
-                revision: tenants.revisions.at(cut).id,
+                revision: tenants.revisions.id_at(cut),
                 kind,
                 runs: split_front(runs, room),
                 last: runs.is_empty(),
@@ -239,7 +239,7 @@ impl Watch {
                 }
                 Piece {
                     cut,
-                    revision: tenants.revisions.at(cut).id,
+                    revision: tenants.revisions.id_at(cut),
                     kind: PieceKind::Progress,
                     runs: Vec::new(),
                     last: true,
@@ -330,7 +330,7 @@ impl Watch {
         self.state = State::SendingDiff(at);
         Ok(Piece {
             cut,
-            revision: tenants.revisions.at(cut).id,
+            revision: tenants.revisions.id_at(cut),
             kind: PieceKind::Diff,
             runs,
             last: at.query == self.queries.len(),
