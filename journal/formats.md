@@ -61,7 +61,7 @@ once all replicas can read them; nothing stored has to change for that.
 
 **What pins it.** `log/src/golden/format3.txt` was written by the encoders of 0eeeddd, in the commit before any of them changed. Besides decoding it, a test replays its entries and
 compares the result with its snapshots, as one replica may start from either. That also pins the hashes of producers and retries, which no type shows.
-`cutwater/tests/cluster/format3/` has a folder that the binary of 0eeeddd wrote, 26 kB, with what it answered. A real cluster must answer the same.
+`cli/tests/cluster/formats/` has a folder that the binary of 0eeeddd wrote, 26 kB, with what it answered. A real cluster must answer the same.
 
 **The layout.** The defaults for the numbers of nodes will change, and a new default for the log servers would have had `up` refuse an old folder. So numbers that no flag gives
 stay as they were. They do not when the number of hosts changes, since a new host has no record and all hosts must arrive at one layout.

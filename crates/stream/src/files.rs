@@ -1,6 +1,6 @@
 //! A stream on disk: a snapshot, and [`Segments`] of deltas. Each block of either is a header and some chunks.
 //!
-//! `NAME.snapshot-4` holds the rows at one cut, and `NAME.0000000007` the deltas from block 7 on. Nothing here is ever
+//! `NAME.snapshot-6` holds the rows at one cut, and `NAME.0000000007` the deltas from block 7 on. Nothing here is ever
 //! synced, since all of it can be derived again. Instead each block has a header that says where it belongs, so that
 //! whatever is missing, stale or corrupt is noticed and never reads as "no change". `NAME.lineage` has the branches of
 //! the cuts. The snapshot's name has the [`FORMAT`], so a stream of another format counts as having none, and is

@@ -13,7 +13,7 @@
 /// - **Derived data** of another format is discarded, and needs nothing.
 ///
 /// `log/src/golden` pins the bytes of each format.
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
 
 /// The earliest format that is still read. It never rises.
 pub const OLDEST_FORMAT: u32 = 3;

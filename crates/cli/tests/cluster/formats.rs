@@ -1,6 +1,6 @@
 //! Data that an earlier build left: it is opened, and what cannot be read is never removed.
 //!
-//! `format3/data.tar.gz` holds a data folder of commit 0eeeddd, and what that build served from it. It never changes.
+//! `formats/formatN.tar.gz` holds a data folder that an earlier build wrote, and what that build served from it. It never changes.
 
 use std::{
     fs,
@@ -87,9 +87,9 @@ fn sorted(value: &Value) -> Value {
     }
 }
 
-fn unpacked() -> Cluster {
-    let cluster = Cluster::prepare_for("format3");
-    printed(Command::new("tar").args(["--no-same-owner", "-xzf", "data.tar.gz"]).current_dir(cluster.path("")));
+fn unpacked(format: u32) -> Cluster {
+    let (cluster, archive) = (Cluster::prepare_for("formats"), format!("format{format}.tar.gz"));
+    printed(Command::new("tar").args(["--no-same-owner", "-xzf", &archive]).current_dir(cluster.path("")));
     cluster
 }
 
@@ -110,8 +110,18 @@ fn assert_serves_the_same(cluster: &Cluster) {
 }
 
 #[test]
-fn a_folder_of_format_3_serves_what_it_did_with_its_own_layout_and_is_then_of_the_present_format() {
-    let mut cluster = unpacked();
+fn a_folder_of_format_3_is_opened() {
+    serves_what_it_did_with_its_own_layout_and_is_then_of_the_present_format(3, ".snapshot");
+}
+
+#[test]
+fn a_folder_of_format_4_is_opened() {
+    serves_what_it_did_with_its_own_layout_and_is_then_of_the_present_format(4, ".snapshot-4");
+}
+
+fn serves_what_it_did_with_its_own_layout_and_is_then_of_the_present_format(format: u32, derived_suffix: &str) {
+    let mut cluster = unpacked(format);
+    assert!(!files(&cluster, "log-0", derived_suffix).is_empty());
     let record = |cluster: &Cluster| -> Value {
         serde_json::from_slice(&fs::read(cluster.path("data/cluster.json")).unwrap()).unwrap()
     };
@@ -122,9 +132,9 @@ fn a_folder_of_format_3_serves_what_it_did_with_its_own_layout_and_is_then_of_th
     let before = record(&cluster);
     cluster.up(&["--retention", "1d"]);
     assert_serves_the_same(&cluster);
-    assert_eq!((&before["format"], &record(&cluster)["format"]), (&3.into(), &FORMAT.into()));
+    assert_eq!((&before["format"], &record(&cluster)["format"]), (&format.into(), &FORMAT.into()));
     assert_eq!(names(record(&cluster)), [names(before), vec!["examiner-0".into()]].concat(), "that role is new");
-    assert_eq!(files(&cluster, "log-0", ".snapshot"), [] as [PathBuf; 0], "derived data is discarded");
+    assert_eq!(files(&cluster, "log-0", derived_suffix), [] as [PathBuf; 0], "derived data is discarded");
 
     // An empty replica is sent the old snapshots, and the folder is then opened as one of the present format.
     cluster.wipe(&["log-0"]);
@@ -156,7 +166,7 @@ fn sound_data_that_cannot_be_read_stops_its_server_and_is_left_as_it_is() {
         (".ahead", b"no record", ".ahead has sound checksums but cannot be decoded"),
         (".ahead", &of_an_unknown_source, "which is none of this server's logs"),
     ] {
-        let mut cluster = unpacked();
+        let mut cluster = unpacked(3);
         let mut sound = Vec::new();
         record::put(&mut sound, payload);
         let paths = ["log-0", "log-1", "log-2"].map(|server| files(&cluster, server, suffix).remove(0));

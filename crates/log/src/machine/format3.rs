@@ -35,7 +35,7 @@ impl From<Source> for source::Source {
 }
 
 #[derive(Deserialize)]
-struct Cuts {
+pub(super) struct Cuts {
     epoch: Option<Epoch>,
     cut: Cut,
     entry: EntryId,

@@ -9,6 +9,7 @@ mod cuts;
 mod effects;
 mod format3;
 mod format3_limits;
+mod format4;
 mod keyed_rows;
 mod registry;
 mod rows;
@@ -65,6 +66,7 @@ impl State {
     pub(crate) fn decode(format: u32, bytes: &[u8]) -> postcard::Result<(State, &[u8])> {
         match format {
             3 => postcard::take_from_bytes::<format3::State>(bytes).map(|(state, rest)| (state.into(), rest)),
+            4 => postcard::take_from_bytes::<format4::State>(bytes).map(|(state, rest)| (state.into(), rest)),
             _ => postcard::take_from_bytes(bytes),
         }
     }

@@ -52,7 +52,7 @@ pub(crate) struct Registry {
     pub(crate) catalog: CatalogState,
 }
 
-/// What format 3 had of it.
+/// What formats 3 and 4 had of it.
 #[derive(Deserialize)]
 pub(super) struct Format3Registry {
     names: BTreeMap<String, BTreeMap<String, QueryId>>,

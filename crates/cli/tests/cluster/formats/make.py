@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""How data.tar.gz was made, by a build of commit 0eeeddd: make.py BINARY
+"""How each formatN.tar.gz was made: make.py BINARY. That was a build of commit 0eeeddd for format 3, and of 3f52bfe for 4.
 
-The archive holds `data`, the folder as that build left it, and `served.json`, what it answered just before it stopped.
+An archive holds `data`, the folder as that build left it, and `served.json`, what it answered just before it stopped.
 The first run has a short retention, so that the logs are compacted and an answer is saved. The second leaves a tail.
 """
 
@@ -120,7 +120,8 @@ def make():
             record("source:cloud", "POST", "sources/cloud/transactions", json.dumps(retry))
     Path("served.json").write_text(json.dumps(served, indent=1))
     Path("data/nodes.json").unlink()  # It names processes and paths, and each `up` writes it anew.
-    subprocess.check_call(["tar", "--numeric-owner", "-czf", HERE / "data.tar.gz", "data", "served.json"])
+    number = json.loads(Path("data/cluster.json").read_text())["format"]
+    subprocess.check_call(["tar", "--numeric-owner", "-czf", HERE / f"format{number}.tar.gz", "data", "served.json"])
 
 
 with tempfile.TemporaryDirectory() as folder, contextlib.chdir(folder):
