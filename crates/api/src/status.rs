@@ -26,6 +26,8 @@ pub struct Status {
     pub revision: u64,
     /// The revision that is being built, if any.
     pub staged: Option<Rollout>,
+    /// The format in which nodes store and send their data.
+    pub format: u32,
     /// The latest cut.
     pub cut: u64,
     /// When it was taken.
@@ -71,6 +73,17 @@ pub struct Host {
     pub nodes: usize,
     /// How many it does, unless its `up` is silent.
     pub processes: Option<usize>,
+    /// What its nodes ran when they were last heard.
+    pub build: Option<Build>,
+}
+
+/// A version of Cutwater.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct Build {
+    /// As in `0.2.0`.
+    pub version: String,
+    /// The latest format that it speaks, or that its `--max-format` allows.
+    pub max_format: u32,
 }
 
 /// How a machine is.

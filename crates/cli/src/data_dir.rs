@@ -28,6 +28,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use cutwater_protocol::catalog::StoredCatalog;
+use cutwater_runtime::Build;
 use cutwater_topology::{Catalog, Definition, FORMAT, Layout, NodeKind, OLDEST_FORMAT, PackedCatalog};
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
@@ -71,6 +72,18 @@ pub struct ClusterRecord {
     /// The cluster's, if this host has joined.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retention: Option<Duration>,
+    /// Left out for a cluster that began on one host.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plan: Option<Plan>,
+}
+
+/// What a later build could not work out again of a cluster's first catalog.
+#[derive(Serialize, Deserialize)]
+pub struct Plan {
+    /// The build that made the layout.
+    pub planner: Build,
+    /// The digest by which the nodes know one another.
+    pub cluster: [u8; 32],
 }
 
 /// The part of a [`ClusterRecord`] that every version can read.
@@ -154,7 +167,7 @@ impl DataDir {
         ensure!(
             (OLDEST_FORMAT..=FORMAT).contains(&format),
             "the data in {} was written by another version of Cutwater, in format {format}, and this one reads only \
-             formats {OLDEST_FORMAT} to {FORMAT}: use that version, or start afresh with another --data",
+             formats {OLDEST_FORMAT} to {FORMAT}: use that version, or start afresh with another --data. Nothing has been changed",
             self.0.display()
         );
         serde_json::from_slice(&bytes).with_context(damaged)
@@ -169,6 +182,12 @@ impl DataDir {
     pub fn with_latest_layout(&self, record: ClusterRecord) -> ClusterRecord {
         let changed = self.0.join(CATALOG).exists().then(|| self.unpack().ok()).flatten();
         ClusterRecord { layout: changed.map_or(record.layout, |catalog| Layout::clone(&catalog.layout)), ..record }
+    }
+
+    /// Records that nodes may write in a format, unless that is known.
+    pub fn raise_format(&self, format: u32) -> Result<()> {
+        let record = self.started()?;
+        if record.format >= format { Ok(()) } else { self.save_record(&ClusterRecord { format, ..record }) }
     }
 
     pub fn save_record(&self, record: &ClusterRecord) -> Result<()> {

@@ -21,10 +21,10 @@ use cutwater_examiner::Examiner;
 use cutwater_gateway::Options;
 use cutwater_log::LogServer;
 use cutwater_runtime::{
-    Event, Fatal, Instant, Io, Link, Role, Secrets,
+    Build, Event, Fatal, Instant, Io, Link, Role, Secrets,
     process::{Config, Process, Waker},
 };
-use cutwater_topology::{Catalog, NodeKind, Reconfigure};
+use cutwater_topology::{Catalog, FORMAT, NodeKind, OLDEST_SPOKEN_FORMAT, Reconfigure, this_build};
 use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +50,10 @@ pub struct Settings {
     /// The least time between two cuts. A longer one costs less CPU, and delays diffs [default: by the size of the network, and longer while CPU is short]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pace: Option<Duration>,
+    /// Keep the cluster from going on to a later format than this, so that hosts can still go back to the version before
+    #[arg(long, value_name = "N", default_value_t = FORMAT)]
+    #[arg(value_parser = clap::value_parser!(u32).range(i64::from(OLDEST_SPOKEN_FORMAT)..))]
+    max_format: u32,
     #[command(flatten)]
     pub gateway: GatewayFlags,
     #[command(flatten)]
@@ -57,6 +61,10 @@ pub struct Settings {
 }
 
 impl Settings {
+    pub fn build(&self) -> Build {
+        this_build(self.max_format)
+    }
+
     fn for_logs(&self) -> cutwater_log::Settings {
         let retention = self.retention.unwrap_or(cutwater_log::Settings::default().retention);
         cutwater_log::Settings { retention, pace: self.pace, move_after: self.move_after }
@@ -75,6 +83,10 @@ impl NodeConfig {
     /// The configuration for this process's children.
     pub fn new(secrets: Secrets, settings: Settings) -> NodeConfig {
         NodeConfig { supervisor: std::process::id(), secrets, settings }
+    }
+
+    pub fn build(&self) -> Build {
+        self.settings.build()
     }
 
     /// Ties this process's life to its supervisor's, and waits to hear from it.
@@ -113,6 +125,8 @@ impl RunNode {
             listen: kind != NodeKind::Gateway,
             secrets: secrets.clone(),
             fingerprint: catalog.fingerprint(),
+            build: settings.build(),
+            format: catalog.format,
             dir: data.node_dir(&self.name),
             sockets: data.sockets(),
         })

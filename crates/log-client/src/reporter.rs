@@ -51,6 +51,7 @@ impl Reporter {
             let report = Report {
                 incarnation: io.incarnation(),
                 catalog: self.catalog,
+                build: io.build(),
                 cpu_wait: io.cpu_wait(),
                 cpu_time: io.cpu_time(),
                 ..report()

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use cutwater_runtime::Incarnation;
+use cutwater_runtime::{Build, Incarnation};
 use cutwater_topology::{Publisher, RevisionId, SourceId};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,8 @@ pub struct Report {
     pub incarnation: Incarnation,
     /// The version of its catalog, which the reporter fills in.
     pub catalog: u64,
+    /// The build that it runs, likewise.
+    pub build: Build,
     /// The latest revision that a query evaluator has seen come into force, with the first cut at which it had that.
     pub in_force: Option<(RevisionId, Cut)>,
     /// The staged revision, once a query evaluator could switch to it without a wait.

@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Address, Disk, Fatal, Incarnation, Instant};
+use crate::{Address, Build, Disk, Fatal, Incarnation, Instant};
 
 const SMALL_MESSAGE_BYTES: usize = 1024;
 
@@ -117,6 +117,9 @@ pub trait Io {
     /// Which incarnation of its node this is.
     fn incarnation(&self) -> Incarnation;
 
+    /// The build that this node runs.
+    fn build(&self) -> Build;
+
     /// This node's own folder.
     fn disk(&self) -> Arc<dyn Disk>;
 
@@ -127,6 +130,9 @@ pub trait Io {
     /// Says where a node is, which is ignored unless the node is unknown or the incarnation is higher. Links with its lower
     /// incarnations then close, after the events that have already come, and none opens again while this process lives.
     fn set_address(&mut self, node: NodeId, address: &Address);
+
+    /// Says in which format this node sends. Links with peers that do not speak it close, and none opens.
+    fn set_format(&mut self, _format: u32) {}
 
     /// Queues an encoded message, of at most [`MAX_BYTES`](crate::record::MAX_BYTES). On a closed link it does nothing.
     fn send_bytes(&mut self, link: Link, message: &[u8]);

@@ -4,6 +4,7 @@
 //! process with real sockets and files, and in a simulation where a seed decides all that happens.
 
 mod address;
+mod build;
 mod disk;
 pub mod failover;
 mod fatal;
@@ -21,6 +22,7 @@ pub mod slowness;
 mod time;
 
 pub use address::{Address, AddressBook, Incarnation};
+pub use build::{Build, Formats};
 pub use disk::{Disk, File};
 pub use fatal::Fatal;
 pub use io::{Event, Io, Link, NodeId, Role, Service, decode};

@@ -10,7 +10,7 @@ use std::{
 };
 
 use cutwater_runtime::{
-    Address, Event, Fatal, Incarnation, Instant, Io, Link, NodeId, Role, Secrets, Service,
+    Address, Build, Event, Fatal, Formats, Incarnation, Instant, Io, Link, NodeId, Role, Secrets, Service,
     process::{Config, Process, SocketFolder},
 };
 
@@ -49,12 +49,17 @@ impl Role for Expect {
 
 /// Node 0 is the echo, on 127.0.0.1. Node 1 only dials, from `host`.
 fn process(me: usize, port: u16, host: &str, secret: &str) -> Process {
+    Process::new(config(me, port, host, secret)).unwrap()
+}
+
+fn config(me: usize, port: u16, host: &str, secret: &str) -> Config {
     let dir = tempfile::tempdir().unwrap();
     let addresses =
         [(NodeId(0), address("127.0.0.1", port, 0)), (NodeId(1), address(host, 0, 0))].into_iter().collect();
     let (secrets, dir) = (Secrets::only(secret), dir.path().to_owned());
     let (listen, sockets) = (me == 0, sockets(port));
-    Process::new(Config { me: NodeId(me), addresses, listen, secrets, fingerprint: [0; 32], dir, sockets }).unwrap()
+    let (fingerprint, build, format) = ([0; 32], Build::default(), 0);
+    Config { me: NodeId(me), addresses, listen, secrets, fingerprint, build, format, dir, sockets }
 }
 
 fn address(host: &str, port: u16, incarnation: u32) -> Address {
@@ -116,6 +121,38 @@ fn a_node_that_is_known_to_have_moved_is_refused() {
     echo.set_address(NodeId(1), &address("elsewhere", 0, 1));
     thread::spawn(move || echo.run(&mut Echo));
     assert_eq!(call(port, "another-host", "secret"), "closed");
+}
+
+/// A caller with a link to an echo. Each speaks the formats from its first number to its last, and sends in the middle one.
+fn link_between(caller: [u32; 3], echo: [u32; 3]) -> (Process, Link) {
+    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let speaking = |me, host, [min, format, max]: [u32; 3]| {
+        let build = Build { formats: Formats { min, max }, ..Build::default() };
+        Process::new(Config { build, format, ..config(me, port, host, "secret") }).unwrap()
+    };
+    let (mut echo, mut caller) = (speaking(0, "127.0.0.1", echo), speaking(1, "another-host", caller));
+    thread::spawn(move || echo.run(&mut Echo));
+    let link = caller.connect(NodeId(0), Service::Stream);
+    (caller, link)
+}
+
+fn is_echoed((caller, link): &mut (Process, Link)) -> bool {
+    caller.send_bytes(*link, b"row");
+    caller.run(&mut Expect(vec![b"row".into()])).to_string() == "all came back"
+}
+
+#[test]
+fn two_nodes_talk_only_while_each_speaks_the_format_that_the_other_sends() {
+    let (old, new, raised, newer) = ([4, 5, 5], [5, 5, 6], [5, 6, 6], [6, 6, 7]);
+    for (a, b, talk) in [(old, new, true), (new, raised, true), (old, raised, false), (new, newer, false)] {
+        assert_eq!([is_echoed(&mut link_between(a, b)), is_echoed(&mut link_between(b, a))], [talk; 2]);
+    }
+    for (echo, stays) in [(old, false), (new, true)] {
+        let mut open = link_between(new, echo);
+        assert!(is_echoed(&mut open));
+        open.0.set_format(6);
+        assert_eq!(is_echoed(&mut open), stays);
+    }
 }
 
 /// Sends messages of random sizes, a few at a time, and expects each back in its turn.

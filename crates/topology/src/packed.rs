@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::{
-    Catalog, Definition, FORMAT, Layout, Limits, Network, Output, Program, ProgramId, QuotaTable, Source, SourceId,
-    View, ViewId, WIRE_VERSION,
+    Catalog, Definition, Layout, Limits, Network, Output, Program, ProgramId, QuotaTable, Source, SourceId, View,
+    ViewId,
 };
 
 /// A catalog, after a checksum of it.
@@ -78,11 +78,9 @@ impl PackedCatalog {
 }
 
 impl Catalog {
-    /// A digest on which two nodes agree only if they are of one cluster, and have one [`WIRE_VERSION`] and one [`FORMAT`]:
-    /// log servers send one another entries and snapshots as they are stored.
+    /// A digest on which two nodes agree only if they are of one cluster, and both name their formats in a handshake.
     pub fn fingerprint(&self) -> [u8; 32] {
-        let versions = [WIRE_VERSION, FORMAT].map(u32::to_le_bytes).concat();
-        Sha256::new().chain_update(versions).chain_update(self.cluster).finalize().into()
+        Sha256::new().chain_update("formats are negotiated").chain_update(self.cluster).finalize().into()
     }
 }
 

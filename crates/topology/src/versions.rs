@@ -1,22 +1,21 @@
-//! The version numbers of what is stored and of what is sent.
+//! The formats that this build reads and speaks. One number covers all that nodes store and send.
+//!
+//! The encoding is positional, so any change to a stored type or to a message is a new format. ARCHITECTURE.md has the rules
+//! for making one, under "Changing a format", and `log/src/golden` pins the stored bytes of each.
 
-/// The format in which this build stores data. It opens a data folder of any format from [`OLDEST_FORMAT`] to this one,
-/// and refuses a later one before it changes anything.
-///
-/// The encoding is positional, so any change to a stored type is a new format. Raise this number once in a release, and:
-///
-/// - **An entry** names its form by its first byte. Give a new form a new first byte, such as that of a variant added at
-///   the end of its enum. The old forms stay, and must come to the same state as a snapshot that was made of them.
-/// - **A snapshot** names its format in a header. Keep the old type, and its conversion, in `log/src/machine/format3.rs`
-///   or a module like it.
-/// - **`cluster.json`** takes a new field only with `#[serde(default)]`.
-/// - **Derived data** of another format is discarded, and needs nothing.
-///
-/// `log/src/golden` pins the bytes of each format.
+use cutwater_runtime::{Build, Formats};
+
+/// The latest format. A data folder of a later one is refused before anything is changed.
 pub const FORMAT: u32 = 5;
 
-/// The earliest format that is still read. It never rises.
+/// The earliest format that this build can write and send: that of the release before it.
+pub const OLDEST_SPOKEN_FORMAT: u32 = 5;
+
+/// The earliest format that is still read from disk. It never rises.
 pub const OLDEST_FORMAT: u32 = 3;
 
-/// Numbers the encoding of the messages between nodes. A peer with another is refused at its handshake.
-pub const WIRE_VERSION: u32 = 4;
+/// This build, held to a format no later than `max_format`.
+pub fn this_build(max_format: u32) -> Build {
+    let formats = Formats { min: OLDEST_SPOKEN_FORMAT, max: max_format.min(FORMAT) };
+    Build { version: env!("CARGO_PKG_VERSION").to_owned(), formats }
+}

@@ -1,11 +1,11 @@
 //! `cutwater status`: how each node is, and who is holding a late view or the floor back.
 
-use std::{io, io::Write};
+use std::{collections::BTreeMap, io, io::Write};
 
 use anyhow::Result;
 use cutwater_api::{
     RolloutState, Subject,
-    status::{FloorHolder, Health, Host, HostHealth, Node, ProgramFailure, Status as Cluster},
+    status::{Build, FloorHolder, Health, Host, HostHealth, Node, ProgramFailure, Status as Cluster},
 };
 use cutwater_topology::ByteSize;
 use serde_json::Value;
@@ -40,6 +40,7 @@ impl Status {
             hosts,
             shards,
             wanted_shards,
+            format,
             revision,
             staged,
             cut,
@@ -81,6 +82,7 @@ impl Status {
         if shards != wanted_shards {
             writeln!(out, "the tenants are going from {shards} shards to {wanted_shards}")?;
         }
+        describe_builds(format, &hosts).try_for_each(|line| writeln!(out, "{line}"))?;
         for view in views.iter().filter(|view| !view.pace.held_back_by.is_empty()) {
             let blockers = Vec::from_iter(view.pace.held_back_by.iter().cloned());
             writeln!(out, "the view {} is held back by {}", view.view.name, some_of(&blockers))?;
@@ -118,6 +120,20 @@ fn describe_host(Host { name, health, draining, avoided, nodes, .. }: &Host) -> 
     let states = Vec::from_iter(states.into_iter().filter_map(|(holds, state)| holds.then_some(state)));
     let states = if states.is_empty() { (*nodes == 0).then_some("up".to_owned())? } else { states.join(" and ") };
     Some(format!("the host {name} is {states}, with {}", crate::counted(*nodes, "node")))
+}
+
+/// The format in force, and the hosts of each build.
+fn describe_builds(format: u32, hosts: &[Host]) -> impl Iterator<Item = String> {
+    let mut builds = BTreeMap::<_, Vec<_>>::new();
+    for (build, host) in hosts.iter().filter_map(|host| Some((host.build.as_ref()?, host))) {
+        builds.entry(build).or_default().push(host.name.clone());
+    }
+    let is_pending = builds.keys().any(|build| build.max_format > format);
+    let pending = if is_pending { ", until every node is up and speaks the next" } else { "" };
+    let describe = |(Build { version, max_format }, hosts): (&Build, Vec<String>)| {
+        format!("version {version}, which speaks formats up to {max_format}, runs on {}", some_of(&hosts))
+    };
+    [format!("format {format} is in force{pending}")].into_iter().chain(builds.into_iter().map(describe))
 }
 
 fn describe_holder(FloorHolder { name, reason, tenant }: &FloorHolder) -> String {

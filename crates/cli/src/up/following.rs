@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use cutwater_log_client::CatalogFollower;
 use cutwater_protocol::catalog::{CatalogTag, StoredCatalog};
 use cutwater_runtime::{
-    Address, Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets,
+    Address, Build, Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets,
     process::{ANY_CLUSTER, Config, Process},
 };
 use cutwater_topology::Catalog;
@@ -66,7 +66,9 @@ pub fn follow(
     let (me, mut addresses) = (NodeId::SUPERVISOR, catalog.layout.addresses());
     addresses.learn(me, &Address { host: host.to_owned(), ..Address::default() });
     let (dir, sockets) = (data.0.clone(), data.sockets());
-    let config = Config { me, addresses, listen: false, secrets, fingerprint: ANY_CLUSTER, dir, sockets };
+    // Any build may follow the catalog, in any format.
+    let (fingerprint, build, format) = (ANY_CLUSTER, Build::default(), 0);
+    let config = Config { me, addresses, listen: false, secrets, fingerprint, build, format, dir, sockets };
     let mut forwarder =
         Forwarder { follower: CatalogFollower::new(first, catalog, tag), host: host.to_owned(), processes, deliver };
     let run = move || {

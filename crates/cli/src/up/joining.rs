@@ -10,9 +10,10 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use cutwater_api::{Join, Membership};
 use cutwater_client::Client;
 use cutwater_protocol::catalog::{CatalogTag, StoredCatalog};
+use cutwater_runtime::Build;
 use cutwater_topology::{Catalog, Host};
 
-use super::{following::Known, preflight};
+use super::{following::Known, preflight, upgrade};
 use crate::data_dir::DataDir;
 
 /// For how long a host that has a folder waits for an answer.
@@ -30,6 +31,7 @@ pub fn join(
     client: Client,
     data: &DataDir,
     Newcomer { host, port, tls }: Newcomer,
+    build: &Build,
 ) -> Result<(Known, Option<Duration>)> {
     let Some(record) = data.record()? else {
         preflight::is_this_machine(&host.name)?;
@@ -38,7 +40,8 @@ pub fn join(
         return Ok((Known { first: catalog.clone(), catalog, tag: data.catalog()?.tag }, Some(retention)));
     };
     ensure!(record.host == host.name, "{} belongs to --host {}", data.0.display(), record.host);
-    let (first, stored) = (Catalog::first(preflight::check_recorded(&record, data)?, record.layout), data.catalog()?);
+    let first = Catalog::first(preflight::check_recorded(&record, data)?, record.layout.clone());
+    let (first, stored) = (upgrade::agree(first, Some(&record), build), data.catalog()?);
     let known =
         if stored.tag.version == 0 { first.clone() } else { Catalog::decode(&stored.bytes, Some(&first))?.into() };
     let (catalog, retention) = match client.with_timeout(RESTART_TIMEOUT).membership(&host.name) {

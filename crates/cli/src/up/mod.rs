@@ -8,6 +8,7 @@ mod joining;
 mod preflight;
 mod readiness;
 mod supervisor;
+mod upgrade;
 
 use std::{
     path::PathBuf,
@@ -20,12 +21,12 @@ use cutwater_api::Subject;
 use cutwater_client::{Client, Credential};
 use cutwater_protocol::catalog::StoredCatalog;
 use cutwater_runtime::{Secrets, process::SocketFolder};
-use cutwater_topology::{Catalog, Definition, FORMAT, Layout, Network, Node, NodeKind};
+use cutwater_topology::{Catalog, Definition, Layout, Network, Node, NodeKind};
 use reqwest::Url;
 
 use self::{following::Known, joining::Newcomer, supervisor::Supervisor};
 use crate::{
-    data_dir::{ClusterRecord, DataDir, read_optional_secret, read_secret},
+    data_dir::{ClusterRecord, DataDir, Plan, read_optional_secret, read_secret},
     node::{NodeConfig, Settings},
     plan::PlacementFlags,
     remote::read_certificate,
@@ -90,23 +91,26 @@ impl Up {
             (None, Some(_)) => bail!("a restored folder starts a cluster, and cannot join one"),
             (None, None) => {
                 let newcomer = Newcomer { host: joining.expect("a required flag"), port: self.placement.port, tls };
-                joining::join(self.client(&data)?, &data, newcomer)?
+                joining::join(self.client(&data)?, &data, newcomer, &self.settings.build())?
             }
         };
         self.settings.retention = self.settings.retention.or(retention);
+        let format = data.record()?.map_or(0, |record| record.format).max(known.catalog.format);
+        upgrade::check_format(format, &self.settings.build())?;
         let layout = known.catalog.layout.clone();
         let (here, elsewhere): (Vec<&Node>, Vec<&Node>) = layout.nodes.values().partition(|node| node.host == host);
         preflight::raise_open_file_limit(layout.nodes.len())?;
         preflight::ports_are_free(&here)?;
         let (secrets, secret_file) = self.secrets(&data, elsewhere.is_empty())?;
         data.save_record(&ClusterRecord {
-            format: FORMAT,
+            format,
             definition: Definition::clone(&known.first.network().definition),
             layout: Layout::clone(&known.first.layout),
             host: host.clone(),
             secret_file,
             tls,
             retention,
+            plan: known.first.planner.clone().map(|planner| Plan { planner, cluster: known.first.cluster }),
         })?;
         restoring.map_or(Ok(()), |restoring| restoring.finish(&data, &host))?;
         let _sockets = SocketFolder::make(data.sockets(), here.iter().map(|node| node.port))
@@ -126,17 +130,19 @@ impl Up {
     fn know(&self, data: &DataDir, network: Network, host: &str) -> Result<Known> {
         let (record, mut stored) = (data.record()?, data.catalog()?);
         let recorded = record.as_ref().map(|record| preflight::check_recorded(record, data)).transpose()?;
-        if stored.tag.version == 0 && recorded.as_ref().is_none_or(|recorded| network.differences(recorded).is_empty())
-        {
+        let build = self.settings.build();
+        let is_as_planned = stored.tag.version == 0 && upgrade::inherited(record.as_ref(), &build).is_none();
+        if is_as_planned && recorded.as_ref().is_none_or(|recorded| network.differences(recorded).is_empty()) {
             let layout = self.placement.layout(&network, record.as_ref().map(|record| &record.layout))?;
-            record.map_or(Ok(()), |record| preflight::logs_stay(&record, &layout, host, data))?;
-            let first = Catalog::first(network, layout);
+            record.as_ref().map_or(Ok(()), |record| preflight::logs_stay(record, &layout, host, data))?;
+            let first = upgrade::agree(Catalog::first(network, layout), record.as_ref(), &build);
             return Ok(Known { catalog: first.clone(), first, tag: stored.tag });
         }
-        let first = match recorded.zip(record) {
-            Some((recorded, record)) => Catalog::first(recorded, record.layout),
+        let first = match recorded.zip(record.as_ref()) {
+            Some((recorded, record)) => Catalog::first(recorded, record.layout.clone()),
             None => Catalog::first(network.clone(), self.placement.layout(&network, None)?),
         };
+        let first = upgrade::agree(first, record.as_ref(), &build);
         let catalog =
             if stored.tag.version == 0 { first.clone() } else { Catalog::decode(&stored.bytes, Some(&first))?.into() };
         let mut known = Known { first, catalog, tag: stored.tag };

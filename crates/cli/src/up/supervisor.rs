@@ -26,7 +26,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use cutwater_protocol::catalog::StoredCatalog;
-use cutwater_runtime::NodeId;
+use cutwater_runtime::{Build, NodeId};
 use cutwater_topology::Catalog;
 use indicatif::{ProgressBar, ProgressIterator, ProgressStyle};
 use signal_hook::{
@@ -34,7 +34,7 @@ use signal_hook::{
     iterator::Signals,
 };
 
-use super::following::News;
+use super::{following::News, upgrade};
 use crate::{Allocator, Listing, data_dir::DataDir, node::NodeConfig};
 
 /// A node that has run this long was not in a crash loop.
@@ -53,6 +53,7 @@ pub struct Supervisor {
     data: DataDir,
     host: String,
     tls: bool,
+    build: Build,
     catalog: Arc<Catalog>,
     /// A later one that has yet to be saved.
     next_catalog: Option<(Arc<Catalog>, StoredCatalog)>,
@@ -88,6 +89,7 @@ impl Supervisor {
         node_config: &NodeConfig,
     ) -> Result<Supervisor> {
         data.save_packed(&catalog)?;
+        let build = node_config.build();
         let (node_config, wakeups) =
             (format!("{}\n", serde_json::to_string(node_config)?).into_bytes(), mpsc::channel());
         listen(wakeups.0.clone())?;
@@ -95,6 +97,7 @@ impl Supervisor {
             data,
             host,
             tls,
+            build,
             catalog,
             next_catalog: None,
             nodes: BTreeMap::new(),
@@ -137,7 +140,11 @@ impl Supervisor {
                 match wakeup {
                     Wakeup::Signal(SIGCHLD) => {}
                     Wakeup::Signal(_) => return Ok(()),
-                    Wakeup::Catalog(news) => self.next_catalog = Some(news.context("cannot follow the catalog")?),
+                    Wakeup::Catalog(news) => {
+                        let (catalog, stored) = news.context("cannot follow the catalog")?;
+                        upgrade::check_format(catalog.format, &self.build)?;
+                        self.next_catalog = Some((catalog, stored));
+                    }
                 }
             }
             let mut changed = self.take_catalog().inspect_err(|error| tracing::error!("{error:#}")).unwrap_or(false);
@@ -155,6 +162,7 @@ impl Supervisor {
     /// Goes by the next catalog, if one has come. Returns whether it does.
     fn take_catalog(&mut self) -> Result<bool> {
         let Some((catalog, stored)) = &self.next_catalog else { return Ok(false) };
+        self.data.raise_format(catalog.format)?;
         self.data.save_catalog(stored)?;
         let (earlier, catalog) = (self.catalog.clone(), catalog.clone());
         let continues = catalog.continues(&earlier);

@@ -78,6 +78,8 @@ fn run(network: Arc<Network>, layout: Arc<Layout>, me: NodeId, dir: &Path, tls: 
         listen: node.kind != NodeKind::Gateway,
         secrets: Secrets::only(SECRET),
         fingerprint: [0; 32],
+        build: Default::default(),
+        format: 0,
         dir: dir.join(&node.name),
         sockets: dir.join("sockets"),
     })?;

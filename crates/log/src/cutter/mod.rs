@@ -19,6 +19,7 @@ mod hosts;
 mod moves;
 mod pace;
 mod rollout;
+mod upgrade;
 
 use std::{
     sync::Arc,

@@ -15,7 +15,10 @@ use cutwater_protocol::{
 use cutwater_runtime::{Instant, Io, NodeId};
 use cutwater_topology::{ByteSize, Catalog, NodeKind, Publisher, RevisionId, SourceId, Staged};
 
-use super::health::{Health, LastReport};
+use super::{
+    health::{Health, LastReport},
+    upgrade,
+};
 
 /// The time between two looks at the reports, while there is a step to wait for.
 const INTERVAL: Duration = Duration::from_millis(50);
@@ -92,6 +95,7 @@ impl Rollout {
             }
         }
         let next = reports.first_cut().map(|cut| catalog.record_cut((floor.0, cut))).or_else(|| catalog.collect(floor));
+        let next = next.or_else(|| upgrade::next_step(catalog, |node| Some(&reports.of(node)?.report)));
         next.as_ref().map(CatalogChange::to)
     }
 }

@@ -11,12 +11,12 @@ use mio::{Interest, Registry, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
 use super::{
-    noise::{Cipher, Credentials, Handshake, Protection, Step},
+    noise::{Cipher, Credentials, Dialect, Handshake, Protection, Step},
     shm_channel,
     shm_channel::{ShmHandles, ShmReceiver, ShmSender},
     socket::Socket,
 };
-use crate::{AddressBook, Incarnation, Link, record};
+use crate::{AddressBook, Formats, Incarnation, Link, NodeId, record};
 
 /// A buffer that has grown beyond this is given back once it is empty.
 const IDLE_BUFFER_BYTES: usize = 16 << 10;
@@ -28,6 +28,8 @@ pub(super) struct Connection {
     pub(super) link: Option<Link>,
     /// Of the link's peer.
     pub(super) incarnation: Incarnation,
+    /// Known after the handshake, if it matters.
+    pub(super) peer_speaks: Option<Formats>,
     state: State,
     /// What has been read and not yet used: the start of a frame, or of a record that is not encrypted.
     incoming: Vec<u8>,
@@ -82,6 +84,7 @@ impl Connection {
             serial,
             link,
             incarnation: Incarnation::default(),
+            peer_speaks: None,
             state: State::Handshake(handshake),
             incoming: Vec::new(),
             decrypted: Vec::new(),
@@ -225,16 +228,18 @@ impl Connection {
                 self.state = State::Handshake(handshake);
                 return Ok(());
             }
-            Some(Step::Connected(cipher)) => {
+            Some(Step::Connected(cipher, dialect)) => {
+                self.check_dialect(credentials, credentials.me, dialect)?;
                 if let Shm::In(receiver) = &mut self.shm {
                     self.sent += receiver.send_handles(&self.socket, &self.outgoing[self.sent..][..1]);
                 }
                 cipher
             }
-            Some(Step::Admitted(cipher, (peer, incarnation), service)) => {
+            Some(Step::Admitted(cipher, (peer, incarnation), service, dialect)) => {
                 if incarnation < addresses.incarnation(peer) {
                     return Err(ErrorKind::ConnectionRefused.into());
                 }
+                self.check_dialect(credentials, peer, dialect)?;
                 self.incarnation = incarnation;
                 self.link = Some(Link { serial: self.serial, peer, service, dialed: false });
                 if let Shm::Offered(handles) = std::mem::replace(&mut self.shm, Shm::None) {
@@ -250,6 +255,20 @@ impl Connection {
                 State::Plain
             }
         };
+        Ok(())
+    }
+
+    /// A supervisor's messages are the same in every format, so that any build can learn which one is in force.
+    fn check_dialect(&mut self, credentials: &Credentials, dialer: NodeId, theirs: Dialect) -> io::Result<()> {
+        if dialer == NodeId::SUPERVISOR {
+            return Ok(());
+        }
+        let ours = credentials.dialect;
+        if !(theirs.speaks.contains(ours.sends) && ours.speaks.contains(theirs.sends)) {
+            let why = format!("a peer of another version is refused: it {theirs}, and this node {ours}");
+            return Err(io::Error::new(ErrorKind::Unsupported, why));
+        }
+        self.peer_speaks = Some(theirs.speaks);
         Ok(())
     }
 }

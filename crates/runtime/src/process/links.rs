@@ -17,7 +17,7 @@ use mio::{Events, Interest, Poll, Token, unix::SourceFd};
 use super::{
     Config,
     connection::Connection,
-    noise::Credentials,
+    noise::{Credentials, Dialect},
     shm_channel::Notifier,
     socket::{Dialer, Listener, open_file_limit},
     socket_folder::LocalSockets,
@@ -82,10 +82,11 @@ impl Links {
         if let Some(listener) = &mut listener {
             listener.register(poll.registry(), LISTENER)?;
         }
+        let dialect = Dialect { sends: config.format, speaks: config.build.formats };
         let links = Links {
             poll,
             readiness: Events::with_capacity(EVENTS_PER_TURN),
-            credentials: Credentials::new(config.me, *incarnation, &config.secrets, config.fingerprint),
+            credentials: Credentials::new(config.me, *incarnation, &config.secrets, config.fingerprint, dialect),
             dialer: Dialer::new(host, local),
             notifier,
             addresses: config.addresses,
@@ -138,12 +139,20 @@ impl Links {
 
     pub(super) fn set_address(&mut self, node: NodeId, address: &Address) {
         if self.addresses.learn(node, address) {
-            let is_superseded = |connection: &Connection| {
+            self.close_if(|connection| {
                 connection.link.is_some_and(|link| link.peer == node) && connection.incarnation < address.incarnation
-            };
-            let closed = self.connections.extract_if(|_, connection| is_superseded(connection));
-            self.events.extend(closed.filter_map(|(_, connection)| Some((connection.link?, Event::Closed))));
+            });
         }
+    }
+
+    pub(super) fn set_format(&mut self, format: u32) {
+        self.credentials.dialect.sends = format;
+        self.close_if(|connection| connection.peer_speaks.is_some_and(|formats| !formats.contains(format)));
+    }
+
+    fn close_if(&mut self, is_over: impl Fn(&Connection) -> bool) {
+        let closed = self.connections.extract_if(|_, connection| is_over(connection));
+        self.events.extend(closed.filter_map(|(_, connection)| Some((connection.link?, Event::Closed))));
     }
 
     pub(super) fn send(&mut self, link: Link, message: &[u8]) {
@@ -336,6 +345,7 @@ impl Links {
             ErrorKind::PermissionDenied => {
                 tracing::warn!(host, port, "a peer has another secret, version, network or placement")
             }
+            ErrorKind::Unsupported => tracing::warn!(host, port, "{error}"),
             ErrorKind::InvalidData => tracing::warn!(host, port, %error, "a link is closed for what came on it"),
             _ => tracing::debug!(host, port, %error, "a link closed"),
         }

@@ -37,7 +37,7 @@ pub use self::{
     socket::{listening_address, open_file_limit},
     socket_folder::SocketFolder,
 };
-use crate::{Address, AddressBook, Disk, Fatal, Incarnation, Instant, Io, Link, NodeId, Role, Secrets, Service};
+use crate::{Address, AddressBook, Build, Disk, Fatal, Incarnation, Instant, Io, Link, NodeId, Role, Secrets, Service};
 
 /// The longest that other events are deferred for the links that a role awaits.
 const MAX_DEFERRAL: Duration = Duration::from_millis(150);
@@ -58,6 +58,10 @@ pub struct Config {
     pub secrets: Secrets,
     /// Of the network and its layout. Nodes that disagree on those do not talk.
     pub fingerprint: [u8; 32],
+    /// The build that it runs.
+    pub build: Build,
+    /// The format in force, until [`Io::set_format`] says otherwise.
+    pub format: u32,
     /// Its folder, which is made if need be.
     pub dir: PathBuf,
     /// Its host's [`SocketFolder`]. Without one, all its links are TCP.
@@ -68,6 +72,7 @@ pub struct Config {
 pub struct Process {
     links: Links,
     incarnation: Incarnation,
+    build: Build,
     disk: Arc<FileDisk>,
     thread_pool: ThreadPool,
     scheduler: Option<SchedulerStats>,
@@ -104,13 +109,14 @@ impl Process {
     /// Opens the folder and the port.
     pub fn new(config: Config) -> io::Result<Process> {
         let disk = Arc::new(FileDisk::open(&config.dir)?);
-        let incarnation = config.addresses.incarnation(config.me);
+        let (incarnation, build) = (config.addresses.incarnation(config.me), config.build.clone());
         let (links, waker) = Links::new(config)?;
         let waker = Waker(Arc::new((waker, AtomicBool::new(false))));
         let random = fastrand::Rng::with_seed(getrandom::u64().map_err(io::Error::other)?);
         Ok(Process {
             links,
             incarnation,
+            build,
             disk,
             thread_pool: ThreadPool::default(),
             scheduler: SchedulerStats::open(),
@@ -219,6 +225,10 @@ impl Io for Process {
         self.incarnation
     }
 
+    fn build(&self) -> Build {
+        self.build.clone()
+    }
+
     fn disk(&self) -> Arc<dyn Disk> {
         self.disk.clone()
     }
@@ -229,6 +239,10 @@ impl Io for Process {
 
     fn set_address(&mut self, node: NodeId, address: &Address) {
         self.links.set_address(node, address);
+    }
+
+    fn set_format(&mut self, format: u32) {
+        self.links.set_format(format);
     }
 
     fn send_bytes(&mut self, link: Link, message: &[u8]) {

@@ -3,8 +3,8 @@
 //! ```text
 //! dialer                                        listener
 //!   ── psk, e ──────────────────────────────────▶
-//!   ◀─────────────────────────────────── e, ee ──
-//!   ── the first transport message: its identity ▶
+//!   ◀────────────────────── e, ee, its dialect ──
+//!   ── under the new keys: identity and dialect ▶
 //! ```
 //!
 //! The pattern is `NNpsk0`: both ends prove a key that is derived from the cluster's secret, and agree on fresh keys for this
@@ -18,6 +18,7 @@
 use std::{io, io::ErrorKind};
 
 use hmac::{Hmac, Mac};
+use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 use snow::{
     Builder, HandshakeState, TransportState,
@@ -25,14 +26,15 @@ use snow::{
 };
 
 use super::ANY_CLUSTER;
-use crate::{Incarnation, NodeId, Secrets, Service};
+use crate::{Formats, Incarnation, NodeId, Secrets, Service};
 
 const PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 const LENGTH_BYTES: usize = 2;
 const TAG_BYTES: usize = 16;
 const PUBLIC_KEY_BYTES: usize = 32;
-/// The length of each of the first two messages. The third is shorter.
+/// The length of the first message, and of the second without its payload.
 const HANDSHAKE_BYTES: usize = PUBLIC_KEY_BYTES + TAG_BYTES;
+const MAX_PAYLOAD_BYTES: usize = 64;
 const MAX_MESSAGE_BYTES: usize = u16::MAX as usize;
 
 /// What becomes of a link's bytes after the handshake.
@@ -44,9 +46,23 @@ pub(super) enum Protection {
     Plain,
 }
 
+/// What each end says of its formats. The handshake is the same in all of them.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Dialect {
+    pub(super) sends: u32,
+    pub(super) speaks: Formats,
+}
+
+impl std::fmt::Display for Dialect {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "sends format {} and speaks {}", self.sends, self.speaks)
+    }
+}
+
 /// Who this node is, and the keys that it proves and accepts.
 pub(super) struct Credentials {
-    me: NodeId,
+    pub(super) me: NodeId,
+    pub(super) dialect: Dialect,
     incarnation: Incarnation,
     fingerprint: [u8; 32],
     /// It dials with the first, and accepts any.
@@ -54,13 +70,19 @@ pub(super) struct Credentials {
 }
 
 impl Credentials {
-    pub(super) fn new(me: NodeId, incarnation: Incarnation, secrets: &Secrets, fingerprint: [u8; 32]) -> Self {
+    pub(super) fn new(
+        me: NodeId,
+        incarnation: Incarnation,
+        secrets: &Secrets,
+        fingerprint: [u8; 32],
+        dialect: Dialect,
+    ) -> Self {
         // No token's or cursor's signature covers this text, so none reveals the key.
         let derive = |secret| {
             let mac = Hmac::<Sha256>::new_from_slice(secret).expect("a key may have any length");
             mac.chain_update(b"cutwater links\0").finalize().into_bytes().into()
         };
-        Credentials { me, incarnation, fingerprint, keys: secrets.all().map(derive).collect() }
+        Credentials { me, dialect, incarnation, fingerprint, keys: secrets.all().map(derive).collect() }
     }
 
     fn start(
@@ -97,9 +119,9 @@ pub(super) enum Handshake {
 pub(super) enum Step {
     Continue(Handshake),
     /// At the dialer: the listener is authentic.
-    Connected(Cipher),
+    Connected(Cipher, Dialect),
     /// At the listener: the dialer is authentic, and has said who it is.
-    Admitted(Cipher, (NodeId, Incarnation), Service),
+    Admitted(Cipher, (NodeId, Incarnation), Service, Dialect),
 }
 
 impl Handshake {
@@ -118,7 +140,7 @@ impl Handshake {
 
     /// Removes the first frame from `bytes` once it is whole, and returns its message.
     pub(super) fn take_message(bytes: &mut Vec<u8>) -> io::Result<Option<Vec<u8>>> {
-        let message = split_frame(bytes, HANDSHAKE_BYTES)?.map(|(message, _)| message.to_vec());
+        let message = split_frame(bytes, HANDSHAKE_BYTES + MAX_PAYLOAD_BYTES)?.map(|(message, _)| message.to_vec());
         Ok(message.inspect(|message| drop(bytes.drain(..LENGTH_BYTES + message.len()))))
     }
 
@@ -141,20 +163,23 @@ impl Handshake {
                     }
                     return None;
                 };
-                put_frame(out, HANDSHAKE_BYTES, |message| state.write_message(&[], message));
+                let dialect = postcard::to_stdvec(&credentials.dialect).ok()?;
+                put_frame(out, HANDSHAKE_BYTES + dialect.len(), |message| state.write_message(&dialect, message));
                 Some(Step::Continue(Handshake::Answered(Cipher(state.into_transport_mode().ok()?))))
             }
             Handshake::Dialed(mut state, service) => {
-                state.read_message(message, &mut []).ok()?;
+                let mut payload = [0; MAX_PAYLOAD_BYTES];
+                let length = state.read_message(message, &mut payload).ok()?;
                 let mut cipher = Cipher(state.into_transport_mode().ok()?);
-                cipher.encrypt(&postcard::to_stdvec(&((credentials.me, credentials.incarnation), service)).ok()?, out);
-                Some(Step::Connected(cipher))
+                let identity = ((credentials.me, credentials.incarnation), service, credentials.dialect);
+                cipher.encrypt(&postcard::to_stdvec(&identity).ok()?, out);
+                Some(Step::Connected(cipher, postcard::from_bytes(&payload[..length]).ok()?))
             }
             Handshake::Answered(mut cipher) => {
                 let mut identity = Vec::new();
                 cipher.decrypt_message(message, &mut identity).ok()?;
-                let (peer, service) = postcard::from_bytes(&identity).ok()?;
-                Some(Step::Admitted(cipher, peer, service))
+                let (peer, service, dialect) = postcard::from_bytes(&identity).ok()?;
+                Some(Step::Admitted(cipher, peer, service, dialect))
             }
         }
     }
@@ -214,7 +239,8 @@ mod tests {
 
     fn node(id: usize, secrets: &[&str], network: u8) -> Credentials {
         let accepted = secrets.get(1).map(|&secret| secret.into());
-        Credentials::new(NodeId(id), Incarnation(0), &Secrets { current: secrets[0].into(), accepted }, [network; 32])
+        let secrets = Secrets { current: secrets[0].into(), accepted };
+        Credentials::new(NodeId(id), Incarnation(0), &secrets, [network; 32], Dialect::default())
     }
 
     /// Hands an end a frame, and returns its reply.
@@ -239,8 +265,10 @@ mod tests {
         let (Step::Continue(answered), second) = deliver(Handshake::Accepted(protection), listener, &first)? else {
             panic!("the first message is believed")
         };
-        let (Step::Connected(dialer), third) = deliver(dialed, dialer, &second)? else { return None };
-        let (Step::Admitted(listener, (admitted, _), _), _) = deliver(answered, listener, &third)? else { return None };
+        let (Step::Connected(dialer, _), third) = deliver(dialed, dialer, &second)? else { return None };
+        let (Step::Admitted(listener, (admitted, _), ..), _) = deliver(answered, listener, &third)? else {
+            return None;
+        };
         Some(Session { dialer, listener, admitted, recorded: [first, third] })
     }
 
@@ -294,7 +322,7 @@ mod tests {
     #[test]
     fn no_end_takes_garbage_of_any_length_for_a_handshake() {
         let node = node(1, &["secret"], 0);
-        for length in 0..=HANDSHAKE_BYTES {
+        for length in 0..=HANDSHAKE_BYTES + MAX_PAYLOAD_BYTES {
             let dialed = Handshake::dial(&node, NodeId(1), Service::Log, Encrypted, &mut Vec::new());
             for end in [Handshake::Accepted(Encrypted), dialed, Handshake::Answered(session().listener)] {
                 assert!(end.receive(&node, &vec![0; length], &mut Vec::new()).is_none());

@@ -13,7 +13,7 @@ use super::{
     links::{EndId, Links, size},
     scheduler::{Action, PendingJob, Scheduler},
 };
-use crate::{Address, AddressBook, Disk, Event, Incarnation, Instant, Io, Link, NodeId, Service, record};
+use crate::{Address, AddressBook, Build, Disk, Event, Incarnation, Instant, Io, Link, NodeId, Service, record};
 
 /// How many cores a machine says that it has.
 const CORES: usize = 8;
@@ -41,6 +41,7 @@ pub(super) struct Machine {
     /// What its process has been told. Any other node is taken to be in its first incarnation.
     pub(super) addresses: AddressBook,
     pub(super) disk: Arc<SimulatedDisk>,
+    pub(super) build: Build,
     /// By how many milliseconds its wall clock is wrong.
     pub(super) clock_error: i64,
     /// What is added to the time of each of its jobs.
@@ -70,6 +71,7 @@ impl Machine {
             id,
             addresses: AddressBook::default(),
             disk: Arc::new(disk),
+            build: Build::default(),
             clock_error: 0,
             job_delay: Duration::ZERO,
             message_delay: Duration::ZERO,
@@ -144,6 +146,10 @@ impl Io for SimulatedIo<'_> {
 
     fn incarnation(&self) -> Incarnation {
         identity(self.machine.id).1
+    }
+
+    fn build(&self) -> Build {
+        self.machine.build.clone()
     }
 
     fn disk(&self) -> Arc<dyn Disk> {

@@ -25,7 +25,7 @@ use std::{
     time::Duration,
 };
 
-use cutwater_runtime::{Fatal, Io, NodeId, Role};
+use cutwater_runtime::{Build, Fatal, Io, NodeId, Role};
 use serde::{Deserialize, Serialize};
 
 pub use self::hosts::{HostChange, HostError};
@@ -58,7 +58,10 @@ pub struct Catalog<N = Arc<Network>> {
     pub version: u64,
     /// A digest of version 0, or of the one that a restore made, by which the nodes of one cluster know one another.
     pub cluster: [u8; 32],
-    /// The format in which nodes store their data.
+    /// The build that worked out version 0, if the cluster began on several hosts.
+    #[serde(default)]
+    pub planner: Option<Build>,
+    /// The format in force: nodes store and send in it.
     pub format: u32,
     /// Every node that is to run.
     pub layout: Arc<Layout>,
@@ -184,7 +187,8 @@ impl Catalog {
         };
         let cluster = packed::digest(&network, &layout);
         let first = Revision { id: RevisionId::FIRST, number: 1, network, staged_at: None, in_force_at: None };
-        Arc::new(Catalog { version: 0, cluster, format: FORMAT, layout, revisions: vec![first], staged: None, past })
+        let (planner, revisions) = (None, vec![first]);
+        Arc::new(Catalog { version: 0, cluster, planner, format: FORMAT, layout, revisions, staged: None, past })
     }
 
     /// The last revision that has been committed.
@@ -293,7 +297,9 @@ impl Catalog {
             self.layout.nodes.get(&id).is_some_and(|new| new.incarnation != old.incarnation)
         };
         let (old, new) = (earlier.span(program), self.span(program));
-        (old.until, old.is_staged) != (new.until, new.is_staged) || earlier.layout.iter().any(has_moved)
+        (old.until, old.is_staged) != (new.until, new.is_staged)
+            || self.format != earlier.format
+            || earlier.layout.iter().any(has_moved)
     }
 
     /// Tells a role of this catalog.
@@ -301,12 +307,18 @@ impl Catalog {
         for (id, node) in self.layout.iter() {
             io.set_address(id, &node.address());
         }
+        io.set_format(self.format);
         role.reconfigure(io, self)
     }
 
     /// The next version, as yet without a change.
     pub fn next(&self) -> Catalog {
         Catalog { version: self.version + 1, ..self.clone() }
+    }
+
+    /// Puts another format in force.
+    pub fn with_format(&self, format: u32) -> Catalog {
+        Catalog { format, ..self.next() }
     }
 
     /// Stages a network that has just been checked, and adds the nodes that it needs. `at` is a cut that has been taken.
@@ -414,7 +426,8 @@ impl<N> Catalog<N> {
             Some(staged) => Some(Staged { revision: revision(&staged.revision)?, options: staged.options }),
             None => None,
         };
-        let Catalog { version, cluster, format, ref layout, ref past, .. } = *self;
-        Ok(Catalog { version, cluster, format, layout: layout.clone(), revisions, staged, past: past.clone() })
+        let Catalog { version, cluster, format, .. } = *self;
+        let (planner, layout, past) = (self.planner.clone(), self.layout.clone(), self.past.clone());
+        Ok(Catalog { version, cluster, planner, format, layout, revisions, staged, past })
     }
 }

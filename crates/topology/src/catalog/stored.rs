@@ -9,7 +9,7 @@ use cutwater_runtime::Fatal;
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, numbering::Ids};
-use crate::{Definition, Network};
+use crate::{Definition, Network, OLDEST_SPOKEN_FORMAT};
 
 #[derive(Serialize, Deserialize)]
 struct StoredNetwork {
@@ -30,7 +30,9 @@ impl Catalog {
     /// Reads the stored form. It compiles only the revisions that a `known` catalog lacks, and takes over its limits.
     pub fn decode(bytes: &[u8], known: Option<&Catalog>) -> Result<Catalog, Fatal> {
         let json = lz4_flex::block::decompress_size_prepended(bytes).map_err(Fatal::malformed::<Catalog>)?;
-        let stored: Catalog<StoredNetwork> = serde_json::from_slice(&json).map_err(Fatal::malformed::<Catalog>)?;
+        let mut stored: Catalog<StoredNetwork> = serde_json::from_slice(&json).map_err(Fatal::malformed::<Catalog>)?;
+        // All hosts have then changed their build together, as this one talks to none that sends an earlier format.
+        stored.format = stored.format.max(OLDEST_SPOKEN_FORMAT);
         stored.convert(|id, StoredNetwork { definition, ids }| {
             let compiled = known.filter(|known| known.cluster == stored.cluster).and_then(|known| known.revision(id));
             let is_same = |network: &&Arc<Network>| network.definition == *definition && Ids::of(network) == *ids;

@@ -3,6 +3,7 @@
 //! So a change goes on whatever becomes of its client or its gateway, and each request can be sent again.
 
 use std::sync::Arc;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use axum::{Json, body::Body, extract::State, http::StatusCode};
 use base64::{Engine, prelude::BASE64_STANDARD};
@@ -102,8 +103,12 @@ pub(super) async fn set_shards(
 }
 
 pub(super) fn describe_hosts(layout: &Layout, reported: &log::Status) -> Vec<status::Host> {
-    let mut nodes = std::collections::BTreeMap::<_, usize>::new();
+    let mut nodes = BTreeMap::<_, usize>::new();
     layout.nodes.values().for_each(|node| *nodes.entry(&node.host).or_default() += 1);
+    // Of a host that has just been upgraded, some nodes may have yet to be heard again.
+    let mut heard = Vec::from_iter(layout.iter().filter_map(|(id, node)| Some((&node.host, reported.of(id)?))));
+    heard.sort_by_key(|(_, node)| Reverse(node.age));
+    let builds = BTreeMap::from_iter(heard.into_iter().map(|(host, node)| (host, &node.report.build)));
     let describe = |Member { host, is_draining, .. }: &Member| {
         let reported = reported.hosts.get(&host.name);
         let health = match reported.map_or(HostState::Silent, |reported| reported.state) {
@@ -119,6 +124,9 @@ pub(super) fn describe_hosts(layout: &Layout, reported: &log::Status) -> Vec<sta
             avoided: reported.is_some_and(|reported| reported.is_avoided),
             nodes: nodes.get(&host.name).copied().unwrap_or(0),
             processes: reported.and_then(|reported| reported.processes),
+            build: builds
+                .get(&host.name)
+                .map(|it| status::Build { version: it.version.clone(), max_format: it.formats.max }),
         }
     };
     layout.hosts.iter().map(describe).collect()

@@ -150,6 +150,7 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
     Status {
         revision: catalog.present().number,
         staged: super::revisions::describe_staged(catalog, status),
+        format: catalog.format,
         cut: status.cut.0,
         time: format_time(status.time),
         floor: status.floor.0,

@@ -1,0 +1,45 @@
+//! What `up` does so that hosts can change their build one at a time.
+//!
+//! Until a cluster has been changed, each host works out its catalog from the network and the flags. Another build might
+//! come to another layout or digest, and would not be let in. So it takes both from the folder, with the format.
+
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use cutwater_runtime::Build;
+use cutwater_topology::{Catalog, FORMAT};
+
+use crate::data_dir::{ClusterRecord, Plan};
+
+/// The plan that a folder has from another build.
+pub fn inherited<'a>(record: Option<&'a ClusterRecord>, build: &Build) -> Option<&'a Plan> {
+    record?.plan.as_ref().filter(|plan| plan.planner != *build)
+}
+
+/// Makes version 0 of the catalog the same as at the other hosts, whichever build they run.
+pub fn agree(mut first: Arc<Catalog>, record: Option<&ClusterRecord>, build: &Build) -> Arc<Catalog> {
+    let catalog = Arc::make_mut(&mut first);
+    catalog.format = build.formats.max;
+    if catalog.layout.hosts.len() > 1 {
+        // From a format that is no longer spoken, all hosts change together.
+        let spoken = record.map(|record| record.format).filter(|&format| format >= build.formats.min);
+        catalog.format = spoken.unwrap_or(catalog.format);
+        catalog.planner = Some(build.clone());
+        if let Some(Plan { planner, cluster }) = inherited(record, build) {
+            (catalog.planner, catalog.cluster) = (Some(planner.clone()), *cluster);
+        }
+    }
+    first
+}
+
+/// Refuses to run by a later format than the build speaks.
+pub fn check_format(format: u32, Build { version, formats }: &Build) -> Result<()> {
+    let gone_on = format!("the cluster has gone on to format {format}, and cannot go back");
+    match format {
+        _ if format <= formats.max => Ok(()),
+        ..=FORMAT => bail!("{gone_on}: start this host without --max-format {}; its data is unharmed", formats.max),
+        _ => bail!(
+            "{gone_on}: version {version} speaks only {formats}, so start a later one; this host's data is unharmed"
+        ),
+    }
+}
