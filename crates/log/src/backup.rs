@@ -33,8 +33,8 @@ const RECORD_BYTES: usize = cutwater_runtime::mib(256);
 
 /// A state as a backup has it: a snapshot's value, and then a checksum. That covers the whole way from the log's leader,
 /// also if there was more than one.
-pub(crate) fn encode(state: &State) -> Bytes {
-    let mut bytes = encode_state(state);
+pub(crate) fn encode(format: u32, state: &State) -> Bytes {
+    let (mut bytes, _) = encode_state(format, state);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes.into()
 }
@@ -82,7 +82,8 @@ impl<R: Read> Backup<R> {
     pub fn restore(mut self, catalog: &Catalog, disks_of: impl Fn(Publisher) -> Vec<Arc<dyn Disk>>) -> io::Result<()> {
         let write = |log, state: &State| {
             disks_of(log).into_iter().filter(|_| state.head.end.index > 0).try_for_each(|disk| {
-                Snapshot::create(&LogFiles { disk, log: name(catalog, log) }, state.head.end.index, 0)?.write(state)
+                Snapshot::create(&LogFiles { disk, log: name(catalog, log) }, state.head.end.index, 0)?
+                    .write(catalog.format, state)
             })
         };
         let mut cuts = self.read_rest(write)?;
@@ -136,7 +137,9 @@ fn read_state(reader: &mut impl Read) -> io::Result<State> {
     }
     let checked = bytes.split_last_chunk().filter(|(value, checksum)| xxh3_64(value).to_le_bytes() == **checksum);
     let (value, _) = checked.ok_or_else(|| invalid("it is damaged: a log's checksum is wrong"))?;
-    decode_state(value, State::decode).map_err(|why| invalid(format!("a log is unreadable: {why}")))
+    let (state, _) =
+        decode_state(value, State::decode).map_err(|why| invalid(format!("a log is unreadable: {why}")))?;
+    Ok(state)
 }
 
 /// Applies one more entry, as if its last leader had.

@@ -402,7 +402,7 @@ impl LogServer {
         }
         for _ in 0..self.replicas.len() {
             self.compacting = (self.compacting + 1) % self.replicas.len();
-            if self.replicas[self.compacting].begin_compacting(io)? {
+            if self.replicas[self.compacting].begin_compacting(io, self.catalog.format)? {
                 break;
             }
         }

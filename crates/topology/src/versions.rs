@@ -6,7 +6,7 @@
 use cutwater_runtime::{Build, Formats};
 
 /// The latest format. A data folder of a later one is refused before anything is changed.
-pub const FORMAT: u32 = 5;
+pub const FORMAT: u32 = 6;
 
 /// The earliest format that this build can write and send: that of the release before it.
 pub const OLDEST_SPOKEN_FORMAT: u32 = 5;

@@ -104,8 +104,10 @@ impl<F: FnOnce()> io::Write for Interrupted<F> {
 fn a_backup_outlasts_a_change_of_leader_within_a_log() {
     let mut cluster = Cluster::start();
     let model = Model::new(&cluster);
-    // It is more than the sockets on the way can hold.
-    let rows = Vec::from_iter((0..400).map(|edge| ("t".repeat(MIB / 10), edge, edge)));
+    // It is more than the sockets on the way can hold, and cannot be compressed.
+    let mut random = Rng::with_seed(0);
+    let tenant = String::from_iter((0..MIB / 10).map(|_| random.alphabetic()));
+    let rows = Vec::from_iter((0..400).map(|edge| (&tenant, edge, edge)));
     write(&cluster.client("source:cloud", &GATEWAYS), "cloud", json!({"insert": {"edge": rows}})).unwrap();
     let mut file = Interrupted { bytes: Vec::new(), fault: Some(|| cluster.restart(&["log-0", "log-1", "log-2"])) };
     cluster.client("operator", &GATEWAYS).backup(&mut file).unwrap();

@@ -1,7 +1,8 @@
 //! Golden bytes: a sample of all that a log server stores, as each format wrote it.
 //!
-//! `formatN.txt` has a name and some bytes on each line. The file of a released format never changes. That of the
-//! present [`FORMAT`] is written by `BLESS=1 cargo test -p cutwater-log pinned`. New samples go at the end of their
+//! `formatN.txt` has a name and some bytes on each line. The file of a released format never changes. Those of the
+//! formats that this build speaks are written by `BLESS=1 cargo test -p cutwater-log pinned`.
+//! New samples go at the end of their
 //! lists, since the file of an earlier format has only the first ones.
 
 use std::{collections::BTreeMap, fmt::Debug, fs, sync::Arc};
@@ -18,7 +19,9 @@ use cutwater_protocol::{
 };
 use cutwater_rows::{ChangesBuilder, Sign, Value};
 use cutwater_runtime::{Disk, simulated::SimulatedDisk};
-use cutwater_topology::{FORMAT, OLDEST_FORMAT, ProgramId, Publisher, RevisionId, SourceId, ViewId};
+use cutwater_topology::{
+    FORMAT, OLDEST_FORMAT, OLDEST_SPOKEN_FORMAT, ProgramId, Publisher, RevisionId, SourceId, ViewId,
+};
 use serde::de::DeserializeOwned;
 
 use crate::{
@@ -185,14 +188,14 @@ fn replay(stored: &Stored, (name, log): (&str, Publisher)) -> State {
     state
 }
 
-fn snapshot_of(state: &State) -> Bytes {
+fn snapshot_of(format: u32, state: &State) -> Bytes {
     let files = no_files();
-    Snapshot::create(&files, 1, 0).unwrap().write(state).unwrap();
+    Snapshot::create(&files, 1, 0).unwrap().write(format, state).unwrap();
     only_file(&*files.disk)
 }
 
-/// What this build stores for the samples.
-fn written() -> Stored {
+/// What this build stores for the samples, while a format is in force.
+fn written(format: u32) -> Stored {
     fn named(log: &str, entries: impl Iterator<Item = Bytes>) -> Stored {
         (0..).zip(entries).map(|(number, entry)| (format!("{log}-entry-{number:02}"), entry)).collect()
     }
@@ -203,7 +206,7 @@ fn written() -> Stored {
     ];
     let mut stored = Stored::from_iter(entries.into_iter().flatten());
     for log in LOGS {
-        stored.insert(format!("{}-snapshot", log.0), snapshot_of(&replay(&stored, log)));
+        stored.insert(format!("{}-snapshot", log.0), snapshot_of(format, &replay(&stored, log)));
     }
 
     let disk = no_files().disk;
@@ -243,11 +246,13 @@ fn assert_same(found: impl Debug, expected: impl Debug) {
 #[test]
 fn what_is_stored_is_pinned() {
     let hex = |bytes: &Bytes| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
-    let text = String::from_iter(written().iter().map(|(name, bytes)| format!("{name} {}\n", hex(bytes))));
-    if std::env::var_os("BLESS").is_some() {
-        fs::write(path(FORMAT), &text).unwrap();
+    for format in OLDEST_SPOKEN_FORMAT..=FORMAT {
+        let text = String::from_iter(written(format).iter().map(|(name, bytes)| format!("{name} {}\n", hex(bytes))));
+        if std::env::var_os("BLESS").is_some() {
+            fs::write(path(format), &text).unwrap();
+        }
+        assert_eq!(text, fs::read_to_string(path(format)).unwrap(), "see \"Changing a format\" in ARCHITECTURE.md");
     }
-    assert_eq!(text, fs::read_to_string(path(FORMAT)).unwrap(), "see `cutwater_topology::FORMAT` for what to do");
 }
 
 #[test]
@@ -274,7 +279,7 @@ fn a_snapshot_of_every_format_holds_what_its_entries_come_to() {
         for log in LOGS {
             let files = files_with("log.1.state", &stored[&format!("{}-snapshot", log.0)]);
             let (_, state) = Snapshot::recover(&files, State::decode).unwrap().unwrap();
-            assert_eq!(snapshot_of(&state), snapshot_of(&replay(&stored, log)), "{}", log.0);
+            assert_eq!(snapshot_of(FORMAT, &state), snapshot_of(FORMAT, &replay(&stored, log)), "{}", log.0);
         }
     }
 }

@@ -31,16 +31,17 @@ impl Compaction {
         empty: State,
         head: Head,
         live: u64,
+        format: u32,
     ) -> io::Result<Option<Self>> {
         let replay = Replay::new(store, empty, head)?;
         let saved: u64 = replay.blocks.iter().map(|block| block.size() as u64).sum();
-        let size = replay.snapshot.as_ref().map_or(0, Snapshot::size);
+        let size = replay.snapshot.as_ref().map_or(0, Snapshot::plain_size);
         if (saved + size.saturating_sub(live)) * COMPACTION_RATIO < size {
             return Ok(None);
         }
         let snapshot = Snapshot::create(&store.files, head.end.index, io.random())?;
         let new = snapshot.clone();
-        let job = Job::start(io, move || new.write(&replay.run()?));
+        let job = Job::start(io, move || new.write(format, &replay.run()?));
         Ok(Some(Compaction { head, snapshot, job }))
     }
 

@@ -44,7 +44,7 @@ enum Stage {
 
 impl Replica {
     /// Answers [`Request::Export`](cutwater_protocol::log::Request::Export).
-    pub(super) fn export(&mut self, io: &mut dyn Io, Export { at, offset, .. }: Export) -> io::Result<Reply> {
+    pub(super) fn export(&mut self, io: &mut dyn Io, Export { at, offset, format, .. }: Export) -> io::Result<Reply> {
         let head = match self.exports.0.iter().find(|pin| pin.at == at) {
             Some(pin) => pin.head,
             None => match self.replay_to(&at)? {
@@ -54,7 +54,7 @@ impl Replica {
         };
         Ok(Reply::Exported(match offset {
             None => Exported::Pinned { position: head.position, stable: self.last_stable.position },
-            Some(offset) => self.exports.page(io, &at, offset)?,
+            Some(offset) => self.exports.page(io, &at, offset, format)?,
         }))
     }
 
@@ -83,12 +83,14 @@ impl Exports {
     }
 
     /// A page of a pinned state. A backup has then chosen its cut, so the pins of the earlier cuts that it tried go.
-    fn page(&mut self, io: &mut dyn Io, at: &Tip, offset: u64) -> io::Result<Exported> {
+    fn page(&mut self, io: &mut dyn Io, at: &Tip, offset: u64, format: u32) -> io::Result<Exported> {
         let index = self.0.iter().position(|pin| pin.at == *at).expect("a state that is pinned");
         let Pin { at, head, stage, .. } = self.0.remove(index).expect("a pin that was found");
         self.0.retain(|other| other.at.cut > at.cut || !matches!(other.stage, Stage::Pinned(_)));
         let stage = match stage {
-            Stage::Pinned(replay) => Stage::Replaying(Job::start(io, move || Ok(backup::encode(&replay.run()?)))),
+            Stage::Pinned(replay) => {
+                Stage::Replaying(Job::start(io, move || Ok(backup::encode(format, &replay.run()?))))
+            }
             Stage::Replaying(mut job) => job.finished().transpose()?.map_or(Stage::Replaying(job), Stage::Made),
             made => made,
         };

@@ -223,7 +223,7 @@ impl Replica {
     }
 
     /// Starts moving the snapshot up to the floor, if that is due, and returns whether it has.
-    pub(crate) fn begin_compacting(&mut self, io: &mut dyn Io) -> io::Result<bool> {
+    pub(crate) fn begin_compacting(&mut self, io: &mut dyn Io, format: u32) -> io::Result<bool> {
         let risen = self.boundaries.as_ref().filter(|boundaries| boundaries.has_risen);
         let Some(head) = risen.map(|boundaries| boundaries.floor.head) else { return Ok(false) };
         let ApplierSlot::Local(applier) = &self.applier else { return Ok(false) };
@@ -236,7 +236,7 @@ impl Replica {
             self.compaction_checked_at = head.end.index;
             let empty = State::new(self.log);
             self.compaction =
-                Compaction::start(io, self.group.store_mut(), empty, head, applier.state.snapshot_bytes())?;
+                Compaction::start(io, self.group.store_mut(), empty, head, applier.state.snapshot_bytes(), format)?;
         }
         Ok(self.compaction.is_some())
     }

@@ -3,24 +3,32 @@
 //! A file counts only if it is whole, so one that is being written needs no other name. A whole file ends in a short
 //! chunk, which tells it from one that a crash has cut off. One that is whole and valid is removed only for a later one.
 //!
-//! The value begins with [`HEADER`] and the number of its format. Format 3 had no header.
+//! The value begins with [`HEADER`] and the number of its format. Format 3 had no header. From format 6 on, the rest is a list
+//! of LZ4 blocks. A replica that is sent a snapshot gets the same bytes.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use cutwater_runtime::{File, record};
 use cutwater_topology::{FORMAT, OLDEST_FORMAT};
+use lz4_flex::block as lz4;
 use serde::{Deserialize, Serialize};
 
 use super::{LogFiles, malformed, unreadable};
 
 const KIND: &str = "state";
 const CHUNK_BYTES: usize = cutwater_runtime::kib(256);
+/// So much of a state is compressed at a time.
+const BLOCK_BYTES: usize = cutwater_runtime::mib(1);
 /// A snapshot is synced after each so many chunks, since the write-ahead log's fsync waits behind whatever is being synced.
 const CHUNKS_PER_SYNC: usize = 32;
 const RECORD_BYTES: u64 = (record::HEADER_BYTES + CHUNK_BYTES) as u64;
 /// A snapshot of format 3 begins with the term of an entry, which is never 0.
 const HEADER: u8 = 0;
+const FIRST_COMPRESSED_FORMAT: u32 = 6;
 
 /// Reads a state of the given format from the start of some bytes, and returns the rest of them.
 pub(crate) type Decode<T> = fn(u32, &[u8]) -> postcard::Result<(T, &[u8])>;
@@ -31,6 +39,8 @@ pub(crate) struct Snapshot {
     files: LogFiles,
     name: String,
     file: Arc<dyn File>,
+    /// Known once it has been written or read.
+    plain_size: Arc<OnceLock<u64>>,
 }
 
 /// Part of a snapshot.
@@ -45,7 +55,7 @@ impl Snapshot {
     /// An empty file for the state at an index. The nonce keeps one that is being made from one that is being fetched.
     pub(crate) fn create(files: &LogFiles, index: u64, nonce: u64) -> io::Result<Snapshot> {
         let name = files.name(index, &format!("{nonce:016x}.{KIND}"));
-        Ok(Snapshot { files: files.clone(), file: files.disk.create(&name)?, name })
+        Ok(Snapshot { files: files.clone(), file: files.disk.create(&name)?, name, plain_size: Arc::default() })
     }
 
     /// The latest whole snapshot on the disk, made durable, and its state. All others are removed. If that one cannot
@@ -53,7 +63,8 @@ impl Snapshot {
     pub(crate) fn recover<T>(files: &LogFiles, decode: Decode<T>) -> io::Result<Option<(Snapshot, T)>> {
         let mut latest = None;
         for name in files.list(KIND)?.into_iter().rev() {
-            let snapshot = Snapshot { files: files.clone(), file: files.disk.open(&name)?, name };
+            let snapshot =
+                Snapshot { files: files.clone(), file: files.disk.open(&name)?, name, plain_size: Arc::default() };
             if latest.is_none() {
                 match snapshot.read(decode) {
                     Ok(state) => {
@@ -76,9 +87,15 @@ impl Snapshot {
         self.file.size()
     }
 
+    /// The size of its state when that is not compressed, by which the work of reading or writing it goes.
+    pub(crate) fn plain_size(&self) -> u64 {
+        *self.plain_size.get().expect("a log's snapshot has been written or read")
+    }
+
     /// Fills an empty file, and makes it durable.
-    pub(crate) fn write(&self, state: &impl Serialize) -> io::Result<()> {
-        let bytes = encode_state(state);
+    pub(crate) fn write(&self, format: u32, state: &impl Serialize) -> io::Result<()> {
+        let (bytes, plain_size) = encode_state(format, state);
+        self.plain_size.get_or_init(|| plain_size);
         let (full, last) = bytes.split_at(bytes.len() - bytes.len() % CHUNK_BYTES);
         for (count, chunk) in (1..).zip(full.chunks(CHUNK_BYTES)) {
             self.append_bytes(chunk)?;
@@ -97,10 +114,12 @@ impl Snapshot {
             bytes.extend_from_slice(&self.chunk(number)?.bytes);
         }
         // Format 3 could end in a full chunk, so such a file is taken for cut off only if it does not decode.
-        decode_state(&bytes, decode).map_err(|why| match self.size() % RECORD_BYTES {
+        let (state, plain_size) = decode_state(&bytes, decode).map_err(|why| match self.size() % RECORD_BYTES {
             0 => malformed("a snapshot that is cut off"),
             _ => unreadable(&self.name, why),
-        })
+        })?;
+        self.plain_size.get_or_init(|| plain_size);
+        Ok(state)
     }
 
     /// How many chunks it has so far.
@@ -136,12 +155,17 @@ impl Snapshot {
     }
 }
 
-/// A snapshot's value.
-pub(crate) fn encode_state(state: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(&(HEADER, FORMAT, state)).expect("every state can be encoded")
+/// A snapshot's value, and its [plain size](Snapshot::plain_size).
+pub(crate) fn encode_state(format: u32, state: &impl Serialize) -> (Vec<u8>, u64) {
+    let mut bytes = postcard::to_stdvec(&(HEADER, format)).expect("a header can be encoded");
+    let plain = postcard::to_stdvec(state).expect("every state can be encoded");
+    let plain_size = plain.len() as u64;
+    bytes.extend(if format >= FIRST_COMPRESSED_FORMAT { compress(plain) } else { plain });
+    (bytes, plain_size)
 }
 
-pub(crate) fn decode_state<T>(bytes: &[u8], decode: Decode<T>) -> Result<T, String> {
+/// The state in a snapshot's value, and its plain size.
+pub(crate) fn decode_state<T>(bytes: &[u8], decode: Decode<T>) -> Result<(T, u64), String> {
     let (format, bytes) = match bytes {
         [HEADER, rest @ ..] => postcard::take_from_bytes(rest).map_err(|error| error.to_string())?,
         _ => (OLDEST_FORMAT, bytes),
@@ -149,8 +173,26 @@ pub(crate) fn decode_state<T>(bytes: &[u8], decode: Decode<T>) -> Result<T, Stri
     if format > FORMAT {
         return Err(format!("it is of format {format}, and this version reads none after {FORMAT}"));
     }
-    match decode(format, bytes).map_err(|error| error.to_string())? {
-        (state, []) => Ok(state),
+    let plain = if format >= FIRST_COMPRESSED_FORMAT { &decompress(bytes)? } else { bytes };
+    Ok((whole(decode(format, plain))?, plain.len() as u64))
+}
+
+fn compress(plain: Vec<u8>) -> Vec<u8> {
+    let blocks = Vec::from_iter(plain.chunks(BLOCK_BYTES).map(|block| Bytes::from(lz4::compress_prepend_size(block))));
+    postcard::to_stdvec(&blocks).expect("bytes can be encoded")
+}
+
+fn decompress(bytes: &[u8]) -> Result<Vec<u8>, String> {
+    let mut plain = Vec::new();
+    for block in whole::<Vec<&[u8]>>(postcard::take_from_bytes(bytes))? {
+        plain.extend(lz4::decompress_size_prepended(block).map_err(|error| error.to_string())?);
+    }
+    Ok(plain)
+}
+
+fn whole<T>(decoded: postcard::Result<(T, &[u8])>) -> Result<T, String> {
+    match decoded.map_err(|error| error.to_string())? {
+        (value, []) => Ok(value),
         (_, rest) => Err(format!("{} bytes are left over", rest.len())),
     }
 }
@@ -168,9 +210,14 @@ mod tests {
         LogFiles { disk: Arc::new(SimulatedDisk::new(0)), log: "log".to_owned() }
     }
 
+    /// Not compressed, so that its size is easily chosen.
     fn written(files: &LogFiles, index: u64, state: &impl Serialize) -> Snapshot {
+        written_in(FIRST_COMPRESSED_FORMAT - 1, files, index, state)
+    }
+
+    fn written_in(format: u32, files: &LogFiles, index: u64, state: &impl Serialize) -> Snapshot {
         let snapshot = Snapshot::create(files, index, 0).unwrap();
-        snapshot.write(state).unwrap();
+        snapshot.write(format, state).unwrap();
         snapshot
     }
 
@@ -193,9 +240,23 @@ mod tests {
     }
 
     #[test]
+    fn a_compressed_snapshot_of_several_blocks_is_read_back_unless_it_is_cut_off_between_two_chunks() {
+        let mut random = fastrand::Rng::with_seed(0);
+        let rows = (0..BLOCK_BYTES / 8).map(|_| format!("a-machine-called-{}", random.u32(..)));
+        let (files, state) = (files(), String::from_iter(rows));
+        written(&files, 1, &"old");
+        let snapshot = written_in(FORMAT, &files, 2, &state);
+        assert!(snapshot.chunks() > 2 && snapshot.size() < snapshot.plain_size());
+        assert_eq!(snapshot.read::<String>(|_, bytes| postcard::take_from_bytes(bytes)).unwrap(), state);
+        snapshot.file.truncate(2 * RECORD_BYTES).unwrap();
+        assert_eq!(recovered(&files).unwrap().as_deref(), Some("old"));
+    }
+
+    #[test]
     fn an_intact_snapshot_that_does_not_decode_is_an_error_and_nothing_is_removed() {
         let fills_a_chunk = vec![0xff_u8; CHUNK_BYTES - OVERHEAD];
-        let writers: [&dyn Fn(&LogFiles); 5] = [
+        let writers: [&dyn Fn(&LogFiles); 6] = [
+            &|files| drop(written_in(FORMAT, files, 2, &("a state", "and a new field"))),
             &|files| drop(written(files, 2, &100_u8)),
             &|files| drop(written(files, 2, &("a state", "and a new field"))),
             &|files| assert_eq!(written(files, 2, &fills_a_chunk).chunks(), 2),

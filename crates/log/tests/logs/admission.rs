@@ -8,7 +8,7 @@ use cutwater_rows::Sign;
 use cutwater_topology::{Limits, SourceId};
 
 use crate::{
-    cluster::{Cluster, SECOND, SOURCE, network, padding},
+    cluster::{Cluster, SECOND, SOURCE, network, noise, padding},
     registry::{TENANT, acknowledge, acknowledge_as, awaited, begin, create, delete, register, save},
 };
 
@@ -16,7 +16,7 @@ use crate::{
 fn save_pages(cluster: &mut Cluster, answer: &AnswerId, pages: usize) -> Reply {
     let mut reply = cluster.ask(begin(answer, pages * PAGE_BYTES));
     while let Reply::Saving(offset) = reply {
-        reply = cluster.ask(save(answer, offset as usize, &[0; PAGE_BYTES]));
+        reply = cluster.ask(save(answer, offset as usize, &noise(offset, PAGE_BYTES)));
     }
     reply
 }
@@ -233,7 +233,7 @@ fn the_pieces_of_an_answer_stop_short_of_the_end_of_a_disk() {
     leave_free(&mut cluster, 12 << 20);
     cluster.ask(begin(answer, 32 * PAGE_BYTES));
     while let Reply::Saving(offset) = reply {
-        reply = cluster.ask(save(answer, offset as usize, &[0; PAGE_BYTES]));
+        reply = cluster.ask(save(answer, offset as usize, &noise(offset, PAGE_BYTES)));
     }
     assert_eq!(reply, Reply::Overloaded(Overload::Disk));
     assert_eq!(cluster.world.fatal_errors(), []);

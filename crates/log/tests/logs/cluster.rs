@@ -248,10 +248,17 @@ pub fn rows(numbers: impl IntoIterator<Item = i64>) -> Changes {
     rows.finish()
 }
 
+/// Bytes that take as much room in a snapshot as anywhere else, since they cannot be compressed.
+pub fn noise(seed: u64, bytes: usize) -> Vec<u8> {
+    let mut noise = vec![0; bytes];
+    fastrand::Rng::with_seed(seed).fill(&mut noise);
+    noise
+}
+
 /// One row of about so many bytes.
 pub fn padding(number: i64, bytes: usize) -> Changes {
     let mut rows = ChangesBuilder::default();
-    rows.push_values(Sign::Insert, [Value::Number(number), Value::Symbol(&vec![b'x'; bytes])]);
+    rows.push_values(Sign::Insert, [Value::Number(number), Value::Symbol(&noise(number as u64, bytes))]);
     rows.finish()
 }
 

@@ -46,6 +46,8 @@ pub struct Export {
     pub at: Tip,
     /// Where the page that is wanted begins. Without one, the leader only keeps what it will need to make the state.
     pub offset: Option<u64>,
+    /// That which was in force as the backup began, so that all pages are of one.
+    pub format: u32,
 }
 
 /// The answer to an [`Export`].

@@ -9,7 +9,7 @@ use cutwater_protocol::log::{
     backup::{Export, Exported, Header, MAGIC},
 };
 use cutwater_runtime::record;
-use cutwater_topology::{FORMAT, Publisher};
+use cutwater_topology::Publisher;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -44,24 +44,25 @@ pub(super) async fn take_backup(
     let catalog = app.catalog();
     let sources = catalog.network().sources.len();
     let logs = Vec::from_iter(Header::logs(sources));
-    let at = choose_cut(&app, &logs).await?;
+    let at = choose_cut(&app, &logs, catalog.format).await?;
     let header = Header { id: fastrand::u64(..), at: (at.epoch, at.cut), sources, catalog: catalog.encode().into() };
     let mut unsent = MAGIC.to_vec();
-    record::put_value(&mut unsent, &FORMAT);
+    record::put_value(&mut unsent, &catalog.format);
     record::put_value(&mut unsent, &header);
-    let backup = Backup { at, logs: logs.into(), offset: 0, unsent };
+    let backup = Backup { at, format: catalog.format, logs: logs.into(), offset: 0, unsent };
     Ok(backup.respond(app, account, "application/octet-stream").await?)
 }
 
 /// The first of the latest cuts that has all that the logs had when they were first asked.
-async fn choose_cut(app: &AppState, logs: &[Publisher]) -> Result<Tip, Refusal> {
+async fn choose_cut(app: &AppState, logs: &[Publisher], format: u32) -> Result<Tip, Refusal> {
     let (deadline, mut wanted) = (Instant::now() + TIMEOUT, None);
     while Instant::now() < deadline {
         let at = match app.role.call(Request::Tip).await {
             Reply::Tip(tip) => tip,
             other => return Err(other.into_refusal()),
         };
-        let pins = logs.iter().map(async |&log| match ask(app, Export { log, at: at.clone(), offset: None }).await? {
+        let pin = |log| Export { log, at: at.clone(), offset: None, format };
+        let pins = logs.iter().map(async |&log| match ask(app, pin(log)).await? {
             Exported::Pinned { position, stable } => Ok((position, stable)),
             other => panic!("{other:?} is no reply to a pin"),
         });
@@ -90,6 +91,7 @@ async fn ask(app: &AppState, export: Export) -> Result<Exported, Refusal> {
 
 struct Backup {
     at: Tip,
+    format: u32,
     /// Those that are left, and how much has come of the first.
     logs: VecDeque<Publisher>,
     offset: u64,
@@ -98,7 +100,7 @@ struct Backup {
 
 impl PagedResponse for Backup {
     async fn fetch(&mut self, app: &AppState, _: usize) -> Result<(), Refusal> {
-        let export = Export { log: self.logs[0], at: self.at.clone(), offset: Some(self.offset) };
+        let export = Export { log: self.logs[0], at: self.at.clone(), offset: Some(self.offset), format: self.format };
         let Exported::Page(page) = ask(app, export).await? else {
             sleep(RETRY_INTERVAL).await;
             return Ok(());
