@@ -12,7 +12,7 @@ use crate::{
     harness::{Cluster, printed, refused, wait_for},
     model::{GATEWAYS, Model, QUERIES},
     revisions::{NOTES, append, apply, change, code, write},
-    security::{ADDRESSES, client, start_hosts, up},
+    three_hosts::{ADDRESSES, client, start_hosts, up},
 };
 
 const BACKUP: [&str; 2] = ["backup", "saved"];

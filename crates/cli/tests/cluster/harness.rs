@@ -1,6 +1,7 @@
 //! Starts a cluster in a temporary folder and on free ports, and breaks it on request.
 
 use std::{
+    ffi::OsStr,
     fs,
     io::{BufRead, BufReader},
     net::TcpListener,
@@ -82,7 +83,12 @@ impl Cluster {
 
     /// The binary, run in this cluster's folder. Client commands talk to this cluster.
     pub fn command(&self, arguments: &[&str]) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_cutwater"));
+        self.command_of(env!("CARGO_BIN_EXE_cutwater"), arguments)
+    }
+
+    /// The same with another build.
+    pub fn command_of(&self, binary: impl AsRef<OsStr>, arguments: &[&str]) -> Command {
+        let mut command = Command::new(binary);
         command.args(arguments).current_dir(&self.folder).env_clear().env("CUTWATER_DATA", "data").stdin(Stdio::null());
         command.env("CUTWATER_LOG", "warn");
         command

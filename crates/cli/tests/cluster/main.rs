@@ -20,3 +20,5 @@ mod promises;
 mod revisions;
 mod security;
 mod supervision;
+mod three_hosts;
+mod upgrades;

@@ -1,10 +1,9 @@
-//! Three hosts, each with its own address on the loopback: what can be read of their traffic, and changing their secret.
+//! Three hosts: what can be read of their traffic, and changing their secret.
 
-use std::{collections::BTreeSet, fs, ops::Range, os::fd::OwnedFd, thread};
+use std::{collections::BTreeSet, ops::Range, os::fd::OwnedFd};
 
 use cutwater_api::ErrorCode;
-use cutwater_client::{Client, Credential, Error, Start};
-use fastrand::Rng;
+use cutwater_client::{Error, Start};
 use rustix::{
     io::Errno,
     net::{AddressFamily, RecvFlags, SocketType, eth, recv, socket},
@@ -13,36 +12,10 @@ use rustix::{
 use serde_json::json;
 
 use crate::{
-    harness::{Cluster, TIMEOUT, wait_for},
+    harness::{Cluster, wait_for},
     model::{Model, QUERIES, Subscriber, rules},
+    three_hosts::{ADDRESSES, client, start_hosts, under_load, up},
 };
-
-pub const ADDRESSES: [&str; 3] = ["127.0.0.1", "127.0.0.2", "127.0.0.3"];
-
-/// Starts the diamond on three hosts. Each has a gateway on its first port, and files with the secrets `old` and `new`.
-pub fn start_hosts() -> [Cluster; 3] {
-    let mut hosts = ADDRESSES.map(|_| Cluster::prepare());
-    let port = hosts[0].port;
-    thread::scope(|scope| {
-        for (host, address) in hosts.iter_mut().zip(ADDRESSES) {
-            host.port = port;
-            ["old", "new"].iter().for_each(|secret| fs::write(host.path(secret), secret).unwrap());
-            scope.spawn(move || up(host, address, &["--secret-file", "old"]));
-        }
-    });
-    hosts
-}
-
-pub fn up(host: &mut Cluster, address: &str, secret_flags: &[&str]) {
-    host.up(&[&["--hosts", &ADDRESSES.join(","), "--host", address], secret_flags].concat());
-}
-
-/// A client of these hosts' gateways, whose tokens are signed with this secret.
-pub fn client(port: u16, addresses: &[&str], secret: &str, subject: &str) -> Client {
-    let urls = addresses.iter().map(|address| format!("http://{address}:{port}").parse().unwrap()).collect();
-    let credential = Credential::Secret(secret.into(), subject.parse().unwrap());
-    Client::new(urls, credential, None).unwrap().with_timeout(TIMEOUT)
-}
 
 /// The TCP segments that have come to a packet socket, to or from one of these ports: that port's host, the port, and the payload.
 fn captured(capture: &OwnedFd, ports: Range<u16>) -> Vec<([u8; 4], u16, Vec<u8>)> {
@@ -101,24 +74,13 @@ fn a_capture_of_the_traffic_between_three_hosts_holds_no_rows_text() {
     });
 }
 
-/// Restarts one host after another with these flags, while the model writes without a pause and the subscriber checks each event.
+/// Restarts one host after another with these flags, under load.
 fn roll(hosts: &mut [Cluster; 3], secret_flags: &[&str], model: &Model, subscriber: &mut Subscriber) {
-    let mut random = Rng::with_seed(subscriber.events.len() as u64);
-    let mut load = || {
-        model.churn(&mut random, 10);
-        subscriber.catch_up();
-    };
     for (host, address) in hosts.iter_mut().zip(ADDRESSES) {
-        thread::scope(|scope| {
-            let restart = scope.spawn(|| {
-                assert!(host.stop(Signal::TERM));
-                up(host, address, secret_flags);
-            });
-            while !restart.is_finished() {
-                load();
-            }
+        under_load(model, subscriber, || {
+            assert!(host.stop(Signal::TERM));
+            up(host, address, secret_flags);
         });
-        load();
     }
 }
 
