@@ -35,6 +35,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Fixed quotas, one low watermark, and cursors that expire](quotas-and-the-low-watermark.md)
 - [A backup is each log's snapshot at one cut](backups.md)
 - [Data and peers of another format](formats.md)
+- [Upgrading one host at a time](rolling-upgrades.md)
 - [An acknowledged cursor, while a gateway replays](acked-cursors-during-a-replay.md)
 - [Feeding a source: holds, keys, and a feed that keeps nothing](feeds.md)
 - [Feeding a source from Kafka](kafka.md)

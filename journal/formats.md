@@ -67,6 +67,6 @@ compares the result with its snapshots, as one replica may start from either. Th
 stay as they were. They do not when the number of hosts changes, since a new host has no record and all hosts must arrive at one layout.
 
 ## What is left
-- There is no way back to an earlier format, and no rolling upgrade.
+- There was no way back to an earlier format, and no rolling upgrade, [until later](rolling-upgrades.md).
 - A folder is not protected from 0eeeddd once its `cluster.json` has been deleted.
 - A new field or variant without a sample in `golden/` is pinned only if it changes the bytes of the samples that are there.
