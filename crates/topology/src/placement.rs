@@ -30,12 +30,10 @@ const SMALL: usize = 200;
 /// A large cluster gets a set of log servers, a shard of tenants, and a gateway for this many hosts each.
 const HOSTS_PER_LOG_SET: usize = 15;
 const HOSTS_PER_SHARD: usize = 8;
-const HOSTS_PER_GATEWAY: usize = 10;
+const HOSTS_PER_GATEWAY: usize = 5;
 /// Further hosts are left to the programs. Every shard has a link to every gateway and to every program behind a view,
 /// and every gateway to every log server, so more of those would add more messages than they take over.
 const MAX_HOSTS_COUNTED: usize = 400;
-/// Until there are this many gateways, there are twice as many for the hosts, as they are the first to run short.
-const FIRST_GATEWAYS: usize = 18;
 /// A cluster on one machine gets a set of log servers, a shard, and a gateway for this many cores each.
 const CORES_PER_LOG_SET: usize = 32;
 const CORES_PER_SHARD: usize = 8;
@@ -189,8 +187,8 @@ impl Counts {
             _ => Counts { log_sets: 1, shards: 3, gateways: 2 },
         };
         let shards = placement.shards.unwrap_or(shards.max(hosts / HOSTS_PER_SHARD));
-        let for_hosts = (2 * hosts / HOSTS_PER_GATEWAY).min(FIRST_GATEWAYS).max(hosts / HOSTS_PER_GATEWAY);
-        let gateways = placement.gateways.unwrap_or(gateways.max(hosts.min(3)).max(zones).max(for_hosts));
+        let gateways =
+            placement.gateways.unwrap_or(gateways.max(hosts.min(3)).max(zones).max(hosts / HOSTS_PER_GATEWAY));
         let needed = [(hosts, "host"), (placement.replicas, "replica"), (shards, "shard"), (gateways, "gateway")];
         if let Some((_, what)) = needed.into_iter().find(|&(count, _)| count == 0) {
             return Err(PlacementError::NoneOf(what));

@@ -50,9 +50,9 @@ fn servers_grow_with_the_network_and_with_the_hosts() {
     assert_eq!(sizes(100, Placement::default()), (9, 3, 2));
     assert_eq!(sizes(1, on(3, 1)), (3, 1, 3));
     assert_eq!(sizes(60, on(30, 3)), (9, 3, 6));
-    assert_eq!(sizes(60, on(100, 3)), (21, 12, 18));
-    assert_eq!(sizes(60, on(400, 3)), (81, 50, 40));
-    assert_eq!(sizes(60, on(1000, 3)), (81, 50, 40));
+    assert_eq!(sizes(60, on(100, 3)), (21, 12, 20));
+    assert_eq!(sizes(60, on(400, 3)), (81, 50, 80));
+    assert_eq!(sizes(60, on(1000, 3)), (81, 50, 80));
     let chosen = Placement { log_servers: Some(6), shards: Some(5), gateways: Some(1), ..Placement::default() };
     assert_eq!(sizes(9, chosen), (6, 5, 1));
 }
