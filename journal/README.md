@@ -14,6 +14,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [An independent check of batches, encrypted links and keys](an-independent-check.md)
 - [What failures cost at the full load](failures-at-full-load.md)
 - [What showed on 400 machines, and what would limit 1,000](a-thousand-machines.md)
+- [From a hundred machines to a thousand](hundred-to-thousand.md)
 
 ## Logs and cuts
 
@@ -74,6 +75,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [How `up` starts, stops and is found](supervising-nodes.md)
 - [A node unpacks the network, and does not check it](nodes-get-a-packed-network.md)
 - [Placement is greedy, and logs go first](placement.md)
+- [Scaling out: fewer messages for each host, and placement by cost](scaling-out.md)
 - [Moving nodes: joining, draining, dead hosts and shards](moving-nodes.md)
 - [Producers and leaders move to the same zone, and waits grow with the round trip](zones-and-round-trips.md)
 - [A Unix socket takes no files from strangers](files-from-strangers.md)
