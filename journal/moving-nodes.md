@@ -24,6 +24,11 @@ A supervisor now sends a heartbeat, as a host without nodes has nobody else to s
 The first design waited 60 s for a silent host, and 5 minutes for a slow one. Two copies are wanted again within two minutes, rebuilding
 included, so it is 30 s and 60 s. It also stopped at a third of the hosts, which one zone of three is just short of as often as not: the rule is a quarter.
 
+## A healthy cluster stays as it is
+At first any node moved whose destination would then have at most three quarters of its origin's load. On twelve hosts within one machine, at scale 0.1, 55 nodes
+moved four seconds into the traffic, many of them onto the log servers' hosts. Nothing was short of CPU, so nothing could be gained, and each first copy
+that moves costs its readers a failover. Now a destination must be nearly empty, unless the pace says that CPU has been short for all of the last 15 s.
+
 ## Shards
 Tenants could have been moved one by one between running evaluators, which needs a handover of each tenant's history. Instead a whole second
 set is built from the floor. Both give the same diffs, so a gateway takes a watch over as it would to a standby. It costs twice the evaluators' memory for a while.

@@ -15,6 +15,8 @@ use crate::Host;
 const BASE_COST: u64 = 5;
 /// After a move for balance, its destination has at most this share of the load that its origin had before.
 const MAX_DESTINATION_PERCENT: u64 = 75;
+/// A host is underused below this share of the mean load.
+const UNDERUSED_PERCENT: u64 = 25;
 
 /// A node on a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +77,14 @@ impl<'a> Balancer<'a> {
         })?;
         self.relocate(node, host);
         Some((node, host))
+    }
+
+    /// For each host, whether it has little to do beside the mean of those that are `counted`.
+    pub fn underused(&self, counted: impl Fn(usize) -> bool) -> Vec<bool> {
+        let loads =
+            Vec::from_iter((0..).zip(&self.loads.loads).filter(|&(host, _)| counted(host)).map(|(_, load)| *load));
+        let mean = loads.iter().sum::<u64>() / loads.len().max(1) as u64;
+        self.loads.loads.iter().map(|load| load * 100 < mean * UNDERUSED_PERCENT).collect()
     }
 
     /// Makes a node and its siblings stay where they are from now on.
@@ -199,7 +209,9 @@ mod tests {
     fn hosts_that_join_take_load_and_siblings_stay_in_different_zones() {
         let hosts = hosts("a@1 b@2 c@1 d@2 e@3 f@3");
         let mut balancer = Balancer::new(&hosts, pairs((1..=60).map(|rank| 600 / (rank + 4))));
+        assert_eq!(balancer.underused(|_| true), [false, false, true, true, true, true]);
         assert!(moves(&mut balancer) < 120);
+        assert_eq!(balancer.underused(|_| true), [false; 6]);
         let loads = &balancer.loads.loads;
         assert!(loads.iter().max().unwrap() * 2 < loads.iter().min().unwrap() * 3, "{loads:?}");
         assert!(balancer.nodes.chunks(2).all(|pair| hosts[pair[0].host].zone != hosts[pair[1].host].zone));

@@ -214,7 +214,9 @@ impl Cutter {
         }
         let floor = cuts.epoch.filter(|_| leads).map(|epoch| (epoch, cuts.floor));
         let now = io.now();
-        let moves = |catalog: &Catalog| self.mover.next_step(now, catalog, |node| self.contention.cost(node));
+        let moves = |catalog: &Catalog| {
+            self.mover.next_step(now, catalog, self.pace.is_slowed(), |node| self.contention.cost(node))
+        };
         let deadline = self.client.poll(io).min(self.rollout.poll(io, &self.health, floor, moves));
         if !leads || replica.head().end < self.proposed || !replica.group.takes_proposals() {
             return deadline;

@@ -4,7 +4,8 @@
 //!
 //! 1. Every node leaves a host that is draining. Programs and evaluators leave one that is [avoided](super::hosts).
 //! 2. The evaluators of the wanted number of shards are added, are used once they have caught up, and the old ones are dropped.
-//! 3. Once all has been calm for a while, copies that share a host or a zone are parted, and busy hosts are relieved.
+//! 3. Once all has been calm for a while, copies that share a host or a zone are parted, and spare hosts are filled.
+//!    If CPU has been short all that while, busy hosts are also relieved by the others. Otherwise uneven loads harm nobody.
 //!
 //! A node that moves starts empty. So one copy of a thing moves at a time, and only if another can do its work meanwhile. A log
 //! server needs both others, as the [fence](crate::consensus) does. Reports of an earlier incarnation never count, and a step is
@@ -36,6 +37,8 @@ pub(super) struct Mover {
     /// For how long all must be calm before nodes move for balance, by which time their costs have settled.
     calm_needed: Duration,
     calm_since: Instant,
+    /// When CPU was last not short.
+    last_ample: Instant,
     /// The version of the catalog, and since when it has been that.
     version: (u64, Instant),
     next_look: Instant,
@@ -44,13 +47,13 @@ pub(super) struct Mover {
 impl Mover {
     /// Nodes leave a host that has been silent for `timeout`.
     pub(super) fn new(timeout: Duration) -> Self {
-        let (calm_since, next_look) = (Instant::START, Instant::START);
         Mover {
             hosts: Hosts::new(timeout),
             calm_needed: timeout / 2,
-            calm_since,
+            calm_since: Instant::START,
+            last_ample: Instant::START,
             version: (0, Instant::START),
-            next_look,
+            next_look: Instant::START,
         }
     }
 
@@ -59,6 +62,7 @@ impl Mover {
         &mut self,
         now: Instant,
         catalog: &Catalog,
+        is_short_of_cpu: bool,
         cost: impl Fn(NodeId) -> u64,
     ) -> Option<Catalog> {
         if now < self.next_look {
@@ -76,6 +80,9 @@ impl Mover {
         if !was_leading || plan.rebuilding > 0 || catalog.staged.is_some() {
             self.calm_since = now;
         }
+        if !was_leading || !is_short_of_cpu {
+            self.last_ample = now;
+        }
         plan.evacuate(&families, unchanged_for);
         if plan.moves.is_empty() {
             if let Some(step) = plan.reshard(unchanged_for) {
@@ -83,7 +90,7 @@ impl Mover {
             }
             if now - self.calm_since >= self.calm_needed {
                 self.calm_since = now;
-                plan.balance();
+                plan.balance(now - self.last_ample >= self.calm_needed);
             }
         }
         for &(node, host) in &plan.moves {
@@ -134,7 +141,7 @@ impl<'a> Plan<'a> {
                     let Node { host, kind, incarnation, .. } = layout.node(id);
                     // To move one worker would restart them all.
                     let movable = all_serve && workers.len() == 1 && is_in_use(catalog, kind);
-                    let cost = cost(id).max(least_cost(kind));
+                    let cost = weigh(kind, cost(id));
                     placed.push(Placed { host: *indexes.get(host)?, cost, family: Some(family), copy, movable });
                     nodes.push(id);
                     let is_behind = |seen: super::hosts::Seen| seen.lag.is_none() || hosts.is_trailing(id);
@@ -192,13 +199,17 @@ impl<'a> Plan<'a> {
         self.moves.extend(host.map(|host| (id, host)));
     }
 
-    fn balance(&mut self) {
-        let is_open = self.is_open.clone();
+    fn balance(&mut self, is_short_of_cpu: bool) {
+        let (is_open, mut is_spare) = (self.is_open.clone(), self.balancer.underused(|host| self.is_open[host]));
+        for (_, server) in self.layout.iter().filter(|(_, node)| !node.kind.moves_by_itself()) {
+            is_spare[self.layout.host_index(&server.host).expect("a host of the cluster")] = false;
+        }
+        let relieves = |host: usize| is_open[host] && (is_spare[host] || is_short_of_cpu);
         let mut are_apart = false;
         while self.has_room() {
             let separation = if are_apart { None } else { self.balancer.next_separation(|host| is_open[host]) };
             are_apart = separation.is_none();
-            let Some((index, host)) = separation.or_else(|| self.balancer.next_move(|host| is_open[host])) else {
+            let Some((index, host)) = separation.or_else(|| self.balancer.next_move(relieves)) else {
                 return;
             };
             self.balancer.pin_family(index);
@@ -251,10 +262,11 @@ fn is_in_use(catalog: &Catalog, kind: &NodeKind) -> bool {
     }
 }
 
-fn least_cost(kind: &NodeKind) -> u64 {
+/// What a node of some measured cost counts for. A server counts double, as in a first layout: it cannot catch up in batches.
+fn weigh(kind: &NodeKind, cost: u64) -> u64 {
     match kind {
-        NodeKind::Log { .. } | NodeKind::Gateway => SERVER_COST,
-        NodeKind::Query { shard: Shard::Tenants { .. }, .. } => EVALUATOR_COST,
-        NodeKind::Program { .. } | NodeKind::Query { .. } | NodeKind::Examiner => 0,
+        NodeKind::Log { .. } | NodeKind::Gateway => (2 * cost).max(SERVER_COST),
+        NodeKind::Query { shard: Shard::Tenants { .. }, .. } => cost.max(EVALUATOR_COST),
+        NodeKind::Program { .. } | NodeKind::Query { .. } | NodeKind::Examiner => cost,
     }
 }

@@ -79,6 +79,11 @@ impl Pace {
         self.interval
     }
 
+    /// Whether cuts are held apart for want of CPU.
+    pub(super) fn is_slowed(&self) -> bool {
+        self.interval > *self.bounds.start()
+    }
+
     /// Adapts the interval to the [contention](super::contention::Contention::on_path) for CPU, if a review is due.
     pub(super) fn review(&mut self, now: Instant, contention: impl FnOnce() -> f64) {
         if now < self.next_review {
