@@ -74,7 +74,9 @@ impl Hosts {
     }
 
     pub(super) fn on_report(&mut self, node: NodeId, seen: Seen) {
-        self.nodes.insert(node, seen);
+        if self.nodes.insert(node, seen).is_some_and(|before| before.incarnation != seen.incarnation) {
+            self.trailing.remove(&node);
+        }
     }
 
     pub(super) fn on_supervisor(&mut self, now: Instant, host: &str, processes: usize) {
@@ -125,6 +127,7 @@ impl Hosts {
         let mut nodes = BTreeMap::<_, Vec<_>>::from_iter(layout.hosts.iter().map(|it| (&it.host.name, Vec::new())));
         layout.iter().for_each(|(id, node)| nodes.entry(&node.host).or_default().push((id, node)));
         self.hosts.retain(|name, record| nodes.contains_key(name) || record.processes(now).is_some());
+        let draining = Vec::from_iter(layout.hosts.iter().filter(|it| it.is_draining).map(|it| &it.host.name));
         let mut unwell = Vec::new();
         for (&name, nodes) in &nodes {
             let state = self.judge(now, layout, name, nodes);
@@ -132,7 +135,11 @@ impl Hosts {
             if record.state.0 != state || !has_kept_looking {
                 record.state = (state, now);
             }
-            if state != HostState::Healthy && nodes.iter().any(|(_, node)| node.kind.moves_by_itself()) {
+            let is_idle = nodes.is_empty() && !draining.contains(&name);
+            if state == HostState::Silent && (is_idle || record.penalty.is_in_force(now)) {
+                // It has nothing left to rebuild elsewhere. A revision may yet place a program there, which must leave at once.
+                self.avoid_if_overdue(now, name);
+            } else if state != HostState::Healthy && !nodes.is_empty() {
                 unwell.push(name);
             }
         }
@@ -171,7 +178,11 @@ impl Hosts {
     fn find_trailing(&mut self, now: Instant, layout: &Layout, families: &[Family]) {
         for Family { copies } in families {
             let Some(best) = copies.iter().filter_map(|copy| self.lag(now, layout, copy)).min() else { continue };
-            for &node in copies.iter().flatten() {
+            for (&node, workers) in copies.iter().flat_map(|copy| copy.iter().map(move |node| (node, copy))) {
+                // Workers wait for one another, so only one that is behind the others too is to blame.
+                let others =
+                    workers.iter().filter(|&&other| other != node).filter_map(|&it| self.lag(now, layout, &[it]));
+                let best = others.min().map_or(best, |least| best.max(least));
                 let kind = &layout.node(node).kind;
                 let margin = layout.slack + if kind.is_standby() { STANDBY_TRAILING } else { TRAILING };
                 let lag = self.lag(now, layout, &[node]).filter(|&lag| kind.moves_by_itself() && lag > best + margin);

@@ -1,0 +1,245 @@
+//! Stories of hosts that the seeds would seldom tell, or of which they would not notice the wrong ending.
+//!
+//! Most take the place of a run's faults, so they too have its writers, its subscribers and its checkers.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use cutwater_api::ErrorCode;
+use cutwater_datalog::plan::Constant;
+use cutwater_gateway::{Reply, Request, Watch, WatchStart};
+use cutwater_log::LogServer;
+use cutwater_protocol::{
+    log::Transaction,
+    watch::{Piece, PieceKind},
+};
+use cutwater_rows::Sign;
+use cutwater_runtime::{Incarnation, NodeId, simulated::World};
+use cutwater_topology::{HostChange, NodeKind, Placement, Publisher, SourceId};
+use fastrand::Rng;
+
+use crate::{
+    cluster::Cluster,
+    hosts::{carry_out, host, joining, settle},
+    random_network::{RandomNetwork, View},
+    restarts::{ask, rows, watch},
+    scenario::{fail_on_timeout, recover, run_and_check},
+    supervisors::Process,
+    transport::{Exchange, code},
+    writer::encode,
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// Ten times as long as nodes take to leave a silent host.
+const LONG: Duration = Duration::from_secs(20);
+
+fn start(seed: u64, spec: RandomNetwork, hosts: usize) -> Cluster {
+    let placement = Placement { hosts: (0..hosts).map(host).collect(), shards: Some(1), ..Placement::default() };
+    let cluster = Cluster::new(World::new(seed), RandomNetwork { has_hosts: true, ..spec }, &placement, 5 * SECOND);
+    cluster.supervise();
+    cluster
+}
+
+/// Tells a story on so many hosts, once they are at rest, to a few networks that have workers.
+fn tell(hosts: usize, story: impl AsyncFn(&Cluster, &mut Rng)) {
+    for seed in 0..3 {
+        let mut rng = Rng::with_seed(seed);
+        let mut spec = RandomNetwork::with_workers(&mut rng);
+        (spec.failures, spec.has_feeds) = Default::default();
+        spec.programs.iter_mut().for_each(|program| program.runs_away = false);
+        run_and_check(&start(seed, spec, hosts), rng, async |cluster, mut rng| {
+            cluster.sleep(LONG).await;
+            fail_on_timeout(cluster, "the story does not end");
+            story(cluster, &mut rng).await;
+            cluster.closing.set(true);
+            recover(cluster, &mut rng).await;
+        });
+    }
+}
+
+fn machines_of(cluster: &Cluster, host: &str) -> Vec<NodeId> {
+    cluster.deployment.borrow().machines(|name| name == host)
+}
+
+/// The hosts of the nodes of some kind.
+fn hosts_of(cluster: &Cluster, is_wanted: impl Fn(&NodeKind) -> bool) -> BTreeSet<String> {
+    cluster.catalog().layout.nodes.values().filter(|node| is_wanted(&node.kind)).map(|it| it.host.clone()).collect()
+}
+
+fn is_log(kind: &NodeKind) -> bool {
+    matches!(kind, NodeKind::Log { .. })
+}
+
+#[test]
+fn replicas_that_are_drained_at_once_move_one_after_another() {
+    tell(6, async |cluster, rng| {
+        let has_caught_up = |machine: &NodeId| {
+            let world = cluster.world();
+            world.try_role(*machine).and_then(Process::role).is_some_and(|server: &LogServer| !server.is_recovering())
+        };
+        let draining = hosts_of(cluster, is_log);
+        for host in &draining {
+            carry_out(cluster, rng, &HostChange::Drain(host.clone())).await;
+        }
+        while !hosts_of(cluster, is_log).is_disjoint(&draining) {
+            // A newcomer takes seconds to catch up.
+            let replicas = cluster.copies(Publisher::Cuts);
+            let behind = Vec::from_iter(replicas.into_iter().filter(|replica| !has_caught_up(replica)));
+            assert!(behind.len() < 2, "two replicas of a log have moved at once");
+            behind.iter().for_each(|&newcomer| cluster.world().pause(newcomer));
+            cluster.sleep(if behind.is_empty() { SECOND / 1000 } else { 2 * SECOND }).await;
+            behind.iter().for_each(|&newcomer| cluster.world().resume(newcomer));
+            let moved_on = cluster.copies(Publisher::Cuts).iter().filter(|replica| !has_caught_up(replica)).count();
+            assert!(moved_on < 2, "a replica has moved before the last has caught up");
+            cluster.sleep(if behind.is_empty() { Duration::ZERO } else { SECOND / 4 }).await;
+        }
+    });
+}
+
+/// Neither replica that stays may have applied the move, and they can do nothing without the third, which has been stopped.
+#[test]
+fn the_registry_goes_on_if_power_fails_when_only_the_host_that_a_replica_leaves_has_heard_of_it() {
+    tell(4, async |cluster, rng| {
+        let replicas = cluster.copies(Publisher::Registry);
+        let leaving = cluster.catalog().layout.node(replicas[0]).host.clone();
+        carry_out(cluster, rng, &HostChange::Drain(leaving.clone())).await;
+        let supervisors = cluster.nodes().into_iter().filter(|&machine| cluster.kind(machine).is_none());
+        let others = Vec::from_iter(supervisors.filter(|machine| !machines_of(cluster, &leaving).contains(machine)));
+        others.iter().for_each(|&supervisor| cluster.world().kill(supervisor));
+        cluster.wait(Duration::MAX, || (cluster.copies(Publisher::Registry) != replicas).then_some(())).await;
+        cluster.nodes().into_iter().for_each(|machine| cluster.world().cut_power(machine));
+        cluster.nodes().into_iter().for_each(|machine| cluster.world().start(machine));
+    });
+}
+
+#[test]
+fn workers_evaluators_and_examiners_leave_a_dead_host_and_nothing_else_does() {
+    for role in [|kind: &NodeKind| kind.partition().of > 1, |kind: &NodeKind| *kind == NodeKind::Examiner] {
+        tell(5, async |cluster, _| {
+            let dead = hosts_of(cluster, role).pop_last().unwrap();
+            let machines = machines_of(cluster, &dead);
+            machines.iter().for_each(|&machine| cluster.world().cut_power(machine));
+            cluster.sleep(LONG).await;
+            assert!(!hosts_of(cluster, NodeKind::moves_by_itself).contains(&dead));
+            let layout = &cluster.catalog().layout;
+            assert!(layout.nodes.values().all(|it| it.kind.moves_by_itself() || it.incarnation == Incarnation(0)));
+            machines.iter().for_each(|&machine| cluster.world().start(machine));
+        });
+    }
+}
+
+#[test]
+fn first_copies_leave_a_host_that_stays_slow() {
+    let is_first_copy = |kind: &NodeKind| kind.moves_by_itself() && !kind.is_standby();
+    tell(12, async |cluster, _| {
+        let servers = hosts_of(cluster, |kind| !kind.moves_by_itself());
+        let slow = hosts_of(cluster, is_first_copy).difference(&servers).next().unwrap().clone();
+        let machines = machines_of(cluster, &slow);
+        machines.iter().for_each(|&machine| cluster.world().delay_messages(machine, SECOND));
+        cluster.wait(Duration::MAX, || (!hosts_of(cluster, is_first_copy).contains(&slow)).then_some(())).await;
+        machines.iter().for_each(|&machine| cluster.world().delay_messages(machine, Duration::ZERO));
+    });
+}
+
+#[test]
+fn nothing_moves_while_a_whole_zone_is_cut_off() {
+    tell(9, async |cluster, _| {
+        let before = cluster.catalog().version;
+        let zone = Vec::from_iter([2, 5, 8].into_iter().flat_map(|index| machines_of(cluster, &host(index).name)));
+        cluster.world().isolate(&zone);
+        cluster.sleep(LONG).await;
+        assert_eq!(cluster.catalog().version, before);
+        cluster.world().heal();
+        cluster.sleep(LONG).await;
+    });
+}
+
+#[test]
+fn hosts_that_join_take_nodes_and_then_all_is_still() {
+    tell(1, async |cluster, rng| {
+        for index in 1..3 {
+            carry_out(cluster, rng, &joining(index)).await;
+        }
+        cluster.sleep(2 * LONG).await;
+        let version = cluster.catalog().version;
+        assert!((1..3).all(|index| hosts_of(cluster, |_| true).contains(&host(index).name)));
+        cluster.sleep(LONG).await;
+        assert_eq!(cluster.catalog().version, version);
+    });
+}
+
+/// Enough for many pieces.
+const ROWS: usize = 2000;
+
+#[test]
+fn a_watch_finishes_its_event_at_the_old_evaluator_and_goes_on_at_the_new() {
+    within_an_event(async |cluster, exchange, first| {
+        cluster.wait(Duration::MAX, || (cluster.catalog().layout.shards == 3).then_some(())).await;
+        cluster.sleep(2 * SECOND).await;
+        assert_eq!(rows(finish(exchange, first).await.unwrap()).len(), ROWS);
+        settle(cluster).await;
+        write(cluster, Sign::Delete).await;
+        assert_eq!(rows(finish(exchange, first_piece(exchange).await).await.unwrap()).len(), ROWS);
+    });
+}
+
+#[test]
+fn a_watch_that_is_still_within_its_event_when_the_old_evaluator_stops_is_interrupted() {
+    within_an_event(async |cluster, exchange, first| {
+        settle(cluster).await;
+        assert_eq!(finish(exchange, first).await.err(), Some(ErrorCode::Unavailable));
+    });
+}
+
+/// Asks for three shards in place of one, while a client has only the first piece of a large diff.
+fn within_an_event(then: impl AsyncFnOnce(&Cluster, &Exchange, Piece)) {
+    let views = vec![View { from: vec![(0, 0)], public: true }];
+    let spec = RandomNetwork { sources: 1, programs: Vec::new(), views, ..RandomNetwork::new(&mut Rng::with_seed(0)) };
+    let cluster = &start(18, spec, 3);
+    fail_on_timeout(cluster, "a watch neither goes on nor ends");
+    cluster.block_on(async {
+        let text = ".decl answer(a: symbol) .output answer answer(a) :- v0(_, a, _).".into();
+        ask(cluster, Request::register(&cluster.network, "ada".into(), "q".into(), text).unwrap()).await;
+        let Request::Watch(usual) = watch("ada", WatchStart::Snapshot { at_least: Vec::new() }) else { unreachable!() };
+        let exchange = Exchange::at(cluster, cluster.gateways()[0], Request::Watch(Watch { window: 100, ..usual }));
+        finish(&exchange, first_piece(&exchange).await).await.unwrap();
+        write(cluster, Sign::Insert).await;
+        let first = first_piece(&exchange).await;
+        assert!(first.kind == PieceKind::Diff && !first.last);
+        carry_out(cluster, &mut Rng::with_seed(0), &HostChange::Shards(3)).await;
+        then(cluster, &exchange, first).await;
+    });
+}
+
+async fn write(cluster: &Cluster, sign: Sign) {
+    let row = |number: usize| (0, vec![Constant::Symbol(number.to_string().into()); 3]);
+    let (changes, none) = (encode(sign, &Vec::from_iter((0..ROWS).map(row))), Transaction::default());
+    let transaction = if sign == Sign::Insert {
+        Transaction { inserts: changes, ..none }
+    } else {
+        Transaction { deletes: changes, ..none }
+    };
+    ask(cluster, Request::Write { source: SourceId(0), batch: transaction.into() }).await;
+}
+
+async fn first_piece(exchange: &Exchange<'_>) -> Piece {
+    loop {
+        match exchange.next(Duration::MAX).await {
+            Some(Reply::Piece(_, piece)) => return piece,
+            reply => assert!(matches!(reply, Some(Reply::Opened(_))), "{reply:?}"),
+        }
+    }
+}
+
+/// The pieces of an event, or why the watch ended within it.
+async fn finish(exchange: &Exchange<'_>, first: Piece) -> Result<Vec<Piece>, ErrorCode> {
+    let mut event = vec![first];
+    while let Some(piece) = event.last().inspect(|piece| exchange.credit(piece.weight()))
+        && !piece.last
+    {
+        match exchange.next(Duration::MAX).await.expect("no deadline") {
+            Reply::Piece(_, piece) => event.push(piece),
+            reply => return Err(code(&reply).expect("a refusal")),
+        }
+    }
+    Ok(event)
+}
