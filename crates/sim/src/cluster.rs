@@ -18,13 +18,14 @@ use cutwater_compute::{ProgramNode, QueryEvaluator};
 use cutwater_examiner::Examiner;
 use cutwater_gateway::Gateway;
 use cutwater_log::{LogServer, Settings};
-use cutwater_runtime::{IS_CRAMPED, NodeId, Secrets, mib, simulated::World};
+use cutwater_runtime::{IS_CRAMPED, Io, NodeId, Secrets, mib, simulated::World};
 use cutwater_topology::{Catalog, Layout, Limits, Network, Node, NodeKind, Placement, Publisher};
 
 use crate::{
     cut_recorder::CutRecorder,
     failures::{Failures, short_memory},
     history::History,
+    hosts,
     random_network::RandomNetwork,
     revisions::Revisions,
     supervisors::{HOSTS, Host},
@@ -49,12 +50,11 @@ pub(crate) struct Cluster {
     pub(crate) spec: Rc<RandomNetwork>,
     pub(crate) network: Arc<Network>,
     pub(crate) layout: Arc<Layout>,
-    /// With every node that has been started, of any revision.
+    /// With every node that has been started, of any revision, under the id of its [machine](crate::machines).
     pub(crate) started: RefCell<Layout>,
     /// Those of them that a later catalog has stopped.
     removed: RefCell<BTreeSet<NodeId>>,
-    pub(crate) hosts: [Rc<RefCell<Host>>; HOSTS],
-    pub(crate) gateways: Vec<NodeId>,
+    pub(crate) hosts: Vec<Rc<RefCell<Host>>>,
     pub(crate) retention: Duration,
     pub(crate) replies: Rc<RefCell<Replies>>,
     /// Whether clients are to finish what they are doing, and start nothing new.
@@ -94,11 +94,11 @@ impl Cluster {
         let layout = Arc::new(Layout::plan(&network, placement).expect("a placement that fits"));
         let (spec, catalog) = (Rc::new(spec), Catalog::first(network.clone(), layout.clone()));
         let history = Rc::new(RefCell::new(History { revisions: Revisions::new(spec.clone()), ..History::default() }));
+        let hosts = if spec.has_hosts { hosts::HOSTS.max(placement.hosts.len()) } else { HOSTS };
         let cluster = Cluster {
             started: RefCell::new(Layout::clone(&layout)),
             removed: RefCell::default(),
-            hosts: [(); HOSTS].map(|()| Rc::new(RefCell::new(Host::new(catalog.clone())))),
-            gateways: layout.iter().filter(|(_, node)| node.kind == NodeKind::Gateway).map(|(id, _)| id).collect(),
+            hosts: (0..hosts).map(|_| Rc::new(RefCell::new(Host::new(catalog.clone())))).collect(),
             retention,
             replies: Rc::default(),
             closing: Cell::new(false),
@@ -115,42 +115,63 @@ impl Cluster {
             layout: layout.clone(),
         };
         layout.iter().for_each(|(me, node)| cluster.add_node(me, node));
-        cluster.world().add_at(RECORDER, "cut-recorder", move |_| Ok(CutRecorder::new(&layout, history.clone())));
+        let hosts = cluster.hosts.clone();
+        cluster.world().add_at(RECORDER, "cut-recorder", move |io| {
+            hosts.iter().for_each(|host| _ = host.borrow().start(io));
+            Ok(CutRecorder::new(&layout, history.clone()))
+        });
         cluster
     }
 
     /// Starts a node that is new, or has been removed. Each time that it starts, it goes by the catalog that its host then has.
     pub(crate) fn add_node(&self, me: NodeId, node: &Node) {
-        if self.removed.borrow_mut().remove(&me) {
-            return self.start(me);
+        let machine = World::machine(me, node.incarnation);
+        if self.removed.borrow_mut().remove(&machine) {
+            return self.start(machine);
         }
-        self.started.borrow_mut().nodes.insert(me, node.clone());
-        let (mut world, name, host) = (self.world(), &node.name, self.host_of(me).clone());
-        let catalog = move || host.borrow().catalog.clone();
+        // A log server that returns to a host finds the folder that it left there.
+        let is_left = |&(id, old): &(NodeId, &Node)| World::node(id) == me && id != machine && old.host == node.host;
+        let folder = self.started.borrow().iter().filter(is_left).last().map(|(id, _)| self.world().disk(id).image());
+        self.started.borrow_mut().nodes.insert(machine, node.clone());
+        let (mut world, name, host) = (self.world(), &node.name, self.hosts[self.host_of(me, &node.host)].clone());
+        let catalog = move |io: &mut dyn Io| host.borrow().start(io);
         let (program_mode, is_short_of_memory) = (self.program_mode.clone(), self.is_short_of_memory.clone());
-        let settings = Settings { retention: self.retention, ..Settings::default() };
+        let settings = Settings { retention: self.retention, move_after: hosts::MOVE_AFTER, ..Settings::default() };
         match node.kind {
-            NodeKind::Log { .. } => world.add_at(me, name, move |io| LogServer::new(io, catalog(), me, settings)),
-            NodeKind::Program { .. } => world.add_at(me, name, move |io| {
-                let draw = io.random();
+            NodeKind::Log { .. } => world.add_at(machine, name, move |io| {
+                let catalog = catalog(io);
+                LogServer::new(io, catalog, me, settings)
+            }),
+            NodeKind::Program { .. } => world.add_at(machine, name, move |io| {
+                let (catalog, draw) = (catalog(io), io.random());
                 let is_small = program_mode.get().unwrap_or(draw.is_multiple_of(3));
-                let node = ProgramNode::new(io, catalog(), me)?;
+                let node = ProgramNode::new(io, catalog, me)?;
                 let node = if is_short_of_memory.get() { node.with_at_most(short_memory(draw)) } else { node };
                 Ok(if is_small { node.with_steps_of(SMALL_STEP_BYTES) } else { node })
             }),
-            NodeKind::Query { .. } => world.add_at(me, name, move |io| {
-                let pieces = 1 + io.random() as usize % MAX_PIECES;
-                Ok(QueryEvaluator::new(io, catalog(), me)?.saving_in(pieces))
+            NodeKind::Query { .. } => world.add_at(machine, name, move |io| {
+                let (catalog, pieces) = (catalog(io), 1 + io.random() as usize % MAX_PIECES);
+                Ok(QueryEvaluator::new(io, catalog, me)?.saving_in(pieces))
             }),
-            NodeKind::Examiner => world.add_at(me, name, move |io| Ok(Examiner::new(io, catalog(), me))),
+            NodeKind::Examiner => world.add_at(machine, name, move |io| {
+                let catalog = catalog(io);
+                Ok(Examiner::new(io, catalog, me))
+            }),
             NodeKind::Gateway => {
                 let (secrets, replies) = (Secrets::only("secret"), self.replies.clone());
-                let wrapper = move |gateway| SimulatedGateway::new(gateway, replies.clone());
-                world.add_at(me, name, move |io| Gateway::new(io, catalog(), me, &secrets).map(&wrapper))
+                world.add_at(machine, name, move |io| {
+                    let catalog = catalog(io);
+                    Ok(SimulatedGateway::new(Gateway::new(io, catalog, me, &secrets)?, replies.clone()))
+                })
             }
         };
+        if let Some(folder) = folder {
+            world.kill(machine);
+            world.disk(machine).restore(folder);
+            world.start(machine);
+        }
         // Standby copies defer their large work: on some hosts for a moment, and on others for as long as they may.
-        world.set_host_busy(me, me.0.is_multiple_of(3));
+        world.set_host_busy(machine, me.0.is_multiple_of(3));
     }
 
     /// Stops a node, and deletes what it has derived.
@@ -190,12 +211,12 @@ impl Cluster {
         self.started.borrow().node(node).clone()
     }
 
-    pub(crate) fn host_of(&self, node: NodeId) -> &Rc<RefCell<Host>> {
-        &self.hosts[node.0 % HOSTS]
-    }
-
     pub(crate) fn logs_at(&self, node: NodeId) -> &[Publisher] {
-        if let Some(Node { kind: NodeKind::Log { logs }, .. }) = self.layout.nodes.get(&node) { logs } else { &[] }
+        if let Some(Node { kind: NodeKind::Log { logs }, .. }) = self.layout.nodes.get(&World::node(node)) {
+            logs
+        } else {
+            &[]
+        }
     }
 
     /// Waits until `condition` finds something, or else until the deadline.

@@ -61,7 +61,7 @@ pub(crate) async fn stand_and_mend(rng: &mut Rng, writers: Vec<Writer<'_>>, subs
     fail_on_timeout(cluster, "what depends on no failed program does not go on");
     cluster.sleep(STANDING_TIME).await;
     let Reply::Status(status) = retry(cluster, rng, Request::Status).await.0 else { panic!("no status") };
-    let (spec, catalog) = (cluster.history().revisions.present(), cluster.hosts[0].borrow().catalog.clone());
+    let (spec, catalog) = (cluster.history().revisions.present(), cluster.catalog());
     let failed = status.failures.keys().filter_map(|id| catalog.network().programs.get(id));
     let failed = BTreeSet::from_iter(failed.map(|it| it.name[1..].parse().expect("a program is named by its index")));
     let positions = Vec::from_iter(writers.iter().map(|it| (it.source, cluster.history().position(it.source))));

@@ -17,6 +17,10 @@ mod cut_recorder;
 mod explanations;
 mod failures;
 mod history;
+mod hosts;
+mod machines;
+#[cfg(test)]
+mod moves;
 mod nemesis;
 mod operator;
 mod oracle;
@@ -33,4 +37,4 @@ mod transport;
 mod writer;
 
 pub use history::Summary;
-pub use scenario::{run, run_with_failures, run_with_feeds, run_with_revisions, run_with_workers};
+pub use scenario::{run, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions, run_with_workers};

@@ -12,7 +12,9 @@ use std::{
 };
 
 use clap::Parser;
-use cutwater_sim::{Summary, run, run_with_failures, run_with_feeds, run_with_revisions, run_with_workers};
+use cutwater_sim::{
+    Summary, run, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions, run_with_workers,
+};
 use tracing_subscriber::EnvFilter;
 
 /// After this many seeds, and each time again, it says how far it has come.
@@ -42,6 +44,9 @@ struct Arguments {
     /// Applies, discards and rolls back revisions, in runs of all those kinds.
     #[arg(long, conflicts_with_all = ["feeds", "failures", "workers"])]
     revisions: bool,
+    /// Has hosts join, drain and die, nodes move, and the tenants divided anew, in runs of all those kinds.
+    #[arg(long, conflicts_with_all = ["feeds", "failures", "workers", "revisions"])]
+    hosts: bool,
     /// Goes on after a seed has failed.
     #[arg(long)]
     keep_going: bool,
@@ -61,7 +66,7 @@ struct Outcome {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, threads, feeds, failures, workers, revisions, keep_going, digests, trace } =
+    let Arguments { seed, count, threads, feeds, failures, workers, revisions, hosts, keep_going, digests, trace } =
         Arguments::parse();
     if let Some(filter) = trace {
         tracing_subscriber::fmt()
@@ -82,6 +87,7 @@ fn main() -> ExitCode {
         (_, true) => run_with_failures,
         _ if workers => run_with_workers,
         _ if revisions => run_with_revisions,
+        _ if hosts => run_with_hosts,
         _ => run,
     };
     let (next, outcome) = (AtomicU64::new(seed), Mutex::new(Outcome::default()));

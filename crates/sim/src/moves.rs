@@ -4,7 +4,6 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cutwater_api::ErrorCode;
 use cutwater_datalog::plan::Constant;
 use cutwater_gateway::{Reply, Request, Watch, WatchStart};
 use cutwater_log::LogServer;
@@ -18,13 +17,13 @@ use cutwater_topology::{HostChange, NodeKind, Placement, Publisher, SourceId};
 use fastrand::Rng;
 
 use crate::{
-    cluster::Cluster,
-    hosts::{carry_out, host, joining, settle},
+    cluster::{Cluster, alongside},
+    hosts::{host, index_of, joining, record, settle},
     random_network::{RandomNetwork, View},
     restarts::{ask, rows, watch},
     scenario::{fail_on_timeout, recover, run_and_check},
-    supervisors::Process,
-    transport::{Exchange, code},
+    supervisors::{supervise, supervisor_of},
+    transport::{Exchange, is_inconclusive},
     writer::encode,
 };
 
@@ -34,9 +33,7 @@ const LONG: Duration = Duration::from_secs(20);
 
 fn start(seed: u64, spec: RandomNetwork, hosts: usize) -> Cluster {
     let placement = Placement { hosts: (0..hosts).map(host).collect(), shards: Some(1), ..Placement::default() };
-    let cluster = Cluster::new(World::new(seed), RandomNetwork { has_hosts: true, ..spec }, &placement, 5 * SECOND);
-    cluster.supervise();
-    cluster
+    Cluster::new(World::new(seed), RandomNetwork { has_hosts: true, ..spec }, &placement, 5 * SECOND)
 }
 
 /// Tells a story on so many hosts, once they are at rest, to a few networks that have workers.
@@ -57,7 +54,7 @@ fn tell(hosts: usize, story: impl AsyncFn(&Cluster, &mut Rng)) {
 }
 
 fn machines_of(cluster: &Cluster, host: &str) -> Vec<NodeId> {
-    cluster.deployment.borrow().machines(|name| name == host)
+    cluster.machines_on(index_of(host))
 }
 
 /// The hosts of the nodes of some kind.
@@ -72,25 +69,30 @@ fn is_log(kind: &NodeKind) -> bool {
 #[test]
 fn replicas_that_are_drained_at_once_move_one_after_another() {
     tell(6, async |cluster, rng| {
-        let has_caught_up = |machine: &NodeId| {
-            let world = cluster.world();
-            world.try_role(*machine).and_then(Process::role).is_some_and(|server: &LogServer| !server.is_recovering())
-        };
         let draining = hosts_of(cluster, is_log);
         for host in &draining {
-            carry_out(cluster, rng, &HostChange::Drain(host.clone())).await;
+            record(cluster, rng, &HostChange::Drain(host.clone())).await;
         }
-        while !hosts_of(cluster, is_log).is_disjoint(&draining) {
-            // A newcomer takes seconds to catch up.
-            let replicas = cluster.copies(Publisher::Cuts);
-            let behind = Vec::from_iter(replicas.into_iter().filter(|replica| !has_caught_up(replica)));
-            assert!(behind.len() < 2, "two replicas of a log have moved at once");
-            behind.iter().for_each(|&newcomer| cluster.world().pause(newcomer));
-            cluster.sleep(if behind.is_empty() { SECOND / 1000 } else { 2 * SECOND }).await;
-            behind.iter().for_each(|&newcomer| cluster.world().resume(newcomer));
-            let moved_on = cluster.copies(Publisher::Cuts).iter().filter(|replica| !has_caught_up(replica)).count();
-            assert!(moved_on < 2, "a replica has moved before the last has caught up");
-            cluster.sleep(if behind.is_empty() { Duration::ZERO } else { SECOND / 4 }).await;
+        let replicas = cluster.layout.copies(Publisher::Cuts);
+        let moved = || replicas.iter().filter(|&&id| cluster.catalog().layout.node(id).incarnation.0 > 0).count();
+        for turn in 1..=3 {
+            let is_new = |machine: &NodeId| {
+                let is_recovering = cluster.world().try_role(*machine).is_some_and(LogServer::is_recovering);
+                !replicas.contains(machine) && is_recovering
+            };
+            let newcomer = loop {
+                match cluster.replicas(Publisher::Cuts).into_iter().find(is_new) {
+                    Some(newcomer) => break newcomer,
+                    None => cluster.sleep(SECOND / 10_000).await,
+                }
+            };
+            cluster.world().pause(newcomer);
+            cluster.sleep(5 * SECOND).await;
+            assert_eq!(moved(), turn, "a replica has moved before the last has caught up");
+            cluster.world().resume(newcomer);
+            while is_new(&newcomer) {
+                cluster.sleep(SECOND / 1000).await;
+            }
         }
     });
 }
@@ -99,15 +101,14 @@ fn replicas_that_are_drained_at_once_move_one_after_another() {
 #[test]
 fn the_registry_goes_on_if_power_fails_when_only_the_host_that_a_replica_leaves_has_heard_of_it() {
     tell(4, async |cluster, rng| {
-        let replicas = cluster.copies(Publisher::Registry);
+        let replicas = cluster.replicas(Publisher::Registry);
         let leaving = cluster.catalog().layout.node(replicas[0]).host.clone();
-        carry_out(cluster, rng, &HostChange::Drain(leaving.clone())).await;
-        let supervisors = cluster.nodes().into_iter().filter(|&machine| cluster.kind(machine).is_none());
-        let others = Vec::from_iter(supervisors.filter(|machine| !machines_of(cluster, &leaving).contains(machine)));
-        others.iter().for_each(|&supervisor| cluster.world().kill(supervisor));
-        cluster.wait(Duration::MAX, || (cluster.copies(Publisher::Registry) != replicas).then_some(())).await;
-        cluster.nodes().into_iter().for_each(|machine| cluster.world().cut_power(machine));
-        cluster.nodes().into_iter().for_each(|machine| cluster.world().start(machine));
+        record(cluster, rng, &HostChange::Drain(leaving.clone())).await;
+        let others = (0..cluster.hosts.len()).filter(|&host| host != index_of(&leaving));
+        others.for_each(|host| cluster.world().kill(supervisor_of(host)));
+        cluster.wait(Duration::MAX, || (!cluster.nodes().contains(&replicas[0])).then_some(())).await;
+        cluster.machines().into_iter().for_each(|machine| cluster.world().cut_power(machine));
+        cluster.machines().into_iter().for_each(|machine| cluster.start(machine));
     });
 }
 
@@ -122,7 +123,7 @@ fn workers_evaluators_and_examiners_leave_a_dead_host_and_nothing_else_does() {
             assert!(!hosts_of(cluster, NodeKind::moves_by_itself).contains(&dead));
             let layout = &cluster.catalog().layout;
             assert!(layout.nodes.values().all(|it| it.kind.moves_by_itself() || it.incarnation == Incarnation(0)));
-            machines.iter().for_each(|&machine| cluster.world().start(machine));
+            machines.iter().for_each(|&machine| cluster.start(machine));
         });
     }
 }
@@ -157,7 +158,7 @@ fn nothing_moves_while_a_whole_zone_is_cut_off() {
 fn hosts_that_join_take_nodes_and_then_all_is_still() {
     tell(1, async |cluster, rng| {
         for index in 1..3 {
-            carry_out(cluster, rng, &joining(index)).await;
+            record(cluster, rng, &joining(index)).await;
         }
         cluster.sleep(2 * LONG).await;
         let version = cluster.catalog().version;
@@ -186,17 +187,17 @@ fn a_watch_finishes_its_event_at_the_old_evaluator_and_goes_on_at_the_new() {
 fn a_watch_that_is_still_within_its_event_when_the_old_evaluator_stops_is_interrupted() {
     within_an_event(async |cluster, exchange, first| {
         settle(cluster).await;
-        assert_eq!(finish(exchange, first).await.err(), Some(ErrorCode::Unavailable));
+        assert!(is_inconclusive(&finish(exchange, first).await.unwrap_err()));
     });
 }
 
 /// Asks for three shards in place of one, while a client has only the first piece of a large diff.
 fn within_an_event(then: impl AsyncFnOnce(&Cluster, &Exchange, Piece)) {
     let views = vec![View { from: vec![(0, 0)], public: true }];
-    let spec = RandomNetwork { sources: 1, programs: Vec::new(), views, ..RandomNetwork::new(&mut Rng::with_seed(0)) };
+    let spec = RandomNetwork { sources: 1, views, ..RandomNetwork::default() };
     let cluster = &start(18, spec, 3);
     fail_on_timeout(cluster, "a watch neither goes on nor ends");
-    cluster.block_on(async {
+    let story = async {
         let text = ".decl answer(a: symbol) .output answer answer(a) :- v0(_, a, _).".into();
         ask(cluster, Request::register(&cluster.network, "ada".into(), "q".into(), text).unwrap()).await;
         let Request::Watch(usual) = watch("ada", WatchStart::Snapshot { at_least: Vec::new() }) else { unreachable!() };
@@ -205,14 +206,15 @@ fn within_an_event(then: impl AsyncFnOnce(&Cluster, &Exchange, Piece)) {
         write(cluster, Sign::Insert).await;
         let first = first_piece(&exchange).await;
         assert!(first.kind == PieceKind::Diff && !first.last);
-        carry_out(cluster, &mut Rng::with_seed(0), &HostChange::Shards(3)).await;
+        record(cluster, &mut Rng::with_seed(0), &HostChange::Shards(3)).await;
         then(cluster, &exchange, first).await;
-    });
+    };
+    cluster.block_on(alongside(story, supervise(cluster, Rng::with_seed(0))));
 }
 
 async fn write(cluster: &Cluster, sign: Sign) {
     let row = |number: usize| (0, vec![Constant::Symbol(number.to_string().into()); 3]);
-    let (changes, none) = (encode(sign, &Vec::from_iter((0..ROWS).map(row))), Transaction::default());
+    let (changes, none) = (encode(sign, &Vec::from_iter((0..ROWS).map(row)), [0, 1]), Transaction::default());
     let transaction = if sign == Sign::Insert {
         Transaction { inserts: changes, ..none }
     } else {
@@ -231,14 +233,14 @@ async fn first_piece(exchange: &Exchange<'_>) -> Piece {
 }
 
 /// The pieces of an event, or why the watch ended within it.
-async fn finish(exchange: &Exchange<'_>, first: Piece) -> Result<Vec<Piece>, ErrorCode> {
+async fn finish(exchange: &Exchange<'_>, first: Piece) -> Result<Vec<Piece>, Reply> {
     let mut event = vec![first];
     while let Some(piece) = event.last().inspect(|piece| exchange.credit(piece.weight()))
         && !piece.last
     {
         match exchange.next(Duration::MAX).await.expect("no deadline") {
             Reply::Piece(_, piece) => event.push(piece),
-            reply => return Err(code(&reply).expect("a refusal")),
+            reply => return Err(reply),
         }
     }
     Ok(event)

@@ -81,6 +81,11 @@ impl Fault {
         Fault::Amnesia,
         Fault::DeposedLeader,
     ];
+
+    /// Whether it can take from a disk what has been synced.
+    pub(crate) fn loses_data(self) -> bool {
+        matches!(self, Fault::EmptyDisk | Fault::OldDisk | Fault::CorruptDisk | Fault::Amnesia)
+    }
 }
 
 /// Injects the faults of one phase.
@@ -142,19 +147,22 @@ impl Nemesis<'_> {
         self.heal(&nodes, matches!(fault, Fault::Partition | Fault::OneWayPartition));
     }
 
-    /// Mostly one node, and a log server as often as not; or else all that share a kind, or any few, or all.
+    /// Mostly one node, and a log server as often as not; or else all that share a kind or a host, or any few, or all.
     fn targets(&self, rng: &mut Rng) -> Vec<NodeId> {
         let (nodes, layout) = (self.cluster.nodes(), self.cluster.started.borrow());
         let one = if rng.bool() { self.replicas(rng)[rng.usize(..3)] } else { nodes[rng.usize(..nodes.len())] };
         match (rng.u8(..12), &layout.node(one).kind) {
             (0 | 1, NodeKind::Log { logs }) => {
-                rng.choose_multiple(layout.copies(logs[0]), 2 + usize::from(one.0 % 2 == 0))
+                rng.choose_multiple(self.cluster.replicas(logs[0]), 2 + usize::from(one.0 % 2 == 0))
             }
             (0 | 1, NodeKind::Program { program, .. }) => layout.copies(Publisher::Program(*program)),
             (0 | 1, NodeKind::Query { shard, .. }) => layout.evaluators(*shard),
             (2, _) => nodes.into_iter().filter(|_| rng.bool()).collect(),
             (3, NodeKind::Log { .. }) => nodes,
             (3, _) => nodes.into_iter().filter(|&node| self.cluster.logs_at(node).is_empty()).collect(),
+            (4..8, _) if self.cluster.spec.has_hosts => {
+                self.cluster.machines_on(self.cluster.host_of(one, &layout.node(one).host))
+            }
             _ => vec![one],
         }
     }
@@ -163,12 +171,12 @@ impl Nemesis<'_> {
     fn replicas(&self, rng: &mut Rng) -> [NodeId; 3] {
         let logs = self.cluster.nodes().into_iter().filter_map(|node| self.cluster.logs_at(node).first().copied());
         let log = rng.choice(Vec::from_iter(logs)).expect("a log");
-        self.cluster.layout.copies(log).try_into().expect("three replicas")
+        self.cluster.replicas(log)
     }
 
     /// Cuts a side off from each other node with the chance `reach`.
     fn partition(&self, side: &[NodeId], [outward, inward]: [bool; 2], reach: f32) {
-        let others = self.cluster.nodes().into_iter().filter(|node| !side.contains(node));
+        let others = self.cluster.machines().into_iter().filter(|node| !side.contains(node));
         let mut world = self.cluster.world();
         for other in others {
             if world.rng().f32() < reach {
@@ -191,10 +199,7 @@ impl Nemesis<'_> {
     }
 
     async fn damage(&self, rng: &mut Rng, fault: Fault, nodes: &[NodeId]) {
-        let expendable = |node: &&NodeId| {
-            let replicas = self.cluster.logs_at(**node).first().map(|&log| self.cluster.layout.copies(log));
-            replicas.is_none_or(|replicas| replicas[self.lossy_replica] == **node)
-        };
+        let expendable = |node: &&NodeId| self.cluster.seat(**node).is_none_or(|seat| seat == self.lossy_replica);
         let backup = |&node| match fault {
             Fault::OldDisk => (node, self.cluster.world().disk(node).image()),
             _ => (node, Image::new()),
@@ -236,11 +241,14 @@ impl Nemesis<'_> {
         let [down, restarted, _] = replicas;
         self.announce(Fault::Outage, &[down, restarted]);
         cluster.world().kill(down);
-        cluster.world().restart(restarted);
+        cluster.world().kill(restarted);
+        cluster.start(restarted);
         let (began, deaths) = (cluster.now(), cluster.world().deaths(down));
+        let none_moves = || cluster.all_know(cluster.logs_at(down)[0], &replicas);
+        let none_was_moving = none_moves();
         self.sleep_up_to(rng, MAX_FAULT_TIME).await;
-        // Another fault's end may have started it meanwhile.
-        if cluster.world().is_down(down) && cluster.world().deaths(down) == deaths {
+        // Another fault's end may have started it meanwhile, or another machine may have had a replica's seat.
+        if cluster.world().is_down(down) && cluster.world().deaths(down) == deaths && none_was_moving && none_moves() {
             cluster.history().outages.push(Outage { logs: cluster.logs_at(down).to_vec(), time: began..cluster.now() });
         }
         self.heal(&[down], false);
@@ -259,7 +267,7 @@ impl Nemesis<'_> {
         cluster.world().kill(wiped);
         cluster.world().disk(wiped).wipe();
         cluster.world().break_links(behind, 1.0);
-        cluster.world().start(wiped);
+        cluster.start(wiped);
         // The intact replica goes either at once, or just after it has told the wiped one where the log ends.
         if rng.bool() {
             cluster.world().heal();
@@ -273,13 +281,13 @@ impl Nemesis<'_> {
 
     /// A query that is made at one gateway must be honoured at once by the other, or not answered for.
     async fn depose_leader(&self, rng: &mut Rng) {
-        let (cluster, replicas) = (self.cluster, self.cluster.layout.copies(Publisher::Registry));
+        let (cluster, replicas) = (self.cluster, self.cluster.replicas(Publisher::Registry));
         let leads = |node: &NodeId| {
             let leading = cluster.world().try_role::<LogServer>(*node).map(LogServer::leading);
             leading.into_iter().flatten().any(|(log, _)| log == Publisher::Registry)
         };
         let Some(deposed) = replicas.iter().copied().find(leads) else { return };
-        let (misled, other) = (cluster.gateways[0], cluster.gateways[1]);
+        let (misled, other) = (cluster.gateways()[0], cluster.gateways()[1]);
         self.announce(Fault::DeposedLeader, &[deposed, misled]);
         cluster.world().pause(deposed);
         self.partition(&[deposed, misled], [true, true], 1.0);
@@ -327,7 +335,9 @@ impl Nemesis<'_> {
     }
 
     fn announce(&self, fault: Fault, nodes: &[NodeId]) {
-        let names = Vec::from_iter(nodes.iter().map(|&node| self.cluster.node(node).name));
+        let started = self.cluster.started.borrow();
+        let names =
+            Vec::from_iter(nodes.iter().map(|node| started.nodes.get(node).map_or("a supervisor", |it| &it.name)));
         tracing::info!("{fault:?} of {names:?}");
         self.cluster.history().faults += 1;
     }

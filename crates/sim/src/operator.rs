@@ -15,7 +15,6 @@ use crate::{
     cluster::Cluster,
     random_network::RandomNetwork,
     scenario::{fail_on_timeout, random_duration},
-    supervisors::HOSTS,
     transport::{code, retry},
 };
 
@@ -43,7 +42,7 @@ impl Operator<'_> {
 
     /// Tries to stage a random change, or a rollback.
     pub(crate) async fn revise(&mut self) {
-        let catalog = self.cluster.hosts[self.rng.usize(..HOSTS)].borrow().catalog.clone();
+        let catalog = self.rng.choice(self.cluster.catalogs()).expect("a host");
         let rolls_back = self.rng.u8(..4) == 0;
         let next = match catalog.previous_definition().filter(|_| rolls_back) {
             Some(previous) => self.cluster.history().revisions.spec_of(previous),
@@ -62,7 +61,7 @@ impl Operator<'_> {
             let mut next = RandomNetwork::clone(&self.present(&catalog));
             change(&mut next);
             if let Some(id) = self.stage(&catalog, Rc::new(next), PATIENT).await {
-                let applied = || self.cluster.hosts[0].borrow().catalog.outcome(id);
+                let applied = || self.cluster.catalogs()[0].outcome(id);
                 let outcome = self.cluster.wait(Duration::MAX, applied).await;
                 assert!(matches!(outcome, Some(Outcome::InForce { .. })), "a sound revision ends as {outcome:?}");
                 settle(self.cluster).await;
@@ -105,8 +104,8 @@ impl Operator<'_> {
 pub(crate) async fn settle(cluster: &Cluster) -> Arc<Catalog> {
     fail_on_timeout(cluster, "a revision neither comes into force nor is discarded");
     let settled = || {
-        let catalog = cluster.hosts[0].borrow().catalog.clone();
-        let is_everywhere = cluster.hosts.iter().all(|host| host.borrow().catalog.version == catalog.version);
+        let catalog = cluster.catalog();
+        let is_everywhere = cluster.catalogs().iter().all(|other| other.version == catalog.version);
         let is_decided = catalog.all_revisions().all(|revision| catalog.outcome(revision.id).is_some());
         (is_everywhere && is_decided).then_some(catalog)
     };

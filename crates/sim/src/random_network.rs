@@ -51,6 +51,8 @@ pub(crate) struct RandomNetwork {
     pub(crate) is_schema_reversed: bool,
     /// Whether an operator applies revisions.
     pub(crate) is_revised: bool,
+    /// Whether it runs on hosts that come and go.
+    pub(crate) has_hosts: bool,
     /// Whether writers do as feeds do: they use keys, clear relations, and send transactions in parts.
     pub(crate) has_feeds: bool,
     pub(crate) failures: Failures,

@@ -89,7 +89,7 @@ async fn restart_each(cluster: &Cluster) {
     let is_evaluator = |node: &NodeId| matches!(cluster.layout.node(*node).kind, NodeKind::Query { .. });
     cluster.nodes().into_iter().filter(is_evaluator).for_each(|node| cluster.world().restart(node));
     cluster.world().set_latencies(STALLING);
-    for &gateway in cluster.gateways.iter().cycle().take(20) {
+    for &gateway in cluster.gateways().iter().cycle().take(20) {
         cluster.world().restart(gateway);
         let reply = Exchange::at(cluster, gateway, watch("late", WatchStart::Acked))
             .next(cluster.now() + Duration::from_secs(2))
@@ -164,7 +164,7 @@ async fn first_event(cluster: &Cluster, tenant: &str, begin: WatchStart) -> (Arc
     }
 }
 
-fn watch(tenant: &str, begin: WatchStart) -> Request {
+pub(crate) fn watch(tenant: &str, begin: WatchStart) -> Request {
     Request::Watch(Watch {
         tenant: tenant.into(),
         queries: vec!["q".into()],
@@ -185,7 +185,7 @@ async fn status(cluster: &Cluster) -> Status {
     *status
 }
 
-async fn ask(cluster: &Cluster, request: Request) -> Reply {
+pub(crate) async fn ask(cluster: &Cluster, request: Request) -> Reply {
     let (reply, _) = retry(cluster, &mut Rng::with_seed(cluster.now().as_nanos() as u64), request).await;
     assert!(!matches!(reply, Reply::Refused(_)), "{reply:?}");
     reply
@@ -196,7 +196,7 @@ fn count(at: &EventHeader) -> Vec<Constant> {
     vec![Constant::Symbol(at.vector.position(SOURCE).0.to_string().into())]
 }
 
-fn rows(event: Vec<Piece>) -> Vec<(Sign, Vec<Constant>)> {
+pub(crate) fn rows(event: Vec<Piece>) -> Vec<(Sign, Vec<Constant>)> {
     let lists = RowRun::join(event);
     lists.iter().flat_map(|(_, sign, rows)| rows.iter().map(|(_, row)| (*sign, owned(row)))).collect()
 }

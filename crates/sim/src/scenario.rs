@@ -20,6 +20,7 @@ use crate::{
     Summary,
     cluster::{Cluster, Task, alongside, join_all, task},
     failures::{Failures, stand_and_mend},
+    hosts,
     nemesis::{Fault, Nemesis},
     operator::{Operator, settle},
     promises,
@@ -65,32 +66,46 @@ pub fn run_with_revisions(seed: u64) -> Summary {
     run_seed(seed, RandomNetwork::with_revisions)
 }
 
+/// Any of those, while hosts join, drain and die, nodes move, and the tenants are divided anew.
+pub fn run_with_hosts(seed: u64) -> Summary {
+    run_seed(seed, RandomNetwork::with_hosts)
+}
+
 fn run_seed(seed: u64, network: fn(&mut Rng) -> RandomNetwork) -> Summary {
     let mut rng = Rng::with_seed(seed);
     let spec = network(&mut rng);
-    let placement = Placement {
+    let mut placement = Placement {
         replicas: if rng.u8(..6) == 0 { 1 } else { 2 },
         log_servers: Some(if rng.u8(..5) == 0 { 6 } else { 3 }),
         shards: Some(if rng.u8(..4) == 0 { 2 } else { 1 }),
         ..Placement::default()
     };
+    if spec.has_hosts {
+        placement.hosts = (0..rng.usize(1..hosts::HOSTS)).map(hosts::host).collect();
+    }
     let retention = Duration::from_secs([1, 2, 3, 5, 600][rng.usize(..5)]);
     tracing::info!("{placement:?}, a retention of {retention:?}, and\n{}", spec.manifest());
-    let cluster = Cluster::new(World::new(seed), spec, &placement, retention);
-    if cluster.spec.is_revised {
-        cluster.block_on(alongside(run_scenario(&cluster, rng.fork()), supervise(&cluster, rng)));
+    run_and_check(&Cluster::new(World::new(seed), spec, &placement, retention), rng, run_fault_phases)
+}
+
+/// Runs the clients while `disturb` does, which in the end has them close. Then checks what they have recorded.
+pub(crate) fn run_and_check(cluster: &Cluster, mut rng: Rng, disturb: impl AsyncFnOnce(&Cluster, Rng)) -> Summary {
+    if cluster.spec.is_revised || cluster.spec.has_hosts {
+        let scenario = run_scenario(cluster, rng.fork(), disturb);
+        cluster.block_on(alongside(scenario, supervise(cluster, rng)));
     } else {
-        cluster.block_on(run_scenario(&cluster, rng));
+        cluster.block_on(run_scenario(cluster, rng, disturb));
     }
 
     let (history, world) = (cluster.history(), cluster.world());
-    promises::check(retention, &history);
+    promises::check(cluster.retention, &history);
     let false_alarm =
         world.fatal_errors().iter().find(|(_, why)| history.restores == 0 && why.contains("were restored"));
     assert_eq!(false_alarm, None, "a node stops for a restore, and there was none");
     let deaths = cluster.nodes().into_iter().map(|node| world.deaths(node)).sum();
-    let counts = history.counts().chain([("seconds", world.now().as_secs()), ("restarts", deaths)]).collect();
-    Summary { digest: world.digest(), counts }
+    let counts = history.counts().chain([("seconds", world.now().as_secs()), ("restarts", deaths)]);
+    let changes = cluster.spec.has_hosts.then(|| hosts::counts(cluster)).into_iter().flatten();
+    Summary { digest: world.digest(), counts: counts.chain(changes).collect() }
 }
 
 /// A duration up to `longest`, of any of eight binary orders of magnitude with the same chance.
@@ -103,7 +118,7 @@ pub(crate) fn any_window(rng: &mut Rng) -> usize {
     [100, 5_000, 1_000_000][rng.usize(..3)]
 }
 
-async fn run_scenario(cluster: &Cluster, mut rng: Rng) {
+async fn run_scenario(cluster: &Cluster, mut rng: Rng, disturb: impl AsyncFnOnce(&Cluster, Rng)) {
     let padding = "x".repeat(if rng.u8(..10) == 0 { LONG_SYMBOL_BYTES } else { 0 });
     let symbols = ["0", "1", &format!("2{padding}")].map(|symbol| Constant::Symbol(symbol.into()));
     let sources = Vec::from_iter((0..cluster.spec.sources).map(SourceId));
@@ -126,7 +141,7 @@ async fn run_scenario(cluster: &Cluster, mut rng: Rng) {
         tasks.extend(producers.map(|producer| task(writer(&mut rng, source, producer).run())));
     }
     tasks.extend(subscribers.iter_mut().map(|subscriber| task(subscriber.run())));
-    tasks.push(task(run_fault_phases(cluster, rng.fork())));
+    tasks.push(task(disturb(cluster, rng.fork())));
     join_all(tasks).await;
 
     if cluster.spec.failures != Failures::Never {
@@ -142,7 +157,7 @@ async fn run_scenario(cluster: &Cluster, mut rng: Rng) {
     let source = sources[rng.usize(..sources.len())];
     time_a_write(writer(&mut rng, source, Some("timed")), Subscriber::new(cluster, rng.fork(), TENANTS[0], 2)).await;
 
-    if rng.u8(..4) == 0 {
+    if rng.u8(..4) == 0 && !cluster.spec.has_hosts {
         let writer = writer(&mut rng, source, Some("restored"));
         let subscriber = Subscriber::new(cluster, rng.fork(), TENANTS[1], 2);
         restore_the_logs(&mut rng, writer, subscriber).await;
@@ -159,20 +174,11 @@ async fn run_fault_phases(cluster: &Cluster, mut rng: Rng) {
         cluster.limit.set((Duration::MAX, ""));
         cluster.world().set_latencies(if rng.bool() { Latencies::ROUGH } else { Latencies::CALM });
         let end = cluster.now() + Duration::from_secs(rng.u64(4..=30) / phases);
+        // Any log servers may be drained, but only in a phase in which no disk is lost.
+        let spares_disks = cluster.spec.has_hosts && rng.bool();
+        let faults = Vec::from_iter(faults.iter().copied().filter(|fault| !(spares_disks && fault.loses_data())));
         let nemesis = Nemesis { cluster, faults: &faults, end, lossy_replica: rng.usize(..3) };
-        let mut tasks = Vec::from_iter((0..rng.usize(1..=3)).map(|_| task(nemesis.inject_faults(rng.fork()))));
-        if cluster.spec.is_revised && rng.bool() {
-            tasks.push(task(keep_hosts_behind(cluster, rng.fork(), end)));
-        }
-        let operators = if cluster.spec.is_revised { rng.usize(1..=2) } else { 0 };
-        let operators = Vec::from_iter((0..operators).map(|_| task(Operator { cluster, rng: rng.fork() }.run())));
-        alongside(join_all(tasks), join_all(operators)).await;
-        if cluster.is_short_of_memory.replace(false) {
-            let is_program = |node: &NodeId| matches!(cluster.node(*node).kind, NodeKind::Program { .. });
-            cluster.nodes().into_iter().filter(is_program).for_each(|node| cluster.world().kill(node));
-        }
-        nemesis.heal(&cluster.nodes(), true);
-        cluster.world().set_latencies(Latencies::CALM);
+        suffer_and_heal(&nemesis, &mut rng).await;
         cluster.closing.set(phase == phases);
         if cluster.spec.is_revised && phase == phases {
             // The last source's writers wait for this, and no revision that is still on its way can come after it.
@@ -189,17 +195,48 @@ async fn run_fault_phases(cluster: &Cluster, mut rng: Rng) {
             }
             nemesis.force_an_epoch(&mut rng).await;
             recover(cluster, &mut rng).await;
+        } else if cluster.spec.has_hosts && rng.bool() {
+            hosts::lose_a_host(cluster, &mut rng).await;
+            recover(cluster, &mut rng).await;
         }
     }
     fail_on_timeout(cluster, "a client's request is never answered, or a deleted query's watch never ends");
 }
 
+/// Has the faults and the operators of one phase go on until its end.
+async fn suffer_and_heal(nemesis: &Nemesis<'_>, rng: &mut Rng) {
+    let cluster = nemesis.cluster;
+    let mut tasks = Vec::from_iter((0..rng.usize(1..=3)).map(|_| task(nemesis.inject_faults(rng.fork()))));
+    if (cluster.spec.is_revised || cluster.spec.has_hosts) && rng.bool() {
+        tasks.push(task(keep_hosts_behind(cluster, rng.fork(), nemesis.end)));
+    }
+    let operators = if cluster.spec.is_revised { rng.usize(1..=2) } else { 0 };
+    let mut operators = Vec::from_iter((0..operators).map(|_| task(Operator { cluster, rng: rng.fork() }.run())));
+    if cluster.spec.has_hosts {
+        let lossy = nemesis.faults.iter().any(|fault| fault.loses_data()).then_some(nemesis.lossy_replica);
+        operators.push(task(hosts::operate(cluster, rng.fork(), lossy)));
+    }
+    alongside(join_all(tasks), join_all(operators)).await;
+    if cluster.is_short_of_memory.replace(false) {
+        let is_program = |node: &NodeId| matches!(cluster.node(*node).kind, NodeKind::Program { .. });
+        cluster.nodes().into_iter().filter(is_program).for_each(|node| cluster.world().kill(node));
+    }
+    nemesis.heal(&cluster.machines(), true);
+    cluster.world().set_latencies(Latencies::CALM);
+    if cluster.spec.has_hosts {
+        hosts::conclude(cluster, rng).await;
+    }
+}
+
 /// Waits until every node has come as far as a new cut; and at the end of a run, with a short retention, the floor too.
-async fn recover(cluster: &Cluster, rng: &mut Rng) {
+pub(crate) async fn recover(cluster: &Cluster, rng: &mut Rng) {
     let mut status = async || match retry(cluster, rng, Request::Status).await.0 {
         Reply::Status(status) => *status,
         reply => panic!("a request for the status is answered with {reply:?}"),
     };
+    if cluster.spec.has_hosts {
+        hosts::settle(cluster).await;
+    }
     settle(cluster).await;
     fail_on_timeout(cluster, "the cut log does not answer");
     let cut = status().await.cut;
@@ -215,7 +252,7 @@ async fn recover(cluster: &Cluster, rng: &mut Rng) {
         cluster.sleep(Duration::from_millis(500)).await;
     }
     fail_on_timeout(cluster, "a replaced revision is not collected");
-    let has_replaced = || cluster.hosts.iter().any(|host| host.borrow().catalog.revisions.len() > 1);
+    let has_replaced = || cluster.catalogs().iter().any(|catalog| catalog.revisions.len() > 1);
     while cluster.closing.get() && cluster.retention < SETTLING_TIME && has_replaced() {
         cluster.sleep(Duration::from_millis(500)).await;
     }

@@ -92,7 +92,8 @@ pub(crate) struct Exchange<'a> {
 impl<'a> Exchange<'a> {
     /// Sends a request to any gateway.
     pub(crate) fn open(cluster: &'a Cluster, rng: &mut Rng, request: Request) -> Self {
-        Self::at(cluster, cluster.gateways[rng.usize(..cluster.gateways.len())], request)
+        let gateways = cluster.gateways();
+        Self::at(cluster, gateways[rng.usize(..gateways.len())], request)
     }
 
     pub(crate) fn at(cluster: &'a Cluster, gateway: NodeId, request: Request) -> Self {

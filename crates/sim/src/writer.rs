@@ -155,7 +155,7 @@ impl Writer<'_> {
     /// What the cluster has numbered its source's [`RELATIONS`], once a revision has added that.
     async fn relation_ids(&self) -> [usize; 2] {
         let known = || {
-            let catalog = self.cluster.hosts[self.source.0].borrow().catalog.clone();
+            let catalog = self.cluster.catalogs().swap_remove(self.source.0);
             let relations = &catalog.network().sources.get(self.source.0)?.relations;
             let [e, f] = RELATIONS.map(|name| relations.iter().position(|relation| relation.name == name));
             Some([e?, f?])

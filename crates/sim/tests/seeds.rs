@@ -1,6 +1,6 @@
 //! A share of the simulation's seeds. The `cutwater-sim` command runs any number.
 
-use cutwater_sim::{run, run_with_failures, run_with_feeds, run_with_revisions, run_with_workers};
+use cutwater_sim::{run, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions, run_with_workers};
 
 /// Each of the two tests below runs so many, so that two cores share them.
 const SEEDS: u64 = 60;
@@ -39,6 +39,15 @@ fn seeds_with_revisions_keep_every_promise() {
         assert!(summaries.iter().any(|summary| summary.counts[count] > 0), "no {count}");
     }
     assert_eq!(run_with_revisions(0), summaries[0], "a seed replays its run exactly");
+}
+
+#[test]
+fn seeds_with_hosts_that_change_keep_every_promise() {
+    let summaries = Vec::from_iter((0..SEEDS / 2).map(run_with_hosts));
+    for count in ["moves of log servers", "moves of workers", "runs with other shards", "revisions"] {
+        assert!(summaries.iter().any(|summary| summary.counts[count] > 0), "no {count}");
+    }
+    assert_eq!(run_with_hosts(0), summaries[0], "a seed replays its run exactly");
 }
 
 #[test]

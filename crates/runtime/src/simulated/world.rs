@@ -12,7 +12,7 @@ use fastrand::Rng;
 use super::{
     disk::SimulatedDisk,
     links::{EndId, Links},
-    machine::{Machine, SOCKET_BYTES, SimulatedIo, machine_id},
+    machine::{Machine, SOCKET_BYTES, SimulatedIo, identity, machine_id},
     scheduler::{Action, Latencies, Scheduler},
 };
 use crate::{Event, Fatal, Incarnation, Instant, Io, NodeId, Role};
@@ -86,6 +86,11 @@ impl World {
     /// incarnation the two are equal. A process dials the incarnation that it was [told of](Io::set_address).
     pub fn machine(node: NodeId, incarnation: Incarnation) -> NodeId {
         machine_id(node, incarnation)
+    }
+
+    /// The node of which a machine has some incarnation.
+    pub fn node(machine: NodeId) -> NodeId {
+        identity(machine).0
     }
 
     /// Whether a machine has been added.
