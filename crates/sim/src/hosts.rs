@@ -60,6 +60,9 @@ pub(crate) async fn operate(cluster: &Cluster, mut rng: Rng, lossy: Option<usize
             1 | 2 if !is_last && catalog.layout.nodes_on(&name).all(is_lossy) => HostChange::Drain(name),
             _ => joining(index),
         };
+        if matches!(change, HostChange::Drain(_)) {
+            drain_lost_hosts(cluster, &mut rng).await;
+        }
         record(cluster, &mut rng, &change).await;
     }
 }
@@ -109,8 +112,15 @@ pub(crate) async fn lose_a_host(cluster: &Cluster, rng: &mut Rng) {
         cluster.hosts[lost].borrow_mut().is_lost = true;
         cluster.sleep(random_duration(rng, PAUSE)).await;
         if stuck > 0 {
-            record(cluster, rng, &HostChange::Drain(host(lost).name)).await;
+            drain_lost_hosts(cluster, rng).await;
         }
+    }
+}
+
+/// A log server waits for a silent host rather than share one with another replica, so these are drained with any other.
+async fn drain_lost_hosts(cluster: &Cluster, rng: &mut Rng) {
+    for lost in (0..HOSTS).filter(|&host| cluster.hosts[host].borrow().is_lost) {
+        record(cluster, rng, &HostChange::Drain(host(lost).name)).await;
     }
 }
 

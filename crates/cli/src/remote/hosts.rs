@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, thread, time::Duration};
 use anyhow::{Context, Result, ensure};
 use cutwater_api::{
     Subject,
-    status::{Health, Status},
+    status::{Health, Host, HostHealth, Status},
 };
 use cutwater_client::Client;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -47,9 +47,16 @@ impl Drain {
         let name = self.host.split('@').next().unwrap_or_default();
         let before: Status = serde_json::from_value(client.status()?)?;
         client.drain(name)?;
-        let others = before.hosts.iter().filter(|host| !host.draining && host.name != name).count();
-        if others < LOG_REPLICAS {
-            eprintln!("with {} left, a log will have several replicas on one", counted(others, "host"));
+        let others = before.hosts.iter().filter(|host| !host.draining && host.name != name);
+        let (silent, heard): (Vec<_>, Vec<_>) = others.partition(|host| host.health == HostHealth::Silent);
+        if silent.len() + heard.len() < LOG_REPLICAS {
+            eprintln!(
+                "with {} left, a log will have several replicas on one",
+                counted(silent.len() + heard.len(), "host")
+            );
+        }
+        for Host { name, .. } in silent {
+            eprintln!("{name} is silent, and a log server may wait for it; if it will not return, drain it too");
         }
         let mut leaving = BTreeSet::from_iter(before.nodes.into_iter().filter(|it| it.host == name).map(|it| it.name));
         let mut has_been_draining = false;
