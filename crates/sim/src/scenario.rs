@@ -242,8 +242,9 @@ pub(crate) async fn recover(cluster: &Cluster, rng: &mut Rng) {
     let cut = status().await.cut;
     fail_on_timeout(cluster, "a node does not catch up");
     let passed = |node: &NodeStatus| node.report.progress.is_some_and(|progress| progress.needs > cut);
-    let recovered = |Status { nodes, .. }| nodes.values().all(|node| node.as_ref().is_some_and(passed));
-    while !recovered(status().await) {
+    let straggler = |Status { nodes, .. }| nodes.into_iter().find(|(_, node)| !node.as_ref().is_some_and(passed));
+    while let Some(straggler) = straggler(status().await) {
+        tracing::info!("{:?} waits for {straggler:?}", cluster.now());
         cluster.sleep(Duration::from_millis(500)).await;
     }
     fail_on_timeout(cluster, "the floor does not rise");

@@ -180,7 +180,10 @@ fn tell<R: Reconfigure + 'static>(world: &mut World, node: NodeId, catalog: &Arc
 
 /// A host that has missed the moves of all the registry's replicas is started again with `--join`, as the operator must.
 async fn rejoin_stranded_hosts(cluster: &Cluster) {
-    while cluster.spec.has_hosts {
+    if !cluster.spec.has_hosts {
+        return;
+    }
+    loop {
         cluster.sleep(REJOIN_INTERVAL).await;
         for (index, host) in cluster.hosts.iter().enumerate() {
             let (latest, own) = (cluster.catalog(), host.borrow().catalog.clone());
