@@ -23,7 +23,9 @@ pub struct GapNotice {
     pub epoch: Epoch,
     /// The latest cut. An open gap lasts through this one at least.
     pub cut: Cut,
-    /// All that end above the floor.
+    /// The floor, which an input that has been replaced no longer tells of.
+    pub floor: Cut,
+    /// All that end above it.
     pub gaps: Gaps,
     /// The branches of the cuts, for a version that has been replaced and follows no input any more.
     pub lineage: Lineage,

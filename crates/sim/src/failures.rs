@@ -18,7 +18,7 @@ use crate::{
     cluster::{join_all, task},
     history::{Edit, Event},
     operator::Operator,
-    oracle::Oracle,
+    oracle::{Oracle, State},
     promises::Record,
     random_network::{Query, RELATIONS, RandomNetwork},
     scenario::fail_on_timeout,
@@ -84,9 +84,16 @@ pub(crate) async fn stand_and_mend(rng: &mut Rng, writers: Vec<Writer<'_>>, subs
 }
 
 impl Record<'_> {
-    /// The first cut between two at which some queries have no answer.
+    /// The first cut between two at which some queries have no answer. That may be the first of a revision whose programs have
+    /// failed before it, as a gap ends only once a trial has succeeded.
     pub(crate) fn first_failure(&self, oracle: &mut Oracle, queries: &[Query], after: Cut, before: Cut) -> Option<Cut> {
-        self.states(after.next()..before).find(|(_, state)| !oracle.has_answers(queries, state)).map(|(cut, _)| cut)
+        let mut revision = self.history.revisions.at(after);
+        let fails = |(cut, state): &(Cut, State)| {
+            let is_first = revision.replace(state.revision) != Some(state.revision);
+            let mut states = self.states(if is_first { Cut(0)..=*cut } else { *cut..=*cut });
+            states.any(|(_, earlier)| !oracle.has_answers(queries, &State { revision: state.revision, ..earlier }))
+        };
+        self.states(after.next()..before).find(fails).map(|(cut, _)| cut)
     }
 
     /// Promise 9. That no event is of a cut at which a program failed, and that none passes over one unless it is merged,

@@ -96,6 +96,11 @@ impl OwnGaps {
         }
     }
 
+    /// The cut up to which gaps have been forgotten.
+    pub(super) fn floor(&self, epoch: Option<Epoch>) -> Cut {
+        self.notice.as_ref().filter(|notice| Some(notice.epoch) == epoch).map_or(Cut(0), |notice| notice.floor)
+    }
+
     fn gaps(&self) -> Option<&Gaps> {
         self.notice.as_ref().map(|notice| &notice.gaps)
     }
@@ -161,7 +166,7 @@ impl ProgramNode {
         let gap = self.own_gaps.gaps().and_then(|gaps| gaps.first_within(self.cut.map_or(failed, Cut::next)));
         match gap.filter(|&gap| gap <= failed && Some(gap) <= self.inlet.released()) {
             Some(gap) => self.enter_gap(io, gap),
-            None if self.inlet.floor() > failed => Ok(self.start_again(io)),
+            None if self.floor() > failed => Ok(self.start_again(io)),
             None => Ok(Pending { is_behind: false, deadline: Instant::NEVER }),
         }
     }
@@ -196,15 +201,17 @@ impl ProgramNode {
             Some(notice) => (released.min(notice.cut), notice.gaps.first_outside(written.next())),
             None => (released, (!self.inlet.is_in_gap()).then_some(released)),
         };
-        if let Some(end) = end {
+        // The stream first goes through the whole gap, as the inputs of a version that has been replaced may stop before its end.
+        let through = end.map_or(through, |end| through.min(end.previous()));
+        if through > written {
+            self.publish(io, through, None)?;
+        }
+        if let Some(end) = end.filter(|&end| through.max(written).next() >= end) {
             tracing::info!(cut = %end, "a gap ends");
             self.group.end_gap(end);
             return Ok(self.load(io, Some((epoch, end)), Some((epoch, end))));
         }
-        if through > written {
-            self.publish(io, through, None)?;
-        }
-        self.group.stay_in_gap(through);
+        self.group.ends_no_gap_through(through);
         let mut deadline = Instant::NEVER;
         if let State::InGap(Some(trials)) = &mut self.state
             && trials.succeeded.is_none()
@@ -219,11 +226,16 @@ impl ProgramNode {
         Ok(Pending { is_behind: false, deadline })
     }
 
+    /// The highest floor that it has heard of.
+    fn floor(&self) -> Cut {
+        self.inlet.floor().max(self.own_gaps.floor(self.inlet.epoch()))
+    }
+
     /// Begins to evaluate from scratch with a new group, at the stream's last cut unless the floor has passed that.
     pub(super) fn start_again(&mut self, io: &mut dyn Io) -> Pending {
         let kept = self.outlet.stream(self.publisher).extent().map(|kept| (kept.epoch, kept.upper));
         self.group.dissolve(io);
-        self.load(io, kept.max(self.inlet.epoch().map(|epoch| (epoch, self.inlet.floor()))).max(self.span.since), None)
+        self.load(io, kept.max(self.inlet.epoch().map(|epoch| (epoch, self.floor()))).max(self.span.since), None)
     }
 
     /// Begins to evaluate from scratch, at a cut or as soon after it as the inputs allow.

@@ -175,9 +175,9 @@ impl Group {
         self.begin(EvaluationId { gap_end: Some(end), trials: 0 });
     }
 
-    /// Hears that this worker's gap lasts through a cut. The group is lost if a peer has ended it by then, as one may
-    /// before it hears of another gap that begins at the same cut.
-    pub(super) fn stay_in_gap(&mut self, through: Cut) {
+    /// Hears that this worker ends no gap up to a cut. The group is lost if a peer has: one may before it hears of another gap
+    /// that begins at the same cut, or if it alone knows of a gap that the floor has passed.
+    pub(super) fn ends_no_gap_through(&mut self, through: Cut) {
         let has_ended = |id: &EvaluationId| id.gap_end > self.current.gap_end && id.gap_end <= Some(through);
         let has_any_ended = self.sessions().any(|session| session.evaluations.keys().any(has_ended));
         self.is_lost |= has_any_ended;

@@ -155,6 +155,7 @@ impl ProgramNode {
     fn evaluate(&mut self, io: &mut dyn Io) -> Result<Pending, Fatal> {
         let mut gap = self.gap_start();
         let kept = self.outlet.stream(self.publisher).extent();
+        self.group.ends_no_gap_through(self.own_gaps.floor(self.inlet.epoch()));
         let is_admitted = self.group.admits(io, &mut self.inlet, kept);
         while gap.is_none()
             && is_admitted

@@ -90,7 +90,13 @@ impl GapKeeper {
             if !is_full {
                 io.send(
                     link,
-                    &GapNotice { epoch, cut: cuts.cut, gaps: cuts.gaps(program), lineage: cuts.lineage.clone() },
+                    &GapNotice {
+                        epoch,
+                        cut: cuts.cut,
+                        floor: cuts.floor,
+                        gaps: cuts.gaps(program),
+                        lineage: cuts.lineage.clone(),
+                    },
                 );
             }
             is_full
