@@ -9,6 +9,7 @@ use rustix::process::Signal;
 use crate::{
     harness::{Cluster, printed, refused, wait_for},
     model::GATEWAYS,
+    revisions::apply,
 };
 
 const QUERIES: [&str; 2] = ["edges", "seen"];
@@ -98,6 +99,22 @@ fn a_failure_is_named_and_holds_up_only_what_depends_on_it_for_longer_than_the_r
         status(&cluster).nodes.iter().all(|node| node.health == Health::Healthy).then_some(())
     });
     assert_eq!(processes, Vec::from_iter(cluster.nodes().iter().map(|node| node.pid)));
+}
+
+#[test]
+fn a_mended_rule_ends_the_gap_with_one_merged_diff_at_its_revision() {
+    let (cluster, tenant) = start(&[]);
+    let (mut watch, _) = subscribe(&tenant);
+    fail(&cluster);
+    write(&cluster, &["-i", "edge(b, c)"]);
+
+    cluster.edit("depth.dl", "edge(a, b).", "edge(a, b), n < 10.");
+    let (revision, cut) = apply(&cluster);
+    let diff = next_diff(&mut watch);
+    assert_eq!((diff.cut_info.revision, diff.cut_info.cut), (revision, cut));
+    assert_eq!(described(&diff), "merged edges+c seen+c");
+    assert!(status(&cluster).programs.iter().all(|program| program.failure.is_none()));
+    refused(&mut cluster.command(&["rollback"]), "`depth` outgrew its memory");
 }
 
 #[test]

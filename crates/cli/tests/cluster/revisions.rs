@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeSet, fs, process::Stdio};
 
-use cutwater_api::ErrorCode;
+use cutwater_api::{
+    Apply, ErrorCode,
+    status::{Health, Status},
+};
 use cutwater_client::{Client, Error, Event, EventKind, Start, Watch};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -10,6 +13,7 @@ use serde_json::{Value, json};
 use crate::{
     harness::{Cluster, printed, refused, wait_for},
     model::{GATEWAYS, Model, rules},
+    three_hosts::{ADDRESSES, client, start_hosts, under_load, up},
 };
 
 pub const REACH: &str = "reach(t, a, c) :- reach(t, a, b), edge(t, b, c).";
@@ -72,6 +76,10 @@ fn a_changed_rule_comes_as_one_diff_at_the_printed_cut_and_a_rollback_takes_it_b
     assert_eq!((applied.cut_info.revision, applied.cut_info.cut), (2, cut));
     assert_eq!(json!(applied.changes), json!({"far": {"insert": [], "delete": [[1, 4]]}}));
     assert_eq!(apply(&cluster), (2, cut), "the same network is not applied twice");
+
+    cluster.edit("far.dl", "!edge(t, a, b)", "!edge(t, a, _)");
+    refused(&mut cluster.command(&["apply", "network.toml", "--timeout", "0s"]), "did not catch up");
+    cluster.edit("far.dl", "!edge(t, a, _)", "!edge(t, a, b)");
 
     let (revision, cut) = change(&cluster, &["rollback"]);
     let rolled_back = next_diff(&mut watch);
@@ -206,4 +214,122 @@ fn quotas_change_at_every_gateway_and_for_clients_that_are_connected() {
     );
     change(&cluster, &["rollback"]);
     tenant.add_query("torn", &rules("torn")).unwrap();
+}
+
+#[test]
+fn a_network_that_does_not_check_is_refused_with_the_place_by_the_command_and_by_the_gateway() {
+    let cluster = Cluster::start();
+    let operator = cluster.client("operator", &GATEWAYS);
+    cluster.edit("reach.dl", REACH, "reach(t, a, c) :- reach(t, a, b).");
+    refused(&mut cluster.command(&["apply", "network.toml"]), "reach.dl:5");
+
+    let mut text = operator.networks().unwrap().present;
+    text.files.remove("far.dl");
+    assert_eq!(code(operator.apply(&Apply { text, break_queries: false, timeout_ms: None })), ErrorCode::BadNetwork);
+    refused(&mut cluster.command(&["rollback"]), "only one network");
+}
+
+#[test]
+fn an_acknowledged_cursor_and_a_paused_evaluator_outlast_the_revision_that_they_are_of() {
+    let mut cluster = Cluster::prepare();
+    cluster.up(&["--retention", "1s", "--shards", "1"]);
+    let model = Model::new(&cluster);
+    model.write(&[], &[(1, 2), (2, 3), (3, 4)]);
+    let before = model.tenant.answer("far", &[("cloud".to_owned(), 1)].into()).unwrap();
+    model.tenant.acknowledge(&["far"], &before.cursor).unwrap();
+
+    cluster.signal(&["query-0-1"], Signal::STOP);
+    cluster.edit("reach.dl", REACH, TWO_HOPS);
+    apply(&cluster);
+    wait_for("the old versions to go", || programs(&cluster).iter().all(|name| name.ends_with("-v1")).then_some(()));
+    cluster.signal(&["query-0-1"], Signal::CONT);
+    cluster.signal(&["query-0-0"], Signal::STOP);
+
+    let merged = next_diff(&mut model.tenant.watch(&["far"], Start::Acked));
+    assert_eq!((merged.merged, merged.cut_info.revision), (true, 2));
+    assert_eq!(json!(merged.changes), json!({"far": {"insert": [], "delete": [[1, 4]]}}));
+}
+
+#[test]
+fn an_open_watch_follows_its_view_to_another_source_and_keeps_a_row_that_either_has() {
+    let cluster = Cluster::start();
+    let model = Model::new(&cluster);
+    model.write(&[], &[(1, 2), (2, 3), (3, 4)]);
+    let mut watch = model.tenant.watch(&["far"], Start::Snapshot([("cloud".to_owned(), 1)].into()));
+    watch.next_event().unwrap();
+
+    append(&cluster, "network.toml", "[sources.manual]\nschema = 'cloud.dl'");
+    cluster.edit("network.toml", r#"["far.far"]"#, "['far.far', 'manual.edge']");
+    apply(&cluster);
+    let manual = json!({"insert": {"edge": [["acme", 1, 3], ["acme", 7, 8]]}});
+    write(&cluster.client("source:manual", &GATEWAYS), "manual", manual).unwrap();
+    let added = next_diff(&mut watch);
+    assert_eq!(json!(added.cut_info.positions), json!({"cloud": 1, "manual": 1}));
+    assert_eq!(json!(added.changes), json!({"far": {"insert": [[7, 8]], "delete": []}}));
+
+    cluster.edit("network.toml", "'far.far', ", "");
+    apply(&cluster);
+    let mut deleted = next_diff(&mut watch).changes.remove("far").unwrap().delete;
+    deleted.sort_by_key(|row| row[0].as_i64());
+    assert_eq!(json!(deleted), json!([[1, 4], [2, 4]]));
+}
+
+#[test]
+fn a_public_view_that_becomes_private_ends_its_queries_and_shows_new_ones_only_their_own_rows() {
+    let mut cluster = Cluster::prepare();
+    let far = "from = [\"far.far\"]\n";
+    let [private, public] = ["tenant_column = \"tenant\"", "public = true"].map(|audience| format!("{far}{audience}"));
+    cluster.edit("network.toml", &private, &public);
+    cluster.up(&[]);
+    let (model, written) = (Model::new(&cluster), [("cloud".to_owned(), 1)].into());
+    model.write(&[], &[(1, 2), (2, 3)]);
+    assert_eq!(model.tenant.answer("far", &written).unwrap().rows.len(), 2);
+
+    cluster.edit("network.toml", &public, &private);
+    refused(&mut cluster.command(&["apply", "network.toml"]), "`far` of acme");
+    change(&cluster, &["apply", "network.toml", "--break-queries"]);
+    assert_eq!(code(model.tenant.answer("far", &written)), ErrorCode::QueryFailed);
+    model.tenant.add_query("own", &rules("far")).unwrap();
+    assert_eq!(json!(model.tenant.answer("own", &written).unwrap().rows), json!([[1, 3]]));
+}
+
+#[test]
+fn a_program_is_given_workers_and_has_them_taken_again_under_load() {
+    let mut cluster = Cluster::prepare();
+    cluster.up(&["--replicas", "1"]);
+    let model = Model::new(&cluster);
+    let mut subscriber = model.subscribe();
+    cluster.edit("network.toml", "[programs.reach]", "[programs.reach]\nworkers = 3");
+    under_load(&model, &mut subscriber, || _ = apply(&cluster));
+    assert!(programs(&cluster).contains("reach-0-3of3-v1"));
+    under_load(&model, &mut subscriber, || _ = change(&cluster, &["rollback"]));
+
+    // The replaced workers serve a replay, though one of them has to derive its stream again.
+    cluster.wipe(&["reach-0-2of3-v1", "far-0-v1"]);
+    cluster.restart(&["query-0-0"]);
+    model.churn(&mut fastrand::Rng::with_seed(1), 10);
+    model.resume(&subscriber.events[..1]).catch_up();
+}
+
+#[test]
+fn a_host_that_has_missed_revisions_starts_with_its_old_file_and_catches_up() {
+    let [first, second, mut third] = start_hosts();
+    let model = Model::with_clients(|subject| client(first.port, &ADDRESSES, "old", subject));
+    let mut subscriber = model.subscribe();
+    third.stop(Signal::KILL);
+    for memory in ["1GiB", "2GiB"] {
+        let (before, after) = ("[programs.reach]\n", format!("[programs.reach]\nmemory = '{memory}'\n"));
+        first.edit("network.toml", before, &after);
+        under_load(&model, &mut subscriber, || _ = apply(&first));
+        first.edit("network.toml", &after, before);
+    }
+
+    up(&mut third, ADDRESSES[2], &["--secret-file", "old"]);
+    let late = client(third.port, &ADDRESSES[2..], "old", "operator");
+    wait_for("every node to be healthy in revision 3", || {
+        let status: Status = serde_json::from_value(late.status().ok()?).unwrap();
+        (status.revision == 3 && status.nodes.iter().all(|node| node.health == Health::Healthy)).then_some(())
+    });
+    drop(second);
+    under_load(&model, &mut subscriber, || {});
 }

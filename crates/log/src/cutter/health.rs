@@ -207,6 +207,10 @@ mod tests {
     }
 
     fn copies_with(workers: u32) -> Health {
+        Health::new(&layout_with(workers))
+    }
+
+    fn layout_with(workers: u32) -> Layout {
         let kinds = [0, 1].into_iter().flat_map(|copy| {
             Partition::all(workers).map(move |partition| NodeKind::Program { program: ProgramId(0), copy, partition })
         });
@@ -218,7 +222,7 @@ mod tests {
             incarnation: Default::default(),
             kind,
         };
-        Health::new(&Layout { nodes: Layout::number(kinds.map(node)), ..Layout::default() })
+        Layout { nodes: Layout::number(kinds.map(node)), ..Layout::default() }
     }
 
     fn at(cut: u64) -> Report {
@@ -297,6 +301,18 @@ mod tests {
             }
         }
         assert!(health.is_lagging(now));
+    }
+
+    #[test]
+    fn a_staged_version_has_no_write_refused_and_holds_the_floor_only_while_it_lives() {
+        let (mut health, mut now) = (Health::new(&layout_with(1)), Instant::START);
+        health.reconfigure(&layout_with(1), |_| true);
+        for second in 1..20 {
+            now = now + Duration::from_secs(1);
+            health.on_report(now, NodeId(0), at(second), Duration::from_secs(second));
+            assert!(!health.is_lagging(now));
+        }
+        assert!(!health.allows(now, EPOCH, Cut(50)) && health.allows(now + FRESH, EPOCH, Cut(50)));
     }
 
     /// Whether writes are refused after a copy has told of these cuts and lags, waiting but at cut 3.

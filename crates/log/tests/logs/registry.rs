@@ -3,10 +3,11 @@
 use cutwater_log_client::registry::{QueryAttribute, RELATIONS, RegistryRow};
 use cutwater_protocol::{
     Cut, Position, QueryId,
+    catalog::{CatalogChange, CatalogTag, StoredCatalog},
     log::{AnswerId, Command, Query, Registration, Reply, Request},
 };
 use cutwater_runtime::simulated::Latencies;
-use cutwater_topology::{Limits, Publisher, Quota, QuotaExceeded, Quotas, ViewId};
+use cutwater_topology::{Limits, Publisher, Quota, QuotaExceeded, Quotas, RevisionId, ViewId};
 
 use crate::{
     client::TestClient,
@@ -322,4 +323,19 @@ fn a_query_that_is_deleted_or_has_failed_no_longer_holds_the_floor() {
     cluster.ask(delete("deleted"));
     cluster.ask(Request::Change(Command::Fail { tenant: TENANT.to_owned(), id, reason: String::new() }));
     cluster.until(|client| client.cut_follower.floor() > cut);
+}
+
+#[test]
+fn a_query_is_either_found_by_the_revision_that_removes_its_view_or_refused_after_it() {
+    let mut cluster = Cluster::small();
+    let catalog = StoredCatalog { tag: CatalogTag { version: 1, checksum: 0 }, bytes: Default::default() };
+    let change =
+        CatalogChange { catalog, revision: RevisionId(1), views: Vec::new(), spares_queries_of: Some(Vec::new()) };
+    let commit = || Request::Change(Command::SetCatalog(change.clone()));
+
+    create(&mut cluster, "early");
+    assert!(matches!(cluster.ask(commit()), Reply::WouldBreak(broken) if broken.count == 1));
+    cluster.ask(delete("early"));
+    assert_eq!([commit(), commit()].map(|commit| cluster.ask(commit)), [Reply::Done, Reply::Conflict]);
+    assert_eq!(cluster.ask(register("late", "rules")), Reply::NoSuchView);
 }
