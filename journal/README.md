@@ -34,6 +34,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Room for snapshots](room-for-snapshots.md)
 - [Saved answers](saved-answers.md)
 - [Fixed quotas, one low watermark, and cursors that expire](quotas-and-the-low-watermark.md)
+- [Revisions: versions side by side, and one entry that switches them](revisions.md)
 - [A backup is each log's snapshot at one cut](backups.md)
 - [Data and peers of another format](formats.md)
 - [Upgrading one host at a time](rolling-upgrades.md)

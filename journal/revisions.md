@@ -1,0 +1,72 @@
+# Revisions: versions side by side, and one entry that switches them
+
+## The problem
+
+To mend one rule took an empty data folder. A change has to take effect at one cut for the whole graph, or a diamond would show one arm under the new rules and
+the other under the old. It must not hold up the diffs meanwhile, and a bad network must be refused before anybody has seen it.
+
+## The options
+
+| | switch within each program's stream, as Materialize's replacement views do | versions side by side, as Nix builds a generation |
+|---|---|---|
+| what is rebuilt | the edited programs | those, and all that is downstream |
+| the work downstream | after the switch, while tenants wait | before it |
+| a rule that explodes downstream | is in the history already | is refused |
+| a program's node | has two evaluators, and its inputs change in mid-stream | stays a pure function of fixed inputs |
+
+The second was chosen, for the last two rows. Its price is the first: in the reference network, `routing.dl` rebuilds 280 of 400 programs.
+
+## Decisions within that
+
+- **The catalog is one value, replaced by compare-and-swap,** and not a log of changes. It has every revision from the floor on, so a node needs only the latest and may skip any.
+  To the registry it is opaque, so a new field is no new format of the logs.
+- **Two ways in.** The registry's *stream* says at which cut a revision takes effect. The catalog, which comes through each host's supervisor at any time, only says what that
+  revision is. No answer depends on when a catalog comes.
+- **The cut log's leader drives the rollout,** as it has every node's report and the floor. It keeps no state that matters, so neither the command nor its gateway has to survive.
+- **A replaced version stops at the revision's first cut.** It could have run until the floor was there, which would make a rollback free, but would double the work of 280 programs for ten minutes.
+  A rollback is therefore a rebuild.
+- **A version's id is counted, and is no digest of its rules.** A rollback gets new ids, as the old version's stream has ended.
+
+## What the simulation found
+
+With `--revisions`, up to two operators stage random changes and rollbacks during the faults. Three supervisors run the real protocol and are killed and paused, and each node hears
+of a catalog at a time of its own. The oracle judges each cut by the revision that the catalog gives it. The first 6,000 seeds found all of these, and no wrong row:
+
+| what went wrong | why | now |
+|---|---|---|
+| An event named the wrong revision, and so the wrong sources. | A slow reader was within it when the floor passed, and the evaluator had forgotten that revision. | It keeps the ids. |
+| `apply` printed a later cut than the true one. | All evaluators restarted above the cut before it was recorded. | They hold the floor until it is. |
+| No epoch began after `trust-disk`. | A staged source's log had never had a leader, and was waited for. | A log of which no cut has anything is not. |
+| Replaced workers never stopped. | One cannot stop alone, as a peer that restarts needs it. | They tell one another, and stop together. |
+| Evaluators stopped again and again after a restore of the logs' disks. | A replaced version follows no input, and so kept an undone branch. | The cut log's leader tells it the branches. |
+| The same, after a gap. | It did not hear of the floor either, and waited for a gap that had been forgotten. | The leader tells it that too. |
+| A replaced version never came to its last cut. | Its gap ended beyond where its inputs had stopped, and it loaded there. | A stream goes through its whole gap first. |
+| A gap never ended, though a copy had been restarted with more memory. | It made a trial only once an input changed. | A copy that has not itself failed makes one. |
+| Workers stood still. | Only some knew of a gap that the floor had passed. | They start again. |
+
+Five of the nine come from stopping a replaced version early. Letting it run on would have been simpler.
+
+## The cases that the design foresaw
+
+The cluster tests are in `crates/cli/tests/cluster/revisions.rs`. "Simulation" is `seeds_with_revisions_keep_every_promise`.
+
+| | case | test |
+|---|---|---|
+| 1 | A view outruns the registry's stream, or passes over the revision's cut. | simulation; the planted bug `taking-a-view-beyond-the-registry` |
+| 2 | Both arms of a diamond change under load. | simulation; `a_program_is_given_workers_…`, whose view `torn` must stay empty; the audit's revision `arms` |
+| 3 | All derived data is lost, with the floor before two switches and a discarded revision. | `a_changed_rule_comes_as_one_diff_…` |
+| 4 | An acknowledged cursor precedes a switch that the floor has passed. | `an_acknowledged_cursor_and_a_paused_evaluator_…` |
+| 5 | An evaluator is paused across the switch and the collection. | the same |
+| 6 | A view has a row twice, and loses one producer. | `an_open_watch_follows_its_view_…` |
+| 7 | A revision adds a source to an open watch. | the same; the planted bug `naming-the-sources-of-the-first-revision` |
+| 8 | Power fails just after writes to a new source. | simulation; `a_source_that_is_added_…` kills all; in `formats.rs`, records of an unknown log are left alone |
+| 9 | A peer hears of a new log first. | simulation |
+| 10 | `.decl` lines are reordered. | `a_source_that_is_added_…`; simulation |
+| 11 | A staged program is slow, or runs away. | `a_revision_that_runs_away_…`; `a_staged_version_has_no_write_refused_…` in `cutter/health.rs` |
+| 12 | A query at a stale gateway races the removal of its view. | `a_query_is_either_found_by_the_revision_…` in `log/tests/logs/registry.rs`; simulation |
+| 13 | Two applies race, a commit is sent again, the command is killed. | `an_apply_that_is_killed_…`; the test of case 12; simulation |
+| 14 | A public view becomes private. | `a_public_view_that_becomes_private_…`; simulation |
+| 15 | A removed source returns. | `a_source_that_is_added_…`; simulation |
+| 17 | A host misses several revisions, and restarts with its old file. | `a_host_that_has_missed_revisions_…`; simulation |
+
+A mended rule ends a gap in `a_mended_rule_ends_the_gap_…` of `failures.rs`, and in half of the simulation's runs with failures.
