@@ -56,6 +56,10 @@ Of the first 300 seeds with failing programs, five failed, for two reasons.
   unbroken stream had an empty merged diff. The end of a gap now counts as a diff.
 - An evaluator that was replaying refused a cursor as "within a gap" that it had merely not seen the end of.
 
+A later step of each run keeps one watch open through a failure that is longer than the retention. It found a third. Two programs failed, and one recovered
+at once. The floor passed the end of that short gap, which counts as a diff, and the watch lost its cursor while it still waited for the other. A tenant now forgets
+no gap until the floor has passed all that overlap it.
+
 A trace also showed the wrong relation's size: a recursion on `cat` fills the table of symbols, and not its own. Symbols are now added to the relations that hold them.
 
 ## Left as it is

@@ -7,16 +7,17 @@
 //! In some of these runs a copy may also start with far too little memory, so that copies disagree on where they fail.
 //! A gap may then begin at a cut that has been served, and cost its cursors. Every answer must still be exact.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{cell::OnceCell, collections::BTreeSet, time::Duration};
 
 use cutwater_datalog::plan::Constant;
-use cutwater_gateway::{Reply, Request};
-use cutwater_protocol::{Cut, watch::PieceKind};
+use cutwater_gateway::{Reply, Request, WatchStart};
+use cutwater_protocol::{Cut, Position, watch::PieceKind};
+use cutwater_topology::SourceId;
 use fastrand::Rng;
 
 use crate::{
     cluster::{join_all, task},
-    history::{Edit, Event},
+    history::{Accumulated, Edit, Event},
     operator::Operator,
     oracle::{Oracle, State},
     promises::Record,
@@ -56,7 +57,7 @@ pub(crate) fn short_memory(draw: u64) -> u64 {
 
 /// With no more writes, sees that whatever depends on no failed program goes on. Then mends all programs,
 /// by a revision or by deleting the row.
-pub(crate) async fn stand_and_mend(rng: &mut Rng, writers: Vec<Writer<'_>>, subscribers: &mut [Subscriber<'_>]) {
+pub(crate) async fn stand_and_mend(rng: &mut Rng, mut writers: Vec<Writer<'_>>, subscribers: &mut [Subscriber<'_>]) {
     let cluster = writers[0].cluster;
     fail_on_timeout(cluster, "what depends on no failed program does not go on");
     cluster.sleep(STANDING_TIME).await;
@@ -64,7 +65,7 @@ pub(crate) async fn stand_and_mend(rng: &mut Rng, writers: Vec<Writer<'_>>, subs
     let (spec, catalog) = (cluster.history().revisions.present(), cluster.catalog());
     let failed = status.failures.keys().filter_map(|id| catalog.network().programs.get(id));
     let failed = BTreeSet::from_iter(failed.map(|it| it.name[1..].parse().expect("a program is named by its index")));
-    let positions = Vec::from_iter(writers.iter().map(|it| (it.source, cluster.history().position(it.source))));
+    let positions = positions(&writers);
     let is_spared = |subscriber: &&mut Subscriber| spec.programs_of(subscriber.queries()).is_disjoint(&failed);
     join_all(subscribers.iter_mut().filter(is_spared).map(|subscriber| task(subscriber.catch_up(&positions)))).await;
     cluster.history().standing = Some((status.cut, failed));
@@ -73,14 +74,51 @@ pub(crate) async fn stand_and_mend(rng: &mut Rng, writers: Vec<Writer<'_>>, subs
         let mend = |network: &mut RandomNetwork| network.programs.iter_mut().for_each(|it| it.runs_away = false);
         return Operator { cluster, rng: rng.fork() }.apply(mend).await;
     }
-    cluster.is_mended.set(true);
-    for mut writer in writers {
+    mend(&mut writers, 1).await;
+}
+
+/// In a healthy cluster, a watch stays open through a failure that outlasts a short retention, and crosses it.
+pub(crate) async fn outlast_a_failure(mut writers: Vec<Writer<'_>>, mut subscriber: Subscriber<'_>) {
+    let cluster = writers[0].cluster;
+    fail_on_timeout(cluster, "an open watch does not go on after a failure");
+    subscriber.register(false).await;
+    let mut stream = subscriber.open(WatchStart::Snapshot { at_least: Vec::new() });
+    let mut is_open = subscriber.follow(&mut stream, Duration::MAX, |_| true).await;
+    let mended = OnceCell::new();
+    let fail = async {
+        cluster.is_mended.set(false);
+        for writer in &mut writers {
+            let inserts = (0..RELATIONS.len()).map(|relation| (relation, TRIGGER.map(symbol).into()));
+            writer.write_edit(1, Edit { inserts: inserts.collect(), ..Edit::default() }).await;
+            writer.write(2, 3).await;
+        }
+        cluster.sleep(STANDING_TIME).await;
+        mend(&mut writers, 5).await;
+        mended.get_or_init(|| positions(&writers));
+    };
+    let has_crossed = |held: &Accumulated| mended.get().is_some_and(|it| held.event_header.vector.includes(it));
+    let follow = async { is_open = is_open && subscriber.follow(&mut stream, Duration::MAX, has_crossed).await };
+    join_all([task(fail), task(follow)]).await;
+    assert!(is_open, "promise 9: a healthy cluster ends a watch that waits for a failed program");
+}
+
+/// Deletes every row from which the trigger could be derived.
+async fn mend(writers: &mut [Writer<'_>], seq: u64) {
+    for writer in writers {
+        writer.cluster.is_mended.set(true);
         let symbols = writer.symbols;
-        let row = |a: &Constant, b: &Constant| vec![Constant::Symbol(TRIGGER[0].into()), a.clone(), b.clone()];
-        let rows = symbols.iter().flat_map(|a| symbols.iter().map(move |b| row(a, b)));
+        let rows = symbols.iter().flat_map(|a| symbols.iter().map(|b| vec![symbol(TRIGGER[0]), a.clone(), b.clone()]));
         let deletes = rows.flat_map(|row| (0..RELATIONS.len()).map(move |relation| (relation, row.clone())));
-        writer.write_edit(Edit { deletes: deletes.collect(), ..Edit::default() }).await;
+        writer.write_edit(seq, Edit { deletes: deletes.collect(), ..Edit::default() }).await;
     }
+}
+
+fn symbol(text: &str) -> Constant {
+    Constant::Symbol(text.into())
+}
+
+fn positions(writers: &[Writer]) -> Vec<(SourceId, Position)> {
+    writers.iter().map(|writer| (writer.source, writer.cluster.history().position(writer.source))).collect()
 }
 
 impl Record<'_> {

@@ -19,7 +19,7 @@ use fastrand::Rng;
 use crate::{
     Summary,
     cluster::{Cluster, Task, alongside, join_all, task},
-    failures::{Failures, stand_and_mend},
+    failures::{Failures, outlast_a_failure, stand_and_mend},
     hosts,
     nemesis::{Fault, Nemesis},
     operator::{Operator, settle},
@@ -152,6 +152,11 @@ async fn run_scenario(cluster: &Cluster, mut rng: Rng, disturb: impl AsyncFnOnce
     fail_on_timeout(cluster, "a subscriber does not get every write");
     let positions = Vec::from_iter(sources.iter().map(|&source| (source, cluster.history().position(source))));
     join_all(subscribers.iter_mut().map(|subscriber| task(subscriber.catch_up(&positions)))).await;
+
+    if cluster.spec.failures != Failures::Never {
+        let writers = sources.iter().map(|&source| writer(&mut rng, source, Some("outlasted"))).collect();
+        outlast_a_failure(writers, Subscriber::new(cluster, rng.fork(), TENANTS[0], 3)).await;
+    }
 
     fail_on_timeout(cluster, "a write is not notified");
     let source = sources[rng.usize(..sources.len())];

@@ -82,9 +82,9 @@ impl Writer<'_> {
         self.write_part(seq, count, Part::Whole).await
     }
 
-    /// Makes this its first write.
-    pub(crate) async fn write_edit(&mut self, edit: Edit) {
-        self.send(1, vec![edit], Part::Whole).await;
+    /// Writes this one transaction.
+    pub(crate) async fn write_edit(&mut self, seq: u64, edit: Edit) {
+        self.send(seq, vec![edit], Part::Whole).await;
     }
 
     async fn write_part(&mut self, seq: u64, count: u64, part: Part) -> Option<Position> {

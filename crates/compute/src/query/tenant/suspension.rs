@@ -5,7 +5,7 @@
 //! scratch, and the difference from that answer is its one diff. A query that starts within a gap has kept no rows.
 //!
 //! A watch has the gaps of all its queries, and no event of it is of a cut within one. Its other queries' diffs are merged
-//! across the gap, so a tenant's history reaches back to the start of any gap that ends above the floor.
+//! across the gap, so a tenant's history reaches back to the last cut up to the floor that is in none of its gaps.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -65,14 +65,16 @@ impl Tenant {
     /// Forgets the gaps that the floor has passed. Returns the last cut whose diffs may be dropped.
     pub(crate) fn forget_gaps(&mut self, floor: Cut) -> Cut {
         let gaps = &mut self.suspensions.gaps;
+        // A watch crosses the gaps of all its queries as one, so a short gap stays for as long as any that overlaps it.
+        let held = gaps.values().fold(Gaps::default(), |all, gaps| all.union(gaps)).last_outside(floor);
         gaps.retain(|id, gaps| {
             // The end of a gap is a diff, even if it has no rows.
-            if let Some((end, query)) = gaps.forget_through(floor).zip(self.queries.get_mut(id)) {
+            if let Some((end, query)) = gaps.forget_through(held).zip(self.queries.get_mut(id)) {
                 query.since = query.since.max(end);
             }
             !gaps.is_empty()
         });
-        gaps.values().filter_map(|gaps| gaps.first_within(Cut(0))).map(Cut::previous).fold(floor, Cut::min)
+        held
     }
 
     /// The next cut at which a query may have to be suspended or resumed.
