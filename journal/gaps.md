@@ -60,6 +60,9 @@ A later step of each run keeps one watch open through a failure that is longer t
 at once. The floor passed the end of that short gap, which counts as a diff, and the watch lost its cursor while it still waited for the other. A tenant now forgets
 no gap until the floor has passed all that overlap it.
 
+One seed in 5,000 then never recovered. After `trust-disk`, a trial had read a replica that was still in the earlier epoch, and succeeded at that epoch's cut 0. The cut
+log rightly ignored this, and the copy made no further trial. A trial whose snapshot is of another epoch is now made again.
+
 A trace also showed the wrong relation's size: a recursion on `cat` fills the table of symbols, and not its own. Symbols are now added to the relations that hold them.
 
 ## Left as it is

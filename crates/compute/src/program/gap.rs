@@ -274,8 +274,10 @@ impl Trials {
         match trial.poll(io, group)? {
             Outcome::Pending(deadline) => return Ok(deadline),
             Outcome::Evaluated(cut) => self.succeeded = Some((trial.epoch, cut)),
-            Outcome::Failed => self.due = io.now() + MIN_TRIAL_PAUSE.max(io.now() - trial.began),
+            Outcome::Failed => {}
+            Outcome::Inconclusive => self.tried = Cut(0),
         }
+        self.due = io.now() + MIN_TRIAL_PAUSE.max(io.now() - trial.began);
         self.running = None;
         Ok(Instant::START)
     }
@@ -285,6 +287,8 @@ enum Outcome {
     Pending(Instant),
     Evaluated(Cut),
     Failed,
+    /// Its snapshot came from a copy that is still in an earlier epoch, or lay within an input's gap.
+    Inconclusive,
 }
 
 impl Trial {
@@ -293,10 +297,9 @@ impl Trial {
             let Some(snapshot) = group.admits(io, &mut inlet, None).then(|| inlet.release_early()).flatten() else {
                 return Ok(Outcome::Pending(self.inlet.insert(inlet).poll(io)));
             };
-            let is_in_gap = inlet.is_in_gap();
             inlet.close(io);
-            if is_in_gap {
-                return Ok(Outcome::Failed);
+            if inlet.is_in_gap() || inlet.epoch() != Some(self.epoch) {
+                return Ok(Outcome::Inconclusive);
             }
             self.runner.push(snapshot);
         }
