@@ -2,12 +2,13 @@
 
 import itertools
 import os
+import re
 import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster import ROOT
+from cluster import ROOT, Cluster
 from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=60_000)
@@ -80,6 +81,14 @@ def test_a_held_back_diamond_is_plain_to_see(page, demo):
     expect(page.locator("#summary")).to_have_text("All 16 nodes keep up")
     demo.process.terminate()
     expect(page.locator("#summary")).to_contain_text("No news from the cluster")
+
+
+def test_a_failed_program_is_named_with_its_cut_and_its_largest_relation(browser, tmp_path, port):
+    network = ROOT / "crates/cli/tests/cluster/runaway/network.toml"
+    with Cluster.up(tmp_path, port, network=network) as cluster, browser.new_page() as page:
+        page.goto(f"{cluster.gateways[0]}/console/#token={cluster.token('monitor')}")
+        cluster.run("write", "cloud", "-i", "edge(root, a)", "-i", "edge(a, root)", check=True)
+        expect(page.locator("#summary")).to_contain_text(re.compile(r"The program depth .* cut \d+.* hops"))
 
 
 def test_a_query_is_written_corrected_and_watched_through_a_restart(page, demo):

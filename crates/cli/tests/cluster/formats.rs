@@ -1,6 +1,7 @@
 //! Data that an earlier build left: it is opened, and what cannot be read is never removed.
 //!
-//! `formats/formatN.tar.gz` holds a data folder that an earlier build wrote, and what that build served from it. It never changes.
+//! `formats/formatN.tar.gz` holds a data folder that an earlier build wrote, and what that build served from it. It never changes,
+//! and nor does `formatN.backup`, which is a backup of the same.
 
 use std::{
     fs,
@@ -101,7 +102,12 @@ fn files(cluster: &Cluster, server: &str, suffix: &str) -> Vec<PathBuf> {
 }
 
 fn assert_serves_the_same(cluster: &Cluster) {
-    for served in serde_json::from_slice::<Vec<Served>>(&fs::read(cluster.path("served.json")).unwrap()).unwrap() {
+    assert_serves_the_same_for(cluster, |_| true);
+}
+
+fn assert_serves_the_same_for(cluster: &Cluster, is_wanted: fn(&&Served) -> bool) {
+    let all: Vec<Served> = serde_json::from_slice(&fs::read(cluster.path("served.json")).unwrap()).unwrap();
+    for served in all.iter().filter(is_wanted) {
         let stable_fields = |documents: Vec<Value>| served.stable_fields(&documents.into());
         let (status, documents) = served.repeat(cluster);
         let expected = (served.status, stable_fields(served.documents.clone()));
@@ -142,6 +148,16 @@ fn serves_what_it_did_with_its_own_layout_and_is_then_of_the_present_format(form
     cluster.stop(Signal::TERM);
     cluster.up(&["--retention", "1d"]);
     assert_serves_the_same(&cluster);
+}
+
+#[test]
+fn a_backup_of_format_6_is_restored_with_its_facts_queries_and_producers() {
+    let mut cluster = unpacked(4);
+    fs::remove_dir_all(cluster.path("data")).unwrap();
+    printed(&mut cluster.command(&["restore", "format6.backup", "--data", "data"]));
+    cluster.up(&[]);
+    // A backup has no history.
+    assert_serves_the_same_for(&cluster, |served| !served.path.contains("after="));
 }
 
 #[test]
