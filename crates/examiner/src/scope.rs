@@ -63,8 +63,8 @@ impl<'n> Scope<'n> {
             let wanted = from.iter().map(|&output| Wanted { output, owner: None });
             (program.plan.relations[input.0].name.clone(), wanted.collect())
         };
-        let budget =
-            Budget { rows: u64::MAX, bytes: program.memory.saturating_mul(program.workers.into()), work: u64::MAX };
+        // An examiner is one process, so it has the memory of one worker: that of all may be more than its host has.
+        let budget = Budget { rows: u64::MAX, bytes: program.memory, work: u64::MAX };
         let search_work = network.quotas.of(Shard::OPERATOR).work;
         Scope { rules, inputs: program.inputs.iter().map(input).collect(), budget, is_query: false, search_work }
     }
@@ -100,7 +100,9 @@ impl<'n> Scope<'n> {
             OverBudget::Bytes(limit) if self.is_query => (Quota::Memory, limit),
             OverBudget::Work(limit) => (Quota::Work, limit),
             OverBudget::Bytes(limit) => {
-                return Failure::TooLarge(format!("the program outgrows its `memory` of {limit} bytes"));
+                return Failure::TooLarge(format!(
+                    "evaluating this in one process takes more than the program's `memory` of {limit} bytes"
+                ));
             }
             other => return Failure::TooLarge(other.to_string()),
         };
