@@ -74,6 +74,10 @@ fn print(Profile { nodes, bytes, relations, rules }: &Profile) -> Result<()> {
     let lines =
         lines.map(|it| format!("{}\t{}\t{}\t{}", it.name, cost(it.cost), HumanCount(it.rows), BinaryBytes(it.bytes)));
     print_first("RELATION\tTIME\tSHARE\tWORK\tROWS\tMEMORY", lines)?;
+    // Workers have no costs by rule.
+    if rules.is_empty() {
+        return Ok(());
+    }
     writeln!(io::stdout())?;
     let lines =
         rules.iter().map(|it| format!("{}:{}\t{}\t{}", it.file, it.line, cost(it.cost), it.text.replace('\t', " ")));

@@ -10,7 +10,7 @@ use cutwater_rows::Value;
 use super::{
     dictionary::{Dictionary, Word, number},
     logic::SharedContext,
-    memory::Gauge,
+    meter::Gauge,
     stage::{Outcome, Stage, Table, shrink, size, staged},
     tuple::{Diff, Half, Rows, Time, Tuple},
 };

@@ -15,7 +15,7 @@ use cutwater_rows::Value;
 
 use super::{
     dictionary::{Dictionary, Word, number},
-    memory::Memory,
+    meter::Meter,
     tuple::{Diff, Half, Layout, MAX_PADDING, Tuple},
 };
 
@@ -74,7 +74,7 @@ pub struct Context {
     /// How many rule instances have had no value.
     pub undefined: u64,
     /// What its operators hold.
-    pub memory: Memory,
+    pub meter: Meter,
     patterns: Patterns,
 }
 

@@ -1,13 +1,17 @@
-//! Counts the memory of one worker's dataflow, by the relation that each operator serves.
+//! Counts the memory and the time of one worker's dataflow, by the relation that each operator serves.
 //!
 //! Differential dataflow tells how many updates its indexes hold through its log, and the other operators have gauges. Both
-//! count rows and not allocations, so the same calls always give the same figures.
+//! count rows and not allocations, so the same calls always give the same figures. Timely's log tells when each operator
+//! runs, and how many rows it takes.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
-use cutwater_datalog::plan::RelationId;
+use cutwater_datalog::{plan::RelationId, profile::Cost};
 use differential_dataflow::logging::{DifferentialEvent, DifferentialEventBuilder};
-use timely::worker::Worker;
+use timely::{
+    logging::{ScheduleEvent, StartStop, TimelyEvent, TimelyEventBuilder},
+    worker::Worker,
+};
 
 use super::{
     circuit::Placed,
@@ -16,13 +20,16 @@ use super::{
 
 /// The counts, as all operators share them.
 #[derive(Clone, Default)]
-pub struct Memory(Rc<RefCell<Counts>>);
+pub struct Meter(Rc<RefCell<Counts>>);
 
 #[derive(Default)]
 struct Counts {
     held: BTreeMap<RelationId, Held>,
     /// For the operators from each id on: their relation, and the size of one of their updates.
     owners: BTreeMap<usize, (RelationId, isize)>,
+    costs: BTreeMap<RelationId, Cost>,
+    /// The operator that has started last, unless it has stopped: when, and how many rows it has taken since.
+    running: Option<(usize, Duration, u64)>,
 }
 
 /// What some operators hold. A row counts in each table and index that has it.
@@ -39,28 +46,56 @@ impl Counts {
         let held = self.held.entry(relation).or_default();
         *held = Held { rows: held.rows + rows, bytes: held.bytes + bytes };
     }
+
+    fn owner(&self, operator: usize) -> Option<(RelationId, isize)> {
+        self.owners.range(..=operator).next_back().map(|(_, &owner)| owner)
+    }
+
+    /// A scope runs its operators within its own turn, so only the innermost turns count.
+    fn add_cost(&mut self, now: Duration, event: &TimelyEvent) {
+        match (event, &mut self.running) {
+            (&TimelyEvent::Schedule(ScheduleEvent { id, start_stop: StartStop::Start }), running) => {
+                *running = Some((id, now, 0));
+            }
+            (TimelyEvent::Messages(message), Some((_, _, work))) if !message.is_send => {
+                *work += message.record_count as u64;
+            }
+            (TimelyEvent::Schedule(_), running) => {
+                if let Some((operator, start, work)) = running.take()
+                    && let Some((relation, _)) = self.owner(operator)
+                {
+                    *self.costs.entry(relation).or_default() += Cost { time: now - start, work };
+                }
+            }
+            _ => {}
+        }
+    }
 }
 
 /// Tells of one operator.
 pub struct Gauge {
-    memory: Memory,
+    meter: Meter,
     relation: RelationId,
     heap_bytes: usize,
     held: Held,
 }
 
-impl Memory {
-    /// Follows the indexes that a worker builds from now on.
+impl Meter {
+    /// Follows the operators that a worker builds from now on.
     pub fn follow(&self, worker: &Worker) {
-        let memory = self.clone();
+        let meter = self.clone();
         let mut registry = worker.log_register().expect("a worker with a timer has a log");
         registry.insert::<DifferentialEventBuilder, _>("differential/arrange", move |_, events| {
-            let mut counts = memory.0.borrow_mut();
+            let mut counts = meter.0.borrow_mut();
             for (operator, updates) in events.iter().flatten().filter_map(|(_, event)| growth(event)) {
-                let (_, &(relation, size)) =
-                    counts.owners.range(..=operator).next_back().expect("an operator has an owner");
+                let (relation, size) = counts.owner(operator).expect("an index has an owner");
                 counts.add(relation, updates, updates * size);
             }
+        });
+        let meter = self.clone();
+        registry.insert::<TimelyEventBuilder, _>("timely", move |_, events| {
+            let mut counts = meter.0.borrow_mut();
+            events.iter().flatten().for_each(|(now, event)| counts.add_cost(*now, event));
         });
     }
 
@@ -69,12 +104,17 @@ impl Memory {
         let (relation, heap_bytes) = (placed.relation, placed.layout.heap_bytes::<H>());
         let update_bytes = size_of::<Update<Round, H>>() + heap_bytes;
         self.0.borrow_mut().owners.insert(worker.peek_identifier(), (relation, update_bytes as isize));
-        Gauge { memory: self.clone(), relation, heap_bytes, held: Held::default() }
+        Gauge { meter: self.clone(), relation, heap_bytes, held: Held::default() }
     }
 
     /// What the operators of each relation hold.
     pub fn by_relation(&self) -> BTreeMap<RelationId, Held> {
         self.0.borrow().held.clone()
+    }
+
+    /// What they have cost so far.
+    pub fn costs(&self) -> BTreeMap<RelationId, Cost> {
+        self.0.borrow().costs.clone()
     }
 }
 
@@ -85,7 +125,7 @@ impl Gauge {
         let bytes = held.iter().map(|&(rows, size)| (rows * (size + self.heap_bytes)) as isize).sum();
         let before = std::mem::replace(&mut self.held, Held { rows, bytes });
         if before != self.held {
-            self.memory.0.borrow_mut().add(self.relation, rows - before.rows, bytes - before.bytes);
+            self.meter.0.borrow_mut().add(self.relation, rows - before.rows, bytes - before.bytes);
         }
     }
 }

@@ -7,7 +7,7 @@
 //! narrowest `tuple` that fits it. Indexes, joins and loops are differential dataflow's. What a rule does to each row is
 //! interpreted (`logic`) over words (`dictionary`), and `distinct` and `aggregate` keep tables of their own (`stage`).
 //! Rows go from worker to worker by `exchange`, in timely's messages, which the caller carries (`transport`).
-//! `memory` counts what they take.
+//! `meter` counts what they take.
 //!
 //! A worker has no thread, socket or clock: what it does follows from the calls that it gets.
 
@@ -18,7 +18,7 @@ mod distinct;
 mod exchange;
 mod local_group;
 mod logic;
-mod memory;
+mod meter;
 mod operand;
 mod order;
 mod ports;
@@ -78,9 +78,9 @@ impl Worker {
         let context = SharedContext::default();
         let circuit = wiring::wire(plan, overlapping, partition.of, &mut context.borrow_mut().dictionary);
         let (transport, allocator) = Transport::new(partition);
-        // The timer only stamps the log, of which nothing is used but counts.
+        // The timer only stamps the log, and nothing but the profile depends on it.
         let mut timely = timely::worker::Worker::new(WorkerConfig::default(), allocator, Some(Instant::now()));
-        context.borrow().memory.follow(&timely);
+        context.borrow().meter.follow(&timely);
         let ports = match circuit.width() {
             0..=2 => build::<Narrow<2>>(&mut timely, &circuit, &context),
             3..=4 => build::<Narrow<4>>(&mut timely, &circuit, &context),
@@ -138,19 +138,23 @@ impl Worker {
     /// What takes most of its memory, if it needs more than so many bytes.
     pub fn outgrows(&self, plan: &Plan, memory: u64) -> Option<Exhausted> {
         let context = self.context.borrow();
-        let relations = context.memory.by_relation();
+        let relations = context.meter.by_relation();
         let bytes = context.dictionary.size() + relations.values().map(|held| held.bytes as usize).sum::<usize>();
         let named =
             relations.into_iter().map(|(relation, held)| (&*plan.relations[relation.0].name, held.bytes as usize));
         (bytes as u64 > memory).then(|| Exhausted::largest_of(named))
     }
 
-    /// Its size. It does not time its rules.
+    /// Its size and its costs, by relation. Rules share their operators, so they have no costs of their own.
     pub fn profile(&self, plan: &Plan) -> Profile {
         let context = self.context.borrow();
         let mut profile = Profile { symbol_bytes: context.dictionary.size() as u64, ..Profile::default() };
-        for (relation, held) in context.memory.by_relation() {
-            let sum = profile.relations.entry(declared_name(&plan.relations[relation.0].name).into()).or_default();
+        let name = |relation: RelationId| declared_name(&plan.relations[relation.0].name).to_owned();
+        for (relation, cost) in context.meter.costs() {
+            profile.relations.entry(name(relation)).or_default().cost += cost;
+        }
+        for (relation, held) in context.meter.by_relation() {
+            let sum = profile.relations.entry(name(relation)).or_default();
             (sum.rows, sum.bytes) = (sum.rows + held.rows as u64, sum.bytes + held.bytes as u64);
         }
         profile

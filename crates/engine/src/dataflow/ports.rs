@@ -12,7 +12,7 @@ use timely::{
 
 use super::{
     dictionary::Dictionary,
-    memory::Gauge,
+    meter::Gauge,
     tuple::{Diff, Half, Layout, Messages, Rows, Time, Tuple, Update},
 };
 

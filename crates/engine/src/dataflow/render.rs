@@ -62,7 +62,7 @@ pub fn render<H: Half>(
             looped.push(id);
             continue;
         }
-        let gauge = context.borrow().memory.assign::<H>(scope.worker(), placed);
+        let gauge = context.borrow().meter.assign::<H>(scope.worker(), placed);
         let rows = match &placed.node {
             Node::Input(relation) => inputs.entry(*relation).or_insert(Input::new(placed.layout)).rows(scope),
             Node::Unit => {
@@ -89,7 +89,7 @@ pub fn render<H: Half>(
         outer.rows.insert(id, rows);
     }
     let output = |&(relation, id): &(_, NodeId)| {
-        let gauge = context.borrow().memory.assign::<H>(scope.worker(), &circuit[id]);
+        let gauge = context.borrow().meter.assign::<H>(scope.worker(), &circuit[id]);
         Output::new(relation, circuit[id].layout, outer.rows[&id].clone(), gauge)
     };
     (inputs, circuit.outputs.iter().map(output).collect())
@@ -107,7 +107,7 @@ fn render_loop<'s, H: Half>(
     for &id in nodes {
         match circuit[id].node {
             Node::Join(_, right, _) if !circuit[right].looped => {
-                context.borrow().memory.assign::<H>(scope.worker(), &circuit[id]);
+                context.borrow().meter.assign::<H>(scope.worker(), &circuit[id]);
                 outer.index(right);
             }
             _ => {}
@@ -117,7 +117,7 @@ fn render_loop<'s, H: Half>(
         let mut inner: Built<Round, H> = Built::new(circuit, context);
         let mut variables = BTreeMap::new();
         for &id in nodes {
-            let gauge = context.borrow().memory.assign::<H>(scope.worker(), &circuit[id]);
+            let gauge = context.borrow().meter.assign::<H>(scope.worker(), &circuit[id]);
             let rows = match &circuit[id].node {
                 Node::Feedback(relation) => {
                     let (variable, rows) = Variable::new(within, Round::new(0, 1));

@@ -21,7 +21,7 @@ use timely::{
 };
 
 use super::{
-    memory::Gauge,
+    meter::Gauge,
     tuple::{Diff, Half, Messages, Rows, Tuple},
 };
 
