@@ -116,6 +116,12 @@ impl Cluster {
         fs::write(self.path(name), text.replace(old, new)).unwrap();
     }
 
+    pub fn give_workers(&self, programs: &[&str], workers: u32) {
+        for table in programs.iter().map(|program| format!("[programs.{program}]")) {
+            self.edit("network.toml", &table, &format!("{table}\nworkers = {workers}"));
+        }
+    }
+
     pub fn nodes(&self) -> Vec<Listing> {
         serde_json::from_slice(&fs::read(self.path("data/nodes.json")).unwrap()).unwrap()
     }

@@ -22,3 +22,4 @@ mod security;
 mod supervision;
 mod three_hosts;
 mod upgrades;
+mod workers;

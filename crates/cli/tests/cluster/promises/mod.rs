@@ -104,6 +104,9 @@ fn a_large_write_or_cut_counts_whole_or_not_at_all_whoever_fails_in_the_middle_o
         if seed % 4 == 2 {
             trial.flags.extend(["--replicas", "1"]);
         }
+        if seed % 8 == 3 {
+            trial.cluster.give_workers(&["reach", "far"], 2);
+        }
         trial.up();
         trial
     };

@@ -217,7 +217,8 @@ impl Trial {
     fn read_first(&mut self, prefix: &str) -> Vec<String> {
         let mut nodes = self.named(&[prefix]);
         let replica = self.random.choice(nodes.clone()).unwrap();
-        nodes.retain(|node| if prefix == "log" { *node == replica } else { node.ends_with("-0") });
+        let is_first = |node: &str| node.ends_with("-0") || node.ends_with("-0-1of2");
+        nodes.retain(|node| if prefix == "log" { *node == replica } else { is_first(node) });
         nodes
     }
 
