@@ -73,6 +73,7 @@ impl Wiring<'_> {
     fn stratum(&mut self, stratum: &Stratum) {
         let recursive = if stratum.recursive { &stratum.relations[..] } else { &[] };
         for &relation in recursive {
+            self.circuit.relation = relation;
             self.relations[relation.0] = Some(self.circuit.add(Node::Feedback(relation), self.layout(relation)));
         }
         let mut definitions = Vec::new();
