@@ -3,6 +3,7 @@
 //! The kernels find out when the machine at the other end has gone, with keep-alive probes, so a busy or paused process
 //! is never mistaken for a dead one. The dialer gives up soon, as it is the one that must dial again, and after a
 //! partition a new connection is faster than an old one that has backed off. The listener only has to tidy up.
+//! Only workers wait for their old connections, which are worth far more than that.
 
 use std::{
     collections::BTreeMap,
@@ -125,7 +126,9 @@ impl Dialer {
         let stream = TcpStream::connect(SocketAddr::new(address, port))?;
         let is_periodic = matches!(service, Service::Stream | Service::Report);
         tune(&stream, if is_periodic { PERIODIC_KEEPALIVE } else { DIALER_KEEPALIVE })?;
-        SockRef::from(&stream).set_tcp_user_timeout(Some(DIALER_USER_TIMEOUT))?;
+        // The timeout also ends a link whose peer is alive and does not read. A worker in a long step does not, and the
+        // loss of its link would have the group load again, and come to that same step.
+        SockRef::from(&stream).set_tcp_user_timeout((service != Service::Group).then_some(DIALER_USER_TIMEOUT))?;
         Ok(Box::new(stream))
     }
 
@@ -147,4 +150,23 @@ impl Dialer {
 fn tune(stream: &TcpStream, keepalive: Duration) -> io::Result<()> {
     stream.set_nodelay(true)?;
     SockRef::from(stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(keepalive).with_interval(keepalive))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_between_workers_outlasts_a_peer_that_does_not_read_for_long() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let port = listener.local_addr().unwrap().port();
+        let mut link = Dialer::new("elsewhere", None).dial("127.0.0.1", port, Service::Group).unwrap();
+        let (_unread, began) = (listener.accept().unwrap(), Instant::now());
+        while began.elapsed() < 2 * DIALER_USER_TIMEOUT {
+            if let Err(error) = link.write(&[0; 1 << 16]) {
+                assert_eq!(error.kind(), ErrorKind::WouldBlock);
+                thread::sleep(Duration::from_millis(50));
+            }
+        }
+    }
 }
