@@ -60,6 +60,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [`cidr_contains` is an equality join on prefixes](joining-on-addresses.md)
 - [The dataflow keeps distincts and aggregates in tables, and joins and loops in differential dataflow](dataflow-operators.md)
 - [The dataflow holds every value as one word, counted where it is born](dataflow-words.md)
+- [A copy of a program on several machines](workers.md)
 
 ## Streams, nodes and hosts
 
