@@ -21,10 +21,10 @@ use cutwater_examiner::Examiner;
 use cutwater_gateway::Options;
 use cutwater_log::LogServer;
 use cutwater_runtime::{
-    Build, Event, Fatal, Instant, Io, Link, Role, Secrets,
-    process::{Config, Process, Waker},
+    Build, Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets,
+    process::{Config, Process, SmallProcesses, Waker},
 };
-use cutwater_topology::{Catalog, FORMAT, NodeKind, OLDEST_SPOKEN_FORMAT, Reconfigure, this_build};
+use cutwater_topology::{Catalog, FORMAT, Layout, NodeKind, OLDEST_SPOKEN_FORMAT, Reconfigure, this_build};
 use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
@@ -135,6 +135,7 @@ impl RunNode {
         let role: Box<dyn Reconfigure> = match kind {
             NodeKind::Log { .. } => Box::new(LogServer::new(&mut process, catalog, me, settings.for_logs())?),
             NodeKind::Program { .. } => {
+                process.pin_among(programs_beside(&layout, me));
                 Box::new(ProgramNode::new(&mut process, catalog, me)?.with_at_most(memory_for_rows()))
             }
             NodeKind::Query { .. } => Box::new(QueryEvaluator::new(&mut process, catalog, me)?),
@@ -157,6 +158,13 @@ impl RunNode {
         mem::forget((role, process));
         Err(stop.into())
     }
+}
+
+fn programs_beside(layout: &Layout, me: NodeId) -> SmallProcesses {
+    let me = layout.node(me);
+    let programs =
+        layout.iter().filter(|(_, node)| node.host == me.host && matches!(node.kind, NodeKind::Program { .. }));
+    SmallProcesses { count: programs.count(), is_standby: me.kind.is_standby() }
 }
 
 /// How much a program may hold if its process is not to be ended for `ulimit -d` or `-v`. A table that doubles has its old

@@ -5,8 +5,10 @@
 //!
 //! A wake-up costs more CPU than most messages do, on both sides. So wake-ups are coalesced: a process that is woken very often
 //! sleeps between turns, and one whose role [names some links](Io::defer_until_readable) sleeps until all of them are readable.
-//! Within a host, small messages go through shared memory (`shm_channel`) instead of the kernel.
+//! Within a host, small messages go through shared memory (`shm_channel`) instead of the kernel, and on a crowded one the small
+//! processes share a few cores (`affinity`).
 
+mod affinity;
 mod coalescing;
 mod connection;
 mod file_disk;
@@ -30,9 +32,11 @@ use std::{
 };
 
 use self::{
-    coalescing::WakeupCoalescer, links::Links, rss::RssMonitor, schedstat::SchedulerStats, thread_pool::ThreadPool,
+    affinity::Affinity, coalescing::WakeupCoalescer, links::Links, rss::RssMonitor, schedstat::SchedulerStats,
+    thread_pool::ThreadPool,
 };
 pub use self::{
+    affinity::SmallProcesses,
     file_disk::FileDisk,
     socket::{listening_address, open_file_limit},
     socket_folder::SocketFolder,
@@ -82,6 +86,9 @@ pub struct Process {
     now: Instant,
     coalescer: WakeupCoalescer,
     rss: RssMonitor,
+    /// How many it may use while it is not pinned.
+    cores: usize,
+    affinity: Option<Affinity>,
     /// The role's hints for its next wait.
     awaited: Vec<Link>,
     wants_low_latency: bool,
@@ -126,6 +133,8 @@ impl Process {
             now: Instant::START,
             coalescer: WakeupCoalescer::default(),
             rss: RssMonitor::default(),
+            cores: std::thread::available_parallelism().map_or(1, usize::from),
+            affinity: None,
             awaited: Vec::new(),
             wants_low_latency: false,
         })
@@ -141,6 +150,11 @@ impl Process {
         self.thread_pool.on_thread_exit = Some(release);
     }
 
+    /// Keeps the calling thread to a few cores while its turns are short, if the host has enough of such processes.
+    pub fn pin_among(&mut self, processes: SmallProcesses) {
+        self.affinity = Affinity::new(processes);
+    }
+
     /// Drives a role until it stops.
     pub fn run(&mut self, role: &mut dyn Role) -> Fatal {
         loop {
@@ -152,8 +166,11 @@ impl Process {
 
     fn turn(&mut self, role: &mut dyn Role) -> Result<(), Fatal> {
         self.waker.rearm();
-        let deadline = role.poll(self)?;
+        let (began, deadline) = (self.now, role.poll(self)?);
         self.flush();
+        if let Some(affinity) = &mut self.affinity {
+            affinity.note_turn(began..self.now);
+        }
         if let Some(release) = self.thread_pool.on_thread_exit
             && self.rss.has_settled(self.now)
         {
@@ -173,6 +190,7 @@ impl Process {
     fn wait(&mut self, deadline: Instant) -> io::Result<()> {
         if self.links.is_bulk_transfer() {
             self.coalescer = WakeupCoalescer::default();
+            self.unpin();
         } else {
             let (delay, left) = (self.coalescer.delay(self.now), deadline - self.now);
             let may_coalesce = !left.is_zero() && !self.links.has_urgent_work() && !self.wants_low_latency;
@@ -185,6 +203,12 @@ impl Process {
             }
         }
         self.links.wait((deadline < Instant::NEVER).then(|| deadline - self.now))
+    }
+
+    fn unpin(&mut self) {
+        if let Some(affinity) = &mut self.affinity {
+            affinity.unpin(self.now);
+        }
     }
 
     fn read_clock(&mut self) {
@@ -218,7 +242,7 @@ impl Io for Process {
     }
 
     fn cores(&self) -> usize {
-        std::thread::available_parallelism().map_or(1, usize::from)
+        self.cores
     }
 
     fn incarnation(&self) -> Incarnation {
@@ -275,6 +299,8 @@ impl Io for Process {
     }
 
     fn spawn(&mut self, work: Box<dyn FnOnce() + Send>) {
+        // A new thread inherits the affinity.
+        self.unpin();
         let waker = self.waker();
         self.thread_pool.run(Box::new(move || {
             work();
