@@ -1,15 +1,17 @@
-//! The allocator: mimalloc, except that a program's node takes all but its large blocks from the C library.
+//! The allocator: mimalloc, except that a program's node takes its small blocks from the C library.
 //!
 //! mimalloc keeps each size class on pages of its own, and can give a page back only once all of its blocks are free. That
 //! is quick, which suits the few servers. But it costs each process about a megabyte, and a host runs hundreds of programs.
-//! The C library merges free neighbours instead, whatever their sizes.
+//! The C library merges free neighbours instead, whatever their sizes, in one heap behind one lock.
 //!
-//! The choice is made at the first allocation and never changes. So a block's size alone says whose it is.
+//! The threads of a large step would queue at that lock. So once a program has needed a huge block, beside which
+//! mimalloc's waste is small, only its main thread stays with the C library.
 
 #![expect(unsafe_code, reason = "an allocator is unsafe to implement; journal/memory.md has what this one gains")]
 
 use std::{
     alloc::{GlobalAlloc, Layout, System},
+    cell::Cell,
     ffi::{CStr, OsStr},
     os::unix::ffi::OsStrExt,
     process::Command,
@@ -20,15 +22,18 @@ use std::{
     },
 };
 
-use mimalloc::MiMalloc;
+use mimalloc::{MiMalloc, sys::mi_any_heap_contains};
 
 /// A process that has this in its environment is compact.
 const COMPACT: &CStr = c"CUTWATER_COMPACT_HEAP";
 /// A larger block has mimalloc's pages to itself, and so wastes none.
 const MAX_COMPACT_BYTES: usize = 512 << 10;
+/// A program that needs a block of this size has hundreds of thousands of rows in one table.
+const HUGE_BYTES: usize = 32 << 20;
 
-/// Blocks up to this size come from the C library. Nothing here may allocate.
+/// Blocks up to this size may come from the C library. The first allocation decides, so nothing here may allocate.
 static SYSTEM_BYTES: LazyLock<usize> = LazyLock::new(|| {
+    IS_MAIN_THREAD.set(true);
     // SAFETY: The name ends in a zero, and nothing in this program changes the environment.
     if unsafe { libc::getenv(COMPACT.as_ptr()) }.is_null() {
         USES_MIMALLOC.store(true, Relaxed);
@@ -46,6 +51,12 @@ static SYSTEM_BYTES: LazyLock<usize> = LazyLock::new(|| {
 
 /// Whether mimalloc has been used. A small program need never set it up.
 static USES_MIMALLOC: AtomicBool = AtomicBool::new(false);
+/// Whether it has needed a huge block.
+static IS_HUGE: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    static IS_MAIN_THREAD: Cell<bool> = const { Cell::new(false) };
+}
 
 /// The binary's global allocator.
 pub struct Allocator;
@@ -69,15 +80,26 @@ impl Allocator {
     }
 }
 
+/// Whether this thread is to take a block of this size from the C library.
 #[inline]
 fn is_system(bytes: usize) -> bool {
     if bytes > MAX_COMPACT_BYTES {
         USES_MIMALLOC.store(true, Relaxed);
     }
-    bytes <= *SYSTEM_BYTES
+    if bytes >= HUGE_BYTES {
+        IS_HUGE.store(true, Relaxed);
+    }
+    bytes <= *SYSTEM_BYTES && (!IS_HUGE.load(Relaxed) || IS_MAIN_THREAD.get())
 }
 
-// SAFETY: Each call is passed on as it is, to the allocator that made the block: the caller names the same size each time.
+/// Whether a block came from the C library. Whoever was handed one of mimalloc's has also seen `IS_HUGE` set.
+#[inline]
+fn was_system(block: *mut u8, bytes: usize) -> bool {
+    // SAFETY: It looks up any address in mimalloc's map of its pages, and does not read the block.
+    bytes <= *SYSTEM_BYTES && !(IS_HUGE.load(Relaxed) && unsafe { mi_any_heap_contains(block.cast()) })
+}
+
+// SAFETY: Each call is passed on as it is, to the allocator that made the block.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
@@ -92,13 +114,17 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         unsafe {
-            if is_system(layout.size()) { System.dealloc(block, layout) } else { MiMalloc.dealloc(block, layout) }
+            if was_system(block, layout.size()) {
+                System.dealloc(block, layout)
+            } else {
+                MiMalloc.dealloc(block, layout)
+            }
         }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
-        match (is_system(layout.size()), is_system(bytes)) {
+        match (was_system(block, layout.size()), is_system(bytes)) {
             (true, true) => unsafe { System.realloc(block, layout, bytes) },
             (false, false) => unsafe { MiMalloc.realloc(block, layout, bytes) },
             _ => unsafe {
