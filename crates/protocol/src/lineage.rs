@@ -18,12 +18,29 @@ pub struct BranchId(pub u64);
 
 /// The branches of an epoch as far as they are known, each with its first cut, in order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Lineage(Arc<Vec<(Cut, BranchId)>>);
+#[serde(from = "Arc<Vec<(Cut, BranchId)>>", into = "Arc<Vec<(Cut, BranchId)>>")]
+pub struct Lineage {
+    branches: Arc<Vec<(Cut, BranchId)>>,
+    /// The last of them again. Lineages are compared for every frame, and this spares that two cache misses for each.
+    last: Option<(Cut, BranchId)>,
+}
+
+impl From<Arc<Vec<(Cut, BranchId)>>> for Lineage {
+    fn from(branches: Arc<Vec<(Cut, BranchId)>>) -> Lineage {
+        Lineage { last: branches.last().copied(), branches }
+    }
+}
+
+impl From<Lineage> for Arc<Vec<(Cut, BranchId)>> {
+    fn from(lineage: Lineage) -> Self {
+        lineage.branches
+    }
+}
 
 /// A branch has only one past, so the last one stands for all.
 impl PartialEq for Lineage {
     fn eq(&self, other: &Lineage) -> bool {
-        self.0.last() == other.0.last()
+        self.last == other.last
     }
 }
 
@@ -32,17 +49,20 @@ impl Eq for Lineage {}
 impl Lineage {
     /// Adds a branch that begins at a cut after all others.
     pub fn push(&mut self, first: Cut, id: BranchId) {
-        Arc::make_mut(&mut self.0).push((first, id));
+        Arc::make_mut(&mut self.branches).push((first, id));
+        self.last = Some((first, id));
     }
 
     /// The branch of a cut; `None` before the first, where the epoch alone names the history.
     pub fn branch_at(&self, cut: Cut) -> Option<BranchId> {
-        self.0[..self.0.partition_point(|&(first, _)| first <= cut)].last().map(|&(_, id)| id)
+        self.branches[..self.branches.partition_point(|&(first, _)| first <= cut)].last().map(|&(_, id)| id)
     }
 
     /// Whether it has all the branches of another, and perhaps later ones.
+    #[inline]
     pub fn extends(&self, other: &Lineage) -> bool {
-        self.0.get(..other.0.len()).is_some_and(|start| start.last() == other.0.last())
+        self == other
+            || self.branches.get(..other.branches.len()).is_some_and(|start| start.last() == other.last.as_ref())
     }
 
     /// Whether `other` shows that this lineage, followed up to the cut `upper`, is of another history. One that merely
@@ -51,7 +71,7 @@ impl Lineage {
         if self.extends(other) {
             return false;
         }
-        !other.extends(self) || upper >= Some(other.0[self.0.len()].0)
+        !other.extends(self) || upper >= Some(other.branches[self.branches.len()].0)
     }
 }
 
@@ -60,7 +80,7 @@ mod tests {
     use super::*;
 
     fn lineage(branches: &[(u64, u64)]) -> Lineage {
-        Lineage(Arc::new(branches.iter().map(|&(first, id)| (Cut(first), BranchId(id))).collect()))
+        Arc::new(Vec::from_iter(branches.iter().map(|&(first, id)| (Cut(first), BranchId(id))))).into()
     }
 
     #[test]
