@@ -116,7 +116,7 @@ impl RunNode {
         let NodeConfig { secrets, settings, .. } = node_config;
         let data = DataDir(self.data.clone());
         let catalog = Arc::new(data.unpack()?);
-        let layout = catalog.layout.clone();
+        let layout = &catalog.layout;
         let me = layout.iter().find(|(_, node)| node.name == self.name).context("there is no such node")?.0;
         let kind = layout.node(me).kind.clone();
         let mut process = Process::new(Config {
@@ -135,7 +135,7 @@ impl RunNode {
         let role: Box<dyn Reconfigure> = match kind {
             NodeKind::Log { .. } => Box::new(LogServer::new(&mut process, catalog, me, settings.for_logs())?),
             NodeKind::Program { .. } => {
-                process.pin_among(programs_beside(&layout, me));
+                process.pin_among(programs_beside(layout, me));
                 Box::new(ProgramNode::new(&mut process, catalog, me)?.with_at_most(memory_for_rows()))
             }
             NodeKind::Query { .. } => Box::new(QueryEvaluator::new(&mut process, catalog, me)?),

@@ -70,10 +70,10 @@ pub struct ProgramNode {
     last_change: Cut,
 }
 
-/// What it takes to begin evaluating at some cut.
+/// What it takes to begin evaluating at some cut. The layout is not kept, as it would be a good part of a small program.
 struct Setup {
-    layout: Arc<Layout>,
-    me: NodeId,
+    inputs: Vec<Input>,
+    kind: NodeKind,
     program: Program,
     steps: Steps,
 }
@@ -87,11 +87,11 @@ struct Pending {
 
 impl Setup {
     fn inlet(&self, start: Option<(Epoch, Cut)>) -> Inlet {
-        Inlet::resuming(inputs(&self.program, &self.layout, self.me), start)
+        Inlet::resuming(self.inputs.clone(), start)
     }
 
     fn runner(&self, is_trial: bool) -> Box<dyn Evaluation> {
-        match self.layout.node(self.me).kind.partition() {
+        match self.kind.partition() {
             Partition::WHOLE => Box::new(Runner::new(&self.program, self.steps.clone(), is_trial)),
             partition => Box::new(WorkerRunner::new(&self.program, partition, self.steps.clone())),
         }
@@ -101,8 +101,8 @@ impl Setup {
 impl ProgramNode {
     /// The node `me`, with whatever is intact of the stream on its disk.
     pub fn new(io: &mut dyn Io, catalog: Arc<Catalog>, me: NodeId) -> Result<Self, Fatal> {
-        let layout = catalog.layout.clone();
-        let NodeKind::Program { program, .. } = layout.node(me).kind else { panic!("{me:?} is no program") };
+        let (layout, kind) = (&catalog.layout, catalog.layout.node(me).kind.clone());
+        let NodeKind::Program { program, .. } = kind else { panic!("{me:?} is no program") };
         let network = catalog.network_of(program).expect("a program that has nodes");
         let (publisher, span) = (Publisher::Program(program), catalog.span(program));
         let program = network.programs[&program].clone();
@@ -113,16 +113,16 @@ impl ProgramNode {
         outlet.offer(publisher, stream);
         let parallelism = Parallelism::new(network.limits.large_step_work);
         let shardings =
-            (0..program.plan.relations.len()).map(|relation| sharding(network, &layout, publisher, relation));
+            (0..program.plan.relations.len()).map(|relation| sharding(network, layout, publisher, relation));
         let steps = Steps { bytes: STEP_BYTES, parallelism, shardings: shardings.collect() };
-        let setup = Setup { layout, me, program, steps };
+        let setup = Setup { inputs: inputs(&program, layout, me), kind, program, steps };
         Ok(ProgramNode {
             publisher,
             span,
             is_finished: false,
             inlet: setup.inlet(resume),
             runner: setup.runner(false),
-            group: Group::new(&setup.layout.group(me), me),
+            group: Group::new(&layout.group(me), me),
             deferral: Deferral::default(),
             outlet,
             reporter: Reporter::new(&catalog),

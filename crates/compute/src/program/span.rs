@@ -18,8 +18,7 @@ use super::ProgramNode;
 impl ProgramNode {
     /// Nobody waits for a staged version, nor for a standby that no first copy reads.
     pub(super) fn set_priority(&mut self, io: &mut dyn Io) {
-        let is_standby = self.setup.layout.node(self.setup.me).kind.is_standby();
-        self.deferral.set_unread_standby(io, is_standby && self.outlet.has_only_standby_readers());
+        self.deferral.set_unread_standby(io, self.setup.kind.is_standby() && self.outlet.has_only_standby_readers());
         if self.span.is_staged {
             io.set_background(true);
         }
