@@ -74,6 +74,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [What 800 small processes keep, and whom a fan-in waits for](memory.md)
 - [Where the evaluators' bytes are](table-memory.md)
 - [What each saving of wake-ups still buys](wake-ups-again.md)
+- [Programs are pinned again, and huge ones leave the C library's lock](pinning-and-the-allocator.md)
 - [How `up` starts, stops and is found](supervising-nodes.md)
 - [A node unpacks the network, and does not check it](nodes-get-a-packed-network.md)
 - [Placement is greedy, and logs go first](placement.md)

@@ -1,0 +1,48 @@
+# Programs are pinned again, and huge ones leave the C library's lock
+
+## The problem
+[In turn with 0eeeddd](in-turn-with-0eeeddd.md) on an EPYC, the build with batches had a worse p99 on more cores, and a slower deep storm. The changes behind it
+had been judged on a Xeon, where waking a core is cheaper.
+
+## Pinning
+One binary with a switch for each suspect, on an idle EPYC of 32 cores. Scale 1, one producer a source with `--batch 1000`, 10 s, every check but the oracle's.
+Each row is one run. The last column is the time for which the virtual processors waited for real ones during the traffic.
+
+| | median | p99 | cores | of which programs | stolen |
+|---|---|---|---|---|---|
+| not pinned, without the run-up | 34.2 ms | 56.8 ms | 7.38 | 3.70 | 0.4 s |
+| not pinned, with the run-up and `SCHED_BATCH` | 34.6 | 54.7 | 8.11 | 3.89 | 17 s |
+| the same, pinned to 12 cores and the standbys to 4 | 31.6 | 40.6 | 6.96 | 3.27 | 0.4 s |
+| that again, under `perf` | 31.3 | 38.8 | 7.00 | 3.26 | 0.1 s |
+| on 8 and 3 cores, without randomised addresses, with two shards and two gateways | 32.9 | 41.1 | 6.15 | 2.70 | 0.1 s |
+
+- **Pinning comes back** (`runtime/src/process/affinity.rs`). It [had gone](wake-ups-again.md) for a gain of 5% on the Xeon. Here it takes more than a quarter off the p99, and a ninth off
+  the programs' CPU. It now leaves alone an affinity that the operator has set.
+- **The run-up stays out.** Unpinned, it showed no gain here either. It was not tried apart from pinning.
+- **The last row was not taken.** Scale 8 needs four gateways, and the addresses [stay random](memory.md#the-last-input). Even so it is four times the peer's CPU.
+
+## Where the CPU goes
+Thousandths of a core in the pinned run, by samples of the whole machine:
+
+| | in all | in the kernel | the largest parts |
+|---|---|---|---|
+| first copies of programs | 2,344 | 543 | waking and being woken 325, joins 200, the allocator 190 |
+| their standbys | 959 | 147 | joins 142 |
+| log servers | 1,440 | 632 | waking and being woken 285, the sources' rows 110 |
+| gateways | 1,215 | 569 | waking and being woken 250 |
+| query evaluators, first copies and standbys | 572 and 335 | 54 and 22 | none above 40 |
+
+A standby does the same work on the rows as a first copy, for a sixth of the cuts. So about 1.5 of the first copies' cores are the price of 57 cuts a second, where the peer takes ten steps.
+The aim of 3.5 times the peer is 5.2 cores. Servers, evaluators and standbys alone take 4.5, and the first copies need about 0.8 for their rows, so no saving on their wake-ups reaches it. Two designs were weighed and not built:
+
+- **Not waking a program whose sources have not moved.** At this pace [most sources move in each cut](the-run-up.md#wrong-guesses), and the cuts that it would skip are the cheapest.
+- **Many programs in one process.** It would save most wake-ups and 1.1 GiB, and lose what a process gives: a program that fails, pauses or outgrows its memory does so alone.
+
+## The allocator
+[To save memory](memory.md), programs took their small blocks from the C library, which has one heap behind one lock, and a storm's sixteen threads share it.
+The first cure gave mimalloc to all but the main thread of any program that had needed a block of 512 KiB. The deep storm then took 1.7 and 2.2 s with eight threads, and 1.6 and 2.0 s
+with sixteen, a lower priority and no memory given back, where 0eeeddd took 2.8 and 3.7 s. But the peak without a storm was 6.4 to 7.2 GiB, in six runs.
+So the threshold is now a block of 32 MiB, which in the reference workload only the programs on the storm's way need.
+
+A pool of eight threads, which was not started on a full host, was dropped on those two runs.
+A program also forgets the layout once it knows its inputs.
