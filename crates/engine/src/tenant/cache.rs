@@ -7,11 +7,10 @@
 //! The table holds only rows of the view, and all of those whose key is in the tenant's read set. A search that has not
 //! been made is part of no derivation, so rows may be added in the middle of a step, as if they had just been inserted.
 
-use std::collections::BTreeSet;
-
 use cutwater_rows::{Changes, ChangesBuilder, Row, Sign};
-use foldhash::fast::RandomState;
+use foldhash::{HashSet, fast::RandomState};
 use indexmap::IndexSet;
+use smallvec::SmallVec;
 
 use crate::{
     budget::{COUNT_WORK, Meter, Metered},
@@ -45,24 +44,23 @@ pub(crate) struct PublicCache {
     pub version: u64,
     held: Rows,
     /// The hashes of the keys that are read, and of some that were.
-    pub keys: BTreeSet<u32>,
+    pub keys: HashSet<u32>,
 }
 
 impl PublicCache {
     pub fn new(view: PublicView) -> PublicCache {
-        PublicCache { view, table: None, version: 0, held: Rows::default(), keys: BTreeSet::new() }
+        PublicCache { view, table: None, version: 0, held: Rows::default(), keys: HashSet::default() }
     }
 
     /// Fetches the rows whose keys have these hashes. Returns those that the table lacks.
     ///
     /// A query is charged for each row but not for its size, which the tenant does not control, as with any other view.
     pub fn fetch(&mut self, columns: &Columns, hashes: &[u32], meter: &mut Meter) -> Metered<Changes> {
-        let (versions, mut found) = (self.view.read(), Vec::new());
+        let (versions, mut found) = (self.view.read(), SmallVec::<[_; 8]>::new());
         for row in hashes.iter().flat_map(|&hash| versions.find(self.version, columns, hash)) {
             meter.spend(COUNT_WORK)?;
-            found.push(row.clone());
+            found.push(row);
         }
-        drop(versions);
         let mut changes = ChangesBuilder::default();
         found.iter().for_each(|row| set(&mut self.held, row, true, &mut changes));
         Ok(changes.finish())

@@ -35,7 +35,10 @@ pub struct PublicView(Arc<RwLock<Versions>>);
 
 #[derive(Default)]
 pub(crate) struct Versions {
-    rows: HashMap<SharedRow, RowHistory>,
+    /// Each row that some version has, with its inserts less its deletes.
+    counts: HashMap<SharedRow, i64>,
+    /// The versions at which a row was inserted or deleted, in order. Most rows are in all versions, and have no entry.
+    flips: HashMap<SharedRow, SmallVec<[u64; 2]>>,
     indexes: BTreeMap<Columns, Index>,
     /// By version, the rows that it may have inserted or deleted.
     changed: BTreeMap<u64, Vec<SharedRow>>,
@@ -54,14 +57,6 @@ struct Index(HashMap<u32, Group>);
 enum Group {
     One(SharedRow),
     Many(BTreeSet<SharedRow>),
-}
-
-#[derive(Default)]
-struct RowHistory {
-    /// Inserts less deletes.
-    count: i64,
-    /// The versions at which the row was inserted or deleted, in order.
-    flips: SmallVec<[u64; 2]>,
 }
 
 impl PublicView {
@@ -93,7 +88,8 @@ impl PublicView {
     /// Frees what only the versions before this one need. Nobody may read those any more.
     pub fn forget_before(&self, version: u64) {
         while self.write().forget_some(version) {}
-        let Versions { indexes, sizes, .. } = &mut *self.write();
+        let Versions { indexes, sizes, flips, .. } = &mut *self.write();
+        flips.shrink_to(2 * flips.len());
         indexes.retain(|columns, _| Arc::strong_count(columns) > 1);
         while sizes.keys().nth(1).is_some_and(|&next| next <= version) {
             sizes.pop_first();
@@ -114,7 +110,7 @@ impl PublicView {
             return Ok(columns);
         }
         let mut index = Index::default();
-        versions.rows.keys().for_each(|row| index.insert(hash_key(row, columns), row));
+        versions.counts.keys().for_each(|row| index.insert(hash_key(row, columns), row));
         let columns = Columns::from(columns);
         versions.indexes.insert(columns.clone(), index);
         Ok(columns)
@@ -136,15 +132,16 @@ impl Versions {
 
     /// Whether a version has a row.
     pub fn has(&self, version: u64, row: &[u8]) -> bool {
-        self.rows.get(row).is_some_and(|history| {
-            let later = history.flips.len() - history.flips.partition_point(|&flip| flip <= version);
-            (history.count > 0) == later.is_multiple_of(2)
+        self.counts.get(row).is_some_and(|&count| {
+            let flips = self.flips.get(row).map_or(&[][..], |flips| flips);
+            let later = flips.len() - flips.partition_point(|&flip| flip <= version);
+            (count > 0) == later.is_multiple_of(2)
         })
     }
 
     /// The rows of a version whose key has this hash.
     pub fn find(&self, version: u64, columns: &Columns, hash: u32) -> impl Iterator<Item = &SharedRow> {
-        self.indexes[columns].get(hash).filter(move |row| self.has(version, row))
+        self.indexes[columns].get(hash).filter(move |&row| !self.flips.contains_key(row) || self.has(version, row))
     }
 
     /// The rows that may differ between two versions, unless those have been forgotten or are more than `most`.
@@ -161,18 +158,18 @@ impl Versions {
 
     /// Counts a change. Returns by how many rows the view grows.
     fn count(&mut self, version: u64, row: Row<'_>, change: i64) -> isize {
-        let row = self.rows.get_key_value(row.as_bytes()).map(|(row, _)| row.clone()).unwrap_or_else(|| {
+        let row = self.counts.get_key_value(row.as_bytes()).map(|(row, _)| row.clone()).unwrap_or_else(|| {
             let row = SharedRow::from(row.as_bytes());
             for (columns, index) in &mut self.indexes {
                 index.insert(hash_key(&row, columns), &row);
             }
             row
         });
-        let history = self.rows.entry(row.clone()).or_default();
-        history.count += change;
-        let growth = isize::from(history.count > 0) - isize::from(history.count - change > 0);
+        let count = self.counts.entry(row.clone()).or_default();
+        *count += change;
+        let growth = isize::from(*count > 0) - isize::from(*count - change > 0);
         if growth != 0 {
-            history.flips.push(version);
+            self.flips.entry(row.clone()).or_default().push(version);
             self.changed.entry(version).or_default().push(row);
         }
         growth
@@ -188,10 +185,14 @@ impl Versions {
         let rest = oldest.get().len().saturating_sub(ROWS_PER_LOCK);
         for row in if rest == 0 { oldest.remove() } else { oldest.get_mut().split_off(rest) } {
             // Each listing of a row stands for one flip, and these are the oldest.
-            let history = self.rows.get_mut(&row).expect("a row is held while it is listed");
-            history.flips.remove(0);
-            if history.count == 0 && history.flips.is_empty() {
-                self.rows.remove(&row);
+            let flips = self.flips.get_mut(&row).expect("a flip for each listing");
+            flips.remove(0);
+            if !flips.is_empty() {
+                continue;
+            }
+            self.flips.remove(&row);
+            if self.counts[&row] == 0 {
+                self.counts.remove(&row);
                 for (columns, index) in &mut self.indexes {
                     index.remove(hash_key(&row, columns), &row);
                 }

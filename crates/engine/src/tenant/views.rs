@@ -154,8 +154,11 @@ impl Views {
     pub fn drop_unread_keys(&mut self, reads: &ReadSet) {
         for (&view, cache) in self.caches.iter_mut().filter(|(_, cache)| cache.keys.len() > 2 * reads.len()) {
             let paths = paths_into(&self.paths, view);
-            let unread = cache.keys.extract_if(.., |&key| paths.iter().all(|&(path, _)| !reads.has(path, key)));
-            self.interests.extend(unread.map(|key| Interest { view, key, begins: false }));
+            let is_unread = |&key: &u32| paths.iter().all(|&(path, _)| !reads.has(path, key));
+            let mut unread = Vec::from_iter(cache.keys.extract_if(is_unread));
+            unread.sort_unstable();
+            cache.keys.shrink_to_fit();
+            self.interests.extend(unread.into_iter().map(|key| Interest { view, key, begins: false }));
         }
     }
 

@@ -12,6 +12,7 @@ use cutwater_engine::PublicView;
 use cutwater_protocol::{Cut, Gaps};
 use cutwater_runtime::{Disk, Io, Job};
 use cutwater_topology::{Limits, ViewId};
+use foldhash::HashMap;
 
 use super::interests::Interests;
 use crate::query::{spool::Spool, tenant::TenantId};
@@ -31,7 +32,7 @@ pub(crate) struct Backlog {
     /// The registry's upper: the last cut ingested.
     pub(crate) registry: Cut,
     /// The upper of each view that is followed; `None` until its snapshot.
-    pub(crate) views: BTreeMap<ViewId, Option<Cut>>,
+    pub(crate) views: HashMap<ViewId, Option<Cut>>,
     /// The gaps of each view that has any which a tenant has yet to pass.
     pub(crate) gaps: BTreeMap<ViewId, Gaps>,
     pub(crate) public_views: BTreeMap<ViewId, PublicBacklog>,
@@ -52,7 +53,7 @@ impl Backlog {
         Backlog {
             spool: Spool::new(disk, "backlog", limits),
             registry: Cut(0),
-            views: BTreeMap::new(),
+            views: HashMap::default(),
             gaps: BTreeMap::new(),
             public_views: BTreeMap::new(),
             interests: Interests::default(),

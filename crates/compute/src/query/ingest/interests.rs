@@ -4,18 +4,21 @@
 //! runs, and the index is divided under many locks (lock striping). Only a tenant's own tasks change its entries.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, hash_map::Entry},
     sync::{Arc, Mutex, MutexGuard},
 };
 
 use cutwater_engine::Interest;
 use cutwater_topology::ViewId;
+use foldhash::HashMap;
+use smallvec::SmallVec;
 
 use crate::query::tenant::TenantId;
 
 const STRIPES: usize = 256;
 
-type Stripe = BTreeSet<(ViewId, u32, TenantId)>;
+/// The readers of each key, in order.
+type Stripe = HashMap<(ViewId, u32), SmallVec<[TenantId; 2]>>;
 
 /// Clones share the index.
 #[derive(Clone)]
@@ -32,11 +35,20 @@ impl Interests {
     pub(crate) fn update(&self, tenant: TenantId, changes: Vec<Interest>) -> BTreeSet<ViewId> {
         let mut views_with_new_keys = BTreeSet::new();
         for Interest { view, key, begins } in changes {
+            let mut stripe = self.stripe(key);
             if begins {
-                self.stripe(key).insert((ViewId(view), key, tenant));
+                let readers = stripe.entry((ViewId(view), key)).or_default();
+                if let Err(place) = readers.binary_search(&tenant) {
+                    readers.insert(place, tenant);
+                }
                 views_with_new_keys.insert(ViewId(view));
-            } else {
-                self.stripe(key).remove(&(ViewId(view), key, tenant));
+            } else if let Entry::Occupied(mut readers) = stripe.entry((ViewId(view), key)) {
+                if let Ok(place) = readers.get().binary_search(&tenant) {
+                    readers.get_mut().remove(place);
+                }
+                if readers.get().is_empty() {
+                    readers.remove();
+                }
             }
         }
         views_with_new_keys
@@ -46,8 +58,7 @@ impl Interests {
     pub(crate) fn readers(&self, view: ViewId, keys: &[u32]) -> BTreeSet<TenantId> {
         let mut readers = BTreeSet::new();
         for &key in keys {
-            let of_key = (view, key, TenantId(0))..=(view, key, TenantId(u64::MAX));
-            readers.extend(self.stripe(key).range(of_key).map(|&(.., tenant)| tenant));
+            readers.extend(self.stripe(key).get(&(view, key)).into_iter().flatten());
         }
         readers
     }
