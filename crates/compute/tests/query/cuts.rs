@@ -59,6 +59,21 @@ fn a_lagging_view_holds_back_the_tenants_that_read_it_and_no_other() {
 }
 
 #[test]
+fn rows_that_are_staged_ahead_show_in_no_answer_before_their_cut() {
+    let mut harness = Harness::with_large_cuts(3);
+    let [kept, deleted] = ["links(_, x), !tags(_, x)", "links(_, x)"].map(|body| harness.register("ann", body));
+    harness.cut().settle().hold(TAGS);
+    let watch = harness.watch("ann", &[kept], Start::After(Cut(2)));
+    harness.write(LINKS, "+ann:x +ann:y").write(TAGS, "+ann:x").cut().settle();
+
+    // A deletion waits for no cut, and would be an occasion to commit.
+    harness.delete("ann", deleted).cut().settle();
+    let answer = harness.watch("ann", &[kept], Start::Answer);
+    harness.expect(answer, &["accepted", "snapshot 2"]);
+    harness.release(TAGS).expect(watch, &["accepted", "diff 3 +0:y"]);
+}
+
+#[test]
 fn no_tenant_is_ahead_of_the_registry() {
     let mut harness = Harness::new(4);
     let old = harness.register("ann", "links(_, x)");

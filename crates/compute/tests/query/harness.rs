@@ -89,6 +89,11 @@ impl Harness {
         Harness::with_limits(seed, quotas, Limits::default())
     }
 
+    /// One in which a single row makes a cut large.
+    pub fn with_large_cuts(seed: u64) -> Harness {
+        Harness::with_limits(seed, Quotas::default(), Limits { large_step_work: 1, ..Limits::default() })
+    }
+
     pub fn with_limits(seed: u64, quotas: Quotas, limits: Limits) -> Harness {
         let definition = Definition::new(NETWORK, [("pair.dl", ".decl pair(owner: symbol, x: symbol)")]);
         let mut network = Network::check(&definition).unwrap();

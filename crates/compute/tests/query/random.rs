@@ -162,8 +162,9 @@ impl Run {
 
 #[test]
 fn every_event_is_the_exact_change_of_the_answers() {
-    for seed in 0..60 {
-        let (harness, rows) = (Harness::new(seed), vec![Rows::new(); 2]);
+    let usual = (0..60).map(|seed| (seed, Harness::new(seed)));
+    for (seed, harness) in usual.chain((60..90).map(|seed| (seed, Harness::with_large_cuts(seed)))) {
+        let rows = vec![Rows::new(); 2];
         let mut run = Run { harness, rng: Rng::with_seed(seed), rows, queries: Vec::new(), watches: Vec::new() };
         run.harness.world.set_latencies(if seed % 2 == 0 { Latencies::CALM } else { Latencies::ROUGH });
         for _ in 0..300 {

@@ -172,9 +172,9 @@ impl Tenants {
                 for partition in partitions {
                     let owner = self.find_or_create(&partition.tenant);
                     let tenant = self.tenants.get_mut(&owner).expect("just found or created");
-                    tenant.receive(view, cut, partition, &mut self.backlog);
-                    // Rows at or beyond the cut that it waits for do not unblock it.
-                    if tenant.waits_for.is_none_or(|(_, awaited)| cut < awaited) {
+                    let is_large = tenant.receive(view, cut, partition, &mut self.backlog);
+                    // Rows at or beyond the cut that it waits for do not unblock it, but large ones can be staged ahead.
+                    if is_large || tenant.waits_for.is_none_or(|(_, awaited)| cut < awaited) {
                         self.schedule(owner);
                     }
                 }

@@ -4,6 +4,9 @@
 //! for it beyond that. This is what keeps a diff free of glitches. So a query registered at cut n holds its tenant at
 //! n - 1 until each of its views has reached n, and starts with all of them at exactly n. The cut is computed only on
 //! demand, so an idle tenant costs nothing.
+//!
+//! The views of a storm come one after the other. While a tenant waits for the last, it *stages ahead* the large ones
+//! that have come: their rows go into its tables, but no query runs. It then makes no commit before that cut's.
 
 use std::collections::BTreeSet;
 
@@ -68,29 +71,24 @@ impl Tenant {
             return Step::Idle;
         }
         let Frontier { pending, limit, slowest } = self.catch_up(backlog);
-        let mut input = TaskInput { cut: self.cut, ..TaskInput::default() };
+        let mut input = TaskInput { cut: self.cut, through: self.cut, ..TaskInput::default() };
         let mut output = TaskOutput::default();
         self.take_reads(history, &mut input, &mut output, events);
-        let has_other_work =
-            input.reads.len() + input.sums.len() > 0 || !self.uncompiled.is_empty() || !self.removed.is_empty();
-        if has_other_work || pending.is_some_and(|pending| pending <= limit) {
-            let floor = history.floor.min(limit);
-            input.skips_to_floor = pending.is_some_and(|pending| pending.max(self.cut.next()) < floor);
-            input.through = if input.skips_to_floor { floor } else { self.batch_end(backlog, limit) };
-            match self.next_switch(backlog).filter(|&switch| switch <= input.through) {
-                Some(switch) if input.skips_to_floor || switch == self.cut.next() => {
-                    input.through = if input.skips_to_floor { floor } else { switch };
-                    input.switch = Some(Box::new(self.switch_at(input.through, backlog)));
-                }
-                Some(switch) => input.through = switch.previous(),
-                None => {}
-            }
+        input.texts = self.uncompiled.iter().map(|(&(_, query), text)| (query, text.clone())).collect();
+        input.plan_budget = self.plan_budget;
+        let has_other_work = input.reads.len() + input.sums.len() + input.texts.len() > 0;
+        let wants_commit = has_other_work || !self.removed.is_empty() || pending.is_some_and(|it| it <= limit);
+        let commits = wants_commit && self.staged_ahead <= Some(limit);
+        if commits {
+            self.choose_cuts(pending, limit, history.floor.min(limit), backlog, &mut input);
             self.take_cuts(backlog, &mut input);
+        }
+        if commits || self.take_ahead(backlog, &mut input) || has_other_work {
             let engine = self.engine.take().expect("checked above");
             return Step::Task(Box::new(Task::new(self.id, engine, backlog.interests.clone(), input, output)));
         }
         let requested = self.pending_reads.keys().next().map(|&(cut, _)| cut);
-        match earliest(pending, requested) {
+        match self.staged_ahead.or(earliest(pending, requested)) {
             Some(cut) => Step::Wait(slowest, cut),
             None if self.rows == 0 && self.queries.is_empty() => Step::Remove,
             None => Step::Idle,
@@ -118,16 +116,43 @@ impl Tenant {
         (limit, slowest)
     }
 
+    /// Decides how far a task goes, and whether it does so in one commit.
+    fn choose_cuts(&self, pending: Option<Cut>, limit: Cut, floor: Cut, backlog: &Backlog, input: &mut TaskInput) {
+        input.skips_to_floor = pending.is_some_and(|pending| pending.max(self.cut.next()) < floor);
+        input.through = if input.skips_to_floor { floor } else { self.batch_end(backlog, limit) };
+        input.through = input.through.max(self.staged_ahead.unwrap_or_default());
+        match self.next_switch(backlog).filter(|&switch| switch <= input.through) {
+            Some(switch) if input.skips_to_floor || switch == self.cut.next() => {
+                input.through = if input.skips_to_floor { floor } else { switch };
+                input.switch = Some(Box::new(self.switch_at(input.through, backlog)));
+            }
+            Some(switch) => input.through = switch.previous(),
+            None => {}
+        }
+    }
+
     /// The last of the cuts up to `limit` that fit in one task.
     fn batch_end(&self, backlog: &Backlog, limit: Cut) -> Cut {
         let end = |state: &ViewState| backlog.spool.cut_at_size(state.queue, state.pending?, TASK_BYTES);
         self.views.values().filter_map(end).fold(limit, Cut::min)
     }
 
-    /// Gives a task the queries to compile, start and remove, and the cuts to apply.
+    /// Gives a task the large views that have reached the next cut, to stage ahead. Returns whether there are any.
+    fn take_ahead(&mut self, backlog: &Backlog, input: &mut TaskInput) -> bool {
+        let next = self.cut.next();
+        for (&view, state) in self.views.iter_mut().filter(|(_, it)| [it.pending, it.large] == [Some(next); 2]) {
+            (state.large, state.unstaged) = (None, next.next());
+            let rows = backlog.spool.reader(state.queue, next, next);
+            self.staged_bytes += rows.size();
+            input.changes.push((view, rows));
+            (input.stages_ahead, self.staged_ahead) = (Some(next), Some(next));
+        }
+        input.stages_ahead.is_some()
+    }
+
+    /// Gives a task the queries to start and remove, and the cuts to apply.
     fn take_cuts(&mut self, backlog: &Backlog, input: &mut TaskInput) {
-        input.texts = self.uncompiled.iter().map(|(&(_, query), text)| (query, text.clone())).collect();
-        input.plan_budget = self.plan_budget;
+        (input.first_commit, input.staged_bytes) = (self.staged_ahead, std::mem::take(&mut self.staged_bytes));
         input.removed = std::mem::take(&mut self.removed);
         let starts = self.unstarted.iter().take_while(|((cut, _), _)| *cut <= input.through);
         let starts = starts.filter(|((_, query), _)| input.switch.as_ref().is_none_or(|it| !it.suspends(*query)));
@@ -144,7 +169,7 @@ impl Tenant {
             } else if let (Some(pending), Some(taken)) = (state.pending, state.taken)
                 && pending <= taken
             {
-                input.changes.push((view, backlog.spool.reader(state.queue, pending, taken)));
+                input.changes.push((view, backlog.spool.reader(state.queue, pending.max(state.unstaged), taken)));
             }
         }
     }

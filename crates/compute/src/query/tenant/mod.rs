@@ -20,6 +20,7 @@ use std::{
 
 use cutwater_engine::{Budget, Parallelism, Tenant as Engine, Usage};
 use cutwater_protocol::{Cut, QueryId};
+use cutwater_rows::Changes;
 use cutwater_topology::{Quotas, RevisionId, ViewId};
 
 pub(crate) use self::{
@@ -51,6 +52,11 @@ pub(crate) struct Tenant {
     pub(crate) usage: Usage,
     /// The answers are those at this cut, and the history is complete up to it.
     pub(crate) cut: Cut,
+    /// The next cut, if some of its rows have been staged in the engine ahead of the others, and their size.
+    staged_ahead: Option<Cut>,
+    staged_bytes: usize,
+    /// The least size of the rows that are worth that.
+    ahead_bytes: usize,
     /// How many rows of views it owns, the backlog included.
     rows: i64,
     pub(crate) queries: BTreeMap<QueryId, Query>,
@@ -79,6 +85,10 @@ struct ViewState {
     queue: QueueKey,
     /// The first cut in the queue that has not been applied.
     pending: Option<Cut>,
+    /// The last cut that had enough rows to be worth staging ahead, until that is done.
+    large: Option<Cut>,
+    /// The cut after the last that was staged ahead. That one stays in the queue until it is applied.
+    unstaged: Cut,
     /// The last cut given to the running task.
     taken: Option<Cut>,
     /// The queries that read it, by the cut at which they start.
@@ -95,6 +105,9 @@ impl Tenant {
             engine: Some(Box::new(Engine::with_parallelism(budget(quotas), parallelism))),
             usage: Usage::default(),
             cut: Cut(0),
+            staged_ahead: None,
+            staged_bytes: 0,
+            ahead_bytes: parallelism.work,
             rows: 0,
             queries: BTreeMap::new(),
             pending_reads: BTreeMap::new(),
@@ -133,14 +146,17 @@ impl Tenant {
         self.views.get(&view).is_some_and(|state| !state.readers.is_empty())
     }
 
-    /// Queues its partition of a view's next cut.
-    pub(crate) fn receive(&mut self, view: ViewId, cut: Cut, partition: Partition, backlog: &mut Backlog) {
+    /// Queues its partition of a view's next cut. Returns whether that is worth staging ahead.
+    pub(crate) fn receive(&mut self, view: ViewId, cut: Cut, partition: Partition, backlog: &mut Backlog) -> bool {
         self.rows += partition.growth;
+        let is_large = partition.changes.iter().map(Changes::size).sum::<usize>() >= self.ahead_bytes;
         let state = self.view_state(view);
         state.pending.get_or_insert(cut);
+        state.large = is_large.then_some(cut).or(state.large);
         for changes in partition.changes {
             backlog.spool.push(state.queue, cut, changes);
         }
+        is_large
     }
 
     /// Adds a query that starts at a cut which the tenant has not reached.
@@ -192,7 +208,14 @@ impl Tenant {
     fn view_state(&mut self, view: ViewId) -> &mut ViewState {
         let queue = (self.id, view);
         let readers = BTreeSet::new();
-        self.views.entry(view).or_insert(ViewState { queue, pending: None, taken: None, readers })
+        self.views.entry(view).or_insert(ViewState {
+            queue,
+            pending: None,
+            large: None,
+            unstaged: Cut(0),
+            taken: None,
+            readers,
+        })
     }
 }
 

@@ -52,6 +52,7 @@ impl Tenant {
         }
         self.drop_applied(output.reached, backlog)?;
         self.cut = self.cut.max(output.reached);
+        self.staged_ahead.take_if(|cut| *cut <= output.reached);
         for (query, compiled) in output.compiled {
             self.add_compiled(query, compiled, events);
         }

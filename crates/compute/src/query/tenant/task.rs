@@ -66,6 +66,10 @@ pub(crate) struct TaskInput {
     pub(crate) through: Cut,
     /// Whether all cuts up to that are applied as one, because the floor has passed them.
     pub(crate) skips_to_floor: bool,
+    /// If given, `changes` are of this next cut, and are only staged.
+    pub(crate) stages_ahead: Option<Cut>,
+    /// If earlier tasks have done that, their cut. No commit comes before it.
+    pub(crate) first_commit: Option<Cut>,
     /// If given, they are applied as one too, and it is made with them.
     pub(crate) switch: Option<Box<Switch>>,
     pub(crate) texts: Vec<(QueryId, QueryText)>,
@@ -83,6 +87,8 @@ pub(crate) struct TaskInput {
     pub(crate) starts: VecDeque<QueryStart>,
     /// About how many bytes the reads go through.
     pub(crate) read_bytes: usize,
+    /// The size of the rows that were staged ahead, whose queries have yet to run.
+    pub(crate) staged_bytes: usize,
 }
 
 /// What a task has done.
@@ -191,9 +197,10 @@ impl Task {
         usage.rows + usage.view_rows
     }
 
-    /// How many bytes of the tenant's own rows the task reads.
+    /// How many bytes of the tenant's own rows the task goes through.
     fn own_bytes(&self) -> usize {
-        self.input.changes.iter().map(|(_, rows)| rows.size()).sum::<usize>() + self.input.read_bytes
+        let TaskInput { changes, read_bytes, staged_bytes, .. } = &self.input;
+        changes.iter().map(|(_, rows)| rows.size()).sum::<usize>() + read_bytes + staged_bytes
     }
 
     /// By how many bytes public views change in it.
@@ -220,6 +227,10 @@ impl Task {
                 parts.extend(signed_rows(index, &net));
             }
             self.output.read_results.push(ReadResult { requester, cut, parts });
+        }
+        if let Some(cut) = self.input.stages_ahead {
+            self.engine.advance_public(cut.0);
+            self.stage_rows(cut)?;
         }
         let before = self.engine.usage().work;
         while let Some(cut) = self.stage()? {
@@ -261,6 +272,9 @@ impl Task {
     /// The next cut that has anything for the engine.
     fn next_cut(&mut self) -> io::Result<Option<Cut>> {
         let input = &mut self.input;
+        if let Some(cut) = input.first_commit.take() {
+            return Ok(Some(if input.is_one_commit() { input.through } else { cut }));
+        }
         let mut next = if input.removed.is_empty() { input.public_cuts.keys().next().copied() } else { Some(Cut(0)) };
         for (_, changes) in &mut input.changes {
             next = earliest(next, changes.peek()?);
@@ -278,8 +292,7 @@ impl Task {
             return Ok(self.staged);
         }
         let Some(cut) = self.next_cut()? else { return Ok(None) };
-        let Task { engine, input, output, .. } = self;
-
+        let Task { engine, input, .. } = self;
         if input.skips_to_floor {
             engine.rebuild();
         }
@@ -291,16 +304,8 @@ impl Task {
         }
         input.public_cuts.extract_if(..=cut, |_, _| true).for_each(drop);
         engine.advance_public(cut.0);
-        for (view, changes) in &mut input.changes {
-            let mut lists = Vec::new();
-            changes.drain_through(cut, |changes| {
-                lists.push(changes.clone());
-                if lists.len() == STAGED_ENTRIES {
-                    engine.change_all(view.0, &std::mem::take(&mut lists));
-                }
-            })?;
-            engine.change_all(view.0, &lists);
-        }
+        self.stage_rows(cut)?;
+        let Task { engine, input, output, .. } = self;
         while let Some(QueryStart { query, compiled, .. }) = input.starts.pop_front_if(|start| start.cut <= cut) {
             let start = if compiled.is_restored || input.skips_to_floor { Engine::restore } else { Engine::add };
             compiled.start(engine, query, start);
@@ -311,6 +316,21 @@ impl Task {
         }
         self.staged = Some(cut);
         Ok(self.staged)
+    }
+
+    /// Stages the tenant's own rows up to a cut.
+    fn stage_rows(&mut self, cut: Cut) -> io::Result<()> {
+        for (view, changes) in &mut self.input.changes {
+            let mut lists = Vec::new();
+            changes.drain_through(cut, |changes| {
+                lists.push(changes.clone());
+                if lists.len() == STAGED_ENTRIES {
+                    self.engine.change_all(view.0, &std::mem::take(&mut lists));
+                }
+            })?;
+            self.engine.change_all(view.0, &lists);
+        }
+        Ok(())
     }
 
     fn record(&mut self, cut: Cut, outcomes: Vec<(QueryId, Outcome)>) {
