@@ -52,8 +52,8 @@ pub(crate) struct InputStreams {
     /// Whether the catalog is what they wait for.
     awaits_catalog: bool,
     views: Vec<ViewStream>,
-    /// For each node, the index of the view to which its last event belonged. Few nodes serve more than one.
-    last_view: HashMap<NodeId, usize>,
+    /// For each node, the indexes of the views that it has been seen to serve.
+    served: HashMap<NodeId, Vec<usize>>,
     /// The cut of the origin, from the registry's first delta on.
     start: Option<Cut>,
     origin: Option<Origin>,
@@ -76,7 +76,7 @@ impl InputStreams {
             held: VecDeque::new(),
             awaits_catalog: false,
             views: Vec::new(),
-            last_view: HashMap::default(),
+            served: HashMap::default(),
             start: None,
             origin: None,
         }
@@ -149,9 +149,12 @@ impl InputStreams {
         if self.registry.inlet.owns(link) {
             return self.registry.handle(io, link, event);
         }
-        let mut indexes = self.last_view.get(&link.peer).copied().into_iter().chain(0..self.views.len());
+        let served = self.served.entry(link.peer).or_default();
+        let mut indexes = served.iter().copied().chain(0..self.views.len());
         let Some(index) = indexes.find(|&index| self.views[index].owns(link)) else { return Ok(()) };
-        self.last_view.insert(link.peer, index);
+        if !served.contains(&index) {
+            served.push(index);
+        }
         self.views[index].handle(io, &self.reader, &tenants.revisions, link, event)
     }
 
@@ -166,7 +169,7 @@ impl InputStreams {
         }
         for over in self.views.extract_if(.., |view| view.is_over()) {
             tenants.end_view(over.view);
-            self.last_view.clear();
+            self.served.clear();
         }
         Ok(())
     }
