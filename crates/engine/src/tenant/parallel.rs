@@ -147,12 +147,12 @@ impl Tenant {
             };
             Vec::from_iter(group.iter_mut().map(run))
         });
-        let (mut done, mut restarted) = (BTreeSet::new(), Vec::new());
+        let (mut done, mut restarted, mut runs) = (BTreeSet::new(), Vec::new(), Vec::new());
         for (slot, id, Ran { result, reads, work, undefined, .. }) in groups.into_iter().flatten() {
             self.work += work;
             match result {
                 Ok((changes, growth)) => {
-                    self.reads.add_all(slot, reads);
+                    runs.push((slot, reads));
                     self.answer_bytes += growth;
                     self.context.undefined += undefined;
                     commit.outcomes.extend((!changes.is_empty()).then_some((id, Outcome::Changed(changes))));
@@ -162,6 +162,7 @@ impl Tenant {
                 Err(_) => restarted.push(slot),
             }
         }
+        self.reads.add_runs(runs, self.context.parallelism);
         restarted.into_iter().for_each(|slot| self.reads.forget(slot));
         done
     }

@@ -13,7 +13,10 @@ use std::collections::{BTreeMap, hash_map::Entry};
 
 use foldhash::HashMap;
 
-use crate::tenant::{routing::ReadChange, views::PathId};
+use crate::{
+    parallel::{Parallelism, parallel_map},
+    tenant::{routing::ReadChange, views::PathId},
+};
 
 /// A query's place in its tenant.
 pub(crate) type QuerySlot = u32;
@@ -101,15 +104,12 @@ impl ReadSet {
     #[inline]
     pub fn add(&mut self, (path, hash): (PathId, u32), slot: QuerySlot, trigger: u32, change: i32) {
         let subscriber = self.subscriber(slot, trigger);
-        let (count, is_new) = entry(&mut self.paths, path).find_or_insert(hash, subscriber);
+        let (count, is_new) = entry(&mut self.paths, path).add(hash, subscriber, change);
         if is_new {
             self.subscribers[subscriber as usize].reads += 1;
             self.live += 1;
         }
-        if *count < Count::MAX {
-            *count += change;
-        }
-        if *count == 0 {
+        if count == 0 {
             self.emptied.push((path, hash, subscriber));
         }
     }
@@ -119,6 +119,24 @@ impl ReadSet {
     pub fn add_all(&mut self, slot: QuerySlot, reads: impl IntoIterator<Item = ReadChange>) {
         for ReadChange { path, hash, trigger, change } in reads {
             self.add((path, hash), slot, trigger, change);
+        }
+    }
+
+    /// The same with the whole runs of several queries, and the paths side by side.
+    pub fn add_runs(&mut self, runs: Vec<(QuerySlot, Vec<ReadChange>)>, parallelism: Parallelism) {
+        let mut by_path = Vec::<Vec<_>>::new();
+        for (slot, reads) in runs {
+            for ReadChange { path, hash, trigger, change } in reads {
+                entry(&mut by_path, path).push((hash, self.subscriber(slot, trigger), change));
+            }
+        }
+        self.paths.resize_with(self.paths.len().max(by_path.len()), Keys::default);
+        let parallelism = parallelism.for_rows(by_path.iter().map(Vec::len).sum());
+        let paths = self.paths.iter_mut().zip(by_path).filter(|(_, reads)| !reads.is_empty());
+        let growths = parallel_map(parallelism, paths, |(keys, reads)| keys.add_runs(&reads));
+        for (subscriber, growth) in growths.into_iter().flatten() {
+            let reads = &mut self.subscribers[subscriber as usize].reads;
+            (*reads, self.live) = (reads.strict_add_signed(growth), self.live.strict_add_signed(growth as isize));
         }
     }
 
@@ -178,7 +196,30 @@ impl Keys {
         only.into_iter().chain(several.into_iter().flat_map(BTreeMap::keys).copied())
     }
 
-    /// The count of a subscriber's read of a key, and whether that read is new.
+    /// Changes the count of a subscriber's read of a key. Returns the count, and whether that read is new.
+    #[inline]
+    fn add(&mut self, hash: u32, subscriber: SubscriberId, change: i32) -> (Count, bool) {
+        let (count, is_new) = self.find_or_insert(hash, subscriber);
+        if *count < Count::MAX {
+            *count += change;
+        }
+        (*count, is_new)
+    }
+
+    /// Counts the searches of whole runs, and removes the reads that are over. Returns how many each subscriber has gained.
+    fn add_runs(&mut self, reads: &[(u32, SubscriberId, i32)]) -> HashMap<SubscriberId, i32> {
+        let (mut growths, mut emptied) = (HashMap::<_, i32>::default(), Vec::new());
+        for &(hash, subscriber, change) in reads {
+            let (count, is_new) = self.add(hash, subscriber, change);
+            *growths.entry(subscriber).or_default() += i32::from(is_new);
+            emptied.extend((count == 0).then_some((hash, subscriber)));
+        }
+        for (hash, subscriber) in emptied {
+            *growths.entry(subscriber).or_default() -= i32::from(self.remove_if_unread(hash, subscriber));
+        }
+        growths
+    }
+
     #[inline]
     fn find_or_insert(&mut self, hash: u32, subscriber: SubscriberId) -> (&mut Count, bool) {
         let counts = match self.single.entry(hash) {
