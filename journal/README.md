@@ -52,6 +52,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Storms: overlap the hops, and spread the reading](storms.md)
 - [Wide storms: one queue of turns, and who gets the cores](wide-storms.md)
 - [Standby copies wait for an idle host](deferring-standbys.md)
+- [A tenant stages large views ahead of the others](staging-ahead.md)
 - [A large step writes in parallel, to tables that are not partitioned](parallel-writes.md)
 - [A large result is compressed, and divided by shard, where it is made](compressed-results.md)
 - [An aggregate reads one relation, and what that costs inside a recursion](aggregates-over-one-relation.md)

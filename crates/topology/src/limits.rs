@@ -26,6 +26,7 @@ pub struct Limits {
 
     // Programs and queries.
     /// A task of more work than this, in the units of the quota, is divided among threads, in turns of this much.
+    /// As many bytes of one view and cut go into a tenant's tables without waiting for its other views.
     pub large_step_work: usize,
 
     // A query evaluator.
