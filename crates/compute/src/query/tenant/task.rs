@@ -229,7 +229,6 @@ impl Task {
             self.output.read_results.push(ReadResult { requester, cut, parts });
         }
         if let Some(cut) = self.input.stages_ahead {
-            self.engine.advance_public(cut.0);
             self.stage_rows(cut)?;
         }
         let before = self.engine.usage().work;
@@ -303,7 +302,6 @@ impl Task {
             engine.share(view.0, &rows);
         }
         input.public_cuts.extract_if(..=cut, |_, _| true).for_each(drop);
-        engine.advance_public(cut.0);
         self.stage_rows(cut)?;
         let Task { engine, input, output, .. } = self;
         while let Some(QueryStart { query, compiled, .. }) = input.starts.pop_front_if(|start| start.cut <= cut) {
@@ -318,8 +316,9 @@ impl Task {
         Ok(self.staged)
     }
 
-    /// Stages the tenant's own rows up to a cut.
+    /// Stages the changes of the views up to a cut.
     fn stage_rows(&mut self, cut: Cut) -> io::Result<()> {
+        self.engine.advance_public(cut.0);
         for (view, changes) in &mut self.input.changes {
             let mut lists = Vec::new();
             changes.drain_through(cut, |changes| {
