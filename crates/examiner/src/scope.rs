@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use cutwater_datalog::{
     Plan,
     plan::{Column, Constant, Relation, RelationId},
-    provenance::{RankedRows, Rules, Tables},
+    provenance::{RankedRows, Restriction, Rules, Tables},
 };
 use cutwater_engine::{Budget, OverBudget, evaluate_ranked};
 use cutwater_protocol::examine::Failure;
-use cutwater_rows::{Changes, Sign, Tally, Value};
+use cutwater_rows::{Changes, Row, Sign, Tally, Value};
 use cutwater_topology::{Audience, Network, Output, ProgramId, Quota, QuotaExceeded, Shard};
 
 use crate::task::{Cluster, Wanted};
@@ -45,11 +45,11 @@ impl<'n> Scope<'n> {
         let rules = Rules::of_query(text, &|name| Some(&find(name)?.columns)).map_err(|_| Failure::Gone)?;
         let input = |relation: &Relation| {
             let view = find(&relation.name).expect("an input is a view");
-            let owner = match view.audience {
+            let having = match view.audience {
                 Audience::Tenant { column } if tenant != Shard::OPERATOR => Some((column, tenant)),
                 _ => None,
             };
-            (relation.name.clone(), view.from.iter().map(|&output| Wanted { output, owner }).collect())
+            (relation.name.clone(), view.from.iter().map(|&output| Wanted { output, having }).collect())
         };
         let inputs = rules.relations().iter().filter(|relation| relation.input).map(input).collect();
         let budget = budget(network, tenant);
@@ -60,7 +60,7 @@ impl<'n> Scope<'n> {
         let program = &network.programs[&id];
         let rules = Rules::of_program(network.definition.rules_of(&program.name)).expect("rules that have compiled");
         let input = |(input, from): &(RelationId, Vec<Output>)| {
-            let wanted = from.iter().map(|&output| Wanted { output, owner: None });
+            let wanted = from.iter().map(|&output| Wanted { output, having: None });
             (program.plan.relations[input.0].name.clone(), wanted.collect())
         };
         // An examiner is one process, so it has the memory of one worker: that of all may be more than its host has.
@@ -74,17 +74,24 @@ impl<'n> Scope<'n> {
         find_relation(self.rules.relations(), name, owner).map(|(_, relation)| relation)
     }
 
-    /// Loads what these relations depend on, and evaluates them.
-    pub async fn evaluate(&self, cluster: &Cluster, relations: &[&str]) -> Result<Evaluated, Failure> {
+    /// Loads what these relations depend on, less what the restrictions leave out, and evaluates them.
+    pub async fn evaluate(
+        &self,
+        cluster: &Cluster,
+        relations: &[&str],
+        restrictions: &[Restriction<'_>],
+    ) -> Result<Evaluated, Failure> {
         let plan = self.rules.plan(relations.iter().copied());
         let plan = plan.map_err(|errors| Failure::TooLarge(errors.0[0].message.clone()))?;
-        let wanted = Vec::from_iter(plan.inputs().flat_map(|(_, input)| self.inputs[&input.name].clone()));
+        let on = |name: &str| Vec::from_iter(restrictions.iter().filter(|it| it.input == name));
+        let wanted = |name: &str| Vec::from_iter(self.inputs[name].iter().map(|&all| narrow(all, &on(name))));
         tracing::debug!(?relations, "loading");
-        let loaded = cluster.load(wanted).await;
+        let loaded = cluster.load(Vec::from_iter(plan.inputs().flat_map(|(_, input)| wanted(&input.name)))).await;
         tracing::debug!(bytes = loaded.values().map(Changes::size).sum::<usize>(), "evaluating");
         let (mut origins, mut inputs) = (BTreeMap::new(), Vec::new());
         for (id, Relation { name, .. }) in plan.inputs() {
-            let from = Vec::from_iter(self.inputs[name].iter().map(|wanted| (wanted.output, loaded[wanted].clone())));
+            let restricted = |wanted: &Wanted| (wanted.output, restrict(&loaded[wanted], &on(name)));
+            let from = Vec::from_iter(wanted(name).iter().map(restricted));
             inputs.push((id, union(from.iter().map(|(_, rows)| rows))));
             origins.insert(name.clone(), from);
         }
@@ -121,6 +128,19 @@ impl Evaluated {
 pub(crate) fn budget(network: &Network, tenant: &str) -> Budget {
     let quotas = network.quotas.of(tenant);
     Budget { rows: quotas.rows, bytes: quotas.memory, work: quotas.work }
+}
+
+/// A publisher can select by one symbol. If that is not needed for the tenant's name, it is the last that is given, as
+/// columns tend to go from the general to the particular.
+fn narrow<'a>(wanted: Wanted<'a>, restrictions: &[&Restriction<'a>]) -> Wanted<'a> {
+    let symbol =
+        |it: &&Restriction<'a>| if let Constant::Symbol(text) = it.value { Some((it.column, &**text)) } else { None };
+    Wanted { having: wanted.having.or(restrictions.iter().filter_map(symbol).max()), ..wanted }
+}
+
+fn restrict(rows: &Changes, restrictions: &[&Restriction]) -> Changes {
+    let meets = |row: Row, it: &Restriction| row.values().nth(it.column) == Some(it.value.value());
+    if restrictions.is_empty() { rows.clone() } else { rows.filter(|row| restrictions.iter().all(|it| meets(row, it))) }
 }
 
 /// Each row of some sets, once.

@@ -28,13 +28,13 @@ pub(crate) async fn show(cluster: &Cluster, node: &str, name: &str) -> Result<Ve
     let output = program.plan.outputs().find(|(_, output)| output.name == name).map(|(relation, _)| relation.0);
     let rows = match output {
         Some(relation) => published(cluster, Output { publisher: Publisher::Program(id), relation }).await,
-        None => scope.evaluate(cluster, &[name]).await?.rows(name),
+        None => scope.evaluate(cluster, &[name], &[]).await?.rows(name),
     };
     Ok(document(cluster, &program.sources, &declared.columns, &rows))
 }
 
 async fn published(cluster: &Cluster, output: Output) -> Changes {
-    cluster.load([Wanted { output, owner: None }]).await.into_values().next().expect("the rows that were asked for")
+    cluster.load([Wanted { output, having: None }]).await.into_values().next().expect("the rows that were asked for")
 }
 
 fn document(cluster: &Cluster, sources: &[SourceId], columns: &[Column], rows: &Changes) -> Vec<u8> {

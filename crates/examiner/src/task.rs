@@ -87,11 +87,11 @@ fn lock(exchange: &Mutex<Exchange>) -> std::sync::MutexGuard<'_, Exchange> {
     exchange.lock().expect("a panic ends the process")
 }
 
-/// Some rows of a stream: all of a relation, or those that have a tenant's name in a column.
+/// Some rows of a stream: all of a relation, or those that have a symbol, such as a tenant's name, in a column.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Wanted<'t> {
     pub output: Output,
-    pub owner: Option<(usize, &'t str)>,
+    pub having: Option<(usize, &'t str)>,
 }
 
 /// The cluster at one cut, as an examination sees it.
@@ -105,9 +105,9 @@ impl Cluster {
     /// The rows of each, as inserts.
     pub async fn load<'t>(&self, wanted: impl IntoIterator<Item = Wanted<'t>>) -> BTreeMap<Wanted<'t>, Changes> {
         let mut loaded = BTreeMap::from_iter(wanted.into_iter().map(|wanted| (wanted, Changes::default())));
-        let selection = |(label, Wanted { output, owner }): (usize, &Wanted)| {
-            // A shard so small that it has hardly another tenant.
-            let tenants = owner.map(|(column, tenant)| (column, Shard::of(tenant.as_bytes(), u32::MAX)));
+        let selection = |(label, Wanted { output, having }): (usize, &Wanted)| {
+            // A shard so small that it has hardly another symbol.
+            let tenants = having.map(|(column, symbol)| (column, Shard::of(symbol.as_bytes(), u32::MAX)));
             (output.publisher, Selection { tenants, ..Selection::all(output.relation, label) })
         };
         if loaded.is_empty() {
@@ -120,9 +120,9 @@ impl Cluster {
         let mut lists = vec![ChangesBuilder::default(); loaded.len()];
         parts.into_iter().for_each(|(label, part)| lists[label].append(&part));
         for ((wanted, rows), mut list) in loaded.iter_mut().zip(lists) {
-            *rows = match wanted.owner {
-                Some((column, tenant)) => {
-                    list.finish().filter(|row| row.values().nth(column) == Some(Value::from(tenant)))
+            *rows = match wanted.having {
+                Some((column, symbol)) => {
+                    list.finish().filter(|row| row.values().nth(column) == Some(Value::from(symbol)))
                 }
                 None => list.finish(),
             };

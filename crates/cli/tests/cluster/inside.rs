@@ -219,11 +219,11 @@ fn no_explanation_gives_a_tenant_a_row_a_rule_or_a_name_that_is_not_its_own() {
 #[test]
 fn an_explanation_is_held_to_its_tenants_quota() {
     let cluster = start(&[], "[quotas.small]\nwork = 20000");
-    let wide =
-        |client: &Client| client.add_query("wide", ".decl answer(a: number) .output answer answer(b) :- far(_, _, b).");
+    let text = ".decl answer(a: number) .output answer answer(b + 0) :- far(_, _, b).";
+    let wide = |client: &Client| client.add_query("wide", text);
     let [small, acme] = ["tenant:small", "tenant:acme"].map(|subject| cluster.client(subject, &GATEWAYS));
     wide(&small).and(wide(&acme)).unwrap();
-    // Each cut is well within the quota, and all of them together are not.
+    // Each cut is well within the quota, and all of them together are not. The sum keeps the explanation from skipping rows.
     for from in 0..200 {
         write(&cluster, json!({"insert": {"edge": [["small", from, from + 1], ["acme", from, from + 1]]}}));
     }

@@ -13,12 +13,14 @@
 
 mod index;
 mod search;
+mod slice;
 mod step;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_rows::Changes;
 pub use search::OutOfWork;
+pub use slice::Restriction;
 pub use step::{Aggregation, Derivation, Pattern, Premise, Prover, Step};
 
 use crate::{

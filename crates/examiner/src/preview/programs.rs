@@ -24,7 +24,7 @@ impl Relations {
             Publisher::Cuts | Publisher::Registry => unreachable!("no input is a built-in log"),
         };
         let missing = outputs.into_iter().filter(is_published).filter(|output| !self.0.contains_key(output));
-        let missing = Vec::from_iter(missing.map(|&output| Wanted { output, owner: None }));
+        let missing = Vec::from_iter(missing.map(|&output| Wanted { output, having: None }));
         self.0.extend(cluster.load(missing).await.into_iter().map(|(wanted, rows)| (wanted.output, vec![rows])));
     }
 

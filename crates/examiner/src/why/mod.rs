@@ -104,8 +104,9 @@ struct Explainer<'c> {
 impl Explainer<'_> {
     /// Explains all the rows that are wanted of a query or a program, down to its inputs.
     async fn explain(&mut self, place: Place, scope: &Scope<'_>) -> Result<(), Failure> {
-        let relations = self.tree.wanted_relations(place);
-        let evaluated = scope.evaluate(self.cluster, &Vec::from_iter(relations.iter().map(String::as_str))).await?;
+        let relations = Vec::from_iter(BTreeSet::from_iter(self.tree.goals(place).map(|goal| &*goal.relation)));
+        let goals = Vec::from_iter(self.tree.goals(place).map(|goal| (&*goal.relation, &*goal.row)));
+        let evaluated = scope.evaluate(self.cluster, &relations, &scope.rules.restrictions(&goals)).await?;
         let given = self.prove(place, scope, &evaluated)?;
         let network = &self.cluster.network;
         for (input, goals) in given {

@@ -82,8 +82,8 @@ impl<'n> Tree<'n> {
         open.next().map(|(&place, _)| place).filter(|_| !self.is_full())
     }
 
-    pub fn wanted_relations(&self, place: Place) -> BTreeSet<String> {
-        self.goals[&place].iter().map(|goal| goal.relation.clone()).collect()
+    pub fn goals(&self, place: Place) -> impl Iterator<Item = &Goal> {
+        self.goals[&place].iter()
     }
 
     /// The oldest goal of a place, unless the tree is full.
