@@ -1,0 +1,55 @@
+# Explanations and previews are evaluated again, on an examiner
+
+**The problem.** A user wants to know why a row is in an answer, at any kept cut, and what a change of rules would do to every answer. Neither may
+cost anything while nobody asks, nor delay a diff.
+
+## Where the derivation comes from
+
+| | keep provenance in the live evaluators | ask the live evaluators | evaluate again (**chosen**) |
+|---|---|---|---|
+| as in | Soufflé's `-t explain` | | Soufflé's proof trees, built on demand |
+| steady cost | a rule and a height with every row | none | none |
+| earlier cuts, so deleted rows | no | no | all since the floor |
+| obstacle | | they store only the columns and outputs that they need, and would stop for it | each question loads its inputs |
+
+Only the last was built. The streams already hold every cut since the floor, and all else is a pure function of them. An *examiner* loads one program's inputs
+at the cut, evaluates it with ranks, searches backwards for an instance of a rule, and goes on upstream. A source keeps no position with its rows, so the
+transaction that wrote a fact is found by reading its log backwards.
+
+## Loading too much
+
+The first version evaluated each program over all its inputs. In the reference workload one tenant has 2.25 million rows in each of three relations, and
+every neighbour's explanation paid for them. These runs were on a machine shared with builds, at a load average of 50 to 95 on 32 cores, so only
+their proportions mean anything. Each explains random rows of `quarantine`, through 10 programs, under traffic.
+
+| | scale | median | longest | the examiner's memory |
+|---|---|---|---|---|
+| all inputs (beside a preview) | 0.3 | 4.1 s | 5.9 s | |
+| inputs filtered at the examiner | 1 | 1.8 s | 18.9 s | 459 MiB |
+| and selected at the publishers (**chosen**) | 1 | 1.6 s | 5.2 s | 40 MiB |
+
+The guess was that evaluating was the cost. Once the inputs were filtered it took 0.1 s, and loading 173 MB still took over 4 s for each of two programs: the reader
+counts every row of a snapshot. But a publisher could already select one tenant's rows by a column, and that serves for any symbol.
+
+The filter is selection pushing, in `datalog/src/provenance/slice.rs`. Magic sets would also restrict `routing`, whose recursion changes its binding, but they
+rewrite the rules, and the search would then have to see through that. The first filter kept the rows with *any* of the goals' values. One value for each column is
+less general, and is what a publisher can do.
+
+## A gateway that has missed a commit
+
+A gateway took a cut's revision from its own catalog. If that was older than the commit, it explained a cut of the new revision by the old rules, whose programs
+were still running. Now it asks the registry for the catalog's version after it has settled the cut, and waits for that. A test stops `up` between the staging and the commit.
+
+## Preview
+
+| | stage the revision, and never commit it | evaluate on an examiner (**chosen**) |
+|---|---|---|
+| changes the cluster | its catalog, and up to 560 processes; no `apply` meanwhile | nothing |
+| the answers' differences | a second evaluation inside the query evaluators, beside the diffs | on the examiner |
+| time | that of an `apply` | all rebuilt programs in turn, on one thread |
+
+The examiner uses the evaluators of production: `DeltaRules` within each program's `memory`, and for each tenant whose views differ a `Tenant` that takes the
+difference as one commit. So it also finds runaways, and queries that would outgrow a quota.
+
+At scale 1, without traffic, the revision `arms` rebuilds 220 programs. Its preview took 16 CPU seconds and 590 MiB, and named 7,102 of the 30,000 answers. All
+30,000 were then read before and after the real `apply`: the same 7,102 had changed, each by the counts that it gave.
