@@ -120,7 +120,7 @@ fn an_explanation_has_the_rules_of_its_cuts_revision() {
 fn a_gateway_that_has_missed_a_commit_explains_nothing_by_the_old_rules() {
     const WAITED_FOR: [&str; 2] = ["query-operator-0", "query-operator-1"];
     let cluster = start(&[], "");
-    let (acme, operator) = (cluster.client("tenant:acme", &GATEWAYS), cluster.client("operator", &GATEWAYS[..1]));
+    let (acme, operator) = (cluster.client("tenant:acme", &GATEWAYS[..1]), cluster.client("operator", &GATEWAYS));
     let before = write(&cluster, json!({"insert": {"edge": [["acme", 1, 2], ["acme", 2, 3], ["acme", 3, 4]]}}));
     let mut watch = acme.watch(&["hops"], Start::After(before));
 
@@ -134,7 +134,8 @@ fn a_gateway_that_has_missed_a_commit_explains_nothing_by_the_old_rules() {
     cluster.signal(&WAITED_FOR, Signal::CONT);
     let cursor = Some(next_diff(&mut watch).cursor);
     let ask = |client: &Client| quotes(client, Why { cursor: cursor.clone(), ..row(json!([1, 3])) }, TWO_HOPS);
-    let meanwhile = ask(&cluster.client("operator", &GATEWAYS[..1]).with_timeout(Duration::ZERO));
+    // The watch has told its own gateway the cut's revision.
+    let meanwhile = ask(&cluster.client("operator", &GATEWAYS[1..]).with_timeout(Duration::ZERO));
     cluster.signal_up(Signal::CONT);
     assert!(matches!(meanwhile, Err(Error::Unavailable { .. })), "{meanwhile:?}");
     assert_eq!(ask(&operator).unwrap(), (2, true));
