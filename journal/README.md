@@ -120,6 +120,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [How the language and its evaluators were checked](checking-the-language.md)
 - [Judging large writes and cuts with a small model](large-trial.md)
 - [Testing rules, and profiling them](tests-and-profiles.md)
+- [The audit applies revisions](auditing-revisions.md)
 - [Planting every case](planting-every-case.md)
 
 ## The code

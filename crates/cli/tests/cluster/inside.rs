@@ -42,7 +42,8 @@ fn refusal(outcome: Result<Explanation, Error>) -> (u16, ErrorCode, String) {
 fn the_command_draws_a_shortest_derivation_down_to_the_transactions() {
     let cluster = start(&[], "");
     write(&cluster, json!({"insert": {"edge": [["acme", 1, 2], ["acme", 2, 3], ["acme", 3, 4]]}}));
-    write(&cluster, json!({"insert": {"edge": [["acme", 4, 1], ["acme", 2, 4]]}}));
+    // A cycle, a shortcut, and another tenant's row where the negation looks.
+    write(&cluster, json!({"insert": {"edge": [["acme", 4, 1], ["acme", 2, 4], ["globex", 1, 4]]}}));
     let tree = printed(&mut cluster.command(&["why", "hops", "1, 4", "--tenant", "acme"]));
     let expected = "\
 answer(1, 4)
