@@ -184,9 +184,14 @@ fn a_watch_finishes_its_event_at_the_old_evaluator_and_goes_on_at_the_new() {
 }
 
 #[test]
-fn a_watch_that_is_still_within_its_event_when_the_old_evaluator_stops_is_interrupted() {
+fn a_watch_that_is_still_within_its_event_when_the_old_evaluator_is_dropped_is_interrupted() {
     within_an_event(async |cluster, exchange, first| {
+        // The gateway hears of it before the evaluator's host does, so no link breaks.
+        let old = hosts_of(cluster, |kind| kind.shards() == Some(1));
+        cluster.wait(Duration::MAX, || (cluster.catalog().layout.shards == 3).then_some(())).await;
+        old.iter().for_each(|host| cluster.world().pause(supervisor_of(index_of(host))));
         settle(cluster).await;
+        cluster.sleep(5 * SECOND).await;
         assert!(is_inconclusive(&finish(exchange, first).await.unwrap_err()));
     });
 }
@@ -195,7 +200,7 @@ fn a_watch_that_is_still_within_its_event_when_the_old_evaluator_stops_is_interr
 fn within_an_event(then: impl AsyncFnOnce(&Cluster, &Exchange, Piece)) {
     let views = vec![View { from: vec![(0, 0)], public: true }];
     let spec = RandomNetwork { sources: 1, views, ..RandomNetwork::default() };
-    let cluster = &start(18, spec, 3);
+    let cluster = &start(18, spec, 9);
     fail_on_timeout(cluster, "a watch neither goes on nor ends");
     let story = async {
         let text = ".decl answer(a: symbol) .output answer answer(a) :- v0(_, a, _).".into();
