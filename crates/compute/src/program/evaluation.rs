@@ -1,6 +1,9 @@
 //! What a program's node asks of whatever evaluates its cuts: a `runner` of delta rules, or one `worker` of a dataflow.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU32, Ordering::Relaxed},
+};
 
 use cutwater_datalog::{plan::RelationId, profile::Profile};
 use cutwater_engine::{Exhausted, Parallelism, Part, parallel_map};
@@ -85,14 +88,17 @@ pub(super) struct Steps {
     /// A step is large from this size on.
     pub(super) bytes: usize,
     pub(super) parallelism: Parallelism,
-    /// By relation, if shards read it.
-    pub(super) shardings: Arc<[Option<Sharding>]>,
+    /// By relation, the column that names the tenant, if shards read it.
+    pub(super) tenant_columns: Arc<[Option<usize>]>,
+    /// How many shards there are now. A result that was divided for another number costs its readers only time.
+    pub(super) shards: Arc<AtomicU32>,
 }
 
 impl Steps {
     /// Compresses the rows of each relation a step's worth at a time, with a thread for each. Much less is left plain.
     pub(super) fn compress(&self, parts: Vec<Part>) -> Vec<Output> {
-        let &Steps { bytes: step_bytes, parallelism, ref shardings } = self;
+        let &Steps { bytes: step_bytes, parallelism, ref tenant_columns, .. } = self;
+        let shards = self.shards.load(Relaxed);
         let size = |lists: &[Changes]| lists.iter().map(Changes::size).sum::<usize>();
         // An end is `None`.
         let (mut groups, mut bytes) = (Vec::<Option<(RelationId, Vec<Changes>)>>::new(), 0);
@@ -111,7 +117,9 @@ impl Steps {
             let Some((relation, lists)) = group else { return vec![Output::End] };
             let payloads = match size(&lists) < step_bytes / COMPRESSED_SHARE {
                 true => lists.into_iter().map(Payload::from).collect(),
-                false => Payload::compress(&lists, shardings[relation.0]),
+                false => {
+                    Payload::compress(&lists, tenant_columns[relation.0].map(|column| Sharding { column, shards }))
+                }
             };
             payloads.into_iter().map(|rows| Output::Rows(relation, rows)).collect()
         });

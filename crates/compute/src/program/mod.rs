@@ -30,7 +30,7 @@ use cutwater_protocol::{
 };
 use cutwater_rows::Partition;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service};
-use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Selection, Sharding, Stream};
+use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Selection, Stream};
 use cutwater_topology::{Audience, Catalog, Layout, Network, NodeKind, Program, Publisher, Span};
 
 use self::{
@@ -112,9 +112,9 @@ impl ProgramNode {
         let mut outlet = Outlet::default();
         outlet.offer(publisher, stream);
         let parallelism = Parallelism::new(network.limits.large_step_work);
-        let shardings =
-            (0..program.plan.relations.len()).map(|relation| sharding(network, layout, publisher, relation));
-        let steps = Steps { bytes: STEP_BYTES, parallelism, shardings: shardings.collect() };
+        let tenant_columns =
+            (0..program.plan.relations.len()).map(|it| tenant_column(network, publisher, it)).collect();
+        let steps = Steps { bytes: STEP_BYTES, parallelism, tenant_columns, shards: Arc::new(layout.shards.into()) };
         let setup = Setup { inputs: inputs(&program, layout, me), kind, program, steps };
         Ok(ProgramNode {
             publisher,
@@ -267,11 +267,11 @@ impl ProgramNode {
     }
 }
 
-/// How the shards divide a relation, if a view shows each tenant its own rows of it.
-fn sharding(network: &Network, layout: &Layout, publisher: Publisher, relation: usize) -> Option<Sharding> {
+/// The column by which the shards divide a relation, if a view shows each tenant its own rows of it.
+fn tenant_column(network: &Network, publisher: Publisher, relation: usize) -> Option<usize> {
     let output = cutwater_topology::Output { publisher, relation };
     network.views.values().filter(|view| view.from.contains(&output)).find_map(|view| match view.audience {
-        Audience::Tenant { column } => Some(Sharding { column, shards: layout.shards }),
+        Audience::Tenant { column } => Some(column),
         _ => None,
     })
 }

@@ -4,7 +4,7 @@
 //! One that a revision has replaced stops at that revision's first cut, and frees its evaluator. Until the floor is there it
 //! still serves its stream, to whoever replays from the floor.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use cutwater_protocol::{
     Cut, Epoch,
@@ -50,6 +50,7 @@ impl ProgramNode {
 
 impl Reconfigure for ProgramNode {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
+        self.setup.steps.shards.store(catalog.layout.shards, Relaxed);
         // Its supervisor is about to stop a node that the catalog lacks.
         if let Publisher::Program(program) = self.publisher
             && catalog.program(program).is_some()

@@ -299,6 +299,7 @@ impl Catalog {
         let (old, new) = (earlier.span(program), self.span(program));
         (old.until, old.is_staged) != (new.until, new.is_staged)
             || self.format != earlier.format
+            || self.layout.shards != earlier.layout.shards
             || earlier.layout.iter().any(has_moved)
     }
 
