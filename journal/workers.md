@@ -79,3 +79,11 @@ and results that leave before their cut is complete.
 ## The audit
 `--faults all --hosts 3`, at scale 0.02 with its storm, for 280 s, with three workers for each of the storm's programs. It passed with seed 231 (20 faults,
 78 cuts judged by the oracle), and the original audit passed with seed 232 (20 faults, 99 cuts).
+
+Those two ran before links between workers lost their timeout. A third, after it, gave *every* program two workers and applied four revisions among the faults.
+It passed too (seed 233, 19 faults, 51 cuts), but with a p99 of 94 s: its 800 processes ran on a machine with a load of 200, and the writers fell behind. Under
+that load, a stopped arm was caught up with in 32 s with workers everywhere and in 0.4 s with none. At about half that load, the one with workers took 0.3 s.
+
+## `sg/g2k` is where it was
+The [gap to FlowLog on eight cores](parallel-writes.md#what-was-measured) was not closed. In one profile on a busy machine, three threads or fewer ran for a third of
+the time: a twentieth of the whole in freeing memory, as much in adding chains to indexes, and most of the rest in the phases of `table/bulk.rs`.
