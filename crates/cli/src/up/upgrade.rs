@@ -43,3 +43,39 @@ pub fn check_format(format: u32, Build { version, formats }: &Build) -> Result<(
         ),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cutwater_runtime::Formats;
+    use cutwater_topology::{Definition, Layout, Network, Placement};
+
+    use super::*;
+
+    #[test]
+    fn another_build_takes_the_digest_and_the_format_from_the_folder() {
+        let build = |max: u32| Build { version: max.to_string(), formats: Formats { min: max - 1, max } };
+        let definition = Definition::new("[sources.s]\nschema = 's.dl'", [("s.dl", ".decl r(x: number)")]);
+        let network = Network::check(&definition).unwrap();
+        let hosts = ["a", "b", "c"].map(|name| name.parse().unwrap()).into();
+        let layout = Layout::plan(&network, &Placement { hosts, ..Placement::default() }).unwrap();
+        let first = Catalog::first(network, layout.clone());
+        let record = ClusterRecord {
+            format: 8,
+            definition,
+            layout,
+            host: "a".into(),
+            secret_file: "secret".into(),
+            tls: false,
+            retention: None,
+            plan: Some(Plan { planner: build(8), cluster: [8; 32] }),
+        };
+        let agreed = |record, max| {
+            let catalog = agree(first.clone(), record, &build(max));
+            (catalog.format, catalog.cluster)
+        };
+        assert_eq!(agreed(None, 9), (9, first.cluster));
+        assert_eq!(agreed(Some(&record), 8), (8, first.cluster));
+        assert_eq!(agreed(Some(&record), 9), (8, [8; 32]));
+        assert_eq!(agreed(Some(&record), 10), (10, [8; 32]));
+    }
+}
