@@ -61,7 +61,7 @@ at once. The floor passed the end of that short gap, which counts as a diff, and
 no gap until the floor has passed all that overlap it.
 
 One seed in 5,000 then never recovered. After `trust-disk`, a trial had read a replica that was still in the earlier epoch, and succeeded at that epoch's cut 0. The cut
-log rightly ignored this, and the copy made no further trial. A trial whose snapshot is of another epoch is now made again.
+log rightly ignored this, and the copy made no further trial. A trial whose snapshot is of another epoch is now made again. No test of the suite meets that case.
 
 A trace also showed the wrong relation's size: a recursion on `cat` fills the table of symbols, and not its own. Symbols are now added to the relations that hold them.
 

@@ -45,3 +45,32 @@ The folders of the unreleased commits between are not read.
 
 Whether a compaction is worth it still goes by a snapshot's plain size. By the size of the file, compactions would have come more often, and each replays the whole state.
 One test of a full disk then failed, as its answer of zeros took no room any more. The tests' padding is now random, or others would have become easier unnoticed.
+
+All the logs' snapshots after 20 s of traffic at scale 0.05, with seed 7 and a retention of 5 s, one run each. The time that compressing takes was not measured.
+It is spent on the compaction's thread.
+
+| workload | format 5 | format 6 |
+|---|---|---|
+| `tessellate` | 7.2 MB in 43 files | 3.1 MB in 42 |
+| `ledger` | 19.0 MB in 45 | 11.1 MB in 45 |
+
+## With real binaries
+
+The suite's earlier build is this one under `--max-format 5`. These trials had e77be3e instead, which has the gate, calls itself 0.1.0, and has no code for format 6.
+
+- **The suite's test** passed with it as `EARLIER_BINARY`.
+- **The audit** ran on three hosts, with the reference workload at scale 0.02 for 130 s, a retention of 20 s, and unoptimized builds on a crowded machine. The hosts went
+  over to c799c88 one at a time, 25 s apart. That build's digest had been altered, as another compiler's would be. Every check held, with 24,615 acknowledgements,
+  26,140 events and 23 cuts judged by the oracle. One request got a `503`, the slowest write took 211 ms, and the slowest diff 414 ms. The catalog went into the registry
+  as the first host came back, and format 6 came into force 3 s after the last had been stopped.
+- An attempt before that was set up wrongly. All three hosts changed at once, and the audit had not been told the retention, so its check of the log failed at the
+  entries that had expired. Its other checks held.
+- **Folders** that the binaries of 0eeeddd and 3f52bfe had just written were opened, and served the same facts, queries and cursors. The second is now `format4.tar.gz`.
+- **The way back.** On a folder of format 6, all three old binaries exited with status 1, and the logs' files were the same byte for byte. With `cluster.json` edited
+  to say 5, the log servers of e77be3e stopped at the first snapshot, and removed none.
+
+## What is left
+
+- Nothing pins the messages. Only the test with a real earlier binary, before a release, notices one that has changed without a new format.
+- Formats 5 and 6 differ only in snapshots, on disk, between replicas and in backups. No other message has two forms yet.
+- The simulation runs one build. The gate's decision has unit tests, and the rest is tried on real processes.
