@@ -14,7 +14,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [An independent check of batches, encrypted links and keys](an-independent-check.md)
 - [What failures cost at the full load](failures-at-full-load.md)
 - [What showed on 400 machines, and what would limit 1,000](a-thousand-machines.md)
-- [From a hundred machines to a thousand](hundred-to-thousand.md)
+- [Scaling from 102 machines to 399](scaling-runs.md)
 
 ## Logs and cuts
 

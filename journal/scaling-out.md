@@ -1,9 +1,9 @@
 # Scaling out: fewer messages for each host, and placement by cost
 
 ## The problem
-387 hosts had carried less than 102, and [four things were foreseen](a-thousand-machines.md#on-paper) to stop 1,000. Two were mended elsewhere: a large cut is
-[divided by shard once](compressed-results.md), and [slow nodes are left](slow-nodes.md). This entry has the other two, and placement.
-The changes were not timed one by one. The counts here follow from the code, and [the runs](hundred-to-thousand.md) are of all together.
+387 hosts had carried less than 102, and [several things were foreseen](a-thousand-machines.md#on-paper) to stop 1,000. Two were mended elsewhere: a large cut is
+[divided by shard once](compressed-results.md), and [slow nodes are left](slow-nodes.md). This entry has the rest.
+The changes were not timed one by one. The counts here follow from the code, and [the runs](scaling-runs.md) are of all together.
 
 ## Log servers talk only to those that need it
 Each log server sent gossip to every other, ten times a second. Only two kinds of peer use it: the other replicas of its logs, and the cut log's three,
@@ -44,4 +44,4 @@ The cost leaves out what the kernel spends on a node's packets outside its threa
 
 ## Gateways in proportion
 There was a gateway for five hosts up to 18, and then one for ten. At scale 8 on 102 hosts their hosts were as busy as any (0.8 of a core at the median, against 0.6 for programs
-and evaluators). With 40 for 400 hosts, four times the machines could then have carried little more than twice the load. It is now one for five throughout.
+and evaluators). With 40 for 400 hosts, four times the machines could then have carried little more than twice the load. It is now one for five throughout, and [gateways are still the busiest](scaling-runs.md#the-highest-scale).
