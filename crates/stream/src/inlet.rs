@@ -289,13 +289,13 @@ impl Inlet {
         Some(Delta { cut, changes: changes.into_iter().map(|(label, rows)| (label, rows.into_changes())).collect() })
     }
 
-    /// In place of [`Inlet::release`]: the same deltas, but the rows of a large one as they come, and as they were sent.
-    pub fn release_early(&mut self) -> Option<Arrival> {
+    /// In place of [`Inlet::release_through`]: the same deltas, but the rows of a large one as they come, and as they were sent.
+    pub fn release_early(&mut self, limit: Cut) -> Option<Arrival> {
         self.takes_arrivals = true;
         if std::mem::take(&mut self.withdrawn) {
             return Some(Arrival::Withdrawn);
         }
-        if let Some(delta) = self.release_cut(Cut(u64::MAX)) {
+        if let Some(delta) = self.release_cut(limit) {
             return Some(Arrival::Cut(delta));
         }
         self.multiplexer.release_early().map(|chunk| Arrival::Rows(chunk.relation, chunk.changes))

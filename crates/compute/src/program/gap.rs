@@ -158,7 +158,8 @@ impl ProgramNode {
         Ok(AGAIN)
     }
 
-    /// Waits for a gap to be logged. If the other copies go on instead, it starts again once the floor has passed it.
+    /// Waits for a gap to be logged. If the other copies go on instead, it starts again once the floor has passed it,
+    /// or at once if it has been replaced before it.
     pub(super) fn await_gap(&mut self, io: &mut dyn Io) -> Result<Pending, Fatal> {
         let State::Failed { failure: Failure { cut: failed, .. }, .. } = self.state else { unreachable!() };
         while self.release().is_some() {}
@@ -166,7 +167,7 @@ impl ProgramNode {
         let gap = self.own_gaps.gaps().and_then(|gaps| gaps.first_within(self.cut.map_or(failed, Cut::next)));
         match gap.filter(|&gap| gap <= failed && Some(gap) <= self.inlet.released()) {
             Some(gap) => self.enter_gap(io, gap),
-            None if self.floor() > failed => Ok(self.start_again(io)),
+            None if self.floor() > failed || self.last_cut() < failed => Ok(self.start_again(io)),
             None => Ok(Pending { is_behind: false, deadline: Instant::NEVER }),
         }
     }
@@ -294,7 +295,9 @@ enum Outcome {
 impl Trial {
     fn poll(&mut self, io: &mut dyn Io, group: &mut Group) -> Result<Outcome, Fatal> {
         if let Some(mut inlet) = self.inlet.take() {
-            let Some(snapshot) = group.admits(io, &mut inlet, None).then(|| inlet.release_early()).flatten() else {
+            let Some(snapshot) =
+                group.admits(io, &mut inlet, None).then(|| inlet.release_early(Cut(u64::MAX))).flatten()
+            else {
                 return Ok(Outcome::Pending(self.inlet.insert(inlet).poll(io)));
             };
             inlet.close(io);

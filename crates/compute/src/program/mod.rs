@@ -193,8 +193,12 @@ impl ProgramNode {
 
     /// What the inlet has next. Nothing is taken before the program's gaps are known.
     fn release(&mut self) -> Option<Arrival> {
-        self.own_gaps.of(self.inlet.epoch()?)?;
-        let arrival = self.inlet.release_early()?;
+        let notice = self.own_gaps.of(self.inlet.epoch()?)?;
+        // An open gap may have ended since the notice, and before the cut at which the copy loads.
+        if notice.gaps.is_open() && self.inlet.start().is_some_and(|start| start.wanted > notice.cut) {
+            return None;
+        }
+        let arrival = self.inlet.release_early(self.last_cut())?;
         if let Arrival::Cut(Delta { cut, changes }) = &arrival
             && !changes.is_empty()
         {

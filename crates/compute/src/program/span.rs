@@ -24,6 +24,11 @@ impl ProgramNode {
         }
     }
 
+    /// The last cut that it is to evaluate.
+    pub(super) fn last_cut(&self) -> Cut {
+        self.span.until.filter(|&(epoch, _)| Some(epoch) == self.inlet.epoch()).map_or(Cut(u64::MAX), |(_, cut)| cut)
+    }
+
     /// The last cut of its stream, if nobody needs a later one of any worker. So a copy that starts with that loads nothing.
     pub(super) fn end_of_span(&mut self, io: &mut dyn Io) -> Option<(Epoch, Cut)> {
         let until = self.span.until?;

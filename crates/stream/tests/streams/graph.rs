@@ -206,7 +206,7 @@ impl Relay {
     fn release(&mut self) -> Option<Delta> {
         let Some(early) = &mut self.early else { return self.inlet.release() };
         loop {
-            match self.inlet.release_early()? {
+            match self.inlet.release_early(Cut(u64::MAX))? {
                 Arrival::Rows(label, changes) => early.push((label, changes.into_changes())),
                 Arrival::Withdrawn => early.clear(),
                 Arrival::Cut(Delta { cut, changes }) => {
