@@ -139,6 +139,12 @@ impl Inlet {
         }
     }
 
+    /// The same inlet, for a reader that adds up all rows: its snapshot may have deletes that cancel inserts.
+    pub fn summed(mut self) -> Self {
+        self.multiplexer.is_summed = true;
+        self
+    }
+
     /// Before the first release, and once every input has begun: where the snapshot can be.
     pub fn start(&self) -> Option<Start> {
         let (earliest, wanted) = self.multiplexer.start()?;

@@ -27,6 +27,8 @@ const WINDOW_BYTES: usize = cutwater_runtime::kib(256);
 pub(crate) struct Multiplexer {
     buffers: Vec<InputBuffer>,
     state: State,
+    /// Whether the reader adds up the rows of the snapshot itself, so that they need not be folded here.
+    pub(crate) is_summed: bool,
 }
 
 enum State {
@@ -49,6 +51,8 @@ struct InputBuffer {
     has_released_early: bool,
     /// While loading, the net effect of the chunks up to the start, by relation.
     folded: BTreeMap<usize, Tally>,
+    /// And those that need no folding: a snapshot that no delta has followed, or large cuts that the reader will add up.
+    unfolded: Vec<Chunk>,
 }
 
 impl InputBuffer {
@@ -57,18 +61,37 @@ impl InputBuffer {
         self.bytes -= chunk.weight();
         Some(chunk)
     }
+
+    /// Folding millions of rows would hold up all else that the reader's thread does, so it is avoided where it can be.
+    fn fold_through(&mut self, cut: Cut, is_summed: bool) {
+        let is_large = self.bytes > 2 * WINDOW_BYTES;
+        while let Some(chunk) = self.take_through(cut) {
+            if Some(chunk.cut) == self.since || is_summed && is_large {
+                self.unfolded.push(chunk);
+                continue;
+            }
+            let snapshot = if is_summed { Vec::new() } else { std::mem::take(&mut self.unfolded) };
+            for chunk in snapshot.into_iter().chain([chunk]) {
+                self.folded.entry(chunk.relation).or_default().add_all(&chunk.changes.into_changes());
+            }
+        }
+    }
 }
 
 impl Multiplexer {
     /// A multiplexer that releases nothing before the cut `start`.
     pub(crate) fn new(inputs: usize, start: Cut) -> Self {
-        Multiplexer { buffers: (0..inputs).map(|_| InputBuffer::default()).collect(), state: State::Loading { start } }
+        Multiplexer {
+            buffers: (0..inputs).map(|_| InputBuffer::default()).collect(),
+            state: State::Loading { start },
+            is_summed: false,
+        }
     }
 
     /// A multiplexer without a snapshot, for a reader that has all up to the cut `upper`.
     pub(crate) fn after(inputs: usize, upper: Cut) -> Self {
         let buffer = |_| InputBuffer { upper: Some(upper), ..InputBuffer::default() };
-        Multiplexer { buffers: (0..inputs).map(buffer).collect(), state: State::Flowing { upper } }
+        Multiplexer { buffers: (0..inputs).map(buffer).collect(), state: State::Flowing { upper }, is_summed: false }
     }
 
     /// The last cut that has come whole from an input.
@@ -198,17 +221,20 @@ impl Multiplexer {
     fn load(&mut self, start: Cut) -> Option<Delta<Payload>> {
         for buffer in &mut self.buffers {
             // Only whole cuts are folded, as an unfinished one may yet be rewound.
-            while let Some(chunk) = buffer.upper.and_then(|upper| buffer.take_through(upper.min(start))) {
-                buffer.folded.entry(chunk.relation).or_default().add_all(&chunk.changes.into_changes());
+            if let Some(upper) = buffer.upper {
+                buffer.fold_through(upper.min(start), self.is_summed);
             }
         }
         if self.reached() < Some(start) {
             return None;
         }
-        let folded = self.buffers.iter_mut().flat_map(|buffer| std::mem::take(&mut buffer.folded));
-        let changes =
-            folded.filter(|(_, rows)| !rows.is_empty()).map(|(relation, rows)| (relation, rows.to_changes().into()));
-        Some(Delta { cut: start, changes: changes.collect() })
+        let mut changes = Vec::new();
+        for buffer in &mut self.buffers {
+            changes.extend(std::mem::take(&mut buffer.unfolded).into_iter().map(|it| (it.relation, it.changes)));
+            let folded = std::mem::take(&mut buffer.folded).into_iter().filter(|(_, rows)| !rows.is_empty());
+            changes.extend(folded.map(|(relation, rows)| (relation, rows.to_changes().into())));
+        }
+        Some(Delta { cut: start, changes })
     }
 
     /// The last cut that every input has reached.

@@ -31,7 +31,7 @@ pub(super) struct Difference {
 
 impl Difference {
     pub(super) fn new(revision: RevisionId, from: Vec<Output>, at: Option<Cut>, inlet: Inlet) -> Self {
-        let stream = InputStream::new(inlet);
+        let stream = InputStream::new(inlet.summed());
         Difference { revision, from, at, stream, tally: Tally::default(), counting: None, target: None }
     }
 
