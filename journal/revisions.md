@@ -30,7 +30,7 @@ The second was chosen, for the last two rows. Its price is the first: in the ref
 ## What the simulation found
 
 With `--revisions`, up to two operators stage random changes and rollbacks during the faults. Three supervisors run the real protocol and are killed and paused, and each node hears
-of a catalog at a time of its own. The oracle judges each cut by the revision that the catalog gives it. The first 6,000 seeds found all of these, and no wrong row:
+of a catalog at a time of its own. The oracle judges each cut by the revision that the catalog gives it. The first 6,000 seeds or so found all of these, and no wrong row:
 
 | what went wrong | why | now |
 |---|---|---|
@@ -44,7 +44,29 @@ of a catalog at a time of its own. The oracle judges each cut by the revision th
 | A gap never ended, though a copy had been restarted with more memory. | It made a trial only once an input changed. | A copy that has not itself failed makes one. |
 | Workers stood still. | Only some knew of a gap that the floor had passed. | They start again. |
 
-Five of the nine come from stopping a replaced version early. Letting it run on would have been simpler.
+The next 9,761 seeds had three failures, of these two kinds:
+
+| what went wrong | why | now |
+|---|---|---|
+| A replaced copy stayed failed. | It had gone beyond its last cut, and run away there. | It evaluates no later one. |
+| Workers stood still. | One loaded within a gap that had ended, by an old notice. | It waits for a notice of that cut. |
+
+Six of the eleven come from stopping a replaced version early. Letting it run on would have been simpler.
+
+## At the full load
+
+On 32 cores, at aa6d7d2, with `bench/run --batch 1000 --seconds 72 --no-oracle -- --revisions one,largest,shared`. No write was refused, and every check held. In the first and
+the last run the machine's host withheld some of its processors' time.
+
+| seed | `one` | p99 meanwhile | `largest` | p99 | `shared` | p99 |
+|---|---|---|---|---|---|---|
+| 794696 | 0.8 s | 46 ms | 18.4 s | 886 ms | 25.0 s | 1,200 ms |
+| 933345 | 0.8 s | 43 ms | 12.3 s | 918 ms | 20.3 s | 820 ms |
+| 995943 | 0.8 s | 44 ms | 13.1 s | 896 ms | 24.1 s | 1,300 ms |
+
+The aims were 10 s for one program, 60 s for `shared`, and a p99 of 1 s. Both misses involve the largest tenant, and the median stayed below 0.1 s. By the code, an inlet folded every
+snapshot into a tally on its node's own thread, in one go: at each hop of the new programs, and at the evaluator, for both versions of the tenant's rows, while the shard's other tenants waited.
+Now a snapshot that no delta follows is passed on as it is, and a difference, which is added up on another thread anyway, gets its large cuts unfolded.
 
 ## The cases that the design foresaw
 
