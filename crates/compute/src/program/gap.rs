@@ -175,6 +175,9 @@ impl ProgramNode {
     pub(super) fn enter_gap(&mut self, io: &mut dyn Io, cut: Cut) -> Result<Pending, Fatal> {
         let is_own = self.own_gaps.gaps().is_some_and(|gaps| gaps.contains(cut));
         tracing::info!(%cut, is_own, "a gap begins");
+        if !is_own {
+            self.group.enter_input_gap(io, cut);
+        }
         let tried = match self.state {
             State::Failed { tried, .. } => tried,
             // A copy that has not failed here makes a trial, even if no input changes: it may have more memory than those that did.

@@ -31,6 +31,8 @@ enum Message {
     Dataflow(Bytes),
     /// Some worker has outgrown its memory, so the sender takes no more steps.
     Halt(Halt),
+    /// An input of the sender is in a gap from this cut on.
+    InputGap(Cut),
     /// Its version has been replaced, and the sender's stream has every cut that is needed of it.
     Finished,
 }
@@ -87,6 +89,7 @@ struct Statements {
     kept: Option<Cut>,
     lineage: Lineage,
     halt: Option<Halt>,
+    input_gap: Option<Cut>,
 }
 
 impl Group {
@@ -168,6 +171,17 @@ impl Group {
         self.peers.iter_mut().flatten().for_each(|peer| peer.disconnect(io));
         (self.is_formed, self.is_lost, self.has_finished) = (false, false, false);
         self.begin(EvaluationId::default());
+    }
+
+    /// Says that this worker evaluates nothing from a cut on, as an input is in a gap.
+    pub(super) fn enter_input_gap(&self, io: &mut dyn Io, cut: Cut) {
+        self.broadcast(io, &Message::InputGap(cut));
+    }
+
+    /// Hears that this worker waits for the result of a cut. The group is lost if a peer has a gap there, having read a copy with other gaps.
+    pub(super) fn awaits(&mut self, cut: Cut) {
+        let is_alone = self.statements().flatten().any(|said| said.input_gap.is_some_and(|gap| gap <= cut));
+        self.is_lost |= is_alone;
     }
 
     /// Goes on to the evaluation from the end of a gap.
@@ -333,6 +347,7 @@ impl Session {
             (Message::Start(id, start, kept), _) => _ = self.evaluations.insert(id, Statements::new(start, kept)),
             (Message::Lineage(lineage), Some((_, said))) => said.lineage = lineage,
             (Message::Halt(halt), Some((_, said))) => said.halt = Some(halt),
+            (Message::InputGap(cut), Some((_, said))) => said.input_gap = Some(cut),
             (Message::Dataflow(message), Some((&id, _))) if id == current => return Some(message),
             // It is of an evaluation that this worker has left.
             _ => {}
@@ -343,6 +358,6 @@ impl Session {
 
 impl Statements {
     fn new(start: Start, kept: Option<Cut>) -> Statements {
-        Statements { start, kept, lineage: Lineage::default(), halt: None }
+        Statements { start, kept, lineage: Lineage::default(), halt: None, input_gap: None }
     }
 }

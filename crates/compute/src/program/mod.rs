@@ -168,6 +168,9 @@ impl ProgramNode {
             }
         }
         gap.into_iter().for_each(|gap| self.runner.end_before(gap));
+        if let Some(next) = self.runner.next_cut().filter(|&next| gap.is_none_or(|gap| next < gap)) {
+            self.group.awaits(next);
+        }
         let is_full = !self.runner.has_room();
         // A copy that is still loading stands in for nobody yet, so it does not wait.
         let may_defer = self.cut.is_some() && self.runner.has_large_step();
@@ -239,11 +242,13 @@ impl ProgramNode {
             && matches!(self.state, State::Evaluating { after_gap } | State::Failed { after_gap, .. } if after_gap == Some((epoch, cut)));
         let is_next = self.cut.replace(cut).is_some() || ends_gap;
         let follows_gap = ends_gap || matches!(self.state, State::InGap(_));
-        let (is_kept, is_passed) = (self.is_kept(cut), self.is_kept(cut.next()));
+        let is_kept = self.is_kept(cut);
         let stream = self.outlet.stream_mut(self.publisher);
         let was_in_gap = stream.gaps().is_some_and(Gaps::is_open);
+        let agrees = stream.extent().is_some_and(|kept| cut < kept.since)
+            || stream.gaps().is_some_and(|gaps| gaps.contains(cut) == rows.is_none());
         match rows {
-            _ if is_passed || is_kept && was_in_gap == rows.is_none() => {}
+            _ if is_kept && agrees => {}
             _ if is_kept || is_next && was_in_gap != follows_gap => return stream.discard().and(Err(Fatal::OtherGaps)),
             Some(changes) if !is_next => stream.begin(io, epoch, self.inlet.lineage(), Delta { cut, changes })?,
             None if !is_next => stream.begin_in_gap(io, epoch, self.inlet.lineage(), cut)?,
