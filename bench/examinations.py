@@ -4,7 +4,6 @@ import json
 import random
 import statistics
 import subprocess
-import threading
 import time
 from contextlib import contextmanager
 
@@ -51,7 +50,7 @@ class Asker:
     def repeating(self, question, name):
         """`question(name)` gives a command and what to count in its output, unless there is nothing to ask yet."""
 
-        def work():
+        def work(done):
             while not done.wait(0.05):
                 if asked := question(name):
                     began, printed = time.monotonic(), self.run(*asked[0])
@@ -59,13 +58,11 @@ class Asker:
                     if printed or self.answer_in_traffic(self.queries[0]):
                         outcomes.append(printed and {"seconds": time.monotonic() - began} | asked[1](printed))
 
-        outcomes, done, thread = [], threading.Event(), threading.Thread(target=work)
-        thread.start()
+        outcomes = []
         try:
-            yield
+            with samples.in_background(work):
+                yield
         finally:
-            done.set()
-            thread.join()
             self.lines.append(f"{question.__name__} {name}: {summary(outcomes)}")
 
 

@@ -35,8 +35,21 @@ def read(url, token):
 
 
 @contextmanager
+def in_background(work):
+    """Runs `work(done)` on a thread. The block's end sets that event, and waits for it to return."""
+    done = threading.Event()
+    thread = threading.Thread(target=work, args=[done])
+    thread.start()
+    try:
+        yield
+    finally:
+        done.set()
+        thread.join()
+
+
+@contextmanager
 def taking(record, binary):
-    def work():
+    def work(done):
         token, turn = None, 0
         while not done.wait(INTERVAL):
             with suppress(OSError, HTTPException):
@@ -50,14 +63,11 @@ def taking(record, binary):
                     turn += 1
                     taken.append(read(urls[turn % len(urls)], token))
 
-    taken, done = [], threading.Event()
-    thread = threading.Thread(target=work)
-    thread.start()
+    taken = []
     try:
-        yield
+        with in_background(work):
+            yield
     finally:
-        done.set()
-        thread.join()
         (record / "samples.jsonl").write_text("".join(json.dumps(sample) + "\n" for sample in taken if sample))
 
 
