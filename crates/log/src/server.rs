@@ -4,29 +4,26 @@
 //! the busier a server is, the larger its batches. While those are under way it applies what has been committed. Nothing slow
 //! happens on the loop.
 
+mod clients;
+mod peers;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cutwater_log_client::Reporter;
-use cutwater_protocol::{
-    log::{
-        Overload, Reply, Request,
-        envelope::{Call, Notice},
-    },
-    report::Report,
-};
+use cutwater_protocol::{log::envelope::Notice, report::Report};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode};
 use cutwater_stream::Outlet;
 use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure};
 
 use crate::{
-    admission::{DiskAdmission, with_quota},
-    consensus::{Conditions, Envelope, Gossip, LogHead, PeerEvent, Peers, SlowPeers, TICK},
+    admission::DiskAdmission,
+    consensus::{Conditions, Gossip, LogHead, Peers, SlowPeers, TICK},
     cut_dispatcher::CutDispatcher,
     cutter::{Cutter, FLOOR_STEPS},
     gateways::GatewayList,
     head_notifier::HeadNotifier,
     machine::StateMachine,
-    replica::{Replica, ReplyTo},
+    replica::Replica,
     startup,
     storage::Wal,
     supervisors::Supervisors,
@@ -146,142 +143,6 @@ impl LogServer {
     /// `None` for a log that another node has heard of first. Whatever is sent for it is sent again.
     fn find(&self, log: Publisher) -> Option<usize> {
         self.replicas.binary_search_by_key(&log, |replica| replica.log).ok()
-    }
-
-    fn handle_peer(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
-        let event = self.peers.handle(io, link, event)?;
-        self.forget_moved_peers();
-        match event {
-            PeerEvent::Received(envelopes) => {
-                for envelope in envelopes {
-                    self.on_envelope(io, link.peer, envelope)?;
-                }
-            }
-            PeerEvent::Connected => {
-                self.told_leads_cuts = None;
-                self.slow_peers.on_link_change(link.peer, true);
-                for replica in &mut self.replicas {
-                    replica.group.on_connect(link.peer, &mut self.peers)?;
-                }
-            }
-            PeerEvent::Disconnected => self.on_disconnect(link.peer),
-        }
-        Ok(())
-    }
-
-    fn on_disconnect(&mut self, peer: NodeId) {
-        self.gossip.remove(&peer);
-        self.slow_peers.on_link_change(peer, false);
-        self.avoid_slow_replicas();
-        for replica in &mut self.replicas {
-            replica.group.on_disconnect(peer);
-        }
-    }
-
-    fn forget_moved_peers(&mut self) {
-        for peer in self.peers.take_moved() {
-            self.on_disconnect(peer);
-            self.replicas.iter_mut().for_each(|replica| replica.group.on_moved(peer));
-        }
-    }
-
-    fn on_envelope(&mut self, io: &mut dyn Io, peer: NodeId, envelope: Envelope) -> Result<(), Fatal> {
-        match envelope {
-            Envelope::Log(log, message) => {
-                let Some(replica) = self.find(log) else { return Ok(()) };
-                self.replicas[replica].group.on_message(io, peer, message, &self.wal, &mut self.peers)?;
-            }
-            Envelope::HeadAdvanced(log, head) => {
-                if let Some(cutter) = &mut self.cutter {
-                    cutter.observe(log, head);
-                }
-            }
-            Envelope::Gossip(mut gossip) => {
-                self.observe_all(io.now(), &std::mem::take(&mut gossip.heads));
-                if self.slow_peers.on_suspects(peer, std::mem::take(&mut gossip.suspects)) {
-                    self.avoid_slow_replicas();
-                }
-                self.gossip.insert(peer, gossip);
-            }
-            Envelope::Moved(moved) => {
-                self.peers.on_moved(io, peer, moved)?;
-                self.forget_moved_peers();
-            }
-            Envelope::Ping => self.peers.send(peer, &Envelope::Pong),
-            Envelope::Pong => self.slow_peers.on_pong(io.now(), peer),
-        }
-        Ok(())
-    }
-
-    fn avoid_slow_replicas(&mut self) {
-        for Replica { group, .. } in &mut self.replicas {
-            group.avoid(self.slow_peers.to_avoid(group.members));
-        }
-    }
-
-    fn observe_all(&mut self, now: Instant, heads: &[LogHead]) {
-        let Some(cutter) = &mut self.cutter else { return };
-        for &LogHead { log, head, is_established } in heads {
-            cutter.observe(log, head);
-            if is_established {
-                cutter.confirm_head(now, log);
-            }
-        }
-    }
-
-    fn handle_client(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
-        let Event::Received(message) = event else {
-            self.clients.remove(&link);
-            return Ok(());
-        };
-        match decode::<Call>(&message)? {
-            Call::Hello { client } => {
-                for (older, _) in self.clients.extract_if(.., |_, nonce| *nonce == client) {
-                    io.close(older);
-                }
-                self.clients.insert(link, client);
-                io.send(link, &Notice::Leading(self.leading()));
-            }
-            Call::Ask { id, term, request } => self.handle_request(io, ReplyTo { link, id }, term, request),
-        }
-        Ok(())
-    }
-
-    fn handle_request(&mut self, io: &mut dyn Io, reply_to: ReplyTo, term: u64, request: Request) {
-        let Some(at) = self.find(request.log()).filter(|&at| self.replicas[at].serving_term() == Some(term)) else {
-            return reply_to.refuse_as_deposed(io);
-        };
-        if let (Request::Status, Some(cutter)) = (&request, &self.cutter) {
-            let status = cutter.status(io.now(), &self.replicas[at], &self.cut_dispatcher);
-            reply_to.reply(io, status);
-        } else {
-            match self.admit(io.now(), at, request) {
-                Ok(request) => {
-                    if let Request::Write { .. } = request
-                        && let layout = &self.catalog.layout
-                        && layout.nodes.contains_key(&reply_to.link.peer)
-                    {
-                        self.replicas[at].group.count_write(|replica| layout.are_near(replica, reply_to.link.peer));
-                    }
-                    self.replicas[at].accept(io, reply_to, request, self.cut_dispatcher.latest());
-                }
-                Err(overload) => reply_to.reply(io, Reply::Overloaded(overload)),
-            }
-        }
-    }
-
-    /// Checks a request against this server's limits, and gives it as it is to be logged.
-    fn admit(&mut self, now: Instant, at: usize, request: Request) -> Result<Request, Overload> {
-        let replica = &self.replicas[at];
-        let peers = self.gossip.iter().filter(|&(&peer, _)| replica.group.members.contains(peer));
-        let available = peers.map(|(_, gossip)| gossip.available_bytes).fold(self.disk.available(), u64::min);
-        let registry =
-            if let Some(StateMachine::Registry(registry)) = replica.machine() { Some(registry) } else { None };
-        match request {
-            Request::Write { .. } if self.wal.is_full() => Err(Overload::InFlight),
-            Request::Write { .. } if self.cut_dispatcher.is_lagging() => Err(Overload::Lag),
-            request => self.disk.admit(now, with_quota(request, self.catalog.network()), available, registry),
-        }
     }
 
     /// After a pause, the ticks that were missed are not made up for: it was this server that stalled, and not its

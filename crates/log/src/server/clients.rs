@@ -1,0 +1,67 @@
+//! What a log server does with its clients' requests: each is checked against its limits, and queued at the log that it leads.
+
+use cutwater_protocol::log::{
+    Overload, Reply, Request,
+    envelope::{Call, Notice},
+};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
+
+use super::LogServer;
+use crate::{admission::with_quota, machine::StateMachine, replica::ReplyTo};
+
+impl LogServer {
+    pub(super) fn handle_client(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        let Event::Received(message) = event else {
+            self.clients.remove(&link);
+            return Ok(());
+        };
+        match decode::<Call>(&message)? {
+            Call::Hello { client } => {
+                for (older, _) in self.clients.extract_if(.., |_, nonce| *nonce == client) {
+                    io.close(older);
+                }
+                self.clients.insert(link, client);
+                io.send(link, &Notice::Leading(self.leading()));
+            }
+            Call::Ask { id, term, request } => self.handle_request(io, ReplyTo { link, id }, term, request),
+        }
+        Ok(())
+    }
+
+    fn handle_request(&mut self, io: &mut dyn Io, reply_to: ReplyTo, term: u64, request: Request) {
+        let Some(at) = self.find(request.log()).filter(|&at| self.replicas[at].serving_term() == Some(term)) else {
+            return reply_to.refuse_as_deposed(io);
+        };
+        if let (Request::Status, Some(cutter)) = (&request, &self.cutter) {
+            let status = cutter.status(io.now(), &self.replicas[at], &self.cut_dispatcher);
+            reply_to.reply(io, status);
+        } else {
+            match self.admit(io.now(), at, request) {
+                Ok(request) => {
+                    if let Request::Write { .. } = request
+                        && let layout = &self.catalog.layout
+                        && layout.nodes.contains_key(&reply_to.link.peer)
+                    {
+                        self.replicas[at].group.count_write(|replica| layout.are_near(replica, reply_to.link.peer));
+                    }
+                    self.replicas[at].accept(io, reply_to, request, self.cut_dispatcher.latest());
+                }
+                Err(overload) => reply_to.reply(io, Reply::Overloaded(overload)),
+            }
+        }
+    }
+
+    /// Checks a request against this server's limits, and gives it as it is to be logged.
+    fn admit(&mut self, now: Instant, at: usize, request: Request) -> Result<Request, Overload> {
+        let replica = &self.replicas[at];
+        let peers = self.gossip.iter().filter(|&(&peer, _)| replica.group.members.contains(peer));
+        let available = peers.map(|(_, gossip)| gossip.available_bytes).fold(self.disk.available(), u64::min);
+        let registry =
+            if let Some(StateMachine::Registry(registry)) = replica.machine() { Some(registry) } else { None };
+        match request {
+            Request::Write { .. } if self.wal.is_full() => Err(Overload::InFlight),
+            Request::Write { .. } if self.cut_dispatcher.is_lagging() => Err(Overload::Lag),
+            request => self.disk.admit(now, with_quota(request, self.catalog.network()), available, registry),
+        }
+    }
+}

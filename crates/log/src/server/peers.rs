@@ -1,0 +1,92 @@
+//! What a log server does with the messages of other log servers, and when one of them comes, goes or moves.
+
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
+
+use super::LogServer;
+use crate::{
+    consensus::{Envelope, LogHead, PeerEvent},
+    replica::Replica,
+};
+
+impl LogServer {
+    pub(super) fn handle_peer(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        let event = self.peers.handle(io, link, event)?;
+        self.forget_moved_peers();
+        match event {
+            PeerEvent::Received(envelopes) => {
+                for envelope in envelopes {
+                    self.on_envelope(io, link.peer, envelope)?;
+                }
+            }
+            PeerEvent::Connected => {
+                self.told_leads_cuts = None;
+                self.slow_peers.on_link_change(link.peer, true);
+                for replica in &mut self.replicas {
+                    replica.group.on_connect(link.peer, &mut self.peers)?;
+                }
+            }
+            PeerEvent::Disconnected => self.on_disconnect(link.peer),
+        }
+        Ok(())
+    }
+
+    fn on_disconnect(&mut self, peer: NodeId) {
+        self.gossip.remove(&peer);
+        self.slow_peers.on_link_change(peer, false);
+        self.avoid_slow_replicas();
+        for replica in &mut self.replicas {
+            replica.group.on_disconnect(peer);
+        }
+    }
+
+    pub(super) fn forget_moved_peers(&mut self) {
+        for peer in self.peers.take_moved() {
+            self.on_disconnect(peer);
+            self.replicas.iter_mut().for_each(|replica| replica.group.on_moved(peer));
+        }
+    }
+
+    fn on_envelope(&mut self, io: &mut dyn Io, peer: NodeId, envelope: Envelope) -> Result<(), Fatal> {
+        match envelope {
+            Envelope::Log(log, message) => {
+                let Some(replica) = self.find(log) else { return Ok(()) };
+                self.replicas[replica].group.on_message(io, peer, message, &self.wal, &mut self.peers)?;
+            }
+            Envelope::HeadAdvanced(log, head) => {
+                if let Some(cutter) = &mut self.cutter {
+                    cutter.observe(log, head);
+                }
+            }
+            Envelope::Gossip(mut gossip) => {
+                self.observe_all(io.now(), &std::mem::take(&mut gossip.heads));
+                if self.slow_peers.on_suspects(peer, std::mem::take(&mut gossip.suspects)) {
+                    self.avoid_slow_replicas();
+                }
+                self.gossip.insert(peer, gossip);
+            }
+            Envelope::Moved(moved) => {
+                self.peers.on_moved(io, peer, moved)?;
+                self.forget_moved_peers();
+            }
+            Envelope::Ping => self.peers.send(peer, &Envelope::Pong),
+            Envelope::Pong => self.slow_peers.on_pong(io.now(), peer),
+        }
+        Ok(())
+    }
+
+    pub(super) fn avoid_slow_replicas(&mut self) {
+        for Replica { group, .. } in &mut self.replicas {
+            group.avoid(self.slow_peers.to_avoid(group.members));
+        }
+    }
+
+    pub(super) fn observe_all(&mut self, now: Instant, heads: &[LogHead]) {
+        let Some(cutter) = &mut self.cutter else { return };
+        for &LogHead { log, head, is_established } in heads {
+            cutter.observe(log, head);
+            if is_established {
+                cutter.confirm_head(now, log);
+            }
+        }
+    }
+}
