@@ -75,9 +75,14 @@ fn a_tenant_that_saves_and_deletes_in_turn_has_no_write_refused_on_a_small_disk(
     let mut cluster = small_disks();
     let answers = awaited(&mut cluster, &[TENANT; 40]);
     resize(&mut cluster, 32 << 20);
+    save_and_delete_in_turn(&mut cluster, &answers, &[4]);
+}
+
+/// Saves each answer at the first of these numbers of pages that fits, deletes its query, and writes.
+fn save_and_delete_in_turn(cluster: &mut Cluster, answers: &[AnswerId], sizes: &[usize]) {
     let mut saved = 0;
     for (name, answer) in answers.iter().enumerate() {
-        saved += usize::from(save_pages(&mut cluster, answer, 4) == Reply::Done);
+        saved += usize::from(sizes.iter().any(|&pages| save_pages(cluster, answer, pages) == Reply::Done));
         cluster.ask(delete(&name.to_string()));
         cluster.world.run_for(SECOND);
         cluster.write(SOURCE);
@@ -213,16 +218,7 @@ fn a_tenant_that_saves_and_deletes_in_turn_has_no_write_refused_on_a_disk_that_i
     let mut cluster = small_disks();
     let answers = awaited(&mut cluster, &[TENANT; 40]);
     leave_free(&mut cluster, 32 << 20);
-    let mut saved = 0;
-    for (name, answer) in answers.iter().enumerate() {
-        let fits = |pages| save_pages(&mut cluster, answer, pages) == Reply::Done;
-        saved += usize::from([8, 4, 2, 1].into_iter().any(fits));
-        cluster.ask(delete(&name.to_string()));
-        cluster.world.run_for(SECOND);
-        cluster.write(SOURCE);
-    }
-    assert!(saved >= 8, "only {saved} answers were saved");
-    assert_eq!(cluster.world.fatal_errors(), []);
+    save_and_delete_in_turn(&mut cluster, &answers, &[8, 4, 2, 1]);
 }
 
 #[test]
