@@ -152,7 +152,9 @@ impl Hosts {
     fn avoid_if_overdue(&mut self, now: Instant, host: &str) {
         let timeout = self.timeout;
         let HostRecord { state: (state, since), penalty, .. } = self.record(now, host);
-        if now - *since >= timeout * if *state == HostState::Slow { SLOW_FACTOR } else { 1 } {
+        // One sighting keeps a host slow for `TRAILING_GAP`, and must not be enough however short the timeout.
+        let timeout = if *state == HostState::Slow { timeout.max(TRAILING_GAP) * SLOW_FACTOR } else { timeout };
+        if now - *since >= timeout {
             if !penalty.is_in_force(now) {
                 tracing::warn!(host, ?state, "programs and evaluators are to leave a host");
             }
