@@ -8,7 +8,7 @@ from contextlib import suppress
 
 import httpx
 import pytest
-from cluster import BINARY, PORTS_PER_CLUSTER, ROOT, wait_for
+from cluster import BINARY, PORTS_PER_CLUSTER, ROOT, Cluster, wait_for
 
 FILES = ROOT / "deploy/prometheus"
 METRIC = r"\bcutwater_[a-z_]+"
@@ -59,6 +59,14 @@ def test_the_metrics_pass_promtool_and_are_those_that_the_guide_and_the_rules_na
     assert documented == served | {f"cutwater_{name}" for name in with_flags | after_a_failure}
     used = re.findall(METRIC, (FILES / "alerts.yml").read_text())
     assert {re.sub("_(bucket|count)$", "", name) for name in used} <= documented
+
+
+def test_a_failed_program_has_a_metric_of_its_own(tmp_path, port):
+    metric = re.compile(r'^cutwater_program_failure_cut\{program="depth",relation="hops"\} \d+$', re.MULTILINE)
+    with Cluster.up(tmp_path, port, network=ROOT / "crates/cli/tests/cluster/runaway/network.toml") as cluster:
+        cluster.run("write", "cloud", "-i", "edge(root, a)", "-i", "edge(a, root)", check=True)
+        token = cluster.token("monitor")
+        wait_for(lambda: metric.search(cluster.request("GET", "/metrics", token).text))
 
 
 def test_a_monitor_s_token_does_for_the_status_command(demo):

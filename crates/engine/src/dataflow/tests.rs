@@ -182,7 +182,8 @@ fn churn_frees_the_symbols_that_came_in_and_those_that_were_made() {
         let (old, new) = (format!("vm-{:07}", n - 1), format!("vm-{n:07}"));
         assert_eq!(program.step(&format!("-name({old}) +name({new})")), format!("+longest({new}xx) -longest({old}xx)"));
     }
-    assert!(program.dataflow.workers.iter().all(|worker| worker.context.borrow().dictionary.bound() < 1000));
+    let bounds = program.dataflow.workers.iter().map(|worker| worker.context.borrow().dictionary.bound());
+    assert!(bounds.sum::<usize>() < 1000);
     assert_eq!(program.step("-name(x)"), "-longest(vm-0002999xx) -longest(xxxxxxxxxxxx)");
 }
 

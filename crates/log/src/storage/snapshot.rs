@@ -227,14 +227,18 @@ mod tests {
 
     #[test]
     fn a_snapshot_that_is_cut_off_or_damaged_gives_way_to_the_one_before() {
-        for size in [0, 5, 100, RECORD_BYTES, RECORD_BYTES + 100, 2 * RECORD_BYTES] {
-            for noise in [&[][..], &[1; 100]] {
-                let files = files();
-                written(&files, 1, &"old");
-                let file = written(&files, 2, &"x".repeat(2 * CHUNK_BYTES + 1000)).file;
-                file.truncate(size).and_then(|()| file.append(noise)).unwrap();
-                assert_eq!(recovered(&files).unwrap().as_deref(), Some("old"));
-                assert_eq!(files.list(KIND).unwrap().len(), 1);
+        let mut random = fastrand::Rng::with_seed(0);
+        let incompressible = String::from_iter((0..2 * CHUNK_BYTES + 1000).map(|_| random.alphanumeric()));
+        for format in [FIRST_COMPRESSED_FORMAT - 1, FORMAT] {
+            for size in [0, 5, 100, RECORD_BYTES, RECORD_BYTES + 100, 2 * RECORD_BYTES] {
+                for noise in [&[][..], &[1; 100]] {
+                    let files = files();
+                    written_in(format, &files, 1, &"old");
+                    let file = written_in(format, &files, 2, &incompressible).file;
+                    file.truncate(size).and_then(|()| file.append(noise)).unwrap();
+                    assert_eq!(recovered(&files).unwrap().as_deref(), Some("old"));
+                    assert_eq!(files.list(KIND).unwrap().len(), 1);
+                }
             }
         }
     }
@@ -255,7 +259,8 @@ mod tests {
     #[test]
     fn an_intact_snapshot_that_does_not_decode_is_an_error_and_nothing_is_removed() {
         let fills_a_chunk = vec![0xff_u8; CHUNK_BYTES - OVERHEAD];
-        let writers: [&dyn Fn(&LogFiles); 6] = [
+        let writers: [&dyn Fn(&LogFiles); 7] = [
+            &|files| drop(written_in(FORMAT, files, 2, &100_u8)),
             &|files| drop(written_in(FORMAT, files, 2, &("a state", "and a new field"))),
             &|files| drop(written(files, 2, &100_u8)),
             &|files| drop(written(files, 2, &("a state", "and a new field"))),
