@@ -60,9 +60,6 @@ pub(crate) async fn operate(cluster: &Cluster, mut rng: Rng, lossy: Option<usize
             1 | 2 if !is_last && catalog.layout.nodes_on(&name).all(is_lossy) => HostChange::Drain(name),
             _ => joining(index),
         };
-        if matches!(change, HostChange::Drain(_)) {
-            drain_lost_hosts(cluster, &mut rng).await;
-        }
         record(cluster, &mut rng, &change).await;
     }
 }
@@ -76,11 +73,18 @@ pub(crate) async fn record(cluster: &Cluster, rng: &mut Rng, change: &HostChange
 }
 
 /// Makes void any change that the operator has given up on, which would be carried out in a later phase with other faults.
+///
+/// A log server waits for a silent host rather than share one with another replica. So if one has yet to leave, lost hosts are drained.
 pub(crate) async fn conclude(cluster: &Cluster, rng: &mut Rng) {
     fail_on_timeout(cluster, "the catalog cannot be changed");
     let catalog = latest_catalog(cluster, rng).await;
     while latest_catalog(cluster, rng).await.version == catalog.version {
         attempt(cluster, rng, Request::SetCatalog(CatalogChange::to(&catalog.next()))).await;
+    }
+    let layout = latest_catalog(cluster, rng).await.layout;
+    let has_log = |host: &Host| layout.nodes_on(&host.name).any(|(id, _)| cluster.seat(id).is_some());
+    if layout.hosts.iter().any(|member| member.is_draining && has_log(&member.host)) {
+        drain_lost_hosts(cluster, rng).await;
     }
 }
 
@@ -117,7 +121,6 @@ pub(crate) async fn lose_a_host(cluster: &Cluster, rng: &mut Rng) {
     }
 }
 
-/// A log server waits for a silent host rather than share one with another replica, so these are drained with any other.
 async fn drain_lost_hosts(cluster: &Cluster, rng: &mut Rng) {
     for lost in (0..HOSTS).filter(|&host| cluster.hosts[host].borrow().is_lost) {
         record(cluster, rng, &HostChange::Drain(host(lost).name)).await;
