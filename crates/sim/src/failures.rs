@@ -5,7 +5,7 @@
 //! retention, and then deleted for good.
 //!
 //! In some of these runs a copy may also start with far too little memory, so that copies disagree on where they fail.
-//! A gap may then begin at a cut that has been served, and cost its cursors. Every answer must still be exact.
+//! A gap may then begin at a cut that has been served, and cost the cursors of what reads a program. Every answer must still be exact.
 
 use std::{cell::OnceCell, collections::BTreeSet, time::Duration};
 
@@ -171,5 +171,73 @@ impl Record<'_> {
         let is_cause = |&program: &usize| self.spec_of(&state).programs_before(program).is_disjoint(&failed);
         let causes = BTreeSet::from_iter(failed.iter().copied().filter(is_cause));
         assert!(causes.is_subset(named) && named.is_subset(&failed), "promise 9: {named:?} are named, of {failed:?}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_log::trust_disk;
+    use cutwater_protocol::log::Transaction;
+    use cutwater_rows::Sign;
+    use cutwater_runtime::simulated::World;
+    use cutwater_topology::{Placement, Publisher};
+
+    use super::*;
+    use crate::{
+        cluster::Cluster,
+        random_network::{COLUMNS, Program, View},
+        restarts::{ask, status},
+        writer::encode,
+    };
+
+    /// A replica that is cut off from the others serves the epoch before `trust-disk`, whose first cut lacks the trigger.
+    #[test]
+    fn a_failed_program_recovers_although_its_trials_have_read_an_earlier_epoch() {
+        for seat in 0..3 {
+            let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).");
+            let programs = vec![Program { rules, workers: 1, inputs: vec![vec![(0, 0)]], runs_away: true }];
+            let views = vec![View { from: vec![(1, 0)], public: true }];
+            let spec = RandomNetwork { sources: 1, programs, views, ..RandomNetwork::default() };
+            let placement = Placement { replicas: 1, ..Placement::default() };
+            let cluster = &Cluster::new(World::new(0), spec, &placement, Duration::from_secs(600));
+            cluster.block_on(async {
+                write(cluster, Sign::Insert, TRIGGER).await;
+                await_failures(cluster, 1).await;
+
+                let mut replicas = cluster.replicas(Publisher::Cuts);
+                replicas.rotate_left(seat);
+                let [stale, trusted, third] = replicas;
+                cluster.world().isolate(&[stale]);
+                cluster.history().forced_epochs += 1;
+                trust_disk(cluster.world().disk(trusted)).unwrap();
+                cluster.sleep(STANDING_TIME).await;
+
+                cluster.world().heal();
+                for (from, to) in [(stale, trusted), (trusted, stale), (stale, third), (third, stale)] {
+                    cluster.world().block(from, to);
+                }
+                write(cluster, Sign::Insert, ["a", "change", "brings a trial"]).await;
+                cluster.sleep(STANDING_TIME).await;
+                cluster.world().heal();
+
+                await_failures(cluster, 1).await;
+                write(cluster, Sign::Delete, TRIGGER).await;
+                await_failures(cluster, 0).await;
+            });
+        }
+    }
+
+    async fn write(cluster: &Cluster, sign: Sign, row: [&str; 3]) {
+        let rows = encode(sign, &[(0, row.map(symbol).into())], [0, 1]);
+        let (inserts, deletes) = if sign == Sign::Insert { (rows, Vec::new()) } else { (Vec::new(), rows) };
+        let batch = Transaction { inserts, deletes, ..Transaction::default() }.into();
+        ask(cluster, Request::Write { source: SourceId(0), batch }).await;
+    }
+
+    async fn await_failures(cluster: &Cluster, count: usize) {
+        fail_on_timeout(cluster, "a program does not fail, or does not recover");
+        while status(cluster).await.failures.len() != count {
+            cluster.sleep(Duration::from_millis(500)).await;
+        }
     }
 }

@@ -108,6 +108,7 @@ pub(crate) struct Accumulated {
 /// A cursor was found to be too old for exact diffs.
 #[derive(Debug)]
 pub(crate) struct Expiry {
+    pub(crate) queries: Rc<[Query]>,
     pub(crate) cursor: Arc<EventHeader>,
     pub(crate) at: Duration,
     /// Whether it was the acknowledged one; `None` if an acknowledgement's outcome is unknown.

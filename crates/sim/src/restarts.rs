@@ -180,7 +180,7 @@ async fn acknowledge(cluster: &Cluster, tenant: &str, at: &EventHeader) {
     ask(cluster, Request::Acknowledge { tenant: tenant.into(), queries: vec!["q".into()], cursor }).await;
 }
 
-async fn status(cluster: &Cluster) -> Status {
+pub(crate) async fn status(cluster: &Cluster) -> Status {
     let Reply::Status(status) = ask(cluster, Request::Status).await else { panic!("no status") };
     *status
 }

@@ -349,7 +349,8 @@ impl<'a> Subscriber<'a> {
             Acknowledged::Unknown => None,
         };
         let (at, next_event) = (self.cluster.now(), self.cluster.history().events.len());
-        self.cluster.history().expiries.push(Expiry { cursor, at, acknowledged, merged, next_event });
+        let queries = self.queries.clone();
+        self.cluster.history().expiries.push(Expiry { queries, cursor, at, acknowledged, merged, next_event });
     }
 
     /// Asserts that a cursor of an undone history is taken nowhere.
