@@ -6,6 +6,9 @@
 //!
 //! The threads of a large step would queue at that lock. So once a program has needed a huge block, beside which
 //! mimalloc's waste is small, only its main thread stays with the C library.
+//!
+//! From then on, any node also asks for transparent huge pages for its large arrays. A storm reads those at random and
+//! fills them afresh, so it is mostly TLB misses and page faults. In a small process they would only waste memory.
 
 #![expect(unsafe_code, reason = "an allocator is unsafe to implement; journal/memory.md has what this one gains")]
 
@@ -30,6 +33,7 @@ const COMPACT: &CStr = c"CUTWATER_COMPACT_HEAP";
 const MAX_COMPACT_BYTES: usize = 512 << 10;
 /// A program that needs a block of this size has hundreds of thousands of rows in one table.
 const HUGE_BYTES: usize = 32 << 20;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Blocks up to this size may come from the C library. The first allocation decides, so nothing here may allocate.
 static SYSTEM_BYTES: LazyLock<usize> = LazyLock::new(|| {
@@ -99,16 +103,34 @@ fn was_system(block: *mut u8, bytes: usize) -> bool {
     bytes <= *SYSTEM_BYTES && !(IS_HUGE.load(Relaxed) && unsafe { mi_any_heap_contains(block.cast()) })
 }
 
+/// Passes on a new block of mimalloc's, with the advice to use huge pages for as much of it as they would fill.
+#[inline]
+fn advised(block: *mut u8, bytes: usize) -> *mut u8 {
+    if bytes >= 2 * HUGE_PAGE_BYTES && !block.is_null() && IS_HUGE.load(Relaxed) {
+        let skipped = block.addr().next_multiple_of(HUGE_PAGE_BYTES) - block.addr();
+        let length = (bytes - skipped) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+        // mimalloc has disabled them for the whole process.
+        _ = rustix::thread::disable_transparent_huge_pages(false);
+        // SAFETY: The range lies within the block, and this advice changes none of its bytes.
+        unsafe { libc::madvise(block.add(skipped).cast(), length, libc::MADV_HUGEPAGE) };
+    }
+    block
+}
+
 // SAFETY: Each call is passed on as it is, to the allocator that made the block.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe { if is_system(layout.size()) { System.alloc(layout) } else { MiMalloc.alloc(layout) } }
+        let bytes = layout.size();
+        unsafe { if is_system(bytes) { System.alloc(layout) } else { advised(MiMalloc.alloc(layout), bytes) } }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { if is_system(layout.size()) { System.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(layout) } }
+        let bytes = layout.size();
+        unsafe {
+            if is_system(bytes) { System.alloc_zeroed(layout) } else { advised(MiMalloc.alloc_zeroed(layout), bytes) }
+        }
     }
 
     #[inline]
@@ -126,7 +148,7 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
         match (was_system(block, layout.size()), is_system(bytes)) {
             (true, true) => unsafe { System.realloc(block, layout, bytes) },
-            (false, false) => unsafe { MiMalloc.realloc(block, layout, bytes) },
+            (false, false) => advised(unsafe { MiMalloc.realloc(block, layout, bytes) }, bytes),
             _ => unsafe {
                 let moved = self.alloc(Layout::from_size_align_unchecked(bytes, layout.align()));
                 if !moved.is_null() {
