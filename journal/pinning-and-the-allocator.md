@@ -46,3 +46,18 @@ So the threshold is now a block of 32 MiB, which in the reference workload only 
 
 A pool of eight threads, which was not started on a full host, was dropped on those two runs.
 A program also forgets the layout once it knows its inputs.
+
+## Huge pages
+Single runs of the deep storm with both changes (3e76d41), on one machine and one workload:
+
+| | storm / restore | other tenants' p99 | cores | peak MiB | stolen |
+|---|---|---|---|---|---|
+| as it was | 1.65 / 2.61 s | 101 ms | 11.1 | 6,465 | 1 s |
+| transparent huge pages for all of mimalloc's memory | 1.56 / 1.82 s | 67 ms | 10.3 | 7,681 | 1 s |
+| mimalloc gives memory back after 0.1 s and not 4 | 1.71 / 2.54 s | 125 ms | 11.3 | 6,883 | 15 s |
+
+In the storm's profile, finding rows in large tables is up to a fifth of each program's time, and the kernel a quarter. So a node that has needed a block of 32 MiB now asks for huge pages
+for its blocks of 4 MiB or more, and the hundreds of small ones pay nothing. They had been [refused before](parallel-writes.md#wrong-guesses), on a machine where touching one was slow.
+**A wrong guess** was that the peak is memory which mimalloc has yet to give back: the last row has no lower one.
+
+[The runs in turn with 0eeeddd](in-turn-again.md) have the result.

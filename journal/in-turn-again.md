@@ -1,0 +1,37 @@
+# Load and the deep storm, in turn with 0eeeddd again
+
+These follow [the changes](pinning-and-the-allocator.md) that [the first such runs](in-turn-with-0eeeddd.md) led to. The machines were idle EPYCs of 32 cores, which also ran the clients.
+Each round had a new seed. The runs were recorded one after another, and judged afterwards.
+
+## Scale 1
+12 s of traffic, with every check but the oracle's. All held, but for `latency` in 0eeeddd's run with one producer a source. That was run once, as its three earlier runs had 23 to 28 s.
+
+| | 0eeeddd | 3e76d41 | aim |
+|---|---|---|---|
+| one producer a source: p99, ms | 20,700 | 41.9, 44.4, 43.4 | 45: met |
+| median, ms | 2,030 | 34.0, 35.5, 34.5 | |
+| cores | 6.57 | 6.65, 7.51, 7.04 | |
+| the peer's cores | | 1.27, 1.39, 1.40 | |
+| cores over the peer's | | 5.2, 5.4, 5.0 | 3.5: **missed** |
+| peak MiB | 6,584 | 6,876, 6,598, 6,646 | 5,120: **missed** |
+| a thousand producers, no batches: p99, ms | 39.7, 39.2, 44.3 | 42.0, 40.4, 40.5 | no worse: within the old range, and 0.8 ms above its median |
+| median, ms | 29.9, 29.9, 31.1 | 33.0, 32.0, 32.6 | |
+| cores | 7.09, 7.38, 7.40 | 7.73, 7.18, 7.62 | |
+| peak MiB | 6,764, 6,707, 6,575 | 6,529, 6,502, 6,358 | |
+
+- **The CPU** misses by about 2.3 cores. [No saving on the programs' wake-ups would be enough](pinning-and-the-allocator.md#where-the-cpu-goes).
+- **The peak** misses by 1.5 GiB, and is above f2a1bee's 5.2 to 5.8 GiB, which were measured on another machine. In a run on a busy machine the cluster held about 4.8 GiB under steady traffic, and its programs a gigabyte more during
+  the load, which is itself a storm. Whether the allocator's change, a quicker load or other work since has raised the peak was not found. Of the steady memory, 1.1 GiB is what 800 processes
+  take with no rows, and 0.4 GiB of that is their relocated tables.
+- **The median is 2 to 3 ms longer than 0eeeddd's,** probably for lack of [the run-up](the-run-up.md). Two pinned runs with it, on another machine, had medians and p99s about 9% below those here. That is less than the tenth which it would have to gain.
+
+## Small updates
+`bench/engines/run … updates`, with 0eeeddd and 9f548d6 side by side on a machine that was busy with other work. The program's CPU time, as the median of three runs, old and new:
+
+| | delete one fact, ms | insert one, ms | delete 1%, ms | insert 1%, ms |
+|---|---|---|---|---|
+| `tc/g2k` | 2.52, 2.62 | 1.41, 1.49 | 280, 300 | 110, 100 |
+| `sg/g2k` | 6.65, 3.12 | 3.76, 1.55 | 700, 360 | 290, 140 |
+| `reach/rmat16` | 0.098, 0.11 | 0.094, 0.11 | 2.6, 3.4 | 3.1, 3.3 |
+
+`tc` is within a tenth, and `sg` takes half. `reach` is 6 to 31% worse, by some 15 µs for one fact. The old build's own runs of it differ by more than that, so it is not settled.
