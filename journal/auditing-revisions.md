@@ -19,5 +19,6 @@ At scale 0.02, on a machine shared with builds.
 | run | outcome |
 |---|---|
 | `--faults all --hosts 3`, 200 s, ten revisions, five of them `arms` | passed: 19 faults, 54 cuts judged by the oracle. One `apply` took 27 s, as it waited for a program that `lag` had paused |
+| the same with seed 5, at 3e76d41 | passed: 19 faults, 41 cuts judged by the oracle |
 | a build whose views keep the rows that a revision takes away | failed `oracle`, in 297 of 2,892 answers |
 | a good record, with the revision's cut noted one too late | failed `revisions` and `oracle` |

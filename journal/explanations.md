@@ -58,3 +58,16 @@ difference as one commit. So it also finds runaways, and queries that would outg
 
 At scale 1, without traffic, the revision `arms` rebuilds 220 programs. Its preview took 16 CPU seconds and 590 MiB, and named 7,102 of the 30,000 answers. All
 30,000 were then read before and after the real `apply`: the same 7,102 had changed, each by the counts that it gave.
+
+## At the full load
+
+Build c308afd, on an otherwise idle virtual machine with 32 cores (AMD EPYC), with `bench/run --batch 1000 --no-oracle --no-peer`. The aim for `why` was 5 s, with the p99 of diffs within 150 ms.
+
+| workload's seed | seconds | question | answered | median | longest | diffs: p99 | the examiner |
+|---|---|---|---|---|---|---|---|
+| 7103 | 25 | `--why quarantine` | 39 of 39 | 0.41 s | 1.14 s | 58.9 ms | 0.23 cores, 39 MiB |
+| 7101 | 150 | `--why quarantine` | lost | lost | lost | 78.7 ms | 0.27 cores, 59 MiB |
+| 7102 | 50 | `--preview shared` | 3 of 3 | 17.4 s | 18.2 s | 73.6 ms | 0.89 cores, 609 MiB |
+
+An explanation had 112 nodes in 10 programs at the median, and at most 195 in 16. The long run passed the audit, and then met a time limit that was set too short, before it
+printed the explanations' times. So how they grow with history is not known. If that proves too much, the remedy is a snapshot of each stream that is later than the floor.
