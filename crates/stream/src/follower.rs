@@ -206,6 +206,12 @@ impl Follower {
         self.candidate = None;
     }
 
+    /// Whether it has left its preferred copy, and is timing that one's answer. Left unread until a standby's next batch, the
+    /// answer would count as late, and the reader would stay away for good.
+    pub(crate) fn is_timing_preferred(&self) -> bool {
+        !self.standby && self.current != 0 && self.copies[0].probed.is_some()
+    }
+
     /// A copy has answered a probe.
     pub(crate) fn on_extent(&mut self, now: Instant, copy: usize, extent: Option<Extent>, frontier: Frontier) {
         let probed = self.copies[copy].probed.take();

@@ -334,7 +334,7 @@ impl Inlet {
 
     /// The links that must all speak before anything more can be released. None while an input is busy with a large cut.
     pub fn awaited(&self) -> impl Iterator<Item = Link> {
-        let is_steady = !self.followers.iter().any(Follower::is_mid_cut_or_silent);
+        let is_steady = !self.followers.iter().any(|it| it.is_mid_cut_or_silent() || it.is_timing_preferred());
         let inputs = (0..self.followers.len()).filter(move |&input| is_steady && self.multiplexer.waits_for(input));
         inputs.filter_map(|input| self.followers[input].subscription())
     }

@@ -201,7 +201,8 @@ impl<'a> Plan<'a> {
 
     fn balance(&mut self, is_short_of_cpu: bool) {
         let (is_open, mut is_spare) = (self.is_open.clone(), self.balancer.underused(|host| self.is_open[host]));
-        for (_, server) in self.layout.iter().filter(|(_, node)| !node.kind.moves_by_itself()) {
+        // These have hosts to themselves for the sake of storms, however little they do now.
+        for server in self.layout.nodes.values().filter(|it| !it.kind.moves_by_itself() || it.kind.shards().is_some()) {
             is_spare[self.layout.host_index(&server.host).expect("a host of the cluster")] = false;
         }
         let relieves = |host: usize| is_open[host] && (is_spare[host] || is_short_of_cpu);
