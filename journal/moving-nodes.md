@@ -41,3 +41,42 @@ they do not know that the entry was committed.
 To keep the old replica running until the new one is up does not help, since the other two fence it off as soon as their hosts hear. Instead a replica that
 stays in recovery asks a supervisor for any later catalog, and passes it on. It waits 5 s first. After a restore the hosts have a catalog that was undone,
 and replicas that spread it at once would have the hosts go back and forth between the two.
+
+## On 100 machines
+One run, of 50fafd3 less a rebase: the reference workload at scale 1 with `--batch 1000` for 200 s, and the default retention. There were 90 hosts of two cores in three zones and
+ten more to join, with no delay added; the round trip is about 3 ms. Three further machines ran the audit's clients. Every check held, and the oracle judged the last cut.
+
+| at | | median | p99 | longest |
+|---|---|---|---|---|
+| 21 s | ten hosts join. At 41 s, 94 nodes move to them, and the last has caught up at 51 s | 102 ms | 316 ms | 384 ms |
+| 50 s | the host of `log-3` is drained in 3.0 s, and at 56 s that of `log-0`, a replica of the cut log, in 1.5 s | 113 ms | 285 ms | 368 ms |
+| 65 s | the host with most programs, 26, is destroyed. They move at 101 s, and all are healthy at 103 s | 140 ms | 249 ms | 792 ms |
+| | all 377,959 diffs | 103 ms | 256 ms | 792 ms |
+
+The aims were 2 s for every diff, and two minutes for the copies. The history was short: a node that moves replays from the floor, here 100 s at most, and
+the slowest took 10 s. With a whole retention behind it, that has not been timed.
+
+Two things were wrong, and were changed after the run. Neither change has been measured on these machines.
+
+- **The p99 stayed at about 235 ms after the moves, where it had been 140 ms.** One program, `quarantine_c0-0`, read the standby of an input until the traffic ended, and came back to another
+  only after 45 s. A reader returns to its first copy once that answers probes in time. But it sleeps until its slowest input has a cut, and a standby sends one batch in 120 ms. So,
+  by reading the code, a prompt answer lay unread and counted as late. A reader now stays awake for that answer.
+- **Before the load, 103 programs moved onto the hosts of idle standby evaluators,** which looked spare. A storm needs those hosts. A host that has an evaluator of tenants is no longer spare.
+
+## In the simulation
+`--hosts` ran 6,000 seeds at 2bea087 and 23,760 at 50fafd3. The latter had 231,000 moves, of which 18,600 were of log servers, 25,000 of workers and 14,600 of examiners. They had 4,000 hosts lost
+for good, 32,000 revisions, and other shards in 13,700 runs. No checker found a wrong answer or a lost write. One seed of the first lot failed, and 84 of the second:
+
+| seeds | what happened |
+|---|---|
+| 74 | A watch was interrupted in a healthy cluster. With the simulation's short timeout, one sighting of a trailing copy had a host evacuated. A slow host now has to be seen so throughout. |
+| 2 | Nodes never came to rest; in one, they went back and forth between two hosts that each seemed slow. |
+| 1 | A group of workers waited for ever, as its inputs disagreed on a gap. It now starts again. |
+| 4 | A program that had failed stayed so. In the two that were traced, it was a replaced version, at or near its last cut. |
+| 2 (15713, 25185) | A program stopped at the assertion "a segment would end within a cut". |
+| 2 (10756, 13309) | A node stopped at the assertion "a row was deleted more often than inserted". Both were programs that had just moved, and were replaying their inputs. |
+
+The causes of the last four were not found by the time of writing.
+
+Its stories found two faults of the rules for hosts. A cut-off zone had its nodes moved if one of its hosts had only servers, as that one was not counted. And one slow worker made the hosts of all its
+group seem slow, so that none was left.
