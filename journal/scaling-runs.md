@@ -46,7 +46,8 @@ The machines could not be had in the time that there was. From 400 hosts on the 
 What 1,000 would add is unmeasured: each program's first copy on a host of its own, so that no stream stays within a host, and 600 more supervisors that report to the cut log's three.
 
 ## The wide storm
-`ledger.py --storm` at scale 1, for 20 s, on 102 hosts of two cores. The aim is every diff within 2 s. Every check but that held; the oracle was left out.
+`ledger.py --storm` at scale 1, for 20 s, on 102 hosts of two cores. The aim is every diff within 2 s: it is missed on these, and [met on larger ones](#the-wide-storm-on-larger-hosts).
+Every other check held; the oracle was left out.
 
 | build | shards | storm: median, p99 and last diff | the restore's last | the longest of all diffs | p99 outside |
 |---|---|---|---|---|---|
@@ -62,6 +63,20 @@ Every host's CPU was sampled five times a second. In the second run the clients'
 - **More shards only move the wait.** With 24, most evaluators were done sooner. But the programs had 30 hosts and not 39, and twice the readers, and were full until nearly 2 s in.
   Then one evaluator, presumably the largest tenant's, ran on alone for 2 s at 1.2 cores. A tenant is not divided among shards. So the default stays at one shard for eight hosts.
 - Neither the logs nor the gateways were short: the p99 of acknowledgements stayed under 65 ms through the storm.
+
+## The wide storm on larger hosts
+The same workload at 144990a, with every default, on 102 hosts that were sized for their roles. The 61 of programs and evaluators had eight cores, those of the gateways
+and the cut log four, and the sources' log hosts two. **Every check held,** that of 2 s and the oracle's of the final cut too.
+
+| | median | p99 | longest |
+|---|---|---|---|
+| the storm's diffs | 478 ms | 772 ms | **1.32 s** |
+| the restore's | 359 ms | 615 ms | 829 ms |
+| outside them | 85 ms | 138 ms | 265 ms |
+| all | 87 ms | 593 ms | **1.36 s** |
+
+The build is later than in the runs above, so this does not isolate the size of the hosts. Over the storm's 1.3 s the busiest evaluator used 2.9 cores, and no host used more than 3.6.
+So four cores each might nearly do. That was not tried.
 
 ## Scale 8 on hosts of two cores
 The reference workload with two producers a source, for 20 s, on the same 102 hosts and build: a median of 224 ms and a p99 of 408 ms. That is of four parts in six, without
