@@ -51,7 +51,8 @@ The next 9,761 seeds had three failures, of these two kinds:
 | A replaced copy stayed failed. | It had gone beyond its last cut, and run away there. | It evaluates no later one. |
 | Workers stood still. | One loaded within a gap that had ended, by an old notice. | It waits for a notice of that cut. |
 
-Six of the eleven come from stopping a replaced version early. Letting it run on would have been simpler.
+Six of the eleven come from stopping a replaced version early. Letting it run on would have been simpler. After those were mended, 4,892 seeds passed, and 6,548 more at a later commit.
+The 50,000 that were aimed at were not run: a seed takes about half a second of a core. Runs with `--hosts`, which has revisions too, went on to find rarer failures.
 
 ## At the full load
 
@@ -67,6 +68,7 @@ the last run the machine's host withheld some of its processors' time.
 The aims were 10 s for one program, 60 s for `shared`, and a p99 of 1 s. Both misses involve the largest tenant, and the median stayed below 0.1 s. By the code, an inlet folded every
 snapshot into a tally on its node's own thread, in one go: at each hop of the new programs, and at the evaluator, for both versions of the tenant's rows, while the shard's other tenants waited.
 Now a snapshot that no delta follows is passed on as it is, and a difference, which is added up on another thread anyway, gets its large cuts unfolded.
+That cause was not confirmed by a profile, and the change has not been timed.
 
 ## The cases that the design foresaw
 
