@@ -65,7 +65,7 @@ Two things were wrong, and were changed after the run. Neither change has been m
 
 ## In the simulation
 `--hosts` ran 6,000 seeds at 2bea087 and 23,760 at 50fafd3. The latter had 231,000 moves, of which 18,600 were of log servers, 25,000 of workers and 14,600 of examiners. They had 4,000 hosts lost
-for good, 32,000 revisions, and other shards in 13,700 runs. No checker found a wrong answer or a lost write. One seed of the first lot failed, and 84 of the second:
+for good, 32,000 revisions, and other shards in 13,700 runs. No client got a wrong answer or lost a write, though the last fault below could have caused one. One seed of the first lot failed, and 84 of the second:
 
 | seeds | what happened |
 |---|---|
@@ -73,10 +73,10 @@ for good, 32,000 revisions, and other shards in 13,700 runs. No checker found a 
 | 2 | Nodes never came to rest; in one, they went back and forth between two hosts that each seemed slow. |
 | 1 | A group of workers waited for ever, as its inputs disagreed on a gap. It now starts again. |
 | 4 | A program that had failed stayed so. In the two that were traced, it was a replaced version, at or near its last cut. |
-| 2 (15713, 25185) | A program stopped at the assertion "a segment would end within a cut". |
-| 2 (10756, 13309) | A node stopped at the assertion "a row was deleted more often than inserted". Both were programs that had just moved, and were replaying their inputs. |
+| 3 | A replaced worker stopped with its stream in the middle of a cut. When its group started again, the stream got those rows twice, or hit an assertion. It now finishes the cut first. |
+| 1 | **A program went on without a cut.** It had passed over the first cut of its own gap, and then heard that the floor had passed that gap, which is then forgotten. Its rows were wrong from there on, until an assertion stopped it. It now starts again. |
 
-The causes of the last four were not found by the time of writing.
+With the last two changes those four seeds pass at 50fafd3. The seeds of the second and fourth rows were not run again, as other changes to those parts had shifted them.
 
 Its stories found two faults of the rules for hosts. A cut-off zone had its nodes moved if one of its hosts had only servers, as that one was not counted. And one slow worker made the hosts of all its
 group seem slow, so that none was left.

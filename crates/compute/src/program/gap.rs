@@ -248,7 +248,7 @@ impl ProgramNode {
         std::mem::replace(&mut self.inlet, self.setup.inlet(start)).close(io);
         self.runner = self.setup.runner(false);
         self.result.clear();
-        (self.cut, self.is_finished) = (None, false);
+        (self.cut, self.is_finished, self.has_skipped) = (None, false, false);
         self.state = State::Evaluating { after_gap };
         AGAIN
     }

@@ -68,6 +68,8 @@ pub struct ProgramNode {
     cut: Option<Cut>,
     /// The last cut that the inlet has released with any rows.
     last_change: Cut,
+    /// Whether the inlet has released a cut that the evaluator was not given, as it is within a gap.
+    has_skipped: bool,
 }
 
 /// What it takes to begin evaluating at some cut. The layout is not kept, as it would be a good part of a small program.
@@ -131,6 +133,7 @@ impl ProgramNode {
             result: Vec::new(),
             cut: None,
             last_change: Cut(0),
+            has_skipped: false,
             setup,
         })
     }
@@ -154,6 +157,9 @@ impl ProgramNode {
     /// Takes cuts through the evaluator and into the stream, up to the next gap.
     fn evaluate(&mut self, io: &mut dyn Io) -> Result<Pending, Fatal> {
         let mut gap = self.gap_start();
+        if self.has_skipped && gap.is_none() {
+            return Err(Fatal::FellBehind("the floor has passed a gap that this copy was about to enter".to_owned()));
+        }
         let kept = self.outlet.stream(self.publisher).extent();
         self.group.ends_no_gap_through(self.own_gaps.floor(self.inlet.epoch()));
         let is_admitted = self.group.admits(io, &mut self.inlet, kept);
@@ -163,6 +169,7 @@ impl ProgramNode {
             && let Some(arrival) = self.release()
         {
             gap = self.gap_start();
+            self.has_skipped = gap.is_some();
             if gap.is_none() {
                 self.runner.push(arrival);
             }

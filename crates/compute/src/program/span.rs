@@ -31,7 +31,8 @@ impl ProgramNode {
 
     /// The last cut of its stream, if nobody needs a later one of any worker. So a copy that starts with that loads nothing.
     pub(super) fn end_of_span(&mut self, io: &mut dyn Io) -> Option<(Epoch, Cut)> {
-        let until = self.span.until?;
+        // A stream must not be left in the middle of a cut: if the group started again, it would get those rows twice.
+        let until = self.span.until.filter(|_| !self.runner.has_output())?;
         let reached = self.outlet.stream(self.publisher).extent().map(|kept| (kept.epoch, kept.upper))?;
         (reached >= until && self.group.finish(io)).then_some(reached)
     }
