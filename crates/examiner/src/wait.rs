@@ -71,7 +71,10 @@ impl Wait {
     pub fn poll(&mut self, io: &mut dyn Io, at: &ExaminedCut) -> Result<Result<Supply, Failure>, Instant> {
         let unavailable = |reason: &str| Ok(Err(Failure::Unavailable(reason.to_owned())));
         match self {
-            Wait::Rows { stopped: Some(Fatal::FellBehind(_)), .. } => Ok(Err(Failure::Gone)),
+            // That says nothing of the examined cut: a stale copy's snapshot may be far below the floor.
+            Wait::Rows { stopped: Some(Fatal::FellBehind(_)), .. } => {
+                unavailable("a stream was compacted while it was being read")
+            }
             Wait::Rows { stopped: Some(_), .. } => unavailable("the logs were restored"),
             Wait::Rows { inlet, deadline, .. } => match inlet.release() {
                 Some(_)
