@@ -77,6 +77,7 @@ for good, 32,000 revisions, and other shards in 13,700 runs. No client got a wro
 | 1 | **A program went on without a cut.** It had passed over the first cut of its own gap, and then heard that the floor had passed that gap, which is then forgotten. Its rows were wrong from there on, until an assertion stopped it. It now starts again. |
 
 With the last two changes those four seeds pass at 50fafd3. The seeds of the second and fourth rows were not run again, as other changes to those parts had shifted them.
+With all the changes, 1,000 new seeds passed. At the earlier rates, that is too few to show that the rarer hangs are gone.
 
 Its stories found two faults of the rules for hosts. A cut-off zone had its nodes moved if one of its hosts had only servers, as that one was not counted. And one slow worker made the hosts of all its
 group seem slow, so that none was left.
