@@ -1,0 +1,42 @@
+# A review of every change to a test, from 3f52bfe to 30391d6
+
+Gaps, workers, revisions and moves each changed what the older tests may expect. A reviewer who wrote none of that read every
+change to an existing test, checker, nemesis and planted bug, and asked two things: was the old form wrong or obsolete, and is the new one as strict?
+
+## Weaker than before, and mended
+
+| change | what it lost | now |
+|---|---|---|
+| Where copies are short of memory, the simulation skipped all of promise 3's check of cursors. | Also those of queries that read no program. | Only queries that read one are spared. What they may lose is among the known limits. |
+| The simulation's operator drained lost hosts along with any other, after a seed had hung. | The wait is by design, but a drain that waits no longer met any fault. | They are drained at a phase's end, and only if a log server has yet to leave. |
+| The test of damaged snapshots went on writing them uncompressed. | The format in force was cut off at one place, of twelve. | It damages both formats. |
+| The dataflow's test of leaked symbols went to three workers, with the old bound for each. | Two thirds of the bound. | The bound is on their sum. |
+| `program_failure_cut` was excused from the test that each documented metric is served. | No test saw it. | One does. |
+
+All pass in the stricter form. The fix of a trial that read an earlier epoch had no test. Forty seeds with four forced epochs each did not catch that
+bug, so it has a story: a replica stays in the old epoch, and the program's next trial reads it.
+
+## What the seeds then showed
+
+Of 800 seeds with hosts, two failed as a healthy cluster moved an evaluator, and so ended a watch. A copy that has been seen to trail counts as
+trailing for 5 s, and with the simulation's `--move-after` of 2 s a host was left after 4. So one sighting was enough, and each move, by its catching up,
+brought the next. The fault was the system's: slowness must now last 10 s at least. The default is unchanged.
+
+On c0b23f7 these pass: 3,000 seeds with hosts, 1,500 with revisions and 1,000 with workers. So did 1,500 with failures, with the stricter checker, just before it.
+
+The story also showed that a replica which runs on in an old epoch has its readers restart several times a second, until it hears its peers. That is a known limit.
+
+## Found sound
+
+- **The simulation's exemptions.** A merged diff is excused only where the oracle finds a failed cut, and a failed query only where a revision was allowed to break it.
+  An outage is not judged if a replica moved meanwhile, and a cut's revision is unknown only where an epoch began during a rollout. Neither happens in a run of the older kinds.
+- **The simulation's engines.** A quarter of all copies used to run on dataflow. That now needs workers, so a long run must include `--workers`.
+- **The audit** lets a diff come where no source moved only at a revision's first cut, and the oracle must judge both sides of that cut.
+- **The logs' tests** pad with random bytes, as zeros now take no room. Sizes, limits and seeds are the same. The fence's test of a loss of power has 20 seeds
+  and waits for the woken leader to step down, without which it passed whatever the fence did.
+- **The large trial** has workers on the seeds that had `--engine dataflow`. Changing the secret draws its writes anew for each host, with the same checks.
+- **The quota of an explanation** is tested with a query that can skip no rows, under the same limit.
+- **The hunt** was divided into hooks for a run with changes, with the same checks. That run lets a first `up --join` be refused during a fault, as promise 4 does, and starts it again.
+- **Counts** of nodes, gateways and requests follow the design. The format left the fingerprint, and has a test of its negotiation.
+- **Planted bugs.** None of the 33 was dropped. Three were rewritten to fit the code, and two new ones were aimed at another test. Each of those five was
+  planted again and caught, as were the fence's and the trial's.
