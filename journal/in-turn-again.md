@@ -25,6 +25,35 @@ Each round had a new seed. The runs were recorded one after another, and judged 
   take with no rows, and 0.4 GiB of that is their relocated tables.
 - **The median is 2 to 3 ms longer than 0eeeddd's,** probably for lack of [the run-up](the-run-up.md). Two pinned runs with it, on another machine, had medians and p99s about 9% below those here. That is less than the tenth which it would have to gain.
 
+## The deep storm
+16 s of traffic, without the oracle. 7a451fc has the huge pages, which the build above lacks, and ran with `--batch 1000`. Every check held for it, and 0eeeddd failed `latency` each time.
+
+| | 0eeeddd | 7a451fc | aim |
+|---|---|---|---|
+| the storm's last diff, s | 2.75, 2.61, 2.63 | 1.66, 1.75, 1.58 | 1.33: **missed** |
+| the restore's, s | 4.66, 3.15, 3.44 | 2.10, 2.24, 2.33 | 1.33: **missed** |
+| the peer's storm and restore, once, s | | 5.3 and 4.1 | |
+| p99 of the other tenants meanwhile, ms | 58, 55, 55 | 77, 79, 76 | 150: met |
+| p99 of all diffs, s | 3.10, 2.02, 2.20 | 1.05, 1.15, 1.07 | 2: met |
+| cores | 10.4, 9.6, 9.7 | 11.0, 11.2, 11.0 | |
+| peak MiB | 6,710, 6,880, 6,770 | 7,017, 7,199, 6,688 | |
+
+The oracle judged the final cut of one more such run, with the huge pages, on a busy machine where latency was not judged. It agreed.
+
+The aim is a quarter of the peer's storm. Samples of a run of 1.6 and 2.0 s, before the huge pages, show what each stage adds, to a tenth of a second or two:
+
+| | the first program | the second | the third | the tenant's turn | the diff's way to the client |
+|---|---|---|---|---|---|
+| storm | 0.3 | 0.2 | 0.3 | 0.5 | 0.3 |
+| restore | 0.4 | 0.4 | 0.3 | 0.5 | 0.4 |
+
+No stage keeps more than about six cores busy, though it has sixteen threads, and the machine is never full. Parsing, encoding and compressing rows are a fifth to a third of a program's time, so passing rows between hops
+as words would not alone close the gap, and it was not built. Neither was counting a tenant's view while its rows are still coming, which is [the likeliest next gain](storms.md#what-is-left).
+The huge pages' own gain rests on different machines: restores of 2.1 to 2.3 s with them, and of 2.0 to 2.6 s without.
+
+## Scale 8
+One run with two producers a source went through its traffic, and settled 7 s later. Its record was not judged in the time allowed, so **it gave no figure**. The last one is [172 ms](the-write-path-with-batches.md#the-result), at c5a4420.
+
 ## Small updates
 `bench/engines/run … updates`, with 0eeeddd and 9f548d6 side by side on a machine that was busy with other work. The program's CPU time, as the median of three runs, old and new:
 
