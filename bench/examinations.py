@@ -1,5 +1,6 @@
 """Puts questions to the cluster that the audit is running, one after another, and times them."""
 
+import itertools
 import json
 import random
 import statistics
@@ -56,14 +57,23 @@ class Asker:
                     began, printed = time.monotonic(), self.run(*asked[0])
                     # The last is cut off when the cluster stops.
                     if printed or self.answer_in_traffic(self.queries[0]):
-                        outcomes.append(printed and {"seconds": time.monotonic() - began} | asked[1](printed))
+                        outcome = printed and {"seconds": time.monotonic() - began} | asked[1](printed)
+                        outcomes.append((began, outcome))
 
         outcomes = []
         try:
             with samples.in_background(work):
                 yield
         finally:
-            self.lines.append(f"{question.__name__} {name}: {summary(outcomes)}")
+            self.lines.append(f"{question.__name__} {name}: {summary([outcome for _, outcome in outcomes])}")
+            self.lines.extend(by_minute(outcomes))
+
+
+def by_minute(outcomes):
+    """A question takes longer as history grows, until that fills the retention."""
+    for minute, timed in itertools.groupby(outcomes, lambda timed: int(timed[0] - outcomes[0][0]) // 60):
+        seconds = [outcome and {"seconds": outcome["seconds"]} for _, outcome in timed]
+        yield f"  from {60 * minute} s: {summary(seconds)}"
 
 
 def summary(outcomes):
