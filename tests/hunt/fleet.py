@@ -1,0 +1,144 @@
+"""A cluster whose hosts come and go, each in a network namespace, and the faults that suit it."""
+
+import contextlib
+import multiprocessing
+import os
+import subprocess
+import threading
+import time
+from collections import defaultdict
+
+from cluster import Cluster, Nemesis, make_hosts, within
+
+ADDRESSES = 16
+
+
+class Nodes(dict):
+    """The present nodes. One that has just gone can still be looked up."""
+
+    def __init__(self, present, earlier):
+        super().__init__(present)
+        self.known = getattr(earlier, "known", {}) | present
+
+    def __missing__(self, name):
+        return self.known[name]
+
+
+class Urls:
+    """The present gateways, as a list that forked processes share."""
+
+    def __init__(self):
+        self.text = multiprocessing.get_context("fork").Array("c", 4096)
+
+    def __len__(self):
+        return 60  # Any few gateways divide it, and it does not change between two calls.
+
+    def __getitem__(self, at):
+        urls = str(self).split(",")
+        return urls[at % len(urls)]
+
+    def __str__(self):
+        return self.text.value.decode()
+
+
+class Fleet(Cluster):
+    def __init__(self, options, network, folder, secret, rng, backup):
+        """Without a backup, the hosts begin in the format before the latest, and each lets go of that when it restarts."""
+        self.folder, self.secret, self.binary, self.ups, self.nodes, self.urls = folder, secret, options.binary, {}, {}, Urls()
+        (folder / "old").mkdir(parents=True)
+        (folder / "secret").write_bytes(secret)
+        (folder / "secret").chmod(0o600)
+        self.spare = rng.sample(list(make_hosts(ADDRESSES).items()), ADDRESSES)
+        self.hosts, self.exits, self.is_stopped = dict(self.spare.pop() for _ in range(rng.choice([3, 3, 4]))), [], False
+        self.host_locks, self.first_hosts = defaultdict(threading.RLock), list(self.hosts)
+        self.common = ["--secret-file", folder / "secret", "--move-after", f"{options.move_after}s"]
+        self.first = [network, "--hosts", ",".join(self.hosts), "--port", str(options.port), "--retention", f"{options.retention}s",
+                      "--shards", str(rng.choice([1, 2]))]
+        for host in self.hosts:
+            if backup:
+                subprocess.run([self.binary, "restore", backup, "--data", folder / host], check=True, capture_output=True)
+            self.start(host, [] if backup else ["--max-format", str(options.old_format)])
+        self.supervisor = threading.Thread(target=self.supervise, daemon=True)
+        self.supervisor.start()
+        while {node["host"] for node in self.nodes.values()} != set(self.hosts):
+            if self.exits:
+                self.stop()
+                raise SystemExit(f"FAILED: the cluster did not start; see {folder}")
+            time.sleep(0.05)
+
+    def start(self, host, flags=()):
+        placing = self.first if host in self.first_hosts else ["--join", str(self.urls)]
+        command = [self.binary, "up", *placing, *self.common, *flags, "--host", host, "--data", self.folder / host]
+        with open(self.folder / f"up-{host}.log", "a") as log:
+            self.ups[host] = subprocess.Popen(within(self.hosts[host], *command), stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                                              env=os.environ | {"NO_COLOR": "1"})
+
+    def supervise(self):
+        """Keeps the list of nodes current, and restarts an `up` that has ended by itself, as systemd would."""
+        while not self.is_stopped:
+            present = {}
+            for host in self.hosts:
+                with contextlib.suppress(OSError):
+                    present |= {node["name"]: node for node in self.listing(host)}
+                if self.host_locks[host].acquire(blocking=False):
+                    if host in self.hosts and self.ups[host].poll() is not None:
+                        self.exits.append(f"`up` on {host} ended with {self.ups[host].returncode} at {time.time():.3f}")
+                        self.start(host)
+                    self.host_locks[host].release()
+            self.nodes = Nodes(present, self.nodes)
+            if urls := [node["url"] for node in present.values() if node["role"] == "gateway"]:
+                self.urls.text.value = ",".join(urls).encode()
+            time.sleep(0.2)
+
+    def join(self):
+        host, namespace = self.spare.pop()
+        with self.host_locks[host]:
+            self.hosts = self.hosts | {host: namespace}
+            self.start(host)
+
+    def remove(self, host):
+        with self.host_locks[host]:
+            self.hosts = {name: namespace for name, namespace in self.hosts.items() if name != host}
+            self.ups[host].kill()
+            self.ups[host].wait()
+
+    def stop(self):
+        self.is_stopped = True
+        self.supervisor.join()
+        super().stop()
+
+    def deafen(self, host, senders):
+        with self.host_locks[host, "network"], contextlib.suppress(KeyError):
+            super().deafen(host, senders)
+
+    def log(self):
+        return "".join(path.read_text(errors="replace") for path in self.folder.glob("up-*.log"))
+
+
+class FleetNemesis(Nemesis):
+    """To move a log server counts as the loss of its disk, so there is then no `victim`. While a host is dead for good, no log
+    server restarts. Both are known limits."""
+
+    def __init__(self, cluster, retention):
+        super().__init__(cluster, retention)
+        self.locks, self.spares_logs = defaultdict(threading.Lock), False
+
+    def harm(self, rng, name):
+        if name and not (self.spares_logs and self.cluster.nodes[name]["role"] == "log"):
+            try:
+                super().harm(rng, name)
+            except (FileNotFoundError, NotADirectoryError):  # It has moved, and `up` is deleting its folder.
+                self.locks[name].release()
+
+    def kill_host(self, rng, seconds=None):
+        host = rng.choice(list(self.cluster.hosts))
+        with self.cluster.host_locks[host], contextlib.ExitStack() as held:
+            if self.spares_logs or host not in self.cluster.hosts:
+                return
+            for name in sorted(name for name, node in self.cluster.nodes.items() if node["host"] == host):
+                held.enter_context(self.locks[name])
+            with self.noted("kill-host", host):
+                self.cluster.ups[host].kill()
+                self.cluster.ups[host].wait()
+                time.sleep(seconds or 0.5 + self.duration(rng))
+                self.cluster.start(host)
