@@ -77,10 +77,11 @@ class Era(Hunt):
         self.nemesis.victim = self.rng.choice(self.nemesis.named("log")) if hosts == "lose a disk" else None
         self.nemesis.spares_logs = hosts == "drain the dead"
         operator.deadline = time.time() + seconds + 30 + self.options.patience
+        operator.counts[f"spells in format {operator.ask('/v1/status')['format']}"] += 1
         print(f"{time.time():.3f} for {seconds:.0f} s: {hosts}", flush=True)
         acts = [(1.5, operator.revise), (3, lambda _: operator.back_up(self.latest)), (4, self.toggle_cycle),
                 (10, lambda rng: operator.insist("reshard", rng.randint(1, 4))), (0.3, lambda _: operator.present()),
-                (15, lambda rng: self.nemesis.kill_host(rng, rng.choice([0.3, 0.3, 2 * self.options.move_after])))]
+                (12, self.restart_hosts)]
         causes = [self.cause_faults] * self.options.overlap + [partial(self.repeat, *act) for act in acts]
         if hosts != "lose a disk":
             causes.append(lambda rng, _: (time.sleep(rng.random() * seconds / 2), operator.replace_host(rng, hosts == "drain the dead")))
@@ -91,6 +92,12 @@ class Era(Hunt):
         while time.time() + (pause := rng.expovariate(1 / rest)) < until:
             time.sleep(pause)
             act(rng)
+
+    def restart_hosts(self, rng):
+        """One at once, one after its nodes have left it, or all."""
+        hosts = list(self.cluster.hosts)
+        one = [rng.choice(hosts)]
+        self.nemesis.kill_hosts(*rng.choice([(one, 0.3), (one, 0.3), (one, 2 * self.options.move_after), (hosts, 0.3)]))
 
     def toggle_cycle(self, _):
         self.ladder.wants_cycle = not self.ladder.wants_cycle
@@ -163,6 +170,7 @@ class Era(Hunt):
         problems += [("exit", line) for line in self.cluster.exits]
         problems += inside.judge_revisions(operator.applied, events)
         if is_live:
+            problems += inside.judge_parts(writes, events)
             problems += inside.judge_merges(writes, events)
             problems += inside.judge_explanations(explanations, writes, events, operator.designs)
             problems += inside.judge_previews(operator.previews, self.queries, writes, events, operator.designs, operator.counts)

@@ -130,15 +130,22 @@ class FleetNemesis(Nemesis):
             except (FileNotFoundError, NotADirectoryError):  # It has moved, and `up` is deleting its folder.
                 self.locks[name].release()
 
-    def kill_host(self, rng, seconds=None):
-        host = rng.choice(list(self.cluster.hosts))
-        with self.cluster.host_locks[host], contextlib.ExitStack() as held:
-            if self.spares_logs or host not in self.cluster.hosts:
+    def kill_host(self, rng):
+        self.kill_hosts([rng.choice(list(self.cluster.hosts))], 0.5 + self.duration(rng))
+
+    def kill_hosts(self, hosts, seconds):
+        with contextlib.ExitStack() as held:
+            for host in sorted(hosts):
+                held.enter_context(self.cluster.host_locks[host])
+            hosts = [host for host in hosts if host in self.cluster.hosts]
+            if self.spares_logs or not hosts:
                 return
-            for name in sorted(name for name, node in self.cluster.nodes.items() if node["host"] == host):
+            for name in sorted(name for name, node in self.cluster.nodes.items() if node["host"] in hosts):
                 held.enter_context(self.locks[name])
-            with self.noted("kill-host", host):
-                self.cluster.ups[host].kill()
-                self.cluster.ups[host].wait()
-                time.sleep(seconds or 0.5 + self.duration(rng))
-                self.cluster.start(host)
+            with self.noted("kill-host" if len(hosts) == 1 else "kill-all-hosts", hosts):
+                for host in hosts:
+                    self.cluster.ups[host].kill()
+                    self.cluster.ups[host].wait()
+                time.sleep(seconds)
+                for host in hosts:
+                    self.cluster.start(host)

@@ -1,4 +1,4 @@
-"""Holds explanations, previews, revisions and merged diffs to the model."""
+"""Holds explanations, previews, revisions, continued writes and merged diffs to the model."""
 
 import graphlib
 import json
@@ -68,7 +68,7 @@ class Explanation:
 
     def check(self):
         require(self.why.cut in (None, self.why.reply["cut"]), "it is of another cut")
-        require((self.nodes[0]["relation"], tuple(self.nodes[0]["row"])) == ("answer", self.why.row), "it is of another row")
+        require((self.nodes[0]["relation"], tuple(self.nodes[0]["row"])) == (self.why.relation, self.why.row), "it is of another row")
         try:
             graphlib.TopologicalSorter({at: node.get("premises", []) for at, node in enumerate(self.nodes)}).prepare()
         except graphlib.CycleError as cycle:
@@ -167,6 +167,13 @@ def judge_revisions(applied, events):
     for printed in applied:
         if early := [cut for cut, revision in points if revision == printed["revision"] and cut < printed["cut"]]:
             yield "revisions", f"{printed} was in force at cut {early[0]}"
+
+
+def judge_parts(writes, events):
+    parts = {position for source, position, body in writes if source == "ladder" and json.loads(body)["continued"]}
+    for seen in events:
+        if seen.positions.get("ladder") in parts:
+            yield "half a transaction", f"{seen.reader}: cut {seen.cut} ends at a continued write, {seen.positions}"
 
 
 def judge_merges(writes, events):

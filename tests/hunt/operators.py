@@ -4,13 +4,14 @@ import json
 import subprocess
 import time
 from collections import namedtuple
+from types import SimpleNamespace
 
 import designs
 import model
 from clients import BatchWriter, Client, Reader, Tailer, copied
 
 Backup = namedtuple("Backup", "file cut revision acknowledged")
-Why = namedtuple("Why", "is_operator tenant kind row cut reply")
+Why = namedtuple("Why", "is_operator tenant kind relation row cut reply")
 
 
 class Operator(Client):
@@ -124,25 +125,31 @@ class PatientTailer(WaitsForWest, Tailer):
 
 
 class LadderWriter(PatientWriter):
-    """Writes rungs that lead upward, and the one that closes a cycle while that is wanted."""
+    """Writes rungs that lead upward, and the one that closes a cycle while that is wanted. Some writes are `continued`."""
 
     wants_cycle = has_cycle = False
 
     def play(self, latest, before_each):
-        seq = self.first_seq
-        while before_each(self):
+        seq, is_continued = self.first_seq, False
+        while (goes_on := before_each(self)) or is_continued:
+            is_continued = goes_on and self.rng.random() < 0.4
             rung = lambda: [self.rng.choice(model.TENANTS), *sorted(self.rng.sample(range(designs.RUNGS), 2))]
             has_cycle, deletes, inserts = self.wants_cycle, [rung(), rung()], [rung()]
             (inserts if has_cycle else deletes).append(designs.CYCLE)
-            body = json.dumps({"producer": self.name, "seq": seq, "delete": {"rung": deletes}, "insert": {"rung": inserts}, "follows": {}})
-            latest["ladder"] = json.loads(self.expect([200], "POST", "/v1/sources/ladder/transactions", body)[1])["position"]
-            self.record.append(("ladder", latest["ladder"], body))
-            self.counts["cycles written"] += has_cycle and not self.has_cycle
-            seq, self.has_cycle = seq + 1, has_cycle
+            body = json.dumps({"producer": self.name, "seq": seq, "continued": is_continued,
+                               "delete": {"rung": deletes}, "insert": {"rung": inserts}, "follows": {}})
+            position = json.loads(self.expect([200], "POST", "/v1/sources/ladder/transactions", body)[1])["position"]
+            self.record.append(("ladder", position, body))
+            seq += 1
+            if not is_continued:
+                self.counts["cycles written"] += has_cycle and not self.has_cycle
+                latest["ladder"], self.has_cycle = position, has_cycle
 
 
 class RevisedReader(Reader):
     """It has two more habits. One that reads `walks` may get a merged diff at any time, and `inside.py` judges that."""
+
+    covers = ()
 
     def floor(self):
         return "at_least=" + ",".join(f"{source}:{position}" for source, position in self.at_least.items() if source != "west")
@@ -162,12 +169,17 @@ class RevisedReader(Reader):
         return status, reply
 
     def be_spy(self):
-        """Reads the view whose audience changes, and clings to its query and its cursors for a while after they are refused."""
+        """Reads the view whose audience changes, and clings to its query and its cursors for a while after they are refused.
+        It also asks why others' rows are in that view, at cursors that it has from another query."""
+        self.expect([200, 201], "PUT", f"/v1/queries/cover-{self.number}", model.QUERIES["zones"].text, headers={"Content-Type": "text/plain"})
         for _ in range(self.rng.choice([1, 3, 10])):
             self.place = self.rng.choice([self.place, self.place, None, self.past and copied(self.rng.choice(self.past)) or None])
             self.watch(self.rng.expovariate(1), keeps=True)
-            other = self.rng.choice(model.TENANTS)
-            self.ask_why(self.rng.choice([None, self.place]), (other, self.rng.randrange(model.NODES)), None)
+            cover = json.loads(self.request("GET", f"/v1/queries/cover-{self.number}/answer")[1])
+            self.covers = [*self.covers[-10:], SimpleNamespace(cursor=cover["cursor"], cut=cover["cut"])]
+            for _ in range(3):
+                row = self.rng.choice(model.TENANTS), self.rng.randrange(model.NODES)
+                self.ask_why(self.rng.choice([None, self.place, *self.covers]), row, None, self.rng.choice(["answer", "board"]))
         if self.is_refused and self.request("GET", f"/v1/queries/{self.names[0]}/answer")[0] != 200:
             self.expect([204], "DELETE", f"/v1/queries/{self.names[0]}")
             self.names, self.place = [f"spy-{self.number}-{self.rng.getrandbits(40)}"], None
@@ -187,15 +199,15 @@ class RevisedReader(Reader):
                 row = self.rng.choice(rows)
                 self.ask_why(place, row, row in place.answers[0])
 
-    def ask_why(self, place, row, is_there):
+    def ask_why(self, place, row, is_there, relation="answer"):
         is_operator = self.habit != "spy" and self.rng.random() < 0.7
         asker = Client(self.run, self.name, "operator" if is_operator else f"tenant:{self.tenant}", self.rng)
-        body = {"row": row, "cursor": place and place.cursor} | ({"tenant": self.tenant} if is_operator else {})
+        body = {"row": row, "cursor": place and place.cursor, "relation": relation} | ({"tenant": self.tenant} if is_operator else {})
         status, reply = asker.request("POST", f"/v1/queries/{self.names[0]}/why", json.dumps(body), timeout=10)
         asker.hang_up()
         self.counts[f"why {status}"] += 1
         if status == 200:
-            self.record.append(Why(is_operator, self.tenant, self.kinds[0], row, place and place.cut, json.loads(reply)))
+            self.record.append(Why(is_operator, self.tenant, self.kinds[0], relation, row, place and place.cut, json.loads(reply)))
         elif self.habit == "spy":
             pass
         elif status == 410:
