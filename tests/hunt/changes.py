@@ -33,7 +33,8 @@ def arguments():
     parser.add_argument("--move-after", type=int, default=5, help="in seconds")
     parser.add_argument("--old-format", type=int, default=5, help="the one before the latest, in which the first cluster begins")
     parser.add_argument("--sabotage", choices=["revision", "why", "preview", "backup"], help="falsify the record")
-    parser.set_defaults(bulk=0, aim=1, gap=0.6, overlap=2)
+    parser.add_argument("--bulk", type=int, default=0, help="with 500, cuts have 10,000s of rows")
+    parser.set_defaults(aim=1, gap=0.6, overlap=2)
     return parser.parse_args()
 
 
@@ -49,7 +50,7 @@ class Era(Hunt):
     def __init__(self, options, cluster, rng, known):
         self.options, self.cluster, self.rng = options, cluster, rng
         self.nemesis, readers = FleetNemesis(cluster, options.retention), wider_cast(random.Random(options.seed))
-        self.run = SimpleNamespace(urls=cluster.urls, secret=cluster.secret, retention=options.retention, bulk=3, sabotage=None,
+        self.run = SimpleNamespace(urls=cluster.urls, secret=cluster.secret, retention=options.retention, bulk=options.bulk or 3, sabotage=None,
                                    is_over=FORK.RawValue("b"), reached=FORK.RawArray("q", len(readers)))
         self.readers = [RevisedReader(self.run, number, *reader, self.fork_rng()) for number, reader in enumerate(readers)]
         self.queries = [(r.tenant, *query) for r in self.readers if r.habit not in PASSING for query in zip(r.names, r.kinds)]
@@ -58,7 +59,7 @@ class Era(Hunt):
                                        for source in model.SOURCES for number in range(1 if source in model.BULK else 2))]
         self.tailers = [PatientTailer(self.run, f"tail-{source}", "operator", self.fork_rng()) for source in model.SOURCES]
         self.operator, self.strangers = Operator(self.run, cluster, known, self.fork_rng()), []
-        self.latest, self.inherited = dict.fromkeys(SOURCES, 0), []
+        self.latest, self.inherited, self.large_write = dict.fromkeys(SOURCES, 0), [], threading.Event()
         self.is_calm, self.is_writing, self.is_failed, self.calms = False, True, False, []
 
     def clients(self):
@@ -67,7 +68,7 @@ class Era(Hunt):
     def behind(self, status, goal):
         """Not what has been replaced, nor what depends on a program that has failed. But `status` must name that."""
         named = [program["name"] for program in status["programs"] if program.get("failure")]
-        nodes = [node for node in status["nodes"] if node.get("version") != "replaced" and not (self.is_failed and node.get("program") == "depth")]
+        nodes = [node for node in status["nodes"] if node.get("version") != "replaced" and not (self.is_failed and node.get("program") in ("depth", "relay"))]
         excused = [reader.name for reader in self.readers if reader.habit == "spy" or self.is_failed and "walks" in reader.kinds]
         return [*(late for late in super().behind(status | {"nodes": nodes}, goal) if late not in excused),
                 *([f"the failed programs are {named}"] if named != ["depth"] * self.is_failed else [])]

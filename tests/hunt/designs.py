@@ -1,7 +1,7 @@
 """The revisions that the operator chooses among, and the model of each.
 
 A design is the network of `model.py` with some choices made, and two additions. The program `depth` runs away while the source
-`ladder` has a cycle, unless its rules are capped. The view `board` has every tenant's seeds, and changes its audience.
+`ladder` has a cycle, unless its rules are capped, and `relay` passes its rows on. The view `board` has every tenant's seeds, and changes its audience.
 """
 
 import json
@@ -12,12 +12,12 @@ import model
 
 Design = namedtuple("Design", "has_west blocks bans is_capped audience workers", defaults=(True, True, True, False, "public", ""))
 CHOICES = Design([True, False], [True, False], [True, False], [True, False], ["public", "tenant", "operator"],
-                 ["", "closure", "depth", "parity stats", "sift verdict"])
+                 ["", "closure", "depth", "relay", "depth relay", "parity stats", "sift verdict"])
 AUDIENCES = {"public": "public = true", "tenant": 'tenant_column = "t"', "operator": ""}
 RUNGS, CAP = 6, 16
 CYCLE = [model.TENANTS[0], 0, 0]
 NO_ANSWER = {("no event may come at this cut",)}
-model.COLUMNS |= {"rung": "t: symbol, a: number, b: number", "walk": "t: symbol, a: number, n: number"}
+model.COLUMNS |= {"rung": model.COLUMNS["link"], "walk": model.COLUMNS["fan"], "trail": model.COLUMNS["fan"]}
 
 
 def vary(design, rng):
@@ -31,7 +31,8 @@ def programs(design):
     found = model.PROGRAMS | {"depth": ({"rung": ["ladder.rung"]}, ["walk"], f"""
         walk(t, 0, 1) :- rung(t, 0, _).
         walk(t, b, 2 * n) :- walk(t, a, n), rung(t, a, b){cap}.
-        walk(t, b, 2 * n + 1) :- walk(t, a, n), rung(t, a, b){cap}.""")}
+        walk(t, b, 2 * n + 1) :- walk(t, a, n), rung(t, a, b){cap}."""), "relay": ({"walk": ["depth.walk"]}, ["trail"], """
+        trail(t, a, n) :- walk(t, a, n).""")}
     dropped = [", !block(t, b)"] * (not design.blocks) + [", !ban(t, x)"] * (not design.bans)
     for name, (inputs, outputs, rules) in found.items():
         for literal in dropped:
@@ -45,7 +46,7 @@ def origins(design, unions):
 
 
 def views(design):
-    return origins(design, model.VIEWS | {"walk": ["depth.walk"]})
+    return origins(design, model.VIEWS | {"walk": ["relay.trail"]})
 
 
 def write_network(folder, design):

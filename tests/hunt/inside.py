@@ -43,7 +43,7 @@ def owned(world, relation, t):
     """One tenant's rows of a relation of a program or a view. No two of those have one name and other rows."""
     return {
         "link": world.links, "links": world.links, "path": world.path, "alarm": world.alarm, "first": world.first, "walk": world.walk,
-        "seeds": lambda t: world.rows["east", "seed", t], "block": lambda t: world.rows["policy", "block", t],
+        "trail": world.walk, "seeds": lambda t: world.rows["east", "seed", t], "block": lambda t: world.rows["policy", "block", t],
         "label": lambda t: world.rows["policy", "label", t], "fan": lambda t: Counter(a for a, _ in world.path(t)).items(),
         "even": lambda t: {(a,) for a, odd in world.parity(t) if not odd}, "odd": lambda t: {(a,) for a, odd in world.parity(t) if odd},
     }[relation](t)
