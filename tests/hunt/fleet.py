@@ -3,12 +3,14 @@
 import contextlib
 import multiprocessing
 import os
+import signal
 import subprocess
 import threading
 import time
 from collections import defaultdict
+from pathlib import Path
 
-from cluster import Cluster, Nemesis, make_hosts, within
+from cluster import Cluster, Nemesis, make_hosts, process_state, within
 
 ADDRESSES = 16
 
@@ -39,6 +41,20 @@ class Urls:
 
     def __str__(self):
         return self.text.value.decode()
+
+
+def children(pid):
+    found = []
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            found += [int(path.parent.name)] * (process_state(path)[1] == pid)
+    return found
+
+
+def signal_all(pids, number):
+    """Their parent must be frozen: it then reaps none of them, so no other process can get one of these ids."""
+    for pid in pids:
+        os.kill(pid, number)
 
 
 class Fleet(Cluster):
@@ -101,6 +117,24 @@ class Fleet(Cluster):
             self.hosts = {name: namespace for name, namespace in self.hosts.items() if name != host}
             self.ups[host].kill()
             self.ups[host].wait()
+
+    @contextlib.contextmanager
+    def absent(self, host, is_frozen):
+        """Kills or freezes a host. Afterwards it is back, with all that it had and believed."""
+        with self.host_locks[host]:
+            namespace, up = self.hosts[host], self.ups[host]
+            self.hosts = {name: it for name, it in self.hosts.items() if name != host}
+            up.send_signal(signal.SIGSTOP if is_frozen else signal.SIGKILL)
+            pids = children(up.pid) if is_frozen else []
+            signal_all(pids, signal.SIGSTOP)
+        yield
+        with self.host_locks[host]:
+            self.hosts = self.hosts | {host: namespace}
+            if is_frozen:
+                signal_all([*pids, up.pid], signal.SIGCONT)
+            else:
+                up.wait()
+                self.start(host)
 
     def stop(self):
         self.is_stopped = True

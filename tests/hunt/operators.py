@@ -1,5 +1,6 @@
 """The operator, who uses the commands as a person would, and the clients that only a changing cluster needs."""
 
+import contextlib
 import json
 import subprocess
 import time
@@ -88,7 +89,7 @@ class Operator(Client):
             self.backups.append(Backup(file, printed["cut"], printed["revision"], acknowledged))
 
     def replace_host(self, rng, is_dead):
-        """One host joins, and another is drained and then switched off, or the other way round."""
+        """One host joins, and another is drained and then switched off. One that was dead comes back for a while before that."""
         host = rng.choice(list(self.cluster.hosts))
         if len(self.cluster.hosts) < 4 or rng.random() < 0.5:
             self.cluster.join()
@@ -96,11 +97,11 @@ class Operator(Client):
                 if time.time() > self.deadline:
                     return self.complain("stall", "a host does not join")
                 time.sleep(0.3)
-        if is_dead:
-            self.cluster.remove(host)
-            self.counts["dead hosts"] += 1
-        if self.insist("drain", host) is not None:
-            self.cluster.remove(host)
+        with self.cluster.absent(host, rng.random() < 0.5) if is_dead else contextlib.nullcontext():
+            self.insist("drain", host)
+        self.counts["dead hosts"] += is_dead
+        time.sleep(rng.uniform(0, 8) * is_dead)
+        self.cluster.remove(host)
         return None
 
 
