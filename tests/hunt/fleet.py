@@ -98,13 +98,19 @@ class Fleet(Cluster):
                     present |= {node["name"]: node for node in self.listing(host)}
                 if self.host_locks[host].acquire(blocking=False):
                     if host in self.hosts and self.ups[host].poll() is not None:
-                        self.exits.append(f"`up` on {host} ended with {self.ups[host].returncode} at {time.time():.3f}")
+                        if not self.could_not_join(host):
+                            self.exits.append(f"`up` on {host} ended with {self.ups[host].returncode} at {time.time():.3f}")
                         self.start(host)
                     self.host_locks[host].release()
             self.nodes = Nodes(present, self.nodes)
             if urls := [node["url"] for node in present.values() if node["role"] == "gateway"]:
                 self.urls.text.value = ",".join(urls).encode()
             time.sleep(0.2)
+
+    def could_not_join(self, host):
+        """A first join is a request like any other: during a fault it may be refused, and must be made again."""
+        lines = (self.folder / f"up-{host}.log").read_text(errors="replace").splitlines()
+        return lines and all(line.startswith("error: cannot join: no gateway served the request") for line in lines)
 
     def join(self):
         host, namespace = self.spare.pop()
