@@ -143,8 +143,12 @@ class Era(Hunt):
                 operator.complain("wrong backup", f"it has {source}:{self.latest[source]}, of {backup}")
         self.inherited = [write for write in earlier.writes() if write[1] <= self.latest[write[0]]]
         for writer in self.writers:
-            position, last = max((at, body) for _, at, body in self.inherited if f'"producer": "{writer.name}"' in body)
-            found = operator.ask(f"/v1/sources/{writer.source}/producers/{writer.name}")
+            own = [(at, body) for _, at, body in self.inherited if f'"producer": "{writer.name}"' in body]
+            path = f"/v1/sources/{writer.source}/producers/{writer.name}"
+            if not own:
+                operator.expect([404], "GET", path)
+                continue
+            (position, last), found = max(own), operator.ask(path)
             if (found["seq"], found["position"]) != (json.loads(last)["seq"], position):
                 operator.complain("wrong backup", f"{writer.name} is at {found}, and not at position {position}")
             writer.first_seq = found["seq"] + 1
