@@ -87,7 +87,19 @@ class Era(Hunt):
         if hosts != "lose a disk":
             causes.append(lambda rng, _: (time.sleep(rng.random() * seconds / 2), operator.replace_host(rng, hosts == "drain the dead")))
         self.together(causes, seconds)
+        if self.ladder.wants_cycle:
+            self.make_fail()
         self.settle()
+        operator.counts["calms with a failed program"] += self.is_failed
+
+    def make_fail(self):
+        """Left to chance, few calms would find `depth` failed: a revision that takes its cap off is refused while there is a cycle."""
+        design = self.operator.present()
+        if design.is_capped or not design.has_west:
+            self.ladder.wants_cycle = False
+            self.settle()
+            self.operator.apply(design._replace(has_west=True, is_capped=False))
+            self.ladder.wants_cycle = True
 
     def repeat(self, rest, act, rng, until):
         while time.time() + (pause := rng.expovariate(1 / rest)) < until:
@@ -111,7 +123,6 @@ class Era(Hunt):
                 self.operator.apply(design._replace(has_west=True, is_capped=design.is_capped or self.ladder.wants_cycle))
             elif not is_staged and self.ladder.has_cycle == self.ladder.wants_cycle:
                 self.is_failed = self.ladder.has_cycle and not design.is_capped
-                self.operator.counts["calms with a failed program"] += self.is_failed
                 return
             time.sleep(0.2)
         self.operator.complain("stall", "a revision or a write does not end")
