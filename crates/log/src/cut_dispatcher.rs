@@ -53,7 +53,7 @@ impl CutDispatcher {
 
     /// How much older than the latest cut the first is that a node has yet to reach.
     pub(crate) fn lag(&self, progress: Progress) -> Duration {
-        if self.cut_follower.epoch() != Some(progress.epoch) {
+        if self.cut_follower.epoch() != Some(progress.epoch) || progress.cut == Progress::NEEDS_NOTHING {
             return Duration::ZERO;
         }
         let oldest = self.cut_follower.first_where(|_| true);

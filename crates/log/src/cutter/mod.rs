@@ -139,10 +139,7 @@ impl Cutter {
             return;
         }
         let lag = progress.map(|progress| cuts.lag(progress)).unwrap_or_default();
-        let lag_of_need = progress.map(|progress| match progress.needs {
-            Progress::NEEDS_NOTHING => Duration::ZERO,
-            cut => cuts.lag(Progress { cut, ..progress }),
-        });
+        let lag_of_need = progress.map(|progress| cuts.lag(Progress { cut: progress.needs, ..progress }));
         self.mover
             .hosts
             .on_report(node, Seen { at: now, incarnation: *incarnation, catalog: report.catalog, lag: lag_of_need });
