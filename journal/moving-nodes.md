@@ -70,13 +70,15 @@ for good, 32,000 revisions, and other shards in 13,700 runs. No client got a wro
 | seeds | what happened |
 |---|---|
 | 74 | A watch was interrupted in a healthy cluster. With the simulation's short timeout, one sighting of a trailing copy had a host evacuated. A slow host now has to be seen so throughout. |
-| 2 | Nodes never came to rest; in one, they went back and forth between two hosts that each seemed slow. |
+| 1 (23782) | Nodes went back and forth between two hosts that each seemed slow, so a drain never ended. The cause is that of the first row. |
 | 1 | A group of workers waited for ever, as its inputs disagreed on a gap. It now starts again. |
-| 4 | A program that had failed stayed so. In the two that were traced, it was a replaced version, at or near its last cut. |
+| 5 (19565, 22233, 24677, 30384, 31110) | A replaced version evaluated beyond its last cut, failed there, and stayed so. In one, its other copy could then not leave a draining host. It now stops at its last cut. |
 | 3 | A replaced worker stopped with its stream in the middle of a cut. When its group started again, the stream got those rows twice, or hit an assertion. It now finishes the cut first. |
 | 1 | **A program went on without a cut.** It had passed over the first cut of its own gap, and then heard that the floor had passed that gap, which is then forgotten. Its rows were wrong from there on, until an assertion stopped it. It now starts again. |
 
-With the last two changes those four seeds pass at 50fafd3. The seeds of the second and fourth rows were not run again, as other changes to those parts had shifted them.
+With the last two changes those four seeds pass at 50fafd3. Each of the two has a story in `rebuilds.rs`, and a planted bug that it catches.
+The five of the fourth row pass at 50fafd3 with only the fixes to programs (d3ce768, 476a6b6, 14292c1): each trace is the same up to that failure, which then either does not
+come or is got over. Seed 23782 still hangs with those, and passes with aba01ab besides.
 With all the changes, 1,000 new seeds passed. At the earlier rates, that is too few to show that the rarer hangs are gone.
 
 Its stories found two faults of the rules for hosts. A cut-off zone had its nodes moved if one of its hosts had only servers, as that one was not counted. And one slow worker made the hosts of all its

@@ -175,7 +175,7 @@ impl Record<'_> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use cutwater_log::trust_disk;
     use cutwater_protocol::log::Transaction;
     use cutwater_rows::Sign;
@@ -201,7 +201,7 @@ mod tests {
             let placement = Placement { replicas: 1, ..Placement::default() };
             let cluster = &Cluster::new(World::new(0), spec, &placement, Duration::from_secs(600));
             cluster.block_on(async {
-                write(cluster, Sign::Insert, TRIGGER).await;
+                write(cluster, Sign::Insert, &[TRIGGER]).await;
                 await_failures(cluster, 1).await;
 
                 let mut replicas = cluster.replicas(Publisher::Cuts);
@@ -216,25 +216,25 @@ mod tests {
                 for (from, to) in [(stale, trusted), (trusted, stale), (stale, third), (third, stale)] {
                     cluster.world().block(from, to);
                 }
-                write(cluster, Sign::Insert, ["a", "change", "brings a trial"]).await;
+                write(cluster, Sign::Insert, &[["a", "change", "brings a trial"]]).await;
                 cluster.sleep(STANDING_TIME).await;
                 cluster.world().heal();
 
                 await_failures(cluster, 1).await;
-                write(cluster, Sign::Delete, TRIGGER).await;
+                write(cluster, Sign::Delete, &[TRIGGER]).await;
                 await_failures(cluster, 0).await;
             });
         }
     }
 
-    async fn write(cluster: &Cluster, sign: Sign, row: [&str; 3]) {
-        let rows = encode(sign, &[(0, row.map(symbol).into())], [0, 1]);
+    pub(crate) async fn write(cluster: &Cluster, sign: Sign, rows: &[[&str; 3]]) {
+        let rows = encode(sign, &Vec::from_iter(rows.iter().map(|row| (0, row.map(symbol).into()))), [0, 1]);
         let (inserts, deletes) = if sign == Sign::Insert { (rows, Vec::new()) } else { (Vec::new(), rows) };
         let batch = Transaction { inserts, deletes, ..Transaction::default() }.into();
         ask(cluster, Request::Write { source: SourceId(0), batch }).await;
     }
 
-    async fn await_failures(cluster: &Cluster, count: usize) {
+    pub(crate) async fn await_failures(cluster: &Cluster, count: usize) {
         fail_on_timeout(cluster, "a program does not fail, or does not recover");
         while status(cluster).await.failures.len() != count {
             cluster.sleep(Duration::from_millis(500)).await;

@@ -27,6 +27,8 @@ mod oracle;
 mod promises;
 mod random_network;
 #[cfg(test)]
+mod rebuilds;
+#[cfg(test)]
 mod restarts;
 mod restore;
 mod revisions;

@@ -142,7 +142,7 @@ async fn answer(cluster: &Cluster, tenant: &str) -> Arc<EventHeader> {
     event_header
 }
 
-async fn first_event(cluster: &Cluster, tenant: &str, begin: WatchStart) -> (Arc<EventHeader>, Vec<Piece>) {
+pub(crate) async fn first_event(cluster: &Cluster, tenant: &str, begin: WatchStart) -> (Arc<EventHeader>, Vec<Piece>) {
     let mut rng = Rng::with_seed(cluster.now().as_nanos() as u64);
     loop {
         let exchange = Exchange::open(cluster, &mut rng, watch(tenant, begin.clone()));

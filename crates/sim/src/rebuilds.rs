@@ -1,0 +1,137 @@
+//! Stories of a program's copy that is rebuilt at a bad moment, which one seed in ten thousand would tell.
+
+use std::{sync::Arc, time::Duration};
+
+use cutwater_compute::ProgramNode;
+use cutwater_gateway::{Reply, Request, WatchStart};
+use cutwater_protocol::{Position, log::NodeStatus, report::Progress};
+use cutwater_rows::Sign;
+use cutwater_runtime::{NodeId, simulated::World};
+use cutwater_topology::{Catalog, Network, Placement, ProgramId, Publisher, SourceId, StageOptions};
+
+use crate::{
+    cluster::Cluster,
+    failures::{
+        TRIGGER,
+        tests::{await_failures, write},
+    },
+    random_network::{COLUMNS, Program, RandomNetwork, View},
+    restarts::{ask, first_event, rows, status},
+    scenario::fail_on_timeout,
+};
+
+const RETENTION: Duration = Duration::from_secs(5);
+const MOMENT: Duration = Duration::from_millis(100);
+/// A row that makes a large step by itself.
+const ROW: [&str; 3] = ["a row", "that is longer than", "the smallest step"];
+
+/// Two copies of a program that passes its input on to a view, in small steps. Gives the workers of the first too.
+fn start(workers: u32) -> (Cluster, Vec<NodeId>) {
+    let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).");
+    let programs = vec![Program { rules, workers, inputs: vec![vec![(0, 0)]], runs_away: true }];
+    let views = vec![View { from: vec![(1, 0)], public: true }];
+    let spec = RandomNetwork { sources: 1, programs, views, ..RandomNetwork::default() };
+    let placement = Placement { log_servers: Some(6), ..Placement::default() };
+    let cluster = Cluster::new(World::new(0), spec, &placement, RETENTION);
+    let nodes = cluster.layout.copies(Publisher::Program(ProgramId(0)));
+    cluster.program_mode.set(Some(true));
+    nodes.iter().for_each(|&node| cluster.world().restart(node));
+    let first = cluster.layout.group(nodes[0]);
+    fail_on_timeout(&cluster, "the story does not end");
+    (cluster, first)
+}
+
+fn rebuild(cluster: &Cluster, node: NodeId) {
+    cluster.world().kill(node);
+    cluster.world().disk(node).wipe();
+    cluster.start(node);
+}
+
+/// The copy has passed over the gap's first cut, and is still busy with an earlier one when it hears that the gap is forgotten.
+#[test]
+fn a_copy_that_was_about_to_enter_a_forgotten_gap_misses_no_row() {
+    let (cluster, first) = &start(1);
+    let (slow, stall) = (first[0], 8 * RETENTION);
+    cluster.block_on(async {
+        let text = ".decl answer(a: symbol) .output answer answer(a) :- v0(_, a, _).".into();
+        ask(cluster, Request::register(&cluster.network, "ada".into(), "q".into(), text).unwrap()).await;
+        write(cluster, Sign::Insert, &[ROW]).await;
+        cluster.sleep(RETENTION).await;
+        write(cluster, Sign::Insert, &[TRIGGER, ["the", "gap's", "first cut"]]).await;
+        await_failures(cluster, 1).await;
+
+        rebuild(cluster, slow);
+        cluster.world().delay_jobs(slow, stall);
+        cluster.sleep(10 * MOMENT).await;
+        cluster.world().delay_jobs(slow, Duration::ZERO);
+        cluster.world().pause(slow);
+        let stalled_until = cluster.now() + stall;
+
+        write(cluster, Sign::Delete, &[TRIGGER]).await;
+        await_failures(cluster, 0).await;
+        let end = status(cluster).await.cut;
+        while status(cluster).await.floor <= end {
+            cluster.sleep(MOMENT).await;
+        }
+        // A new leader tells every copy of its gaps.
+        cluster.replicas(Publisher::Cuts).into_iter().for_each(|replica| cluster.world().restart(replica));
+        cluster.world().resume(slow);
+        cluster.sleep_until(stalled_until + RETENTION).await;
+
+        let others = cluster.layout.copies(Publisher::Program(ProgramId(0))).into_iter().filter(|&node| node != slow);
+        others.for_each(|node| cluster.world().kill(node));
+        write(cluster, Sign::Insert, &[["one", "more", "row"]]).await;
+        let at_least = vec![(SourceId(0), Position(4))];
+        assert_eq!(rows(first_event(cluster, "ada", WatchStart::Answer { at_least }).await.1).len(), 3);
+    });
+}
+
+/// It hears late that it has been replaced: after each of its steps with a later cut in turn.
+#[test]
+fn a_replaced_worker_leaves_its_stream_fit_for_its_group_to_start_again() {
+    let mut has_more_steps = true;
+    for steps in 0.. {
+        let (cluster, first) = &start(2);
+        let (worker, peer) = (first[0], first[1]);
+        cluster.block_on(async {
+            cluster.sleep(2 * RETENTION).await;
+            let catalog = replaced(cluster).await;
+            let tell = |node| cluster.world().with(node, |it: &mut ProgramNode, io| catalog.configure(it, io)).unwrap();
+            cluster.sleep(10 * MOMENT).await;
+            cluster.world().pause(worker);
+            write(cluster, Sign::Insert, &["ada", "bob", "cy", "dee"].map(|tenant| [tenant, ROW[1], ROW[2]])).await;
+            cluster.sleep(MOMENT).await;
+            tell(peer);
+
+            cluster.world().resume(worker);
+            let end = cluster.now() + MOMENT / 2;
+            let turns = std::iter::from_fn(|| cluster.world().step(end));
+            has_more_steps = turns.filter(|&node| node == worker).nth(steps).is_some();
+            tell(worker);
+
+            // The floor rises a little, and the worker passes over its stream again for the sake of its peer.
+            cluster.sleep(RETENTION / 4).await;
+            rebuild(cluster, peer);
+            cluster.sleep(5 * MOMENT).await;
+            tell(peer);
+            cluster.sleep(RETENTION / 4).await;
+            let has_finished =
+                |it: &NodeStatus| it.report.progress.is_some_and(|it| it.needs == Progress::NEEDS_NOTHING);
+            let nodes = status(cluster).await.nodes;
+            assert!(first.iter().all(|node| nodes[node].as_ref().is_some_and(has_finished)));
+        });
+        if !has_more_steps {
+            break;
+        }
+    }
+}
+
+/// A catalog in which the program is replaced at the latest cut. Only those hear of it who are told.
+async fn replaced(cluster: &Cluster) -> Arc<Catalog> {
+    let Reply::Tip(tip) = ask(cluster, Request::Tip).await else { panic!("no tip") };
+    let mut next = RandomNetwork::clone(&cluster.spec);
+    next.programs[0].runs_away = false;
+    let (network, at) = (Network::check(&next.definition()).unwrap(), (tip.epoch, tip.cut));
+    let options = StageOptions { breaks_queries: false, timeout: Duration::MAX };
+    Arc::new(cluster.catalog().stage(&network, at, options).unwrap().commit().record_cut(at))
+}
