@@ -1,4 +1,4 @@
-# A review of every change to a test, from 3f52bfe to 30391d6
+# A review of every change to a test, from 3f52bfe to e7262d2
 
 Gaps, workers, revisions and moves each changed what the older tests may expect. A reviewer who wrote none of that read every
 change to an existing test, checker, nemesis and planted bug, and asked two things: was the old form wrong or obsolete, and is the new one as strict?
@@ -40,3 +40,18 @@ The story also showed that a replica which runs on in an old epoch has its reade
 - **Counts** of nodes, gateways and requests follow the design. The format left the fingerprint, and has a test of its negotiation.
 - **Planted bugs.** None of the 33 was dropped. Three were rewritten to fit the code, and two new ones were aimed at another test. Each of those five was
   planted again and caught, as were the fence's and the trial's.
+
+## The review's own changes, and those up to e7262d2
+
+A second reviewer, who wrote none of them, read these. None was run again for this.
+
+| change | verdict |
+|---|---|
+| bd7a0ec: lost hosts are drained at a phase's end | Stricter: a drain that waits now meets faults, and one that hangs for any other reason still fails. But the simulation now drains a lost host only in a healed cluster. The hunt does so under faults. |
+| c0b23f7: promise 3 under erratic failures | Stricter: fewer cursors are spared, and the checks on the rest are the same. |
+| d36b780: snapshots, symbols, the failure's metric | Stricter: every earlier case is still there, at the same sizes, and a bound on a sum implies that on each term. |
+| 90d25ed, 445458e, 8450458: the hunt's hooks | As strict. The rule for merged diffs is the same expression, negated. Threads that cause faults are still joined. It also checks that a cut has one revision. |
+| e88906a: a first join may be refused | The old form was wrong, by promise 4. Only a host whose whole log is that refusal is excused, and it must still join in time. |
+| 94dbc0a: a producer that a backup lacks | Stricter: the checker crashed there, and now requires a 404. |
+| 94dbc0a: a drained host may be refused for its format | The old form was wrong. The excuse is a little wider than it need be, as it holds from the start of the drain, when the host still has nodes. That a silent node holds the format back has a test and a planted bug of its own. |
+| e7262d2: more calms with a failed program | It only adds. |
