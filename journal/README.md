@@ -9,7 +9,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 
 - [Every timed run on one machine, up to 0eeeddd](benchmark-runs.md)
 - [Batches and storms, timed in turn with 0eeeddd](in-turn-with-0eeeddd.md)
-- [Load and the deep storm, in turn with 0eeeddd again](in-turn-again.md)
+- [Load and the storms, in turn with 0eeeddd again](in-turn-again.md)
 - [Many machines](many-machines.md)
 - [The checks, their runs and the gaps that they found, up to 0eeeddd](checks-and-their-runs.md)
 - [An independent check of batches, encrypted links and keys](an-independent-check.md)

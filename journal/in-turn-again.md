@@ -1,4 +1,4 @@
-# Load and the deep storm, in turn with 0eeeddd again
+# Load and the storms, in turn with 0eeeddd again
 
 These follow [the changes](pinning-and-the-allocator.md) that [the first such runs](in-turn-with-0eeeddd.md) led to. The machines were idle EPYCs of 32 cores, which also ran the clients.
 Each round had a new seed. The runs were recorded one after another, and judged afterwards.
@@ -50,6 +50,27 @@ The aim is a quarter of the peer's storm. Samples of a run of 1.6 and 2.0 s, bef
 No stage keeps more than about six cores busy, though it has sixteen threads, and the machine is never full. Parsing, encoding and compressing rows are a fifth to a third of a program's time, so passing rows between hops
 as words would not alone close the gap, and it was not built. Neither was counting a tenant's view while its rows are still coming, which is [the likeliest next gain](storms.md#what-is-left).
 The huge pages' own gain rests on different machines: restores of 2.1 to 2.3 s with them, and of 2.0 to 2.6 s without.
+
+## The wide storm
+`ledger.py --storm` for 20 s, with seeds 7710 to 7712. Here each run was judged at once. d8a8f00 ran with `--batch 1000`, and has [staging ahead](staging-ahead.md) and the pinning.
+Every check held for it, and the oracle judged the final cut of its third run. 0eeeddd, which has no batches, failed `latency` each time.
+
+| | 0eeeddd | d8a8f00 | aim |
+|---|---|---|---|
+| the storm's last diff, s | 6.80, 4.73, 4.80 | 2.26, 1.87, 1.97 | 2: met in two runs, and **missed** by 0.26 in one |
+| the restore's, s | 9.50, 6.07, 5.98 | 1.45, 1.49, 1.46 | 2: met |
+| the longest wait of any diff, s | 9.64, 6.12, 6.12 | 2.44, 1.96, 2.20 | |
+| median of all diffs during the storm, ms | 3,850, 1,830, 2,050 | 486, 745, 596 | 500: **missed** in two runs |
+| during the restore, ms | 2,040, 41, 47 | 729, 603, 575 | 500: **missed** |
+| p99 outside the storms, ms | 4,920, 3,150, 2,940 | 599, 391, 415 | 150: **missed** |
+| median outside them, ms | 38, 35, 36 | 51, 52, 49 | |
+| p99 of all diffs, s | 9.09, 5.01, 4.90 | 1.43, 1.58, 1.33 | 2: met |
+| cores | 16.7, 15.1, 15.2 | 16.8, 16.3, 15.9 | |
+| peak MiB | 15,681, 15,998, 15,777 | 13,010, 12,530, 12,417 | 12,288: **missed** |
+| seconds that the virtual processors waited for real ones | 12, 1, 1 | 4, 2, 1 | |
+
+0eeeddd's low medians "during the restore" are over its six seconds, most of which had ordinary traffic. Pinning has not mended the burst: the answers to writes still
+have a p99 of 0.34 to 0.47 s, which is [where the p99 outside comes from](staging-ahead.md#what-is-missed). The median outside is 14 ms longer than it was, and nobody has looked why.
 
 ## Scale 8
 One run with two producers a source went through its traffic, and settled 7 s later. Its record was not judged in the time allowed, so **it gave no figure**. The last one is [172 ms](the-write-path-with-batches.md#the-result), at c5a4420.

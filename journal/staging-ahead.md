@@ -54,7 +54,7 @@ Recording the reads took 30 to 117 ms. Neither eight shards, nor leaving more sm
 
 So **staging ahead shortens the largest tenant's task, but no gain in the last diff has been shown**. The best of these runs was without it.
 One fault was mended afterwards, and not timed: rows that had been staged no longer counted in the task's cost, so the pool could overlook the largest.
-None of this has been timed in turn with 0eeeddd, nor since [programs are pinned again](pinning-and-the-allocator.md).
+[The runs in turn with 0eeeddd](in-turn-again.md#the-wide-storm) came later, once programs were [pinned again](pinning-and-the-allocator.md).
 
 ## What is missed
 - **The last diff, 2 s:** met in three of these fourteen storms, and missed by up to 2.3 s. On a shared machine, without other traffic or standbys, the storm alone took 1.8 s and 32 CPU seconds,
