@@ -124,7 +124,7 @@ impl Inlet {
     /// The same, but if the inputs are of the given epoch, its snapshot is no earlier than the given cut.
     pub fn resuming(inputs: Vec<Input>, resume: Option<(Epoch, Cut)>) -> Self {
         assert!(!inputs.is_empty(), "an inlet needs an input to learn of cuts");
-        let multiplexer = Multiplexer::new(inputs.len(), Cut(0));
+        let multiplexer = Multiplexer::new(inputs.len());
         Inlet {
             lineage: Lineage::default(),
             lineages: vec![Lineage::default(); inputs.len()],
@@ -355,7 +355,7 @@ impl Inlet {
             Some(known) => Ok(epoch == known),
             None => {
                 if let Some((_, start)) = self.resume.filter(|&(resumed, _)| resumed == epoch) {
-                    self.multiplexer = Multiplexer::new(self.followers.len(), start);
+                    self.multiplexer.resume_at(start);
                 }
                 self.epoch = Some(epoch);
                 Ok(true)
@@ -384,10 +384,11 @@ fn check_history(own: &Lineage, upper: Option<Cut>, other: &Lineage) -> Result<(
 #[cfg(test)]
 mod tests {
     use cutwater_protocol::BranchId;
+    use cutwater_rows::{Changes, Row, Sign};
     use cutwater_runtime::simulated::World;
 
     use super::*;
-    use crate::follower::tests::IdleRole;
+    use crate::{follower::tests::IdleRole, frame::Chunk};
 
     const EPOCH: Epoch = Epoch { began: 1, nonce: 1 };
 
@@ -408,10 +409,14 @@ mod tests {
 
     /// An inlet that has had cut 9 of a branch that began at cut 5, and then these frames; `None` if they stop it.
     fn inlet_after(frames: impl IntoIterator<Item = Frame>) -> Option<Inlet> {
+        made_inlet_after(Inlet::new, frames)
+    }
+
+    fn made_inlet_after(make: fn(Vec<Input>) -> Inlet, frames: impl IntoIterator<Item = Frame>) -> Option<Inlet> {
         let mut world = World::new(0);
         let [publisher, reader] = ["publisher", "reader"].map(|name| world.add(name, |_| Ok(IdleRole)));
         world.with(reader, |_: &mut IdleRole, io| {
-            let mut inlet = Inlet::new(vec![Input {
+            let mut inlet = make(vec![Input {
                 publisher: Publisher::Cuts,
                 copies: vec![publisher],
                 names: vec![String::new()],
@@ -429,6 +434,21 @@ mod tests {
 
     fn goes_on(frames: impl IntoIterator<Item = Frame>) -> bool {
         inlet_after(frames).is_some()
+    }
+
+    #[test]
+    fn a_reader_that_adds_up_its_snapshot_gets_large_cuts_as_they_came() {
+        let row = Row::encode(["a".repeat(1 << 20).as_str().into()]);
+        let rows = |cut, sign| {
+            let changes = Changes::from_iter([(sign, Row::from_bytes(&row))]).into();
+            Frame::Rows(Chunk { cut: Cut(cut), relation: 0, changes })
+        };
+        let lists = |make| {
+            let mut inlet = made_inlet_after(make, [rows(10, Sign::Insert), rows(11, Sign::Delete), progress(11)])?;
+            Some(inlet.release()?.changes.len())
+        };
+        assert_eq!(lists(|inputs| Inlet::resuming(inputs, Some((EPOCH, Cut(11))))), Some(0));
+        assert_eq!(lists(|inputs| Inlet::resuming(inputs, Some((EPOCH, Cut(11)))).summed()), Some(2));
     }
 
     #[test]

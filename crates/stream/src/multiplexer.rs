@@ -79,11 +79,11 @@ impl InputBuffer {
 }
 
 impl Multiplexer {
-    /// A multiplexer that releases nothing before the cut `start`.
-    pub(crate) fn new(inputs: usize, start: Cut) -> Self {
+    /// A multiplexer whose snapshot is as early as the inputs allow.
+    pub(crate) fn new(inputs: usize) -> Self {
         Multiplexer {
             buffers: (0..inputs).map(|_| InputBuffer::default()).collect(),
-            state: State::Loading { start },
+            state: State::Loading { start: Cut(0) },
             is_summed: false,
         }
     }
@@ -92,6 +92,11 @@ impl Multiplexer {
     pub(crate) fn after(inputs: usize, upper: Cut) -> Self {
         let buffer = |_| InputBuffer { upper: Some(upper), ..InputBuffer::default() };
         Multiplexer { buffers: (0..inputs).map(buffer).collect(), state: State::Flowing { upper }, is_summed: false }
+    }
+
+    /// Before any input has begun: has it release nothing before the cut `start`.
+    pub(crate) fn resume_at(&mut self, start: Cut) {
+        self.state = State::Loading { start };
     }
 
     /// The last cut that has come whole from an input.

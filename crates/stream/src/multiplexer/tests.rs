@@ -30,7 +30,7 @@ impl Runner for Story {
         if command.name == "inputs" {
             let start = Cut(args.take_key("start").unwrap_or("0").parse()?);
             self.names = std::iter::from_fn(|| args.next_pos()).map(String::from).collect();
-            self.multiplexer = Some(Multiplexer::new(self.names.len(), start));
+            self.multiplexer.insert(Multiplexer::new(self.names.len())).resume_at(start);
             return Ok(String::new());
         }
         let multiplexer = self.multiplexer.as_mut().ok_or("no inputs")?;

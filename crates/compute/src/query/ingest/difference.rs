@@ -4,7 +4,7 @@
 //! out, and are not read again. Nothing here changes an answer, or can stop the evaluator, until the view takes the tally.
 
 use cutwater_protocol::Cut;
-use cutwater_rows::Tally;
+use cutwater_rows::{ChangesBuilder, Partition, Tally, Value};
 use cutwater_runtime::{Io, Job};
 use cutwater_stream::{Delta, Inlet};
 use cutwater_topology::{Output, RevisionId};
@@ -50,7 +50,7 @@ impl Difference {
             if size(&delta) > ROUND_BYTES {
                 let mut tally = std::mem::take(&mut self.tally);
                 self.counting = Some(Job::start(io, move || {
-                    count(&mut tally, &delta);
+                    count_in_partitions(&mut tally, delta);
                     tally
                 }));
             } else {
@@ -78,5 +78,54 @@ impl Difference {
 fn count(tally: &mut Tally, delta: &Delta) {
     for (label, changes) in &delta.changes {
         if *label == GAINED { tally.add_all(changes) } else { tally.subtract_all(changes) }
+    }
+}
+
+/// The same for a large delta. Most rows of two versions cancel out, and do so several times as fast in a tally that fits the
+/// processor's cache. So the rows are first divided by their hashes, as in a partitioned hash join.
+fn count_in_partitions(tally: &mut Tally, delta: Delta) {
+    let count = size(&delta).div_ceil(ROUND_BYTES);
+    let mut partitions = vec![ChangesBuilder::default(); count];
+    for (label, changes) in delta.changes {
+        for (sign, row) in changes.iter() {
+            let index = Partition::index_of(row.values().map(Value::partition_hash), count as u32);
+            partitions[index as usize].push(if label == GAINED { sign } else { -sign }, row);
+        }
+    }
+    for mut partition in partitions {
+        let mut net = Tally::default();
+        net.add_all(&partition.finish());
+        tally.add_all(&net.to_changes());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{collections::BTreeMap, ops::Range};
+
+    use cutwater_rows::Sign;
+
+    use super::*;
+
+    #[test]
+    fn counting_in_partitions_gives_the_same_tally() {
+        let rows = |sign, numbers: Range<i64>| {
+            let mut rows = ChangesBuilder::default();
+            numbers.for_each(|number| rows.push_values(sign, ["a tenant".into(), number.into()]));
+            rows.finish()
+        };
+        let changes = vec![
+            (GAINED, rows(Sign::Insert, 0..40_000)),
+            (GAINED, rows(Sign::Insert, 0..10)),
+            (LOST, rows(Sign::Insert, 5..40_100)),
+            (LOST, rows(Sign::Delete, 500..600)),
+        ];
+        let (delta, mut plain) = (Delta { cut: Cut(1), changes }, Tally::default());
+        plain.add_all(&rows(Sign::Insert, 40_050..40_200));
+        let mut partitioned = plain.clone();
+        count(&mut plain, &delta);
+        count_in_partitions(&mut partitioned, delta);
+        let counts = |tally: &Tally| BTreeMap::from_iter(tally.iter().map(|(row, n)| (format!("{row:?}"), n)));
+        assert_eq!(counts(&partitioned), counts(&plain));
     }
 }
