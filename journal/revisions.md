@@ -65,10 +65,30 @@ the last run the machine's host withheld some of its processors' time.
 | 933345 | 0.8 s | 43 ms | 12.3 s | 918 ms | 20.3 s | 820 ms |
 | 995943 | 0.8 s | 44 ms | 13.1 s | 896 ms | 24.1 s | 1,300 ms |
 
-The aims were 10 s for one program, 60 s for `shared`, and a p99 of 1 s. Both misses involve the largest tenant, and the median stayed below 0.1 s. By the code, an inlet folded every
-snapshot into a tally on its node's own thread, in one go: at each hop of the new programs, and at the evaluator, for both versions of the tenant's rows, while the shard's other tenants waited.
-Now a snapshot that no delta follows is passed on as it is, and a difference, which is added up on another thread anyway, gets its large cuts unfolded.
-That cause was not confirmed by a profile, and the change has not been timed.
+The aims were 10 s for one program, 60 s for `shared`, and a p99 of 1 s. Both misses involve the largest tenant, and the median stayed below 0.1 s.
+
+### Where the time went
+
+A first guess, from the code alone, was that inlets fold every snapshot into a tally on their node's own thread. Since bc82c21 a snapshot that no delta follows is passed on as it is, and
+a difference was meant to get its large cuts unfolded. The second half did nothing: an inlet that resumes made its multiplexer anew, and so lost the setting. No test had looked.
+
+Temporary log lines showed that, in two runs on a shared machine. Nothing was changed in the programs, so their times probably differ by the other work on that machine.
+
+| for `largest` | at d8a8f00 | afterwards |
+|---|---|---|
+| the new programs load, one hop after another | 7.7 s | 3.2 s |
+| the largest tenant's evaluator folds on its own thread, and its shard gets no diffs | 1.9 s at a time, up to twice | no turn of 0.12 s or more |
+| it counts 4.5 million rows, old and new, on another thread | 3.6 and 3.8 s | 0.8 and 1.0 s |
+| from the last straggler to the catalog with the revision's cut | 0.2 s | 0.1 s |
+| `apply` | 16.1 s | 4.5 s |
+
+So the second guess, that the time was spent waiting for starts, standbys or reports, was wrong too. The setting is now kept. And a large delta is first divided by its rows' hashes into parts of 256 KiB,
+in each of which the two versions cancel out within the processor's cache. That takes no further thread.
+
+With that, 600 seeds of `--revisions` passed under cramped limits, where small cuts take these ways too.
+
+Three things were seen and left. A staged program whose input has deltas after its snapshot still folds that on its own thread, for 1.6 s, which delays only the revision. The 550 or so nodes of `shared` start
+20 ms apart, which is 11 of its 17 s. And just after that commit, evaluators had one turn of 0.3 s.
 
 ## The cases that the design foresaw
 
