@@ -85,6 +85,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Scaling out: fewer messages for each host, and placement by cost](scaling-out.md)
 - [Moving nodes: joining, draining, dead hosts and shards](moving-nodes.md)
 - [Producers and leaders move to the same zone, and waits grow with the round trip](zones-and-round-trips.md)
+- [What redirects and the leader's move buy once producers batch](redirects-with-batches.md)
 - [A Unix socket takes no files from strangers](files-from-strangers.md)
 
 ## Queries and gateways

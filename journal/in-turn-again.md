@@ -21,7 +21,7 @@ Each round had a new seed. The runs were recorded one after another, and judged 
 
 - **The CPU** misses by about 2.3 cores. [No saving on the programs' wake-ups would be enough](pinning-and-the-allocator.md#where-the-cpu-goes).
 - **The peak** misses by 1.5 GiB, and is above f2a1bee's 5.2 to 5.8 GiB, which were measured on another machine. In a run on a busy machine the cluster held about 4.8 GiB under steady traffic, and its programs a gigabyte more during
-  the load, which is itself a storm. Whether the allocator's change, a quicker load or other work since has raised the peak was not found. Of the steady memory, 1.1 GiB is what 800 processes
+  the load, which is itself a storm. [About half of the rise](pinning-and-the-allocator.md#what-they-cost-in-memory) is the allocator's change. Of the steady memory, 1.1 GiB is what 800 processes
   take with no rows, and 0.4 GiB of that is their relocated tables.
 - **The median is 2 to 3 ms longer than 0eeeddd's,** probably for lack of [the run-up](the-run-up.md). Two pinned runs with it, on another machine, had medians and p99s about 9% below those here. That is less than the tenth which it would have to gain.
 
@@ -84,4 +84,19 @@ One run with two producers a source went through its traffic, and settled 7 s la
 | `sg/g2k` | 6.65, 3.12 | 3.76, 1.55 | 700, 360 | 290, 140 |
 | `reach/rmat16` | 0.098, 0.11 | 0.094, 0.11 | 2.6, 3.4 | 3.1, 3.3 |
 
-`tc` is within a tenth, and `sg` takes half. `reach` is 6 to 31% worse, by some 15 µs for one fact. The old build's own runs of it differ by more than that, so it is not settled.
+`tc` is within a tenth, and `sg` takes half. `reach` is 6 to 31% worse, by some 15 µs for one fact. The old build's own runs of it differ by more than that, so its program's instructions were counted with callgrind,
+over 400 updates of one fact and 10 of 1%. Two runs of each build agreed within 1%.
+
+| instructions in user space | 0eeeddd | d8a8f00 | |
+|---|---|---|---|
+| the load | 899 million | 881 million | |
+| an update of 1% | 7.3 million | 7.7 million | 5% more: met |
+| an update of one fact | 12,500 | 17,500 | 40% more: **missed** |
+| of which the allocator | 590 | 2,150 | programs now use [the C library's](memory.md) |
+| reading the clock, and sums of times | 270 | 880 | mostly for [profiles](tests-and-profiles.md) |
+| the engine | 4,870 | 5,830 | |
+| the node around it | 6,690 | 8,530 | |
+
+Three more pairs of runs, of 600 such updates with both programs on one core of a busy machine, had medians of 87, 93 and 109 µs of CPU for the old build, and 89, 110 and 139 for the new.
+So it is real: a fixed cost for each cut, which shows only where the rules have next to nothing to do. The wait for the answer was 7.4 to 8.0 ms with either build.
+It was left, as no function has more than a seventh of the rise, and the allocator's part buys memory.

@@ -61,3 +61,28 @@ for its blocks of 4 MiB or more, and the hundreds of small ones pay nothing. The
 **A wrong guess** was that the peak is memory which mimalloc has yet to give back: the last row has no lower one.
 
 [The runs in turn with 0eeeddd](in-turn-again.md) have the result.
+
+## What they cost in memory
+The peak at scale 1 had risen from f2a1bee's 5.2 to 5.8 GiB to 6.4 to 6.7. These are single runs of d8a8f00 with a switch for each suspect, on one workload with one producer a source, from the start to
+four seconds into the traffic. The machine was otherwise idle, except for the end of the last run, whose load was slower. MiB that no file backs, sampled about three times a second.
+
+| | the peak | of which programs | the sum of each process's own peak | of which the upper programs | and the evaluators | in the traffic |
+|---|---|---|---|---|---|---|
+| as it is | 6,709 | 4,647 | 9,262 | 4,901 | 1,619 | 4,954 |
+| without huge pages | 6,714 | 4,664 | 9,140 | 4,872 | 1,574 | 4,939 |
+| without mimalloc for a huge program's threads | 6,165 | 4,110 | 8,030 | 3,746 | 1,596 | 4,951 |
+| without either | 6,210 | 4,127 | 8,085 | 3,714 | 1,659 | 4,907 |
+| f2a1bee | 5,539 | 3,647 | 7,459 | 3,504 | 1,286 | 5,011 |
+
+The upper programs are the copies of `lateral`, `zone`, `crosscheck`, `exposure`, `posture` and `quarantine`.
+
+- **Under traffic nothing has grown:** it is 4.8 GiB. The peak lasts a few seconds, at the end of the first load.
+- **The allocator's change is 0.5 GiB of the peak.** The first load is a storm for the largest programs, whose threads then fill mimalloc's pages beside the C library's heap. On a busy machine `posture_c0` peaked at 390 MiB
+  where it had at 240, and kept 86 either way.
+- **The evaluators' own peaks are 0.3 GiB higher,** and the upper programs' another 0.2. Which change did that was not found.
+- **The peak depends on how many of those peaks coincide.** On a busy machine the same build had 5,820 MiB, and f2a1bee 5,272.
+- **Wrong guesses.** Huge pages cost nothing. Neither does the catalog: a program drops it once it has started, and the 600 lower programs hold 8% less than at f2a1bee. Unpacking it takes
+  0.8 GiB in all for a few seconds, before any row has come.
+
+**Nothing was changed.** The half GiB is the price of the deep storm's time, and the peak would miss 5 GiB without it too. Keeping a program with the C library until it has loaded would get it back,
+for a slower load, which is also how a copy recovers. That was not tried.

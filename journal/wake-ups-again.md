@@ -24,6 +24,6 @@ They are single runs, and the machine's speed drifted, as the clients' cores sho
 - **The mailboxes and `expect` stay.** Each saves about a sixth of the cores.
 - **`hurry` stays,** for the time in which a cut is being committed: without it the median was a fifth longer.
 - **The tour stays, and was not measured again.** It acts only [between zones](zones-and-round-trips.md), where it took a producer without batches from 13.8 s to 606 ms,
-  and it now also leads writers away from a slow gateway.
+  and it now also leads writers away from a slow gateway. [It was measured later](redirects-with-batches.md).
 
 The two removals were not timed together.
