@@ -81,7 +81,7 @@ The upper programs are the copies of `lateral`, `zone`, `crosscheck`, `exposure`
   where it had at 240, and kept 86 either way.
 - **The evaluators' own peaks are 0.3 GiB higher,** and the upper programs' another 0.2. Which change did that was not found.
 - **The peak depends on how many of those peaks coincide.** On a busy machine the same build had 5,820 MiB, and f2a1bee 5,272.
-- **Wrong guesses.** Huge pages cost nothing. Neither does the catalog: a program drops it once it has started, and the 600 lower programs hold 8% less than at f2a1bee. Unpacking it takes
+- **Wrong guesses.** Huge pages cost nothing. Neither does the catalog: a program drops it once it has started, and the 600 lower programs hold 6% less than at f2a1bee. Unpacking it is probably what takes
   0.8 GiB in all for a few seconds, before any row has come.
 
 **Nothing was changed.** The half GiB is the price of the deep storm's time, and the peak would miss 5 GiB without it too. Keeping a program with the C library until it has loaded would get it back,

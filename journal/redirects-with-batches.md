@@ -30,7 +30,7 @@ failed. Their traffic had ended by then, so their acks and cores are whole. Thei
 | 80 ms | neither | 283, 487 | 485 | 1.7 |
 
 ## The choice
-**Both stay.** At 20 ms they halve the median ack, and take a fifth off a diff's median and a sixth off its p99. They save no CPU, and cost a little, probably as quicker answers make smaller batches.
+**Both stay.** At 20 ms they halve the median ack, and take a fifth off a diff's median and a sixth off its p99. They save no CPU: they cost 3% here and a tenth or more at 80 ms, probably as quicker answers make smaller batches.
 
 **At 80 ms they miss the tenth for diffs.** The median gains 4%. The run's p99 is a tenth worse, from its first three seconds, in which producers are sent from zone to zone. After those it gains 7%, and that of acks a quarter or more.
 
