@@ -15,6 +15,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [An independent check of batches, encrypted links and keys](an-independent-check.md)
 - [A review of every change to a test since 3f52bfe](changed-tests.md)
 - [An independent check of revisions, moves, backups and explanations together](checking-changes-together.md)
+- [Checks of version 0.2](checks-of-version-0.2.md)
 - [What failures cost at the full load](failures-at-full-load.md)
 - [What showed on 400 machines, and what would limit 1,000](a-thousand-machines.md)
 - [Scaling from 102 machines to 399](scaling-runs.md)
