@@ -70,4 +70,25 @@ Build c308afd, on an otherwise idle virtual machine with 32 cores (AMD EPYC), wi
 | 7102 | 50 | `--preview shared` | 3 of 3 | 17.4 s | 18.2 s | 73.6 ms | 0.89 cores, 609 MiB |
 
 An explanation had 112 nodes in 10 programs at the median, and at most 195 in 16. The long run passed the audit, and then met a time limit that was set too short, before it
-printed the explanations' times. So how they grow with history is not known. If that proves too much, the remedy is a snapshot of each stream that is later than the floor.
+printed the explanations' times.
+
+## With a whole retention
+
+Build e7262d2, the same kind of machine and flags, seed 7104, and 660 s of traffic at 50,013 changes a second, in one run. It was recorded with `--unjudged`, and then
+given to `audit check --no-oracle`: every check held. All 462 questions were answered, the last 28 of them after the traffic. Diffs had a p99 of 66.8 ms over the whole run
+(p99.9 424 ms, longest 622 ms). The examiner took 0.29 cores and 45 MiB.
+
+| seconds of traffic before | 0 | 60 | 120 | 180 | 240 | 300 | 360 | 420 | 480 | 540 | 600 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| questions in that minute | 74 | 60 | 51 | 41 | 41 | 33 | 30 | 29 | 27 | 26 | 22 |
+| median, s | 0.41 | 0.64 | 0.84 | 0.97 | 1.16 | 1.37 | 1.48 | 1.47 | 1.81 | 1.81 | 2.36 |
+| longest, s | 1.63 | 1.70 | 2.02 | 2.45 | 2.98 | 2.91 | 3.33 | 4.00 | 3.58 | 4.64 | 4.00 |
+
+So the time is linear in the history, and the aim is met, but narrowly: among more questions than these, some may well pass 5 s.
+
+On a shared machine, with 600 s of transactions played in 200 s and then stopped, the time followed the length of the sources' logs: 0.4 to 0.8 s behind 0.8 million
+transactions, and 1.1 to 2.7 s behind 2.2 million. In a profile of the slow ones, about a quarter went on finding the writers, and most of the rest on loading streams, where
+the examiner adds up every change of an input that no symbol restricts. Evaluating hardly showed.
+
+Nothing was changed. Loading independent programs together, or selecting by several symbols, might each save a quarter (a guess from that profile), and the time would still be linear.
+The remedy that would end the growth is a snapshot of each stream that is later than the floor, with an index of writers. Both cost something while nobody asks.
