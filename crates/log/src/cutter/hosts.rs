@@ -65,6 +65,8 @@ struct Trailing {
     lag: Duration,
     /// A moving average.
     mean_lag: Duration,
+    /// Whether no other worker of its copy has trailed by more. Only that one counts against its host.
+    is_slowest: bool,
 }
 
 impl Hosts {
@@ -167,7 +169,8 @@ impl Hosts {
             [] => self.hosts.get(host).is_some_and(|record| record.processes(now).is_some()),
             _ => nodes.iter().any(|&(node, _)| self.seen(now, layout, node).is_some()),
         };
-        let is_slow = |node| self.trailing.get(node).is_some_and(|it| it.lag + CATCHING_UP > it.mean_lag);
+        let is_slow =
+            |node| self.trailing.get(node).is_some_and(|it| it.is_slowest && it.lag + CATCHING_UP > it.mean_lag);
         let slow = nodes.iter().filter(|(node, _)| is_slow(node)).count();
         let derived = nodes.iter().filter(|(_, node)| node.kind.moves_by_itself() && node.kind != NodeKind::Examiner);
         match is_heard {
@@ -191,11 +194,18 @@ impl Hosts {
                 if let Some(lag) = lag {
                     let before = self.trailing.get(&node).map_or(lag, |trailing| trailing.mean_lag);
                     let mean_lag = (before * (MEAN_LOOKS - 1) + lag) / MEAN_LOOKS;
-                    self.trailing.insert(node, Trailing { last_seen: now, lag, mean_lag });
+                    self.trailing.insert(node, Trailing { last_seen: now, lag, mean_lag, is_slowest: false });
                 }
             }
         }
         self.trailing.retain(|_, trailing| now - trailing.last_seen < TRAILING_GAP);
+        // Workers report at different times, so each of a copy that moves in bursts is now and then seen behind the others.
+        for workers in families.iter().flat_map(|family| &family.copies) {
+            let slowest = workers.iter().max_by_key(|worker| self.trailing.get(worker).map(|it| it.mean_lag));
+            for worker in workers {
+                self.trailing.entry(*worker).and_modify(|trailing| trailing.is_slowest = Some(worker) == slowest);
+            }
+        }
     }
 
     fn record(&mut self, now: Instant, host: &str) -> &mut HostRecord {
