@@ -42,6 +42,8 @@ const TENANT: &str = "a";
 const LONG_RETENTION: Duration = Duration::from_secs(600);
 /// How many rows of each answer are explained.
 const ROWS: usize = 12;
+/// And how many at least over all seeds.
+const MIN_ROWS: usize = 2000;
 
 /// How often each thing has come up.
 type Counts = BTreeMap<&'static str, usize>;
@@ -50,12 +52,16 @@ type Counts = BTreeMap<&'static str, usize>;
 fn every_step_holds_in_random_networks_and_none_rests_on_itself() {
     let seeds = std::env::var("EXPLANATION_SEEDS").map_or(64, |seeds| seeds.parse().expect("a number"));
     let mut counts = Counts::new();
-    for seed in 0..seeds {
+    for seed in 0.. {
+        // With small buffers, fewer questions are answered within a run.
+        if seed >= seeds && (counts.get("rows") >= Some(&MIN_ROWS) || seed >= 2 * seeds) {
+            break;
+        }
         println!("seed {seed}");
         run_random(seed, &mut counts);
     }
     println!("{counts:?}");
-    assert!(counts["rows"] >= 2000, "{counts:?}");
+    assert!(counts["rows"] >= MIN_ROWS, "{counts:?}");
     let kinds = ["rule", "view", "fact", "absent", "aggregate", "truncated", "not there", "gone", "relations"];
     assert!(kinds.iter().all(|kind| counts.contains_key(kind)), "{counts:?}");
 }
