@@ -2,6 +2,26 @@
 
 Each was run once, on new seeds, on a machine that was busy with other work. So none judges latency.
 
+## The simulation
+At 22c59dc, with no failure:
+
+| | seeds | faults | revisions | discarded | rollbacks | moves of nodes |
+|---|---|---|---|---|---|---|
+| `--revisions` | 30,000, from 100000 | 412,624 | 109,516 | 20,625 | 13,843 | |
+| `--hosts` | 20,000, from 200000 | 290,742 | 26,756 | 4,849 | 3,044 | 158,442 |
+
+The test suite then failed twice with the feature `cramped`. A slow host was [never left](moving-nodes.md), which was the system's fault, and b74b4d0 mends it.
+And the check of explanations had 1,895 rows after its 64 seeds, where it wants 2,000. It found nothing wrong with them. It now goes on to further seeds until it has as many.
+
+## From outside
+At f68f5f2, all passed:
+
+| | seeds | |
+|---|---|---|
+| the audit at scale 0.02, with `--faults all,corrupt --hosts 3 --batch 100` | 2711, 2712, and 2713 with four revisions | 21 faults each; 56, 41 and 51 cuts judged by the oracle |
+| the hunt, with `--hosts 3 --batches` | 2714 | 1,073 faults, 413,247 events |
+| [changes together](checking-changes-together.md) | 2715, 2716 with `--bulk 500`, 2717 with three restores | 1,509 faults, 1.1 million events |
+
 ## Loss of power
 At 5b71fb1, on three machines of two cores, with the reference workload at scale 0.1 and `--batch 100` for 130 s. [As before](many-machines.md#loss-of-power),
 one host lost power; then that one was cut off, and the other two lost power 0.6 s apart; then all three did at once. None of 122,184 acknowledged writes was lost.

@@ -79,7 +79,8 @@ for good, 32,000 revisions, and other shards in 13,700 runs. No client got a wro
 With the last two changes those four seeds pass at 50fafd3. Each of the two has a story in `rebuilds.rs`, and a planted bug that it catches.
 The five of the fourth row pass at 50fafd3 with only the fixes to programs (d3ce768, 476a6b6, 14292c1): each trace is the same up to that failure, which then either does not
 come or is got over. Seed 23782 still hangs with those, and passes with aba01ab besides.
-With all the changes, 1,000 new seeds passed. At the earlier rates, that is too few to show that the rarer hangs are gone.
+With all the changes, [20,000 new seeds passed](checks-of-version-0.2.md#the-simulation).
 
 Its stories found two faults of the rules for hosts. A cut-off zone had its nodes moved if one of its hosts had only servers, as that one was not counted. And one slow worker made the hosts of all its
-group seem slow, so that none was left.
+group seem slow, so that none was left. The first cure for that, to blame only a worker that is seen behind another, failed with small buffers: the group then moves in bursts,
+and its workers report at different points of them. Now only the one that has trailed most on average counts.

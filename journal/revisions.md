@@ -52,6 +52,7 @@ The next 9,761 seeds had three failures, of these two kinds:
 | Workers stood still. | One loaded within a gap that had ended, by an old notice. | It waits for a notice of that cut. |
 
 Six of the eleven come from stopping a replaced version early. Letting it run on would have been simpler. After those were mended, 4,892 seeds passed, and 6,548 more at a later commit.
+Then [50,000 passed](checks-of-version-0.2.md#the-simulation).
 The 50,000 that were aimed at were not run: a seed takes about half a second of a core. Runs with `--hosts`, which has revisions too, went on to find rarer failures.
 
 ## At the full load
