@@ -91,6 +91,21 @@ With that, 600 seeds of `--revisions` passed under cramped limits, where small c
 Three things were seen and left. A staged program whose input has deltas after its snapshot still folds that on its own thread, for 1.6 s, which delays only the revision. The 550 or so nodes of `shared` start
 20 ms apart, which is 11 of its 17 s. And just after that commit, evaluators had one turn of 0.3 s.
 
+### Timed again
+
+On 32 cores, at 02d5347, with `--seconds 90` and `--revisions one,largest,shared,network`. After `largest`, `shared` leaves the largest tenant's own region as it is, so `network` was added, which takes
+the rule back everywhere. No write was refused, and every check but the oracle's was made and held. "Waited" is how long the machine's processors waited for its host's, in all, in runs of 158 and 159 s.
+
+| seed | waited | `one` | p99 | `largest` | p99 | `shared` | p99 | `network` | p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| 618300 | 508 s | 0.8 s | 73 ms | 9.7 s | 167 ms | 21.1 s | 1,520 ms | 18.2 s | 1,320 ms |
+| 618301 | 252 s | 0.8 s | 72 ms | 6.1 s | 135 ms | 16.3 s | 657 ms | 16.2 s | 555 ms |
+
+A third run, of seed 618302, was cut off by a limit of 160 s on the whole command, and gave no figures.
+
+One program now meets its 10 s, once narrowly. The p99 during `shared` still missed 1 s in the first run, in which acknowledgements had a p99 of 636 ms. That points to a shortage of CPU while
+hundreds of nodes start, and not to the evaluators, but it was not looked into. The p99 during `one` was 43 to 46 ms before, and the rise is unexplained.
+
 ## The cases that the design foresaw
 
 The cluster tests are in `crates/cli/tests/cluster/revisions.rs`. "Simulation" is `seeds_with_revisions_keep_every_promise`.
