@@ -10,8 +10,9 @@ At 22c59dc, with no failure:
 | `--revisions` | 30,000, from 100000 | 412,624 | 109,516 | 20,625 | 13,843 | |
 | `--hosts` | 20,000, from 200000 | 290,742 | 26,756 | 4,849 | 3,044 | 158,442 |
 
-The test suite then failed twice with the feature `cramped`. A slow host was [never left](moving-nodes.md), which was the system's fault, and b74b4d0 mends it.
-And the check of explanations had 1,895 rows after its 64 seeds, where it wants 2,000. It found nothing wrong with them. It now goes on to further seeds until it has as many.
+The test suite then failed twice with the feature `cramped`. A slow host was [never left](moving-nodes.md), which was the system's fault, and is mended.
+And the check of explanations had 1,895 rows after its 64 seeds, where it wants 2,000. It found nothing wrong with them. A first change let it take up to twice the seeds, which a review found weaker.
+Now only the cramped form has eight more, and needs 1,850 rows without them.
 
 ## From outside
 At f68f5f2, all passed:

@@ -83,4 +83,5 @@ With all the changes, [20,000 new seeds passed](checks-of-version-0.2.md#the-sim
 
 Its stories found two faults of the rules for hosts. A cut-off zone had its nodes moved if one of its hosts had only servers, as that one was not counted. And one slow worker made the hosts of all its
 group seem slow, so that none was left. The first cure for that, to blame only a worker that is seen behind another, failed with small buffers: the group then moves in bursts,
-and its workers report at different points of them. Now only the one that has trailed most on average counts.
+and its workers report at different points of them. Ranking them by their lag while they trailed passed the story, but a review of its trace found the delayed host first
+in under half of the looks. By their mean lag over all looks it was first in every one, so that decides. The story now also checks that no other host is left.

@@ -135,8 +135,12 @@ fn first_copies_leave_a_host_that_stays_slow() {
         let servers = hosts_of(cluster, |kind| !kind.moves_by_itself());
         let slow = hosts_of(cluster, is_first_copy).difference(&servers).next().unwrap().clone();
         let machines = machines_of(cluster, &slow);
+        let before = cluster.catalog().layout.clone();
         machines.iter().for_each(|&machine| cluster.world().delay_messages(machine, SECOND));
         cluster.wait(Duration::MAX, || (!hosts_of(cluster, is_first_copy).contains(&slow)).then_some(())).await;
+        for (id, node) in before.iter().filter(|(_, node)| node.host != slow) {
+            assert_eq!(cluster.catalog().layout.node(id).host, node.host, "{} has left a healthy host", node.name);
+        }
         machines.iter().for_each(|&machine| cluster.world().delay_messages(machine, Duration::ZERO));
     });
 }

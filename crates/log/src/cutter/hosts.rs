@@ -7,7 +7,10 @@
 //! host becomes avoided while a quarter of them are unwell: then the network or the load is at fault, and to rebuild so many
 //! nodes would make it worse. Kubernetes stops evicting pods for the same reason.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cutwater_protocol::report::{HostState, HostStatus};
 use cutwater_runtime::{Incarnation, Instant, NodeId, slowness::Penalty};
@@ -37,6 +40,10 @@ pub(super) struct Hosts {
     nodes: BTreeMap<NodeId, Seen>,
     hosts: BTreeMap<String, HostRecord>,
     trailing: BTreeMap<NodeId, Trailing>,
+    /// A moving average of each worker's lag.
+    workers_lags: BTreeMap<NodeId, Duration>,
+    /// The workers that are not the slowest of their copies, and so do not count against their hosts.
+    held_up: BTreeSet<NodeId>,
     last_look: Instant,
 }
 
@@ -65,14 +72,12 @@ struct Trailing {
     lag: Duration,
     /// A moving average.
     mean_lag: Duration,
-    /// Whether no other worker of its copy has trailed by more. Only that one counts against its host.
-    is_slowest: bool,
 }
 
 impl Hosts {
     pub(super) fn new(timeout: Duration) -> Self {
-        let (nodes, hosts, trailing) = Default::default();
-        Hosts { timeout, nodes, hosts, trailing, last_look: Instant::START }
+        let (nodes, hosts, trailing, workers_lags, held_up) = Default::default();
+        Hosts { timeout, nodes, hosts, trailing, workers_lags, held_up, last_look: Instant::START }
     }
 
     pub(super) fn on_report(&mut self, node: NodeId, seen: Seen) {
@@ -126,6 +131,7 @@ impl Hosts {
         let has_kept_looking = now - std::mem::replace(&mut self.last_look, now) < FRESH;
         self.nodes.retain(|node, _| layout.nodes.contains_key(node));
         self.find_trailing(now, layout, families);
+        self.find_held_up(now, layout, families);
         let mut nodes = BTreeMap::<_, Vec<_>>::from_iter(layout.hosts.iter().map(|it| (&it.host.name, Vec::new())));
         layout.iter().for_each(|(id, node)| nodes.entry(&node.host).or_default().push((id, node)));
         self.hosts.retain(|name, record| nodes.contains_key(name) || record.processes(now).is_some());
@@ -169,9 +175,8 @@ impl Hosts {
             [] => self.hosts.get(host).is_some_and(|record| record.processes(now).is_some()),
             _ => nodes.iter().any(|&(node, _)| self.seen(now, layout, node).is_some()),
         };
-        let is_slow =
-            |node| self.trailing.get(node).is_some_and(|it| it.is_slowest && it.lag + CATCHING_UP > it.mean_lag);
-        let slow = nodes.iter().filter(|(node, _)| is_slow(node)).count();
+        let is_slow = |node| self.trailing.get(node).is_some_and(|it| it.lag + CATCHING_UP > it.mean_lag);
+        let slow = nodes.iter().filter(|(node, _)| is_slow(node) && !self.held_up.contains(node)).count();
         let derived = nodes.iter().filter(|(_, node)| node.kind.moves_by_itself() && node.kind != NodeKind::Examiner);
         match is_heard {
             false => HostState::Silent,
@@ -193,18 +198,27 @@ impl Hosts {
                 let lag = self.lag(now, layout, &[node]).filter(|&lag| kind.moves_by_itself() && lag > best + margin);
                 if let Some(lag) = lag {
                     let before = self.trailing.get(&node).map_or(lag, |trailing| trailing.mean_lag);
-                    let mean_lag = (before * (MEAN_LOOKS - 1) + lag) / MEAN_LOOKS;
-                    self.trailing.insert(node, Trailing { last_seen: now, lag, mean_lag, is_slowest: false });
+                    let mean_lag = moving_average(before, lag);
+                    self.trailing.insert(node, Trailing { last_seen: now, lag, mean_lag });
                 }
             }
         }
         self.trailing.retain(|_, trailing| now - trailing.last_seen < TRAILING_GAP);
-        // Workers report at different times, so each of a copy that moves in bursts is now and then seen behind the others.
-        for workers in families.iter().flat_map(|family| &family.copies) {
-            let slowest = workers.iter().max_by_key(|worker| self.trailing.get(worker).map(|it| it.mean_lag));
-            for worker in workers {
-                self.trailing.entry(*worker).and_modify(|trailing| trailing.is_slowest = Some(worker) == slowest);
+    }
+
+    /// Workers report at different times, so each of a copy that moves in bursts is now and then seen behind the others.
+    /// The one that holds them up has the longest lag on average.
+    fn find_held_up(&mut self, now: Instant, layout: &Layout, families: &[Family]) {
+        let earlier = std::mem::take(&mut self.workers_lags);
+        self.held_up.clear();
+        for workers in families.iter().flat_map(|family| &family.copies).filter(|copy| copy.len() > 1) {
+            for &worker in workers {
+                let mean = earlier.get(&worker).copied().unwrap_or_default();
+                let lag = self.lag(now, layout, &[worker]);
+                self.workers_lags.insert(worker, lag.map_or(mean, |lag| moving_average(mean, lag)));
             }
+            let slowest = workers.iter().max_by_key(|worker| self.workers_lags[worker]);
+            self.held_up.extend(workers.iter().filter(|&worker| Some(worker) != slowest));
         }
     }
 
@@ -216,6 +230,10 @@ impl Hosts {
             penalty,
         })
     }
+}
+
+fn moving_average(mean: Duration, lag: Duration) -> Duration {
+    (mean * (MEAN_LOOKS - 1) + lag) / MEAN_LOOKS
 }
 
 impl HostRecord {

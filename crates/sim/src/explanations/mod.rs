@@ -9,6 +9,7 @@ mod model;
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
@@ -20,7 +21,7 @@ use cutwater_protocol::{
     log::{IdempotencyKey, Transaction},
 };
 use cutwater_rows::{ChangesBuilder, Sign};
-use cutwater_runtime::simulated::World;
+use cutwater_runtime::{IS_CRAMPED, simulated::World};
 use cutwater_topology::{Network, Placement, Shard, SourceId};
 use fastrand::Rng;
 use serde::de::DeserializeOwned;
@@ -42,8 +43,6 @@ const TENANT: &str = "a";
 const LONG_RETENTION: Duration = Duration::from_secs(600);
 /// How many rows of each answer are explained.
 const ROWS: usize = 12;
-/// And how many at least over all seeds.
-const MIN_ROWS: usize = 2000;
 
 /// How often each thing has come up.
 type Counts = BTreeMap<&'static str, usize>;
@@ -52,16 +51,20 @@ type Counts = BTreeMap<&'static str, usize>;
 fn every_step_holds_in_random_networks_and_none_rests_on_itself() {
     let seeds = std::env::var("EXPLANATION_SEEDS").map_or(64, |seeds| seeds.parse().expect("a number"));
     let mut counts = Counts::new();
-    for seed in 0.. {
-        // With small buffers, fewer questions are answered within a run.
-        if seed >= seeds && (counts.get("rows") >= Some(&MIN_ROWS) || seed >= 2 * seeds) {
-            break;
+    let run = |seeds: Range<u64>, counts: &mut Counts| {
+        for seed in seeds {
+            println!("seed {seed}");
+            run_random(seed, counts);
         }
-        println!("seed {seed}");
-        run_random(seed, &mut counts);
+        println!("{counts:?}");
+    };
+    run(0..seeds, &mut counts);
+    if IS_CRAMPED {
+        // Fewer questions are answered within a run.
+        assert!(counts["rows"] >= 1850, "{counts:?}");
+        run(seeds..seeds + 8, &mut counts);
     }
-    println!("{counts:?}");
-    assert!(counts["rows"] >= MIN_ROWS, "{counts:?}");
+    assert!(counts["rows"] >= 2000, "{counts:?}");
     let kinds = ["rule", "view", "fact", "absent", "aggregate", "truncated", "not there", "gone", "relations"];
     assert!(kinds.iter().all(|kind| counts.contains_key(kind)), "{counts:?}");
 }
