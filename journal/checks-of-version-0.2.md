@@ -14,6 +14,11 @@ The test suite then failed twice with the feature `cramped`. A slow host was [ne
 And the check of explanations had 1,895 rows after its 64 seeds, where it wants 2,000. It found nothing wrong with them. A first change let it take up to twice the seeds, which a review found weaker.
 Now only the cramped form has eight more, and needs 1,850 rows without them.
 
+**A later seed found wrong rows** (`--hosts 302830`, at e4e5b26). One copy of a replaced version had finished its last cut and then moved, and the other failed
+at that cut, so a gap was logged there. An evaluator had read the view from the first copy and its difference from the second, and took the old rows away twice.
+It ended with a broken invariant, but rows that were left over instead would have reached a tenant. A view now switches only if both inlets agree on whether that cut is
+within a gap, and else the evaluator starts again. With only that change, the seed stops there and passes. One seed in some 29,000 had it, so 50,000 clean ones prove less than they seem to.
+
 ## From outside
 At f68f5f2, all passed:
 

@@ -195,6 +195,14 @@ impl Inlet {
         check_history(&self.lineage, furthest, lineage)
     }
 
+    /// Fails unless the streams that both inlets follow have the same rows at a cut that both have reached. They have not if
+    /// one read a copy that finished the cut, and the other a copy that has it within a gap.
+    pub fn check_gaps_against(&self, other: &Inlet, cut: Cut) -> Result<(), Fatal> {
+        let differ = |a: &Follower, b: &Follower| a.has_stream_of(b) && a.gaps.contains(cut) != b.gaps.contains(cut);
+        let any_differ = self.followers.iter().any(|a| other.followers.iter().any(|b| differ(a, b)));
+        if any_differ { Err(Fatal::OtherGaps) } else { Ok(()) }
+    }
+
     /// The highest floor that an input has told of.
     pub fn floor(&self) -> Cut {
         self.floor
@@ -434,6 +442,20 @@ mod tests {
 
     fn goes_on(frames: impl IntoIterator<Item = Frame>) -> bool {
         inlet_after(frames).is_some()
+    }
+
+    #[test]
+    fn two_inlets_of_one_stream_must_agree_on_whether_a_cut_is_in_a_gap() {
+        let finished = inlet_after([progress(11)]).unwrap();
+        let [in_gap, too] =
+            [(); 2].map(|()| inlet_after([Frame::Rows(Chunk::mark(Cut(10), true)), progress(11)]).unwrap());
+        assert!(
+            finished.check_gaps_against(&in_gap, Cut(9)).is_ok() && too.check_gaps_against(&in_gap, Cut(11)).is_ok()
+        );
+        assert!(
+            finished.check_gaps_against(&in_gap, Cut(11)).is_err()
+                && in_gap.check_gaps_against(&finished, Cut(11)).is_err()
+        );
     }
 
     #[test]

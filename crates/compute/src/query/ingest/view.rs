@@ -264,6 +264,7 @@ impl ViewStream {
             return Ok(());
         }
         inlet.check_against(self.epoch, lineage)?;
+        inlet.check_gaps_against(&self.stream.inlet, last)?;
         let difference = self.difference.take().expect("just seen");
         (self.from, self.since) = (difference.from.clone(), at);
         self.stream.inlet.close(io);
