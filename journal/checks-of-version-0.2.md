@@ -19,6 +19,10 @@ at that cut, so a gap was logged there. An evaluator had read the view from the 
 It ended with a broken invariant, but rows that were left over instead would have reached a tenant. A view now switches only if both inlets agree on whether that cut is
 within a gap, and else the evaluator starts again. With only that change, the seed stops there and passes. One seed in some 29,000 had it, so 50,000 clean ones prove less than they seem to.
 
+**Another stopped for good** (`--hosts 304909`, of the same 6,000). A drain moved a log server to a host that had died 2.3 s before, and still counted as heard. Then both
+other replicas restarted, and waited for it. A log server now waits 3 s after a change of the catalog, so it goes only to a host that has been heard since. A host that dies
+just as it is chosen cannot be told in time, and stays a known limit.
+
 ## From outside
 At f68f5f2, all passed:
 

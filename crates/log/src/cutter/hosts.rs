@@ -17,7 +17,7 @@ use cutwater_runtime::{Incarnation, Instant, NodeId, slowness::Penalty};
 use cutwater_topology::{Family, Layout, Node, NodeKind};
 
 /// A node or a supervisor is silent once its last report is this old.
-const FRESH: Duration = Duration::from_secs(3);
+pub(super) const FRESH: Duration = Duration::from_secs(3);
 /// A first copy trails if it lags by this much more than another.
 const TRAILING: Duration = Duration::from_millis(250);
 /// And a standby, which may defer its work for seconds, by this much.

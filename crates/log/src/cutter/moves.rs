@@ -16,7 +16,7 @@ use std::time::Duration;
 use cutwater_runtime::{Incarnation, Instant, NodeId};
 use cutwater_topology::{Balancer, Catalog, Family, Host, Layout, Node, NodeKind, Placed, PlacementError, Shard};
 
-use super::hosts::Hosts;
+use super::hosts::{FRESH, Hosts};
 
 /// The time between two looks at the reports.
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -166,7 +166,7 @@ impl<'a> Plan<'a> {
                 for (&id, index) in workers.iter().zip(&mut indexes) {
                     let Node { host, kind, .. } = self.layout.node(id);
                     let is_avoided = kind.moves_by_itself() && self.hosts.is_avoided(self.now, host);
-                    let must_wait = has_another_moved || *kind == NodeKind::Gateway && unchanged_for < GATEWAYS_LEARNED;
+                    let must_wait = has_another_moved || unchanged_for < settling_time(kind);
                     if (is_avoided || draining.contains(&host)) && !must_wait && self.can_spare(copies, copy) {
                         self.move_away(index, copies);
                     }
@@ -269,5 +269,15 @@ fn weigh(kind: &NodeKind, cost: u64) -> u64 {
         NodeKind::Log { .. } | NodeKind::Gateway => (2 * cost).max(SERVER_COST),
         NodeKind::Query { shard: Shard::Tenants { .. }, .. } => cost.max(EVALUATOR_COST),
         NodeKind::Program { .. } | NodeKind::Query { .. } | NodeKind::Examiner => cost,
+    }
+}
+
+/// For how long the catalog must have been as it is before a node moves.
+fn settling_time(kind: &NodeKind) -> Duration {
+    match kind {
+        NodeKind::Gateway => GATEWAYS_LEARNED,
+        // Its logs have no replica to spare until it runs, so it goes only to a host that has been heard since the drain began.
+        NodeKind::Log { .. } => FRESH,
+        NodeKind::Program { .. } | NodeKind::Query { .. } | NodeKind::Examiner => Duration::ZERO,
     }
 }
