@@ -21,7 +21,9 @@ within a gap, and else the evaluator starts again. With only that change, the se
 
 **Another stopped for good** (`--hosts 304909`, of the same 6,000). A drain moved a log server to a host that had died 2.3 s before, and still counted as heard. Then both
 other replicas restarted, and waited for it. A log server now waits 3 s after a change of the catalog, so it goes only to a host that has been heard since. A host that dies
-just as it is chosen cannot be told in time, and stays a known limit.
+just as it is chosen cannot be told in time, and stays a known limit. The story of a registry that loses power as a replica moves had relied on a move to such a host.
+It now kills the supervisors 2.5 s later, and asserts that the replica has yet to move, as a review asked. It still fails when no catalog is passed on.
+5,000 seeds of `--revisions` and 5,000 of `--hosts` passed at 464a8f5, between the two fixes, and 1,500 of `--hosts` after both.
 
 ## From outside
 At f68f5f2, all passed:

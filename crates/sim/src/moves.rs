@@ -106,6 +106,7 @@ fn the_registry_goes_on_if_power_fails_when_only_the_host_that_a_replica_leaves_
         record(cluster, rng, &HostChange::Drain(leaving.clone())).await;
         // A log server moves three seconds after the drain, to a host that has been heard within that time.
         cluster.sleep(SECOND * 5 / 2).await;
+        assert_eq!(cluster.catalog().layout.node(replicas[0]).host, leaving, "the replica has moved too soon");
         let others = (0..cluster.hosts.len()).filter(|&host| host != index_of(&leaving));
         others.for_each(|host| cluster.world().kill(supervisor_of(host)));
         cluster.wait(Duration::MAX, || (!cluster.nodes().contains(&replicas[0])).then_some(())).await;
