@@ -34,7 +34,8 @@ const RECORD_BYTES: usize = cutwater_runtime::mib(256);
 /// A state as a backup has it: a snapshot's value, and then a checksum. That covers the whole way from the log's leader,
 /// also if there was more than one.
 pub(crate) fn encode(format: u32, state: &State) -> Bytes {
-    let (mut bytes, _) = encode_state(format, state);
+    let (format, stored) = state.stored(format);
+    let (mut bytes, _) = encode_state(format, &stored);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes.into()
 }
@@ -81,9 +82,10 @@ impl<R: Read> Backup<R> {
     /// [`Catalog::restore`].
     pub fn restore(mut self, catalog: &Catalog, disks_of: impl Fn(Publisher) -> Vec<Arc<dyn Disk>>) -> io::Result<()> {
         let write = |log, state: &State| {
+            let (format, stored) = state.stored(catalog.format);
             disks_of(log).into_iter().filter(|_| state.head.end.index > 0).try_for_each(|disk| {
                 Snapshot::create(&LogFiles { disk, log: name(catalog, log) }, state.head.end.index, 0)?
-                    .write(catalog.format, state)
+                    .write(format, &stored)
             })
         };
         let mut cuts = self.read_rest(write)?;

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, env, fs, path::PathBuf, process::Command};
 
 use cutwater_api::status::{Health, Status};
 use cutwater_runtime::record;
-use cutwater_topology::{FORMAT, OLDEST_SPOKEN_FORMAT as EARLIER};
+use cutwater_topology::FORMAT;
 use rustix::process::Signal;
 
 use crate::{
@@ -14,6 +14,8 @@ use crate::{
     model::{Model, QUERIES},
     three_hosts::{ADDRESSES, client, start_hosts_by, under_load},
 };
+
+const EARLIER: u32 = FORMAT - 1;
 
 /// The command that starts a host on a folder, with the build whose latest format is this.
 fn up(host: &Cluster, address: &str, data: &str, max_format: u32) -> Command {

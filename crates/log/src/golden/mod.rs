@@ -5,6 +5,8 @@
 //! New samples go at the end of their
 //! lists, since the file of an earlier format has only the first ones.
 
+mod format7;
+
 use std::{collections::BTreeMap, fmt::Debug, fs, sync::Arc};
 
 use bytes::Bytes;
@@ -20,7 +22,7 @@ use cutwater_protocol::{
 use cutwater_rows::{ChangesBuilder, Sign, Value};
 use cutwater_runtime::{Disk, simulated::SimulatedDisk};
 use cutwater_topology::{
-    FORMAT, OLDEST_FORMAT, OLDEST_SPOKEN_FORMAT, ProgramId, Publisher, RevisionId, SourceId, ViewId,
+    FORMAT, FORMAT_7, OLDEST_FORMAT, OLDEST_SPOKEN_FORMAT, ProgramId, Publisher, RevisionId, SourceId, ViewId,
 };
 use serde::de::DeserializeOwned;
 
@@ -60,7 +62,7 @@ fn transactions() -> Vec<Transaction> {
     ]
 }
 
-fn batches() -> Vec<Batch> {
+fn batches(format: u32) -> Vec<Batch> {
     let mut several = BatchBuilder::default();
     for Transaction { deletes, inserts, .. } in transactions() {
         several.push_transaction(&deletes, &inserts);
@@ -73,7 +75,12 @@ fn batches() -> Vec<Batch> {
         checkpoint: Some("0/16B3748".into()),
         continued: false,
     };
-    vec![Transaction::default().into(), several.finish(header), keyed_part(1, true), keyed_part(2, false)]
+    let mut batches =
+        vec![Transaction::default().into(), several.finish(header), keyed_part(1, true), keyed_part(2, false)];
+    if format >= FORMAT_7 {
+        batches.extend(format7::batches());
+    }
+    batches
 }
 
 /// A part of a large transaction, which clears a relation and changes one with a key.
@@ -89,13 +96,13 @@ fn keyed_part(seq: u64, continued: bool) -> Batch {
 }
 
 /// The transactions, each in the form of format 3, and then the batches.
-fn source_entries() -> impl Iterator<Item = Bytes> {
+fn source_entries(format: u32) -> impl Iterator<Item = Bytes> {
     let old = |each: Transaction| encode_entry(&(each.idempotency_key, each.follows, each.deletes, each.inserts));
-    transactions().into_iter().map(old).chain(batches().into_iter().map(|batch| batch.into_parts().1))
+    transactions().into_iter().map(old).chain(batches(format).into_iter().map(|batch| batch.into_parts().1))
 }
 
 /// They leave a query with a saved answer, one with half of one, a failed one, and a dropped answer that lingers.
-fn commands() -> Vec<Command> {
+fn commands(format: u32) -> Vec<Command> {
     let (tenant, names) = (|| "acme".to_owned(), ["saved", "saving", "failed", "deleted"].map(String::from));
     let register = |name| {
         let (text, views) = (format!("rules of {name}"), vec![ViewId(0), ViewId(200)]);
@@ -138,20 +145,27 @@ fn commands() -> Vec<Command> {
             spares_queries_of: Some(vec![ViewId(0), ViewId(200), ViewId(201)]),
         }),
     ]);
+    if format >= FORMAT_7 {
+        commands.extend(format7::commands());
+    }
     commands
 }
 
-fn cuts() -> Vec<CutEntry> {
+fn cuts(format: u32) -> Vec<CutEntry> {
     let head = |index| Head { end: EntryId { term: 3, index }, position: Position(index - 1) };
     let heads = vec![(0, head(200)), (1, head(300))];
     let failure = Failure { epoch: EPOCH, cut: Cut(2), relation: "depth".into(), bytes: 1 << 31, memory: 1 << 32 };
-    vec![
+    let mut cuts = vec![
         CutEntry { begins: Begins::Epoch(EPOCH.nonce), time: EPOCH.began, ..CutEntry::default() },
         CutEntry { begins: Begins::Nothing, time: EPOCH.began + 18, heads, floor: Cut(1), lagging: true },
         CutEntry { begins: Begins::Branch(BranchId(u64::MAX - 2)), time: EPOCH.began + 36, ..CutEntry::default() },
         CutEntry { begins: Begins::Failure(ProgramId(300), failure), ..CutEntry::default() },
         CutEntry { begins: Begins::Recovery(ProgramId(300)), ..CutEntry::default() },
-    ]
+    ];
+    if format >= FORMAT_7 {
+        cuts.extend(format7::cuts());
+    }
+    cuts
 }
 
 /// Entries for the write-ahead log and the archive, to which their data is opaque.
@@ -190,7 +204,8 @@ fn replay(stored: &Stored, (name, log): (&str, Publisher)) -> State {
 
 fn snapshot_of(format: u32, state: &State) -> Bytes {
     let files = no_files();
-    Snapshot::create(&files, 1, 0).unwrap().write(format, state).unwrap();
+    let (format, stored) = state.stored(format);
+    Snapshot::create(&files, 1, 0).unwrap().write(format, &stored).unwrap();
     only_file(&*files.disk)
 }
 
@@ -200,9 +215,9 @@ fn written(format: u32) -> Stored {
         (0..).zip(entries).map(|(number, entry)| (format!("{log}-entry-{number:02}"), entry)).collect()
     }
     let entries = [
-        named("source", source_entries()),
-        named("registry", commands().iter().map(encode_entry)),
-        named("cuts", cuts().iter().map(encode_entry)),
+        named("source", source_entries(format)),
+        named("registry", commands(format).iter().map(encode_entry)),
+        named("cuts", cuts(format).iter().map(encode_entry)),
     ];
     let mut stored = Stored::from_iter(entries.into_iter().flatten());
     for log in LOGS {
@@ -263,12 +278,12 @@ fn entries_of_every_format_decode_to_the_same_values() {
         }
     }
     for stored in golden() {
-        let samples = Vec::from_iter(transactions().into_iter().map(Batch::from).chain(batches()));
+        let samples = Vec::from_iter(transactions().into_iter().map(Batch::from).chain(batches(FORMAT)));
         for (number, entry) in entries_of(&stored, "source").enumerate() {
             assert_same(Batch::decode(entry.clone()).unwrap().transactions(), samples[number].transactions());
         }
-        check(&stored, "registry", commands());
-        check(&stored, "cuts", cuts());
+        check(&stored, "registry", commands(FORMAT));
+        check(&stored, "cuts", cuts(FORMAT));
     }
 }
 

@@ -41,7 +41,11 @@ impl Compaction {
         }
         let snapshot = Snapshot::create(&store.files, head.end.index, io.random())?;
         let new = snapshot.clone();
-        let job = Job::start(io, move || new.write(format, &replay.run()?));
+        let job = Job::start(io, move || {
+            let state = replay.run()?;
+            let (format, stored) = state.stored(format);
+            new.write(format, &stored)
+        });
         Ok(Some(Compaction { head, snapshot, job }))
     }
 

@@ -1,0 +1,44 @@
+//! What format 7 adds to a snapshot: the state as formats 5 and 6 have it, and then its [`Additions`].
+//!
+//! A field that is new in format 7 is `#[serde(skip)]` where it lives, and is copied to and from here. So one set of types
+//! writes all three formats. Only an entry of format 7 may give such a field another value than its default.
+
+use cutwater_topology::FORMAT_7;
+use serde::{Deserialize, Serialize};
+
+use super::State;
+
+/// The fields of a [`State`] that earlier formats lack.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Additions {}
+
+impl Additions {
+    fn of(_state: &State) -> Additions {
+        Additions {}
+    }
+
+    fn put_into(self, _state: &mut State) {}
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Stored<'a> {
+    Earlier(&'a State),
+    Format7(&'a State, Additions),
+}
+
+/// A replica may apply an entry of format 7 before it hears that this is in force. The entry proves that it is, so a state
+/// with additions is always stored with them.
+pub(super) fn stored(state: &State, in_force: u32) -> (u32, impl Serialize) {
+    let additions = Additions::of(state);
+    if in_force < FORMAT_7 && additions == Additions::default() {
+        return (in_force, Stored::Earlier(state));
+    }
+    (in_force.max(FORMAT_7), Stored::Format7(state, additions))
+}
+
+pub(super) fn decode(bytes: &[u8]) -> postcard::Result<(State, &[u8])> {
+    let ((mut state, additions), rest): ((State, Additions), _) = postcard::take_from_bytes(bytes)?;
+    additions.put_into(&mut state);
+    Ok((state, rest))
+}
