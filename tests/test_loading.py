@@ -1,6 +1,7 @@
 """Keys, `clear` and `continued` over HTTP, and `cutwater write` with files of rows."""
 
 import json
+import os
 import subprocess
 
 import httpx
@@ -87,3 +88,49 @@ def test_files_are_loaded_or_replace_their_relations_as_one_change(cluster):
     wait_for(lambda: cluster.holders() == ["replace:placed"])
     write("--replace", "-f", "placed.csv")
     assert next(cluster.diffs) == {("-", "b,c", 2), ("+", "d", 4)}
+
+
+def rows(cluster, relation):
+    """All that has been written to a relation so far."""
+    with cluster.client("source:eu") as source, cluster.client("operator") as operator:
+        return operator.answer(relation, at_least={"eu": source.producer("eu").write()}).rows
+
+
+def test_all_of_the_input_is_written_though_nobody_reads_the_positions(cluster):
+    command = [BINARY, "write", "eu", "--data", cluster.data]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as write:
+        write.stdout.close()
+        # Each follows the one before, so that no two share a batch.
+        lines = (json.dumps({"insert": {"tag": [[str(n)]]}, "follows": {"eu": n}}) for n in range(20))
+        write.stdin.write("".join(lines).encode())
+    assert (write.returncode, len(rows(cluster, "tag"))) == (0, 20)
+
+
+def test_a_file_is_written_as_it_was_checked(cluster):
+    (cluster.folder / "tag.csv").write_text("checked\n")
+    os.mkfifo(cluster.folder / "placed.csv")
+    command = [BINARY, "write", "eu", "-f", "tag.csv", "-f", "placed.csv", "--data", cluster.data]
+    # The pipe opens once the command has come to its second file.
+    with subprocess.Popen(command, cwd=cluster.folder) as write, open(cluster.folder / "placed.csv", "w"):
+        (cluster.folder / "tag.csv").write_text("cut o")
+    assert (write.returncode, rows(cluster, "tag")) == (0, {("checked",)})
+
+
+def test_standard_input_is_read_from_where_it_stands(cluster):
+    (cluster.folder / "export").write_text("Heading\nrow\n")
+    with open(cluster.folder / "export", "rb", buffering=0) as export:
+        export.readline()
+        cluster.run("write", "eu", "--relation", "tag", "-f", "-", stdin=export, check=True)
+    assert rows(cluster, "tag") == {("row",)}
+
+
+def test_what_is_named_twice_is_not_dropped(cluster):
+    for twice in ('{"insert": {"tag": [["a"]], "tag": [["b"]]}}', '{"follows": {"eu": 1, "eu": 0}}'):
+        refused = cluster.run("write", "eu", input=twice)
+        assert refused.returncode == 1 and "comes twice" in refused.stderr
+
+    cluster.run("write", "eu", "-i", "tag(a)", check=True)
+    cluster.run("write", "eu", "--follows", "eu:0", input='{"follows": {"eu": 1}}', check=True)
+    cluster.run("write", "eu", "--follows", "eu:2,eu:1", "-i", "tag(b)", check=True)
+    log = cluster.request("GET", "/v1/sources/eu/transactions?after=1", cluster.token("operator"))
+    assert [json.loads(line)["follows"] for line in log.iter_lines()] == [{"eu": 1}, {"eu": 2}]

@@ -1,8 +1,8 @@
 //! The documents of `/v1/sources`: writes, their receipts, and the log as it is read back.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use utoipa::ToSchema;
 
 use crate::{Positions, Row, row::schema};
@@ -18,7 +18,7 @@ pub struct Transaction {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub seq: Option<u64>,
     /// No cut holds this transaction without these positions.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "each_name_once")]
     #[schema(value_type = BTreeMap<String, u64>)]
     pub follows: Positions,
     /// Is kept until the producer's next write.
@@ -31,11 +31,38 @@ pub struct Transaction {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub clear: Vec<String>,
     /// Rows by relation. They apply before the inserts. Outside a relation's key, `null` matches any value.
+    #[serde(deserialize_with = "each_name_once")]
     #[schema(value_type = BTreeMap<String, Vec<schema::Row>>)]
     pub delete: BTreeMap<String, Vec<Row>>,
     /// Rows by relation.
+    #[serde(deserialize_with = "each_name_once")]
     #[schema(value_type = BTreeMap<String, Vec<schema::Row>>)]
     pub insert: BTreeMap<String, Vec<Row>>,
+}
+
+/// Refuses an object that has a name twice, as a gateway does. A plain map would keep only the last.
+fn each_name_once<'de, D: Deserializer<'de>, T: Deserialize<'de>>(object: D) -> Result<BTreeMap<String, T>, D::Error> {
+    struct Members<T>(BTreeMap<String, T>);
+
+    impl<'de, T: Deserialize<'de>> de::Visitor<'de> for Members<T> {
+        type Value = BTreeMap<String, T>;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("an object")
+        }
+
+        fn visit_map<A: de::MapAccess<'de>>(mut self, mut members: A) -> Result<Self::Value, A::Error> {
+            while let Some(name) = members.next_key::<String>()? {
+                if self.0.contains_key(&name) {
+                    return Err(de::Error::custom(format!("the name `{name}` comes twice")));
+                }
+                self.0.insert(name, members.next_value()?);
+            }
+            Ok(self.0)
+        }
+    }
+
+    object.deserialize_map(Members(BTreeMap::new()))
 }
 
 /// What is said of a write as a whole.

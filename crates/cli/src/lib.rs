@@ -70,7 +70,31 @@ enum Command {
 impl Cli {
     /// Runs the command.
     pub fn run(self) -> Result<()> {
-        match self.command {
+        if self.command.only_prints() { unless_unread(self.command.run()) } else { self.command.run() }
+    }
+}
+
+impl Command {
+    /// Whether nothing is left undone, and no verdict untold, if it stops where its output is no longer read.
+    fn only_prints(&self) -> bool {
+        use Command::*;
+        matches!(
+            self,
+            Plan(_)
+                | Token(_)
+                | Query(_)
+                | Answer(_)
+                | Watch(_)
+                | Why(_)
+                | Show(_)
+                | Profile(_)
+                | Status(_)
+                | Completions { .. }
+        )
+    }
+
+    fn run(self) -> Result<()> {
+        match self {
             Command::Demo(demo) => demo.run(),
             Command::Up(up) => up.run(),
             Command::Plan(plan) => plan.run(),
@@ -102,6 +126,14 @@ impl Cli {
             Command::Node(node) => node.run(),
         }
     }
+}
+
+/// Takes it for no error that whoever reads the output, such as `head`, has had enough.
+fn unless_unread(printed: Result<()>) -> Result<()> {
+    printed.or_else(|error| match error.downcast_ref::<io::Error>().map(io::Error::kind) {
+        Some(io::ErrorKind::BrokenPipe) => Ok(()),
+        _ => Err(error),
+    })
 }
 
 /// A number and its noun, as in "1 source" and "2 sources".

@@ -1,6 +1,6 @@
 //! The `cutwater` binary: parses the command line, runs the command, and turns its error into a line and a status.
 
-use std::{io, process::ExitCode};
+use std::process::ExitCode;
 
 use clap::Parser;
 use cutwater::{Allocator, Cli};
@@ -12,10 +12,6 @@ static ALLOCATOR: Allocator = Allocator;
 
 fn main() -> ExitCode {
     let Err(error) = Cli::parse().run() else { return ExitCode::SUCCESS };
-    // Whoever reads the output, such as `head`, has had enough.
-    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
-        return ExitCode::SUCCESS;
-    }
     if error.is::<Diagnostics>() || matches!(error.downcast_ref(), Some(LoadError::Invalid(_))) {
         eprintln!("{error}");
     } else {

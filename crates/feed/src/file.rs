@@ -3,7 +3,10 @@
 //! A CSV file's first line is a header if it names every column of the relation. Columns are then found by name, and
 //! others are ignored. Otherwise each line has the relation's columns, in order.
 
-use std::io::{BufRead, BufReader, Read};
+use std::{
+    io,
+    io::{BufRead, BufReader, Read},
+};
 
 use anyhow::{Context, Result, ensure};
 use cutwater_api::Row;
@@ -12,6 +15,7 @@ use crate::{ColumnType, Relation};
 
 /// How Soufflé writes the one row of a relation without columns.
 const EMPTY_ROW: &[u8] = b"()";
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// How a file is written.
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +35,7 @@ pub fn read(file: impl Read, format: Format, relation: &Relation, take: impl FnM
 }
 
 fn read_csv(file: impl Read, comma: u8, relation: &Relation, mut take: impl FnMut(Row) -> Result<()>) -> Result<()> {
+    let file = StrictQuotes { file, comma, place: Place::FileStart, line: 1, opened_on: 1 };
     let mut reader = csv::ReaderBuilder::new().delimiter(comma).has_headers(false).flexible(true).from_reader(file);
     let (mut record, mut is_first) = (csv::ByteRecord::new(), true);
     let (mut places, mut width) = (Vec::from_iter(0..relation.columns.len()), relation.columns.len());
@@ -47,6 +52,65 @@ fn read_csv(file: impl Read, comma: u8, relation: &Relation, mut take: impl FnMu
         take(row.with_context(|| format!("line {}", record.position().map_or(0, csv::Position::line)))?)?;
     }
     Ok(())
+}
+
+/// Passes CSV on, and fails at a quote that is never closed, or has text after it. The crate `csv` accepts both, and so
+/// takes all the lines after a stray quote for one value.
+struct StrictQuotes<R> {
+    file: R,
+    comma: u8,
+    place: Place,
+    line: u64,
+    /// The line of the latest opening quote.
+    opened_on: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    FileStart,
+    FieldStart,
+    Unquoted,
+    Quoted,
+    /// After a quote that ends its field, unless another follows.
+    AfterQuote,
+}
+
+impl<R> StrictQuotes<R> {
+    fn pass(&mut self, byte: u8) -> io::Result<()> {
+        self.place = match (self.place, byte) {
+            (Place::Quoted, b'"') => Place::AfterQuote,
+            (Place::Quoted, _) | (Place::AfterQuote, b'"') => Place::Quoted,
+            _ if [self.comma, b'\r', b'\n'].contains(&byte) => Place::FieldStart,
+            (Place::AfterQuote, _) => return Err(self.error(&format!("has text after its end, on line {}", self.line))),
+            (Place::FileStart | Place::FieldStart, b'"') => {
+                self.opened_on = self.line;
+                Place::Quoted
+            }
+            _ => Place::Unquoted,
+        };
+        self.line += u64::from(byte == b'\n');
+        Ok(())
+    }
+
+    fn error(&self, fault: &str) -> io::Error {
+        io::Error::other(format!(
+            "line {}: a quoted value {fault}; a quote within one is written twice",
+            self.opened_on
+        ))
+    }
+}
+
+impl<R: Read> Read for StrictQuotes<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.file.read(buffer)?;
+        if length == 0 && self.place == Place::Quoted {
+            return Err(self.error("is never closed"));
+        }
+        let bytes = &buffer[..length];
+        let text = bytes.strip_prefix(BYTE_ORDER_MARK).filter(|_| self.place == Place::FileStart).unwrap_or(bytes);
+        text.iter().try_for_each(|&byte| self.pass(byte))?;
+        Ok(length)
+    }
 }
 
 fn read_facts(file: impl Read, relation: &Relation, mut take: impl FnMut(Row) -> Result<()>) -> Result<()> {
@@ -98,6 +162,16 @@ mod tests {
     fn csv_has_quotes_and_perhaps_a_header() {
         assert_eq!(check(Format::Csv(b','), "\"a,\n\"\"b\",22\r\n7,-1"), r#"[["a,\n\"b",22],["7",-1]]"#);
         assert_eq!(check(Format::Csv(b';'), "\u{feff}port;note;vm\n22;x;a\n"), r#"[["a",22]]"#);
+    }
+
+    #[test]
+    fn a_stray_quote_swallows_no_lines() {
+        let check = |text| check(Format::Csv(b','), text);
+        assert!(check("port,vm\n1,\"a\n2,b\n").starts_with("line 2: a quoted value is never closed"));
+        assert!(
+            check("port,vm\n1,\"a\n2,\"b\"\n").starts_with("line 2: a quoted value has text after its end, on line 3")
+        );
+        assert_eq!(check("\u{feff}\"a,\"\"\",\"1\"\r\n5\" disk,\"2\""), r#"[["a,\"",1],["5\" disk",2]]"#);
     }
 
     #[test]

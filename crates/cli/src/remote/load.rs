@@ -1,12 +1,13 @@
 //! `cutwater write --file R.csv`: loads files of rows into relations, or with `--replace` makes the relations equal to them.
 //!
-//! Every file is read through once before anything is written, so a bad line changes nothing.
+//! Every file is copied, and the copy read through once before anything is written, so a bad line changes nothing.
 
 use std::{
     collections::BTreeSet,
     fs::File,
     io,
-    io::{Seek, Write},
+    io::Seek,
+    os::fd::AsFd,
     path::{Path, PathBuf},
 };
 
@@ -82,20 +83,22 @@ impl Load {
         let stem = path.file_stem().unwrap_or_default().to_string_lossy();
         let name = self.relation.as_deref().or(stem.rsplit('.').next()).unwrap_or_default();
         let relation = Relation::find(relations, name)?;
-        let file = rereadable(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let file = spool(path).with_context(|| format!("cannot read {}", path.display()))?;
         Ok(Input { path, file, format, relation })
     }
 }
 
-/// The file itself, or a copy if it is a pipe.
-fn rereadable(path: &Path) -> io::Result<File> {
-    let mut file = File::open(if path == "-" { Path::new("/dev/stdin") } else { path })?;
-    if file.metadata()?.is_file() {
-        return Ok(file);
-    }
-    let mut copy = tempfile::tempfile()?;
-    io::copy(&mut file, &mut copy)?;
-    copy.flush().map(|()| copy)
+/// A copy of an input that nobody else can change, so that what is written is what was checked.
+fn spool(path: &Path) -> Result<File> {
+    // To open standard input anew would begin at its first byte, and not where its descriptor stands.
+    let is_stdin = ["-", "/dev/stdin", "/dev/fd/0"].iter().any(|name| path == *name);
+    let mut file = if is_stdin { File::from(io::stdin().as_fd().try_clone_to_owned()?) } else { File::open(path)? };
+    let stamp = |file: &File| file.metadata().map(|it| it.is_file().then(|| (it.len(), it.modified().ok())));
+    let before = stamp(&file)?;
+    let mut copy = tempfile::tempfile().context("there is no room for a copy; set TMPDIR")?;
+    io::copy(&mut file, &mut copy).context("cannot copy it into the temporary folder, which TMPDIR names")?;
+    ensure!(stamp(&file)? == before, "it changed while it was read; run the command again once it is whole");
+    Ok(copy)
 }
 
 /// Gives `take` every row. On a terminal it shows how far it has come.

@@ -4,7 +4,7 @@
 //! A bare `_` is refused, since it reads as a wildcard and a row has none.
 //! Whatever is shown can be read back.
 
-use cutwater_client::{CutInfo, Row, show_positions};
+use cutwater_client::{CutInfo, Positions, Row, show_positions};
 use serde_json::Value;
 
 const ROW_FORM: &str = "write a row as in `placed(vm-1, \"subnet 4\", 22)`";
@@ -67,6 +67,16 @@ fn escape_control(character: char) -> String {
 pub fn parse_position(text: &str) -> Result<(String, u64), &'static str> {
     let parsed = text.split_once(':').and_then(|(source, position)| Some((source.to_owned(), position.parse().ok()?)));
     parsed.ok_or("write a position as SOURCE:NUMBER")
+}
+
+/// What meets all of these conditions: the greatest position of each source.
+pub fn greatest(conditions: impl IntoIterator<Item = (String, u64)>) -> Positions {
+    let mut positions = Positions::new();
+    for (source, position) in conditions {
+        let known = positions.entry(source).or_default();
+        *known = position.max(*known);
+    }
+    positions
 }
 
 pub fn show_stamp(CutInfo { cut, time, positions, .. }: &CutInfo) -> String {

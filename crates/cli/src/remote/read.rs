@@ -7,11 +7,11 @@ use std::{
 
 use anstyle::{AnsiColor, Style};
 use anyhow::Result;
-use cutwater_client::{Error, Event, EventKind, Positions, Row, Start};
+use cutwater_client::{Error, Event, EventKind, Row, Start};
 
 use super::{
     access::Owner,
-    notation::{parse_position, show_row, show_stamp, show_value},
+    notation::{greatest, parse_position, show_row, show_stamp, show_value},
     print_json, print_table,
 };
 use crate::counted;
@@ -48,7 +48,7 @@ pub struct Answer {
 impl Answer {
     pub fn run(self) -> Result<()> {
         let ReadFlags { at_least, stale, json, owner } = self.reading;
-        let answer = owner.client()?.allowing_stale(stale).answer(&self.query, &Positions::from_iter(at_least))?;
+        let answer = owner.client()?.allowing_stale(stale).answer(&self.query, &greatest(at_least))?;
         if json {
             return print_json(&answer);
         }
@@ -84,7 +84,7 @@ impl Watch {
     pub fn run(self) -> Result<()> {
         let client = self.reading.owner.client()?.allowing_stale(self.reading.stale);
         let start = match self.after.as_deref() {
-            None => Start::Snapshot(self.reading.at_least.iter().cloned().collect()),
+            None => Start::Snapshot(greatest(self.reading.at_least.clone())),
             Some("acked") => Start::Acked,
             Some(cursor) => Start::After(cursor.to_owned()),
         };

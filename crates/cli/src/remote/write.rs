@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use cutwater_client::{Producer, Row, Transaction};
 use serde_json::json;
 
@@ -17,9 +17,9 @@ use super::{
     access::Access,
     input,
     load::Load,
-    notation::{parse_position, parse_row},
-    print_json,
+    notation::{greatest, parse_position, parse_row},
 };
+use crate::unless_unread;
 
 /// How long a batch is repeated. A long input should outlast a failover, and the refusals of a cluster that it overloads.
 const STREAM_TIMEOUT: Duration = Duration::from_secs(60);
@@ -64,7 +64,7 @@ impl WriteRows {
         if self.insert.is_empty() && self.delete.is_empty() {
             return self.stream(client.with_timeout(STREAM_TIMEOUT).into_producer(&self.source));
         }
-        let mut transaction = Transaction { follows: self.follows.iter().cloned().collect(), ..Transaction::default() };
+        let mut transaction = Transaction { follows: greatest(self.follows.clone()), ..Transaction::default() };
         for (rows, by_relation) in [(&self.insert, &mut transaction.insert), (&self.delete, &mut transaction.delete)] {
             for (relation, row) in rows.iter().cloned() {
                 by_relation.entry(relation).or_default().push(row);
@@ -81,9 +81,9 @@ impl WriteRows {
             "give rows with --insert or --delete, or transactions with --file",
         )?;
         let (follows, (sent, receipts)) = (self.follows.clone(), mpsc::sync_channel(UNPRINTED_TRANSACTIONS));
-        thread::spawn(move || {
+        let reader = thread::spawn(move || {
             let send = |mut transaction: Transaction| {
-                transaction.follows.extend(follows.iter().cloned());
+                transaction.follows = greatest(transaction.follows.into_iter().chain(follows.clone()));
                 producer.send(transaction)
             };
             for transaction in serde_json::Deserializer::from_reader(BufReader::new(text)).into_iter() {
@@ -97,14 +97,15 @@ impl WriteRows {
             let position = receipt.map_err(anyhow::Error::from).and_then(|receipt| Ok(receipt.wait()?));
             self.print(position.with_context(|| format!("stopped at transaction {number}"))?)?;
         }
-        Ok(())
+        reader.join().map_err(|_| anyhow!("the input was not read to its end"))
     }
 
+    /// The input is written whether or not its positions are read.
     fn print(&self, position: u64) -> Result<()> {
-        if self.json {
-            print_json(&json!({ "position": position }))
-        } else {
-            Ok(writeln!(io::stdout(), "{}:{position}", self.source)?)
-        }
+        let line =
+            if self.json { json!({ "position": position }).to_string() } else { format!("{}:{position}", self.source) };
+        unless_unread(
+            writeln!(io::stdout(), "{line}").with_context(|| format!("cannot print {line}, which is written")),
+        )
     }
 }
