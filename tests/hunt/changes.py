@@ -75,7 +75,7 @@ class Era(Hunt):
 
     def disturb(self, seconds):
         operator, hosts = self.operator, self.rng.choice(["lose a disk", "drain", "drain", "drain the dead"])
-        self.nemesis.victim = self.rng.choice(self.nemesis.named("log")) if hosts == "lose a disk" else None
+        self.nemesis.victim = self.rng.choice(self.nemesis.named("log")) if hosts != "drain the dead" else None
         self.nemesis.spares_logs = hosts == "drain the dead"
         operator.deadline = time.time() + seconds + 30 + self.options.patience
         operator.counts[f"spells in format {operator.ask('/v1/status')['format']}"] += 1

@@ -159,8 +159,7 @@ class Fleet(Cluster):
 
 
 class FleetNemesis(Nemesis):
-    """To move a log server counts as the loss of its disk, so there is then no `victim`. While a host is dead for good, no log
-    server restarts. Both are known limits."""
+    """While a host is dead for good, its disk is the one that is lost, and no log server restarts, which is a known limit."""
 
     def __init__(self, cluster, retention):
         super().__init__(cluster, retention)

@@ -19,7 +19,7 @@ use crate::{
     admission::DiskAdmission,
     consensus::{Conditions, Gossip, LogHead, Peers, SlowPeers, TICK},
     cut_dispatcher::CutDispatcher,
-    cutter::{Cutter, FLOOR_STEPS},
+    cutter::{Cutter, FLOOR_STEPS, LOGS_TAKING_OVER},
     gateways::GatewayList,
     head_notifier::HeadNotifier,
     machine::StateMachine,
@@ -96,7 +96,7 @@ impl LogServer {
         let (replicas, wal) = startup::recover(io, &catalog, me, &mut outlet)?;
         let has_cut_log =
             replicas.first().ok_or_else(|| Fatal::config("a log server without logs"))?.log == Publisher::Cuts;
-        Ok(LogServer {
+        let mut server = LogServer {
             settings,
             slow_peers: SlowPeers::new(me, replicas.iter().map(|replica| replica.group.members), layout.slack),
             gateways: GatewayList::new(&layout),
@@ -120,7 +120,10 @@ impl LogServer {
             next_tick: Instant::START,
             next_disk_check: Instant::START,
             next_checkpoint: Instant::START,
-        })
+        };
+        server.forget_moved_peers();
+        server.name_leavers(true);
+        Ok(server)
     }
 
     /// Takes a later layout, in which log servers may have moved.
@@ -155,10 +158,14 @@ impl LogServer {
         let server_is_caught_up =
             !self.replicas.iter().any(|replica| replica.group.is_catching_up() || replica.is_replaying());
         let disk_is_slow = self.wal.is_slow(io.now());
+        let was_taking_over = self.is_taking_over();
         for replica in &mut self.replicas {
             let conditions = Conditions { is_electable: !replica.is_replaying(), server_is_caught_up, disk_is_slow };
             replica.group.tick(conditions, &mut self.peers);
             replica.check_follows(io, self.cut_dispatcher.latest());
+        }
+        if was_taking_over && !self.is_taking_over() {
+            self.reporter.expedite();
         }
         let could_lead = server_is_caught_up && !disk_is_slow && !self.is_recovering();
         let suspects = self.slow_peers.tick(io.now(), could_lead, &mut self.peers);
@@ -302,6 +309,7 @@ impl LogServer {
             let counters = [
                 ("logs_led", count(|replica| replica.serving_term().is_some())),
                 ("logs_catching_up", behind),
+                (LOGS_TAKING_OVER, count(|replica| replica.group.is_taking_over())),
                 ("log_disk_available_bytes", self.disk.available() as usize),
                 ("request_bytes_in_flight", self.replicas.iter().map(Replica::bytes_in_flight).sum()),
             ];
@@ -328,6 +336,7 @@ impl Reconfigure for LogServer {
         }
         self.reporter.reconfigure(catalog);
         self.catalog = catalog.clone();
+        self.name_leavers(false);
         Ok(())
     }
 }
@@ -374,7 +383,7 @@ impl Role for LogServer {
             self.replicas[0].group.drive(&mut self.wal, &mut self.peers)?;
         }
         if let Some(registry) = self.find(Publisher::Registry) {
-            self.supervisors.poll(io, &mut self.replicas[registry], ticked);
+            self.supervisors.poll(io, &mut self.replicas[registry], &self.catalog, self.peers.moved(), ticked);
         }
         self.compact(io, ticked)?;
         if self.checkpoint(io.now())? {

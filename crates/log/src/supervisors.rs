@@ -1,12 +1,17 @@
 //! Sends the catalog to the hosts' supervisors. [`cutwater_protocol::catalog`] has the protocol.
+//!
+//! The registry can lose entries, as when a disk is trusted by force, and the catalog then goes back. The fence never does, so a host
+//! that went back to before a log server's move would stop the one that counts, and start one that is shut out. So the registry's
+//! leader first puts such a move back into the catalog.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_protocol::{
     catalog::{CatalogTag, Follow, FromSupervisor, StoredCatalog},
-    log::{Reply, Request},
+    log::{Command, Reply, Request},
 };
-use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
+use cutwater_runtime::{AddressBook, Event, Fatal, Instant, Io, Link, decode};
+use cutwater_topology::Catalog;
 
 use crate::{
     cutter::Cutter,
@@ -27,6 +32,8 @@ pub(crate) struct Supervisors {
     next_asking: Option<Instant>,
     /// The latest that it has been given since.
     relayed: StoredCatalog,
+    /// A catalog of the registry that was found to have all of some moves.
+    checked: (CatalogTag, AddressBook),
 }
 
 impl Supervisors {
@@ -52,10 +59,34 @@ impl Supervisors {
     }
 
     /// Answers those whose catalog is not the one in this server's replica of the registry: at each tick, and when that changes.
-    pub(crate) fn poll(&mut self, io: &mut dyn Io, registry: &mut Replica, ticked: bool) {
+    /// `own` is this host's catalog, and `moved` what the fence knows.
+    pub(crate) fn poll(
+        &mut self,
+        io: &mut dyn Io,
+        registry: &mut Replica,
+        own: &Catalog,
+        moved: &AddressBook,
+        ticked: bool,
+    ) {
         let Some(StateMachine::Registry(state)) = registry.machine() else { return };
         if std::mem::replace(&mut self.compared, state.catalog.stored.tag) == self.compared && !ticked {
             return;
+        }
+        if registry.serving_term().is_some() && (self.checked.0, &self.checked.1) != (self.compared, moved) {
+            if !registry.is_established() {
+                return;
+            }
+            let bytes = moved.iter().next().and_then(|_| own.restore_moves(&state.catalog.stored.bytes, moved));
+            if let Some(bytes) = bytes {
+                let change = state.catalog.change_to(bytes, || own.network().views.keys().copied().collect());
+                // The supervisor that gets the answer asks again.
+                if let Some((link, Follow { id, .. })) = self.waiting.pop_first() {
+                    tracing::warn!("the registry's catalog lacks the move of a log server, which is put back into it");
+                    registry.accept(io, ReplyTo { link, id }, Request::Change(Command::SetCatalog(change)), None);
+                }
+                return;
+            }
+            self.checked = (self.compared, moved.clone());
         }
         if !registry.group.is_recovering() {
             (self.next_asking, self.relayed) = (None, StoredCatalog::default());

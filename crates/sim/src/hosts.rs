@@ -46,21 +46,25 @@ pub(crate) fn joining(index: usize) -> HostChange {
 }
 
 /// Asks for one change after another, until it is dropped. It waits for none to be carried out.
-///
-/// To move a log server is to lose its disk. So if one of each log's replicas is `lossy` anyway, no other is drained.
-pub(crate) async fn operate(cluster: &Cluster, mut rng: Rng, lossy: Option<usize>) {
+pub(crate) async fn operate(cluster: &Cluster, mut rng: Rng) {
     loop {
         cluster.sleep(random_duration(&mut rng, PAUSE)).await;
         let (catalog, index) = (cluster.catalog(), rng.usize(..HOSTS));
-        let is_lossy = |(id, _)| lossy.is_none_or(|lossy| cluster.seat(id).is_none_or(|seat| seat == lossy));
         let (name, is_last) = (host(index).name, open_hosts(cluster, &catalog) == [index]);
         let change = match rng.u8(..5) {
             0 => HostChange::Shards(rng.u32(1..=3)),
             _ if cluster.hosts[index].borrow().is_lost => continue,
-            1 | 2 if !is_last && catalog.layout.nodes_on(&name).all(is_lossy) => HostChange::Drain(name),
+            1 | 2 if !is_last => HostChange::Drain(name),
             _ => joining(index),
         };
         record(cluster, &mut rng, &change).await;
+    }
+}
+
+/// Has a host drained, unless no other could take its nodes.
+pub(crate) async fn drain(cluster: &Cluster, rng: &mut Rng, name: &str) {
+    if open_hosts(cluster, &cluster.catalog()) != [index_of(name)] {
+        record(cluster, rng, &HostChange::Drain(name.to_owned())).await;
     }
 }
 

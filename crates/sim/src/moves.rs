@@ -12,13 +12,17 @@ use cutwater_protocol::{
     watch::{Piece, PieceKind},
 };
 use cutwater_rows::Sign;
-use cutwater_runtime::{Incarnation, NodeId, simulated::World};
+use cutwater_runtime::{
+    Incarnation, NodeId,
+    simulated::{Image, World},
+};
 use cutwater_topology::{HostChange, NodeKind, Placement, Publisher, SourceId};
 use fastrand::Rng;
 
 use crate::{
-    cluster::{Cluster, alongside},
+    cluster::{Cluster, RECORDER, alongside},
     hosts::{host, index_of, joining, record, settle},
+    nemesis::Nemesis,
     random_network::{RandomNetwork, View},
     restarts::{ask, rows, watch},
     scenario::{fail_on_timeout, recover, run_and_check},
@@ -89,12 +93,74 @@ fn replicas_that_are_drained_at_once_move_one_after_another() {
             cluster.world().pause(newcomer);
             cluster.sleep(5 * SECOND).await;
             assert_eq!(moved(), turn, "a replica has moved before the last has caught up");
+            assert!(cluster.catalog().leaving.is_empty(), "a replica is leaving before the last has caught up");
             cluster.world().resume(newcomer);
             while is_new(&newcomer) {
                 cluster.sleep(SECOND / 1000).await;
             }
         }
     });
+}
+
+#[test]
+fn a_drain_and_a_replica_that_is_behind_do_not_turn_one_lost_disk_into_lost_writes() {
+    for lossy_replica in 0..3 {
+        tell(5, async |cluster, rng| {
+            Nemesis { cluster, faults: &[], end: cluster.now() + 2 * LONG, lossy_replica }.amnesia_in_drain(rng).await;
+        });
+    }
+}
+
+#[test]
+fn the_logs_go_on_and_no_replica_moves_if_another_is_paused_as_it_is_about_to() {
+    for (leaving, paused) in [(0, 1), (1, 0), (1, 2)] {
+        tell(4, async |cluster, rng| {
+            let replicas = cluster.replicas(Publisher::Registry);
+            record(cluster, rng, &HostChange::Drain(cluster.node(replicas[leaving]).host)).await;
+            cluster.wait(Duration::MAX, || (!cluster.catalog().leaving.is_empty()).then_some(())).await;
+            cluster.world().pause(replicas[paused]);
+            cluster.wait(Duration::MAX, || cluster.catalog().leaving.is_empty().then_some(())).await;
+            let written = cluster.history().acknowledged_writes();
+            cluster.wait(Duration::MAX, || (cluster.history().acknowledged_writes() > written).then_some(())).await;
+            assert_eq!(cluster.replicas(Publisher::Registry), replicas);
+            cluster.world().resume(replicas[paused]);
+        });
+    }
+}
+
+/// The hosts would otherwise stop the replica that counts, and start one that the fence shuts out.
+#[test]
+fn a_move_that_the_registry_has_lost_is_put_back_into_its_catalog() {
+    for has_catalog in [false, true] {
+        let cluster = &start(6, RandomNetwork { sources: 1, ..RandomNetwork::default() }, 3);
+        fail_on_timeout(cluster, "the registry stays down");
+        let story = async {
+            let (rng, [leaving, stayers @ ..]) = (&mut Rng::with_seed(0), cluster.replicas(Publisher::Registry));
+            if has_catalog {
+                record(cluster, rng, &joining(4)).await;
+            }
+            cluster.sleep(LONG).await;
+            let disks = stayers.map(|stayer| (stayer, cluster.world().disk(stayer).image()));
+            record(cluster, rng, &joining(3)).await;
+            record(cluster, rng, &HostChange::Drain(cluster.node(leaving).host)).await;
+            settle(cluster).await;
+            cluster.sleep(LONG).await;
+
+            let [newcomer, ..] = cluster.replicas(Publisher::Registry);
+            let moved = cluster.catalog().layout.node(leaving).address();
+            cluster.history().restores += 1;
+            cluster.world().kill(RECORDER);
+            for (server, disk) in disks.into_iter().chain([(newcomer, Image::new())]) {
+                cluster.world().kill(server);
+                cluster.world().disk(server).restore(disk);
+            }
+            cluster.replicas(Publisher::Registry).into_iter().for_each(|server| cluster.start(server));
+            cluster.sleep(LONG).await;
+            assert_eq!(cluster.catalog().layout.node(leaving).address(), moved);
+            write(cluster, Sign::Insert).await;
+        };
+        cluster.block_on(alongside(story, supervise(cluster, Rng::with_seed(0))));
+    }
 }
 
 /// Neither replica that stays may have applied the move, and they can do nothing without the third, which has been stopped.
@@ -104,8 +170,9 @@ fn the_registry_goes_on_if_power_fails_when_only_the_host_that_a_replica_leaves_
         let replicas = cluster.replicas(Publisher::Registry);
         let leaving = cluster.catalog().layout.node(replicas[0]).host.clone();
         record(cluster, rng, &HostChange::Drain(leaving.clone())).await;
-        // A log server moves three seconds after the drain, to a host that has been heard within that time.
-        cluster.sleep(SECOND * 5 / 2).await;
+        // A log server moves once the others have heard that it is leaving, to a host that has been heard within three seconds.
+        let all_know = || cluster.catalogs().iter().all(|catalog| !catalog.leaving.is_empty()).then_some(());
+        cluster.wait(Duration::MAX, all_know).await;
         assert_eq!(cluster.catalog().layout.node(replicas[0]).host, leaving, "the replica has moved too soon");
         let others = (0..cluster.hosts.len()).filter(|&host| host != index_of(&leaving));
         others.for_each(|host| cluster.world().kill(supervisor_of(host)));

@@ -16,8 +16,9 @@ use cutwater_topology::{NodeKind, Publisher};
 use fastrand::Rng;
 
 use crate::{
-    cluster::Cluster,
+    cluster::{Cluster, alongside},
     history::Outage,
+    hosts,
     scenario::random_duration,
     transport::{Exchange, code},
 };
@@ -57,9 +58,12 @@ pub(crate) enum Fault {
     Amnesia,
     /// The registry's leader is replaced without knowing it, and one gateway hears only from that one.
     DeposedLeader,
+    /// A replica misses some writes while another is about to move; then the third loses its disk. Only where hosts change.
+    AmnesiaInDrain,
 }
 
 impl Fault {
+    /// Those that any run may have.
     pub(crate) const ALL: [Fault; 19] = [
         Fault::Kill,
         Fault::PowerCut,
@@ -81,11 +85,6 @@ impl Fault {
         Fault::Amnesia,
         Fault::DeposedLeader,
     ];
-
-    /// Whether it can take from a disk what has been synced.
-    pub(crate) fn loses_data(self) -> bool {
-        matches!(self, Fault::EmptyDisk | Fault::OldDisk | Fault::CorruptDisk | Fault::Amnesia)
-    }
 }
 
 /// Injects the faults of one phase.
@@ -112,7 +111,8 @@ impl Nemesis<'_> {
         let cluster = self.cluster;
         let each =
             |act: &mut dyn FnMut(&mut World, NodeId)| nodes.iter().for_each(|&node| act(&mut cluster.world(), node));
-        if !matches!(fault, Fault::PowerCutOnAcknowledgement | Fault::Outage | Fault::Amnesia | Fault::DeposedLeader) {
+        use Fault::{Amnesia, AmnesiaInDrain, DeposedLeader, Outage, PowerCutOnAcknowledgement};
+        if !matches!(fault, PowerCutOnAcknowledgement | Outage | Amnesia | AmnesiaInDrain | DeposedLeader) {
             self.announce(fault, &nodes);
         }
         // Half of all partitions are partial, so that some nodes hear both sides.
@@ -141,6 +141,7 @@ impl Nemesis<'_> {
             Fault::PowerCutOnAcknowledgement => return self.cut_power_on_acknowledgement(rng).await,
             Fault::Outage => return self.outage(rng).await,
             Fault::Amnesia => return self.amnesia(rng).await,
+            Fault::AmnesiaInDrain => return self.amnesia_in_drain(rng).await,
             Fault::DeposedLeader => return self.depose_leader(rng).await,
         }
         self.sleep_up_to(rng, MAX_FAULT_TIME).await;
@@ -277,6 +278,27 @@ impl Nemesis<'_> {
         cluster.world().heal();
         self.sleep_up_to(rng, MAX_FAULT_TIME).await;
         self.heal(&[intact], false);
+    }
+
+    pub(crate) async fn amnesia_in_drain(&self, rng: &mut Rng) {
+        let (cluster, mut replicas) = (self.cluster, self.replicas(rng));
+        replicas.rotate_left(self.lossy_replica);
+        rng.shuffle(&mut replicas[1..]);
+        let ([wiped, behind, leaving], id) = (replicas, World::node(replicas[2]));
+        let is_about_to_move = async {
+            cluster.wait(self.end, || cluster.catalog().leaving.contains(&id).then_some(())).await;
+        };
+        alongside(is_about_to_move, hosts::drain(cluster, &mut rng.fork(), &cluster.node(leaving).host)).await;
+        self.announce(Fault::AmnesiaInDrain, &replicas);
+        for other in [wiped, leaving] {
+            cluster.world().block(other, behind);
+        }
+        let has_moved = || (!cluster.nodes().contains(&leaving)).then_some(());
+        cluster.wait(self.end.min(cluster.now() + MAX_FAULT_TIME / 2), has_moved).await;
+        cluster.world().kill(wiped);
+        cluster.world().disk(wiped).wipe();
+        cluster.world().break_links(behind, 1.0);
+        self.heal(&[wiped], true);
     }
 
     /// A query that is made at one gateway must be honoured at once by the other, or not answered for.

@@ -171,7 +171,10 @@ async fn run_scenario(cluster: &Cluster, mut rng: Rng, disturb: impl AsyncFnOnce
 
 async fn run_fault_phases(cluster: &Cluster, mut rng: Rng) {
     let kinds = rng.usize(1..=Fault::ALL.len());
-    let faults = rng.choose_multiple(Fault::ALL, kinds);
+    let mut faults = rng.choose_multiple(Fault::ALL, kinds);
+    if cluster.spec.has_hosts && rng.bool() {
+        faults.push(Fault::AmnesiaInDrain);
+    }
     // Most runs inject faults into a cluster that works, and some into one that is starting for the first time.
     cluster.sleep(Duration::from_secs(if rng.u8(..8) == 0 { 0 } else { 3 })).await;
     let phases = [1, 1, 1, 2, 3][rng.usize(..5)];
@@ -179,9 +182,6 @@ async fn run_fault_phases(cluster: &Cluster, mut rng: Rng) {
         cluster.limit.set((Duration::MAX, ""));
         cluster.world().set_latencies(if rng.bool() { Latencies::ROUGH } else { Latencies::CALM });
         let end = cluster.now() + Duration::from_secs(rng.u64(4..=30) / phases);
-        // Any log servers may be drained, but only in a phase in which no disk is lost.
-        let spares_disks = cluster.spec.has_hosts && rng.bool();
-        let faults = Vec::from_iter(faults.iter().copied().filter(|fault| !(spares_disks && fault.loses_data())));
         let nemesis = Nemesis { cluster, faults: &faults, end, lossy_replica: rng.usize(..3) };
         suffer_and_heal(&nemesis, &mut rng).await;
         cluster.closing.set(phase == phases);
@@ -218,8 +218,7 @@ async fn suffer_and_heal(nemesis: &Nemesis<'_>, rng: &mut Rng) {
     let operators = if cluster.spec.is_revised { rng.usize(1..=2) } else { 0 };
     let mut operators = Vec::from_iter((0..operators).map(|_| task(Operator { cluster, rng: rng.fork() }.run())));
     if cluster.spec.has_hosts {
-        let lossy = nemesis.faults.iter().any(|fault| fault.loses_data()).then_some(nemesis.lossy_replica);
-        operators.push(task(hosts::operate(cluster, rng.fork(), lossy)));
+        operators.push(task(hosts::operate(cluster, rng.fork())));
     }
     alongside(join_all(tasks), join_all(operators)).await;
     if cluster.is_short_of_memory.replace(false) {

@@ -7,6 +7,7 @@
 //! (§6.2), ReadIndex (§6.4) and leadership transfer (§3.10). It departs from Raft in four ways:
 //!
 //! - The members never change. A replica that moves to another host keeps its seat, and a [`fence`] shuts out the old one.
+//!   Before that, the other two take over all that it has helped to commit: see `group/handover.rs`.
 //! - A replica may restart with an empty or an old disk, because it runs the [`recovery`] protocol after every start.
 //! - Election timeouts are staggered in a fixed order, and not random.
 //! - A snapshot is pulled by the follower, and not pushed by the leader: see [`transfer`].

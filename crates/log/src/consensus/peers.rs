@@ -160,6 +160,11 @@ impl Peers {
         std::mem::take(&mut self.newly_moved)
     }
 
+    /// The log servers that are known to have moved.
+    pub(crate) fn moved(&self) -> &AddressBook {
+        self.fence.moved()
+    }
+
     /// Whether a peer has said that it knows the latest incarnation of a server.
     pub(super) fn is_witnessed(&self, server: NodeId, by: NodeId) -> bool {
         self.fence.is_witnessed(server, by)

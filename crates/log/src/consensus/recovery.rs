@@ -94,6 +94,17 @@ impl Recovery {
         self.answers.values().max().copied()
     }
 
+    /// Whether only this peer has a log that reaches the target, given this replica's own last entry.
+    pub(super) fn depends_on(&self, peer: u64, own: EntryId) -> bool {
+        let others = self.answers.iter().filter(|&(&other, _)| other != peer).map(|(_, &end)| end);
+        self.target().is_some_and(|target| others.chain([own]).all(|end| end < target))
+    }
+
+    /// Whether the disk is about to be trusted.
+    pub(super) fn is_trusting(&self) -> bool {
+        self.trusting.is_some()
+    }
+
     /// Whether Raft may see a message. This is guard 4.
     pub(super) fn admits(&self, message: &Message) -> bool {
         self.target().is_some_and(|target| match message.msg_type {

@@ -56,6 +56,8 @@ pub(super) struct Seen {
     pub(super) catalog: u64,
     /// Of the cut that it needs. `None` while it loads or recovers.
     pub(super) lag: Option<Duration>,
+    /// Whether it is a log server that has yet to take over from one which that catalog marks as leaving.
+    pub(super) is_taking_over: bool,
 }
 
 struct HostRecord {

@@ -35,11 +35,11 @@ use cutwater_protocol::{
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
 use cutwater_topology::{Catalog, Publisher};
 
-pub(crate) use self::floor::FLOOR_STEPS;
 use self::{
     contention::Contention, floor::Floor, gaps::GapKeeper, health::Health, hosts::Seen, moves::Mover, pace::Pace,
     rollout::Rollout,
 };
+pub(crate) use self::{floor::FLOOR_STEPS, moves::LOGS_TAKING_OVER};
 use crate::{
     Settings,
     consensus::generation,
@@ -140,9 +140,10 @@ impl Cutter {
         }
         let lag = progress.map(|progress| cuts.lag(progress)).unwrap_or_default();
         let lag_of_need = progress.map(|progress| cuts.lag(Progress { cut: progress.needs, ..progress }));
-        self.mover
-            .hosts
-            .on_report(node, Seen { at: now, incarnation: *incarnation, catalog: report.catalog, lag: lag_of_need });
+        let is_taking_over = report.counters.iter().any(|(name, count)| name == LOGS_TAKING_OVER && *count > 0);
+        let seen =
+            Seen { at: now, incarnation: *incarnation, catalog: report.catalog, lag: lag_of_need, is_taking_over };
+        self.mover.hosts.on_report(node, seen);
         self.contention.on_report(now, node, &report);
         self.pace.review(now, || self.contention.on_path(now));
         self.health.on_report(now, node, report, lag);

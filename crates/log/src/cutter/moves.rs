@@ -10,13 +10,19 @@
 //! A node that moves starts empty. So one copy of a thing moves at a time, and only if another can do its work meanwhile. A log
 //! server needs both others, as the [fence](crate::consensus) does. Reports of an earlier incarnation never count, and a step is
 //! void if any other has been taken since it was planned, so two leaders cannot move two replicas at once either.
+//!
+//! A log server moves in two steps. It is marked as leaving, and moves once both others report that they have taken over from it, so
+//! that it has no write's second copy. The mark is taken back as soon as it could not move, as its logs may be doing without it.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use cutwater_runtime::{Incarnation, Instant, NodeId};
 use cutwater_topology::{Balancer, Catalog, Family, Host, Layout, Node, NodeKind, Placed, PlacementError, Shard};
 
 use super::hosts::{FRESH, Hosts};
+
+/// The counter by which a log server reports how many of its replicas have yet to take over from one that is leaving.
+pub(crate) const LOGS_TAKING_OVER: &str = "logs_taking_over";
 
 /// The time between two looks at the reports.
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -77,14 +83,14 @@ impl Mover {
         let unchanged_for = now - self.version.1;
         let machines = Vec::from_iter(layout.hosts.iter().map(|member| member.host.clone()));
         let mut plan = Plan::new(now, catalog, &self.hosts, &machines, &families, cost)?;
-        if !was_leading || plan.rebuilding > 0 || catalog.staged.is_some() {
+        if !was_leading || plan.rebuilding > 0 || catalog.staged.is_some() || !catalog.leaving.is_empty() {
             self.calm_since = now;
         }
         if !was_leading || !is_short_of_cpu {
             self.last_ample = now;
         }
         plan.evacuate(&families, unchanged_for);
-        if plan.moves.is_empty() {
+        if plan.moves.is_empty() && plan.leaving == catalog.leaving {
             if let Some(step) = plan.reshard(unchanged_for) {
                 return or_log(step);
             }
@@ -97,7 +103,12 @@ impl Mover {
             let Node { name, host: from, .. } = layout.node(node);
             tracing::info!(node = name, from, to = machines[host].name, "a node is to move");
         }
-        or_log(Some(&plan.moves).filter(|moves| !moves.is_empty()).map(|moves| catalog.move_nodes(moves))?)
+        if plan.moves.is_empty() && plan.leaving == catalog.leaving {
+            return None;
+        }
+        let mut next = or_log(catalog.move_nodes(&plan.moves))?;
+        next.leaving = plan.leaving;
+        Some(next)
     }
 }
 
@@ -119,6 +130,8 @@ struct Plan<'a> {
     /// How many programs and evaluators are loading or trailing, or have moved and are yet to be heard.
     rebuilding: usize,
     moves: Vec<(NodeId, usize)>,
+    /// The log servers that are to be marked as leaving, or to stay so.
+    leaving: BTreeSet<NodeId>,
 }
 
 impl<'a> Plan<'a> {
@@ -153,25 +166,45 @@ impl<'a> Plan<'a> {
         let is_open =
             layout.hosts.iter().map(|it| !it.is_draining && hosts.can_take_nodes(now, &it.host.name)).collect();
         let balancer = Balancer::new(machines, placed);
-        Some(Plan { now, catalog, layout, hosts, balancer, nodes, is_open, rebuilding, moves: Vec::new() })
+        let (moves, leaving) = Default::default();
+        Some(Plan { now, catalog, layout, hosts, balancer, nodes, is_open, rebuilding, moves, leaving })
     }
 
     fn evacuate(&mut self, families: &[Family], unchanged_for: Duration) {
         let draining = Vec::from_iter(self.layout.hosts.iter().filter(|it| it.is_draining).map(|it| &it.host.name));
         let mut indexes = 0..;
         for Family { copies } in families {
-            let before = self.moves.len();
+            let before = self.moves.len() + self.leaving.len();
+            let marked = copies.iter().map(|copy| copy[0]).find(|id| self.catalog.leaving.contains(id));
             for (copy, workers) in copies.iter().enumerate() {
-                let has_another_moved = self.moves.len() > before;
+                let has_another_moved = self.moves.len() + self.leaving.len() > before;
                 for (&id, index) in workers.iter().zip(&mut indexes) {
                     let Node { host, kind, .. } = self.layout.node(id);
                     let is_avoided = kind.moves_by_itself() && self.hosts.is_avoided(self.now, host);
-                    let must_wait = has_another_moved || unchanged_for < settling_time(kind);
+                    let is_unsettled = unchanged_for < settling_time(kind);
+                    let must_wait = has_another_moved || marked.map_or(is_unsettled, |marked| marked != id);
                     if (is_avoided || draining.contains(&host)) && !must_wait && self.can_spare(copies, copy) {
-                        self.move_away(index, copies);
+                        match kind {
+                            NodeKind::Log { .. } => self.hand_over(index, copies, is_unsettled),
+                            _ => self.move_away(index, copies),
+                        }
                     }
                 }
             }
+        }
+    }
+
+    /// Takes a log server that could move through its two steps. The others must have the catalog, unless that `is_new`.
+    fn hand_over(&mut self, index: usize, copies: &[Vec<NodeId>], is_new: bool) {
+        let id = self.nodes[index];
+        let others = copies.iter().filter(|copy| copy[0] != id);
+        let others = Vec::from_iter(others.filter_map(|copy| self.hosts.seen(self.now, self.layout, copy[0])));
+        let both_know = others.iter().all(|seen| seen.catalog >= self.catalog.version);
+        let Some(host) = (both_know || is_new).then(|| self.destination(index, copies)).flatten() else { return };
+        if self.catalog.leaving.contains(&id) && both_know && !others.iter().any(|seen| seen.is_taking_over) {
+            self.moves.push((id, host));
+        } else {
+            self.leaving.insert(id);
         }
     }
 
@@ -188,15 +221,19 @@ impl<'a> Plan<'a> {
         }
     }
 
-    /// A log's replicas share a host only for want of others, and not as one of those is down for a while.
     fn move_away(&mut self, index: usize, copies: &[Vec<NodeId>]) {
+        let host = self.destination(index, copies);
+        self.moves.extend(host.map(|host| (self.nodes[index], host)));
+    }
+
+    /// A log's replicas share a host only for want of others, and not as one of those is down for a while.
+    fn destination(&mut self, index: usize, copies: &[Vec<NodeId>]) -> Option<usize> {
         let (id, layout) = (self.nodes[index], self.layout);
         let has_sibling =
             |host: usize| copies.iter().any(|copy| layout.node(copy[0]).host == layout.hosts[host].host.name);
         let keeps_apart = matches!(layout.node(id).kind, NodeKind::Log { .. })
             && (0..layout.hosts.len()).any(|host| !layout.hosts[host].is_draining && !has_sibling(host));
-        let host = self.balancer.destination(index, |host| self.is_open[host] && !(keeps_apart && has_sibling(host)));
-        self.moves.extend(host.map(|host| (id, host)));
+        self.balancer.destination(index, |host| self.is_open[host] && !(keeps_apart && has_sibling(host)))
     }
 
     fn balance(&mut self, is_short_of_cpu: bool) {

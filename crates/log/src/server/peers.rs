@@ -43,7 +43,22 @@ impl LogServer {
         for peer in self.peers.take_moved() {
             self.on_disconnect(peer);
             self.replicas.iter_mut().for_each(|replica| replica.group.on_moved(peer));
+            self.name_leavers(false);
         }
+    }
+
+    /// Tells each log which of its replicas the catalog marks as leaving, unless that is known to have moved since.
+    pub(super) fn name_leavers(&mut self, is_starting: bool) {
+        let (catalog, moved) = (&self.catalog, self.peers.moved());
+        let has_yet_to_move = |&id: &NodeId| moved.incarnation(id) <= catalog.layout.node(id).incarnation;
+        for Replica { group, .. } in &mut self.replicas {
+            let leaver = catalog.leaving.iter().copied().find(|&id| group.members.contains(id));
+            group.set_leaver(leaver.filter(has_yet_to_move), is_starting);
+        }
+    }
+
+    pub(super) fn is_taking_over(&self) -> bool {
+        self.replicas.iter().any(|replica| replica.group.is_taking_over())
     }
 
     fn on_envelope(&mut self, io: &mut dyn Io, peer: NodeId, envelope: Envelope) -> Result<(), Fatal> {

@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use cutwater_runtime::{Incarnation, NodeId};
+use cutwater_runtime::{Address, AddressBook, Incarnation, NodeId};
 
 use super::Catalog;
-use crate::{Layout, Member, Node, NodeKind, PlacementError, Shard};
+use crate::{Host, Layout, Member, Node, NodeKind, PlacementError, Shard};
 
 /// The most shards that tenants can be divided among.
 const MAX_SHARDS: u32 = 1024;
@@ -69,6 +69,7 @@ impl Catalog {
             let Node { name, incarnation, kind, .. } = layout.node(id).clone();
             let moved = Node { incarnation: Incarnation(incarnation.0 + 1), ..layout.new_node(name, kind, host)? };
             layout.nodes.insert(id, moved);
+            next.leaving.remove(&id);
         }
         Ok(next)
     }
@@ -117,6 +118,33 @@ impl Layout {
     /// The nodes of a host.
     pub fn nodes_on<'a>(&'a self, host: &'a str) -> impl Iterator<Item = (NodeId, &'a Node)> {
         self.iter().filter(move |(_, node)| node.host == host)
+    }
+
+    /// Puts in the log servers that have `moved` without its knowing, and returns whether there are any. `later` may have hosts
+    /// that this one lacks.
+    pub(super) fn restore_moves(&mut self, moved: &AddressBook, later: &Layout) -> Result<bool, PlacementError> {
+        let is_missed = |&(id, address): &(NodeId, &Address)| {
+            self.nodes.get(&id).is_some_and(|node| node.incarnation < address.incarnation)
+        };
+        let missed = Vec::from_iter(moved.iter().filter(is_missed));
+        for &(id, &Address { ref host, port, incarnation }) in &missed {
+            let index = self.host_index(host).unwrap_or_else(|| {
+                let unknown = Member { host: Host { name: host.clone(), zone: None }, port, is_draining: false };
+                self.hosts.push(later.host_index(host).map_or(unknown, |index| later.hosts[index].clone()));
+                self.hosts.len() - 1
+            });
+            let zone = self.hosts[index].host.zone.clone();
+            self.nodes.insert(id, Node { host: host.clone(), zone, port, incarnation, ..self.node(id).clone() });
+        }
+        // A node that had left one of those ports by then is back on it.
+        for &(id, Address { host, port, .. }) in &missed {
+            let rival = self.nodes_on(host).find(|&(other, node)| other != id && node.port == *port);
+            if let Some((other, Node { name, kind, incarnation, .. })) = rival.map(|(id, node)| (id, node.clone())) {
+                let node = self.new_node(name, kind, self.host_index(host).expect("a host of the cluster"))?;
+                self.nodes.insert(other, Node { incarnation: Incarnation(incarnation.0 + 1), ..node });
+            }
+        }
+        Ok(!missed.is_empty())
     }
 
     fn join(&mut self, member: &Member) -> Result<(), HostError> {

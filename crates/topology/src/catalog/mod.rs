@@ -65,6 +65,9 @@ pub struct Catalog<N = Arc<Network>> {
     pub format: u32,
     /// Every node that is to run.
     pub layout: Arc<Layout>,
+    /// The log servers that are about to move, from which the other replicas of their logs are to take over. At most one of a log.
+    #[serde(default)]
+    pub leaving: BTreeSet<NodeId>,
     /// From the revision in force at the floor to the present one. There is at least one.
     pub revisions: Vec<Revision<N>>,
     /// The revision that is being built.
@@ -187,8 +190,18 @@ impl Catalog {
         };
         let cluster = packed::digest(&network, &layout);
         let first = Revision { id: RevisionId::FIRST, number: 1, network, staged_at: None, in_force_at: None };
-        let (planner, revisions) = (None, vec![first]);
-        Arc::new(Catalog { version: 0, cluster, planner, format: FORMAT, layout, revisions, staged: None, past })
+        let (planner, leaving, revisions) = (None, BTreeSet::new(), vec![first]);
+        Arc::new(Catalog {
+            version: 0,
+            cluster,
+            planner,
+            format: FORMAT,
+            layout,
+            leaving,
+            revisions,
+            staged: None,
+            past,
+        })
     }
 
     /// The last revision that has been committed.
@@ -429,6 +442,16 @@ impl<N> Catalog<N> {
         };
         let Catalog { version, cluster, format, .. } = *self;
         let (planner, layout, past) = (self.planner.clone(), self.layout.clone(), self.past.clone());
-        Ok(Catalog { version, cluster, planner, format, layout, revisions, staged, past })
+        Ok(Catalog {
+            version,
+            cluster,
+            planner,
+            format,
+            layout,
+            leaving: self.leaving.clone(),
+            revisions,
+            staged,
+            past,
+        })
     }
 }

@@ -25,6 +25,7 @@ impl Catalog {
             .collect();
         next.past.next.node = layout.nodes.len();
         next.past.is_restored = true;
+        next.leaving.clear();
         let digest =
             Sha256::new_with_prefix(packed::digest(&present.network, &layout)).chain_update(backup.to_le_bytes());
         Catalog { cluster: digest.finalize().into(), layout: Arc::new(layout), ..next }

@@ -5,16 +5,27 @@
 
 use std::{convert::Infallible, sync::Arc};
 
-use cutwater_runtime::Fatal;
+use cutwater_runtime::{AddressBook, Fatal};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, numbering::Ids};
+use super::{Catalog, RevisionId, numbering::Ids};
 use crate::{Definition, Network, OLDEST_SPOKEN_FORMAT};
 
 #[derive(Serialize, Deserialize)]
 struct StoredNetwork {
     definition: Arc<Definition>,
     ids: Ids,
+}
+
+impl Catalog<StoredNetwork> {
+    fn compress(&self) -> Vec<u8> {
+        lz4_flex::block::compress_prepend_size(&serde_json::to_vec(self).expect("every catalog can be encoded"))
+    }
+
+    fn decompress(bytes: &[u8]) -> Result<Self, Fatal> {
+        let json = lz4_flex::block::decompress_size_prepended(bytes).map_err(Fatal::malformed::<Catalog>)?;
+        serde_json::from_slice(&json).map_err(Fatal::malformed::<Catalog>)
+    }
 }
 
 impl Catalog {
@@ -24,13 +35,28 @@ impl Catalog {
             Ok::<_, Infallible>(StoredNetwork { definition: network.definition.clone(), ids: Ids::of(network) })
         };
         let Ok(stored) = self.convert(store);
-        lz4_flex::block::compress_prepend_size(&serde_json::to_vec(&stored).expect("every catalog can be encoded"))
+        stored.compress()
+    }
+
+    /// The stored form of the version after a `stored` one that lacks some log server's move, with all that have `moved`. This
+    /// catalog is the host's. Nothing is compiled.
+    pub fn restore_moves(&self, stored: &[u8], moved: &AddressBook) -> Option<Vec<u8>> {
+        if stored.is_empty() {
+            // Version 0 is not stored, and has no move. This one will do in its place if it has no other revision.
+            let is_first = self.present().id == RevisionId::FIRST && self.staged.is_none();
+            let mut next = Catalog { version: 1, leaving: Default::default(), ..self.clone() };
+            Arc::make_mut(&mut next.layout).restore_moves(moved, &self.layout).ok()?;
+            return (is_first && moved.iter().next().is_some()).then(|| next.encode());
+        }
+        let mut next = Catalog::decompress(stored).ok().filter(|stored| stored.cluster == self.cluster)?;
+        next.version += 1;
+        next.leaving.clear();
+        Arc::make_mut(&mut next.layout).restore_moves(moved, &self.layout).ok()?.then(|| next.compress())
     }
 
     /// Reads the stored form. It compiles only the revisions that a `known` catalog lacks, and takes over its limits.
     pub fn decode(bytes: &[u8], known: Option<&Catalog>) -> Result<Catalog, Fatal> {
-        let json = lz4_flex::block::decompress_size_prepended(bytes).map_err(Fatal::malformed::<Catalog>)?;
-        let mut stored: Catalog<StoredNetwork> = serde_json::from_slice(&json).map_err(Fatal::malformed::<Catalog>)?;
+        let mut stored = Catalog::decompress(bytes)?;
         // All hosts have then changed their build together, as this one talks to none that sends an earlier format.
         stored.format = stored.format.max(OLDEST_SPOKEN_FORMAT);
         stored.convert(|id, StoredNetwork { definition, ids }| {

@@ -24,6 +24,8 @@ use crate::consensus::{
 const MAX_TICKS_SKIPPED: u64 = 7;
 /// For how long the preferred replica must have kept up before it asks to lead.
 const KEPT_UP_TICKS: u32 = 30;
+/// A follower that keeps up asks this often to relieve a leader that is to move.
+const RELIEF_TICKS: u32 = 15;
 
 /// What a group needs to know of its replica and its server at each tick.
 #[derive(Clone, Copy)]
@@ -59,9 +61,17 @@ impl Group {
         }
     }
 
-    /// Whether a message is one by which an avoided replica leads or asks to. Raft allows any message to be lost.
+    /// Whether a message is one by which an avoided replica leads or asks to, or one that the [handover](super::handover) keeps
+    /// out. Raft allows any message to be lost.
     pub(super) fn ignores(&self, message: &Message) -> bool {
         use MessageType::{MsgAppend, MsgHeartbeat, MsgRequestPreVote, MsgSnapshot, MsgTransferLeader};
+        if let Some(leaver) = self.shut_out() {
+            // However slow the other replica is, there is no third to turn to.
+            return message.from == leaver;
+        }
+        if message.msg_type == MsgTransferLeader && self.leaver() == Some(message.from) {
+            return true;
+        }
         self.avoided == Some(message.from)
             && matches!(
                 message.msg_type,
@@ -87,6 +97,7 @@ impl Group {
             self.broadcast(peers, &PeerMessage::Prefer(id));
         }
         self.reclaim_leadership(server_is_caught_up);
+        self.tick_handover();
         self.expire_snapshot_in_flight();
     }
 
@@ -143,12 +154,19 @@ impl Group {
         }
     }
 
-    /// Asks for a leadership transfer to the preferred replica, which spreads the logs evenly again after a failure.
+    /// Asks for a leadership transfer to the preferred replica, which spreads the logs evenly again after a failure; or away from
+    /// a leader that is to move.
     fn reclaim_leadership(&mut self, server_is_caught_up: bool) {
         let able = server_is_caught_up && self.is_electable && self.is_following();
         let keeping_up = able && self.raft.raft_log.last_index() >= self.leader_commit;
         self.ticks_kept_up = if keeping_up { (self.ticks_kept_up + 1) % KEPT_UP_TICKS } else { 0 };
-        if keeping_up && self.ticks_kept_up == 0 && self.raft.id == self.preference.id {
+        let is_due = if self.leaver() == Some(self.raft.leader_id) {
+            // The two followers ask at different times, as a second request calls off the transfer for the first.
+            self.ticks_kept_up % RELIEF_TICKS == RELIEF_TICKS / 3 * (self.raft.id as u32 - 1)
+        } else {
+            self.ticks_kept_up == 0 && self.raft.id == self.preference.id
+        };
+        if keeping_up && is_due {
             self.step(self.local(MessageType::MsgTransferLeader));
         }
     }

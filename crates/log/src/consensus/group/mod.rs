@@ -25,6 +25,7 @@
 //! So the code depends on the internals of raft-rs 0.7, and a new version needs each of these checked against its
 //! source.
 
+mod handover;
 mod leadership;
 mod snapshots;
 
@@ -41,6 +42,7 @@ use raft::{
     prelude::{Message, MessageType},
 };
 
+use self::handover::Handover;
 use super::{
     Envelope, Members, PeerMessage, Peers, generation,
     preference::Preference,
@@ -83,6 +85,7 @@ pub(crate) struct Group {
     preference: Preference,
     /// The replica that is too slow to lead.
     avoided: Option<u64>,
+    handover: Option<Handover>,
     ticks_kept_up: u32,
     /// The last term in which it knew a leader, or was recovering.
     stable_term: u64,
@@ -149,6 +152,7 @@ impl Group {
             leader_commit: 0,
             preference: Preference::new(Members::FIRST),
             avoided: None,
+            handover: None,
             ticks_kept_up: 0,
             stable_term: 0,
             ticks_skipped: 0,
@@ -258,6 +262,9 @@ impl Group {
         if let Some((recovery, peer)) = self.recovery.as_mut().zip(self.members.id(node)) {
             recovery.forget_answer(peer);
         }
+        if self.leaver() == self.members.id(node) {
+            self.handover = None;
+        }
     }
 
     /// Handles a message from another replica.
@@ -348,6 +355,7 @@ impl Group {
         if self.recovery.as_ref().is_some_and(|recovery| !recovery.admits(&message)) || self.ignores(&message) {
             return Ok(());
         }
+        self.note_sender(message.from);
         let current = message.term >= self.raft.term;
         match message.msg_type {
             MessageType::MsgTimeoutNow if !self.is_electable => return Ok(()),
@@ -421,8 +429,10 @@ impl Group {
         if message.msg_type == MessageType::MsgSnapshot {
             self.snapshot_in_flight_ticks = SNAPSHOT_TIMEOUT_TICKS;
         }
-        let bytes = message.write_to_bytes().expect("every message can be encoded");
-        self.send_to(peers, message.to, PeerMessage::Raft(bytes.into()));
+        if self.shut_out() != Some(message.to) {
+            let bytes = message.write_to_bytes().expect("every message can be encoded");
+            self.send_to(peers, message.to, PeerMessage::Raft(bytes.into()));
+        }
     }
 
     fn broadcast(&self, peers: &mut Peers, message: &PeerMessage) {
