@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import socket
 import subprocess
 import time
@@ -51,6 +52,22 @@ def issue_certificate(folder, name):
     return certificate, key
 
 
+def start(command):
+    """The process of a `cutwater up`, once it is ready."""
+    process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+    try:
+        assert any(line.startswith("ready") for line in process.stdout), "`up` has ended"
+    except BaseException:
+        stop(process)
+        raise
+    return process
+
+
+def stop(process):
+    with process:
+        process.terminate()
+
+
 class Cluster:
     """A running cluster, with a test's `folder` and its own `data`."""
 
@@ -63,12 +80,13 @@ class Cluster:
     def up(cls, folder, port, *flags, network=ROOT / "examples/cloud/network.toml"):
         """`cutwater up` with these flags. By default it has the demo's network, without its rows."""
         command = [BINARY, "up", network, "--data", folder / "data", "--port", str(port), "--log", "warn"]
-        with subprocess.Popen([*command, *flags], stdout=subprocess.PIPE, text=True) as process:
-            try:
-                assert any(line.startswith("ready") for line in process.stdout), "`up` has ended"
-                yield cls(folder, folder / "data")
-            finally:
-                process.terminate()
+        process = start([*command, *flags])
+        cluster = cls(folder, folder / "data")
+        cluster.process = process
+        try:
+            yield cluster
+        finally:
+            stop(cluster.process)
 
     @classmethod
     def of(cls, files, folder, port):
@@ -91,6 +109,16 @@ class Cluster:
         before = self.pid(name)
         os.kill(before, 9)
         wait_for(lambda: self.pid(name) != before)
+
+    def restore(self, backup):
+        """Stops it, and starts it again from a backup. The secret stays, and so do the ports."""
+        stop(self.process)
+        secret = (self.data / "secret").read_bytes()
+        shutil.rmtree(self.data)
+        self.run("restore", backup, check=True)
+        (self.data / "secret").touch(0o600)
+        (self.data / "secret").write_bytes(secret)
+        self.process = start(self.process.args)
 
     def token(self, subject, ttl="1h"):
         return subprocess.check_output([BINARY, "token", subject, "--ttl", ttl, "--data", self.data], text=True).strip()

@@ -50,7 +50,7 @@ pub enum ErrorCode {
     WrongMethod,
     /// The body took too long to arrive.
     BodyTooSlow,
-    /// The producer has sent a later `seq`, or this one with other changes.
+    /// The producer has sent a later `seq`, or this one with other changes; or a `consecutive` write skips one.
     SeqConflict,
     /// A query of this name has another text.
     QueryConflict,

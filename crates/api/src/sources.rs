@@ -17,6 +17,9 @@ pub struct Transaction {
     /// Rises with each transaction of the producer.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub seq: Option<u64>,
+    /// Refuses it unless its `seq` directly follows the producer's latest.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub consecutive: bool,
     /// No cut holds this transaction without these positions.
     #[serde(skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "each_name_once")]
     #[schema(value_type = BTreeMap<String, u64>)]
@@ -101,6 +104,9 @@ pub struct Batch {
     /// What is said of them all.
     #[serde(flatten)]
     pub header: WriteHeader,
+    /// Refuses it unless its `seq` directly follows the producer's latest.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub consecutive: Option<bool>,
     /// In order.
     #[schema(min_items = 1)]
     pub transactions: Vec<Changes>,

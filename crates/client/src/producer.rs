@@ -66,6 +66,8 @@ struct Pending {
 struct Header {
     producer: Option<String>,
     seq: Option<u64>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    consecutive: bool,
     follows: Positions,
     checkpoint: Option<String>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -89,10 +91,11 @@ impl Producer {
     ///
     /// One that has its own `producer` and `seq` is sent by itself, so that its caller can send the same request again.
     pub fn send(&self, transaction: Transaction) -> Receipt {
-        let Transaction { producer, seq, follows, checkpoint, continued, clear, delete, insert } = transaction;
+        let Transaction { producer, seq, consecutive, follows, checkpoint, continued, clear, delete, insert } =
+            transaction;
         let clear = if clear.is_empty() { Vec::new() } else { [&b"\"clear\":"[..], &to_json(&clear), b","].concat() };
         let changes = [&clear, &b"\"delete\":"[..], &to_json(&delete), b",\"insert\":", &to_json(&insert)].concat();
-        let header = Header { producer, seq, follows, checkpoint, continued };
+        let header = Header { producer, seq, consecutive, follows, checkpoint, continued };
         let pending = Pending { header, changes, receipt: Receipt::default() };
         let receipt = pending.receipt.clone();
         let is_full = |queue: &mut Queue| queue.bytes > 0 && queue.bytes + pending.weight() > self.buffer_bytes;

@@ -15,8 +15,8 @@ const VALUE_BYTES: usize = 21;
 
 #[derive(Default)]
 pub(crate) struct Changeset {
-    /// By the relation's index.
-    relations: BTreeMap<usize, RelationChanges>,
+    /// By the relation's name, which is all that stays the same through a revision.
+    relations: BTreeMap<String, RelationChanges>,
     bytes: usize,
 }
 
@@ -34,20 +34,20 @@ impl Changeset {
     }
 
     pub(crate) fn clear(&mut self, relation: &Relation) {
-        self.relations.insert(relation.index, RelationChanges { is_cleared: true, ..Default::default() });
+        self.relations.insert(relation.name.clone(), RelationChanges { is_cleared: true, ..Default::default() });
     }
 
     pub(crate) fn set(&mut self, relation: &Relation, key: Row, row: Option<Row>) {
         let values = row.as_ref().unwrap_or(&key).iter();
         self.bytes += values.map(|value| VALUE_BYTES + value.as_str().map_or(0, str::len)).sum::<usize>();
-        self.relations.entry(relation.index).or_default().rows.insert(key, row);
+        self.relations.entry(relation.name.clone()).or_default().rows.insert(key, row);
     }
 
     /// Adds changes that came after its own.
     pub(crate) fn append(&mut self, later: Changeset) {
         self.bytes += later.bytes;
-        for (index, changes) in later.relations {
-            let own = self.relations.entry(index).or_default();
+        for (name, changes) in later.relations {
+            let own = self.relations.entry(name).or_default();
             if changes.is_cleared {
                 *own = changes;
             } else {
@@ -56,10 +56,9 @@ impl Changeset {
         }
     }
 
-    pub(crate) fn into_transaction(self, relations: &[Relation]) -> Transaction {
+    pub(crate) fn into_transaction(self) -> Transaction {
         let mut transaction = Transaction::default();
-        for (index, RelationChanges { is_cleared, rows }) in self.relations {
-            let name = &relations[index].name;
+        for (name, RelationChanges { is_cleared, rows }) in self.relations {
             let (mut deletes, mut inserts) = (Vec::new(), Vec::new());
             for (key, row) in rows {
                 match row {

@@ -13,8 +13,6 @@ const ROW_BYTES: usize = 1 << 20;
 /// A relation of the source that is fed.
 #[derive(Clone, Debug)]
 pub struct Relation {
-    /// Its index in the source.
-    pub(crate) index: usize,
     /// Its name.
     pub name: String,
     /// Its columns, in order.
@@ -44,11 +42,7 @@ pub enum ColumnType {
 impl Relation {
     /// Asks the cluster for a source's relations.
     pub fn list(client: &Client, source: &str) -> Result<Vec<Relation>, cutwater_client::Error> {
-        Ok(retry(|| client.relations(source))?
-            .into_iter()
-            .enumerate()
-            .map(|(index, it)| Relation::new(index, it))
-            .collect())
+        Ok(retry(|| client.relations(source))?.into_iter().map(Relation::new).collect())
     }
 
     /// The one with this name.
@@ -59,13 +53,13 @@ impl Relation {
         })
     }
 
-    fn new(index: usize, status::Relation { name, columns, key }: status::Relation) -> Relation {
+    fn new(status::Relation { name, columns, key }: status::Relation) -> Relation {
         let column = |status::Column { name, r#type }| Column {
             kind: if r#type == "number" { ColumnType::Number } else { ColumnType::Symbol },
             is_key: key.contains(&name),
             name,
         };
-        Relation { index, name, columns: columns.into_iter().map(column).collect() }
+        Relation { name, columns: columns.into_iter().map(column).collect() }
     }
 
     /// Whether the network file gives it a key.

@@ -4,14 +4,16 @@
 //! that outgrows one write goes in `continued` parts, which carry the checkpoint from *before* it. A feed that resumes
 //! there sends the transaction again from its start, over the parts that arrived, and only then do cuts move on.
 //!
-//! Each write has the `seq` after the last, so it succeeds only if nobody else has written as this producer since: a
+//! Each write is `consecutive`, so it succeeds only if the sink's last write is still the producer's latest: a
 //! compare-and-set. Of two sinks with one producer's name, one is therefore fenced before their writes can interleave.
+//! And nothing is written on top of a log that has been put back, which lacks some of what the sink has written.
 
 use std::{
     collections::VecDeque,
     sync::{Arc, Condvar, Mutex, MutexGuard},
     thread,
     thread::JoinHandle,
+    time::{Duration, Instant},
 };
 
 use cutwater_api::{ProducerState, Transaction};
@@ -25,6 +27,11 @@ const WRITE_BYTES: usize = 4 << 20;
 const QUEUED_WRITES: usize = 2;
 /// How often a new sink tries to take the producer over. A write of its dead predecessor may still be on its way.
 const TAKEOVER_ATTEMPTS: usize = 3;
+/// How often an idle sink asks whether the source still has its last write.
+const CHECK_EVERY: Duration = Duration::from_secs(2);
+/// The pause between two attempts while the cluster is unavailable, and that between two warnings of it.
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+const WARN_EVERY: Duration = Duration::from_secs(5);
 const UNPOISONED: &str = "nothing panics while it holds a sink's queue";
 
 /// Why a sink has stopped. While the cluster is unavailable it does not stop, but waits.
@@ -33,6 +40,9 @@ pub enum SinkError {
     /// Somebody else writes as the same producer.
     #[error("another process is writing to this source as the producer `{0}`, so this one stops")]
     Fenced(String),
+    /// The source's log is no longer the one that the sink has written to. A new sink finds what is left.
+    #[error("the source has lost writes that it had acknowledged, as in a restore, so they must be made again")]
+    Rewound,
     /// The cluster refused a request.
     #[error(transparent)]
     Refused(#[from] Error),
@@ -40,7 +50,7 @@ pub enum SinkError {
 
 /// Writes to one source as one producer. What has not been [flushed](Sink::flush) is lost when it is dropped.
 pub struct Sink {
-    relations: Arc<[Relation]>,
+    relations: Vec<Relation>,
     /// The part of the open transaction that has not been queued.
     open: Changeset,
     checkpoint: Option<String>,
@@ -67,6 +77,14 @@ struct Queue {
     checkpoint: Option<String>,
 }
 
+/// What a sink's thread does next.
+enum Task {
+    Write(Write),
+    /// There has long been no write, which would show that the log was put back.
+    Check,
+    Stop,
+}
+
 struct Write {
     changes: Changeset,
     checkpoint: Option<String>,
@@ -76,19 +94,24 @@ struct Write {
 impl Sink {
     /// Takes a producer over from whoever had it, with an empty transaction.
     pub fn open(client: Client, source: &str, producer: &str) -> Result<Sink, SinkError> {
-        let relations: Arc<[_]> = Relation::list(&client, source)?.into();
+        // The sink repeats its requests itself, as it may have to look at the log between two attempts.
+        let client = client.with_timeout(Duration::ZERO);
         let mut writer = Writer { client, source: source.into(), producer: producer.into(), seq: 0 };
         let ProducerState { position, checkpoint, continued, .. } = writer.take_over()?;
+        let relations = Relation::list(&writer.client, source)?;
         let queue = Mutex::new(Queue { position, checkpoint: checkpoint.clone(), ..Queue::default() });
         let shared = Arc::new(Shared { queue, changed: Condvar::new() });
-        let given = (shared.clone(), Arc::clone(&relations));
-        let writer = Some(thread::spawn(move || writer.run(&given.0, &given.1)));
+        let given = shared.clone();
+        let writer = Some(thread::spawn(move || writer.run(&given)));
         Ok(Sink { relations, open: Changeset::default(), checkpoint, is_held: continued, shared, writer })
     }
 
-    /// Flushes it, and gives back its client. What has not been sent of the open transaction is forgotten.
+    /// Flushes it, and gives back its client for another sink. What has not been sent of the open transaction is forgotten.
     pub fn close(mut self) -> Result<Client, SinkError> {
-        self.flush()?;
+        match self.flush() {
+            Ok(_) | Err(SinkError::Rewound) => {}
+            Err(error) => return Err(error),
+        }
         let writer = self.writer.take().expect("a sink is closed once");
         drop(self);
         Ok(writer.join().expect("a writer does not panic"))
@@ -198,12 +221,17 @@ impl Shared {
         self.changed.notify_all();
     }
 
-    /// Waits for a write. `None` once the sink has been dropped.
-    fn next_write(&self) -> Option<Write> {
-        let mut queue = self.wait_until(|queue| queue.is_closed || !queue.waiting.is_empty());
-        queue.is_writing = !queue.is_closed;
+    fn next_task(&self) -> Task {
+        let is_idle = |queue: &mut Queue| !queue.is_closed && queue.waiting.is_empty();
+        let queue = self.queue.lock().expect(UNPOISONED);
+        let (mut queue, _) = self.changed.wait_timeout_while(queue, CHECK_EVERY, is_idle).expect(UNPOISONED);
+        if queue.is_closed {
+            return Task::Stop;
+        }
+        let Some(write) = queue.waiting.pop_front() else { return Task::Check };
+        queue.is_writing = true;
         self.changed.notify_all();
-        queue.waiting.pop_front().filter(|_| queue.is_writing)
+        Task::Write(write)
     }
 }
 
@@ -220,48 +248,82 @@ impl Writer {
     /// Writes an empty transaction that leaves the checkpoint, and any hold on the source, as they are.
     fn take_over(&mut self) -> Result<ProducerState, SinkError> {
         for _ in 0..TAKEOVER_ATTEMPTS {
-            let state = retry(|| self.client.producer_state(&self.source, &self.producer))?.unwrap_or_default();
+            let state = retry(|| self.state())?;
             self.seq = state.seq;
             let (checkpoint, continued) = (state.checkpoint.clone(), state.continued);
             match self.write(Transaction { checkpoint, continued, ..Transaction::default() }) {
-                Err(SinkError::Fenced(_)) => {}
+                Err(SinkError::Fenced(_) | SinkError::Rewound) => {}
                 written => return Ok(ProducerState { position: written?, ..state }),
             }
         }
         Err(SinkError::Fenced(self.producer.clone()))
     }
 
-    fn run(mut self, shared: &Shared, relations: &[Relation]) -> Client {
-        while let Some(Write { changes, checkpoint, continued }) = shared.next_write() {
-            let transaction = changes.into_transaction(relations);
-            match self.write(Transaction { checkpoint: checkpoint.clone(), continued, ..transaction }) {
-                Ok(position) => shared.update(|queue| {
-                    (queue.position, queue.checkpoint, queue.is_writing) = (position, checkpoint, false);
-                }),
-                Err(failure) => {
-                    shared.update(|queue| queue.failure = Some(failure));
-                    break;
-                }
-            }
+    fn run(mut self, shared: &Shared) -> Client {
+        if let Err(failure) = self.serve(shared) {
+            shared.update(|queue| queue.failure = Some(failure));
         }
         self.client
     }
 
+    fn serve(&mut self, shared: &Shared) -> Result<(), SinkError> {
+        loop {
+            let Write { changes, checkpoint, continued } = match shared.next_task() {
+                Task::Write(write) => write,
+                Task::Check if self.state().is_ok_and(|state| state.seq < self.seq) => return Err(SinkError::Rewound),
+                Task::Check => continue,
+                Task::Stop => return Ok(()),
+            };
+            let transaction = Transaction { checkpoint: checkpoint.clone(), continued, ..changes.into_transaction() };
+            let position = self.write(transaction)?;
+            shared.update(|queue| (queue.position, queue.checkpoint, queue.is_writing) = (position, checkpoint, false));
+        }
+    }
+
     fn write(&mut self, transaction: Transaction) -> Result<u64, SinkError> {
-        self.seq += 1;
-        let transaction = Transaction { producer: Some(self.producer.clone()), seq: Some(self.seq), ..transaction };
-        retry(|| self.client.write_as_is(&self.source, &transaction)).map_err(|error| match error {
-            Error::Refused(why) if why.code == ErrorCode::SeqConflict => SinkError::Fenced(self.producer.clone()),
-            error => error.into(),
-        })
+        let (producer, seq) = (Some(self.producer.clone()), Some(self.seq + 1));
+        let mut transaction = Transaction { producer, seq, ..transaction };
+        if let Some(position) = retry(|| self.attempt(&mut transaction))? {
+            self.seq += 1;
+            return Ok(position);
+        }
+        let is_rewound = retry(|| self.state())?.seq <= self.seq;
+        Err(if is_rewound { SinkError::Rewound } else { SinkError::Fenced(self.producer.clone()) })
+    }
+
+    /// Sends a write. `None` if it does not directly follow the producer's latest.
+    fn attempt(&self, transaction: &mut Transaction) -> Result<Option<u64>, Error> {
+        transaction.consecutive = true;
+        let mut outcome = self.client.write_as_is(&self.source, transaction);
+        // A gateway of version 0.2.0 does not know the precondition, so it is checked here, just before each attempt.
+        if matches!(&outcome, Err(Error::Refused(why)) if why.detail.contains("unknown field `consecutive`")) {
+            if self.state()?.seq < self.seq {
+                return Ok(None);
+            }
+            transaction.consecutive = false;
+            outcome = self.client.write_as_is(&self.source, transaction);
+        }
+        match outcome {
+            Err(Error::Refused(why)) if why.code == ErrorCode::SeqConflict => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+
+    fn state(&self) -> Result<ProducerState, Error> {
+        Ok(self.client.producer_state(&self.source, &self.producer)?.unwrap_or_default())
     }
 }
 
-/// Repeats a request for as long as the cluster is unavailable. The client pauses between its attempts.
-pub(crate) fn retry<T>(request: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
+/// Repeats a request for as long as the cluster is unavailable.
+pub(crate) fn retry<T>(mut request: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+    let mut warned = Instant::now();
     loop {
         match request() {
-            Err(error @ Error::Unavailable { .. }) => tracing::warn!("waiting for the cluster: {error}"),
+            Err(error @ Error::Unavailable { .. }) if warned.elapsed() >= WARN_EVERY => {
+                tracing::warn!("waiting for the cluster: {error}");
+                warned = Instant::now();
+            }
+            Err(Error::Unavailable { .. }) => thread::sleep(RETRY_AFTER),
             outcome => return outcome,
         }
     }

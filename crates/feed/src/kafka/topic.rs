@@ -132,7 +132,7 @@ mod tests {
     fn convert(keys: &[&str], key: Option<&str>, value: Option<&str>) -> String {
         let columns = [("name", ColumnType::Symbol), ("zone", ColumnType::Symbol), ("port", ColumnType::Number)]
             .map(|(name, kind)| Column { name: name.into(), kind, is_key: keys.contains(&name) });
-        let relation = Relation { index: 0, name: "vm".into(), columns: columns.into() };
+        let relation = Relation { name: "vm".into(), columns: columns.into() };
         let topic = Topic::new(relation, &[("vm.zone".into(), "none".into())]).unwrap();
         match topic.convert(key.map(str::as_bytes), value.map(str::as_bytes)) {
             Ok(Change::Upsert(row)) => format!("+{}", json!(row)),

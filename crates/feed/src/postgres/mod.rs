@@ -25,7 +25,7 @@ use self::{
     connection::{Connection, Lsn},
     table::Table,
 };
-use crate::{ColumnType, PRODUCER, Relation, Sink};
+use crate::{ColumnType, PRODUCER, Relation, Sink, SinkError};
 
 /// The pause before connecting again.
 const RECONNECT_AFTER: Duration = Duration::from_millis(500);
@@ -101,6 +101,9 @@ fn connect(
 
 /// Whether a new session may do better. It finds out by itself what has become of the slot.
 fn is_transient(error: &anyhow::Error) -> bool {
+    if let Some(SinkError::Rewound) = error.downcast_ref() {
+        return true;
+    }
     let Some(error) = error.downcast_ref::<ReplicationError>() else { return false };
     !error.is_permanent() || matches!(error, ReplicationError::ReplicationSlot(_))
 }

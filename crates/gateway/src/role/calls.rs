@@ -67,9 +67,10 @@ pub(super) fn interpret(purpose: Purpose, reply: log::Reply) -> Reply {
 
 pub(super) fn refusal(purpose: Purpose, reply: log::Reply) -> Refusal {
     match reply {
-        log::Reply::Conflict if purpose == Purpose::Source => {
-            Refusal::new(ErrorCode::SeqConflict, "this producer has sent a later `seq`, or this one with other changes")
-        }
+        log::Reply::Conflict if purpose == Purpose::Source => Refusal::new(
+            ErrorCode::SeqConflict,
+            "this producer has sent a later `seq`, or this one with other changes, or a `consecutive` write skips one",
+        ),
         log::Reply::Conflict => {
             Refusal::new(ErrorCode::QueryConflict, "a query of this name has another text; delete it first")
         }

@@ -39,6 +39,13 @@ fn numbers(rows: &Value) -> Vec<i64> {
 }
 
 #[test]
+fn a_consecutive_write_may_not_skip_a_seq() {
+    let status = |seq: u64| call("source:north", WRITE, json!({"producer": "cas", "seq": seq, "consecutive": true})).0;
+    assert_eq!([2, 1, 1, 3, 2, 1].map(status), [409, 200, 200, 409, 200, 409]);
+    assert_eq!(refusal("source:north", WRITE, r#"{"consecutive": true}"#), "400 bad_body");
+}
+
+#[test]
 fn a_query_is_registered_read_watched_acknowledged_and_deleted() {
     let ann = |line: &str, body: &str| call("tenant:ann", line, body);
     assert_eq!([ann("PUT /v1/queries/q", ITEMS).0, ann("PUT /v1/queries/q", ITEMS).0], [201, 200]);

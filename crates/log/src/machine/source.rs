@@ -1,6 +1,7 @@
 //! A source: its current rows, which turn any write into an exact delta, and each producer's latest write.
 //!
 //! Producers are idempotent, as Kafka's are: a batch is applied only if its first `seq` is beyond its producer's latest.
+//! A `consecutive` batch must also leave no gap, which makes it a compare-and-set, even in a log that was put back.
 //! A retry may come at any time, so no producer is ever forgotten. Each costs about what a small row does.
 //!
 //! A producer whose latest write was `continued` *holds* the source. Its writes are applied and answered like any others,
@@ -78,6 +79,9 @@ impl Source {
             if let Some(last) = self.producers.get(&producer).filter(|last| idempotency_key.seq <= last.seq) {
                 let is_retry = write.seq == last.seq && write.digest == last.digest;
                 return if is_retry { Reply::Written(last.position) } else { Reply::Conflict };
+            }
+            if batch.is_consecutive && idempotency_key.skips_after(self.producers.get(&producer).map(|last| last.seq)) {
+                return Reply::Conflict;
             }
             self.producers.insert(producer, write);
             self.checkpoints.set(producer, batch.header.checkpoint.clone());

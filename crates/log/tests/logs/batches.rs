@@ -113,6 +113,23 @@ fn a_write_may_follow_a_position_within_a_batch() {
 }
 
 #[test]
+fn a_consecutive_batch_is_applied_only_directly_after_its_producers_latest() {
+    let mut cluster = Cluster::keeping(2 * SECOND);
+    let mut consecutive = |seq| {
+        let (mut batch, Transaction { deletes, inserts, .. }) = (BatchBuilder::default(), cluster.transaction());
+        batch.push_transaction(&deletes, &inserts);
+        batch.require_consecutive();
+        batch.finish(header(seq))
+    };
+    let [early, first, skipping, second] = [2, 1, 3, 2].map(&mut consecutive);
+    assert_eq!(write(&mut cluster, &early), Reply::Conflict);
+    assert_eq!(write(&mut cluster, &first), Reply::Written(Position(1)));
+    assert_eq!(write(&mut cluster, &skipping), Reply::Conflict);
+    assert_eq!(write(&mut cluster, &second.clone().without_precondition()), Reply::Written(Position(2)));
+    assert_eq!(write(&mut cluster, &second), Reply::Written(Position(2)));
+}
+
+#[test]
 fn a_checkpoint_is_kept_until_its_producers_next_write() {
     let mut cluster = Cluster::keeping(2 * SECOND);
     let latest = |cluster: &mut Cluster| cluster.ask(Request::LatestWrite { source: SOURCE, producer: "p".into() });

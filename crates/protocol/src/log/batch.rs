@@ -56,6 +56,8 @@ enum Attribute {
     Continued,
     Clears(Vec<(usize, usize)>),
     Keys(BTreeMap<usize, Vec<usize>>),
+    /// From format 7 on.
+    Consecutive,
 }
 
 /// Whether an entry of a source's log clears a relation.
@@ -74,6 +76,8 @@ pub struct Preamble {
     pub clears: Box<[(usize, usize)]>,
     /// The key's columns, for each relation with a key that the batch changes. So a replay needs no network file.
     pub keys: BTreeMap<usize, Vec<usize>>,
+    /// Whether it applies only if its first `seq` directly follows its producer's latest. This is not read back.
+    pub is_consecutive: bool,
     /// Where the ends are. The transactions follow them.
     ends: Range<usize>,
 }
@@ -103,9 +107,28 @@ impl Preamble {
                 Attribute::Continued => preamble.header.continued = true,
                 Attribute::Clears(clears) => preamble.clears = clears.into(),
                 Attribute::Keys(keys) => preamble.keys = keys,
+                Attribute::Consecutive => preamble.is_consecutive = true,
             }
         }
         preamble
+    }
+
+    /// All of an entry that comes before the ends.
+    fn encode(self) -> Vec<u8> {
+        let Preamble { header, count, clears, keys, is_consecutive, ends: _ } = self;
+        let mut front = vec![if clears.is_empty() { TAG } else { CLEARING_TAG }];
+        let Header { idempotency_key, follows, checkpoint, continued } = header;
+        let attributes = [
+            idempotency_key.map(Attribute::IdempotencyKey),
+            (!follows.is_empty()).then_some(Attribute::Follows(follows)),
+            checkpoint.map(Attribute::Checkpoint),
+            continued.then_some(Attribute::Continued),
+            (!clears.is_empty()).then_some(Attribute::Clears(clears.into())),
+            (!keys.is_empty()).then_some(Attribute::Keys(keys)),
+            is_consecutive.then_some(Attribute::Consecutive),
+        ];
+        put(&mut front, &(Vec::from_iter(attributes.into_iter().flatten()), count));
+        front
     }
 
     /// The relations that the transaction with this number clears.
@@ -185,6 +208,18 @@ impl Batch {
         self.preamble.count
     }
 
+    /// Whether it applies only if its first `seq` directly follows its producer's latest.
+    pub fn is_consecutive(&self) -> bool {
+        self.preamble.is_consecutive
+    }
+
+    /// The same batch without that precondition, which formats before 7 cannot hold.
+    pub fn without_precondition(self) -> Batch {
+        let rest = &self.entry[self.preamble.ends.start..];
+        let front = Preamble { is_consecutive: false, ..self.preamble }.encode();
+        Batch::decode([&front, rest].concat().into()).expect("what was just encoded")
+    }
+
     /// The size of its entry, in bytes.
     pub fn size(&self) -> usize {
         self.entry.len()
@@ -247,6 +282,7 @@ pub struct BatchBuilder {
     transactions: Vec<u8>,
     clears: Vec<(usize, usize)>,
     keys: BTreeMap<usize, Vec<usize>>,
+    is_consecutive: bool,
     /// The lists of the open transaction, in the order in which they came, and their rows end to end.
     lists: Vec<List>,
     rows: ChangesBuilder,
@@ -274,6 +310,11 @@ impl BatchBuilder {
     /// Notes a relation's key. Every batch that changes such a relation must.
     pub fn declare_key(&mut self, relation: usize, columns: &[usize]) {
         self.keys.entry(relation).or_insert_with(|| columns.to_vec());
+    }
+
+    /// Has the batch apply only if its first `seq` directly follows its producer's latest.
+    pub fn require_consecutive(&mut self) {
+        self.is_consecutive = true;
     }
 
     /// Whether the open transaction has such a list.
@@ -324,17 +365,8 @@ impl BatchBuilder {
     /// The batch of those transactions, of which there must be one at least.
     pub fn finish(self, header: Header) -> Batch {
         assert!(self.count() > 0, "a batch has a transaction");
-        let (mut front, count) = (vec![if self.clears.is_empty() { TAG } else { CLEARING_TAG }], self.count());
-        let Header { idempotency_key, follows, checkpoint, continued } = header;
-        let attributes = [
-            idempotency_key.map(Attribute::IdempotencyKey),
-            (!follows.is_empty()).then_some(Attribute::Follows(follows)),
-            checkpoint.map(Attribute::Checkpoint),
-            continued.then_some(Attribute::Continued),
-            (!self.clears.is_empty()).then_some(Attribute::Clears(self.clears)),
-            (!self.keys.is_empty()).then_some(Attribute::Keys(self.keys)),
-        ];
-        put(&mut front, &(Vec::from_iter(attributes.into_iter().flatten()), count));
+        let (count, clears, is_consecutive) = (self.count(), self.clears.into(), self.is_consecutive);
+        let front = Preamble { header, count, clears, keys: self.keys, is_consecutive, ends: 0..0 }.encode();
         drop(self.rows);
         Batch::decode([front, self.ends, self.transactions].concat().into()).expect("what was just encoded")
     }

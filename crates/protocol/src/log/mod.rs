@@ -177,6 +177,13 @@ pub struct IdempotencyKey {
     pub seq: u64,
 }
 
+impl IdempotencyKey {
+    /// Whether it leaves a gap after its producer's latest `seq`. That counts as 0 for a producer that has not written.
+    pub fn skips_after(&self, latest: Option<u64>) -> bool {
+        self.seq.saturating_sub(latest.unwrap_or(0)) > 1
+    }
+}
+
 /// Where a producer left off.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LatestWrite {

@@ -101,6 +101,7 @@ enum Member {
     Seq,
     Checkpoint,
     Continued,
+    Consecutive,
     Follows,
     Transactions,
     Clear,
@@ -142,12 +143,14 @@ impl<'de> Visitor<'de> for Body<'_> {
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Batch, A::Error> {
         let Body { network, body_kind, mut output } = self;
         let (mut header, mut producer, mut seq, mut seen) = (Header::default(), None, None, SeenMembers::default());
+        let mut is_consecutive = false;
         while let Some(member) = seen.next(&mut members)? {
             match (member, body_kind) {
                 (Member::Producer, _) => producer = members.next_value()?,
                 (Member::Seq, _) => seq = members.next_value()?,
                 (Member::Checkpoint, _) => header.checkpoint = members.next_value()?,
                 (Member::Continued, _) => header.continued = members.next_value::<Option<_>>()?.unwrap_or_default(),
+                (Member::Consecutive, _) => is_consecutive = members.next_value::<Option<_>>()?.unwrap_or_default(),
                 (Member::Clear, BodyKind::Transaction) => members.next_value_seed(Seed(Clears(&mut output)))?,
                 (Member::Follows, _) => header.follows = members.next_value_seed(Seed(Follows(network)))?,
                 (Member::Transactions, BodyKind::Batch) => members.next_value_seed(Seed(Transactions(&mut output)))?,
@@ -171,6 +174,12 @@ impl<'de> Visitor<'de> for Body<'_> {
             (None, None) => None,
             _ => return Err(Error::custom("`producer` and `seq` make a retry safe only together")),
         };
+        if is_consecutive {
+            if header.idempotency_key.is_none() {
+                return Err(Error::custom("a write is `consecutive` by its `producer` and `seq`, and there are none"));
+            }
+            output.batch.require_consecutive();
+        }
         check_header(&header, output.batch.count()).map_err(Error::custom)?;
         Ok(output.batch.finish(header))
     }

@@ -11,9 +11,9 @@ use axum::{
 use cutwater_api::{BatchWritten, ErrorCode, ProducerState, Subject, Written, status::Relation};
 use cutwater_protocol::{
     Position,
-    log::{LatestWrite, pages::PageToken},
+    log::{LatestWrite, batch::Batch, pages::PageToken},
 };
-use cutwater_topology::SourceId;
+use cutwater_topology::{FORMAT_7, SourceId};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -110,6 +110,8 @@ async fn write(
     } else {
         account.run_blocking(move || decode::parse(&network, source, body_kind, &body)).await?
     };
+    let needs_check = batch.is_consecutive() && app.catalog().format < FORMAT_7;
+    let batch = if needs_check { check_consecutive(app, source, batch).await? } else { batch };
     let count = batch.count() as u64;
     let position = match app.role.call(Request::Write { source, batch }).await {
         Reply::Written(Position(position)) => position,
@@ -119,6 +121,20 @@ async fn write(
         BodyKind::Transaction => Json(Written { position }).into_response(),
         BodyKind::Batch => Json(BatchWritten { first: position + 1 - count, position }).into_response(),
     })
+}
+
+/// Checks the precondition in the place of a log whose format cannot hold it. Another writer may come between this and the
+/// write, but can only use the `seq` up, which the log notices.
+async fn check_consecutive(app: &AppState, source: SourceId, batch: Batch) -> Result<Batch, Refusal> {
+    let key = batch.header().idempotency_key.as_ref().expect("a consecutive batch has a producer");
+    let latest = match app.role.call(Request::LatestWrite { source, producer: key.producer.clone() }).await {
+        Reply::LatestWrite(write) => write.map(|write| write.seq),
+        other => return Err(other.into_refusal()),
+    };
+    if key.skips_after(latest) {
+        return Err(Refusal::new(ErrorCode::SeqConflict, "this `consecutive` write skips a `seq` of its producer"));
+    }
+    Ok(batch.without_precondition())
 }
 
 /// Ask where a producer left off
