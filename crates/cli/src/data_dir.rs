@@ -9,7 +9,7 @@
 //! restored       the catalog with which that `up` began the cluster
 //! secret         unless --secret-file names another
 //! nodes.json     this host's nodes, and their processes
-//! nodes/NAME/    all that one node stores
+//! nodes/NAME/    all that one node stores; a log server's has a `label`, with copies of cluster.json and the catalog
 //! up.sockets/    the nodes' Unix sockets, while `up` runs
 //! ```
 //!
@@ -75,6 +75,9 @@ pub struct ClusterRecord {
     /// Left out for a cluster that began on one host.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plan: Option<Plan>,
+    /// The cluster's digest, if the network and the layout above do not give its ids: it was restored, or this host has joined.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unplanned: Option<[u8; 32]>,
 }
 
 /// What a later build could not work out again of a cluster's first catalog.
@@ -136,6 +139,15 @@ impl DataDir {
         self.0.join(NODES).join(name)
     }
 
+    /// The names of the nodes that have a folder here.
+    pub fn node_names(&self) -> Result<BTreeSet<String>> {
+        let path = self.0.join(NODES);
+        let names =
+            || fs::read_dir(&path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect();
+        let names: io::Result<_> = if path.exists() { names() } else { Ok(BTreeSet::new()) };
+        names.with_context(|| format!("cannot read {}", path.display()))
+    }
+
     /// Removes all that the nodes have stored.
     pub fn remove_node_dirs(&self) -> Result<()> {
         let path = self.0.join(NODES);
@@ -159,7 +171,8 @@ impl DataDir {
         };
         let damaged = || {
             format!(
-                "{} is damaged; if the version, the network and the flags are those of its first start, delete it",
+                "{} is damaged; delete it. A log server's folder has a copy; on a host without one, give the version, the \
+                 network and the flags of the first start",
                 path.display()
             )
         };
@@ -202,7 +215,14 @@ impl DataDir {
         };
         let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let stored = postcard::from_bytes(&bytes).ok().filter(StoredCatalog::is_intact);
-        stored.with_context(|| format!("{} is damaged; copy that of another host, or delete it", path.display()))
+        stored.with_context(|| {
+            format!("{} is damaged; delete it, and it is taken from a log server or from another host", path.display())
+        })
+    }
+
+    /// Whether the registry has ever sent this host a catalog, and its file is still there.
+    pub fn has_catalog(&self) -> bool {
+        self.0.join(CATALOG).exists()
     }
 
     /// It is durable before any node hears of it, so that no log server has a log of which its host has no record.

@@ -9,6 +9,7 @@ mod data_dir;
 mod demo;
 mod eval;
 mod gateway;
+mod label;
 mod listing;
 mod logging;
 mod node;

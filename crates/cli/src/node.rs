@@ -28,7 +28,7 @@ use cutwater_topology::{Catalog, FORMAT, Layout, NodeKind, OLDEST_SPOKEN_FORMAT,
 use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
-use crate::{Allocator, data_dir::DataDir, gateway::GatewayFlags, logging::Logging};
+use crate::{Allocator, data_dir::DataDir, gateway::GatewayFlags, label::Label, logging::Logging};
 
 /// Run one node, for `up`
 #[derive(clap::Args)]
@@ -131,6 +131,8 @@ impl RunNode {
             sockets: data.sockets(),
         })
         .context("cannot open its folder or its port")?;
+        let labelled = matches!(kind, NodeKind::Log { .. }).then(|| self.name.clone());
+        labelled.as_ref().map_or(Ok(()), |name| Label::claim(&data, name, &catalog))?;
         process.release_memory_with(Allocator::release);
         let role: Box<dyn Reconfigure> = match kind {
             NodeKind::Log { .. } => Box::new(LogServer::new(&mut process, catalog, me, settings.for_logs())?),
@@ -152,7 +154,7 @@ impl RunNode {
                 Box::new(cutwater_gateway::serve(&mut process, catalog, me, &options)?)
             }
         };
-        let mut role = Following { role, catalogs: read_catalogs(data, process.waker())? };
+        let mut role = Following { role, catalogs: read_catalogs(data, labelled, process.waker())? };
         let stop = process.run(&mut role);
         // To drop a role or its process might be to wait for their threads.
         mem::forget((role, process));
@@ -193,11 +195,18 @@ impl Role for Following {
     }
 }
 
-/// Unpacks the catalog, on a thread of its own, whenever `up` says so.
-fn read_catalogs(data: DataDir, waker: Waker) -> io::Result<mpsc::Receiver<Result<Catalog>>> {
+/// Unpacks the catalog, on a thread of its own, whenever `up` says so. A log server then renews its label.
+fn read_catalogs(data: DataDir, labelled: Option<String>, waker: Waker) -> io::Result<mpsc::Receiver<Result<Catalog>>> {
     let (sender, catalogs) = mpsc::channel();
     thread::Builder::new().name("catalog".into()).spawn(move || {
-        while io::stdin().read(&mut [0; 256]).is_ok_and(|read| read > 0) && sender.send(data.unpack()).is_ok() {
+        while io::stdin().read(&mut [0; 256]).is_ok_and(|read| read > 0) {
+            let catalog = data.unpack();
+            if let (Some(name), Ok(catalog)) = (&labelled, &catalog) {
+                Label::renew(&data, name, catalog);
+            }
+            if sender.send(catalog).is_err() {
+                return;
+            }
             waker.wake();
         }
     })?;

@@ -33,4 +33,4 @@ mod supervisors;
 
 pub use backup::{Backup, Summary};
 pub use server::{LogServer, Settings};
-pub use startup::trust_disk;
+pub use startup::{registry_catalog, trust_disk};

@@ -1,20 +1,23 @@
 //! How a log server reads back its disk when it starts, and how an operator tells it to trust that disk.
 
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, sync::Arc};
 
+use cutwater_protocol::catalog::StoredCatalog;
 use cutwater_runtime::{Disk, Fatal, Io, NodeId};
 use cutwater_stream::{Outlet, Stream};
 use cutwater_topology::{Catalog, Publisher};
 
 use crate::{
     consensus::{Group, Members},
-    machine::State,
+    machine::{Effects, State, StateMachine},
     replica::Replica,
-    storage::{LogFiles, LogStore, Snapshot, Wal},
+    storage::{LogFiles, LogStore, Parking, Snapshot, SourceNames, Wal, read_source_names, write_source_names},
 };
 
 /// The file by which the operator says to trust the disk. It counts for one start.
 const TRUST_FILE: &str = "trust-this-disk";
+/// What the files of the registry's log begin with.
+const REGISTRY: &str = "registry";
 
 /// Tells the log server that has this folder to go on without hearing from both other replicas of its logs.
 ///
@@ -51,26 +54,24 @@ pub(crate) fn recover(
         let (store, state) = open(log, files, outlet)?;
         found.insert(log, (members, store, state));
     }
-    let mut wal = Wal::recover(disk.clone(), |log, vote, run| {
-        // The first checkpoint would drop the records of a log that is not among these.
-        let Some((_, store, _)) = found.get_mut(&log) else {
-            let is_unwritten = vote.term == 0 && run.entries.is_empty();
-            return if is_unwritten { Ok(()) } else { Err(unknown_log(log)) };
-        };
-        if !tombstoned.contains_key(&log) {
-            store.replay(vote, run);
-        }
-        Ok(())
-    })?;
-    let (mut replicas, mut archives) = (Vec::new(), Vec::new());
+    let names = read_source_names(&*disk)?;
+    let stores = found.iter_mut().map(|(&log, (_, store, _))| (log, (!tombstoned.contains_key(&log)).then_some(store)));
+    let mut wal = replay(&disk, catalog, &names, stores.collect())?;
+    let (mut replicas, mut archives, mut unparked) = (Vec::new(), Vec::new(), Vec::new());
     for (log, (members, store, state)) in found {
         let mut group = Group::new(log, members, me, store, trusted, catalog.layout.slack)?;
-        archives.extend(group.checkpoint(&mut wal)?);
+        // While its id stands for another source, a log is left out of the write-ahead log. Its records stay parked.
+        if written_name(&names, log).is_none_or(|written| *written == group.store().files.log) {
+            archives.extend(group.checkpoint(&mut wal)?);
+            unparked.extend(parked_under(log, &group.store().files));
+        }
         replicas.push(Replica::new(log, group, state));
     }
     wal.finish_first_checkpoint(&archives)?;
     // The old files must be gone for good before their tombstone is, and that before anything new is written.
     disk.sync_names()?;
+    save_source_names(&*disk, &replicas)?;
+    unparked.iter().try_for_each(LogFiles::remove_parked)?;
     tombstoned.values().try_for_each(LogFiles::remove_tombstone)?;
     // A trust file that was made during this start is left for the next.
     if trusted {
@@ -80,8 +81,85 @@ pub(crate) fn recover(
     Ok((replicas, wal))
 }
 
+/// Gives each record of the write-ahead log to its log's store, or drops it if that log is to be discarded. The first checkpoint
+/// would lose those of a source that the catalog lacks or gives another id, so they are parked.
+fn replay(
+    disk: &Arc<dyn Disk>,
+    catalog: &Catalog,
+    names: &SourceNames,
+    mut stores: BTreeMap<Publisher, Option<&mut LogStore>>,
+) -> io::Result<Wal> {
+    let ids = BTreeMap::from_iter(stores.keys().map(|&log| (name(catalog, log), log)));
+    let mut parking = Parking::default();
+    let wal = Wal::recover(disk.clone(), |written, vote, range| {
+        if vote.term == 0 && range.entries.is_empty() {
+            return Ok(());
+        }
+        let (log, name) = match (written_name(names, written), written) {
+            (Some(name), _) => (ids.get(name).copied(), name.clone()),
+            (None, _) if stores.contains_key(&written) => (Some(written), name(catalog, written)),
+            (None, Publisher::Source(source)) => (None, LogFiles::of_unnamed(disk.clone(), source).log),
+            (None, _) => return Err(unknown_log(written)),
+        };
+        let store = log.and_then(|log| stores.get_mut(&log));
+        if log != Some(written) && !matches!(store, Some(None)) {
+            parking.add(&name, vote, &range);
+        }
+        if let Some(Some(store)) = store {
+            store.replay(vote, range);
+        }
+        Ok(())
+    })?;
+    parking.save(disk)?;
+    Ok(wal)
+}
+
+/// The name of the source that had this id when the write-ahead log was written, if the folder knows it.
+fn written_name(names: &SourceNames, log: Publisher) -> Option<&String> {
+    if let Publisher::Source(source) = log { names.get(&source) } else { None }
+}
+
+fn save_source_names(disk: &dyn Disk, replicas: &[Replica]) -> io::Result<()> {
+    let named = |replica: &Replica| {
+        let Publisher::Source(source) = replica.log else { return None };
+        Some((source, replica.group.store().files.log.clone()))
+    };
+    let names = replicas.iter().filter_map(named).collect();
+    if names == read_source_names(disk)? { Ok(()) } else { write_source_names(disk, &names) }
+}
+
+/// Where a log may have parked records, the older first.
+fn parked_under(log: Publisher, files: &LogFiles) -> Vec<LogFiles> {
+    let Publisher::Source(source) = log else { return Vec::new() };
+    vec![LogFiles::of_unnamed(files.disk.clone(), source), files.clone()]
+}
+
+/// The latest catalog that the replica of the registry in this folder knows to be committed, or else the first that it has. Its
+/// server must not be running.
+pub fn registry_catalog(disk: Arc<dyn Disk>) -> io::Result<StoredCatalog> {
+    let files = LogFiles { disk: disk.clone(), log: REGISTRY.to_owned() };
+    let (mut store, mut state) = read_log(Publisher::Registry, files)?;
+    Wal::recover(disk, |log, vote, range| {
+        if log == Publisher::Registry {
+            store.replay(vote, range);
+        }
+        Ok(())
+    })?;
+    loop {
+        let StateMachine::Registry(registry) = &state.machine else { panic!("the registry's state is a registry") };
+        let applied = state.head.end.index;
+        if applied == store.end().index || applied >= store.archived() && registry.catalog.stored.tag.version > 0 {
+            return Ok(registry.catalog.stored.clone());
+        }
+        let through = store.archived().max(applied + 1);
+        for (end, data) in store.read(applied, through, cutwater_runtime::mib(1))?.iter() {
+            state.apply(end, data, &mut Effects::default());
+        }
+    }
+}
+
 /// Opens the logs that a later catalog adds to a server that is running, and offers their streams. They have no records in
-/// the write-ahead log, as the host's data folder has had the catalog for longer than any node.
+/// the write-ahead log, as any that they had were parked at the start.
 pub(crate) fn add_logs(
     io: &mut dyn Io,
     catalog: &Catalog,
@@ -89,9 +167,13 @@ pub(crate) fn add_logs(
     outlet: &mut Outlet,
     replicas: &mut Vec<Replica>,
 ) -> Result<(), Fatal> {
-    for (log, members) in logs_of(catalog, me)?.skip(replicas.len()) {
+    let before = replicas.len();
+    for (log, members) in logs_of(catalog, me)?.skip(before) {
         let (store, state) = open(log, LogFiles { disk: io.disk(), log: name(catalog, log) }, outlet)?;
         replicas.push(Replica::new(log, Group::new(log, members, me, store, false, catalog.layout.slack)?, state));
+    }
+    if replicas.len() > before {
+        save_source_names(&*io.disk(), replicas)?;
     }
     Ok(())
 }
@@ -101,9 +183,18 @@ fn logs_of(catalog: &Catalog, me: NodeId) -> Result<impl Iterator<Item = (Publis
     Ok(Members::of_all(&catalog.layout)?.into_iter().filter(move |(_, members)| members.contains(me)))
 }
 
-/// A log's snapshot and archive.
+/// Offers a log's stream, and reads all that it has outside the write-ahead log.
 fn open(log: Publisher, files: LogFiles, outlet: &mut Outlet) -> Result<(LogStore, State), Fatal> {
     outlet.offer(log, Stream::recover(files.disk.clone(), &format!("stream-{}", files.log))?);
+    let (mut store, state) = read_log(log, files)?;
+    for parked in parked_under(log, &store.files) {
+        parked.replay_parked(|vote, range| store.replay(vote, range))?;
+    }
+    Ok((store, state))
+}
+
+/// A log's snapshot and archive.
+fn read_log(log: Publisher, files: LogFiles) -> io::Result<(LogStore, State)> {
     let (snapshot, state) = Snapshot::recover(&files, State::decode)?.unzip();
     let state = state.unwrap_or_else(|| State::new(log));
     Ok((LogStore::recover(files, snapshot.map(|snapshot| (snapshot, state.head.end)))?, state))
@@ -119,7 +210,7 @@ fn unknown_log(log: Publisher) -> io::Error {
 pub(crate) fn name(catalog: &Catalog, log: Publisher) -> String {
     match log {
         Publisher::Cuts => "cuts".to_owned(),
-        Publisher::Registry => "registry".to_owned(),
+        Publisher::Registry => REGISTRY.to_owned(),
         Publisher::Source(source) => {
             format!("source-{}", catalog.source_name(source).expect("a source that has a log"))
         }

@@ -36,17 +36,29 @@ pub fn join(
     let Some(record) = data.record()? else {
         preflight::is_this_machine(&host.name)?;
         let membership = client.join(&host.name, &Join { zone: host.zone, port }).context("cannot join")?;
-        let (catalog, retention) = adopt(data, &membership, None, tls)?;
+        let (catalog, retention) = adopt(data, &membership, None, None, tls)?;
         return Ok((Known { first: catalog.clone(), catalog, tag: data.catalog()?.tag }, Some(retention)));
     };
-    ensure!(record.host == host.name, "{} belongs to --host {}", data.0.display(), record.host);
+    preflight::is_folder_of(&host.name, &record, data)?;
     let first = Catalog::first(preflight::check_recorded(&record, data)?, record.layout.clone());
     let (first, stored) = (upgrade::agree(first, Some(&record), build), data.catalog()?);
+    // The record alone does not give the ids of a cluster that had been changed when the host joined.
+    if stored.tag.version == 0 && record.unplanned.is_some() {
+        let membership = client.membership(&host.name).with_context(|| {
+            format!(
+                "{} has lost its catalog, and the cluster has not sent one; start its other hosts first",
+                data.0.display()
+            )
+        })?;
+        let (catalog, retention) = adopt(data, &membership, None, record.unplanned, tls)?;
+        return Ok((Known { first, catalog, tag: data.catalog()?.tag }, Some(retention)));
+    }
     let known =
         if stored.tag.version == 0 { first.clone() } else { Catalog::decode(&stored.bytes, Some(&first))?.into() };
     let (catalog, retention) = match client.with_timeout(RESTART_TIMEOUT).membership(&host.name) {
         Ok(membership) => {
-            adopt(data, &membership, Some(known), tls).map(|(catalog, retention)| (catalog, Some(retention)))?
+            let (catalog, retention) = adopt(data, &membership, Some(known.clone()), Some(known.cluster), tls)?;
+            (catalog, Some(retention))
         }
         Err(error) => {
             tracing::warn!(%error, "going by the catalog in the folder");
@@ -56,11 +68,12 @@ pub fn join(
     Ok((Known { first, catalog, tag: data.catalog()?.tag }, retention))
 }
 
-/// Saves the cluster's catalog, if it is later than the `known` one, and gives the later.
+/// Saves the cluster's catalog, if it is later than the `known` one, and gives the later. It must be of the folder's `cluster`.
 fn adopt(
     data: &DataDir,
     membership: &Membership,
     known: Option<Arc<Catalog>>,
+    cluster: Option<[u8; 32]>,
     tls: bool,
 ) -> Result<(Arc<Catalog>, Duration)> {
     ensure!(
@@ -70,15 +83,13 @@ fn adopt(
     let (bytes, retention) =
         (BASE64_STANDARD.decode(&membership.catalog)?, Duration::from_millis(membership.retention_ms));
     let catalog = Catalog::decode(&bytes, known.as_deref())?;
-    if let Some(known) = known {
-        ensure!(
-            known.cluster == catalog.cluster,
-            "{} belongs to another cluster: choose another --data",
-            data.0.display()
-        );
-        if !catalog.continues(&known) {
-            return Ok((known, retention));
-        }
+    ensure!(
+        cluster.is_none_or(|cluster| cluster == catalog.cluster),
+        "{} belongs to another cluster: choose another --data",
+        data.0.display()
+    );
+    if let Some(known) = known.filter(|known| !catalog.continues(known)) {
+        return Ok((known, retention));
     }
     if catalog.version > 0 {
         data.save_catalog(&StoredCatalog { tag: CatalogTag::of(catalog.version, &bytes), bytes: bytes.into() })?;

@@ -5,6 +5,7 @@
 
 mod following;
 mod joining;
+mod log_folders;
 mod preflight;
 mod readiness;
 mod supervisor;
@@ -12,7 +13,7 @@ mod upgrade;
 
 use std::{
     path::PathBuf,
-    sync::mpsc,
+    sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
 
@@ -24,7 +25,7 @@ use cutwater_runtime::{Secrets, process::SocketFolder};
 use cutwater_topology::{Catalog, Definition, Layout, Network, Node, NodeKind};
 use reqwest::Url;
 
-use self::{following::Known, joining::Newcomer, supervisor::Supervisor};
+use self::{following::Known, joining::Newcomer, log_folders::LogFolders, supervisor::Supervisor};
 use crate::{
     data_dir::{ClusterRecord, DataDir, Plan, read_optional_secret, read_secret},
     node::{NodeConfig, Settings},
@@ -35,6 +36,8 @@ use crate::{
 
 /// For how long the other hosts are asked for their catalog, before a network that this one has never had is refused.
 const ASKING_TIME: Duration = Duration::from_secs(3);
+/// For how long they are asked, if this host has lost its catalog and cannot start without. They may be starting too.
+const FETCHING_TIME: Duration = Duration::from_secs(20);
 
 /// Run a network's cluster, or this machine's part of it, in the foreground
 #[derive(clap::Args)]
@@ -82,6 +85,8 @@ impl Up {
         let data = DataDir::make(&self.data)?;
         let _lock = preflight::lock(&data)?;
         let restoring = Restoring::find(&data, &self.placement)?;
+        let log_folders = LogFolders::find(&data)?;
+        log_folders.recover_files(&host, network.as_ref().filter(|_| restoring.is_none()), &self.placement)?;
         let (known, retention) = match (network, &restoring) {
             (Some(network), Some(Restoring { catalog, .. })) => {
                 preflight::has_had(catalog, &network, &data)?;
@@ -90,10 +95,12 @@ impl Up {
             (Some(network), None) => (self.know(&data, network, &host)?, None),
             (None, Some(_)) => bail!("a restored folder starts a cluster, and cannot join one"),
             (None, None) => {
-                let newcomer = Newcomer { host: joining.expect("a required flag"), port: self.placement.port, tls };
+                let newcomer =
+                    Newcomer { host: joining.clone().expect("a required flag"), port: self.placement.port, tls };
                 joining::join(self.client(&data)?, &data, newcomer, &self.settings.build())?
             }
         };
+        log_folders.belong_to(&known, &host)?;
         self.settings.retention = self.settings.retention.or(retention);
         let format = data.record()?.map_or(0, |record| record.format).max(known.catalog.format);
         upgrade::check_format(format, &self.settings.build())?;
@@ -102,6 +109,7 @@ impl Up {
         preflight::raise_open_file_limit(layout.nodes.len())?;
         preflight::ports_are_free(&here)?;
         let (secrets, secret_file) = self.secrets(&data, elsewhere.is_empty())?;
+        let has_joined = joining.is_some() || data.record()?.is_some_and(|record| record.unplanned.is_some());
         data.save_record(&ClusterRecord {
             format,
             definition: Definition::clone(&known.first.network().definition),
@@ -111,6 +119,8 @@ impl Up {
             tls,
             retention,
             plan: known.first.planner.clone().map(|planner| Plan { planner, cluster: known.first.cluster }),
+            unplanned: (known.catalog.version > 0 && (known.catalog.is_restored() || has_joined))
+                .then_some(known.catalog.cluster),
         })?;
         restoring.map_or(Ok(()), |restoring| restoring.finish(&data, &host))?;
         let _sockets = SocketFolder::make(data.sockets(), here.iter().map(|node| node.port))
@@ -131,6 +141,14 @@ impl Up {
         let (record, mut stored) = (data.record()?, data.catalog()?);
         let recorded = record.as_ref().map(|record| preflight::check_recorded(record, data)).transpose()?;
         let build = self.settings.build();
+        if let Some((record, recorded)) = record.as_ref().zip(recorded.clone())
+            && let Some(cluster) = record.unplanned.filter(|_| stored.tag.version == 0)
+        {
+            preflight::is_folder_of(host, record, data)?;
+            let mut guessed = Catalog::first(recorded, record.layout.clone());
+            Arc::make_mut(&mut guessed).cluster = cluster;
+            stored = self.fetch_catalog(data, host, guessed)?;
+        }
         let is_as_planned = stored.tag.version == 0 && upgrade::inherited(record.as_ref(), &build).is_none();
         if is_as_planned && recorded.as_ref().is_none_or(|recorded| network.differences(recorded).is_empty()) {
             let layout = self.placement.layout(&network, record.as_ref().map(|record| &record.layout))?;
@@ -138,6 +156,7 @@ impl Up {
             let first = upgrade::agree(Catalog::first(network, layout), record.as_ref(), &build);
             return Ok(Known { catalog: first.clone(), first, tag: stored.tag });
         }
+        record.as_ref().map_or(Ok(()), |record| preflight::is_folder_of(host, record, data))?;
         let first = match recorded.zip(record.as_ref()) {
             Some((recorded, record)) => Catalog::first(recorded, record.layout.clone()),
             None => Catalog::first(network.clone(), self.placement.layout(&network, None)?),
@@ -163,6 +182,25 @@ impl Up {
         preflight::has_had(&known.catalog, &network, data)?;
         self.placement.check_against(&known.catalog.layout)?;
         Ok(known)
+    }
+
+    /// Gets the catalog from the other hosts, for one that has lost it and cannot work it out. The `guessed` one says where they are.
+    fn fetch_catalog(&self, data: &DataDir, host: &str, guessed: Arc<Catalog>) -> Result<StoredCatalog> {
+        let ((sender, news), cluster) = (mpsc::channel(), guessed.cluster);
+        let known = Known { first: guessed.clone(), catalog: guessed, tag: Default::default() };
+        following::follow(data, host, self.secrets(data, false)?.0, known, None, move |news| {
+            sender.send(news).is_ok()
+        })?;
+        let fetched = news.recv_timeout(FETCHING_TIME).ok().transpose()?;
+        let (_, stored) = fetched.filter(|(catalog, _)| catalog.cluster == cluster).with_context(|| {
+            format!(
+                "{} has lost its catalog, and no host of its cluster has sent one. Start the hosts of the log servers first; \
+                 or copy another host's `catalog` here, or its `restored` if it has none",
+                data.0.display()
+            )
+        })?;
+        data.save_catalog(&stored)?;
+        Ok(stored)
     }
 
     /// The operator's client of the cluster to join.

@@ -82,6 +82,18 @@ pub fn has_had(catalog: &Catalog, network: &Network, data: &DataDir) -> Result<(
     )
 }
 
+/// Once a cluster has been changed, its hosts keep their names. One that started on another's folder would have empty logs.
+pub fn is_folder_of(host: &str, record: &ClusterRecord, data: &DataDir) -> Result<()> {
+    ensure!(
+        record.host == host,
+        "{} belongs to --host {}, and not to {host}. Give each host its own folder; or, to have this one refilled while all \
+         others are healthy, an empty one",
+        data.0.display(),
+        record.host
+    );
+    Ok(())
+}
+
 /// A log server that started without its data would count as one whose disk was lost, and three such lose the log.
 pub fn logs_stay(earlier: &ClusterRecord, layout: &Layout, host: &str, data: &DataDir) -> Result<()> {
     /// What each log server holds, and whether it is on this host. Hosts may change their names.

@@ -68,6 +68,7 @@ mod tests {
             tls: false,
             retention: None,
             plan: Some(Plan { planner: build(8), cluster: [8; 32] }),
+            unplanned: None,
         };
         let agreed = |record, max| {
             let catalog = agree(first.clone(), record, &build(max));

@@ -175,12 +175,12 @@ fn numbers_of_nodes_stay_as_they_were_until_a_flag_changes_them() {
 
 #[test]
 fn sound_data_that_cannot_be_read_stops_its_server_and_is_left_as_it_is() {
-    let of_an_unknown_source = [2, 99, 1, 0, 0, 0, 0];
+    let of_a_program = [3, 99, 1, 0, 0, 0, 0];
     for (suffix, payload, complaint) in [
         (".state", &b"no state"[..], ".state has sound checksums but cannot be decoded"),
         (".entries", b"no run", ".entries has sound checksums but cannot be decoded"),
         (".ahead", b"no record", ".ahead has sound checksums but cannot be decoded"),
-        (".ahead", &of_an_unknown_source, "which is none of this server's logs"),
+        (".ahead", &of_a_program, "which is none of this server's logs"),
     ] {
         let mut cluster = unpacked(3);
         let mut sound = Vec::new();

@@ -4,6 +4,7 @@ mod backups;
 mod commands;
 mod diffs;
 mod failures;
+mod folders;
 mod formats;
 mod gateways;
 mod harness;

@@ -60,8 +60,16 @@ impl LogStore {
         let known = range.iter().take_while(|&(end, _)| self.contains(end)).count() as u64;
         let after = range.after.index + known;
         let range = range.between(after, u64::MAX);
-        if !range.entries.is_empty() && self.contains(range.after) {
+        if range.entries.is_empty() {
+            return;
+        }
+        if self.contains(range.after) {
             self.append(range);
+        } else {
+            let (log, first, last) = (&self.files.log, range.after.index + 1, range.end().index);
+            tracing::warn!(
+                "{log}: entries {first} to {last} follow one that is lost, and must come from other replicas"
+            );
         }
     }
 

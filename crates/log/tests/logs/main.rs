@@ -13,6 +13,7 @@ mod cuts;
 mod elections;
 mod floor;
 mod moves;
+mod parking;
 mod random;
 mod recovery;
 mod registry;
