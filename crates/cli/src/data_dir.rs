@@ -5,7 +5,7 @@
 //! cluster.json   the format of the data, and the network and layout with which the cluster was started
 //! catalog        the latest catalog that the registry has sent, once the cluster has been changed
 //! cluster.bin    the catalog, checked and packed, for the nodes of the `up` that is running
-//! backup         from `restore`, until the first `up` has made the logs from it
+//! restoring      a mark and a backup, from `restore`, until the first `up` has made the logs from it
 //! restored       the catalog with which that `up` began the cluster
 //! secret         unless --secret-file names another
 //! nodes.json     this host's nodes, and their processes
@@ -26,9 +26,9 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cutwater_protocol::catalog::StoredCatalog;
-use cutwater_runtime::Build;
+use cutwater_runtime::{Build, process::FileDisk};
 use cutwater_topology::{Catalog, Definition, FORMAT, Layout, NodeKind, OLDEST_FORMAT, PackedCatalog};
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
@@ -39,11 +39,16 @@ const LOCK: &str = "up.lock";
 const RECORD: &str = "cluster.json";
 const CATALOG: &str = "catalog";
 const PACKED: &str = "cluster.bin";
-const BACKUP: &str = "backup";
+const RESTORING: &str = "restoring";
+/// Where the `restore` of version 0.2.0 left its backup, with no mark.
+const UNMARKED_BACKUP: &str = "backup";
 const RESTORED: &str = "restored";
 const NODES: &str = "nodes";
 const SECRET: &str = "secret";
 const LISTINGS: &str = "nodes.json";
+
+/// What `restore` writes ahead of a backup. No backup begins so, so one that is saved here is never taken for an order to restore it.
+const RESTORING_MARK: &[u8] = b"To be restored by the next `cutwater up`:\n";
 
 /// A longer file is surely not meant as a secret, and would not fit in a node's configuration.
 const MAX_SECRET_BYTES: usize = 4096;
@@ -107,9 +112,10 @@ impl ClusterRecord {
 }
 
 impl DataDir {
-    /// Opens a folder, and makes it if there is none.
+    /// Opens a folder, and makes it if there is none. Its name is then durable.
     pub fn make(path: &Path) -> Result<DataDir> {
         let made = fs::create_dir_all(path).and_then(|()| path.canonicalize());
+        let made = made.and_then(|path| sync_parents(&path).map(|()| path));
         let path = made.with_context(|| format!("cannot use {} as a data folder", path.display()))?;
         ensure!(path.to_str().is_some(), "the path {} is not UTF-8; choose another --data", path.display());
         Ok(DataDir(path))
@@ -253,11 +259,56 @@ impl DataDir {
 
     /// Where a backup is between `restore` and `up`.
     pub fn backup_file(&self) -> PathBuf {
-        self.0.join(BACKUP)
+        self.0.join(RESTORING)
     }
 
     pub fn save_backup(&self, backup: File) -> Result<()> {
-        self.replace(BACKUP, backup, PRIVATE, File::sync_all)
+        self.replace(RESTORING, RESTORING_MARK.chain(backup), PRIVATE, File::sync_all)
+    }
+
+    /// The backup that `restore` has left, past its mark. Nothing is ever restored over what a node has stored.
+    pub fn backup_to_restore(&self) -> Result<Option<File>> {
+        let (path, folder) = (self.backup_file(), self.0.display());
+        let open = || {
+            let (mut file, mut mark) = (File::open(&path)?, Vec::new());
+            file.by_ref().take(RESTORING_MARK.len() as u64).read_to_end(&mut mark)?;
+            io::Result::Ok((mark == RESTORING_MARK).then_some(file))
+        };
+        let marked =
+            if path.is_file() { open().with_context(|| format!("cannot read {}", path.display()))? } else { None };
+        if self.has_run()? {
+            ensure!(
+                marked.is_none(),
+                "{} is a backup to be restored, but nodes have already run in {folder}. To go on with their data, delete \
+                 that file; to restore, run `cutwater restore` into another folder. Nothing has been changed",
+                path.display()
+            );
+        } else if marked.is_none()
+            && let Some(path) = [path, self.0.join(UNMARKED_BACKUP)].iter().find(|path| path.is_file())
+        {
+            bail!(
+                "{} may be a backup that is meant to be restored, but this version's `restore` did not put it there. Move \
+                 it out of {folder}. Then run `up` for an empty cluster, or first `cutwater restore` into an empty folder",
+                path.display()
+            );
+        }
+        Ok(marked)
+    }
+
+    /// Whether `up` has ever started a node here, or a node's folder has been put here from elsewhere.
+    fn has_run(&self) -> Result<bool> {
+        let nodes = self.0.join(NODES);
+        let has_stored = || {
+            for folder in fs::read_dir(&nodes)?.map(|entry| entry.map(|entry| entry.path())) {
+                let folder = folder?;
+                if folder.is_dir() && cutwater_log::has_run(&FileDisk::open(&folder)?)? {
+                    return Ok(true);
+                }
+            }
+            io::Result::Ok(false)
+        };
+        let has_started = [PACKED, LISTINGS].iter().any(|name| self.0.join(name).exists());
+        Ok(has_started || nodes.exists() && has_stored().with_context(|| format!("cannot read {}", nodes.display()))?)
     }
 
     /// Replaces the backup with the catalog of the logs that have been made from it. It must be gone for good before a node
@@ -299,6 +350,14 @@ impl DataDir {
         };
         write().with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+/// Makes a folder's name durable, and those of the folders above it on its file system, any of which may be new. One that
+/// cannot be opened was not made by this user.
+fn sync_parents(folder: &Path) -> io::Result<()> {
+    let device = folder.metadata()?.dev();
+    let parents = folder.ancestors().skip(1).take_while(|parent| parent.metadata().is_ok_and(|it| it.dev() == device));
+    parents.filter_map(|parent| File::open(parent).ok()).try_for_each(|parent| parent.sync_all())
 }
 
 /// The bytes of a secret file, without the white space around them.

@@ -19,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 use cutwater_compute::{ProgramNode, QueryEvaluator};
 use cutwater_examiner::Examiner;
 use cutwater_gateway::Options;
-use cutwater_log::LogServer;
+use cutwater_log::{LogServer, Salvage};
 use cutwater_runtime::{
     Build, Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets,
     process::{Config, Process, SmallProcesses, Waker},
@@ -135,7 +135,10 @@ impl RunNode {
         labelled.as_ref().map_or(Ok(()), |name| Label::claim(&data, name, &catalog))?;
         process.release_memory_with(Allocator::release);
         let role: Box<dyn Reconfigure> = match kind {
-            NodeKind::Log { .. } => Box::new(LogServer::new(&mut process, catalog, me, settings.for_logs())?),
+            NodeKind::Log { .. } => match LogServer::new(&mut process, catalog.clone(), me, settings.for_logs()) {
+                Err(Fatal::BadFile(_)) => Box::new(Salvage::new(&mut process, catalog, me)?),
+                server => Box::new(server?),
+            },
             NodeKind::Program { .. } => {
                 process.pin_among(programs_beside(layout, me));
                 Box::new(ProgramNode::new(&mut process, catalog, me)?.with_at_most(memory_for_rows()))

@@ -55,7 +55,7 @@ pub fn verify(file: &File) -> Result<Summary> {
 
 /// A folder counts as empty with a secret in it, as a mount point, or after a `restore` that was interrupted.
 fn is_no_data(entry: fs::DirEntry) -> bool {
-    ["secret", "lost+found", ".backup.draft"].iter().any(|name| entry.file_name() == *name)
+    ["secret", "lost+found", ".restoring.draft"].iter().any(|name| entry.file_name() == *name)
 }
 
 /// A backup in a data folder, of which `up` has yet to make the logs.
@@ -66,13 +66,10 @@ pub struct Restoring {
 }
 
 impl Restoring {
-    /// Lays out the backup's network by the flags, if the folder has a backup.
+    /// Lays out the backup's network by the flags, if `restore` has left one.
     pub fn find(data: &DataDir, placement: &PlacementFlags) -> Result<Option<Restoring>> {
-        let path = data.backup_file();
-        let backup = match File::open(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            file => file.and_then(|file| Backup::open(BufReader::new(file))).with_context(|| unusable(&path))?,
-        };
+        let Some(file) = data.backup_to_restore()? else { return Ok(None) };
+        let backup = Backup::open(BufReader::new(file)).with_context(|| unusable(&data.backup_file()))?;
         let Backup { header, catalog, .. } = &backup;
         let checked = Network::check(&catalog.network().definition)?;
         let catalog = catalog.restore(&checked, placement.layout(&checked, None)?, header.id, header.at).into();

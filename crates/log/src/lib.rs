@@ -13,6 +13,7 @@
 //! | `cutter` | when to take a cut, when to raise the floor, and when to refuse writes |
 //! | `admission` | whether the disks have space for a request |
 //! | `backup` | how the logs of a new cluster are made from a backup |
+//! | `salvage` | what to do about files that the disk fails to read |
 //! | `server` | the loop that drives them all |
 
 mod admission;
@@ -26,11 +27,13 @@ mod golden;
 mod head_notifier;
 mod machine;
 mod replica;
+mod salvage;
 mod server;
 mod startup;
 mod storage;
 mod supervisors;
 
 pub use backup::{Backup, Summary};
+pub use salvage::Salvage;
 pub use server::{LogServer, Settings};
-pub use startup::{registry_catalog, trust_disk};
+pub use startup::{has_run, registry_catalog, trust_disk};

@@ -24,8 +24,9 @@ use crate::{
     head_notifier::HeadNotifier,
     machine::StateMachine,
     replica::Replica,
+    salvage::Doubts,
     startup,
-    storage::Wal,
+    storage::{Wal, survey},
     supervisors::Supervisors,
 };
 
@@ -193,9 +194,21 @@ impl LogServer {
         if startup::is_trusted(&*io.disk())? {
             return Err(Fatal::DiskTrusted);
         }
+        if !self.is_recovering() {
+            survey::finish_refilling(&*io.disk())?;
+        }
         let stored = self.replicas.iter().map(|replica| replica.group.store().bytes()).sum();
         self.disk.update(io.disk().free_bytes()?, stored);
         Ok(())
+    }
+
+    /// The logs that it has set files of aside, or is being sent what it lacks of; all of them if it began empty.
+    fn doubts(&self, io: &dyn Io) -> Result<Doubts, Fatal> {
+        let mut doubts = Doubts::of_files(&self.catalog, self.me, survey::refilling(&*io.disk())?.iter());
+        let is_empty = self.replicas.iter().all(|replica| replica.group.store().end().index == 0);
+        let lacking = self.replicas.iter().filter(|replica| is_empty || replica.group.is_catching_up());
+        doubts.0.extend(lacking.map(|replica| replica.log));
+        Ok(doubts)
     }
 
     /// Proposes what has gathered, and starts it on its way to the disk and the peers.
@@ -357,6 +370,10 @@ impl Role for LogServer {
                 }
             }
             (Service::Report, true, _) => self.reporter.handle(link, &event),
+            (Service::Doubts, ..) if matches!(event, Event::Received(_)) => {
+                let doubts = self.doubts(io)?;
+                io.send(link, &doubts);
+            }
             (Service::Ping, ..) => self.gateways.handle(io, link, event)?,
             (Service::Catalog, _, cutter) => self.supervisors.handle(io.now(), link, event, cutter.as_mut())?,
             _ => io.close(link),

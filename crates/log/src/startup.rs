@@ -5,13 +5,13 @@ use std::{collections::BTreeMap, io, sync::Arc};
 use cutwater_protocol::catalog::StoredCatalog;
 use cutwater_runtime::{Disk, Fatal, Io, NodeId};
 use cutwater_stream::{Outlet, Stream};
-use cutwater_topology::{Catalog, Publisher};
+use cutwater_topology::{Catalog, NodeKind, Publisher};
 
 use crate::{
     consensus::{Group, Members},
     machine::{Effects, State, StateMachine},
     replica::Replica,
-    storage::{LogFiles, LogStore, Parking, Snapshot, SourceNames, Wal, read_source_names, write_source_names},
+    storage::{LogFiles, LogStore, Parking, Snapshot, SourceNames, Wal, read_source_names, survey, write_source_names},
 };
 
 /// The file by which the operator says to trust the disk. It counts for one start.
@@ -31,6 +31,11 @@ pub fn trust_disk(disk: &dyn Disk) -> io::Result<()> {
     disk.sync_names()
 }
 
+/// Whether a log server has ever started on this folder. One that was only filled from a backup has no write-ahead log.
+pub fn has_run(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(disk.list()?.iter().any(|name| Wal::owns(name)))
+}
+
 pub(crate) fn is_trusted(disk: &dyn Disk) -> io::Result<bool> {
     Ok(disk.list()?.iter().any(|name| name == TRUST_FILE))
 }
@@ -43,6 +48,9 @@ pub(crate) fn recover(
     outlet: &mut Outlet,
 ) -> Result<(Vec<Replica>, Wal), Fatal> {
     let disk = io.disk();
+    if let Some(file) = survey::survey(&*disk)?.first() {
+        return Err(Fatal::BadFile(file.to_string()));
+    }
     let trusted = is_trusted(&*disk)?;
     let (mut found, mut tombstoned) = (BTreeMap::new(), BTreeMap::new());
     for (log, members) in logs_of(catalog, me)? {
@@ -137,6 +145,9 @@ fn parked_under(log: Publisher, files: &LogFiles) -> Vec<LogFiles> {
 /// The latest catalog that the replica of the registry in this folder knows to be committed, or else the first that it has. Its
 /// server must not be running.
 pub fn registry_catalog(disk: Arc<dyn Disk>) -> io::Result<StoredCatalog> {
+    if let Some(file) = survey::survey(&*disk)?.pop() {
+        return Err(io::Error::other(file));
+    }
     let files = LogFiles { disk: disk.clone(), log: REGISTRY.to_owned() };
     let (mut store, mut state) = read_log(Publisher::Registry, files)?;
     Wal::recover(disk, |log, vote, range| {
@@ -181,6 +192,10 @@ pub(crate) fn add_logs(
 /// In their order, in which a new one is last.
 fn logs_of(catalog: &Catalog, me: NodeId) -> Result<impl Iterator<Item = (Publisher, Members)> + use<>, Fatal> {
     Ok(Members::of_all(&catalog.layout)?.into_iter().filter(move |(_, members)| members.contains(me)))
+}
+
+pub(crate) fn logs_at(catalog: &Catalog, server: NodeId) -> &[Publisher] {
+    if let NodeKind::Log { logs } = &catalog.layout.node(server).kind { logs } else { &[] }
 }
 
 /// Offers a log's stream, and reads all that it has outside the write-ahead log.

@@ -6,6 +6,12 @@
 use std::{io, sync::Arc};
 
 use bytes::Bytes;
+use rustix::io::Errno;
+
+/// Whether an error says that the disk has failed to deliver what it stores, and not that the process lacks something.
+pub fn is_media_error(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::NODATA | Errno::BADMSG | Errno::UCLEAN))
+}
 
 /// A folder.
 pub trait Disk: Send + Sync {
@@ -56,4 +62,8 @@ pub trait File: Send + Sync {
 
     /// Makes durable all that was written before the call.
     fn sync(&self) -> io::Result<()>;
+
+    /// Syncs it and drops it from the cache, so that whatever is read next is durable. Without that it need not be: the
+    /// bytes that a sync has failed to save stay readable, and no later sync saves them or fails for them.
+    fn evict(&self) -> io::Result<()>;
 }

@@ -6,6 +6,12 @@ pub enum Fatal {
     /// A disk or a socket failed.
     #[error("input or output failed: {0}")]
     Io(std::io::Error),
+    /// The disk fails to read a file of the logs.
+    #[error("{0}")]
+    BadFile(String),
+    /// What kept a log server from reading its files is over.
+    #[error("{0}, which takes a restart")]
+    Salvaged(&'static str),
     /// A message or a stored record cannot be decoded.
     #[error("a malformed {what}: {reason}")]
     Malformed {

@@ -51,6 +51,8 @@ pub enum Service {
     Profile,
     /// A host's supervisor follows the catalog.
     Catalog,
+    /// A log server that cannot read its files asks the others whether they can refill it.
+    Doubts,
 }
 
 /// One connection between two nodes, as one of them sees it.

@@ -23,7 +23,7 @@ mod time;
 
 pub use address::{Address, AddressBook, Incarnation};
 pub use build::{Build, Formats};
-pub use disk::{Disk, File};
+pub use disk::{Disk, File, is_media_error};
 pub use fatal::Fatal;
 pub use io::{Event, Io, Link, NodeId, Role, Service, decode};
 pub use job::Job;

@@ -103,6 +103,31 @@ impl<Header> Segments<Header> {
         Ok(())
     }
 
+    /// Moves the blocks of a file from before a restart to the end of the last segment, and removes the file. There must
+    /// be a last segment, and it is synced first, so that nothing which was truncated from it comes back among them.
+    pub fn recover_into_last(&mut self, name: &str, blocks: Vec<Block<Header>>) -> io::Result<()> {
+        let file = self.blocks.back().expect("a segment to add to").file.clone();
+        file.sync()?;
+        for Block { header, file: from, offset, length } in blocks {
+            let moved = Block { header, file: file.clone(), offset: file.size(), length };
+            file.append(&from.read(offset, length)?)?;
+            self.segments.back_mut().expect("a segment to add to").blocks += 1;
+            self.blocks.push_back(moved);
+        }
+        self.disk.remove(name)
+    }
+
+    /// Has the next block go on in the last segment that was recovered, unless that is full. The caller syncs it first.
+    pub fn reopen(&mut self) {
+        self.open = self.blocks.back().map(|last| last.file.clone());
+        self.close_if_full();
+    }
+
+    /// How many files it has.
+    pub fn files(&self) -> usize {
+        self.segments.len()
+    }
+
     /// The blocks, in order.
     pub fn blocks(&self) -> &VecDeque<Block<Header>> {
         &self.blocks
@@ -136,7 +161,12 @@ impl<Header> Segments<Header> {
 
     /// The same, if the open segment is full. Call it wherever a segment may end.
     pub fn close_if_full(&mut self) {
-        self.open.take_if(|file| file.size() >= SEGMENT_BYTES);
+        self.close_if_at_least(SEGMENT_BYTES);
+    }
+
+    /// The same, if the open segment has so many bytes.
+    pub fn close_if_at_least(&mut self, bytes: u64) {
+        self.open.take_if(|file| file.size() >= bytes);
     }
 
     /// Forgets blocks from the start for as long as they are obsolete, and removes the closed segments that have no others.

@@ -49,6 +49,8 @@ pub(crate) enum Fault {
     ClockJump,
     FullDisk,
     FailedSync,
+    /// A log's three disks fail to save what has not been synced, and its servers restart. Later they all lose power.
+    FailedWriteback,
     EmptyDisk,
     OldDisk,
     CorruptDisk,
@@ -64,7 +66,7 @@ pub(crate) enum Fault {
 
 impl Fault {
     /// Those that any run may have.
-    pub(crate) const ALL: [Fault; 19] = [
+    pub(crate) const ALL: [Fault; 20] = [
         Fault::Kill,
         Fault::PowerCut,
         Fault::PowerCutWithinStep,
@@ -78,6 +80,7 @@ impl Fault {
         Fault::ClockJump,
         Fault::FullDisk,
         Fault::FailedSync,
+        Fault::FailedWriteback,
         Fault::EmptyDisk,
         Fault::OldDisk,
         Fault::CorruptDisk,
@@ -111,8 +114,11 @@ impl Nemesis<'_> {
         let cluster = self.cluster;
         let each =
             |act: &mut dyn FnMut(&mut World, NodeId)| nodes.iter().for_each(|&node| act(&mut cluster.world(), node));
-        use Fault::{Amnesia, AmnesiaInDrain, DeposedLeader, Outage, PowerCutOnAcknowledgement};
-        if !matches!(fault, PowerCutOnAcknowledgement | Outage | Amnesia | AmnesiaInDrain | DeposedLeader) {
+        use Fault::{Amnesia, AmnesiaInDrain, DeposedLeader, FailedWriteback, Outage, PowerCutOnAcknowledgement};
+        if !matches!(
+            fault,
+            PowerCutOnAcknowledgement | FailedWriteback | Outage | Amnesia | AmnesiaInDrain | DeposedLeader
+        ) {
             self.announce(fault, &nodes);
         }
         // Half of all partitions are partial, so that some nodes hear both sides.
@@ -137,6 +143,7 @@ impl Nemesis<'_> {
             }
             Fault::FullDisk => each(&mut |world, node| world.disk(node).limit_free_bytes(Some(rng.u64(..5000)))),
             Fault::FailedSync => each(&mut |world, node| world.disk(node).fail_next_sync()),
+            Fault::FailedWriteback => return self.fail_writeback(rng).await,
             Fault::EmptyDisk | Fault::OldDisk | Fault::CorruptDisk => self.damage(rng, fault, &nodes).await,
             Fault::PowerCutOnAcknowledgement => return self.cut_power_on_acknowledgement(rng).await,
             Fault::Outage => return self.outage(rng).await,
@@ -224,6 +231,19 @@ impl Nemesis<'_> {
                 world.disk(node).restore(backup);
             }
         }
+    }
+
+    async fn fail_writeback(&self, rng: &mut Rng) {
+        let (cluster, replicas) = (self.cluster, self.replicas(rng));
+        self.announce(Fault::FailedWriteback, &replicas);
+        for node in replicas {
+            cluster.world().kill(node);
+            cluster.world().disk(node).fail_writeback();
+            cluster.start(node);
+        }
+        self.sleep_up_to(rng, MAX_FAULT_TIME).await;
+        replicas.iter().for_each(|&node| cluster.world().cut_power(node));
+        self.heal(&replicas, false);
     }
 
     async fn cut_power_on_acknowledgement(&self, rng: &mut Rng) {

@@ -1,7 +1,7 @@
 //! A stream on disk: a snapshot, and [`Segments`] of deltas. Each block of either is a header and some chunks.
 //!
-//! `NAME.snapshot-6` holds the rows at one cut, and `NAME.0000000007` the deltas from block 7 on. Nothing here is ever
-//! synced, since all of it can be derived again. Instead each block has a header that says where it belongs, so that
+//! `NAME.snapshot-7` holds the rows at one cut, and `NAME.0000000007` the deltas from block 7 on. Nothing here need be
+//! durable, since all of it can be derived again. Instead each block has a header that says where it belongs, so that
 //! whatever is missing, stale or corrupt is noticed and never reads as "no change". `NAME.lineage` has the branches of
 //! the cuts. The snapshot's name has the [`FORMAT`], so a stream of another format counts as having none, and is
 //! discarded.
@@ -17,6 +17,13 @@ use crate::frame::{Chunk, GAP};
 
 /// A block is written once its chunks come to this size.
 pub(crate) const BLOCK_BYTES: usize = cutwater_runtime::kib(32);
+
+/// A snapshot is written anew only to save this part of its size, or more.
+const COMPACTION_RATIO: usize = 16;
+/// A file takes this much of a disk, however little it holds.
+const PAGE_BYTES: usize = cutwater_runtime::kib(4);
+/// Recovery joins small segments once a stream has this many.
+const FEW_SEGMENTS: usize = 4;
 
 /// Where a block belongs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +79,21 @@ pub(crate) type Block = segment::Block<BlockHeader>;
 /// The size of some chunks' rows, when they are not compressed.
 pub(crate) fn plain_bytes(chunks: &[Chunk]) -> usize {
     chunks.iter().map(|chunk| chunk.changes.size()).sum()
+}
+
+/// What the work of folding some blocks goes by.
+pub(crate) fn weight(blocks: &[Block]) -> usize {
+    blocks.iter().map(|block| block.size().max(block.header.plain_bytes)).sum()
+}
+
+/// The weight of deltas for which a snapshot is written anew.
+pub(crate) fn worth_compacting(snapshot: &[Block]) -> usize {
+    weight(snapshot).div_ceil(COMPACTION_RATIO)
+}
+
+/// Each segment takes an open file until it is compacted. So none is closed early unless it alone is worth a compaction.
+pub(crate) fn least_segment_bytes(snapshot: &[Block]) -> u64 {
+    worth_compacting(snapshot).max(PAGE_BYTES) as u64
 }
 
 pub(crate) fn has_mark(chunks: &[Chunk]) -> bool {
@@ -157,7 +179,7 @@ impl StreamFiles {
         let Some(start) = snapshot.last().map(|block| block.header).filter(whole) else {
             return self.remove_all().map(|()| None);
         };
-        let mut deltas = Segments::new(self.disk.clone());
+        let (mut deltas, least_bytes) = (Segments::new(self.disk.clone()), least_segment_bytes(&snapshot));
         for name in self.list()?.into_iter().filter(|name| *name != self.snapshot() && *name != self.lineage()) {
             let mut blocks = scan(&self.disk.open(&name)?);
             let mut before = deltas.blocks().back().map(|block: &Block| block.header);
@@ -168,7 +190,14 @@ impl StreamFiles {
             while blocks.pop_if(|block| !block.header.whole).is_some() {}
             let has_its_name = blocks.first().is_some_and(|first| name == self.segment(first.header.number));
             let is_needed = blocks.last().is_some_and(|last| last.header.through > start.after);
-            deltas.recover(name, if has_its_name && is_needed { blocks } else { Vec::new() })?;
+            let blocks = if has_its_name && is_needed { blocks } else { Vec::new() };
+            // Each start begins a segment, and version 0.2.0 began one at each step of the floor.
+            let is_small = |last: Option<&Block>| last.is_some_and(|last| last.end() < least_bytes);
+            if deltas.files() >= FEW_SEGMENTS && is_small(deltas.blocks().back()) && is_small(blocks.last()) {
+                deltas.recover_into_last(&name, blocks)?;
+            } else {
+                deltas.recover(name, blocks)?;
+            }
         }
         Ok(Some(Recovered { snapshot, deltas, lineage }))
     }

@@ -14,15 +14,16 @@ use cutwater_runtime::{Disk, Fatal, Instant, Io, Job, segment::Segments};
 
 use crate::{
     Delta, Extent, Payload,
-    files::{BLOCK_BYTES, Block, BlockHeader, Recovered, SnapshotId, StreamFiles, has_mark, plain_bytes, read_chunks},
+    files::{
+        BLOCK_BYTES, Block, BlockHeader, Recovered, SnapshotId, StreamFiles, has_mark, least_segment_bytes,
+        plain_bytes, read_chunks, weight, worth_compacting,
+    },
     fold::{add_up, fold, merge, net_effect},
     frame::{Chunk, GAP},
 };
 
 /// So many blocks of an unfinished cut stay in memory, for the readers that keep up with it.
 const RECENT_BLOCKS: usize = 64;
-/// A snapshot is written anew only to save more than this part of its size.
-const COMPACTION_RATIO: usize = 16;
 /// Every node hears of a new floor at once. Each waits up to this long, so that they don't all compact at once.
 const COMPACTION_JITTER: Duration = Duration::from_secs(3);
 
@@ -41,7 +42,7 @@ pub(crate) struct Content {
     pub(crate) gaps: Gaps,
     pub(crate) incarnation: u64,
     pub(crate) snapshot: Vec<Block>,
-    /// A segment is closed when it is full, and whenever the floor rises.
+    /// A segment is closed when it is full, and when the floor rises if it is [large enough](least_segment_bytes).
     deltas: Segments<BlockHeader>,
     /// The chunks of the last blocks, while these are of an unfinished cut.
     recent: VecDeque<Vec<Chunk>>,
@@ -202,7 +203,7 @@ impl Stream {
         if content.tail.after < content.extent.upper {
             content.write_tail(&self.files, content.extent.upper, true)?;
         }
-        content.deltas.close();
+        content.deltas.close_if_at_least(least_segment_bytes(&content.snapshot));
         if let Compaction::Idle = content.compaction {
             content.compaction = Compaction::Wanted;
         }
@@ -327,9 +328,7 @@ impl Content {
     fn start_compacting(&self, io: &mut dyn Io, files: &StreamFiles) -> Compaction {
         let cut = self.floor.min(self.tail.after);
         let below: Vec<_> = self.deltas.blocks().iter().take_while(|block| block.header.after < cut).cloned().collect();
-        let size =
-            |blocks: &[Block]| blocks.iter().map(|block| block.size().max(block.header.plain_bytes)).sum::<usize>();
-        if cut <= self.extent.since || size(&below) * COMPACTION_RATIO < size(&self.snapshot) {
+        if cut <= self.extent.since || weight(&below) < worth_compacting(&self.snapshot) {
             return Compaction::Idle;
         }
         let id = SnapshotId {
@@ -359,6 +358,35 @@ mod tests {
 
     use super::*;
     use crate::follower::tests::IdleRole;
+
+    /// Version 0.2.0 left such segments, and so may many restarts.
+    #[test]
+    fn recovery_joins_small_segments_and_keeps_their_deltas() {
+        let mut world = World::new(0);
+        let publisher = world.add("publisher", |_| Ok(IdleRole));
+        world.with(publisher, |_: &mut IdleRole, io| {
+            let delta = |cut: u64, length| {
+                let mut rows = ChangesBuilder::default();
+                rows.push_values(Sign::Insert, [Value::Number(cut as i64), Value::Symbol(&vec![b'x'; length])]);
+                Delta { cut: Cut(cut), changes: vec![(0, rows.finish())] }
+            };
+            let mut stream = Stream::recover(io.disk(), "stream").unwrap();
+            stream.begin(io, Epoch { began: 1, nonce: 1 }, &Lineage::default(), delta(1, 1 << 20)).unwrap();
+            for cut in 2..100 {
+                stream.append(delta(cut, 1)).unwrap();
+                stream.raise_floor(Cut(cut)).unwrap();
+                stream.content.as_mut().unwrap().deltas.close();
+            }
+            let chunks = |stream: &Stream| {
+                let blocks = stream.content().unwrap().deltas.blocks().iter();
+                format!("{:?}", Vec::from_iter(blocks.map(|block| read_chunks(block).unwrap())))
+            };
+            for _ in 0..2 {
+                assert_eq!(chunks(&Stream::recover(io.disk(), "stream").unwrap()), chunks(&stream));
+                assert!(io.disk().list().unwrap().len() < 10);
+            }
+        });
+    }
 
     /// A rule that repeats a long column makes such a row.
     #[test]

@@ -106,7 +106,7 @@ impl Up {
         upgrade::check_format(format, &self.settings.build())?;
         let layout = known.catalog.layout.clone();
         let (here, elsewhere): (Vec<&Node>, Vec<&Node>) = layout.nodes.values().partition(|node| node.host == host);
-        preflight::raise_open_file_limit(layout.nodes.len())?;
+        preflight::raise_open_file_limit(&layout)?;
         preflight::ports_are_free(&here)?;
         let (secrets, secret_file) = self.secrets(&data, elsewhere.is_empty())?;
         let has_joined = joining.is_some() || data.record()?.is_some_and(|record| record.unplanned.is_some());

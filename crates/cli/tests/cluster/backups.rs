@@ -79,6 +79,45 @@ fn a_backup_under_writes_has_every_earlier_one_and_no_cursor_outlives_its_restor
     model.subscribe().catch_up();
 }
 
+#[test]
+fn a_backup_that_is_saved_in_the_data_folder_is_neither_restored_nor_removed() {
+    let mut cluster = Cluster::start();
+    let (model, mut random) = (Model::new(&cluster), Rng::with_seed(25));
+    let files = ["data/backup", "data/restoring"];
+    files.iter().for_each(|file| drop(printed(&mut cluster.command(&["backup", file]))));
+    model.churn(&mut random, 10);
+    model.subscribe().catch_up();
+    cluster.stop(Signal::TERM);
+    cluster.up(&[]);
+    assert_eq!(position(&model.tenant), 10);
+    assert!(files.iter().all(|file| cluster.path(file).exists()));
+}
+
+#[test]
+fn up_restores_nothing_over_logs_and_starts_nothing_beside_a_backup_that_may_be_meant() {
+    let mut cluster = Cluster::start();
+    let model = Model::new(&cluster);
+    printed(&mut cluster.command(&BACKUP));
+    model.churn(&mut Rng::with_seed(26), 10);
+    model.subscribe().catch_up();
+    cluster.stop(Signal::TERM);
+    fs::rename(cluster.path("data"), cluster.path("old")).unwrap();
+
+    fs::create_dir(cluster.path("data")).unwrap();
+    fs::copy(cluster.path("saved"), cluster.path("data/backup")).unwrap();
+    refused(&mut cluster.up_command(), "Move it out");
+    fs::remove_dir_all(cluster.path("data")).unwrap();
+
+    printed(&mut cluster.command(&RESTORE));
+    for name in ["nodes", "secret"] {
+        fs::rename(cluster.path("old").join(name), cluster.path("data").join(name)).unwrap();
+    }
+    refused(&mut cluster.up_command(), "nodes have already run");
+    fs::remove_file(cluster.path("data/restoring")).unwrap();
+    cluster.up(&[]);
+    assert_eq!(position(&model.tenant), 10);
+}
+
 const MIB: usize = 1 << 20;
 
 /// A file in memory, which has a fault injected after its first MiB.

@@ -304,7 +304,7 @@ impl Role for Gateway {
             Service::Profile => self.profiles.handle(io, &mut self.shared, link, event)?,
             Service::Report => self.reporter.handle(link, &event),
             Service::Ping => self.shedder.pinger.handle(io.now(), link, event)?,
-            Service::Replication | Service::Group | Service::Catalog => io.close(link),
+            Service::Replication | Service::Group | Service::Catalog | Service::Doubts => io.close(link),
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use cutwater_runtime::{File, segment, segment::Segments};
 
 use super::{EntryRange, LogFiles, malformed, unreadable, valid_blocks};
 
-const KIND: &str = "entries";
+pub(super) const KIND: &str = "entries";
 
 /// A range of entries that has been written. Its header is the id of the last.
 pub(crate) type Block = segment::Block<EntryId>;
@@ -55,6 +55,8 @@ impl Archive {
             unsynced.extend((!blocks.is_empty()).then_some(file));
             segments.recover(name, blocks)?;
         }
+        // Or a quiet log would gain a file at each start. The first checkpoint syncs it before anything is added.
+        segments.reopen();
         Ok(Archive { files, segments, unsynced })
     }
 

@@ -13,13 +13,15 @@
 //! al., "Protocol-Aware Recovery for Consensus-Based Storage", 2018).
 //!
 //! That holds because disks fail independently. Bytes whose checksums hold and which cannot be decoded would be the
-//! same at all replicas, so they are never taken for corruption: the server stops, and leaves them as they are.
+//! same at all replicas, so they are never taken for corruption: the server stops, and leaves them as they are. Nor is a
+//! file that the disk fails to read, which the [`survey`] finds first.
 
 mod archive;
 mod entries;
 mod snapshot;
 mod source_names;
 mod store;
+pub(crate) mod survey;
 mod wal;
 
 use std::{fmt::Display, io, sync::Arc};

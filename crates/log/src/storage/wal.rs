@@ -14,7 +14,10 @@ use cutwater_topology::Publisher;
 
 use super::{EntryRange, LogFiles, Vote, unreadable, valid_blocks};
 
+const NAME: &str = "all";
 const KIND: &str = "ahead";
+/// The file of a start's checkpoint, until it is durable. So however many starts fail, they leave one file.
+const DRAFT: &str = "all.draft";
 /// A range is divided into records that end with the entry that takes them to this size.
 const RECORD_BYTES: usize = cutwater_runtime::mib(1);
 /// Most batches are smaller than this, and their buffer need not grow.
@@ -55,12 +58,17 @@ enum Checkpoint {
 }
 
 impl Wal {
+    /// Whether a file of this name is part of a write-ahead log.
+    pub(crate) fn owns(name: &str) -> bool {
+        name.split('.').next() == Some(NAME) && name.ends_with(KIND)
+    }
+
     /// Calls `replay` with every valid record on the disk, and starts a new file after them.
     pub(crate) fn recover(
         disk: Arc<dyn Disk>,
         mut replay: impl FnMut(Publisher, Vote, EntryRange) -> io::Result<()>,
     ) -> io::Result<Wal> {
-        let files = LogFiles { disk, log: "all".to_owned() };
+        let files = LogFiles { disk, log: NAME.to_owned() };
         let mut number = 0;
         for name in files.list(KIND)? {
             let file = files.disk.open(&name)?;
@@ -72,7 +80,7 @@ impl Wal {
             }
             number = name.split('.').nth(1).and_then(|number| number.parse().ok()).unwrap_or(number) + 1;
         }
-        let file = files.disk.create(&files.name(number, KIND))?;
+        let file = files.disk.create(DRAFT)?;
         Ok(Wal {
             files,
             file,
@@ -95,7 +103,11 @@ impl Wal {
         self.file.sync()?;
         self.durable = self.written;
         self.bytes_since_checkpoint = 0;
-        remove_old_files(&self.files, self.number, archives)
+        let (disk, name) = (&self.files.disk, self.files.name(self.number, KIND));
+        archives.iter().try_for_each(|archive| archive.sync())?;
+        disk.rename(DRAFT, &name)?;
+        disk.sync_names().inspect_err(|_| drop(disk.remove(&name)))?;
+        remove_files_before(&self.files, self.number)
     }
 
     /// Adds a log's vote and any number of its entries to the next batch.
@@ -205,6 +217,10 @@ impl Wal {
 fn remove_old_files(files: &LogFiles, number: u64, archives: &[Arc<dyn File>]) -> io::Result<()> {
     archives.iter().try_for_each(|archive| archive.sync())?;
     files.disk.sync_names()?;
+    remove_files_before(files, number)
+}
+
+fn remove_files_before(files: &LogFiles, number: u64) -> io::Result<()> {
     let current = files.name(number, KIND);
     files.list(KIND)?.iter().filter(|&name| *name < current).try_for_each(|name| files.disk.remove(name))
 }

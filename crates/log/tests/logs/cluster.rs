@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cutwater_log::{LogServer, Settings};
+use cutwater_log::{LogServer, Salvage, Settings};
 use cutwater_protocol::{
     Position,
     log::{IdempotencyKey, Reply, Request, Status, Transaction, pages::PageToken},
@@ -169,7 +169,8 @@ impl Cluster {
     /// Of the servers that are running, the one that leads a log in the latest term.
     pub fn leader(&self, log: Publisher) -> Option<NodeId> {
         let world = &self.world;
-        let term = |server| world.role::<LogServer>(server).leading().iter().find(|led| led.0 == log).map(|led| led.1);
+        let term =
+            |server| world.try_role::<LogServer>(server)?.leading().iter().find(|led| led.0 == log).map(|led| led.1);
         let running = self.servers.iter().filter(|&&server| world.is_running(server));
         running.filter_map(|&server| Some((term(server)?, server))).max().map(|(_, server)| server)
     }
@@ -237,8 +238,12 @@ fn add_server(
     settings: Settings,
 ) -> NodeId {
     let (network, layout, incarnation) = (network.clone(), layout.clone(), layout.node(id).incarnation);
-    let boot = move |io: &mut dyn Io| LogServer::new(io, Catalog::first(network.clone(), layout.clone()), id, settings);
-    world.add_at(World::machine(id, incarnation), &format!("log-{}.{}", id.0, incarnation.0), boot)
+    let catalog = Catalog::first(network, layout);
+    let known = catalog.clone();
+    let boot = move |io: &mut dyn Io| LogServer::new(io, known.clone(), id, settings);
+    let machine = world.add_at(World::machine(id, incarnation), &format!("log-{}.{}", id.0, incarnation.0), boot);
+    world.on_bad_file(machine, move |io| Salvage::new(io, catalog.clone(), id));
+    machine
 }
 
 /// Rows of one number each.

@@ -11,6 +11,7 @@ mod cluster;
 mod continued;
 mod cuts;
 mod elections;
+mod files;
 mod floor;
 mod moves;
 mod parking;

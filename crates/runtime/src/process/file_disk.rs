@@ -17,9 +17,10 @@ use std::{
 };
 
 use bytes::Bytes;
+use fiemap::{Fiemap, FiemapExtentFlags};
 use rustix::fs::{Advice, fadvise};
 
-use crate::{Disk, File};
+use crate::{Disk, File, is_media_error};
 
 /// How much of a file is sent to the disk at a time, and how often at most. So a storm is not slowed down by it.
 const WRITEBACK_BYTES: u64 = 512 << 10;
@@ -51,6 +52,15 @@ impl OpenFile {
             *written_back += WRITEBACK_BYTES;
             *since = Instant::now();
         }
+    }
+
+    /// Where a failed writeback has left a file that is synced with a block that has no place on the disk. On ext4 such a
+    /// block cannot be read until the next mount. It was never durable, so unlike a bad sector it hides nothing.
+    fn first_lost_block(&self) -> Option<u64> {
+        let extents = Fiemap::new(&self.file).map_while(Result::ok);
+        let unplaced = extents.filter(|extent| extent.fe_flags.contains(FiemapExtentFlags::DELALLOC));
+        let mut offsets = unplaced.map(|extent| extent.fe_logical).filter(|&offset| offset < self.size());
+        offsets.find(|&offset| self.read(offset, 1).is_err_and(|error| is_media_error(&error)))
     }
 }
 
@@ -142,5 +152,11 @@ impl File for OpenFile {
     fn sync(&self) -> io::Result<()> {
         *self.written_back.lock().expect("no panic under the lock") = (self.size(), Instant::now());
         self.file.sync_data()
+    }
+
+    fn evict(&self) -> io::Result<()> {
+        self.sync()?;
+        fadvise(&self.file, 0, None, Advice::DontNeed)?;
+        self.first_lost_block().map_or(Ok(()), |offset| self.truncate(offset).and_then(|()| self.sync()))
     }
 }

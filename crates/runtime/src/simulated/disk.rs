@@ -52,6 +52,10 @@ struct Content {
     truncated: Vec<u8>,
     /// The operation and the offset of each write since the last sync.
     writes: Vec<(u64, usize)>,
+    /// What a sync has failed to save. The cache has it, and the disk has zeros there.
+    only_cached: Vec<Range<usize>>,
+    /// The offset of a byte that cannot be read.
+    bad_sector: Option<usize>,
 }
 
 struct SimulatedFile {
@@ -136,9 +140,25 @@ impl SimulatedDisk {
         state.capacity = free.map_or(state.size, |free| state.used_bytes() + free);
     }
 
-    /// Makes the next [`File::sync`] fail, and lose what it should have saved.
+    /// Makes every read fail that includes this byte of a file, until [`SimulatedDisk::mend_sectors`].
+    pub fn spoil_sector(&self, name: &str, offset: usize) {
+        lock(&lock(&self.0).names[name]).bad_sector = Some(offset);
+    }
+
+    /// Makes all of its files readable again.
+    pub fn mend_sectors(&self) {
+        lock(&self.0).names.values().for_each(|content| lock(content).bad_sector = None);
+    }
+
+    /// Makes the next [`File::sync`] fail, and lose what it should have saved: at once, or as on Linux only once the cache is gone.
     pub fn fail_next_sync(&self) {
         lock(&self.0).next_sync_fails = true;
+    }
+
+    /// Fails to save all that has not been synced, which stays readable. That suits a node that has ended for this error.
+    pub fn fail_writeback(&self) {
+        let State { rng, names, .. } = &mut *lock(&self.0);
+        names.values().for_each(|content| lock(content).fail_writeback(rng));
     }
 
     /// Cuts the power in the midst of a step, once so many more operations have changed the disk. Its node restarts.
@@ -218,7 +238,8 @@ impl State {
 impl Content {
     /// Leaves what is safe, and some of the rest: none, all, a prefix, or a prefix with a hole or noise in it.
     fn tear(&mut self, rng: &mut Rng) {
-        let Content { mut bytes, synced, truncated, .. } = std::mem::take(self);
+        self.drop_cache();
+        let Content { mut bytes, synced, truncated, bad_sector, .. } = std::mem::take(self);
         match rng.u8(..5) {
             0 | 1 => drop(bytes.splice(synced.., truncated)),
             2 => {}
@@ -231,6 +252,22 @@ impl Content {
         }
         self.synced = bytes.len();
         self.bytes = bytes;
+        self.bad_sector = bad_sector;
+    }
+
+    /// Takes what has not been synced for saved, though the disk lacks it from somewhere on.
+    fn fail_writeback(&mut self, rng: &mut Rng) {
+        let (start, end) = (rng.usize(self.synced..=self.bytes.len()), self.bytes.len());
+        self.only_cached.push(if rng.bool() { self.synced } else { start }..end);
+        self.synced = end;
+        self.truncated.clear();
+        self.writes.clear();
+    }
+
+    fn drop_cache(&mut self) {
+        for range in self.only_cached.drain(..) {
+            self.bytes.iter_mut().take(range.end).skip(range.start).for_each(|byte| *byte = 0);
+        }
     }
 }
 
@@ -295,13 +332,17 @@ impl File for SimulatedFile {
 
     fn read(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let content = lock(&self.content);
-        let bytes = content.bytes.get(offset as usize..offset as usize + length);
+        let range = offset as usize..offset as usize + length;
+        if content.bad_sector.is_some_and(|bad| range.contains(&bad)) {
+            return Err(rustix::io::Errno::IO.into());
+        }
+        let bytes = content.bytes.get(range);
         bytes.map(Bytes::copy_from_slice).ok_or(io::ErrorKind::UnexpectedEof.into())
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
         lock(&self.disk).operate()?;
-        let Content { bytes, synced, truncated, writes } = &mut *lock(&self.content);
+        let Content { bytes, synced, truncated, writes, only_cached, .. } = &mut *lock(&self.content);
         let size = size as usize;
         if size < *synced {
             truncated.splice(..0, bytes[size..*synced].iter().copied());
@@ -309,6 +350,7 @@ impl File for SimulatedFile {
         }
         bytes.truncate(size);
         writes.retain(|&(_, offset)| offset < size);
+        only_cached.iter_mut().for_each(|range| range.end = range.end.min(size));
         Ok(())
     }
 
@@ -317,7 +359,11 @@ impl File for SimulatedFile {
         disk.operate()?;
         let mut content = lock(&self.content);
         if std::mem::take(&mut disk.next_sync_fails) {
-            content.tear(&mut disk.rng);
+            if disk.rng.u8(..3) == 0 {
+                content.tear(&mut disk.rng)
+            } else {
+                content.fail_writeback(&mut disk.rng)
+            }
             return Err(io::Error::other("the disk failed to sync"));
         }
         let missed =
@@ -327,5 +373,9 @@ impl File for SimulatedFile {
         content.synced = content.writes.first().map_or(usize::MAX, |&(_, offset)| offset).min(content.bytes.len());
         content.truncated.clear();
         Ok(())
+    }
+
+    fn evict(&self) -> io::Result<()> {
+        self.sync().map(|()| lock(&self.content).drop_cache())
     }
 }

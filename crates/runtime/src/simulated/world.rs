@@ -113,6 +113,20 @@ impl World {
         id
     }
 
+    /// Gives a node another role, for each start that fails with [`Fatal::BadFile`].
+    pub fn on_bad_file<R: Role + 'static>(
+        &mut self,
+        id: NodeId,
+        mut fallback: impl FnMut(&mut dyn Io) -> Result<R, Fatal> + 'static,
+    ) {
+        let boot = &mut self.nodes[id.0].boot;
+        let mut usual = std::mem::replace(boot, Box::new(|_| unreachable!("it is replaced at once")));
+        *boot = Box::new(move |io| match usual(io) {
+            Err(Fatal::BadFile(_)) => Ok(Box::new(fallback(io)?)),
+            booted => booted,
+        });
+    }
+
     /// Starts a node, if it is down.
     pub fn start(&mut self, id: NodeId) {
         let Node { name, boot, role: role @ None, machine } = &mut self.nodes[id.0] else { return };
@@ -180,10 +194,10 @@ impl World {
         self.try_role(node).expect("a node that is up")
     }
 
-    /// The role of a node, unless it is down.
+    /// The role of a node, unless it is down or has [another](World::on_bad_file).
     pub fn try_role<R: Role + 'static>(&self, node: NodeId) -> Option<&R> {
         let role: &dyn Any = self.nodes[node.0].role.as_deref()?;
-        Some(role.downcast_ref().expect("the type of the node's role"))
+        role.downcast_ref()
     }
 
     /// Calls into the role of a node that is up, which is polled soon after.

@@ -1,0 +1,92 @@
+//! The first step of a start: makes sure that what the logs' files read is what the disk holds, and that all of it can be read.
+//!
+//! After a failed sync, the cache has bytes that the disk lacks. Recovery would take them for durable, and remove the older
+//! copy. So each file is [evicted](File::evict) first. It is then read through, before anything on the disk is changed.
+
+use std::io;
+
+use cutwater_runtime::{Disk, File};
+
+use super::{Wal, archive};
+
+/// What the names of streams' files begin with. Those are derived, and rebuilt when in doubt.
+pub(crate) const STREAM: &str = "stream-";
+/// What the name of a file begins with that has been set aside: until the server has caught up, and afterwards.
+const REFILLING: &str = "refilling.";
+const SET_ASIDE: &str = "unreadable.";
+const PREFIX_DRAFT: &str = "prefix.draft";
+const READ_BYTES: u64 = 1 << 20;
+const SECTOR_BYTES: u64 = 512;
+
+/// A file that the disk fails to read.
+#[derive(Debug, thiserror::Error)]
+#[error("{name} cannot be read: {error}")]
+pub(crate) struct BadFile {
+    pub(crate) name: String,
+    error: io::Error,
+}
+
+/// Evicts and reads every file that recovery relies on, and returns those that the disk fails to read.
+pub(crate) fn survey(disk: &dyn Disk) -> io::Result<Vec<BadFile>> {
+    let mut bad_files = Vec::new();
+    for name in disk.list()? {
+        if name.ends_with(".draft") || [STREAM, REFILLING, SET_ASIDE].iter().any(|start| name.starts_with(start)) {
+            continue;
+        }
+        let named = |error: io::Error| io::Error::new(error.kind(), format!("{name}: {error}"));
+        let read = match disk.open(&name) {
+            Ok(file) => file.evict().map(|()| read_through(&*file)).map_err(named)?,
+            // Such as `lost+found`.
+            Err(error) if error.kind() == io::ErrorKind::IsADirectory => Ok(()),
+            Err(error) => Err(error),
+        };
+        match read {
+            Err(error) if cutwater_runtime::is_media_error(&error) => bad_files.push(BadFile { name, error }),
+            other => other.map_err(named)?,
+        }
+    }
+    Ok(bad_files)
+}
+
+fn read_through(file: &dyn File) -> io::Result<()> {
+    let mut offsets = (0..file.size()).step_by(READ_BYTES as usize);
+    offsets.try_for_each(|offset| file.read(offset, READ_BYTES.min(file.size() - offset) as usize).map(drop))
+}
+
+impl BadFile {
+    /// Whether the error has passed.
+    pub(crate) fn is_readable(&self, disk: &dyn Disk) -> bool {
+        disk.open(&self.name).and_then(|file| read_through(&*file)).is_ok()
+    }
+
+    /// Gives it a name that recovery ignores. If it is a file of entries, as much of it as can be read takes its place.
+    pub(crate) fn set_aside(&self, disk: &dyn Disk, nonce: u64) -> io::Result<()> {
+        let has_entries = Wal::owns(&self.name) || self.name.ends_with(archive::KIND);
+        let file = disk.open(&self.name).ok().filter(|_| has_entries);
+        if let Some(file) = &file {
+            let prefix = disk.create(PREFIX_DRAFT)?;
+            for step in [READ_BYTES, SECTOR_BYTES] {
+                while prefix.size() < file.size()
+                    && let Ok(bytes) = file.read(prefix.size(), step.min(file.size() - prefix.size()) as usize)
+                {
+                    prefix.append(&bytes)?;
+                }
+            }
+            prefix.sync()?;
+        }
+        disk.rename(&self.name, &format!("{REFILLING}{}.{nonce:016x}", self.name))?;
+        disk.sync_names()?;
+        file.map_or(Ok(()), |_| disk.rename(PREFIX_DRAFT, &self.name))
+    }
+}
+
+/// The files that have been set aside since the server last caught up. Each name begins with the one that it had.
+pub(crate) fn refilling(disk: &dyn Disk) -> io::Result<Vec<String>> {
+    Ok(disk.list()?.iter().filter_map(|name| Some(name.strip_prefix(REFILLING)?.to_owned())).collect())
+}
+
+/// Records that the server has caught up. The files stay, for the operator to remove.
+pub(crate) fn finish_refilling(disk: &dyn Disk) -> io::Result<()> {
+    let finish = |name: &String| disk.rename(&format!("{REFILLING}{name}"), &format!("{SET_ASIDE}{name}"));
+    refilling(disk)?.iter().try_for_each(finish)
+}
