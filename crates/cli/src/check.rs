@@ -21,7 +21,7 @@ pub struct Check {
 impl Check {
     pub fn run(self) -> Result<()> {
         let definition = Definition::read(&self.network)?;
-        let Network { sources, programs, views, .. } = Network::check(&definition)?;
+        let Network { sources, programs, views, .. } = Network::check_new(&definition)?;
         for warning in definition.warnings() {
             writeln!(io::stderr(), "{warning}\n")?;
         }

@@ -296,7 +296,7 @@ impl DataDir {
     }
 
     /// Whether `up` has ever started a node here, or a node's folder has been put here from elsewhere.
-    fn has_run(&self) -> Result<bool> {
+    pub fn has_run(&self) -> Result<bool> {
         let nodes = self.0.join(NODES);
         let has_stored = || {
             for folder in fs::read_dir(&nodes)?.map(|entry| entry.map(|entry| entry.path())) {

@@ -7,6 +7,7 @@
 //! Tenants send text, so no stage recurses, loops or allocates beyond a named limit. The same text always gives the same
 //! plan, as two copies of an evaluator must agree.
 
+pub mod ambiguity;
 mod check;
 mod cidr;
 mod diagnostic;
@@ -42,6 +43,7 @@ pub fn compile(files: &[File]) -> Result<Plan, Diagnostics> {
 /// Compiles a program that runs alone, as under Soufflé, and says which files it reads and writes. An input that no
 /// output needs is not read.
 pub fn compile_standalone(files: &[File]) -> Result<(Plan, Vec<Transfer>), Diagnostics> {
+    ambiguity::check_program(files)?;
     let (plan, mut transfers) = compile_as(Role::Standalone, files)?;
     let is_read = |transfer: &Transfer| plan.inputs().any(|(_, input)| input.name == transfer.relation);
     transfers.retain(|transfer| transfer.direction != Direction::Input || is_read(transfer));

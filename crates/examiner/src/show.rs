@@ -16,13 +16,15 @@ use crate::{
 
 pub(crate) async fn show(cluster: &Cluster, node: &str, name: &str) -> Result<Vec<u8>, Failure> {
     let network = &*cluster.network;
-    if let Some(source) = network.source_named(node) {
+    // A program may have the name of a source that has been removed.
+    let program = program_named(network, node);
+    if let Some(source) = network.source_named(node).filter(|_| program.is_none()) {
         let (relation, declared) = find_relation(&network.sources[source.0].relations, name, node)?;
         let rows = published(cluster, Output { publisher: Publisher::Source(source), relation }).await;
         return Ok(document(cluster, &[source], &declared.columns, &rows));
     }
     let unknown = || Failure::UnknownRelation(format!("no source or program is called `{node}`"));
-    let id = program_named(network, node).ok_or_else(unknown)?;
+    let id = program.ok_or_else(unknown)?;
     let (program, scope) = (&network.programs[&id], Scope::of_program(network, id));
     let declared = scope.relation(name, node)?;
     let output = program.plan.outputs().find(|(_, output)| output.name == name).map(|(relation, _)| relation.0);

@@ -200,7 +200,7 @@ pub(crate) fn logs_at(catalog: &Catalog, server: NodeId) -> &[Publisher] {
 
 /// Offers a log's stream, and reads all that it has outside the write-ahead log.
 fn open(log: Publisher, files: LogFiles, outlet: &mut Outlet) -> Result<(LogStore, State), Fatal> {
-    outlet.offer(log, Stream::recover(files.disk.clone(), &format!("stream-{}", files.log))?);
+    outlet.offer(log, Stream::recover(files.disk.clone(), &format!("{}{}", survey::STREAM, files.log))?);
     let (mut store, state) = read_log(log, files)?;
     for parked in parked_under(log, &store.files) {
         parked.replay_parked(|vote, range| store.replay(vote, range))?;

@@ -9,11 +9,15 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use cutwater_datalog::{Diagnostic, Diagnostics, File};
+use cutwater_datalog::{Diagnostic, Diagnostics, File, ambiguity};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{Network, errors::Errors, manifest::Manifest};
+use crate::{
+    Network,
+    errors::Errors,
+    manifest::{Manifest, Text, ViewEntry},
+};
 
 /// Everything that [`Network::check`] reads.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,16 +85,41 @@ impl Definition {
 
     /// What is doubtful in the programs' rules, once each however many programs share them.
     pub fn warnings(&self) -> Vec<Diagnostic> {
-        let file = self.network_file();
-        let programs = Manifest::parse(&file.text, &mut Errors::new(&file)).programs;
         let mut warnings = Vec::new();
-        for paths in BTreeSet::from_iter(programs.iter().map(|program| &program.rules)) {
-            let files = Vec::from_iter(paths.iter().filter_map(|path| self.file(path.get_ref()).ok()));
+        for files in self.rule_sets() {
             let mut found = cutwater_datalog::warnings(&files);
             found.retain(|warning| !warnings.contains(warning));
             warnings.append(&mut found);
         }
         warnings
+    }
+
+    /// Refuses what only a cluster that has it already may go on with: a view or an atom that has the name of a test and
+    /// of a relation. See [`ambiguity`].
+    pub fn admit(&self) -> Result<(), Diagnostics> {
+        let file = self.network_file();
+        let mut report = Errors::new(&file);
+        for ViewEntry { name, .. } in Manifest::parse(&file.text, &mut Errors::new(&file)).views {
+            if ambiguity::is_test(name.get_ref()) {
+                let message = format!("`{name}` is a built-in test, so no query could read a view of that name");
+                report.error(name.span(), message, "give the view another name");
+            }
+        }
+        self.rule_sets().iter().filter_map(|files| ambiguity::check_program(files).err()).for_each(|it| report.add(it));
+        report.finish()
+    }
+
+    /// Refuses rules that version 0.2.0 gave another meaning than this one does.
+    pub fn check_as_in_0_2(&self) -> Result<(), Diagnostics> {
+        self.rule_sets().iter().try_for_each(|files| ambiguity::check_as_in_0_2(files))
+    }
+
+    /// The files of each program, once however many programs share them.
+    fn rule_sets(&self) -> Vec<Vec<File>> {
+        let file = self.network_file();
+        let programs = Manifest::parse(&file.text, &mut Errors::new(&file)).programs;
+        let read = |paths: &Vec<Text>| paths.iter().filter_map(|path| self.file(path.get_ref()).ok()).collect();
+        BTreeSet::from_iter(programs.iter().map(|program| &program.rules)).into_iter().map(read).collect()
     }
 
     /// The text of the network file.
@@ -129,8 +158,18 @@ impl Definition {
 }
 
 impl Network {
-    /// Reads and checks a network file.
+    /// Reads and checks a network file, which may be one that a cluster has had since an earlier version.
     pub fn load(path: &Path) -> Result<Network, LoadError> {
         Ok(Network::check(&Definition::read(path)?)?)
+    }
+
+    /// Checks a definition that is new, and so has to be [admitted](Definition::admit) too.
+    pub fn check_new(definition: &Definition) -> Result<Network, Diagnostics> {
+        definition.admit().and_then(|()| Network::check(definition))
+    }
+
+    /// Reads such a definition, and checks it.
+    pub fn load_new(path: &Path) -> Result<Network, LoadError> {
+        Ok(Network::check_new(&Definition::read(path)?)?)
     }
 }

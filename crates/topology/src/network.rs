@@ -6,7 +6,7 @@ use std::{
 };
 
 use cutwater_datalog::{
-    Diagnostics,
+    Diagnostics, ambiguity,
     plan::{Column, Plan, Relation, RelationId},
 };
 use serde::{Deserialize, Serialize};
@@ -87,6 +87,12 @@ impl Network {
         let plan = cutwater_datalog::compile_query(text, &|name| Some(&self.views[&find(name)?].columns))?;
         let views = plan.inputs().map(|(_, input)| find(&input.name).expect("an input is a view")).collect();
         Ok((plan, views))
+    }
+
+    /// The same for a query that is not registered yet, which must have no [`ambiguity`].
+    pub fn compile_new_query(&self, text: &str, is_operator: bool) -> Result<(Plan, Vec<ViewId>), Diagnostics> {
+        ambiguity::check_query(text, |name| self.readable_view(name, is_operator).is_some())?;
+        self.compile_query(text, is_operator)
     }
 }
 

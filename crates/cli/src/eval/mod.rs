@@ -47,7 +47,7 @@ impl Eval {
     }
 
     fn run_network(&self, path: &Path) -> Result<()> {
-        let network = Network::load(path)?;
+        let network = Network::load_new(path)?;
         let facts = network::read_facts(&network, &self.fact_dir)?;
         self.make_output_dir()?;
         let database = Database::derive(&network, facts.into_iter().map(|(relation, rows)| (relation.output, rows)));

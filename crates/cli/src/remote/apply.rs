@@ -52,7 +52,7 @@ struct Terms {
 
 impl Apply {
     pub fn run(self) -> Result<()> {
-        let definition = Network::load(&self.network)?.definition;
+        let definition = Network::load_new(&self.network)?.definition;
         let files = definition.files().map(|(path, text)| (path.to_owned(), text.to_owned())).collect();
         let text = NetworkText { network: definition.text().to_owned(), files };
         self.terms.apply(&self.terms.access.client(Subject::Operator)?, text)

@@ -38,7 +38,7 @@ pub struct Test {
 
 impl Test {
     pub fn run(self) -> Result<()> {
-        let network = Network::load(&self.network)?;
+        let network = Network::load_new(&self.network)?;
         let (mut out, mut passed, mut failed) = (io::stdout(), 0, 0);
         for path in self.files()? {
             let file = read(&path)?;

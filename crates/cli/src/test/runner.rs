@@ -120,7 +120,7 @@ impl<'a> Runner<'a> {
 
     fn answer(&self, database: &Database, file: &str, tenant: Option<&str>) -> Result<Found> {
         let File { name, text } = read(&self.folder().join(file))?;
-        let (plan, views) = self.network.compile_query(&text, tenant.is_none()).map_err(|mut errors| {
+        let (plan, views) = self.network.compile_new_query(&text, tenant.is_none()).map_err(|mut errors| {
             errors.0.iter_mut().for_each(|error| error.file.clone_from(&name));
             errors
         })?;

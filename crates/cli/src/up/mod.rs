@@ -85,6 +85,9 @@ impl Up {
         let data = DataDir::make(&self.data)?;
         let _lock = preflight::lock(&data)?;
         let restoring = Restoring::find(&data, &self.placement)?;
+        if let Some(network) = network.as_ref().filter(|_| restoring.is_none()) {
+            preflight::admit(network, &data)?;
+        }
         let log_folders = LogFolders::find(&data)?;
         log_folders.recover_files(&host, network.as_ref().filter(|_| restoring.is_none()), &self.placement)?;
         let (known, retention) = match (network, &restoring) {
@@ -103,6 +106,7 @@ impl Up {
         log_folders.belong_to(&known, &host)?;
         self.settings.retention = self.settings.retention.or(retention);
         let format = data.record()?.map_or(0, |record| record.format).max(known.catalog.format);
+        upgrade::check_meaning(data.record()?.as_ref(), &known.catalog)?;
         upgrade::check_format(format, &self.settings.build())?;
         let layout = known.catalog.layout.clone();
         let (here, elsewhere): (Vec<&Node>, Vec<&Node>) = layout.nodes.values().partition(|node| node.host == host);

@@ -59,6 +59,17 @@ pub fn lock(data: &DataDir) -> Result<File> {
     }
 }
 
+/// Refuses a network that is not [admitted](cutwater_topology::Definition::admit), unless the folder's cluster may have it already.
+pub fn admit(network: &Network, data: &DataDir) -> Result<()> {
+    let Err(errors) = network.definition.admit() else { return Ok(()) };
+    ensure!(
+        data.has_run()? || data.record()?.is_some(),
+        "no new cluster is started with these rules; to replace a host of one that has them, use --join\n\n{errors}"
+    );
+    tracing::warn!("these rules keep the meaning that they had, and the next `apply` must mend them\n\n{errors}");
+    Ok(())
+}
+
 /// The network with which a folder's cluster was started.
 pub fn check_recorded(record: &ClusterRecord, data: &DataDir) -> Result<Network> {
     let folder = data.0.display();

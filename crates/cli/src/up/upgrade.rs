@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use cutwater_runtime::Build;
-use cutwater_topology::{Catalog, FORMAT};
+use cutwater_topology::{Catalog, FORMAT, FORMAT_7, OLDEST_FORMAT};
 
 use crate::data_dir::{ClusterRecord, Plan};
 
@@ -42,6 +42,20 @@ pub fn check_format(format: u32, Build { version, formats }: &Build) -> Result<(
             "{gone_on}: version {version} speaks only {formats}, so start a later one; this host's data is unharmed"
         ),
     }
+}
+
+/// Refuses the folder of a version that gave its rules another meaning. The answers would change with no diff.
+pub fn check_meaning(record: Option<&ClusterRecord>, catalog: &Catalog) -> Result<()> {
+    let is_of_0_2 = record.is_some_and(|record| (OLDEST_FORMAT + 1..FORMAT_7).contains(&record.format));
+    for revision in catalog.all_revisions().filter(|_| is_of_0_2) {
+        if let Err(errors) = revision.network.definition.check_as_in_0_2() {
+            bail!(
+                "the cluster has run these atoms as the test, and this version would read the relation. Start version 0.2.0 \
+                 again, `apply` rules in which the relation has another name, wait for the retention, and then upgrade\n\n{errors}"
+            );
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -14,6 +14,7 @@ mod inside;
 mod limits;
 mod logging;
 mod model;
+mod names;
 mod offline;
 mod previews;
 mod producers;

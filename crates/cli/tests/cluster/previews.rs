@@ -127,3 +127,28 @@ fn it_says_what_would_break_or_run_away_and_nothing_does() {
     assert!(queries().iter().all(|(name, _)| tenant.answer(name, &written).unwrap().cut_info.revision == 1));
     assert!(tenant.preview(&Default::default()).unwrap_err().to_string().contains("operator"));
 }
+
+#[test]
+fn the_queries_that_would_not_change_count_towards_the_quota() {
+    let mut cluster = Cluster::prepare();
+    append(
+        &cluster,
+        "network.toml",
+        "[views.edge]\nfrom = 'cloud.edge'\ntenant_column = 'tenant'\n[quotas.acme]\nrows = 1000",
+    );
+    cluster.up(&[]);
+    let tenant = cluster.client("tenant:acme", &GATEWAYS);
+    let large = ".decl answer(n: number) .output answer answer(range(0, 700)) :- edge(_, _, _).";
+    tenant.add_query("large", large).unwrap();
+    tenant.add_query("far", &rules("far")).unwrap();
+    let edge = serde_json::from_value(json!({"insert": {"edge": [["acme", 1, 2]]}})).unwrap();
+    let written =
+        [("cloud".to_owned(), cluster.client("source:cloud", &GATEWAYS).write("cloud", edge).unwrap())].into();
+    tenant.answer("far", &written).unwrap();
+
+    append(&cluster, "far.dl", "far(\"acme\", 0, range(0, 500)).");
+    let (previewed, said) = preview(&cluster, &["apply", "network.toml"]);
+    assert_eq!(previewed["broken"][0]["query"], "far", "{said}");
+    printed(&mut cluster.command(&["apply", "network.toml"]));
+    assert!(tenant.answer("far", &written).is_err() && tenant.answer("large", &written).is_ok());
+}

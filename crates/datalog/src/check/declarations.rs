@@ -176,6 +176,11 @@ impl<'t, 'v> Declarations<'t, 'v> {
         None
     }
 
+    /// Whether there is a declared relation or a view of this name.
+    pub fn has(&self, name: &str) -> bool {
+        self.ids.contains_key(name) || matches!(self.role, Role::Query(views) if views(name).is_some())
+    }
+
     /// As [`Declarations::relation`], but not a view.
     pub fn own_relation(&mut self, name: Name<'t>, report: &mut Report) -> Option<RelationId> {
         let id = self.relation(name, report)?;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Aggregate, Atom, Expression, Form, Literal, declarations::Declarations};
 use crate::{
+    ambiguity,
     limits::{Budget, Limits},
     plan::{Constant, RelationId, Test, Variable},
     problem::{Problem, Report, Span, counted},
@@ -125,18 +126,34 @@ impl<'t> Expander<'_, 't, '_> {
         self.report.add(problem);
     }
 
+    /// The test that an atom stands for, unless a relation has its name. See [`ambiguity`].
+    fn test_of(&self, atom: &syntax::Atom<'t>) -> Result<Option<Test>, Problem> {
+        match syntax::test_named(atom.relation.text) {
+            Some(Test::CidrContains) if !self.declarations.has(atom.relation.text) => Ok(Some(Test::CidrContains)),
+            Some(Test::CidrContains) if self.declarations.role.is_query() => Err(ambiguity::problem(atom.relation)),
+            _ => Ok(None),
+        }
+    }
+
+    fn test(&mut self, test: Test, sides: &[syntax::Expression<'t>; 2], negated: bool) -> Result<Literal, Problem> {
+        let sides = [self.expression(&sides[0])?, self.expression(&sides[1])?];
+        Ok(if negated { opposite(test, sides) } else { Literal::Test(test, sides) })
+    }
+
     fn conjunction(&mut self, conditions: &Conjunction<'_, 't>) -> Result<(), Problem> {
         for &(condition, negated) in conditions {
             let literal = match condition {
+                Condition::Atom(atom) if let Some(test) = self.test_of(atom)? => {
+                    let sides = atom.arguments[..].try_into();
+                    let sides = sides.map_err(|_| syntax::wrong_arguments(atom.relation, atom.span))?;
+                    self.test(test, sides, negated)?
+                }
                 Condition::Atom(atom) => {
                     let relation = self.declarations.relation(atom.relation, self.report);
                     let atom = self.atom(atom, relation, negated)?;
                     if negated { Literal::Absent(atom) } else { Literal::Present(atom) }
                 }
-                Condition::Test(test, sides) => {
-                    let sides = [self.expression(&sides[0])?, self.expression(&sides[1])?];
-                    if negated { opposite(*test, sides) } else { Literal::Test(*test, sides) }
-                }
+                Condition::Test(test, sides) => self.test(*test, sides, negated)?,
                 Condition::Truth(truth, _) if *truth != negated => continue,
                 Condition::Truth(_, span) => {
                     let zero = || Expression::new(Form::Constant(Constant::Number(0)), *span);

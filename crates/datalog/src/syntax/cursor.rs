@@ -24,6 +24,8 @@ pub(super) struct Parser<'t> {
     nesting: usize,
     /// The depth of the deepest expression in the aggregate that is being read.
     pub deepest: usize,
+    /// See [`Text::tests`](super::Text::tests).
+    pub tests: Vec<Name<'t>>,
 }
 
 impl<'t> Parser<'t> {
@@ -42,7 +44,7 @@ impl<'t> Parser<'t> {
                 _ => {}
             }
         }
-        Parser { text, tokens, closers, at: 0, limits, nesting: 0, deepest: 0 }
+        Parser { text, tokens, closers, at: 0, limits, nesting: 0, deepest: 0, tests: Vec::new() }
     }
 
     pub fn token(&self, index: usize) -> Token<'t> {

@@ -44,6 +44,8 @@ pub(crate) struct Text<'t> {
     pub relations: Vec<Declaration<'t>>,
     pub transfers: Vec<(Name<'t>, Transfer)>,
     pub rules: Vec<Rule<'t>>,
+    /// Each place at which a body has the name of a test.
+    pub tests: Vec<Name<'t>>,
     /// Names in declarations that could not be read. That they are unknown is not worth a second error.
     pub damaged: BTreeSet<&'t str>,
 }
@@ -153,4 +155,19 @@ pub(crate) fn primitive(name: &str) -> Option<Type> {
         "number" => Some(Type::Number),
         _ => None,
     }
+}
+
+/// The test that is written as an atom of this name.
+pub(crate) fn test_named(name: &str) -> Option<Test> {
+    match name {
+        "contains" => Some(Test::Contains),
+        "match" => Some(Test::Matches),
+        "cidr_contains" => Some(Test::CidrContains),
+        _ => None,
+    }
+}
+
+/// The error for such a test with other than two arguments.
+pub(crate) fn wrong_arguments(test: Name<'_>, atom: Span) -> Problem {
+    Problem::new(atom, format!("`{}` takes 2 arguments", test.text))
 }

@@ -4,7 +4,9 @@ use super::{
     Atom, Condition, Formula, Rule,
     cursor::{Parsed, Parser},
     expressions::binary_operator,
+    test_named,
     tokens::Kind,
+    wrong_arguments,
 };
 use crate::{plan::Test, problem::Problem};
 
@@ -64,13 +66,13 @@ impl<'t> Parser<'t> {
         }
         if first.kind == Kind::Name && self.token(self.at + 1).text == "(" && !self.is_operand(self.at + 1) {
             let atom = self.atom()?;
-            let test = match first.text {
-                "contains" => Test::Contains,
-                "match" => Test::Matches,
-                "cidr_contains" => Test::CidrContains,
-                _ => return Ok(Condition::Atom(atom)),
-            };
-            let wrong = |_| Problem::new(atom.span, format!("`{}` takes 2 arguments", first.text));
+            let Some(test) = test_named(first.text) else { return Ok(Condition::Atom(atom)) };
+            self.tests.push(atom.relation);
+            // Whether this one is a test depends on what is declared.
+            if test == Test::CidrContains {
+                return Ok(Condition::Atom(atom));
+            }
+            let wrong = |_| wrong_arguments(atom.relation, atom.span);
             return Ok(Condition::Test(test, atom.arguments.try_into().map_err(wrong)?));
         }
         let left = self.expression()?;

@@ -35,6 +35,7 @@ impl<'t> Parser<'t> {
                 }
             }
         }
+        text.tests.append(&mut self.tests);
     }
 
     /// Whether the next tokens are a `.` and the name of a directive. `a(1).input(2).` is two facts.

@@ -1,9 +1,9 @@
-//! From the views' differences to those of the answers. A query is evaluated only if its tenant's rows of its views differ.
+//! From the views' differences to those of the answers. A tenant is evaluated only if its rows of some query's views differ.
+//! All of its queries are then, as they share its quotas.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_api::{AnswerPreview, Change, Preview};
-use cutwater_datalog::QueryId;
 use cutwater_engine::{Outcome, PublicView, Tenant};
 use cutwater_protocol::log::RegisteredQuery;
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Tally, Value};
@@ -77,10 +77,11 @@ pub(super) async fn compare(
         relations.rows(lost).for_each(|rows| tally.subtract_all(rows));
         views.differences.insert(id, Shares::new(old, Vec::from_iter((!tally.is_empty()).then(|| tally.to_changes()))));
     }
-    let differs = |query: &&RegisteredQuery| {
+    let differs = |query: &RegisteredQuery| {
         query.known.views.iter().any(|view| !views.differences[view].of(&query.tenant).is_empty())
     };
-    let affected = Vec::from_iter(queries.iter().filter(differs));
+    let tenants = queries.chunk_by(|a, b| a.tenant == b.tenant);
+    let affected = Vec::from_iter(tenants.filter(|own| own.iter().any(differs)).flatten());
     for id in views_of(affected.iter().copied()) {
         let view = &present.views[&id];
         relations.load(cluster, &view.from).await;
@@ -113,9 +114,13 @@ impl Views {
         let (name, read) = (&queries[0].tenant, views_of(queries.iter().copied()));
         let mut tenant = Tenant::with_parallelism(budget(present, name), one_thread());
         self.public.iter().filter(|(id, _)| read.contains(id)).for_each(|(id, rows)| tenant.share(id.0, rows));
-        for (place, query) in queries.iter().enumerate() {
-            let (plan, views) = present.compile_query(&query.text, name == Shard::OPERATOR).expect("a live query");
-            tenant.restore(QueryId(place as u64), &plan, &Vec::from_iter(views.iter().map(|view| view.0)));
+        // An evaluator takes them by their ids, which decides the one that is ended for a quota.
+        let places = BTreeMap::from_iter(queries.iter().enumerate().map(|(place, query)| (query.known.id, place)));
+        for (&id, &place) in &places {
+            // One that no longer compiles is ended by its evaluator, whatever is applied.
+            if let Ok((plan, views)) = present.compile_query(&queries[place].text, name == Shard::OPERATOR) {
+                tenant.restore(id, &plan, &Vec::from_iter(views.iter().map(|view| view.0)));
+            }
         }
         let commit = |tenant: &mut Tenant, version, changes: &BTreeMap<ViewId, Shares>| {
             for id in read.iter().filter(|id| !self.public.contains_key(id)) {
@@ -128,7 +133,9 @@ impl Views {
         outcomes.retain(|(_, outcome)| matches!(outcome, Outcome::Failed(_)));
         tenant.set_budget(budget(next, name));
         outcomes.extend(commit(&mut tenant, AFTER, &self.differences));
-        outcomes.into_iter().map(|(query, outcome)| (query.0 as usize, outcome)).collect()
+        let mut outcomes = Vec::from_iter(outcomes.into_iter().map(|(query, outcome)| (places[&query], outcome)));
+        outcomes.sort_by_key(|&(place, _)| place);
+        outcomes
     }
 }
 

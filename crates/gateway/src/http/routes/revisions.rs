@@ -111,7 +111,7 @@ fn bad_body(error: serde_json::Error) -> Refusal {
 
 fn check(text: &NetworkText) -> Result<Network, HttpError> {
     let files = text.files.iter().map(|(path, text)| (path.as_str(), text.as_str()));
-    Network::check(&Definition::new(&text.network, files)).map_err(HttpError::bad_network)
+    Network::check_new(&Definition::new(&text.network, files)).map_err(HttpError::bad_network)
 }
 
 /// Ask how far an applied network has come

@@ -1,0 +1,61 @@
+//! Atoms that could mean a built-in test, or a relation of the same name.
+//!
+//! New rules are refused if they have one. But earlier versions took them, and what a cluster has stored must not change its
+//! answers without a diff. So they still compile: `contains` and `match` as the tests that they always were, and a program's
+//! `cidr_contains` as its relation, which it was before there was such a test. A query with that atom does not compile, as
+//! nothing says which version it was written for.
+
+use crate::{
+    Diagnostics, File,
+    limits::{self, Limits},
+    problem::{Problem, Report},
+    syntax::{self, Name, Text},
+};
+
+/// The one name that has been a relation's in one version and a test's in another.
+const CIDR_CONTAINS: &str = "cidr_contains";
+
+/// Whether a relation of this name cannot be used in a body.
+pub fn is_test(name: &str) -> bool {
+    syntax::test_named(name).is_some()
+}
+
+/// Refuses a program with an ambiguous atom.
+pub fn check_program(files: &[File]) -> Result<(), Diagnostics> {
+    check(files, &limits::PROGRAM, is_declared)
+}
+
+/// Refuses a query with an ambiguous atom.
+pub fn check_query(text: &str, is_view: impl Fn(&str) -> bool) -> Result<(), Diagnostics> {
+    check(&[File::new("query", text)], &limits::QUERY, |text, name| is_declared(text, name) || is_view(name))
+}
+
+/// Refuses a program that version 0.2.0 gave another meaning than this one does.
+pub fn check_as_in_0_2(files: &[File]) -> Result<(), Diagnostics> {
+    check(files, &limits::PROGRAM, |text, name| name == CIDR_CONTAINS && is_declared(text, name))
+}
+
+fn check(
+    files: &[File],
+    limits: &'static Limits,
+    is_relation: impl Fn(&Text<'_>, &str) -> bool,
+) -> Result<(), Diagnostics> {
+    // Whatever else is wrong is for the compiler to say.
+    let (mut text, mut report) = (syntax::parse(files, limits, &mut Report::default()), Report::default());
+    let mut tests = std::mem::take(&mut text.tests);
+    tests.sort_by_key(|test| test.text);
+    for uses in tests.chunk_by(|a, b| a.text == b.text).filter(|uses| is_relation(&text, uses[0].text)) {
+        uses.iter().for_each(|&test| report.add(problem(test)));
+    }
+    if report.is_empty() { Ok(()) } else { Err(report.diagnostics(files)) }
+}
+
+fn is_declared(text: &Text<'_>, name: &str) -> bool {
+    text.relations.iter().flat_map(|declaration| &declaration.names).any(|declared| declared.text == name)
+}
+
+pub(crate) fn problem(test: Name<'_>) -> Problem {
+    Problem::new(test.span, format!("`{}` is a built-in test, and also the name of a relation", test.text))
+        .label("this could mean either")
+        .help("give the relation or the view another name; a program's input may have another than its source gives it")
+}
