@@ -214,3 +214,8 @@ def test_a_relation_is_replaced_in_parts_that_appear_at_one_cut(demo):
 
     cleared = producer.write(clear=["route"])
     assert acme.answer("alarms", at_least={"infra": cleared}).rows == NOTHING
+
+
+def test_two_names_in_one_are_refused_as_their_events_would_be_empty():
+    with pytest.raises(ValueError, match="comma"):
+        next(Client("http://127.0.0.1:1", "token", timeout=0).watch("a,b"))

@@ -1,5 +1,6 @@
 /** Writing, querying and watching. */
 
+import { latestWrite } from "./delivery.js";
 import {
   type Answer,
   type Explanation,
@@ -11,7 +12,7 @@ import {
   type WatchEvent,
 } from "./documents.js";
 import { type Problem, Refused } from "./errors.js";
-import { Gateways, segment, type Token } from "./gateways.js";
+import { type Call, Gateways, ignore, segment, type Token } from "./gateways.js";
 import { stringifyValue } from "./json.js";
 import { Producer, type ProducerOptions } from "./producer.js";
 import { readEvents } from "./sse.js";
@@ -63,7 +64,8 @@ export interface WhyOptions extends CallOptions {
 /** One subject's connection to one cluster. */
 export class Client {
   readonly #gateways: Gateways;
-  readonly #senders = new Set<Promise<void>>();
+  /** Closes each producer that has something queued, or a failure that nobody has heard of. */
+  readonly #unfinished = new Set<() => Promise<void>>();
 
   /** `token` may be a function that gives a fresh one. It is called for each request. */
   constructor(gateways: string | readonly string[], token: Token, options: ClientOptions = {}) {
@@ -71,28 +73,32 @@ export class Client {
     this.#gateways = new Gateways(urls, token, options.timeoutMs ?? 60_000, options.fetch ?? fetch);
   }
 
-  /** Lets its producers finish what they are sending. Then all other calls and watches reject. */
+  /**
+   * Waits until all that its producers were given is written. Then all other calls and watches reject.
+   *
+   * If that takes an outage of `timeoutMs`, it gives up and rejects with `Unavailable`. It also rejects with the failure
+   * that has stopped a producer, if no other call has.
+   */
   async close(): Promise<void> {
-    await Promise.all(this.#senders);
+    const outcomes = await Promise.allSettled(Array.from(this.#unfinished, (close) => close()));
     this.#gateways.close();
+    for (const outcome of outcomes) if (outcome.status === "rejected") throw outcome.reason;
   }
 
   /** A writer to a source. */
   producer(source: string, options: ProducerOptions = {}): Producer {
-    return new Producer(this.#gateways, this.#senders, source, options);
+    return new Producer(this.#gateways, this.#unfinished, source, options);
   }
 
   /** Where the producer of this name left off, if it has written. */
   async latestWrite(source: string, producer: string, { signal }: CallOptions = {}): Promise<LatestWrite | undefined> {
-    const path = `sources/${segment(source)}/producers/${segment(producer)}`;
-    const text = await this.#gateways.send({ method: "GET", path, signal }).catch(ignore("unknown_producer"));
-    return text === undefined ? undefined : (JSON.parse(text) as LatestWrite);
+    return latestWrite(this.#gateways, source, producer, { signal });
   }
 
   /** Registers a query. It is no error if the same one exists. */
   async addQuery(name: string, rules: string, { signal }: CallOptions = {}): Promise<void> {
     const body = { type: "text/plain", text: rules };
-    await this.#gateways.send({ method: "PUT", path: `queries/${segment(name)}`, body, signal });
+    await this.#changeQuery({ method: "PUT", path: `queries/${segment(name)}`, body, signal });
   }
 
   /** The rules of each query, by its name. */
@@ -104,7 +110,7 @@ export class Client {
   /** Deletes a query. It is no error if there is none, as an attempt whose answer was lost may have deleted it. */
   async removeQuery(name: string, { signal }: CallOptions = {}): Promise<void> {
     const path = `queries/${segment(name)}`;
-    await this.#gateways.send({ method: "DELETE", path, signal }).catch(ignore("unknown_query"));
+    await this.#changeQuery({ method: "DELETE", path, signal }).catch(ignore("unknown_query"));
   }
 
   /** A query's answer. It is no older than any that was served before. */
@@ -130,6 +136,9 @@ export class Client {
     options: WatchOptions = {},
   ): AsyncGenerator<WatchEvent<Query>, never> {
     const names = typeof queries === "string" ? [queries] : queries;
+    if (names.some((name) => name.includes(","))) {
+      throw new RangeError('a name has no comma; give each by itself, as in watch(["a", "b"])');
+    }
     const fixed = { queries: names.join(), progress_ms: String(options.progressMs ?? 1000) };
     for (let after = options.after; ;) {
       const path = `watch?${new URLSearchParams({ ...fixed, ...(after ? { after } : snapshotParameters(options)) })}`;
@@ -150,18 +159,22 @@ export class Client {
   /** Has the cluster keep a cursor good beyond the retention. Call it once the event is applied. */
   async acknowledge(queries: string | readonly string[], cursor: string, { signal }: CallOptions = {}): Promise<void> {
     const body = { type: "application/json", text: JSON.stringify({ queries: [queries].flat(), cursor }) };
-    await this.#gateways.send({ method: "POST", path: "acks", body, signal });
+    await this.#gateways.change({ method: "POST", path: "acks", body, signal });
+  }
+
+  /** All attempts carry the version that the name had before the first, so none can undo a later request. */
+  async #changeQuery(call: Call): Promise<void> {
+    for (;;) {
+      const asking = this.#gateways.send({ method: "GET", path: `${call.path}/version`, signal: call.signal });
+      // A cluster has no versions before format 7.
+      const known = await asking.catch(ignore("unknown_path"));
+      const path = known ? `${call.path}?version=${(JSON.parse(known) as { version: string }).version}` : call.path;
+      if (await this.#gateways.change({ ...call, path }).then(() => true, ignore("version_conflict"))) return;
+    }
   }
 }
 
 function snapshotParameters({ atLeast = {}, stale }: SnapshotOptions): Record<string, string> {
   const positions = Object.entries(atLeast).map(([source, position]) => `${source}:${position}`);
   return { ...(stale && { stale: "ok" }), ...(positions.length > 0 && { at_least: positions.join() }) };
-}
-
-/** For `catch`: takes one kind of refusal for no answer. */
-function ignore(code: string): (error: unknown) => undefined {
-  return (error) => {
-    if (!(error instanceof Refused && error.code === code)) throw error;
-  };
 }

@@ -1,5 +1,7 @@
 /** The ways in which a call fails. */
 
+import type { Receipt } from "./producer.js";
+
 /** A call has failed. */
 export class CutwaterError extends Error {
   override name = "CutwaterError";
@@ -48,14 +50,34 @@ export class Refused extends CutwaterError {
 /** A transaction was not written, as its producer has stopped at an earlier one. */
 export class Aborted extends CutwaterError {
   override name = "Aborted";
-  declare readonly cause: Refused;
+  declare readonly cause: Refused | InDoubt;
 
-  constructor(cause: Refused) {
-    super(`an earlier transaction of this producer was refused: ${cause.message}`, { cause });
+  constructor(cause: Refused | InDoubt) {
+    super(`its producer has stopped: ${cause.message}`, { cause });
   }
 }
 
-/** No gateway gave an answer in time. The call may have taken effect all the same, and can be repeated. */
+/** No gateway gave an answer in time. The call may have taken effect all the same, or may yet. */
 export class Unavailable extends CutwaterError {
   override name = "Unavailable";
+  /** From a `write`: its transaction is still being tried, and this says what becomes of it. */
+  receipt: Receipt | undefined;
+}
+
+/** A transaction may be in the log, and its producer can no longer tell. The message says how to find out. */
+export class InDoubt extends CutwaterError {
+  override name = "InDoubt";
+}
+
+/** A `write` equals one that was `Unavailable`, and it matters whether it is a retry. The call wrote nothing. */
+export class Ambiguous extends CutwaterError {
+  override name = "Ambiguous";
+
+  /** The receipt is that of the earlier write. */
+  constructor(readonly receipt: Receipt) {
+    super(
+      "an equal write was Unavailable and was written, and may have been undone since; " +
+        "if this is its retry, call `receipt.position()`, and if not, call that and then write again",
+    );
+  }
 }

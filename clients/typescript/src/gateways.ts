@@ -2,7 +2,7 @@
  * Getting an answer from one of several gateways.
  *
  * Every request of the interface can be repeated. So one whose outcome is unknown goes to another gateway, until one
- * answers or the time is up.
+ * answers or the time is up. While such an attempt is *in doubt*, the refusal of another is not the outcome.
  */
 
 import { CutwaterError, type Problem, Refused, Unavailable } from "./errors.js";
@@ -15,7 +15,9 @@ const BODY_BYTES_PER_MS = 500;
 /** A live stream carries something at least every 5 s. */
 const SILENCE_TIMEOUT_MS = 7000;
 /** Pauses are random, so that the clients of a gateway that has died do not all come to the next at once. */
-const MAX_PAUSE_MS = 250;
+export const MAX_PAUSE_MS = 250;
+/** The refusals that the registry itself gives, knowing of all attempts that have taken effect. */
+const VERDICTS = ["cursor_gone", "query_conflict", "too_many_queries", "unknown_query"];
 
 export type Token = string | (() => string | Promise<string>);
 
@@ -25,7 +27,13 @@ export interface Call {
   path: string;
   body?: { type: string; text: string };
   signal?: AbortSignal | undefined;
+  /** For how long it is repeated, if not for the client's timeout. */
+  timeoutMs?: number;
+  /** Counts the attempts that may have taken effect, or may yet. */
+  doubt?: { attempts: number };
 }
+
+class Redirected extends Error {}
 
 /** One request to one gateway. It is aborted when it is over, whatever the reason. */
 class Attempt extends AbortController {
@@ -62,21 +70,25 @@ class Attempt extends AbortController {
 export class Gateways {
   readonly #health: Health;
   readonly #token: Token;
-  readonly #timeoutMs: number;
+  readonly timeoutMs: number;
   readonly #fetch: typeof fetch;
   #isClosed = false;
 
   constructor(urls: readonly string[], token: Token, timeoutMs: number, fetcher: typeof fetch) {
     // A browser's `fetch` must not be called as a method.
     this.#fetch = (url, options) => fetcher(url, options);
-    this.#health = new Health(urls, this.#fetch);
+    this.#health = new Health(urls, this.#fetch, () => this.#authorization());
     this.#token = token;
-    this.#timeoutMs = timeoutMs;
+    this.timeoutMs = timeoutMs;
   }
 
   close(): void {
     this.#isClosed = true;
-    this.#health.abortAll();
+    this.#health.close();
+  }
+
+  throwIfClosed(): void {
+    if (this.#isClosed) throw new CutwaterError("the client is closed");
   }
 
   /** The body of a good response. */
@@ -86,6 +98,17 @@ export class Gateways {
       attempt.abort();
       return text;
     });
+  }
+
+  /** Sends a request that changes the registry, and rejects with `Refused` only if no attempt has. */
+  async change(call: Call): Promise<void> {
+    const doubt = { attempts: 0 };
+    try {
+      await this.send({ ...call, doubt });
+    } catch (cause) {
+      if (!(cause instanceof Refused) || doubt.attempts === 0 || VERDICTS.includes(cause.code)) throw cause;
+      throw new Unavailable(`an attempt may have taken effect, and the next was refused: ${cause.message}`, { cause });
+    }
   }
 
   /** The body of a good response, as it comes. If that ends or breaks off, the gateway has failed. */
@@ -107,7 +130,7 @@ export class Gateways {
     const began = performance.now();
     let location = "";
     for (let attempts = 1; ; attempts++) {
-      const authorization = `Bearer ${(typeof this.#token === "string" ? this.#token : await this.#token()).trim()}`;
+      const authorization = await this.#authorization();
       const headers = new Headers({ authorization, ...(call.body && { "content-type": call.body.type }) });
       this.#throwIfCancelled(call);
       const attempt = new Attempt(call.signal);
@@ -122,6 +145,8 @@ export class Gateways {
         return await accept(response, attempt, gateway);
       } catch (error) {
         attempt.abort();
+        if (call.doubt && !(error instanceof Refused || error instanceof Redirected || foundNobody(error)))
+          call.doubt.attempts++;
         this.#throwIfCancelled(call);
         if (error instanceof Refused) throw error;
         const reason = `${gateway.url}: ${describe(error)}`;
@@ -129,12 +154,16 @@ export class Gateways {
         const isRedirected = this.#health.follow(location);
         if (!isRedirected) this.#health.noteFailure(gateway);
         if (attempts < this.#health.count + Number(isRedirected)) continue;
-        if (performance.now() - began >= this.#timeoutMs) {
+        if (performance.now() - began >= (call.timeoutMs ?? this.timeoutMs)) {
           throw new Unavailable(`no gateway served the request (${reason}); is the cluster up?`, { cause: error });
         }
         await pause();
       }
     }
+  }
+
+  async #authorization(): Promise<string> {
+    return `Bearer ${(typeof this.#token === "string" ? this.#token : await this.#token()).trim()}`;
   }
 
   #request(url: string, call: Call, headers: Headers, attempt: Attempt): Promise<Response> {
@@ -145,8 +174,15 @@ export class Gateways {
 
   #throwIfCancelled(call: Call): void {
     call.signal?.throwIfAborted();
-    if (this.#isClosed) throw new CutwaterError("the client is closed");
+    this.throwIfClosed();
   }
+}
+
+/** For `catch`: takes one kind of refusal for no answer. */
+export function ignore(code: string): (error: unknown) => undefined {
+  return (error) => {
+    if (!(error instanceof Refused && error.code === code)) throw error;
+  };
 }
 
 /** A name as one step of a path. */
@@ -163,7 +199,7 @@ function pause(): Promise<void> {
 async function failure(response: Response, attempt: Attempt): Promise<Error> {
   const { status, url } = response;
   const text = await attempt.text(response);
-  if (status === 307 || response.type === "opaqueredirect") return new Error("it is slow, or far from here");
+  if (status === 307 || response.type === "opaqueredirect") return new Redirected("it is slow, or far from here");
   const problem: Problem =
     response.headers.get("content-type") === "application/problem+json"
       ? (JSON.parse(text) as Problem)
@@ -177,6 +213,14 @@ function describe(error: unknown): string {
 }
 
 function isUntrusted(error: unknown): boolean {
-  const code = (error as { cause?: { code?: unknown } } | undefined)?.cause?.code;
-  return /CERT|UNABLE_TO_VERIFY/.test(String(code));
+  return /CERT|UNABLE_TO_VERIFY/.test(codeOf(error));
+}
+
+/** Whether no connection was made. A browser does not say. */
+function foundNobody(error: unknown): boolean {
+  return /ECONNREFUSED|ENOTFOUND|CONNECT_TIMEOUT/.test(codeOf(error));
+}
+
+function codeOf(error: unknown): string {
+  return String((error as { cause?: { code?: unknown } } | undefined)?.cause?.code);
 }

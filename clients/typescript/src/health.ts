@@ -7,10 +7,12 @@
  * then sent again there. Each move doubles the lead that the next one needs, so the client cannot flap.
  *
  * A client learns of the other gateways from its own, unless it reaches that by another name, as through a proxy.
- * It asks again when a check shows that a gateway has moved, and now and then while it is in use.
+ * It asks again when a check shows that a gateway has moved, and now and then while it is in use. An idle client checks
+ * too, less often, or all the gateways that it knows might be gone before its next request.
  */
 
 const CHECK_INTERVAL_MS = 250;
+const IDLE_CHECK_INTERVAL_MS = 2000;
 /** By how much an answer must be late, and another gateway's ahead of it. */
 const MARGIN_MS = 40;
 const MAX_MARGIN_MS = 64 * MARGIN_MS;
@@ -42,7 +44,11 @@ export class Health {
   #gateways: Gateway[];
   readonly #fetch: typeof fetch;
   #current: Gateway;
+  readonly #authorize: () => Promise<string>;
   #isMonitoring = false;
+  #isClosed = false;
+  /** Whether the cluster has ever listed a gateway by the name that the client reaches it under. */
+  #isDirect = false;
   /** That of the latest request that went well, to learn of the others with. */
   #authorization: string | undefined;
   /** When the list was asked for, unless that has failed, and how many moves of gateways it has. */
@@ -51,7 +57,7 @@ export class Health {
   #movedAt = -Infinity;
   #marginMs = MARGIN_MS;
 
-  constructor(urls: readonly string[], fetcher: typeof fetch) {
+  constructor(urls: readonly string[], fetcher: typeof fetch, authorize: () => Promise<string>) {
     this.#gateways = urls.map((url) => new Gateway(url.replace(/\/+$/, "")));
     if (!this.#gateways[0] || !urls.every((url) => /^https?:\/\//.test(url))) {
       throw new TypeError("give the gateways' addresses, such as http://127.0.0.1:7400");
@@ -59,6 +65,8 @@ export class Health {
     this.#named = [...this.#gateways];
     this.#current = this.#gateways[0];
     this.#fetch = fetcher;
+    this.#authorize = authorize;
+    void Health.#monitorWhileIdle(new WeakRef(this));
   }
 
   get count(): number {
@@ -74,7 +82,8 @@ export class Health {
     return gateway;
   }
 
-  abortAll(): void {
+  close(): void {
+    this.#isClosed = true;
     for (const gateway of this.#gateways) gateway.attempts.forEach((attempt) => attempt.abort());
   }
 
@@ -105,7 +114,8 @@ export class Health {
       const answer = await this.#get(`${own.url}/v1/gateways`, { authorization }, ROUND_TRIPS * CHECK_TIMEOUT_MS);
       const listed = JSON.parse(answer.text) as { url: string; zone: string | null }[];
       this.#movesKnown = answer.moves;
-      if (!listed.some(({ url }) => url === own.url)) return;
+      this.#isDirect ||= listed.some(({ url }) => url === own.url);
+      if (!this.#isDirect) return;
       // The address of one that has gone may be another's by now, and gets no token.
       const stays = (known: Gateway) => this.#named.includes(known) || listed.some(({ url }) => url === known.url);
       this.#gateways = this.#gateways.filter((known) => stays(known) || known.attempts.size > 0);
@@ -115,6 +125,8 @@ export class Health {
         else this.#gateways.push(Object.assign(new Gateway(url), { zone }));
       }
     } catch {
+      // The token may have expired.
+      this.#authorization = undefined;
       this.#learnedAt = -Infinity;
     }
   }
@@ -130,6 +142,31 @@ export class Health {
       if (this.count > 1) await Promise.all(checked.map((gateway) => this.#check(gateway)));
     }
     this.#isMonitoring = false;
+  }
+
+  /** It ends once its client is closed or forgotten, and keeps no program from ending. */
+  static async #monitorWhileIdle(weak: WeakRef<Health>): Promise<void> {
+    const check = (health?: Health) => health && !health.#isClosed && health.#checkIfIdle().then(() => true);
+    do await new Promise((resolve) => unref(setTimeout(resolve, IDLE_CHECK_INTERVAL_MS)));
+    while (await check(weak.deref()));
+  }
+
+  /** Goes from gateway to gateway until one is ready, and so has told of any moves. */
+  async #checkIfIdle(): Promise<void> {
+    for (let left = this.count; left > 0 && !this.#isClosed && !(this.#isMonitoring && this.count > 1); left--) {
+      const own = this.#current;
+      if (await this.#askIfReady(own, CHECK_TIMEOUT_MS).catch(() => false)) {
+        if (this.#learnedAt === -Infinity) await this.#learnAnew(own);
+        return;
+      }
+      this.noteFailure(own);
+    }
+  }
+
+  async #learnAnew(own: Gateway): Promise<void> {
+    this.#learnedAt = -Infinity;
+    const authorization = this.#authorization ?? (await this.#authorize().catch(() => undefined));
+    if (authorization) await this.learn(own, authorization);
   }
 
   async #check(own: Gateway): Promise<void> {
@@ -165,10 +202,7 @@ export class Health {
     const began = performance.now();
     const headers = ++gateway.checks % CHECKS_PER_CONNECTION ? {} : { connection: "close" };
     const { moves } = await this.#get(`${gateway.url}/readyz`, headers, timeoutMs);
-    if (gateway === this.#current && moves > this.#movesKnown && this.#authorization) {
-      this.#learnedAt = -Infinity;
-      void this.learn(gateway, this.#authorization);
-    }
+    if (gateway === this.#current && moves > this.#movesKnown) void this.#learnAnew(gateway);
     gateway.roundTripMs = Math.min(performance.now() - began, gateway.roundTripMs ?? Infinity);
     return gateway;
   }
@@ -186,6 +220,11 @@ export const FETCH_OPTIONS = { redirect: "manual", cache: "no-store" } as const;
 
 export function sleep(ms: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, ms));
+}
+
+/** Has a timer not keep Node running. A browser's has no such method. */
+export function unref(timer: unknown): void {
+  (timer as { unref?: () => void }).unref?.();
 }
 
 /** The first that succeeds in time, if any. */

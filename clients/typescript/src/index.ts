@@ -15,6 +15,7 @@ export type {
   Value,
   WatchEvent,
 } from "./documents.js";
-export { Aborted, CutwaterError, Refused, Unavailable } from "./errors.js";
+export { Aborted, Ambiguous, CutwaterError, InDoubt, Refused, Unavailable } from "./errors.js";
 export type { RuleError } from "./errors.js";
-export type { Producer, ProducerOptions, Receipt, Rows, Transaction } from "./producer.js";
+export type { Rows, Transaction } from "./delivery.js";
+export type { Producer, ProducerOptions, Receipt } from "./producer.js";

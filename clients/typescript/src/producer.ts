@@ -1,36 +1,21 @@
 /**
  * Writing to a source: in order, exactly once, and in batches that form by themselves.
  *
- * A producer has one batch in flight, and the next is whatever has come up meanwhile. A batch whose outcome is unknown
- * is only ever sent again unchanged, with the same `seq`, so the cluster can tell that it is a retry.
+ * A producer has one batch in flight, and the next is whatever has come up meanwhile. It keeps trying through any
+ * outage, for as long as something is queued. Whoever waits for it hears of an outage that has lasted the timeout.
  */
 
-import type { Positions, Value } from "./documents.js";
-import { Aborted, Refused, Unavailable } from "./errors.js";
-import { type Gateways, segment } from "./gateways.js";
-import { stringifyValue } from "./json.js";
+import { Delivery, encode, type Encoded, type Outcome, type Transaction } from "./delivery.js";
+import { Aborted, Ambiguous, InDoubt, Refused, Unavailable } from "./errors.js";
+import { type Gateways, MAX_PAUSE_MS } from "./gateways.js";
+import { unref } from "./health.js";
+import { undoers } from "./undoing.js";
 
 /** A batch is no larger, unless it is one transaction. Here and below, a character counts as a byte. */
 const BATCH_BYTES = 4 << 20;
 const DEFAULT_BUFFER_BYTES = 32 << 20;
 /** What a waiting transaction counts for, beyond its JSON. */
 const TRANSACTION_BYTES = 256;
-
-/** Rows by the name of their relation. */
-export type Rows<Column = Value> = Readonly<Record<string, Iterable<readonly Column[]>>>;
-
-/** Its changes apply in this order. */
-export interface Transaction {
-  /** Relations to empty. Only the net change flows on. */
-  clear?: readonly string[];
-  /** In a relation with a key, the other columns may be null. */
-  delete?: Rows<Value | null>;
-  insert?: Rows;
-  /** No cut holds the transaction without these positions of other sources. */
-  follows?: Positions;
-  /** That of a producer's latest transaction is kept, for `Client.latestWrite`. */
-  checkpoint?: string;
-}
 
 /** To be exact across its own crashes, a program gives a `name` that lasts, and the `seq` of its `latestWrite`. */
 export interface ProducerOptions {
@@ -42,16 +27,8 @@ export interface ProducerOptions {
 
 /** What becomes of a transaction that was sent. */
 export interface Receipt {
-  /** Waits until it is written. Rejects with `Refused`, `Aborted`, or `Unavailable`, after which it can be repeated. */
+  /** Waits until it is written. Rejects with `Refused`, `Aborted`, `InDoubt`, or `Unavailable`, after which wait again. */
   position(): Promise<number>;
-}
-
-/** A transaction as JSON. */
-interface Encoded {
-  /** The members that a transaction of a batch has. */
-  readonly changes: string;
-  readonly follows: string;
-  readonly checkpoint: string;
 }
 
 interface Entry extends Encoded {
@@ -63,6 +40,8 @@ interface Entry extends Encoded {
 }
 
 interface Waiter<T> {
+  /** When it began to wait. */
+  began: number;
   resolve(value: T): void;
   reject(reason: unknown): void;
 }
@@ -70,37 +49,44 @@ interface Waiter<T> {
 /**
  * Writes to one source, in the order of the calls, whether they are awaited or not.
  *
- * A transaction from `send` that is refused stops the producer: all before it are written, and none after it.
- * `Unavailable` drops nothing that was queued: it is tried again at the next call.
+ * A transaction from `send` that is refused stops the producer: all before it are written, and none after it. So does any
+ * that ends `InDoubt`. `Unavailable` drops nothing that was queued: it is tried until the client is closed.
  */
 export class Producer {
   readonly name: string;
+  readonly #isOnlyWriter: boolean;
   readonly #gateways: Gateways;
-  readonly #path: string;
-  /** The senders that run, of all the client's producers. */
-  readonly #senders: Set<Promise<void>>;
+  readonly #source: string;
+  /** The client's. It has `#close` while something is queued, or nobody has heard of the failure. */
+  readonly #unfinished: Set<() => Promise<void>>;
   #seq: number;
   #freeBytes: number;
   /** All that are queued and have no outcome yet. Their `seq`s are consecutive. */
   readonly #queue: Entry[] = [];
   /** Those that wait for room in the queue. */
   readonly #blocked: (Waiter<void> & { entry: Entry })[] = [];
-  /** How many at the front of the queue are in flight, or have an unknown outcome. */
-  #inFlight = 0;
-  /** How many a batch may have, while the cause of a refusal is sought. */
-  #maxBatch = Infinity;
-  /** The latest transactions, if their `write` has rejected with `Unavailable` and may be repeated. */
-  #abandoned: Entry[] = [];
-  #sender: Promise<void> | undefined;
+  /** That of the batch at the front of the queue, once it has been attempted. */
+  #delivery: Delivery | undefined;
+  /** By `seq`, those whose `write` has ended without their outcome, until a caller has that. */
+  readonly #unheard = new Map<number, Entry>();
+  /** Keeps later calls in their order, while it is open whether a `write` is new. */
+  #deciding: Promise<void> | undefined;
+  #isSending = false;
+  /** Since when all attempts have failed. */
+  #outageSince: number | undefined;
+  /** The `seq` of the latest transaction of whose outage a caller has been told. */
+  #toldUpTo = 0;
+  #retryTimer: ReturnType<typeof setTimeout> | undefined;
   /** Why it has stopped for good. */
-  #refusal: Refused | undefined;
+  #failure: Refused | InDoubt | undefined;
 
   /** See `Client.producer`. */
-  constructor(gateways: Gateways, senders: Set<Promise<void>>, source: string, options: ProducerOptions) {
+  constructor(gateways: Gateways, unfinished: Set<() => Promise<void>>, source: string, options: ProducerOptions) {
     this.name = options.name ?? `typescript-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
+    this.#isOnlyWriter = options.name === undefined;
     this.#gateways = gateways;
-    this.#senders = senders;
-    this.#path = `sources/${segment(source)}`;
+    this.#unfinished = unfinished;
+    this.#source = source;
     this.#seq = options.seq ?? 0;
     this.#freeBytes = options.bufferBytes ?? DEFAULT_BUFFER_BYTES;
   }
@@ -110,46 +96,99 @@ export class Producer {
     return this.#seq;
   }
 
-  /** Queues a transaction. It waits only while the buffer is full, and if it rejects, it has queued nothing. */
+  /** Queues a new transaction. It waits only while the buffer is full, and if it rejects, it has queued nothing. */
   async send(transaction: Transaction): Promise<Receipt> {
     const entry = { ...encode(transaction), stopsProducer: true, seq: 0, waiters: [] };
-    await this.#enqueue(entry);
-    return { position: () => this.#position(entry) };
+    while (this.#deciding) await this.#deciding;
+    await this.#enqueue(entry, performance.now());
+    return this.#receipt(entry);
   }
 
   /**
    * Sends a transaction, and waits for its position. If it is refused, the producer goes on without it.
    *
-   * After `Unavailable`, an equal `write` with no new transaction in between is the same one, and is applied once.
+   * After `Unavailable` it is still being tried: wait for the error's `receipt`. An equal call in its place gives the
+   * first one's position, if nothing has undone that since. If this producer has, it is a new transaction, and if
+   * another may have, it rejects with `Ambiguous`.
    */
   async write(transaction: Transaction): Promise<number> {
-    const encoded = encode(transaction);
-    const repeated = this.#abandoned.find((entry) => isEqual(entry, encoded));
-    const entry: Entry = repeated ?? { ...encoded, stopsProducer: false, seq: 0, waiters: [] };
-    if (repeated) this.#abandoned.splice(this.#abandoned.indexOf(repeated), 1);
-    else await this.#enqueue(entry);
+    const [fresh, began] = [{ ...encode(transaction), stopsProducer: false, seq: 0, waiters: [] }, performance.now()];
+    while (this.#deciding) await this.#deciding;
+    let entry: Entry = Array.from(this.#unheard.values()).find((other) => isEqual(other, fresh)) ?? fresh;
+    this.#unheard.delete(entry.seq);
     try {
-      return await this.#position(entry);
+      if (entry !== fresh) {
+        let decide = () => {};
+        this.#deciding = new Promise((resolve) => (decide = resolve));
+        try {
+          if (!(await this.#standsForItsEqual(entry, began))) entry = fresh;
+        } finally {
+          this.#deciding = undefined;
+          decide();
+        }
+      }
+      if (entry === fresh) await this.#enqueue(entry, began);
+      return await this.#position(entry, began);
     } catch (error) {
-      if (entry.outcome !== error) this.#abandoned.push(entry);
+      if (entry.seq > 0 && entry.outcome !== error) {
+        this.#unheard.set(entry.seq, entry);
+        if (error instanceof Unavailable) error.receipt = this.#receipt(entry);
+      }
       throw error;
     }
   }
 
-  /** Waits until all that was sent so far is written. Rejects with the refusal that has stopped the producer, if any. */
+  /** Waits until all that was sent so far is written. Rejects with the failure that has stopped the producer, if any. */
   async flush(): Promise<void> {
-    const last = this.#blocked.at(-1)?.entry ?? this.#queue.at(-1);
-    try {
-      if (last) await this.#position(last);
-    } catch (error) {
-      if (last?.outcome !== error) throw error;
-    }
-    if (this.#refusal) throw this.#refusal;
+    while (this.#deciding) await this.#deciding;
+    await this.#waitForAll(performance.now());
+    if (!this.#failure) return;
+    this.#unfinished.delete(this.#close);
+    throw this.#failure;
   }
 
-  #enqueue(entry: Entry): Promise<void> {
+  /** Flushes it, or gives up what is left and says why. */
+  readonly #close = async (): Promise<void> => {
+    try {
+      while (this.#unfinished.has(this.#close)) await this.flush();
+    } catch (cause) {
+      if (this.#queue.length === 0) throw cause;
+      const left = `the last ${this.#queue.length} transactions of ${this.name}, up to seq ${this.#seq}`;
+      const message = `closed, though ${left}, may not be written; latestWrite tells: ${String(cause)}`;
+      const doubt = new InDoubt(message);
+      // An attempt may be under way, and which transactions it has is not known here.
+      this.#settleFront(this.#queue.map(() => doubt));
+      this.#unfinished.delete(this.#close);
+      throw new Unavailable(message, { cause });
+    }
+  };
+
+  #receipt(entry: Entry): Receipt {
+    return { position: () => this.#position(entry, performance.now()) };
+  }
+
+  /** Whether an equal `write` has the outcome of this one, or is a new transaction. */
+  async #standsForItsEqual(earlier: Entry, began: number): Promise<boolean> {
+    await this.#waitForAll(began);
+    if (typeof earlier.outcome !== "number") return !(earlier.outcome instanceof Refused);
+    let isAmbiguous = false;
+    try {
+      for await (const { producer, seq } of undoers(this.#gateways, this.#source, earlier, earlier.outcome)) {
+        if (producer === this.name && !this.#unheard.has(seq ?? 0)) return false;
+        isAmbiguous = true;
+      }
+    } catch (error) {
+      if (!(error instanceof Refused)) throw error;
+      isAmbiguous = true;
+    }
+    if (isAmbiguous) throw new Ambiguous(this.#receipt(earlier));
+    return true;
+  }
+
+  #enqueue(entry: Entry, began: number): Promise<void> {
     return new Promise((resolve, reject) => {
-      this.#blocked.push({ entry, resolve, reject });
+      this.#gateways.throwIfClosed();
+      this.#blocked.push({ entry, began, resolve, reject });
       this.#admit();
       this.#start();
     });
@@ -159,15 +198,16 @@ export class Producer {
   #admit(): void {
     let count = 0;
     for (const { entry, resolve, reject } of this.#blocked) {
-      if (this.#refusal) {
-        const aborted = new Aborted(this.#refusal);
+      if (this.#failure) {
+        const aborted = new Aborted(this.#failure);
+        this.#unfinished.delete(this.#close);
         settle(entry, aborted);
         reject(aborted);
       } else if (size(entry) <= this.#freeBytes || this.#queue.length === 0) {
         entry.seq = ++this.#seq;
         this.#freeBytes -= size(entry);
         this.#queue.push(entry);
-        this.#abandoned = [];
+        this.#unfinished.add(this.#close);
         resolve();
       } else break;
       count++;
@@ -175,9 +215,30 @@ export class Producer {
     this.#blocked.splice(0, count);
   }
 
-  #position(entry: Entry): Promise<number> {
+  /** Gives a caller the outcome. */
+  async #position(entry: Entry, began: number): Promise<number> {
+    try {
+      return await this.#wait(entry, began);
+    } catch (error) {
+      if (error === this.#failure || error instanceof Aborted) this.#unfinished.delete(this.#close);
+      throw error;
+    } finally {
+      if (entry.outcome !== undefined) this.#unheard.delete(entry.seq);
+    }
+  }
+
+  async #waitForAll(began: number): Promise<void> {
+    const last = this.#blocked.at(-1)?.entry ?? this.#queue.at(-1);
+    try {
+      if (last) await this.#wait(last, began);
+    } catch (error) {
+      if (last?.outcome !== error) throw error;
+    }
+  }
+
+  #wait(entry: Entry, began: number): Promise<number> {
     return new Promise((resolve, reject) => {
-      entry.waiters.push({ resolve, reject });
+      entry.waiters.push({ began, resolve, reject });
       if (entry.outcome === undefined) this.#start();
       else settle(entry, entry.outcome);
     });
@@ -185,88 +246,78 @@ export class Producer {
 
   /** The sender starts after the caller's code, so that what that sends without a pause goes in one batch. */
   #start(): void {
-    if (this.#sender) return;
-    const sender: Promise<void> = Promise.resolve()
-      .then(() => this.#run())
-      .finally(() => this.#senders.delete(sender));
-    this.#sender = sender;
-    this.#senders.add(sender);
+    if (this.#isSending) return;
+    this.#isSending = true;
+    clearTimeout(this.#retryTimer);
+    queueMicrotask(() => void this.#run());
   }
 
-  /** The sender. It ends when nothing waits, or when the cluster is out of reach. */
+  /** The sender. It ends when nothing is queued, or to start again after a pause. */
   async #run(): Promise<void> {
-    try {
-      while (this.#queue.length > 0) await this.#sendBatch();
-      this.#maxBatch = Infinity;
-    } catch (error) {
-      const blocked = this.#blocked.splice(0);
-      const entries = [...this.#queue, ...blocked.map(({ entry }) => entry)];
-      for (const waiter of [...entries.flatMap((entry) => entry.waiters.splice(0)), ...blocked]) waiter.reject(error);
+    while (this.#queue.length > 0) {
+      const attempted = performance.now();
+      try {
+        const outcomes = await (this.#delivery ??= this.#nextDelivery()).attempt();
+        this.#delivery = this.#outageSince = undefined;
+        this.#settleFront(outcomes);
+      } catch (error) {
+        this.#noteOutage(error, attempted);
+        break;
+      }
     }
-    this.#sender = undefined;
+    this.#isSending = false;
   }
 
-  async #sendBatch(): Promise<void> {
-    this.#inFlight ||= this.#nextBatchLength();
-    const batch = this.#queue.slice(0, this.#inFlight);
-    try {
-      const last = await this.#post(batch);
-      this.#settleFront(batch.length, (index) => last + 1 - batch.length + index);
-    } catch (error) {
-      if (!(error instanceof Refused)) throw error;
-      this.#handleRefusal(batch, error);
-    }
-    this.#admit();
-  }
-
-  #nextBatchLength(): number {
+  #nextDelivery(): Delivery {
     let bytes = 0;
     const end = this.#queue.findIndex((entry, index, [first]) => {
       bytes += entry.changes.length;
-      return index > 0 && (index >= this.#maxBatch || bytes > BATCH_BYTES || entry.follows !== first?.follows);
+      return index > 0 && (bytes > BATCH_BYTES || entry.follows !== first?.follows);
     });
-    return end < 0 ? this.#queue.length : end;
+    const batch = {
+      seq: this.#seq + 1 - this.#queue.length,
+      transactions: this.#queue.slice(0, end < 0 ? undefined : end),
+    };
+    return new Delivery(this.#gateways, this.#source, this.name, this.#isOnlyWriter, batch);
   }
 
-  async #post(batch: readonly Entry[]): Promise<number> {
-    const [first, last] = [batch[0], batch.at(-1)] as [Entry, Entry];
-    const producer = `"producer":${JSON.stringify(this.name)},"seq":${first.seq}`;
-    const header = `${producer},"follows":${first.follows},"checkpoint":${last.checkpoint}`;
-    const [endpoint, changes] =
-      first === last
-        ? ["transactions", first.changes]
-        : ["batches", `"transactions":[${batch.map((entry) => `{${entry.changes}}`).join()}]`];
-    const body = { type: "application/json", text: `{${header},${changes}}` };
-    const answer = await this.#gateways.send({ method: "POST", path: `${this.#path}/${endpoint}`, body });
-    return (JSON.parse(answer) as { position: number }).position;
+  /** Tells those who have waited long enough, and has the sender start again. */
+  #noteOutage(error: unknown, attempted: number): void {
+    const [since, now] = [(this.#outageSince ??= attempted), performance.now()];
+    // Time does not mend a token, nor whatever its function has thrown.
+    const isUrgent = !(error instanceof Unavailable) || error.cause instanceof Refused;
+    const isOver = ({ began }: Waiter<never>) =>
+      began <= attempted && (isUrgent || now - Math.max(began, since) >= this.#gateways.timeoutMs);
+    // Each caller gets its own, which may be given a receipt.
+    const copy = () => (error instanceof Unavailable ? new Unavailable(error.message, { cause: error.cause }) : error);
+    // Those behind one that is not queued must not overtake it.
+    const dropped = this.#blocked.some(isOver) ? this.#blocked.splice(0) : [];
+    for (const waiter of dropped.flatMap((blocked) => [blocked, ...blocked.entry.waiters])) waiter.reject(copy());
+    for (const entry of this.#queue) {
+      for (const waiter of entry.waiters.filter(isOver)) {
+        this.#toldUpTo = Math.max(this.#toldUpTo, entry.seq);
+        waiter.reject(copy());
+      }
+      entry.waiters = entry.waiters.filter((waiter) => !isOver(waiter));
+    }
+    this.#retryTimer = setTimeout(() => this.#start(), Math.random() * MAX_PAUSE_MS);
+    // A program may end on transactions of whose outage it has been told, but not on others.
+    const isTold = (entry: Entry) => entry.seq <= this.#toldUpTo && entry.waiters.length === 0;
+    if (this.#blocked.length === 0 && this.#queue.every(isTold)) unref(this.#retryTimer);
   }
 
-  #handleRefusal(batch: readonly Entry[], refusal: Refused): void {
-    if (refusal.code === "token_expired" || refusal.status === 429) {
-      // That says nothing about the batch, which an earlier attempt may have written.
-      throw new Unavailable(refusal.message, { cause: refusal });
-    }
-    if (batch.length > 1 && (refusal.status === 400 || refusal.status === 413)) {
-      // Nothing was written. Ever smaller batches write all that precedes the bad one, and single it out.
-      this.#inFlight = 0;
-      this.#maxBatch = batch.length >> 1;
-      return;
-    }
-    this.#maxBatch = Infinity;
-    this.#settleFront(batch.length, () => refusal);
-    if (batch.some((entry) => entry.stopsProducer)) {
-      const aborted = new Aborted(refusal);
-      this.#refusal = refusal;
-      this.#settleFront(this.#queue.length, () => aborted);
-    }
-  }
-
-  #settleFront(count: number, outcome: (index: number) => number | Error): void {
-    this.#inFlight = 0;
-    for (const [index, entry] of this.#queue.splice(0, count).entries()) {
+  #settleFront(outcomes: readonly Outcome[]): void {
+    for (const [index, entry] of this.#queue.splice(0, outcomes.length).entries()) {
+      const outcome = outcomes[index] as Outcome;
       this.#freeBytes += size(entry);
-      settle(entry, outcome(index));
+      if (outcome instanceof InDoubt || (outcome instanceof Refused && entry.stopsProducer)) this.#failure ??= outcome;
+      settle(entry, outcome);
     }
+    if (this.#failure) {
+      const aborted = new Aborted(this.#failure);
+      for (const entry of this.#queue.splice(0)) settle(entry, aborted);
+    } else if (this.#queue.length === 0) this.#unfinished.delete(this.#close);
+    this.#admit();
   }
 }
 
@@ -284,21 +335,4 @@ function size(entry: Entry): number {
 
 function isEqual(a: Encoded, b: Encoded): boolean {
   return a.changes === b.changes && a.follows === b.follows && a.checkpoint === b.checkpoint;
-}
-
-function encode(transaction: Transaction): Encoded {
-  const clear = transaction.clear?.length ? `"clear":${JSON.stringify(transaction.clear)},` : "";
-  return {
-    changes: `${clear}"delete":${encodeRows(transaction.delete)},"insert":${encodeRows(transaction.insert)}`,
-    follows: JSON.stringify(transaction.follows ?? {}),
-    checkpoint: JSON.stringify(transaction.checkpoint ?? null),
-  };
-}
-
-function encodeRows(relations: Rows<Value | null> = {}): string {
-  const encodeRow = (row: readonly (Value | null)[]) => `[${row.map(stringifyValue).join()}]`;
-  const members = Object.entries(relations).map(
-    ([relation, rows]) => `${JSON.stringify(relation)}:[${Array.from(rows, encodeRow).join()}]`,
-  );
-  return `{${members.join()}}`;
 }

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Refused, type Value } from "cutwater";
+import { Client, Refused, type Value } from "cutwater";
 import { Cluster, type Faults, item, ITEMS, next, relay, waitFor } from "./cluster.js";
 
 test("an event that is cut off comes whole from the next gateway", async (t) => {
@@ -101,4 +101,8 @@ test("a row is explained down to its view, and for the operator down to its tran
   const { nodes } = await cluster.client("operator").why("items", row, { tenant: "acme", cursor });
   assert.deepEqual(nodes.at(-1), { kind: "fact", relation: "item", row, source: "shop", position });
   await assert.rejects(acme.why("items", ["other", 1]), { code: "unknown_row" });
+});
+
+test("two names in one are refused, as their events would be empty", async () => {
+  await assert.rejects(new Client("http://127.0.0.1:1", "token", { timeoutMs: 0 }).watch("a,b").next(), RangeError);
 });

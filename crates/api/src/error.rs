@@ -54,6 +54,8 @@ pub enum ErrorCode {
     SeqConflict,
     /// A query of this name has another text.
     QueryConflict,
+    /// Another request for a query's name has been answered since the `version` was read.
+    VersionConflict,
     /// Another network is being applied.
     RevisionConflict,
     /// Another host has that name, or the host to drain is the last.

@@ -16,6 +16,15 @@ pub struct Query {
     pub text: String,
 }
 
+/// The present state of a query's name, on which a `PUT` or a `DELETE` can be made to depend.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NameVersion {
+    /// Opaque, and safe in a URL as it is.
+    pub version: String,
+    /// Whether a query has the name.
+    pub exists: bool,
+}
+
 /// A cut, and what it stands for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[schema(as = Cut)]

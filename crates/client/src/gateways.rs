@@ -6,7 +6,8 @@
 //! waited is then sent again there. Each move doubles the lead that the next one needs, so the client cannot flap.
 //!
 //! A client learns of the other gateways from its own, unless it reaches that by another name, as through a proxy. It asks
-//! again when a check shows that a gateway has moved, and now and then while it is in use.
+//! again when a check shows that a gateway has moved, and now and then while it is in use. An idle client checks too, less
+//! often, or all the gateways that it knows might be gone before its next request.
 
 use std::{
     collections::BTreeMap,
@@ -25,10 +26,12 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::Error;
+use crate::{Credential, Error};
 
 /// The time between two health checks.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// The same while the client is idle.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// By how much an answer must be late, and another gateway's ahead of it.
 const MARGIN: Duration = Duration::from_millis(40);
 /// The margin doubles with each move, this many times at most, until there has been none for `MARGIN_RESET`.
@@ -50,6 +53,7 @@ pub(crate) struct Gateways {
     /// How many of them the client was given.
     pub(crate) named: usize,
     list: Mutex<List>,
+    credential: Credential,
     /// For the checks alone, so that they wait behind no request.
     http: reqwest::Client,
 }
@@ -58,10 +62,10 @@ struct List {
     /// It only grows.
     gateways: Vec<Gateway>,
     current: usize,
-    /// The token of the latest request that went well, to learn of the others with.
-    token: Option<String>,
+    /// Whether the cluster has ever listed a gateway by the name that the client reaches it under.
+    is_direct: bool,
     /// Whether a request has gone well since the list was last asked for.
-    has_new_token: bool,
+    has_succeeded: bool,
     /// When the list came, and how many moves of gateways it has.
     learned: Option<(Instant, u64)>,
     /// How many the current gateway has told of since the list was last asked for.
@@ -107,12 +111,12 @@ impl Attempt {
 }
 
 impl Gateways {
-    pub(crate) fn new(urls: Vec<Url>, http: reqwest::Client) -> Gateways {
+    pub(crate) fn new(urls: Vec<Url>, credential: Credential, http: reqwest::Client) -> Gateways {
         let gateways = Vec::from_iter(urls.into_iter().map(Gateway::new));
         let named = gateways.len();
         let list =
-            List { gateways, current: 0, token: None, has_new_token: false, learned: None, moves: 0, moved: None };
-        Gateways { named, list: Mutex::new(list), http }
+            List { gateways, current: 0, is_direct: false, has_succeeded: false, learned: None, moves: 0, moved: None };
+        Gateways { named, list: Mutex::new(list), credential, http }
     }
 
     /// Begins to use the current gateway.
@@ -122,9 +126,8 @@ impl Gateways {
         Attempt { url: gateway.url.clone(), index: list.current, left: gateway.left.subscribe() }
     }
 
-    pub(crate) fn note_success(&self, token: String) {
-        let list = &mut *self.lock();
-        (list.token, list.has_new_token) = (Some(token), true);
+    pub(crate) fn note_success(&self) {
+        self.lock().has_succeeded = true;
     }
 
     /// Turns from a gateway that has failed to one in the zone where a failure is longest ago.
@@ -151,15 +154,34 @@ impl Gateways {
 
     /// Checks the gateways that are in use, for ever.
     pub(crate) async fn monitor(self: Arc<Self>) {
+        let mut checked = Instant::now();
         loop {
             sleep(CHECK_INTERVAL).await;
             let count = self.lock().gateways.len();
             for index in 0..count {
                 if count > 1 && self.lock().is_in_use(index) {
                     self.check(index).await;
+                    checked = Instant::now();
                 }
             }
-            self.discover().await;
+            let is_idle = checked.elapsed() >= IDLE_CHECK_INTERVAL;
+            if is_idle {
+                self.check_while_idle().await;
+                checked = Instant::now();
+            }
+            self.discover(is_idle).await;
+        }
+    }
+
+    /// Goes from gateway to gateway until one is ready, and so has told of any moves.
+    async fn check_while_idle(self: &Arc<Self>) {
+        let count = self.lock().gateways.len();
+        for _ in 0..count {
+            let attempt = self.attempt();
+            if let Ok(Some(_)) = timeout(CANDIDATE_TIMEOUT, self.clone().ask(attempt.index)).await {
+                return;
+            }
+            self.note_failure(&attempt);
         }
     }
 
@@ -219,20 +241,21 @@ impl Gateways {
     }
 
     /// Asks for the list of gateways, if there is a reason to.
-    async fn discover(&self) -> Option<()> {
+    async fn discover(&self, is_idle: bool) -> Option<()> {
         let (own, token) = {
             let list = &mut *self.lock();
-            let (has_new_token, moves) = (take(&mut list.has_new_token), take(&mut list.moves));
+            let (has_succeeded, moves) = (take(&mut list.has_succeeded), take(&mut list.moves));
             let is_old = list.learned.is_none_or(|(at, _)| at.elapsed() >= LIST_LASTS);
-            let is_due = has_new_token && is_old || list.learned.is_some_and(|(_, known)| known < moves);
-            (list.gateways[list.current].url.clone(), list.token.clone().filter(|_| is_due)?)
+            let is_due = has_succeeded && is_old || list.learned.map_or(is_idle, |(_, known)| known < moves);
+            (list.gateways[list.current].url.clone(), is_due.then(|| self.credential.token())?.ok()?)
         };
         let request = self.http.get(below(&own, &["v1", "gateways"])).bearer_auth(token).header(CONNECTION, "close");
         let answer = request.timeout(CANDIDATE_TIMEOUT).send().await.ok()?;
         let (moves, listed): (_, Vec<status::Gateway>) = (moves_in(&answer), answer.json().await.ok()?);
         let listed = Vec::from_iter(listed.into_iter().filter_map(|it| Some((Url::parse(&it.url).ok()?, it.zone))));
-        let is_direct = listed.iter().any(|(url, _)| *url == own);
         let mut list = self.lock();
+        list.is_direct |= listed.iter().any(|(url, _)| *url == own);
+        let is_direct = list.is_direct;
         list.learned = Some((Instant::now(), moves));
         for known in list.gateways.iter_mut().skip(self.named).filter(|_| is_direct) {
             known.is_gone = !listed.iter().any(|(url, _)| *url == known.url);
@@ -254,7 +277,7 @@ impl Gateways {
 impl List {
     /// Whether something waits for a gateway, or it has just answered.
     fn is_in_use(&self, index: usize) -> bool {
-        self.gateways[index].left.receiver_count() > 0 || index == self.current && self.has_new_token
+        self.gateways[index].left.receiver_count() > 0 || index == self.current && self.has_succeeded
     }
 }
 
@@ -298,7 +321,11 @@ mod tests {
     #[test]
     fn a_zone_is_not_tried_twice_while_another_has_not_failed() {
         let urls = (0..12).map(|index| format!("http://gateway-{index}").parse().unwrap()).collect();
-        let gateways = Gateways::new(urls, reqwest::Client::builder().tls_certs_only([]).build().unwrap());
+        let gateways = Gateways::new(
+            urls,
+            Credential::Token(String::new()),
+            reqwest::Client::builder().tls_certs_only([]).build().unwrap(),
+        );
         for (index, gateway) in gateways.lock().gateways.iter_mut().enumerate() {
             gateway.zone = Some((index / 4).to_string());
         }

@@ -1,10 +1,13 @@
 //! A client of the HTTP interface, which does what is easy to get wrong: failing over, retrying safely, resuming.
 //!
 //! A request whose outcome is unknown is sent again, to another gateway, until the client's timeout is over. That is
-//! safe because every request can be repeated: a transaction always goes with a producer and a `seq`.
+//! safe because every request can be repeated: a transaction always goes with a producer and a `seq`, and a change of a
+//! query with the version of its name. While such an attempt is *in doubt*, the refusal of another is not the outcome.
 
+mod delivery;
 mod gateways;
 mod producer;
+mod queries;
 mod revisions;
 mod watch;
 
@@ -24,15 +27,14 @@ pub use cutwater_api::{
     Answer, Change, CutInfo, ErrorCode, Event, EventKind, Explanation, Positions, Problem, Query, RelationRows, Row,
     RuleError, Step, StepKind, Subject, TenantQuery, Transaction, Why,
 };
-use reqwest::{
-    Certificate, Method, RequestBuilder, Response, StatusCode, Url,
-    header::{CONTENT_TYPE, LOCATION},
-    redirect::Policy,
-};
+use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url, header::LOCATION, redirect::Policy};
 use serde::de::DeserializeOwned;
 use tokio::{runtime, runtime::Runtime, time::timeout};
 
-use self::gateways::{Attempt, Gateways, below};
+use self::{
+    delivery::{Delivery, Encoded},
+    gateways::{Attempt, Gateways, below},
+};
 pub use self::{
     producer::{Producer, Receipt},
     watch::{Start, Watch},
@@ -81,6 +83,9 @@ pub enum Error {
     /// The client cannot work as it was set up.
     #[error("{0}")]
     Unusable(String),
+    /// A transaction may be in the log, and no further attempt can tell. The text says how to find out.
+    #[error("{0}")]
+    InDoubt(String),
     /// The transaction was not sent, as its [`Producer`] has stopped at an earlier one.
     #[error("an earlier transaction of this producer has failed")]
     Aborted,
@@ -90,6 +95,26 @@ impl From<serde_json::Error> for Error {
     fn from(error: serde_json::Error) -> Error {
         Error::Malformed(error.to_string())
     }
+}
+
+impl Credential {
+    fn token(&self) -> Result<String, Error> {
+        match self {
+            Credential::Token(token) => Ok(token.clone()),
+            Credential::Secret(secret, subject) => {
+                mint(secret, subject, SystemTime::now() + TOKEN_TTL).map_err(|error| Error::Unusable(error.to_string()))
+            }
+        }
+    }
+}
+
+/// What the attempts at one request have left behind.
+#[derive(Default)]
+struct Trail {
+    /// Where the last was redirected to.
+    location: Option<Url>,
+    /// How many may have taken effect, or may yet.
+    in_doubt: usize,
 }
 
 /// One subject's connection to one cluster.
@@ -123,7 +148,7 @@ impl Client {
         let runtime = runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
         let runtime = runtime.map_err(|error| Error::Unusable(error.to_string()))?;
         let (http, for_checks) = (http()?, http()?);
-        let gateways = Arc::new(Gateways::new(gateways, for_checks));
+        let gateways = Arc::new(Gateways::new(gateways, credential.clone(), for_checks));
         runtime.spawn(gateways.clone().monitor());
         Ok(Client {
             http,
@@ -148,19 +173,28 @@ impl Client {
     }
 
     /// Appends a transaction to a source, once however often it has to be sent, and gives its position.
-    pub fn write(&self, source: &str, mut transaction: Transaction) -> Result<u64, Error> {
-        if transaction.producer.is_none() && transaction.seq.is_none() {
-            (transaction.producer, transaction.seq) = self.next_idempotency_key(1);
-        }
-        self.write_as_is(source, &transaction)
+    ///
+    /// Each call is a new transaction, and one that ends in [`Error::Unavailable`] may be written all the same. To be able
+    /// to try again, [`number`](Client::number) it first, or use a [`Producer`].
+    pub fn write(&self, source: &str, transaction: Transaction) -> Result<u64, Error> {
+        let batch = [&Encoded::from(transaction)];
+        Ok(Delivery::new(self, source, &batch).attempt(&batch)?.last)
     }
 
-    /// The same for a transaction that has its own `producer` and `seq`, so that the caller can send it again.
+    /// Gives a transaction this client's `producer` and next `seq`, unless it has its own. Until the client writes another,
+    /// it is then applied once however often it is written.
+    pub fn number(&self, mut transaction: Transaction) -> Transaction {
+        if transaction.producer.is_none() && transaction.seq.is_none() {
+            (transaction.producer, transaction.seq) = (Some(self.producer.clone()), Some(self.reserve_seqs(1)));
+        }
+        transaction
+    }
+
+    /// Writes a transaction that has its own `producer` and `seq`, so that the caller can send it again.
     pub fn write_as_is(&self, source: &str, transaction: &Transaction) -> Result<u64, Error> {
         let path = ["sources", source, "transactions"];
-        let written: cutwater_api::Written =
-            parse(self.call(Method::POST, &path, |request| request.json(transaction))?)?;
-        Ok(written.position)
+        let written = self.change(Method::POST, &path, &mut Trail::default(), |request| request.json(transaction))?;
+        Ok(parse::<cutwater_api::Written>(written)?.position)
     }
 
     /// Where a producer left off, if it has written.
@@ -181,22 +215,6 @@ impl Client {
         Producer::start(self, source.to_owned())
     }
 
-    /// Registers a query. It is no error if the same one exists.
-    pub fn add_query(&self, name: &str, rules: &str) -> Result<(), Error> {
-        let with_rules = |request: RequestBuilder| request.header(CONTENT_TYPE, "text/plain").body(rules.to_owned());
-        self.call(Method::PUT, &["queries", name], with_rules).map(drop)
-    }
-
-    /// The subject's queries.
-    pub fn queries(&self) -> Result<Vec<Query>, Error> {
-        parse(self.call(Method::GET, &["queries"], |request| request)?)
-    }
-
-    /// Deletes a query.
-    pub fn remove_query(&self, name: &str) -> Result<(), Error> {
-        self.call(Method::DELETE, &["queries", name], |request| request).map(drop)
-    }
-
     /// A query's answer at some cut that includes `at_least`.
     pub fn answer(&self, name: &str, at_least: &Positions) -> Result<Answer, Error> {
         let path = ["queries", name, "answer"];
@@ -205,7 +223,7 @@ impl Client {
 
     /// Watches queries. Nothing is sent until the first event is asked for.
     pub fn watch(&self, queries: &[impl AsRef<str>], start: Start) -> Watch<'_> {
-        Watch::new(self, queries.iter().map(AsRef::as_ref).collect::<Vec<_>>().join(","), start)
+        Watch::new(self, queries.iter().map(|query| query.as_ref().to_owned()).collect(), start)
     }
 
     /// Has the cluster remember a cursor for these queries, for [`Start::Acked`].
@@ -214,7 +232,7 @@ impl Client {
             queries: queries.iter().map(|query| query.as_ref().to_owned()).collect(),
             cursor: cursor.to_owned(),
         };
-        self.call(Method::POST, &["acks"], |request| request.json(&body)).map(drop)
+        self.change(Method::POST, &["acks"], &mut Trail::default(), |request| request.json(&body)).map(drop)
     }
 
     /// Why a row is in a query's answer. A tenant's explanation ends at its views, and the operator's at the sources.
@@ -264,8 +282,13 @@ impl Client {
 
     /// Writes a backup of the cluster to a file. It is for the operator.
     pub fn backup(&self, file: &mut impl io::Write) -> Result<(), Error> {
-        let (attempt, mut response) =
-            self.retry(&["backup"], RESPONSE_TIMEOUT, |url| self.http.get(url), async |_, head| Ok(head))?;
+        let (attempt, mut response) = self.retry(
+            &["backup"],
+            RESPONSE_TIMEOUT,
+            &mut Trail::default(),
+            |url| self.http.get(url),
+            async |_, head| Ok(head),
+        )?;
         loop {
             let chunk = self.runtime.block_on(async { timeout(BACKUP_IDLE_TIMEOUT, response.chunk()).await });
             let chunk = chunk.map_err(|late| late.to_string()).and_then(|it| it.map_err(|error| root_cause(&error)));
@@ -274,10 +297,9 @@ impl Client {
         }
     }
 
-    /// The `producer` and `seq` for a write of so many transactions.
-    fn next_idempotency_key(&self, count: usize) -> (Option<String>, Option<u64>) {
-        let last = self.seq.replace(self.seq.get() + count as u64);
-        (Some(self.producer.clone()), Some(last + 1))
+    /// The first `seq` for a write of so many transactions.
+    fn reserve_seqs(&self, count: usize) -> u64 {
+        self.seq.replace(self.seq.get() + count as u64) + 1
     }
 
     /// The whole body of a good answer.
@@ -287,7 +309,36 @@ impl Client {
         path: &[&str],
         complete: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Bytes, Error> {
-        self.call_within(RESPONSE_TIMEOUT, method, path, complete)
+        self.call_within(RESPONSE_TIMEOUT, method, path, &mut Trail::default(), complete)
+    }
+
+    /// The same for a request that changes something. While an attempt is in doubt, only a log's own refusal is the outcome.
+    fn change(
+        &self,
+        method: Method,
+        path: &[&str],
+        trail: &mut Trail,
+        complete: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Bytes, Error> {
+        use ErrorCode::{CursorGone, QueryConflict, SeqConflict, TooManyQueries, UnknownQuery};
+        match self.call_within(RESPONSE_TIMEOUT, method, path, trail, complete) {
+            Err(Error::Refused(why))
+                if trail.in_doubt > 0
+                    && !matches!(
+                        why.code,
+                        CursorGone | QueryConflict | SeqConflict | TooManyQueries | UnknownQuery
+                    ) =>
+            {
+                Err(self.unsettled(&why))
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn unsettled(&self, refusal: &Problem) -> Error {
+        self.gateways
+            .attempt()
+            .unavailable(format!("an attempt may have taken effect, and the next was refused: {refusal}"))
     }
 
     fn call_within(
@@ -295,13 +346,14 @@ impl Client {
         within: Duration,
         method: Method,
         path: &[&str],
+        trail: &mut Trail,
         complete: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Bytes, Error> {
         let request = |url| complete(self.http.request(method.clone(), url));
         let read = async |attempt: &Attempt, response: Response| {
             response.bytes().await.map_err(|error| attempt.unavailable(root_cause(&error)))
         };
-        self.retry(path, within, request, read).map(|(_, body)| body)
+        self.retry(path, within, trail, request, read).map(|(_, body)| body)
     }
 
     /// Goes from gateway to gateway while the outcome is unknown, at least as many times as gateways were named.
@@ -309,20 +361,21 @@ impl Client {
         &self,
         path: &[&str],
         within: Duration,
+        trail: &mut Trail,
         request: impl Fn(Url) -> RequestBuilder,
         read: impl AsyncFn(&Attempt, Response) -> Result<T, Error>,
     ) -> Result<(Attempt, T), Error> {
-        let (began, mut attempts, mut location) = (Instant::now(), 0, None::<Url>);
+        let (began, mut attempts) = (Instant::now(), 0);
         loop {
             let attempt = self.gateways.attempt();
-            let redirected = location.take().filter(|location| location.origin() == attempt.url.origin());
+            let redirected = trail.location.take().filter(|location| location.origin() == attempt.url.origin());
             let url = redirected.unwrap_or_else(|| below(&below(&attempt.url, &["v1"]), path));
-            let answer = async { read(&attempt, self.send(&attempt, request(url), &mut location).await?).await };
+            let answer = async { read(&attempt, self.send(&attempt, request(url), trail).await?).await };
             let error = match self.runtime.block_on(attempt.wait(within, answer)).flatten() {
                 Err(error @ Error::Unavailable { .. }) => error,
                 outcome => return outcome.map(|answer| (attempt, answer)),
             };
-            let is_redirected = location.as_ref().is_some_and(|location| self.gateways.follow(location));
+            let is_redirected = trail.location.as_ref().is_some_and(|location| self.gateways.follow(location));
             if !is_redirected {
                 self.gateways.note_failure(&attempt);
             }
@@ -342,33 +395,29 @@ impl Client {
         at_least.into_iter().chain(self.stale_ok.then(|| ("stale", "ok".to_owned()))).collect()
     }
 
-    /// Sends a request once. If it is redirected, `location` says where to.
-    async fn send(
-        &self,
-        attempt: &Attempt,
-        request: RequestBuilder,
-        location: &mut Option<Url>,
-    ) -> Result<Response, Error> {
-        let token = match &self.credential {
-            Credential::Token(token) => token.clone(),
-            Credential::Secret(secret, subject) => mint(secret, subject, SystemTime::now() + TOKEN_TTL)
-                .map_err(|error| Error::Unusable(error.to_string()))?,
-        };
+    /// Sends a request once. It is in doubt unless it found no gateway, or was redirected or refused.
+    async fn send(&self, attempt: &Attempt, request: RequestBuilder, trail: &mut Trail) -> Result<Response, Error> {
+        let token = self.credential.token()?;
         let failed = |error| explain(attempt, &error);
-        let response = request.bearer_auth(&token).send().await.map_err(failed)?;
+        trail.in_doubt += 1;
+        let response = request.bearer_auth(token).send().await;
+        let response =
+            response.inspect_err(|error| trail.in_doubt -= usize::from(error.is_connect())).map_err(failed)?;
         let status = response.status();
         if status.is_success() {
-            self.gateways.note_success(token);
+            self.gateways.note_success();
             return Ok(response);
         }
         if status == StatusCode::TEMPORARY_REDIRECT {
-            *location = response.headers().get(LOCATION).and_then(|value| value.to_str().ok()?.parse().ok());
+            trail.in_doubt -= 1;
+            trail.location = response.headers().get(LOCATION).and_then(|value| value.to_str().ok()?.parse().ok());
             return Err(attempt.unavailable("it is slow, or far from here".to_owned()));
         }
         let problem = parse::<Problem>(response.bytes().await.map_err(failed)?);
         if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT {
             return Err(attempt.unavailable(problem.map_or(status.to_string(), |problem| problem.detail)));
         }
+        trail.in_doubt -= 1;
         Err(Error::Refused(Box::new(problem?)))
     }
 }

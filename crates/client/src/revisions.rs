@@ -5,7 +5,7 @@ use std::time::Duration;
 use cutwater_api::{Apply, NetworkText, Networks, Preview, Rollout};
 use reqwest::Method;
 
-use crate::{Client, Error, parse};
+use crate::{Client, Error, Trail, parse};
 
 /// A preview evaluates all that would be rebuilt, on one thread.
 const PREVIEW_TIMEOUT: Duration = Duration::from_secs(600);
@@ -18,7 +18,9 @@ impl Client {
 
     /// What applying a network would do. It changes nothing.
     pub fn preview(&self, text: &NetworkText) -> Result<Preview, Error> {
-        parse(self.call_within(PREVIEW_TIMEOUT, Method::POST, &["previews"], |request| request.json(text))?)
+        parse(self.call_within(PREVIEW_TIMEOUT, Method::POST, &["previews"], &mut Trail::default(), |request| {
+            request.json(text)
+        })?)
     }
 
     /// How far an applied network has come.

@@ -13,7 +13,9 @@ use bytes::Bytes;
 use cutwater_api::{ErrorCode, StreamError};
 use reqwest::Response;
 
-use crate::{Attempt, Client, Error, Event, EventKind, Positions, Problem, RETRY_INTERVAL, STREAM_IDLE_TIMEOUT, parse};
+use crate::{
+    Attempt, Client, Error, Event, EventKind, Positions, Problem, RETRY_INTERVAL, STREAM_IDLE_TIMEOUT, Trail, parse,
+};
 
 /// The codes of an `error` event after which another stream may do better. A fixed token that has expired is then refused.
 const TRANSIENT: [ErrorCode; 2] = [ErrorCode::Unavailable, ErrorCode::TokenExpired];
@@ -32,7 +34,7 @@ pub enum Start {
 /// The events of some queries, one cut at a time.
 pub struct Watch<'a> {
     client: &'a Client,
-    queries: String,
+    queries: Vec<String>,
     /// Where the next stream would begin.
     start: Start,
     stream: Option<BufReader<Body<'a>>>,
@@ -47,7 +49,7 @@ struct Body<'a> {
 }
 
 impl<'a> Watch<'a> {
-    pub(crate) fn new(client: &'a Client, queries: String, start: Start) -> Watch<'a> {
+    pub(crate) fn new(client: &'a Client, queries: Vec<String>, start: Start) -> Watch<'a> {
         Watch { client, queries, start, stream: None }
     }
 
@@ -69,16 +71,20 @@ impl<'a> Watch<'a> {
     }
 
     fn open(&self) -> Result<Body<'a>, Error> {
+        if let Some(name) = self.queries.iter().find(|name| name.contains(',')) {
+            return Err(Error::Unusable(format!("{name:?} is no query's name; give each name by itself")));
+        }
         let client = self.client;
         let request = |url| {
-            let request = client.http.get(url).query(&[("queries", &self.queries)]);
+            let request = client.http.get(url).query(&[("queries", self.queries.join(","))]);
             match &self.start {
                 Start::Snapshot(at_least) => request.query(&client.snapshot_parameters(at_least)),
                 Start::After(cursor) => request.query(&[("after", cursor)]),
                 Start::Acked => request.query(&[("after", "acked")]),
             }
         };
-        let (attempt, response) = client.retry(&["watch"], STREAM_IDLE_TIMEOUT, request, async |_, head| Ok(head))?;
+        let (attempt, response) =
+            client.retry(&["watch"], STREAM_IDLE_TIMEOUT, &mut Trail::default(), request, async |_, head| Ok(head))?;
         Ok(Body { client, attempt, response, unread: Bytes::new() })
     }
 }

@@ -49,6 +49,21 @@ export async function request(method, path, { body, signal = AbortSignal.timeout
 
 export const read = async (path, options) => (await request("GET", path, options)).json();
 
+/** Registers or deletes a query at its name's present version, so that an attempt that arrives late undoes no later one. */
+export async function changeQuery(method, name, body) {
+  const path = `queries/${encodeURIComponent(name)}`;
+  const known = await read(`${path}/version`).catch((error) => {
+    // A cluster has no versions before format 7.
+    if (error.code !== "unknown_path") throw error;
+  });
+  try {
+    await request(method, known ? `${path}?version=${known.version}` : path, { body });
+  } catch (error) {
+    if (error instanceof Refusal) throw error;
+    throw new Error(`It may or may not have taken effect, and is safe to do again: ${error.message}`);
+  }
+}
+
 /** The values of a row as in JSON, but with `_` for any value. Different rows are shown differently. */
 export const showValues = (row) =>
   row.map((value) => (typeof value === "string" ? JSON.stringify(value) : (value ?? "_"))).join(", ");

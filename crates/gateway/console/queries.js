@@ -1,14 +1,13 @@
 // The queries page: choosing, writing, registering and deleting a query.
 
 import { startWatching, stopWatching } from "./answer.js";
-import { read, request } from "./api.js";
+import { changeQuery, read } from "./api.js";
 import { find, html } from "./dom.js";
 import { markErrors, rules, setRules, startEditor } from "./editor.js";
 
 const MAX_QUERIES_LISTED = 200;
 
 const nameField = find("#query-name");
-const pathOf = (name) => `queries/${encodeURIComponent(name)}`;
 
 export const startQueries = withErrorDisplay(async () => {
   const form = find("#query-form");
@@ -79,7 +78,7 @@ function draft({ name, columns }) {
 const register = withErrorDisplay(async () => {
   const query = { name: nameField.value, text: rules() };
   const put = async () => {
-    await request("PUT", pathOf(query.name), { body: query.text });
+    await changeQuery("PUT", query.name, query.text);
     open(query);
     await listQueries();
   };
@@ -87,13 +86,13 @@ const register = withErrorDisplay(async () => {
     await put();
   } catch (error) {
     if (error.code !== "query_conflict") throw error;
-    confirmAction("Replace", "A query of this name has other rules. ", () => request("DELETE", pathOf(query.name)).then(put));
+    confirmAction("Replace", "A query of this name has other rules. ", () => changeQuery("DELETE", query.name).then(put));
   }
 });
 
 async function remove(name) {
   stopWatching();
-  await request("DELETE", pathOf(name));
+  await changeQuery("DELETE", name);
   find("#delete").hidden = true;
   await listQueries();
 }

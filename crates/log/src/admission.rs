@@ -29,6 +29,9 @@ pub(crate) fn with_quota(request: Request, network: &Network) -> Request {
         Request::Change(Command::Register(registration)) => {
             Command::RegisterWithin { quota: network.quotas.of(&registration.tenant).queries, registration }
         }
+        Request::Change(Command::RegisterAt { registration, version, .. }) => {
+            Command::RegisterAt { quota: network.quotas.of(&registration.tenant).queries, registration, version }
+        }
         Request::BeginSaving { answer, size } => {
             let quota = network.quotas.of(&answer.tenant).saved_answers;
             Command::GrantWithin { answer, size, quota, capacity: network.limits.log_saved_answers }
@@ -119,7 +122,11 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
         Request::Change(Command::Seal { .. } | Command::Fail { .. } | Command::Expire(_)) => None,
         // It may be what lets programs stop, or the floor rise.
         Request::Change(Command::SetCatalog(_)) => None,
-        Request::Change(Command::Delete { tenant, name }) if registry.is_some_and(|all| all.has(tenant, name)) => None,
+        Request::Change(Command::Delete { tenant, name } | Command::DeleteAt { tenant, name, .. })
+            if registry.is_some_and(|all| all.has(tenant, name)) =>
+        {
+            None
+        }
         Request::Change(Command::GrantWithin { size, quota, .. }) if *size == 0 || size > quota => None,
         Request::Change(Command::GrantWithin { answer, size, .. }) => rest(answer).or(Some(*size)),
         Request::Change(Command::Save { answer, piece, .. }) => rest(answer).or(Some(piece.len() as u64)),

@@ -126,11 +126,28 @@ impl<'a> Subscriber<'a> {
         (self.queries, self.accumulated, self.acknowledged, self.failed) =
             (queries.into(), None, Acknowledged::Nothing, false);
         for (name, query) in self.names().into_iter().zip(self.queries.clone().iter()) {
-            let request = Request::register(&self.cluster.network, self.tenant.into(), name, query.text());
-            let (reply, is_indeterminate) = retry(self.cluster, &mut self.rng, request.expect("a sound query")).await;
+            let request = Request::register(&self.cluster.network, self.tenant.into(), name.clone(), query.text());
+            let (reply, is_indeterminate, may_come_late) = self.change(name, request.expect("a sound query")).await;
             let right = matches!(reply, Reply::Registered { created } if created || is_indeterminate);
             assert!(right, "a new query is answered with {reply:?}");
-            self.may_reappear |= is_indeterminate;
+            self.may_reappear |= may_come_late;
+        }
+    }
+
+    /// Registers or deletes a query as the clients do, at its name's version if it has one. Gives the reply, whether an
+    /// attempt went unanswered, and whether that may yet take effect.
+    async fn change(&mut self, name: String, request: Request) -> (Reply, bool, bool) {
+        let mut is_indeterminate = false;
+        loop {
+            let asking = Request::Version { tenant: self.tenant.into(), name: name.clone() };
+            let (Reply::Version(version), _) = retry(self.cluster, &mut self.rng, asking).await else {
+                panic!("no version")
+            };
+            let (reply, was_unanswered) = retry(self.cluster, &mut self.rng, request.clone().at(version)).await;
+            is_indeterminate |= was_unanswered;
+            if code(&reply) != Some(ErrorCode::VersionConflict) {
+                return (reply, is_indeterminate, was_unanswered && version.is_none());
+            }
         }
     }
 
@@ -141,11 +158,11 @@ impl<'a> Subscriber<'a> {
         let soon = self.cluster.now() + random_duration(&mut self.rng, POLL_INTERVAL);
         let watching = self.follow(&mut stream, soon, |_| false).await;
         for name in self.names() {
-            let request = Request::Delete { tenant: self.tenant.into(), name };
-            let (reply, is_indeterminate) = retry(self.cluster, &mut self.rng, request).await;
+            let request = Request::Delete { tenant: self.tenant.into(), name: name.clone(), version: None };
+            let (reply, is_indeterminate, may_come_late) = self.change(name, request).await;
             let right = reply == Reply::Done || is_indeterminate && code(&reply) == Some(ErrorCode::UnknownQuery);
             assert!(right, "a deletion is answered with {reply:?}");
-            reusable &= !is_indeterminate;
+            reusable &= !may_come_late;
         }
         if !self.may_reappear {
             self.expect(WatchStart::Snapshot { at_least: Vec::new() }, ErrorCode::UnknownQuery, "a deleted query")

@@ -146,7 +146,9 @@ impl Drop for Exchange<'_> {
 /// What the HTTP handlers make of a request, by the network that their gateway has at the time.
 fn admit(network: &Network, request: Request) -> Option<Request> {
     match request {
-        Request::Register(query) => Request::register(network, query.tenant, query.name, query.text).ok(),
+        Request::Register(query, version) => {
+            Request::register(network, query.tenant, query.name, query.text).ok().map(|it| it.at(version))
+        }
         Request::Write { source, .. } | Request::Read { source, .. } | Request::LatestWrite { source, .. } => {
             network.sources.get(source.0).filter(|source| !source.is_removed).map(|_| request)
         }

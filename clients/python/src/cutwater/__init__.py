@@ -2,18 +2,20 @@
 
 from .client import ACKED, Client
 from .documents import Answer, Change, Event, Explanation, LatestWrite, Positions, Row, Step
-from .errors import Aborted, Error, Refused, Unavailable
+from .errors import Aborted, Ambiguous, Error, InDoubt, Refused, Unavailable
 from .producer import Producer, Receipt
 
 __all__ = [
     "ACKED",
     "Aborted",
+    "Ambiguous",
     "Answer",
     "Change",
     "Client",
     "Error",
     "Event",
     "Explanation",
+    "InDoubt",
     "LatestWrite",
     "Positions",
     "Producer",

@@ -1,19 +1,17 @@
 """Writing, querying and watching."""
 
 import ssl
-import uuid
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import suppress
-from typing import Final
-from urllib.parse import quote
-from weakref import WeakSet
+from typing import Any, Final
 
 import httpx
 from httpx_sse import EventSource, ServerSentEvent
 
+from .delivery import latest_write
 from .documents import Answer, Event, Explanation, LatestWrite, Positions, read_answer, read_event, read_explanation
-from .errors import Refused
-from .gateways import Gateways
+from .errors import Error, Refused
+from .gateways import Gateways, segment
 from .producer import BUFFER_BYTES, Producer
 
 ACKED: Final = "acked"
@@ -42,19 +40,29 @@ class Client:
     ) -> None:
         urls = gateways.split(",") if isinstance(gateways, str) else gateways
         self._gateways = Gateways(urls, token if callable(token) else lambda: token, timeout, tls)
-        self._producers: WeakSet[Producer] = WeakSet()
+        self._unfinished: set[Producer] = set()
+        """Those with something queued, or with a failure that nobody has heard of."""
 
     def __enter__(self) -> "Client":
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, failure: object, *_: object) -> None:
+        try:
+            self.close()
+        except Error:
+            if failure is None:
+                raise
 
     def close(self) -> None:
-        """Lets its producers finish what they are sending, and closes its connections."""
-        for producer in list(self._producers):
-            producer._drain()
+        """Waits until all that its producers were given is written, and closes its connections.
+
+        If that takes an outage of `timeout`, it gives up and raises `Unavailable`. It also raises the failure that has
+        stopped a producer, if no other call has.
+        """
+        errors = [error for producer in list(self._unfinished) if (error := producer._close())]
         self._gateways.close()
+        if errors:
+            raise errors[0]
 
     def producer(
         self, source: str, name: str | None = None, *, seq: int = 0, buffer_bytes: int = BUFFER_BYTES
@@ -63,23 +71,15 @@ class Client:
 
         To be exact across its own crashes, a program gives a `name` that lasts, and the `seq` of its `latest_write`.
         """
-        producer = Producer(self._gateways, source, name or f"python-{uuid.uuid4().hex}", seq, buffer_bytes)
-        self._producers.add(producer)
-        return producer
+        return Producer(self._gateways, source, name, seq, buffer_bytes, self._unfinished)
 
     def latest_write(self, source: str, producer: str) -> LatestWrite | None:
         """Where the producer of this name left off, if it has written."""
-        try:
-            latest = self._gateways.send("GET", f"sources/{_segment(source)}/producers/{_segment(producer)}").json()
-        except Refused as refusal:
-            if refusal.code != "unknown_producer":
-                raise
-            return None
-        return LatestWrite(latest["seq"], latest["position"], latest["checkpoint"], latest.get("continued", False))
+        return latest_write(self._gateways, source, producer)
 
     def add_query(self, name: str, rules: str) -> None:
         """Registers a query. It is no error if the same one exists."""
-        self._gateways.send("PUT", _query(name), content=rules, headers={"Content-Type": "text/plain"})
+        self._change_query("PUT", name, content=rules, headers={"Content-Type": "text/plain"})
 
     def queries(self) -> dict[str, str]:
         """The rules of each query, by its name."""
@@ -88,7 +88,7 @@ class Client:
     def remove_query(self, name: str) -> None:
         """Deletes a query. It is no error if there is none, as an attempt whose answer was lost may have deleted it."""
         try:
-            self._gateways.send("DELETE", _query(name))
+            self._change_query("DELETE", name)
         except Refused as refusal:
             if refusal.code != "unknown_query":
                 raise
@@ -133,6 +133,8 @@ class Client:
 
         It begins with a snapshot, as `answer` would give it, or else with the diffs `after` a cursor or `ACKED`.
         """
+        if any("," in name for name in queries):
+            raise ValueError('a name has no comma; give each by itself, as in watch("a", "b")')
         fixed = {"queries": ",".join(queries), "progress_ms": progress_ms}
         while True:
             parameters = fixed | ({"after": after} if after else _snapshot(at_least, stale))
@@ -143,7 +145,25 @@ class Client:
 
     def acknowledge(self, *queries: str, cursor: str) -> None:
         """Has the cluster keep a cursor good for as long as the queries exist. Call it once the event is applied."""
-        self._gateways.send("POST", "acks", json={"queries": queries, "cursor": cursor})
+        self._gateways.change("POST", "acks", json={"queries": queries, "cursor": cursor})
+
+    def _change_query(self, method: str, name: str, **parts: Any) -> None:
+        """All attempts carry the version that the name had before the first, so none can undo a later request."""
+        while True:
+            try:
+                return self._gateways.change(method, _query(name), params=self._version(name), **parts)
+            except Refused as refusal:
+                if refusal.code != "version_conflict":
+                    raise
+
+    def _version(self, name: str) -> dict[str, str]:
+        """As a parameter. A cluster has none before format 7."""
+        try:
+            return {"version": self._gateways.send("GET", f"{_query(name)}/version").json()["version"]}
+        except Refused as refusal:
+            if refusal.code != "unknown_path":
+                raise
+            return {}
 
 
 def _whole_events(stream: httpx.Response) -> Iterator[ServerSentEvent]:
@@ -157,12 +177,7 @@ def _whole_events(stream: httpx.Response) -> Iterator[ServerSentEvent]:
 
 
 def _query(name: str) -> str:
-    return f"queries/{_segment(name)}"
-
-
-def _segment(name: str) -> str:
-    # Or the names `.` and `..` would be taken for steps of the path.
-    return quote(name, safe="").replace(".", "%2E")
+    return f"queries/{segment(name)}"
 
 
 def _snapshot(at_least: Positions | None, stale: bool) -> dict[str, str]:

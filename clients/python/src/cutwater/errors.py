@@ -1,7 +1,10 @@
 """The ways in which a call fails."""
 
 from collections.abc import Mapping
-from typing import Any
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from .producer import Receipt
 
 
 class Error(Exception):
@@ -23,10 +26,29 @@ class Refused(Error):
 class Aborted(Error):
     """A transaction was not written, as its producer has stopped at an earlier one."""
 
-    def __init__(self, cause: Refused) -> None:
-        super().__init__(f"an earlier transaction of this producer was refused: {cause}")
+    def __init__(self, cause: Error) -> None:
+        super().__init__(f"its producer has stopped: {cause}")
         self.__cause__ = cause
 
 
 class Unavailable(Error):
-    """No gateway gave an answer in time. The call may have taken effect all the same, and can be repeated."""
+    """No gateway gave an answer in time. The call may have taken effect all the same, or may yet."""
+
+    receipt: "Receipt | None" = None
+    """From a `write`: its transaction is still being tried, and this says what becomes of it."""
+
+
+class InDoubt(Error):
+    """A transaction may be in the log, and its producer can no longer tell. The text says how to find out."""
+
+
+class Ambiguous(Error):
+    """A `write` equals one that raised `Unavailable`, and it matters whether it is a retry. The call wrote nothing."""
+
+    def __init__(self, receipt: "Receipt") -> None:
+        super().__init__(
+            "an equal write raised Unavailable and was written, and may have been undone since; "
+            "if this is its retry, call `receipt.result()`, and if not, call that and then write again"
+        )
+        self.receipt = receipt
+        """That of the earlier write."""

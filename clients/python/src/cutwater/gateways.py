@@ -1,7 +1,7 @@
 """Getting an answer from one of several gateways.
 
 Every request of the interface can be repeated. So one whose outcome is unknown goes to another gateway, until one
-answers or the timeout is over.
+answers or the timeout is over. While such an attempt is *in doubt*, the refusal of another is not the outcome.
 """
 
 import random
@@ -9,8 +9,10 @@ import ssl
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
+from dataclasses import dataclass
 from functools import partial
 from typing import Any
+from urllib.parse import quote
 
 import httpx
 
@@ -24,6 +26,15 @@ ANSWER_WITHIN = 35.0
 """A gateway may wait 30 s for positions before it answers."""
 LONGEST_PAUSE = 0.25
 """Pauses are random, so that the clients of a gateway that has died do not all come to the next at once."""
+VERDICTS = {"cursor_gone", "query_conflict", "too_many_queries", "unknown_query"}
+"""The refusals that the registry itself gives, knowing of all attempts that have taken effect."""
+
+
+@dataclass
+class Doubt:
+    """How many attempts at one request may have taken effect, or may yet."""
+
+    attempts: int = 0
 
 
 class Gateways:
@@ -32,35 +43,51 @@ class Gateways:
             raise ValueError("give the gateways' addresses, such as http://127.0.0.1:7400")
         self._count = len(urls)
         self._token = token
-        self._patience = timeout
+        self.patience = timeout
         verify, limits = tls or httpx.create_ssl_context(), httpx.Limits(max_connections=None)
         self._http = httpx.Client(verify=verify, limits=limits)
-        self._health = Health(urls, httpx.Client(verify=verify, limits=limits))
+        self._health = Health(urls, httpx.Client(verify=verify, limits=limits), token)
+
+    def is_closed(self) -> bool:
+        return self._http.is_closed
 
     def close(self) -> None:
         self._http.close()
         self._health.close()
 
-    def send(self, method: str, path: str, **parts: Any) -> httpx.Response:
+    def send(
+        self, method: str, path: str, *, doubt: Doubt | None = None, patience: float | None = None, **parts: Any
+    ) -> httpx.Response:
         """A good response, with all of its body."""
-        gateway, response = self._persist(method, path, False, ANSWER_WITHIN, parts)
+        patience = self.patience if patience is None else patience
+        gateway, response = self._persist(method, path, False, ANSWER_WITHIN, parts, doubt or Doubt(), patience)
         self._health.release(gateway)
         return response
+
+    def change(self, method: str, path: str, **parts: Any) -> None:
+        """Sends a request that changes the registry, and raises `Refused` only if no attempt has."""
+        doubt = Doubt()
+        try:
+            self.send(method, path, doubt=doubt, **parts)
+        except Refused as refusal:
+            if doubt.attempts and refusal.code not in VERDICTS:
+                raise Unavailable(f"an attempt may have taken effect, and the next was refused: {refusal}") from refusal
+            raise
 
     @contextmanager
     def stream(self, path: str, *, silence: float, **parts: Any) -> Iterator[httpx.Response]:
         """A good response whose body is yet to come. If that ends, the gateway has failed."""
-        gateway, response = self._persist("GET", path, True, silence, parts)
+        gateway, response = self._persist("GET", path, True, silence, parts, Doubt(), self.patience)
         try:
             with closing(response):
                 yield response
         finally:
             self._health.release(gateway)
         self._health.note_failure(gateway)
-        _pause()
+        pause()
 
     def _persist(
-        self, method: str, path: str, stream: bool, within: float, parts: dict[str, Any]
+        self, method: str, path: str, stream: bool, within: float, parts: dict[str, Any], doubt: Doubt, patience: float
     ) -> tuple[Gateway, httpx.Response]:
         """Makes at least as many attempts as gateways were named. The gateway that answers is yet to be released."""
         began, attempts, location = time.monotonic(), 0, ""
@@ -69,18 +96,21 @@ class Gateways:
             authorization = f"Bearer {self._token().strip()}"
             timeout = httpx.Timeout(within, connect=min(attempts * FIRST_CONNECT_WITHIN, CONNECT_WITHIN))
             gateway = self._health.acquire()
+            doubt.attempts += 1
             try:
                 url = location if location.startswith(f"{gateway.url}/") else f"{gateway.url}/v1/{path}"
                 extensions, location = {"trace": partial(self._health.trace, gateway)}, ""
                 request = self._http.build_request(method, url, timeout=timeout, extensions=extensions, **parts)
                 request.headers["Authorization"] = authorization
                 response = self._http.send(request, stream=stream)
-                location = response.headers.get("location", "")
+                location = response.headers.get("location", "") if response.is_redirect else ""
                 _judge(response)
                 self._health.note_success(authorization)
                 return gateway, response
             except BaseException as error:
                 self._health.release(gateway)
+                if location or isinstance(error, Refused | httpx.ConnectError | httpx.ConnectTimeout):
+                    doubt.attempts -= 1
                 if not isinstance(error, httpx.TransportError | Unavailable):
                     raise
                 if "CERTIFICATE_VERIFY_FAILED" in str(error):
@@ -89,13 +119,18 @@ class Gateways:
                 if not is_redirected:
                     self._health.note_failure(gateway)
                 if attempts >= self._count + is_redirected:
-                    if time.monotonic() - began >= self._patience:
+                    if time.monotonic() - began >= patience:
                         why = f"no gateway served the request ({gateway.url}: {error}); is the cluster up?"
                         raise Unavailable(why) from error
-                    _pause()
+                    pause()
 
 
-def _pause() -> None:
+def segment(name: str) -> str:
+    """A name as one step of a path, even if it is `.` or `..`."""
+    return quote(name, safe="").replace(".", "%2E")
+
+
+def pause() -> None:
     time.sleep(random.uniform(0, LONGEST_PAUSE))
 
 

@@ -6,7 +6,8 @@ of each zone, all at once. The client moves only if one of those answers well be
 then sent again there. Each move doubles the lead that the next one needs, so the client cannot flap.
 
 A client learns of the other gateways from its own, unless it reaches that by another name, as through a proxy.
-It asks again when a check shows that a gateway has moved, and now and then while it is in use.
+It asks again when a check shows that a gateway has moved, and now and then while it is in use. An idle client checks
+too, less often, or all the gateways that it knows might be gone before its next request.
 """
 
 import math
@@ -15,16 +16,17 @@ import socket
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from queue import Empty, SimpleQueue
 from typing import Any
-from weakref import WeakSet
+from weakref import WeakSet, ref
 
 import httpx
 
 CHECK_INTERVAL = 0.25
+IDLE_CHECK_INTERVAL = 2.0
 MARGIN = 0.04
 """By how much an answer must be late, and another gateway's ahead of it."""
 LARGEST_MARGIN = 64 * MARGIN
@@ -58,19 +60,24 @@ class Gateway:
 class Health:
     """`http` is for the checks alone, so that they wait behind no request."""
 
-    def __init__(self, urls: Sequence[str], http: httpx.Client) -> None:
+    def __init__(self, urls: Sequence[str], http: httpx.Client, token: Callable[[], str] = str) -> None:
         self._gateways = [Gateway(url.rstrip("/")) for url in urls]
         self._named = list(self._gateways)
         self._current = self._gateways[0]
         self._http = http
         self._lock = threading.Lock()
-        self._is_monitoring = False
+        self._token = token
+        self._used = time.monotonic()
+        """When something last waited for a gateway, or an idle check was made."""
+        self._is_direct = False
+        """Whether the cluster has ever listed a gateway by the name that the client reaches it under."""
         self._authorization: str | None = None
         """That of the latest request that went well, to learn of the others with."""
         self._has_succeeded, self._moves_told = False, 0
         """What has happened since the list was last asked for."""
         self._learned, self._moves_known = -math.inf, 0
         self._moved, self._margin = -math.inf, MARGIN
+        self._monitor = self._start_monitor()
 
     def close(self) -> None:
         self._http.close()
@@ -78,9 +85,9 @@ class Health:
     def acquire(self) -> Gateway:
         """The current gateway, which is checked until it is released."""
         with self._lock:
-            if not self._is_monitoring:
-                threading.Thread(target=self._monitor, name="cutwater health", daemon=True).start()
-                self._is_monitoring = True
+            # A process that was forked has lost the thread.
+            if not self._monitor.is_alive():
+                self._monitor = self._start_monitor()
             self._current.waiting += 1
             return self._current
 
@@ -115,19 +122,33 @@ class Health:
         self._current = known or self._current
         return known is not None
 
-    def _monitor(self) -> None:
-        """The thread that checks. It ends once nothing waits."""
-        while True:
-            time.sleep(CHECK_INTERVAL)
-            for gateway in self._gateways:
-                is_in_use = gateway.waiting or (gateway is self._current and self._has_succeeded)
-                if is_in_use and len(self._gateways) > 1:
+    def _start_monitor(self) -> threading.Thread:
+        thread = threading.Thread(target=_monitor, args=(ref(self),), name="cutwater health", daemon=True)
+        thread.start()
+        return thread
+
+    def _tick(self) -> bool:
+        """Makes the checks that are due. Returns whether the client is still open."""
+        for gateway in self._gateways:
+            if gateway.waiting or (gateway is self._current and self._has_succeeded):
+                self._used = time.monotonic()
+                if len(self._gateways) > 1:
                     self._check(gateway)
-            self._learn()
-            with self._lock:
-                if self._http.is_closed or not any(gateway.waiting for gateway in self._gateways):
-                    self._is_monitoring = False
-                    return
+        is_idle = time.monotonic() - self._used >= IDLE_CHECK_INTERVAL
+        if is_idle:
+            self._check_while_idle()
+            self._used = time.monotonic()
+        self._learn(is_idle)
+        return not self._http.is_closed
+
+    def _check_while_idle(self) -> None:
+        """Goes from gateway to gateway until one is ready, and so has told of any moves."""
+        ready: SimpleQueue[Gateway] = SimpleQueue()
+        for _ in self._gateways:
+            self._ask(own := self._current, ready, 0)
+            if not ready.empty():
+                return
+            self.note_failure(own)
 
     def _check(self, own: Gateway) -> None:
         margin = self._margin if time.monotonic() - self._moved < CALM else MARGIN
@@ -172,20 +193,32 @@ class Health:
             gateway.round_trip = min(time.monotonic() - began, gateway.round_trip or math.inf)
             ready.put(gateway)
 
-    def _learn(self) -> None:
+    def _learn(self, is_idle: bool) -> None:
         """Asks for the list of gateways, if there is a reason to. One that has gone may be another's address now."""
-        own, authorization = self._current, self._authorization
+        own = self._current
         is_old = self._has_succeeded and time.monotonic() - self._learned >= LIST_LASTS
-        is_due, self._has_succeeded, self._moves_told = is_old or self._moves_told > self._moves_known, False, 0
-        if not is_due or not authorization:
+        is_due = is_old or self._moves_told > self._moves_known or (is_idle and self._learned == -math.inf)
+        self._has_succeeded, self._moves_told = False, 0
+        if not is_due:
             return
-        with suppress(httpx.HTTPError, RuntimeError, ValueError, KeyError, TypeError):
-            headers = CLOSE | {"Authorization": authorization}
+        # The caller's function for tokens may raise anything.
+        with suppress(Exception):
+            headers = CLOSE | {"Authorization": self._authorization or f"Bearer {self._token().strip()}"}
             answer = self._http.get(f"{own.url}/v1/gateways", headers=headers, timeout=RIVALS_WITHIN)
+            if answer.status_code == httpx.codes.UNAUTHORIZED:
+                self._authorization = None
             zones = {listed["url"]: listed["zone"] for listed in answer.raise_for_status().json()}
             self._learned, self._moves_known = time.monotonic(), int(answer.headers.get(MOVES, 0))
-            if own.url in zones:
+            self._is_direct |= own.url in zones
+            if self._is_direct:
                 known = {gateway.url: gateway for gateway in self._gateways}
                 for url, zone in zones.items():
                     known.setdefault(url, Gateway(url)).zone = zone
                 self._gateways = [one for one in known.values() if one.url in zones or one in self._named]
+
+
+def _monitor(weak: ref[Health]) -> None:
+    """The thread that checks. It ends once its client is closed or forgotten."""
+    while (health := weak()) and health._tick():
+        del health
+        time.sleep(CHECK_INTERVAL)

@@ -1,21 +1,20 @@
 """Writing to a source: in order, exactly once, and in batches that form by themselves.
 
-A producer has one batch in flight, and the next is whatever has come up meanwhile. A batch whose outcome is unknown is
-only ever sent again unchanged, with the same `seq`, so the cluster can tell that it is a retry.
+A producer has one batch in flight, and the next is whatever has come up meanwhile. Its thread keeps trying through any
+outage, for as long as something is queued. Whoever waits for it hears of an outage that has lasted the timeout.
 """
 
-import json
 import threading
+import time
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
-from http import HTTPStatus
-from itertools import islice
-from urllib.parse import quote
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
 
+from .delivery import Delivery, Rows, Transaction, encode
 from .documents import Positions
-from .errors import Aborted, Error, Refused, Unavailable
-from .gateways import Gateways
+from .errors import Aborted, Ambiguous, Error, InDoubt, Refused, Unavailable
+from .gateways import Gateways, pause
+from .undoing import undoers
 
 BATCH_BYTES = 4 << 20
 """A batch is no larger, unless it is one transaction."""
@@ -24,29 +23,25 @@ BUFFER_BYTES = 32 << 20
 TRANSACTION_BYTES = 256
 """What a waiting transaction counts for, beyond its JSON."""
 
-Rows = Mapping[str, Iterable[Sequence[str | int]]]
-"""Rows by the name of their relation."""
 
+@dataclass(frozen=True)
+class _Outage:
+    """Why the latest attempt has failed, when that began, and since when all have failed."""
 
-@dataclass(slots=True)
-class _Transaction:
-    """Two are equal if they say the same."""
+    error: Exception
+    attempted: float
+    since: float
 
-    changes: bytes
-    """The members `clear`, `delete` and `insert`, as JSON."""
-    follows: Positions
-    checkpoint: str | None
-    continued: bool
-    stops_producer: bool = field(compare=False)
-    """Whether its caller may have sent more before it hears of a refusal."""
-    seq: int = field(default=0, compare=False)
-    outcome: int | Error | None = field(default=None, compare=False)
+    def ends_wait(self, began: float, patience: float) -> bool:
+        # Time does not mend a token, nor whatever its function has raised.
+        is_urgent = not isinstance(self.error, Unavailable) or isinstance(self.error.__cause__, Refused)
+        return self.attempted >= began and (is_urgent or time.monotonic() - max(began, self.since) >= patience)
 
 
 class Receipt:
     """What has become of a transaction that was sent."""
 
-    def __init__(self, producer: "Producer", transaction: _Transaction) -> None:
+    def __init__(self, producer: "Producer", transaction: Transaction) -> None:
         self._producer = producer
         self._transaction = transaction
 
@@ -55,37 +50,37 @@ class Receipt:
         return self._transaction.outcome is not None
 
     def result(self) -> int:
-        """Waits for its position. Raises `Refused`, `Aborted`, or `Unavailable`, after which it can be called again."""
-        return self._producer._position(self._transaction)
+        """Waits for its position. Raises `Refused`, `Aborted`, `InDoubt`, or `Unavailable`, after which wait again."""
+        return self._producer._position(self._transaction, time.monotonic())
 
 
 class Producer:
     """Writes to one source. Threads may share it. As a context manager, it is flushed at the end.
 
-    A transaction from `send` that is refused stops the producer: all before it are written, and none after it.
-    `Unavailable` drops nothing: whatever waits is tried again at the next call.
+    A transaction from `send` that is refused stops the producer: all before it are written, and none after it. So does
+    any that ends `InDoubt`. `Unavailable` drops nothing: whatever is queued is tried until the client is closed.
     """
 
-    def __init__(self, gateways: Gateways, source: str, name: str, seq: int, buffer_bytes: int) -> None:
-        self.name = name
+    def __init__(
+        self, gateways: Gateways, source: str, name: str | None, seq: int, room: int, unfinished: set["Producer"]
+    ) -> None:
+        self._delivery = Delivery(gateways, source, name)
+        self.name = self._delivery.name
         self.seq = seq
         """The number of the latest transaction that it was given."""
-        self._gateways = gateways
-        self._path = f"sources/{quote(source, safe='')}"
+        self._gateways, self._source, self._unfinished = gateways, source, unfinished
         self._changed = threading.Condition()
-        self._queue: deque[_Transaction] = deque()
+        self._queue: deque[Transaction] = deque()
         """All that have no outcome yet. Their `seq`s are consecutive."""
-        self._room = buffer_bytes
-        self._batch: list[_Transaction] = []
-        """Those at the front of the queue that are in flight, or whose outcome is unknown."""
-        self._most: int | None = None
-        """How many a batch may have, while the cause of a refusal is sought."""
+        self._room = room
+        self._unheard: dict[int, Transaction] = {}
+        """By `seq`, those whose `write` has ended without their outcome, until a caller has that."""
+        self._last_part = 0
+        """The `seq` of the latest that is `continued`."""
         self._is_sending = False
-        self._outage: Exception | None = None
-        """Why sending was last given up."""
-        self._refusal: Refused | None = None
+        self._outage: _Outage | None = None
+        self._failure: Error | None = None
         """Why it has stopped for good."""
-        self._caller = threading.local()
 
     def __enter__(self) -> "Producer":
         return self
@@ -104,15 +99,15 @@ class Producer:
         checkpoint: str | None = None,
         continued: bool = False,
     ) -> Receipt:
-        """Queues a transaction. It blocks only while the buffer is full, and if it raises, it has queued nothing.
+        """Queues a new transaction. It blocks only while the buffer is full, and if it raises, it has queued nothing.
 
         The relations in `clear` are emptied first, and then the deletes apply. No cut holds it without the positions
         that it `follows`. The `checkpoint` of a producer's latest transaction is kept, for `Client.latest_write`.
         A part that is `continued` keeps itself and all after it out of every cut, until this producer sends the last.
         """
-        changes = _encode(insert, delete, clear)
-        transaction = _Transaction(changes, dict(follows or {}), checkpoint, continued, stops_producer=True)
-        self._enqueue(transaction)
+        changes = encode(insert, delete, clear)
+        transaction = Transaction(changes, dict(follows or {}), checkpoint, continued, stops_producer=True)
+        self._enqueue(transaction, time.monotonic())
         return Receipt(self, transaction)
 
     def write(
@@ -127,56 +122,114 @@ class Producer:
     ) -> int:
         """Sends a transaction, and waits for its position. If it is refused, the producer goes on without it.
 
-        After `Unavailable`, the same call made again by the same thread is the same transaction, and is applied once.
+        After `Unavailable` it is still being tried: wait for the error's `receipt`. An equal call in its place gives
+        the first one's position, if nothing has undone that since. If this producer has, it is a new transaction, and
+        if another may have, it raises `Ambiguous`.
         """
-        changes = _encode(insert, delete, clear)
-        transaction = _Transaction(changes, dict(follows or {}), checkpoint, continued, stops_producer=False)
-        if transaction != getattr(self._caller, "unsettled", None):
-            self._enqueue(transaction)
-            self._caller.unsettled = transaction
-        transaction = self._caller.unsettled
+        transaction = Transaction(encode(insert, delete, clear), dict(follows or {}), checkpoint, continued)
+        began = time.monotonic()
         with self._changed:
-            self._wait(lambda: transaction.outcome is not None)
-        self._caller.unsettled = None
-        return self._position(transaction)
+            earlier = next((other for other in self._unheard.values() if other == transaction), None)
+            if earlier:
+                del self._unheard[earlier.seq]
+        try:
+            if earlier and self._stands_for_its_equal(earlier, began):
+                return self._position(earlier, began)
+            earlier = None
+            self._enqueue(transaction, began)
+            return self._position(transaction, began)
+        except BaseException as error:
+            queued = earlier or transaction
+            if queued.seq and error is not queued.outcome:
+                with self._changed:
+                    self._unheard[queued.seq] = queued
+                if isinstance(error, Unavailable):
+                    error.receipt = Receipt(self, queued)
+            raise
 
     def flush(self) -> None:
-        """Waits until all that was sent so far is written. Raises the refusal that has stopped the producer, if any."""
+        """Waits until all that was sent so far is written. Raises the failure that has stopped the producer, if any."""
         with self._changed:
-            seq = self.seq
-            self._wait(lambda: not self._queue or self._queue[0].seq > seq)
-            if self._refusal:
-                raise self._refusal
+            self._wait_for_all(time.monotonic())
+            if self._failure:
+                self._unfinished.discard(self)
+                raise self._failure
 
-    def _drain(self) -> None:
+    def _close(self) -> Exception | None:
+        """Flushes it, or gives up what is left and says why."""
         with self._changed:
-            self._changed.wait_for(lambda: not self._is_sending)
+            try:
+                self.flush()
+            except Exception as error:
+                if not self._queue:
+                    return error
+                left = f"the last {len(self._queue)} transactions of `{self.name}`, up to `seq` {self.seq}"
+                failure = Unavailable(f"closed, though {left}, may not be written; `latest_write` tells: {error}")
+                # An attempt may be under way, and which transactions it has is not known here.
+                self._settle([InDoubt(str(failure))] * len(self._queue))
+                self._unfinished.discard(self)
+                return failure
+            return None
 
-    def _enqueue(self, transaction: _Transaction) -> None:
+    def _stands_for_its_equal(self, earlier: Transaction, began: float) -> bool:
+        """Whether an equal `write` has the outcome of this one, or is a new transaction."""
+        with self._changed:
+            self._wait_for_all(began)
+        if isinstance(earlier.outcome, Error):
+            return not isinstance(earlier.outcome, Refused)
+        if self._last_part > earlier.seq and not earlier.continued:
+            return False
+        is_ambiguous = False
+        try:
+            for producer, seq in undoers(self._gateways, self._source, earlier):
+                if producer == self.name and seq not in self._unheard:
+                    return False
+                is_ambiguous = True
+        except Refused as refusal:
+            raise Ambiguous(Receipt(self, earlier)) from refusal
+        if is_ambiguous:
+            raise Ambiguous(Receipt(self, earlier))
+        return True
+
+    def _enqueue(self, transaction: Transaction, began: float) -> None:
         size = TRANSACTION_BYTES + len(transaction.changes)
         with self._changed:
-            self._wait(lambda: size <= self._room or not self._queue)
-            if self._refusal:
-                raise Aborted(self._refusal)
+            self._wait(lambda: size <= self._room or not self._queue, began)
+            if self._failure:
+                self._unfinished.discard(self)
+                raise Aborted(self._failure)
+            if self._gateways.is_closed():
+                raise Error("the client is closed")
             self.seq = transaction.seq = self.seq + 1
+            if transaction.continued:
+                self._last_part = self.seq
             self._room -= size
             self._queue.append(transaction)
+            self._unfinished.add(self)
             self._start()
 
-    def _position(self, transaction: _Transaction) -> int:
+    def _position(self, transaction: Transaction, began: float) -> int:
         with self._changed:
-            self._wait(lambda: transaction.outcome is not None)
-        if isinstance(transaction.outcome, Error):
-            raise transaction.outcome
+            self._wait(lambda: transaction.outcome is not None, began)
+            self._unheard.pop(transaction.seq, None)
+            if isinstance(transaction.outcome, Error):
+                if self._failure and self._failure in (transaction.outcome, transaction.outcome.__cause__):
+                    self._unfinished.discard(self)
+                raise transaction.outcome
         assert transaction.outcome is not None
         return transaction.outcome
 
-    def _wait(self, is_over: Callable[[], bool]) -> None:
-        """Waits for the sender, until it next gives up. This and the two below need the lock."""
-        earlier = self._outage
+    def _wait_for_all(self, began: float) -> None:
+        """This and the three below need the lock."""
+        seq = self.seq
+        self._wait(lambda: not self._queue or self._queue[0].seq > seq, began)
+
+    def _wait(self, is_over: Callable[[], bool], began: float) -> None:
         while not is_over():
-            if self._outage and self._outage is not earlier:
-                raise self._outage
+            if self._outage and self._outage.ends_wait(began, self._gateways.patience):
+                error = self._outage.error
+                # Each caller gets its own, which may be given a receipt.
+                raise Unavailable(str(error)) if isinstance(error, Unavailable) else error from error.__cause__
             self._start()
             self._changed.wait()
 
@@ -191,75 +244,47 @@ class Producer:
             transaction = self._queue.popleft()
             transaction.outcome = outcome
             self._room += TRANSACTION_BYTES + len(transaction.changes)
-        self._batch = []
+            if isinstance(outcome, InDoubt) or (isinstance(outcome, Refused) and transaction.stops_producer):
+                self._failure = self._failure or outcome
+        while self._failure and self._queue:
+            self._queue.popleft().outcome = Aborted(self._failure)
+        if not self._queue and not self._failure:
+            self._unfinished.discard(self)
         self._changed.notify_all()
 
     def _run(self) -> None:
-        """The sender's thread. It ends when nothing waits, or when the cluster is out of reach."""
-        try:
-            while batch := self._next_batch():
-                try:
-                    last = self._post(batch)
-                except Refused as refusal:
-                    self._handle_refusal(batch, refusal)
-                else:
-                    with self._changed:
-                        self._settle(range(last + 1 - len(batch), last + 1))
-        except Exception as error:
+        """The sender's thread. It ends when nothing is queued, or when an outage keeps the program from ending."""
+        while batch := self._next_batch():
+            attempted = time.monotonic()
+            try:
+                outcomes = self._delivery.attempt(batch)
+            except Exception as error:
+                self._note_outage(error, attempted)
+                pause()
+                continue
             with self._changed:
-                self._outage, self._is_sending = error, False
-                self._changed.notify_all()
+                self._outage = None
+                self._settle(outcomes if self._queue else ())
 
-    def _next_batch(self) -> list[_Transaction]:
+    def _note_outage(self, error: Exception, attempted: float) -> None:
         with self._changed:
-            if not self._queue:
-                self._is_sending, self._most = False, None
-                self._changed.notify_all()
-            elif not self._batch:
-                size, terms = 0, (self._queue[0].follows, self._queue[0].continued)
-                for transaction in islice(self._queue, self._most):
-                    size += len(transaction.changes)
-                    if self._batch and (size > BATCH_BYTES or (transaction.follows, transaction.continued) != terms):
-                        break
-                    self._batch.append(transaction)
-            return self._batch
+            self._outage = _Outage(error, attempted, self._outage.since if self._outage else attempted)
+            self._changed.notify_all()
+            if not threading.main_thread().is_alive() and self._outage.ends_wait(0, self._gateways.patience):
+                self._is_sending = False
+                raise Unavailable(
+                    f"the program ends, and {len(self._queue)} transactions may not be written"
+                ) from error
 
-    def _post(self, batch: list[_Transaction]) -> int:
-        first, last = batch[0], batch[-1]
-        header = {"producer": self.name, "seq": first.seq, "follows": first.follows, "checkpoint": last.checkpoint}
-        if last.continued:
-            header["continued"] = True
-        if first is last:
-            path, changes = "transactions", first.changes
-        else:
-            path, changes = "batches", b'"transactions":[{%b}]' % b"},{".join(each.changes for each in batch)
-        body, headers = b"{%b,%b}" % (_members(header), changes), {"Content-Type": "application/json"}
-        written = self._gateways.send("POST", f"{self._path}/{path}", content=body, headers=headers)
-        return int(written.json()["position"])
-
-    def _handle_refusal(self, batch: list[_Transaction], refusal: Refused) -> None:
-        if refusal.code == "token_expired" or refusal.status == HTTPStatus.TOO_MANY_REQUESTS:
-            # That is no verdict on the batch, which an earlier attempt may have written.
-            raise Unavailable(str(refusal)) from refusal
+    def _next_batch(self) -> list[Transaction]:
         with self._changed:
-            if len(batch) > 1 and refusal.status in (HTTPStatus.BAD_REQUEST, HTTPStatus.REQUEST_ENTITY_TOO_LARGE):
-                # Nothing was written. Ever smaller batches write all that precedes the bad one, and single it out.
-                self._batch, self._most = [], len(batch) // 2
-                return
-            self._most = None
-            self._settle([refusal] * len(batch))
-            if any(transaction.stops_producer for transaction in batch):
-                self._refusal = refusal
-                self._settle([Aborted(refusal)] * len(self._queue))
-
-
-def _encode(insert: Rows | None, delete: Rows | None, clear: Sequence[str]) -> bytes:
-    def lists(rows: Rows | None) -> dict[str, list[Sequence[str | int]]]:
-        return {relation: [list(row) for row in some] for relation, some in (rows or {}).items()}
-
-    return _members(({"clear": clear} if clear else {}) | {"delete": lists(delete), "insert": lists(insert)})
-
-
-def _members(document: Mapping[str, object]) -> bytes:
-    """An object as JSON, less its braces."""
-    return json.dumps(document, ensure_ascii=False, separators=(",", ":"))[1:-1].encode()
+            self._is_sending = bool(self._queue)
+            batch: list[Transaction] = []
+            size = 0
+            for transaction in self._queue:
+                size += len(transaction.changes)
+                terms = transaction.follows, transaction.continued
+                if batch and (size > BATCH_BYTES or terms != (batch[0].follows, batch[0].continued)):
+                    break
+                batch.append(transaction)
+            return batch

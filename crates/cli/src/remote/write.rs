@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use cutwater_client::{Producer, Row, Transaction};
+use cutwater_client::{Error, Producer, Row, Transaction};
 use serde_json::json;
 
 use super::{
@@ -95,7 +95,13 @@ impl WriteRows {
         });
         for (receipt, number) in receipts.iter().zip(1..) {
             let position = receipt.map_err(anyhow::Error::from).and_then(|receipt| Ok(receipt.wait()?));
-            self.print(position.with_context(|| format!("stopped at transaction {number}"))?)?;
+            let position = position.map_err(|error| match error.downcast_ref() {
+                Some(Error::Unavailable { .. } | Error::InDoubt(_)) => error.context(format!(
+                    "stopped at transaction {number}: it and some after it may be written, so look before you send them again"
+                )),
+                _ => error.context(format!("stopped at transaction {number}")),
+            });
+            self.print(position?)?;
         }
         reader.join().map_err(|_| anyhow!("the input was not read to its end"))
     }

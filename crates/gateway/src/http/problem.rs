@@ -48,6 +48,7 @@ fn status(code: ErrorCode) -> StatusCode {
         ErrorCode::BodyTooSlow => StatusCode::REQUEST_TIMEOUT,
         ErrorCode::SeqConflict
         | ErrorCode::QueryConflict
+        | ErrorCode::VersionConflict
         | ErrorCode::QueryFailed
         | ErrorCode::ProgramFailed
         | ErrorCode::NotAcked

@@ -52,6 +52,7 @@ pub(super) fn interpret(purpose: Purpose, reply: log::Reply) -> Reply {
         log::Reply::Written(position) => Reply::Written(position),
         log::Reply::LatestWrite(write) => Reply::LatestWrite(write),
         log::Reply::Page(page) => Reply::Page(page),
+        log::Reply::Version(version) => Reply::Version(Some(version)),
         log::Reply::Created(_) => Reply::Registered { created: true },
         log::Reply::Same(_) => Reply::Registered { created: false },
         log::Reply::Listed { queries, more } => Reply::Listed { queries, more },
@@ -74,6 +75,10 @@ pub(super) fn refusal(purpose: Purpose, reply: log::Reply) -> Refusal {
         log::Reply::Conflict => {
             Refusal::new(ErrorCode::QueryConflict, "a query of this name has another text; delete it first")
         }
+        log::Reply::Stale => Refusal::new(
+            ErrorCode::VersionConflict,
+            "another request for this name has been answered since its version was read",
+        ),
         log::Reply::Gone if purpose == Purpose::Source => {
             Refusal::new(ErrorCode::LogGone, "this part of the log is older than the retention, and is gone")
         }

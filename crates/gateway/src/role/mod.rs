@@ -28,7 +28,7 @@ use cutwater_protocol::{
     report::{Progress, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets, Service};
-use cutwater_topology::{Catalog, Publisher, Reconfigure, SourceId};
+use cutwater_topology::{Catalog, FORMAT_7, Publisher, Reconfigure, SourceId};
 
 pub(crate) use self::cuts::format_time;
 use self::{
@@ -143,6 +143,7 @@ impl Gateway {
     fn start(&mut self, io: &mut dyn Io, request_id: RequestId, request: Request) -> Result<(), Refusal> {
         let ready = self.is_ready();
         let shared = &mut self.shared;
+        let has_versions = shared.catalog.format >= FORMAT_7;
         match request {
             // Sources do not need the cut log. But with neither in reach, another gateway is more likely to succeed.
             Request::Write { source, batch } if self.receives_cuts || shared.can_reach(source) => {
@@ -165,8 +166,23 @@ impl Gateway {
             Request::Ready => {
                 return Err(Refusal::new(ErrorCode::Unavailable, "some logs or query evaluators are still starting"));
             }
-            Request::Register(registration) => shared.change(io, request_id, Command::Register(registration)),
-            Request::Delete { tenant, name } => shared.change(io, request_id, Command::Delete { tenant, name }),
+            Request::Version { .. } if !has_versions => shared.replies.push((request_id, Reply::Version(None))),
+            Request::Version { tenant, name } => {
+                shared.call(io, request_id, Purpose::Registry, log::Request::Version { tenant, name });
+            }
+            Request::Register(_, Some(_)) | Request::Delete { version: Some(_), .. } if !has_versions => {
+                return Err(Refusal::new(ErrorCode::Unavailable, "this gateway knows no versions yet; try another"));
+            }
+            Request::Register(registration, None) => shared.change(io, request_id, Command::Register(registration)),
+            Request::Register(registration, Some(version)) => {
+                shared.change(io, request_id, Command::RegisterAt { registration, version, quota: 0 });
+            }
+            Request::Delete { tenant, name, version: None } => {
+                shared.change(io, request_id, Command::Delete { tenant, name })
+            }
+            Request::Delete { tenant, name, version: Some(version) } => {
+                shared.change(io, request_id, Command::DeleteAt { tenant, name, version });
+            }
             Request::List { tenant, after, bytes } => {
                 shared.call(io, request_id, Purpose::Registry, log::Request::List { tenant, after, bytes });
             }

@@ -7,7 +7,7 @@ use cutwater_protocol::{
     Position,
     catalog::CatalogChange,
     log::{
-        LatestWrite, QueryName, RegisteredQuery, Registration, Status, Tip,
+        LatestWrite, QueryName, QueryVersion, RegisteredQuery, Registration, Status, Tip,
         backup::{Export, Exported},
         batch::Batch,
         pages::{Page, PageToken},
@@ -56,14 +56,23 @@ pub enum Request {
         /// How large it may be.
         bytes: usize,
     },
-    /// Makes a query: [`Reply::Registered`]. See [`Request::register`].
-    Register(Registration),
+    /// Asks for the version of a query's name: [`Reply::Version`].
+    Version {
+        /// Whose.
+        tenant: String,
+        /// The name.
+        name: String,
+    },
+    /// Makes a query: [`Reply::Registered`]. See [`Request::register`], and [`Request::at`] for the version.
+    Register(Registration, Option<QueryVersion>),
     /// Deletes a query: [`Reply::Done`].
     Delete {
         /// Whose.
         tenant: String,
         /// Its name.
         name: String,
+        /// See [`Request::at`].
+        version: Option<QueryVersion>,
     },
     /// Lists a tenant's queries: [`Reply::Listed`].
     List {
@@ -113,7 +122,15 @@ impl Request {
     /// Checks a query's text against the views that the tenant may read. That is too slow for a role's thread.
     pub fn register(network: &Network, tenant: String, name: String, text: String) -> Result<Request, Diagnostics> {
         let (_, views) = network.compile_new_query(&text, tenant == Shard::OPERATOR)?;
-        Ok(Request::Register(Registration { tenant, name, text, views }))
+        Ok(Request::Register(Registration { tenant, name, text, views }, None))
+    }
+
+    /// Has a registration or a deletion depend on a version of its name. Without one, it may arrive late and undo a later one.
+    pub fn at(mut self, known: Option<QueryVersion>) -> Request {
+        if let Request::Register(_, version) | Request::Delete { version, .. } = &mut self {
+            *version = known;
+        }
+        self
     }
 }
 
@@ -164,6 +181,8 @@ pub enum Reply {
     LatestWrite(Option<LatestWrite>),
     /// Some of a source's log.
     Page(Page),
+    /// The version of a query's name. There is none before format 7.
+    Version(Option<QueryVersion>),
     /// The query exists, with this text.
     Registered {
         /// Whether it is new.

@@ -170,7 +170,10 @@ fn a_query_that_is_made_or_deleted_at_one_gateway_is_honoured_at_once_by_another
         cluster.gateway = reading;
         cluster.follow("ann");
         cluster.gateway = writing;
-        assert_eq!(cluster.call(Request::Delete { tenant: "ann".into(), name: "q".into() }), Reply::Done);
+        assert_eq!(
+            cluster.call(Request::Delete { tenant: "ann".into(), name: "q".into(), version: None }),
+            Reply::Done
+        );
         cluster.gateway = reading;
         assert_eq!(code(cluster.call(watch("ann", snapshot()))), ErrorCode::UnknownQuery);
         cluster.gateway = writing;

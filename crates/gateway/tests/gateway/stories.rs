@@ -87,7 +87,7 @@ impl Runner for Story {
                 out = self.call(Request::Acknowledge { tenant: TENANT.into(), queries: vec!["q".into()], cursor });
             }
             "recreate" => {
-                out = self.call(Request::Delete { tenant: TENANT.into(), name: "q".into() });
+                out = self.call(Request::Delete { tenant: TENANT.into(), name: "q".into(), version: None });
                 self.cluster.register(TENANT, ITEMS);
             }
             "restart" => {

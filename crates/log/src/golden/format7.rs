@@ -1,8 +1,11 @@
 //! Samples of the entries that format 7 adds. They follow those of the earlier formats.
 
-use cutwater_protocol::log::{
-    Command, IdempotencyKey,
-    batch::{Batch, BatchBuilder, Header},
+use cutwater_protocol::{
+    QueryId,
+    log::{
+        Command, IdempotencyKey, QueryVersion, Registration,
+        batch::{Batch, BatchBuilder, Header},
+    },
 };
 
 use crate::machine::CutEntry;
@@ -19,7 +22,13 @@ pub(super) fn batches() -> Vec<Batch> {
 }
 
 pub(super) fn commands() -> Vec<Command> {
-    Vec::new()
+    let (tenant, name) = ("acme".to_owned(), "versioned".to_owned());
+    let registration =
+        Registration { tenant: tenant.clone(), name: name.clone(), text: "rules".into(), views: Vec::new() };
+    vec![
+        Command::RegisterAt { registration, version: QueryVersion { requests: 0, query: None }, quota: 300 },
+        Command::DeleteAt { tenant, name, version: QueryVersion { requests: 1, query: Some(QueryId(1)) } },
+    ]
 }
 
 pub(super) fn cuts() -> Vec<CutEntry> {

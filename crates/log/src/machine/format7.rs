@@ -6,18 +6,28 @@
 use cutwater_topology::FORMAT_7;
 use serde::{Deserialize, Serialize};
 
-use super::State;
+use super::{State, StateMachine, versions::Versions};
 
 /// The fields of a [`State`] that earlier formats lack.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
-struct Additions {}
+struct Additions {
+    query_versions: Versions,
+}
 
 impl Additions {
-    fn of(_state: &State) -> Additions {
-        Additions {}
+    fn of(state: &State) -> Additions {
+        let mut additions = Additions::default();
+        if let StateMachine::Registry(registry) = &state.machine {
+            additions.query_versions = registry.versions.clone();
+        }
+        additions
     }
 
-    fn put_into(self, _state: &mut State) {}
+    fn put_into(self, state: &mut State) {
+        if let StateMachine::Registry(registry) = &mut state.machine {
+            registry.versions = self.query_versions;
+        }
+    }
 }
 
 #[derive(Serialize)]

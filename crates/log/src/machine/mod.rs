@@ -16,6 +16,7 @@ mod registry;
 mod rows;
 pub(crate) mod slices;
 mod source;
+mod versions;
 
 pub(crate) use cuts::{Begins, CutEntry, Cuts, head_of};
 use cutwater_protocol::{EntryId, Position, log::Reply};

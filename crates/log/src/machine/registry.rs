@@ -14,7 +14,7 @@ use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{
     Cut, Epoch, Position, QueryId,
     catalog::{BrokenQueries, CatalogChange},
-    log::{AnswerId, Command, Query, QueryName, RegisteredQuery, Registration, Reply},
+    log::{AnswerId, Command, Query, QueryName, QueryVersion, RegisteredQuery, Registration, Reply},
 };
 use cutwater_rows::{Row, Sign};
 use cutwater_topology::{Quota, QuotaExceeded, RevisionId, ViewId};
@@ -25,6 +25,7 @@ use super::{
     answers::{Answer, Saving, Usage},
     catalog::{CatalogState, are_among},
     format3_limits,
+    versions::Versions,
 };
 
 /// About what a query takes of a snapshot beyond its names and its text.
@@ -50,6 +51,8 @@ pub(crate) struct Registry {
     /// What the queries take of a snapshot, without their answers.
     query_bytes: u64,
     pub(crate) catalog: CatalogState,
+    #[serde(skip)]
+    pub(super) versions: Versions,
 }
 
 /// What formats 3 and 4 had of it.
@@ -66,7 +69,7 @@ pub(super) struct Format3Registry {
 
 impl From<Format3Registry> for Registry {
     fn from(Format3Registry { names, queries, seal, unsaved, saved, shares, query_bytes }: Format3Registry) -> Self {
-        Registry { names, queries, seal, unsaved, saved, shares, query_bytes, catalog: CatalogState::default() }
+        Registry { names, queries, seal, unsaved, saved, shares, query_bytes, ..Registry::default() }
     }
 }
 
@@ -86,6 +89,10 @@ impl Registry {
         let reply = match command {
             Command::RegisterWithin { registration, quota } => self.register(next, registration, quota, effects),
             Command::Delete { tenant, name } => self.delete(&tenant, name, effects),
+            Command::RegisterAt { registration, version, quota } => {
+                self.register_at(next, registration, version, quota, effects)
+            }
+            Command::DeleteAt { tenant, name, version } => self.delete_at(&tenant, name, version, effects),
             Command::Acknowledge { tenant, names, epoch, cut, registry } => {
                 self.acknowledge(&tenant, names, (epoch, cut), registry, effects)
             }
@@ -115,6 +122,10 @@ impl Registry {
 
     pub(crate) fn has(&self, tenant: &str, name: &str) -> bool {
         self.find(tenant, name).is_some()
+    }
+
+    pub(crate) fn version(&self, tenant: &str, name: &str) -> QueryVersion {
+        QueryVersion { requests: self.versions.requests(tenant), query: self.find(tenant, name).map(|it| it.known.id) }
     }
 
     /// How much is missing of an answer that has been granted.
@@ -160,7 +171,7 @@ impl Registry {
 
     /// The answers are not in the stream.
     pub(super) fn snapshot_bytes(&self) -> u64 {
-        2 * self.query_bytes + self.saved.total + self.catalog.stored.bytes.len() as u64
+        2 * self.query_bytes + self.saved.total + self.catalog.stored.bytes.len() as u64 + self.versions.bytes()
     }
 
     pub(super) fn list_rows(&self, rows: &mut Effects) {
@@ -175,6 +186,22 @@ impl Registry {
 
     fn find(&self, tenant: &str, name: &str) -> Option<&Registered> {
         Some(&self.queries[self.names.get(tenant)?.get(name)?])
+    }
+
+    fn register_at(
+        &mut self,
+        id: QueryId,
+        registration: Registration,
+        version: QueryVersion,
+        quota: u64,
+        effects: &mut Effects,
+    ) -> Reply {
+        let Registration { tenant, name, .. } = &registration;
+        if !self.has(tenant, name) && !self.versions.is_current(tenant, name, version) {
+            return Reply::Stale;
+        }
+        self.versions.advance(tenant, name);
+        self.register(id, registration, quota, effects)
     }
 
     fn register(&mut self, id: QueryId, registration: Registration, quota: u64, effects: &mut Effects) -> Reply {
@@ -230,6 +257,19 @@ impl Registry {
         if self.catalog.revision != RevisionId::FIRST {
             emit(effects, sign, RegistryRow::Revision(self.catalog.revision));
         }
+    }
+
+    fn delete_at(&mut self, tenant: &str, name: String, version: QueryVersion, effects: &mut Effects) -> Reply {
+        if let Some(query) = self.find(tenant, &name) {
+            if version.query.is_some_and(|meant| meant != query.known.id) {
+                return Reply::NoSuchQuery(name);
+            }
+            if !self.versions.is_current(tenant, &name, version) {
+                return Reply::Stale;
+            }
+        }
+        self.versions.advance(tenant, &name);
+        self.delete(tenant, name, effects)
     }
 
     fn delete(&mut self, tenant: &str, name: String, effects: &mut Effects) -> Reply {

@@ -401,6 +401,9 @@ impl Replica {
                 (Request::Lookup { tenant, names }, Some(StateMachine::Registry(registry))) => {
                     registry.lookup(&tenant, &names)
                 }
+                (Request::Version { tenant, name }, Some(StateMachine::Registry(registry))) => {
+                    Reply::Version(registry.version(&tenant, &name))
+                }
                 (Request::List { tenant, after, bytes }, Some(StateMachine::Registry(registry))) => {
                     registry.list(&tenant, after, bytes)
                 }

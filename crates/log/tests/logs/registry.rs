@@ -339,3 +339,40 @@ fn a_query_is_either_found_by_the_revision_that_removes_its_view_or_refused_afte
     assert_eq!([commit(), commit()].map(|commit| cluster.ask(commit)), [Reply::Done, Reply::Conflict]);
     assert_eq!(cluster.ask(register("late", "rules")), Reply::NoSuchView);
 }
+
+/// The request, at the present version of the name `a`.
+fn at_present(cluster: &mut Cluster, request: Request) -> Request {
+    let Reply::Version(version) = cluster.ask(Request::Version { tenant: TENANT.into(), name: "a".into() }) else {
+        panic!("no version")
+    };
+    Request::Change(match request {
+        Request::Change(Command::Register(registration)) => Command::RegisterAt { registration, version, quota: 0 },
+        Request::Change(Command::Delete { tenant, name }) => Command::DeleteAt { tenant, name, version },
+        other => panic!("{other:?} has no version"),
+    })
+}
+
+#[test]
+fn an_attempt_that_comes_late_undoes_no_request_that_was_answered_since() {
+    let cluster = &mut Cluster::small();
+    let now = |cluster: &mut Cluster, request| {
+        let request = at_present(cluster, request);
+        cluster.ask(request)
+    };
+    let late = at_present(cluster, register("a", "one"));
+    assert_eq!(now(cluster, delete("a")), Reply::NoSuchQuery("a".into()));
+    assert_eq!(cluster.ask(late), Reply::Stale);
+
+    let late = at_present(cluster, register("a", "one"));
+    assert_eq!(cluster.ask(late.clone()), Reply::Created(QueryId(1)));
+    assert_eq!(cluster.ask(late.clone()), Reply::Same(QueryId(1)));
+    let late_deletion = at_present(cluster, delete("a"));
+    assert_eq!(now(cluster, register("a", "one")), Reply::Same(QueryId(1)));
+    assert_eq!(cluster.ask(late_deletion.clone()), Reply::Stale);
+
+    assert_eq!(now(cluster, delete("a")), Reply::Done);
+    assert_eq!(cluster.ask(late), Reply::Stale);
+    assert_eq!(now(cluster, register("a", "two")), Reply::Created(QueryId(3)));
+    assert_eq!(cluster.ask(late_deletion), Reply::NoSuchQuery("a".into()));
+    assert_eq!(lookup(cluster, TENANT, "a").unwrap().id, QueryId(3));
+}

@@ -108,6 +108,13 @@ pub enum Request {
     Catalog,
     /// Reads a log's state for a backup: [`Reply::Exported`] or [`Reply::Gone`].
     Export(Export),
+    /// From format 7: asks for the version of a query's name, with every change that was answered before: [`Reply::Version`].
+    Version {
+        /// Whose.
+        tenant: String,
+        /// Which.
+        name: String,
+    },
 }
 
 /// A tenant, and the name of one of its queries.
@@ -123,6 +130,7 @@ impl Request {
             Request::Change(_)
             | Request::BeginSaving { .. }
             | Request::Lookup { .. }
+            | Request::Version { .. }
             | Request::List { .. }
             | Request::Scan { .. }
             | Request::Catalog
@@ -142,7 +150,9 @@ impl Request {
         match self {
             Request::Write { batch, .. } => batch.header().idempotency_key.is_some(),
             // The second would answer that the query is there already, or is not there: that nothing has changed.
-            Request::Change(Command::Register(_) | Command::Delete { .. }) => false,
+            Request::Change(
+                Command::Register(_) | Command::Delete { .. } | Command::RegisterAt { .. } | Command::DeleteAt { .. },
+            ) => false,
             _ => true,
         }
     }
@@ -208,6 +218,15 @@ pub struct Registration {
     pub text: String,
     /// The views that it reads.
     pub views: Vec<ViewId>,
+}
+
+/// What a client knew of a query's name, when it set out to register or delete it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueryVersion {
+    /// How many such requests of its tenant the registry had answered.
+    pub requests: u64,
+    /// The query that had the name.
+    pub query: Option<QueryId>,
 }
 
 /// Names a query's answer at its acknowledged cut.
@@ -318,6 +337,25 @@ pub enum Command {
     Expire(AnswerId),
     /// Replaces the catalog: [`Reply::Done`]; [`Reply::Conflict`] if another version has come first; or [`Reply::WouldBreak`].
     SetCatalog(CatalogChange),
+    /// From format 7: as [`Command::Register`], but in place of making a query at a version that has passed, [`Reply::Stale`].
+    RegisterAt {
+        /// The query.
+        registration: Registration,
+        /// That of its name.
+        version: QueryVersion,
+        /// How many its tenant may have. The leader sets it.
+        quota: u64,
+    },
+    /// From format 7: as [`Command::Delete`], but [`Reply::NoSuchQuery`] if the version's query is gone, whatever has its
+    /// name now. In place of deleting a query at a version that has passed, [`Reply::Stale`].
+    DeleteAt {
+        /// Whose.
+        tenant: String,
+        /// Its name.
+        name: String,
+        /// That of the name.
+        version: QueryVersion,
+    },
 }
 
 /// The answer to a [`Request`].
@@ -389,6 +427,10 @@ pub enum Reply {
     Exported(Exported),
     /// To a supervisor: this replica cannot recover, and would pass on the later catalog that it has.
     CatalogWanted,
+    /// The version of a query's name.
+    Version(QueryVersion),
+    /// Nothing changed: another request for the name has been answered since its version was read.
+    Stale,
 }
 
 /// The latest cut, and its history. The leader that answers has taken it itself, so no undone history has it.

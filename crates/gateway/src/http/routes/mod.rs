@@ -32,6 +32,7 @@ fn api() -> OpenApiRouter<Arc<AppState>> {
         .routes(routes!(sources::read_producer))
         .routes(routes!(sources::list_relations))
         .routes(routes!(queries::register_query, queries::delete_query))
+        .routes(routes!(queries::read_version))
         .routes(routes!(queries::list_queries))
         .routes(routes!(queries::list_views))
         .routes(routes!(queries::acknowledge))

@@ -4,18 +4,21 @@ use std::{collections::VecDeque, sync::Arc};
 
 use axum::{Json, extract::State, http::StatusCode, response::Response};
 use cutwater_api::{
-    Acknowledgement, ErrorCode, Query,
+    Acknowledgement, ErrorCode, NameVersion, Query,
     status::{Column, View},
 };
 use cutwater_datalog::{Diagnostic, Diagnostics, File, plan};
+use cutwater_protocol::{QueryId, log::QueryVersion};
 use cutwater_topology::{Audience, Network, Shard};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use crate::{
     Refusal, Reply, Request,
     http::{
         AppState,
         encode::{PagedResponse, Step, put_json, put_text},
-        extract::{Owner, OwnerWithBody, PathParameter, query_name, query_names},
+        extract::{Owner, OwnerWithBody, PathParameter, QueryString, query_name, query_names},
         problem::HttpError,
     },
 };
@@ -23,13 +26,82 @@ use crate::{
 /// A query's text is written in parts of this size.
 const TEXT_BYTES: usize = 1 << 10;
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Condition {
+    /// What `GET /v1/queries/{name}/version` gave. With it, an attempt that arrives late undoes no later request.
+    version: Option<String>,
+}
+
+impl Condition {
+    fn parse(&self) -> Result<Option<QueryVersion>, Refusal> {
+        let parse = |text: &str| {
+            let (requests, query) = text.split_once('.')?;
+            let query = Some(QueryId(query.parse().ok()?)).filter(|id| id.0 > 0);
+            Some(QueryVersion { requests: requests.parse().ok()?, query })
+        };
+        let refusal = || Refusal::new(ErrorCode::BadRequest, "`version` is not one that a gateway gave");
+        self.version.as_deref().map(|text| parse(text).ok_or_else(refusal)).transpose()
+    }
+}
+
+/// Read the version of a query's name
+///
+/// A name has one whether or not a query has the name. Give it with every attempt of the `PUT` or `DELETE` that follows.
+#[utoipa::path(
+    get, path = "/v1/queries/{name}/version", tag = "queries",
+    params(("name" = String, Path, description = "The query's name")),
+    responses((status = OK, description = "It includes every request that was answered before", body = NameVersion)),
+)]
+pub(super) async fn read_version(
+    State(app): State<Arc<AppState>>,
+    Owner { tenant, .. }: Owner,
+    PathParameter(name): PathParameter,
+) -> Result<Json<NameVersion>, HttpError> {
+    // Clients cannot tell this from a gateway of an earlier build, and need not.
+    let none = || Refusal::new(ErrorCode::UnknownPath, "names have versions once format 7 is in force");
+    let QueryVersion { requests, query } = version(&app, &tenant, &query_name(&name)?).await?.ok_or_else(none)?;
+    Ok(Json(NameVersion { version: format!("{requests}.{}", query.map_or(0, |id| id.0)), exists: query.is_some() }))
+}
+
+async fn version(app: &AppState, tenant: &str, name: &str) -> Result<Option<QueryVersion>, Refusal> {
+    match app.role.call(Request::Version { tenant: tenant.into(), name: name.into() }).await {
+        Reply::Version(version) => Ok(version),
+        other => Err(other.into_refusal()),
+    }
+}
+
+/// Registers or deletes a query, at the version that the client gives or else at the present one.
+///
+/// The second protects against a stall behind the gateway: a request is dropped when its client hangs up, so one that
+/// stalls before the version has come is never sent, and one that stalls later has a version from before the client's retry.
+async fn change(
+    app: &AppState,
+    tenant: &str,
+    name: &str,
+    condition: Condition,
+    request: Request,
+) -> Result<Reply, Refusal> {
+    if let Some(given) = condition.parse()? {
+        return Ok(app.role.call(request.at(Some(given))).await);
+    }
+    let present = version(app, tenant, name).await?;
+    match app.role.call(request.at(present)).await {
+        // Only the client can tell whether it still means it.
+        Reply::Refused(refusal) if refusal.code == ErrorCode::VersionConflict => {
+            Err(Refusal::new(ErrorCode::Unavailable, "another request for this name came between; send this one again"))
+        }
+        reply => Ok(reply),
+    }
+}
+
 /// Register a query
 ///
 /// It uses views by name, declares only its own relations, and has one `.output`. A name that has another text is a
 /// conflict. Errors in the text come with their lines and columns.
 #[utoipa::path(
     put, path = "/v1/queries/{name}", tag = "queries",
-    params(("name" = String, Path, description = "A name of the tenant's own", pattern = "^[A-Za-z0-9_.-]{1,128}$")),
+    params(("name" = String, Path, description = "A name of the tenant's own", pattern = "^[A-Za-z0-9_.-]{1,128}$"), Condition),
     request_body(content = String, content_type = "text/plain", description = "The rules"),
     responses(
         (status = CREATED, description = "The query is new"),
@@ -39,13 +111,14 @@ const TEXT_BYTES: usize = 1 << 10;
 pub(super) async fn register_query(
     State(app): State<Arc<AppState>>,
     name: Result<PathParameter, HttpError>,
+    condition: Result<QueryString<Condition>, HttpError>,
     OwnerWithBody(owner, body): OwnerWithBody,
 ) -> Result<StatusCode, HttpError> {
     let name = query_name(&name?.0)?;
     let (network, tenant, query) = (app.network(), owner.tenant.clone(), name.clone());
     let check = move || Request::register(&network, tenant, query, text(&body)?);
     let request = owner.account.run_blocking(check).await?;
-    match app.role.call(request).await {
+    match change(&app, &owner.tenant, &name, condition?.0, request).await? {
         Reply::Registered { created: true } => {
             tracing::info!(tenant = owner.tenant, query = name, "a query is registered");
             Ok(StatusCode::CREATED)
@@ -68,17 +141,23 @@ fn text(body: &[u8]) -> Result<String, Diagnostics> {
 /// Its watches end with an `error` event.
 #[utoipa::path(
     delete, path = "/v1/queries/{name}", tag = "queries",
-    params(("name" = String, Path, description = "The query's name")),
+    params(("name" = String, Path, description = "The query's name"), Condition),
     responses((status = NO_CONTENT, description = "The query is gone")),
 )]
 pub(super) async fn delete_query(
     State(app): State<Arc<AppState>>,
     Owner { tenant, .. }: Owner,
     PathParameter(name): PathParameter,
+    QueryString(condition): QueryString<Condition>,
 ) -> Result<StatusCode, HttpError> {
-    app.role.execute(Request::Delete { tenant: tenant.clone(), name: query_name(&name)? }).await?;
-    tracing::info!(tenant, query = name, "a query is deleted");
-    Ok(StatusCode::NO_CONTENT)
+    let request = Request::Delete { tenant: tenant.clone(), name: query_name(&name)?, version: None };
+    match change(&app, &tenant, &name, condition, request).await? {
+        Reply::Done => {
+            tracing::info!(tenant, query = name, "a query is deleted");
+            Ok(StatusCode::NO_CONTENT)
+        }
+        other => Err(other.into_refusal().into()),
+    }
 }
 
 /// List the tenant's queries

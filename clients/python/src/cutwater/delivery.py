@@ -1,0 +1,165 @@
+"""Getting a batch into a source's log, and knowing whether it is there.
+
+An attempt without an answer is *in doubt*: it may have been written, or may yet be. The refusal of a retry does not
+settle that, as a revision may have removed a relation in between. The producer's latest `seq` shows whether it has been
+written. If not, it is *fenced*: any other write with its first `seq`, if only an empty one, keeps it out for good.
+"""
+
+import json
+import uuid
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from http import HTTPStatus
+from typing import Any
+
+from .documents import LatestWrite, Positions
+from .errors import Error, InDoubt, Refused, Unavailable
+from .gateways import Doubt, Gateways, segment
+
+Rows = Mapping[str, Iterable[Sequence[str | int]]]
+"""Rows by the name of their relation."""
+
+
+@dataclass(slots=True)
+class Transaction:
+    """Two are equal if they say the same."""
+
+    changes: bytes
+    """The members `clear`, `delete` and `insert`, as JSON."""
+    follows: Positions
+    checkpoint: str | None
+    continued: bool
+    stops_producer: bool = field(default=False, compare=False)
+    """Whether its caller may have sent more before it hears of a refusal."""
+    seq: int = field(default=0, compare=False)
+    outcome: int | Error | None = field(default=None, compare=False)
+
+
+class Delivery:
+    """Takes one producer's batches to its source, one at a time. Each request goes once to each gateway at most."""
+
+    def __init__(self, gateways: Gateways, source: str, name: str | None) -> None:
+        self.name = name or f"python-{uuid.uuid4().hex}"
+        self._is_only_writer = not name
+        """A name that its caller chose may have other writers, so its `seq` does not prove what was written."""
+        self._gateways, self._source = gateways, source
+        self._batch: list[Transaction] = []
+        """What the next attempt has, while the one before has left no outcome."""
+        self._doubt, self._doubted = Doubt(), 0
+        """The attempts that begin with its first `seq`, and how many transactions the largest in doubt has."""
+        self._fence: tuple[Transaction, Refused] | None = None
+        """One that has been sent, and the refusal that it will make final."""
+
+    def attempt(self, front: list[Transaction]) -> Sequence[int | Error]:
+        """The outcomes of some transactions from the front of the queue. If it raises, call it again."""
+        self._batch = self._batch or front
+        outcomes: Sequence[int | Error] = []
+        try:
+            while not outcomes:
+                outcomes = self._fence_off(*self._fence) if self._fence else self._attempt_batch()
+        except Refused as refusal:
+            outcomes = self._without_verdict(refusal)
+        self._batch, self._doubt, self._doubted, self._fence = [], Doubt(), 0, None
+        return outcomes
+
+    def _give_up(self, why: str) -> list[InDoubt]:
+        """The outcomes of the transactions that may have been written."""
+        advice = f"by `latest_write` or in the log of `{self._source}`, look for the producer `{self.name}`"
+        seqs = range(self._batch[0].seq, self._batch[0].seq + self._doubted)
+        return [InDoubt(f"it may have been written, and {why}; {advice} with `seq` {seq}") for seq in seqs]
+
+    def _attempt_batch(self) -> Sequence[int | Error]:
+        """Nothing, if something else is to be tried next."""
+        batch = self._batch
+        try:
+            return _positions(len(batch), self._post(batch))
+        except Refused as error:
+            refusal = error
+        if refusal.code == "token_expired" or refusal.status == HTTPStatus.TOO_MANY_REQUESTS:
+            raise refusal
+        latest = self._latest() if self._doubted else None
+        if latest and latest.seq >= batch[0].seq:
+            return self._written_up_to(latest, refusal)
+        if len(batch) > 1 and refusal.status in (HTTPStatus.BAD_REQUEST, HTTPStatus.REQUEST_ENTITY_TOO_LARGE):
+            # Ever smaller batches write all that precedes the bad one, and single it out.
+            self._batch = batch[: len(batch) // 2]
+        elif latest:
+            empty = Transaction(encode(None, None, ()), {}, latest.checkpoint, latest.continued, seq=batch[0].seq)
+            self._fence = empty, refusal
+        else:
+            return [refusal] * len(batch)
+        return []
+
+    def _fence_off(self, fence: Transaction, refusal: Refused) -> Sequence[int | Error]:
+        """The refusal, unless an attempt that was in doubt has come first."""
+        try:
+            self._post([fence])
+        except Refused as conflict:
+            if conflict.code != "seq_conflict":
+                raise
+            return self._written_up_to(self._latest(), refusal)
+        return [refusal]
+
+    def _written_up_to(self, latest: LatestWrite, refusal: Refused) -> Sequence[int | Error]:
+        count = latest.seq + 1 - self._batch[0].seq
+        if self._is_only_writer and 0 < count <= self._doubted:
+            return _positions(count, latest.position)
+        return self._give_up(f"its retry was refused: {refusal}")
+
+    def _without_verdict(self, refusal: Refused) -> Sequence[int | Error]:
+        """For a refusal that says nothing of the batch. One of the token or of the moment may pass."""
+        if refusal.status in (HTTPStatus.UNAUTHORIZED, HTTPStatus.TOO_MANY_REQUESTS):
+            raise Unavailable(str(refusal)) from refusal
+        return self._give_up(f"the cluster does not say: {refusal}")
+
+    def _latest(self) -> LatestWrite:
+        return latest_write(self._gateways, self._source, self.name, patience=0) or LatestWrite(0, 0, None)
+
+    def _post(self, batch: list[Transaction]) -> int:
+        first, last = batch[0], batch[-1]
+        header = {"producer": self.name, "seq": first.seq, "follows": first.follows, "checkpoint": last.checkpoint}
+        if last.continued:
+            header["continued"] = True
+        if first is last:
+            endpoint, changes = "transactions", first.changes
+        else:
+            endpoint, changes = "batches", b'"transactions":[{%b}]' % b"},{".join(each.changes for each in batch)
+        body, headers = b"{%b,%b}" % (_members(header), changes), {"Content-Type": "application/json"}
+        path = f"sources/{segment(self._source)}/{endpoint}"
+        try:
+            written = self._gateways.send("POST", path, doubt=self._doubt, patience=0, content=body, headers=headers)
+        finally:
+            if self._doubt.attempts:
+                self._doubted = max(self._doubted, len(batch))
+        return int(written.json()["position"])
+
+
+def latest_write(gateways: Gateways, source: str, producer: str, **options: Any) -> LatestWrite | None:
+    try:
+        latest = gateways.send("GET", f"sources/{segment(source)}/producers/{segment(producer)}", **options).json()
+    except Refused as refusal:
+        if refusal.code != "unknown_producer":
+            raise
+        return None
+    return LatestWrite(latest["seq"], latest["position"], latest["checkpoint"], latest.get("continued", False))
+
+
+def encode(insert: Rows | None, delete: Rows | None, clear: Sequence[str]) -> bytes:
+    def values(row: Sequence[str | int]) -> list[str | int]:
+        if isinstance(row, str):
+            raise TypeError(f"a row is a list or a tuple of values, unlike {row!r}")
+        return list(row)
+
+    def lists(rows: Rows | None) -> dict[str, list[list[str | int]]]:
+        return {relation: [values(row) for row in some] for relation, some in (rows or {}).items()}
+
+    return _members(({"clear": clear} if clear else {}) | {"delete": lists(delete), "insert": lists(insert)})
+
+
+def _positions(count: int, last: int) -> range:
+    return range(last + 1 - count, last + 1)
+
+
+def _members(document: Mapping[str, object]) -> bytes:
+    """An object as JSON, less its braces."""
+    return json.dumps(document, ensure_ascii=False, separators=(",", ":"))[1:-1].encode()

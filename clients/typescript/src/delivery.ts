@@ -1,0 +1,184 @@
+/**
+ * Getting a batch into a source's log, and knowing whether it is there.
+ *
+ * An attempt without an answer is *in doubt*: it may have been written, or may yet be. The refusal of a retry does not
+ * settle that, as a revision may have removed a relation in between. The producer's latest `seq` shows whether it has been
+ * written. If not, it is *fenced*: any other write with its first `seq`, if only an empty one, keeps it out for good.
+ */
+
+import type { LatestWrite, Positions, Value } from "./documents.js";
+import { InDoubt, Refused, Unavailable } from "./errors.js";
+import { type Call, type Gateways, ignore, segment } from "./gateways.js";
+import { stringifyValue } from "./json.js";
+
+/** Rows by the name of their relation. */
+export type Rows<Column = Value> = Readonly<Record<string, Iterable<readonly Column[]>>>;
+
+/** Its changes apply in this order. */
+export interface Transaction {
+  /** Relations to empty. Only the net change flows on. */
+  clear?: readonly string[];
+  /** In a relation with a key, the other columns may be null. */
+  delete?: Rows<Value | null>;
+  insert?: Rows;
+  /** No cut holds the transaction without these positions of other sources. */
+  follows?: Positions;
+  /** That of a producer's latest transaction is kept, for `Client.latestWrite`. */
+  checkpoint?: string;
+}
+
+/** A transaction as JSON. */
+export interface Encoded {
+  /** The members that a transaction of a batch has. */
+  readonly changes: string;
+  readonly follows: string;
+  readonly checkpoint: string;
+}
+
+/** Transactions with consecutive `seq`s. */
+export interface Batch {
+  readonly seq: number;
+  readonly transactions: readonly Encoded[];
+}
+
+export type Outcome = number | Refused | InDoubt;
+
+/** What is known of one batch, until some of it has an outcome. Each request goes once to each gateway at most. */
+export class Delivery {
+  readonly #gateways: Gateways;
+  readonly #source: string;
+  readonly #name: string;
+  /** A name that its caller chose may have other writers, so its `seq` does not prove what was written. */
+  readonly #isOnlyWriter: boolean;
+  readonly #seq: number;
+  /** What the next attempt has. */
+  #transactions: readonly Encoded[];
+  readonly #doubt = { attempts: 0 };
+  /** How many transactions the largest attempt in doubt has. */
+  #doubted = 0;
+  /** One that has been sent, and the refusal that it will make final. */
+  #fence: [Encoded, Refused] | undefined;
+
+  constructor(gateways: Gateways, source: string, name: string, isOnlyWriter: boolean, batch: Batch) {
+    this.#gateways = gateways;
+    this.#source = source;
+    this.#name = name;
+    this.#isOnlyWriter = isOnlyWriter;
+    this.#seq = batch.seq;
+    this.#transactions = batch.transactions;
+  }
+
+  /** The outcomes of some transactions from the front of the batch. If it rejects, call it again. */
+  async attempt(): Promise<Outcome[]> {
+    try {
+      for (;;) {
+        const outcomes = await (this.#fence ? this.#fenceOff(...this.#fence) : this.#attemptBatch());
+        if (outcomes.length > 0) return outcomes;
+      }
+    } catch (cause) {
+      if (!(cause instanceof Refused)) throw cause;
+      // This refusal says nothing of the batch. One of the token or of the moment may pass.
+      if (cause.status === 401 || cause.status === 429) throw new Unavailable(cause.message, { cause });
+      return this.#giveUp(`the cluster does not say: ${cause.message}`);
+    }
+  }
+
+  /** Nothing, if something else is to be tried next. */
+  async #attemptBatch(): Promise<Outcome[]> {
+    const batch = this.#transactions;
+    const answer = await this.#post(batch);
+    if (typeof answer === "number") return positions(batch.length, answer);
+    if (answer.code === "token_expired" || answer.status === 429) throw answer;
+    const latest = this.#doubted > 0 ? await this.#latest() : undefined;
+    if (latest && latest.seq >= this.#seq) return this.#writtenUpTo(latest, answer);
+    if (batch.length > 1 && (answer.status === 400 || answer.status === 413)) {
+      // Ever smaller batches write all that precedes the bad one, and single it out.
+      this.#transactions = batch.slice(0, batch.length >> 1);
+    } else if (latest) {
+      this.#fence = [{ ...encode({}), checkpoint: JSON.stringify(latest.checkpoint) }, answer];
+    } else {
+      return batch.map(() => answer);
+    }
+    return [];
+  }
+
+  /** The refusal, unless an attempt that was in doubt has come first. */
+  async #fenceOff(fence: Encoded, refusal: Refused): Promise<Outcome[]> {
+    const answer = await this.#post([fence]);
+    if (typeof answer === "number") return [refusal];
+    if (answer.code !== "seq_conflict") throw answer;
+    return this.#writtenUpTo(await this.#latest(), refusal);
+  }
+
+  #writtenUpTo(latest: LatestWrite, refusal: Refused): Outcome[] {
+    const count = latest.seq + 1 - this.#seq;
+    if (this.#isOnlyWriter && count > 0 && count <= this.#doubted) return positions(count, latest.position);
+    return this.#giveUp(`its retry was refused: ${refusal.message}`);
+  }
+
+  /** The outcomes of the transactions that may have been written. */
+  #giveUp(why: string): InDoubt[] {
+    const advice = `by latestWrite or in the log of ${this.#source}, look for the producer ${this.#name}`;
+    const message = (index: number) => `it may have been written, and ${why}; ${advice} with seq ${this.#seq + index}`;
+    return Array.from({ length: this.#doubted }, (_, index) => new InDoubt(message(index)));
+  }
+
+  async #latest(): Promise<LatestWrite> {
+    const latest = await latestWrite(this.#gateways, this.#source, this.#name, { timeoutMs: 0 });
+    return latest ?? { seq: 0, position: 0, checkpoint: null };
+  }
+
+  async #post(batch: readonly Encoded[]): Promise<number | Refused> {
+    const [first, last] = [batch[0], batch.at(-1)] as [Encoded, Encoded];
+    const producer = `"producer":${JSON.stringify(this.#name)},"seq":${this.#seq}`;
+    const header = `${producer},"follows":${first.follows},"checkpoint":${last.checkpoint}`;
+    const [endpoint, changes] =
+      first === last
+        ? ["transactions", first.changes]
+        : ["batches", `"transactions":[${batch.map((each) => `{${each.changes}}`).join()}]`];
+    const body = { type: "application/json", text: `{${header},${changes}}` };
+    const path = `sources/${segment(this.#source)}/${endpoint}`;
+    try {
+      const answer = await this.#gateways.send({ method: "POST", path, body, timeoutMs: 0, doubt: this.#doubt });
+      this.#doubt.attempts++;
+      return (JSON.parse(answer) as { position: number }).position;
+    } catch (error) {
+      if (error instanceof Refused) return error;
+      throw error;
+    } finally {
+      if (this.#doubt.attempts > 0) this.#doubted = Math.max(this.#doubted, batch.length);
+    }
+  }
+}
+
+export async function latestWrite(
+  gateways: Gateways,
+  source: string,
+  producer: string,
+  options: Partial<Call>,
+): Promise<LatestWrite | undefined> {
+  const path = `sources/${segment(source)}/producers/${segment(producer)}`;
+  const text = await gateways.send({ ...options, method: "GET", path }).catch(ignore("unknown_producer"));
+  return text === undefined ? undefined : (JSON.parse(text) as LatestWrite);
+}
+
+function positions(count: number, last: number): number[] {
+  return Array.from({ length: count }, (_, index) => last + 1 - count + index);
+}
+
+export function encode(transaction: Transaction): Encoded {
+  const clear = transaction.clear?.length ? `"clear":${JSON.stringify(transaction.clear)},` : "";
+  return {
+    changes: `${clear}"delete":${encodeRows(transaction.delete)},"insert":${encodeRows(transaction.insert)}`,
+    follows: JSON.stringify(transaction.follows ?? {}),
+    checkpoint: JSON.stringify(transaction.checkpoint ?? null),
+  };
+}
+
+function encodeRows(relations: Rows<Value | null> = {}): string {
+  const encodeRow = (row: readonly (Value | null)[]) => `[${row.map(stringifyValue).join()}]`;
+  const members = Object.entries(relations).map(
+    ([relation, rows]) => `${JSON.stringify(relation)}:[${Array.from(rows, encodeRow).join()}]`,
+  );
+  return `{${members.join()}}`;
+}

@@ -1,0 +1,136 @@
+/** What a client does about attempts whose outcome it does not know. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Ambiguous, Client, InDoubt, Refused, Unavailable } from "cutwater";
+import { Cluster, item, ITEMS, waitFor } from "./cluster.js";
+
+type Send = () => Promise<Response>;
+
+/** A `fetch` that hands each change to the next of `faults`, or once none is left, to `otherwise`. */
+function faulty() {
+  const network = {
+    faults: [] as ((send: Send) => Promise<Response>)[],
+    otherwise: (send: Send) => send(),
+    fetch: ((url, options) => {
+      // The only faults are those of the test.
+      const send = async (to = url): Promise<Response> => {
+        const response = await fetch(to, { ...options, signal: null });
+        return [307, 503].includes(response.status) ? send(response.headers.get("location") ?? to) : response;
+      };
+      return options?.method && options.method !== "GET" ? (network.faults.shift() ?? network.otherwise)(send) : send();
+    }) as typeof fetch,
+  };
+  return network;
+}
+
+const pass = (send: Send) => send();
+const drop = () => Promise.reject(new Error("no route to host"));
+const mute = (send: Send) => send().then(drop);
+const refuse = async () => {
+  const headers = { "content-type": "application/problem+json" };
+  return new Response(JSON.stringify({ code: "bad_body", detail: "no such relation", status: 400 }), {
+    status: 400,
+    headers,
+  });
+};
+const failure = (call: Promise<unknown>) =>
+  call.then(
+    () => assert.fail("it went well"),
+    (error: Unavailable) => error,
+  );
+
+test("an equal write is a retry while the first stands, new if its producer has undone that, and else ambiguous", async (t) => {
+  const [cluster, network] = [await Cluster.start(t), faulty()];
+  const producer = cluster.client("source:shop", { fetch: network.fetch, timeoutMs: 0 }).producer("shop");
+  const giveUp = async (n: number) => {
+    network.otherwise = drop;
+    const { receipt } = await failure(producer.write({ insert: item(n) }));
+    network.otherwise = pass;
+    return receipt;
+  };
+  await giveUp(1);
+  assert.equal(await producer.write({ insert: item(2) }), 2);
+  assert.equal(await producer.write({ insert: item(1) }), 1);
+
+  await giveUp(3);
+  const writes = [{ delete: item(3) }, { insert: item(3) }, { delete: item(3) }].map((it) => producer.write(it));
+  assert.deepEqual(await Promise.all(writes), [4, 5, 6]);
+
+  const receipt = await giveUp(7);
+  await producer.flush();
+  await cluster
+    .client("source:shop")
+    .producer("shop")
+    .write({ clear: ["item"] });
+  await assert.rejects(producer.write({ insert: item(7) }), Ambiguous);
+  assert.equal(await receipt?.position(), 7);
+  assert.equal(await producer.write({ insert: item(7) }), 9);
+});
+
+test("the refusal of a retry is not the outcome, until the first attempt is fenced", async (t) => {
+  const [cluster, network] = [await Cluster.start(t), faulty()];
+  const client = cluster.client("source:shop", { fetch: network.fetch });
+  const producer = client.producer("shop");
+  network.faults = [mute, refuse];
+  assert.equal(await producer.write({ insert: item(1) }), 1);
+
+  let late!: Send;
+  network.faults = [(send) => ((late = send), drop()), refuse];
+  await assert.rejects(producer.write({ insert: item(2) }), Refused);
+  assert.equal((await late()).status, 409);
+
+  network.faults = [mute, refuse];
+  await assert.rejects(client.producer("shop", { name: "shared" }).write({ insert: item(3) }), InDoubt);
+});
+
+test("what is queued is tried through an outage, and closing says what it gives up", async (t) => {
+  const [cluster, network] = [await Cluster.start(t), faulty()];
+  const client = cluster.client("source:shop", { fetch: network.fetch, timeoutMs: 0 });
+  const producer = client.producer("shop");
+  network.faults = Array.from({ length: 6 }, () => drop);
+  await producer.send({ insert: item(1) });
+  await waitFor(async () => (await cluster.log()).length > 0);
+  await producer.flush();
+  network.otherwise = drop;
+  await producer.send({ insert: item(2) });
+  await assert.rejects(client.close(), Unavailable);
+
+  const other = cluster.client("source:shop");
+  await other.producer("shop").send({ insert: { item: [["too few columns"]] } });
+  await assert.rejects(other.close(), Refused);
+});
+
+test("a late attempt neither deletes a new query nor brings back a deleted one", async (t) => {
+  const [cluster, network] = [await Cluster.start(t), faulty()];
+  const tenant = cluster.client("tenant:acme", { fetch: network.fetch });
+  const late: Send[] = [];
+  const stall = (send: Send) => (late.push(send), drop());
+  network.faults = [stall, pass, stall];
+  await tenant.removeQuery("items");
+  await tenant.addQuery("items", ITEMS);
+  await late[0]!();
+  assert.equal((await tenant.queries()).size, 1);
+  await tenant.removeQuery("items");
+  await late[1]!();
+  assert.equal((await tenant.queries()).size, 0);
+});
+
+test("an idle client learns where the gateways have moved", async () => {
+  let [gateways, lists] = [["http://old"], 0];
+  const gateway: typeof fetch = async (url) => {
+    const { origin, pathname } = new URL(String(url));
+    if (!gateways.includes(origin)) throw new Error("no route to host");
+    lists += Number(pathname === "/v1/gateways");
+    const body = pathname === "/v1/gateways" ? gateways.map((url) => ({ url, zone: null })) : [];
+    return Response.json(body, { headers: { "cutwater-gateway-moves": String(gateways.length) } });
+  };
+  const client = new Client("http://old", "token", { fetch: gateway, timeoutMs: 0 });
+  await waitFor(() => lists === 1);
+  gateways = ["http://old", "http://new"];
+  await waitFor(() => lists === 2);
+  await new Promise(setImmediate);
+  gateways = ["http://new"];
+  await waitFor(() => client.queries().catch(() => false));
+  await client.close();
+});

@@ -1,0 +1,220 @@
+//! Getting a batch into a source's log, and knowing whether it is there.
+//!
+//! An attempt without an answer is *in doubt*: it may have been written, or may yet be. The refusal of a retry does not
+//! settle that, as a revision may have removed a relation in between. The producer's latest `seq` shows whether it has been
+//! written. If not, it is *fenced*: any other write with its first `seq`, if only an empty one, keeps it out for good.
+
+use bytes::Bytes;
+use cutwater_api::{ErrorCode, ProducerState, Written};
+use reqwest::{Method, header::CONTENT_TYPE};
+use serde::Serialize;
+
+use crate::{Client, Error, Positions, Problem, RESPONSE_TIMEOUT, Trail, Transaction, parse};
+
+/// A transaction, ready to join a batch.
+pub(crate) struct Encoded {
+    header: Header,
+    /// The members `clear`, `delete` and `insert`, as JSON.
+    changes: Vec<u8>,
+}
+
+/// What a request says of its batch as a whole.
+#[derive(Clone, Serialize)]
+struct Header {
+    producer: Option<String>,
+    seq: Option<u64>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    consecutive: bool,
+    follows: Positions,
+    checkpoint: Option<String>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    continued: bool,
+}
+
+impl From<Transaction> for Encoded {
+    fn from(transaction: Transaction) -> Encoded {
+        let Transaction { producer, seq, consecutive, follows, checkpoint, continued, clear, delete, insert } =
+            transaction;
+        let clear = if clear.is_empty() { Vec::new() } else { [&b"\"clear\":"[..], &to_json(&clear), b","].concat() };
+        let changes = [&clear, &b"\"delete\":"[..], &to_json(&delete), b",\"insert\":", &to_json(&insert)].concat();
+        Encoded { header: Header { producer, seq, consecutive, follows, checkpoint, continued }, changes }
+    }
+}
+
+impl Encoded {
+    pub(crate) fn bytes(&self) -> usize {
+        self.changes.len()
+    }
+
+    pub(crate) fn can_share_a_batch(&self, other: &Encoded) -> bool {
+        let is_alike = self.terms() == other.terms();
+        !self.has_own_idempotency_key() && !other.has_own_idempotency_key() && is_alike
+    }
+
+    fn terms(&self) -> (&Positions, bool, bool) {
+        (&self.header.follows, self.header.continued, self.header.consecutive)
+    }
+
+    fn has_own_idempotency_key(&self) -> bool {
+        self.header.producer.is_some() || self.header.seq.is_some()
+    }
+}
+
+/// So many transactions from the front of a batch are in the log, and the last of them has this position.
+pub(crate) struct Delivered {
+    pub(crate) count: usize,
+    pub(crate) last: u64,
+}
+
+/// What is known of one batch, from its first attempt until its last transaction has an outcome.
+pub(crate) struct Delivery<'a> {
+    client: &'a Client,
+    source: &'a str,
+    /// That of the first transaction that is not known to be written. `None` if that has its own.
+    seq: Option<u64>,
+    /// How many transactions an attempt may have, while the cause of a refusal is sought.
+    most: usize,
+    /// The attempts with that `seq`.
+    trail: Trail,
+    /// A fence that is in doubt itself, and the refusal that it will make final.
+    fence: Option<(Encoded, Box<Problem>)>,
+}
+
+impl<'a> Delivery<'a> {
+    pub(crate) fn new(client: &'a Client, source: &'a str, batch: &[&Encoded]) -> Delivery<'a> {
+        let seq = (!batch[0].has_own_idempotency_key()).then(|| client.reserve_seqs(batch.len()));
+        Delivery { client, source, seq, most: batch.len(), trail: Trail::default(), fence: None }
+    }
+
+    /// Writes all that is left of the batch, or some from its front. [`Error::Refused`] means that none of it ever will be.
+    /// After [`Error::Unavailable`], call it again with the same.
+    pub(crate) fn attempt(&mut self, rest: &[&Encoded]) -> Result<Delivered, Error> {
+        loop {
+            let outcome = match self.fence.take() {
+                Some((fence, refusal)) => self.fence_off(fence, refusal).map(Some),
+                None => self.attempt_front(&rest[..self.most.min(rest.len())]),
+            };
+            let outcome = outcome.map_err(|error| match error {
+                Error::Unavailable { gateway, reason } => {
+                    Error::Unavailable { gateway, reason: format!("{reason}; {}", self.how_to_find_out(rest[0])) }
+                }
+                other => other,
+            });
+            if let Some(delivered) = outcome? {
+                self.seq = self.seq.map(|seq| seq + delivered.count as u64);
+                self.trail = Trail::default();
+                return Ok(delivered);
+            }
+        }
+    }
+
+    /// The error with which the rest of the batch is given up, if it was not refused.
+    pub(crate) fn give_up(&self, first: &Encoded, error: Error) -> Error {
+        match error {
+            Error::InDoubt(_) => error,
+            _ if self.trail.in_doubt == 0 => Error::Unusable(format!("it is not written: {error}")),
+            Error::Unavailable { .. } => Error::InDoubt(format!("it may have been written: {error}")),
+            _ => Error::InDoubt(format!("it may have been written ({error}); {}", self.how_to_find_out(first))),
+        }
+    }
+
+    fn how_to_find_out(&self, first: &Encoded) -> String {
+        let Header { producer, seq, .. } = self.header(&[first]);
+        let (source, producer, seq) = (self.source, producer.unwrap_or_default(), seq.unwrap_or_default());
+        format!(
+            "it went as the producer `{producer}` with `seq` {seq}, and those after it with the next ones; \
+             GET /v1/sources/{source}/producers/{producer} gives the latest that is written"
+        )
+    }
+
+    /// `None` if something else is to be tried next.
+    fn attempt_front(&mut self, front: &[&Encoded]) -> Result<Option<Delivered>, Error> {
+        let refusal = match self.post(front) {
+            Err(Error::Refused(refusal)) => refusal,
+            outcome => return outcome.map(|last| Some(Delivered { count: front.len(), last })),
+        };
+        let mut latest = None;
+        if self.trail.in_doubt > 0 {
+            // A producer that its caller names may have other writers, so its `seq` proves nothing.
+            if self.seq.is_none() || is_passing(&refusal) {
+                return Err(self.in_doubt(front[0], &refusal));
+            }
+            match self.latest(front[0])? {
+                (_, Some(delivered)) => return Ok(Some(delivered)),
+                (state, None) => latest = Some(state),
+            }
+        }
+        if front.len() > 1 && matches!(refusal.code, ErrorCode::BadBody | ErrorCode::BodyTooLarge) {
+            // Ever smaller attempts write all that precedes the bad transaction, and single it out.
+            self.most = front.len() / 2;
+            return Ok(None);
+        }
+        let Some(ProducerState { checkpoint, continued, .. }) = latest else { return Err(Error::Refused(refusal)) };
+        self.fence = Some((Transaction { checkpoint, continued, ..Transaction::default() }.into(), refusal));
+        Ok(None)
+    }
+
+    /// Gives the refusal, unless an attempt that was in doubt has come first.
+    fn fence_off(&mut self, fence: Encoded, refusal: Box<Problem>) -> Result<Delivered, Error> {
+        let outcome = match self.post(&[&fence]) {
+            Ok(_) => return Err(Error::Refused(refusal)),
+            Err(Error::Refused(why)) if why.code == ErrorCode::SeqConflict => {
+                self.latest(&fence).and_then(|(_, delivered)| delivered.ok_or_else(|| self.in_doubt(&fence, &why)))
+            }
+            Err(Error::Refused(why)) => Err(self.in_doubt(&fence, &why)),
+            Err(error) => Err(error),
+        };
+        outcome.inspect_err(|_| self.fence = Some((fence, refusal)))
+    }
+
+    /// Where the producer stands, and what of the batch that includes. The client's own producer has no other writer.
+    fn latest(&self, first: &Encoded) -> Result<(ProducerState, Option<Delivered>), Error> {
+        let state = match self.client.producer_state(self.source, &self.client.producer) {
+            Err(Error::Refused(why)) => return Err(self.in_doubt(first, &why)),
+            state => state?.unwrap_or_default(),
+        };
+        let beyond = self.seq.and_then(|seq| state.seq.checked_sub(seq));
+        let delivered = beyond.map(|beyond| Delivered { count: beyond as usize + 1, last: state.position });
+        Ok((state, delivered))
+    }
+
+    /// The error for a refusal that leaves the doubt.
+    fn in_doubt(&self, first: &Encoded, refusal: &Problem) -> Error {
+        if is_passing(refusal) {
+            return self.client.unsettled(refusal);
+        }
+        let advice = self.how_to_find_out(first);
+        Error::InDoubt(format!("it may have been written, and its retry was refused ({refusal}); {advice}"))
+    }
+
+    fn header(&self, batch: &[&Encoded]) -> Header {
+        let header = Header { checkpoint: batch[batch.len() - 1].header.checkpoint.clone(), ..batch[0].header.clone() };
+        match self.seq {
+            Some(seq) => Header { producer: Some(self.client.producer.clone()), seq: Some(seq), ..header },
+            None => header,
+        }
+    }
+
+    /// Gives the position of the last.
+    fn post(&mut self, batch: &[&Encoded]) -> Result<u64, Error> {
+        let (endpoint, open, close) =
+            if batch.len() == 1 { ("transactions", ",", "}") } else { ("batches", ",\"transactions\":[{", "}]}") };
+        let changes = Vec::from_iter(batch.iter().map(|transaction| &transaction.changes[..])).join(&b"},{"[..]);
+        let header = to_json(&self.header(batch));
+        let body = Bytes::from([&header[..header.len() - 1], open.as_bytes(), &changes, close.as_bytes()].concat());
+        let path = ["sources", self.source, endpoint];
+        let answer = self.client.call_within(RESPONSE_TIMEOUT, Method::POST, &path, &mut self.trail, |request| {
+            request.header(CONTENT_TYPE, "application/json").body(body.clone())
+        });
+        Ok(parse::<Written>(answer?)?.position)
+    }
+}
+
+/// Whether a refusal is of the token or of the moment, and says nothing of the batch.
+fn is_passing(refusal: &Problem) -> bool {
+    matches!(refusal.status, 401 | 429)
+}
+
+fn to_json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("rows and names are JSON")
+}

@@ -1,0 +1,55 @@
+//! Registering, listing and deleting queries.
+//!
+//! An attempt that was given up may arrive after any later request. So all attempts at one change carry the version that
+//! its name had before the first, and the cluster lets none take effect once another request for that name is answered.
+
+use cutwater_api::NameVersion;
+use reqwest::{Method, RequestBuilder, header::CONTENT_TYPE};
+
+use crate::{Client, Error, ErrorCode, Query, Trail, parse};
+
+impl Client {
+    /// Registers a query. It is no error if the same one exists.
+    pub fn add_query(&self, name: &str, rules: &str) -> Result<(), Error> {
+        let with_rules = |request: RequestBuilder| request.header(CONTENT_TYPE, "text/plain").body(rules.to_owned());
+        self.change_query(Method::PUT, name, with_rules)
+    }
+
+    /// The subject's queries.
+    pub fn queries(&self) -> Result<Vec<Query>, Error> {
+        parse(self.call(Method::GET, &["queries"], |request| request)?)
+    }
+
+    /// Deletes a query. It is refused if there was none when the call began.
+    pub fn remove_query(&self, name: &str) -> Result<(), Error> {
+        self.change_query(Method::DELETE, name, |request| request)
+    }
+
+    fn change_query(
+        &self,
+        method: Method,
+        name: &str,
+        complete: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<(), Error> {
+        loop {
+            let (known, mut trail) = (self.version(name)?, Trail::default());
+            let version = [("version", known.as_ref().map(|known| &known.version))];
+            let outcome =
+                self.change(method.clone(), &["queries", name], &mut trail, |it| complete(it.query(&version)));
+            let may_have_existed = known.map_or(trail.in_doubt > 0, |known| known.exists);
+            match outcome {
+                Err(Error::Refused(why)) if why.code == ErrorCode::VersionConflict => {}
+                Err(Error::Refused(why)) if why.code == ErrorCode::UnknownQuery && may_have_existed => return Ok(()),
+                outcome => return outcome.map(drop),
+            }
+        }
+    }
+
+    /// A cluster has none before format 7.
+    fn version(&self, name: &str) -> Result<Option<NameVersion>, Error> {
+        match self.call(Method::GET, &["queries", name, "version"], |request| request) {
+            Err(Error::Refused(why)) if why.code == ErrorCode::UnknownPath => Ok(None),
+            answer => parse(answer?),
+        }
+    }
+}

@@ -1,0 +1,223 @@
+"""What the Python client, and the Rust one behind the commands, do about attempts whose outcome they do not know."""
+
+import json
+import subprocess
+import threading
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import cutwater
+import httpx
+import pytest
+from cluster import BINARY, wait_for
+from cutwater import Client, Refused, Unavailable
+
+RULES = ".decl a(n: number) .output a a(1)."
+
+
+def row(number):
+    return {"listens": [("acme", "counter", number)]}
+
+
+@contextmanager
+def serving(respond):
+    """The address of a server. It hangs up where `respond(method, path, headers, body)` gives no response."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            body = self.rfile.read(int(self.headers.get("content-length", 0)))
+            if response := respond(self.command, self.path, dict(self.headers), body):
+                self.send_response(response.status_code)
+                for name in response.headers.keys() - {"transfer-encoding", "connection"}:
+                    self.send_header(name, response.headers[name])
+                self.send_header("connection", "close")
+                self.end_headers()
+                self.wfile.write(response.content)
+
+        do_POST = do_PUT = do_DELETE = do_GET
+
+        def log_message(self, *_):
+            pass
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def forward(send):
+    return send()
+
+
+def drop(_):
+    return None
+
+
+def mute(send):
+    send()
+
+
+def refuse(_):
+    """As a gateway does, once a revision has removed the relation."""
+    problem = {"title": "Bad Request", "status": 400, "code": "bad_body", "detail": "there is no such relation"}
+    return httpx.Response(400, json=problem, headers={"content-type": "application/problem+json"})
+
+
+class Proxy:
+    """Hands each request that changes something to the next of `faults`, or once none is left, to `otherwise`."""
+
+    def __init__(self, demo):
+        self.demo, self.faults, self.otherwise, self.stalled = demo, [], forward, []
+
+    def respond(self, method, path, headers, body):
+        def send():
+            url = self.demo.gateways[0] + path
+            # The only faults are those of the test.
+            while True:
+                response = httpx.request(method, url, headers=headers, content=body, trust_env=False, timeout=None)
+                if response.status_code not in (307, 503):
+                    return response
+                url = response.headers.get("location", url)
+
+        return (forward if method == "GET" else self.faults.pop(0) if self.faults else self.otherwise)(send)
+
+    def stall(self, send):
+        self.stalled.append(send)
+
+    def client(self, subject, **options):
+        return Client(self.url, self.demo.token(subject), **options)
+
+    def run(self, subject, *arguments, **options):
+        command = [BINARY, *arguments, "--url", self.url, "--token", self.demo.token(subject)]
+        return subprocess.run(command, capture_output=True, text=True, **options)
+
+
+@pytest.fixture
+def proxy(demo):
+    proxy = Proxy(demo)
+    with serving(proxy.respond) as proxy.url:
+        yield proxy
+
+
+def test_an_equal_write_is_a_retry_only_while_the_first_stands(demo, proxy):
+    producer = proxy.client("source:infra", timeout=0).producer("infra")
+
+    def give_up(*numbers):
+        proxy.otherwise = drop
+        for number in numbers:
+            with pytest.raises(Unavailable) as outage:
+                producer.write(insert=row(number))
+        proxy.otherwise = forward
+        return outage.value
+
+    give_up(2, 3)
+    assert [producer.write(insert=row(number)) for number in (2, 3)] == [2, 3]
+
+    give_up(4)
+    assert (producer.send(delete=row(4)).result(), producer.write(insert=row(4))) == (5, 6)
+
+    receipt = give_up(7).receipt
+    producer.flush()
+    demo.infra().write(delete=row(7))
+    with pytest.raises(cutwater.Ambiguous):
+        producer.write(insert=row(7))
+    assert (receipt.result(), producer.write(insert=row(7))) == (7, 9)
+
+
+def test_the_refusal_of_a_retry_is_not_the_outcome_until_the_first_attempt_is_fenced(proxy):
+    client = proxy.client("source:infra")
+    producer, proxy.faults = client.producer("infra"), [mute, refuse]
+    assert producer.write(insert=row(2), checkpoint="kept") == 2
+
+    proxy.faults = [proxy.stall, refuse]
+    with pytest.raises(Refused):
+        producer.write(insert=row(3))
+    assert proxy.stalled.pop()().status_code == 409
+    assert client.latest_write("infra", producer.name).checkpoint == "kept"
+
+    proxy.faults = [proxy.stall, refuse, lambda fence: proxy.stalled.pop()() and fence()]
+    assert producer.write(insert=row(4)) == 4
+
+    proxy.faults = [mute, refuse]
+    with pytest.raises(cutwater.InDoubt):
+        client.producer("infra", "shared").write(insert=row(5))
+
+
+def test_nor_is_it_for_the_command(proxy):
+    def write(*faults, **header):
+        proxy.faults = list(faults)
+        return proxy.run("source:infra", "write", "infra", input=json.dumps({"insert": row(0)} | header))
+
+    assert write(mute, refuse).stdout == "infra:2\n"
+    assert "transaction 1: there is no such relation" in write(proxy.stall, refuse).stderr
+    assert proxy.stalled.pop()().status_code == 409
+    assert write(proxy.stall, refuse, lambda fence: proxy.stalled.pop()() and fence()).stdout == "infra:4\n"
+    assert "may have been written" in write(mute, refuse, producer="shared", seq=1).stderr
+
+
+def test_what_is_queued_is_tried_through_an_outage_and_closing_says_what_it_gives_up(demo, proxy):
+    client = proxy.client("source:infra", timeout=0)
+    producer, proxy.faults = client.producer("infra"), [drop] * 3
+    wait_for(producer.send(insert=row(2)).done)
+    proxy.otherwise = drop
+    producer.send(insert=row(3))
+    with pytest.raises(Unavailable, match="may not be written"):
+        client.close()
+
+    with pytest.raises(Refused), demo.client("source:infra") as client:
+        wait_for(client.producer("infra").send(insert={"listens": [("too short",)]}).done)
+
+
+@pytest.mark.parametrize("by", ["client", "command"])
+def test_a_late_attempt_neither_deletes_a_new_query_nor_brings_back_a_deleted_one(proxy, by):
+    client = proxy.client("tenant:acme")
+
+    def add():
+        if by == "client":
+            return client.add_query("alarms", RULES)
+        return proxy.run("tenant:acme", "query", "add", "alarms", "--rules", RULES, check=True)
+
+    def remove():
+        if by == "client":
+            return client.remove_query("alarms")
+        return proxy.run("tenant:acme", "query", "remove", "alarms", check=True)
+
+    proxy.faults = [proxy.stall, forward, proxy.stall]
+    remove()
+    add()
+    proxy.stalled.pop(0)()
+    assert client.queries() == {"alarms": RULES}
+    proxy.faults = [mute]
+    remove()
+    proxy.stalled.pop(0)()
+    assert client.queries() == {}
+
+
+def test_idle_clients_learn_where_the_gateways_have_moved():
+    gateways, told = [], set()
+
+    def respond(method, path, headers, _):
+        listed = list(gateways)
+        moves = {"Cutwater-Gateway-Moves": str(len(listed))}
+        if path == "/v1/gateways":
+            told.add((httpx.Headers(headers)["authorization"], len(listed)))
+            return httpx.Response(200, json=[{"url": url, "zone": None} for url in listed], headers=moves)
+        return httpx.Response(200, json={"position": 1}, headers=moves)
+
+    with serving(respond) as new:
+        with serving(respond) as old:
+            gateways.append(old)
+            client = Client(old, "python")
+            command = [BINARY, "write", "infra", "--url", old, "--token", "rust"]
+            write = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+            wait_for(lambda: len(told) == 2)
+            gateways.append(new)
+            wait_for(lambda: len(told) == 4)
+            # A client asks for one thing at a time, so by then each has taken in the list.
+            gateways.append(new)
+            wait_for(lambda: len(told) == 6)
+        assert write.communicate("{}")[0] == "infra:1\n"
+        with client:
+            assert client.producer("infra").write() == 1
