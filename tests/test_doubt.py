@@ -195,6 +195,16 @@ def test_a_late_attempt_neither_deletes_a_new_query_nor_brings_back_a_deleted_on
     assert client.queries() == {}
 
 
+def test_a_request_without_a_version_counts_for_those_with_one(demo):
+    def request(method, path, **options):
+        return demo.request(method, f"/v1/queries/{path}", demo.token("tenant:acme"), **options)
+
+    known = request("GET", "new/version").json()
+    assert not known["exists"] and request("DELETE", "new").status_code == 404
+    assert request("PUT", f"new?version={known['version']}", content=RULES).json()["code"] == "version_conflict"
+    assert request("PUT", "new?version=some", content=RULES).status_code == 400
+
+
 def test_idle_clients_learn_where_the_gateways_have_moved():
     gateways, told = [], set()
 

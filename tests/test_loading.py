@@ -3,10 +3,12 @@
 import json
 import os
 import subprocess
+import threading
 
 import httpx
 import pytest
 from cluster import BINARY, Cluster, wait_for
+from test_doubt import serving
 
 NETWORK = {
     "eu.dl": ".decl placed(vm: symbol, port: number) .decl tag(name: symbol)",
@@ -83,7 +85,7 @@ def test_files_are_loaded_or_replace_their_relations_as_one_change(cluster):
     placed.write_text(f"d,4\n{ballast}a,1\n")
     command = [BINARY, "write", "eu", "--replace", "-f", placed, "--data", cluster.data]
     with cluster.client("source:eu") as source, subprocess.Popen(command) as interrupted:
-        wait_for(lambda: getattr(source.latest_write("eu", "replace:placed"), "seq", 0) > 1)
+        wait_for(lambda: getattr(source.latest_write("eu", "replace:placed"), "seq", 0) > 2)
         interrupted.kill()
     wait_for(lambda: cluster.holders() == ["replace:placed"])
     write("--replace", "-f", "placed.csv")
@@ -134,3 +136,35 @@ def test_what_is_named_twice_is_not_dropped(cluster):
     cluster.run("write", "eu", "--follows", "eu:2,eu:1", "-i", "tag(b)", check=True)
     log = cluster.request("GET", "/v1/sources/eu/transactions?after=1", cluster.token("operator"))
     assert [json.loads(line)["follows"] for line in log.iter_lines()] == [{"eu": 1}, {"eu": 2}]
+
+
+def test_of_two_replacements_that_share_a_relation_the_later_stands_back(cluster):
+    def replace(*files):
+        return ["write", "eu", "--replace", *(f"--file={file}" for file in files)]
+
+    ballast = "".join(f"vm-{number},0\n" for number in range(LARGE))
+    for name, text in {"placed.csv": f"a,1\n{ballast}", "tag.csv": "x\n", "b.placed.csv": "b,2\n"}.items():
+        (cluster.folder / name).write_text(text)
+    source, is_among_parts = cluster.client("source:eu"), threading.Event()
+
+    def respond(method, path, headers, body):
+        """Passes on all up to the first part of the rows."""
+        if not is_among_parts.is_set():
+            response = httpx.request(method, cluster.gateways[0] + path, headers=headers, content=body, timeout=None)
+            if b'"clear"' in body and response.is_success:
+                is_among_parts.set()
+            return response
+
+    with serving(respond) as url:
+        command = [BINARY, *replace("placed.csv", "tag.csv"), "--url", url, "--token", cluster.token("source:eu")]
+        with subprocess.Popen(command, cwd=cluster.folder) as first:
+            is_among_parts.wait()
+            second = cluster.run(*replace("b.placed.csv"))
+            first.kill()
+    assert second.returncode == 1 and "replace:placed,tag" in second.stderr
+    assert not source.latest_write("eu", "replace:placed").continued
+
+    cluster.run(*replace("placed.csv", "tag.csv"), check=True)
+    assert next(cluster.diffs) == {("+", "a", 1), ("+", "x")}
+    cluster.run(*replace("b.placed.csv"), check=True)
+    assert next(cluster.diffs) == {("-", "a", 1), ("+", "b", 2)}

@@ -8,9 +8,11 @@ pub mod file;
 #[cfg(feature = "kafka")]
 pub mod kafka;
 pub mod postgres;
+mod replacement;
 mod schema;
 mod sink;
 
+pub use replacement::begin_replacement;
 pub use schema::{Column, ColumnType, Relation};
 pub use sink::{Sink, SinkError};
 

@@ -3,7 +3,6 @@
 //! Every file is copied, and the copy read through once before anything is written, so a bad line changes nothing.
 
 use std::{
-    collections::BTreeSet,
     fs::File,
     io,
     io::Seek,
@@ -13,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use cutwater_client::{Client, Row};
-use cutwater_feed::{Relation, Sink, file, file::Format};
+use cutwater_feed::{Relation, Sink, begin_replacement, file, file::Format};
 use indicatif::{ProgressBar, ProgressStyle};
 
 #[derive(clap::Args)]
@@ -45,22 +44,23 @@ impl Load {
     }
 
     /// Gives the position of the last transaction.
-    pub fn run(&self, client: Client, source: &str, paths: &[PathBuf]) -> Result<u64> {
+    pub fn run(&self, connect: impl Fn() -> Result<Client>, source: &str, paths: &[PathBuf]) -> Result<u64> {
+        let client = connect()?;
         let relations = Relation::list(&client, source)?;
         let inputs = paths.iter().map(|path| self.open(path, &relations)).collect::<Result<Vec<_>>>()?;
         read_all(&inputs, "checking", |_, _| Ok(()))?;
 
-        // A replacement that was broken off holds the source under this name, until the same command has run to its end.
-        let names = Vec::from_iter(BTreeSet::from_iter(inputs.iter().map(|input| &*input.relation.name)));
-        let producer = match self.replace {
-            true => format!("replace:{:.240}", names.join(",")),
-            false => format!("load-{:016x}", getrandom::u64()?),
+        let mut sink = if self.replace {
+            let replaced = Vec::from_iter(inputs.iter().map(|input| &input.relation));
+            begin_replacement(connect()?, &client, source, &replaced)?
+        } else {
+            Sink::open(client, source, &format!("load-{:016x}", getrandom::u64()?))?
         };
-        let mut sink = Sink::open(client, source, &producer)?;
-        if self.replace {
-            inputs.iter().for_each(|input| sink.clear(&input.relation));
-        }
-        read_all(&inputs, "writing", |relation, row| {
+        self.write(&inputs, &mut sink).context("some of the rows may be written; it is safe to run the command again")
+    }
+
+    fn write(&self, inputs: &[Input], sink: &mut Sink) -> Result<u64> {
+        read_all(inputs, "writing", |relation, row| {
             sink.insert(relation, row)?;
             if !self.replace && sink.is_half_full() {
                 sink.commit(None)?;

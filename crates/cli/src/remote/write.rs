@@ -56,11 +56,12 @@ pub struct WriteRows {
 
 impl WriteRows {
     pub fn run(self) -> Result<()> {
-        let client = self.access.client(format!("source:{}", self.source).parse()?)?;
+        let connect = || self.access.client(format!("source:{}", self.source).parse()?);
         if self.load.applies_to(&self.file) {
             ensure!(self.follows.is_empty(), "--follows is for transactions, and not for files of rows");
-            return self.print(self.load.run(client, &self.source, &self.file)?);
+            return self.print(self.load.run(connect, &self.source, &self.file)?);
         }
+        let client = connect()?;
         if self.insert.is_empty() && self.delete.is_empty() {
             return self.stream(client.with_timeout(STREAM_TIMEOUT).into_producer(&self.source));
         }
