@@ -191,7 +191,11 @@ impl Client {
     }
 
     /// Writes a transaction that has its own `producer` and `seq`, so that the caller can send it again.
+    /// One without them is [written](Client::write) as usual, or the client's own retries would each be applied.
     pub fn write_as_is(&self, source: &str, transaction: &Transaction) -> Result<u64, Error> {
+        if transaction.producer.is_none() && transaction.seq.is_none() {
+            return self.write(source, transaction.clone());
+        }
         let path = ["sources", source, "transactions"];
         let written = self.change(Method::POST, &path, &mut Trail::default(), |request| request.json(transaction))?;
         Ok(parse::<cutwater_api::Written>(written)?.position)

@@ -109,6 +109,16 @@ fn all_before_a_bad_transaction_is_written_and_nothing_after_it() {
 }
 
 #[test]
+fn no_write_goes_without_a_producer_as_a_retry_would_then_be_applied_again() {
+    let cluster = Cluster::start();
+    let client = cluster.client("source:cloud", &GATEWAYS);
+    assert_eq!(client.write_as_is("cloud", &numbered(1)).unwrap(), 1);
+    let second = client.number(numbered(2));
+    assert_eq!(second.seq, Some(2));
+    assert_eq!([(); 2].map(|()| client.write("cloud", second.clone()).unwrap()), [2, 2]);
+}
+
+#[test]
 fn a_token_that_has_expired_says_nothing_of_a_batch_that_an_earlier_attempt_may_have_written() {
     let cluster = Cluster::start();
     let token = printed(&mut cluster.command(&["token", "source:cloud", "--ttl", "0s"]));
