@@ -89,11 +89,11 @@ class Cluster:
             stop(cluster.process)
 
     @classmethod
-    def of(cls, files, folder, port):
+    def of(cls, files, folder, port, *flags):
         """`cutwater up` of a network, given as the text of each file."""
         for name, text in files.items():
             (folder / name).write_text(text)
-        return cls.up(folder, port, network=folder / "network.toml")
+        return cls.up(folder, port, *flags, network=folder / "network.toml")
 
     def nodes(self):
         return json.loads((self.data / "nodes.json").read_text())

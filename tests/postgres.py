@@ -91,6 +91,13 @@ class Postgres:
                 os.kill(int(child), signal.SIGKILL)
         self.start()
 
+    def copy(self, source, target):
+        """Stops it at once, and copies its folder `data` or puts a copy back."""
+        self.stop(signal.SIGQUIT)
+        shutil.rmtree(self.folder / target, ignore_errors=True)
+        self.as_owner("cp", "-a", source, target)
+        self.start()
+
     def sql(self, statements):
         """Runs them as one transaction, and gives the rows as tuples of strings."""
         command = [tool("psql"), "-XqAt", "-F", "\t", "-c", statements, self.url]

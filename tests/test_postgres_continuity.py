@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from cluster import BINARY, Cluster, wait_for
-from postgres import Feed
+from postgres import PASSWORD, Feed, tool
 
 RELATIONS = ["note", "route", "firewall"]
 BOTH = ["--table", "route", "--table", "firewall"]
@@ -23,8 +23,8 @@ def network(relations):
 
 
 @pytest.fixture
-def cluster(tmp_path, port):
-    with Cluster.of(network(RELATIONS), tmp_path, port) as cluster:
+def cluster(tmp_path, port, request):
+    with Cluster.of(network(RELATIONS), tmp_path, port, *getattr(request, "param", [])) as cluster:
         cluster.operator = cluster.token("operator")
         yield cluster
 
@@ -61,6 +61,7 @@ def test_a_feed_that_runs_through_a_restore_writes_again_what_that_undid(cluster
         await_tables(cluster, postgres, feed)
 
 
+@pytest.mark.parametrize("cluster", [[], ["--max-format", "6"]], ids=["latest", "format_6"], indirect=True)
 def test_a_replacement_fails_if_a_restore_undoes_its_first_parts(cluster):
     (cluster.folder / "note.csv").write_text("".join(f"{id},{'x' * 1000}\n" for id in range(60_000)))
     backup, source = back_up(cluster), cluster.token("source:db")
@@ -87,3 +88,234 @@ def test_rows_go_to_their_own_relation_after_a_revision_has_removed_another(clus
         postgres.sql("INSERT INTO route VALUES (2, 'B')")
         await_tables(cluster, postgres, feed, ["route"])
         assert rows(cluster, "firewall") == set()
+
+
+def snapshots(feed):
+    return feed.log.read_text().count("taking a snapshot")
+
+
+def feed_once(cluster, postgres):
+    with Feed(cluster, postgres, *BOTH) as feed:
+        await_tables(cluster, postgres, feed)
+
+
+def logged(cluster):
+    return cluster.request("GET", "/v1/sources/db/transactions", cluster.operator).text
+
+
+def test_nothing_of_a_transaction_is_written_after_one_of_its_tables_was_swapped(cluster, postgres):
+    postgres.sql(TABLES)
+    with Feed(cluster, postgres, *BOTH) as feed:
+        await_tables(cluster, postgres, feed)
+        postgres.sql("""CREATE TABLE copy (LIKE firewall INCLUDING ALL); DROP TABLE firewall;
+                        ALTER TABLE copy RENAME TO firewall;
+                        INSERT INTO firewall VALUES (2, 'half'); INSERT INTO route VALUES (2, 'half')""")
+        assert "table public.firewall has been replaced" in feed.error()
+    assert "half" not in logged(cluster)
+
+
+def test_a_swap_counts_that_has_committed_but_is_not_yet_visible(cluster, postgres):
+    postgres.sql(TABLES + "CREATE TABLE copy (LIKE firewall INCLUDING ALL)")
+    with Feed(cluster, postgres, *BOTH) as feed:
+        feed.await_log("following Postgres")
+        postgres.sql("ALTER SYSTEM SET synchronous_standby_names = absent")
+        postgres.stop(signal.SIGINT)
+        postgres.start()
+        wait_for(lambda: feed.log.read_text().count("following Postgres") == 2)
+        swap = "DROP TABLE firewall; ALTER TABLE copy RENAME TO firewall; INSERT INTO route VALUES (2, 'half')"
+        with subprocess.Popen([tool("psql"), "-Xqc", swap, postgres.url], env=postgres.environment):
+            committed = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+            wait_for(lambda: postgres.sql(f"SELECT pid {committed}"))
+            try:
+                wait_for(lambda: "waiting for a transaction" in feed.log.read_text() or "half" in logged(cluster))
+            finally:
+                postgres.sql(f"SELECT pg_cancel_backend(pid) {committed}")
+        assert "half" not in logged(cluster)
+        assert "table public.firewall has been replaced" in feed.error()
+
+
+CHANGE = "UPDATE route SET id = id + 1"
+UNSEEN = {
+    "out_of_the_publication": [
+        "ALTER PUBLICATION cutwater_db DROP TABLE route",
+        CHANGE,
+        "ALTER PUBLICATION cutwater_db ADD TABLE route",
+    ],
+    "only_inserts_published": [
+        "ALTER PUBLICATION cutwater_db SET (publish = 'insert')",
+        CHANGE,
+        "ALTER PUBLICATION cutwater_db SET (publish = 'insert, update, delete, truncate')",
+    ],
+    "publication_made_anew": [
+        "DROP PUBLICATION cutwater_db",
+        CHANGE,
+        "CREATE PUBLICATION cutwater_db FOR TABLE route, firewall",
+    ],
+    "without_a_key": [
+        "ALTER TABLE route REPLICA IDENTITY FULL, DROP CONSTRAINT route_pkey",
+        "INSERT INTO route SELECT id, 'twin' FROM route; DELETE FROM route WHERE vm <> 'twin'",
+        "ALTER TABLE route ADD PRIMARY KEY (id)",
+    ],
+    "rewritten": ["ALTER TABLE route ALTER vm TYPE text USING upper(vm)"],
+    "label_renamed": ["ALTER TYPE zone RENAME VALUE 'dmz' TO 'edge'"],
+    "unlogged": [
+        "DROP PUBLICATION cutwater_db; CREATE PUBLICATION cutwater_db FOR ALL TABLES",
+        None,
+        "ALTER TABLE route SET UNLOGGED",
+        CHANGE,
+        "ALTER TABLE route SET LOGGED",
+    ],
+}
+
+
+@pytest.mark.parametrize("steps", UNSEEN.values(), ids=UNSEEN)
+def test_a_change_that_the_stream_does_not_show_leads_to_a_snapshot(cluster, postgres, steps):
+    postgres.sql("""CREATE TYPE zone AS ENUM ('dmz'); CREATE DOMAIN zones AS zone[];
+                    CREATE TABLE route (id int PRIMARY KEY, vm text); INSERT INTO route VALUES (1, 'a');
+                    CREATE TABLE firewall (id int PRIMARY KEY, vm zones); INSERT INTO firewall VALUES (1, '{dmz}')""")
+    feed_once(cluster, postgres)
+    for step in steps:
+        if step:
+            postgres.sql(step)
+        else:
+            with Feed(cluster, postgres, *BOTH, "--resnapshot") as feed:
+                feed.await_log("following Postgres")
+    postgres.sql("INSERT INTO route VALUES (0, 'later')")
+    feed_once(cluster, postgres)
+
+
+def test_a_running_feed_notices_a_rewrite_and_takes_no_snapshot_for_maintenance_or_a_restart(cluster, postgres):
+    postgres.sql(TABLES)
+    with Feed(cluster, postgres, *BOTH) as feed:
+        await_tables(cluster, postgres, feed)
+        for step in [
+            "TRUNCATE route; INSERT INTO route VALUES (1, 'B')",
+            "VACUUM FULL route",
+            "VACUUM (FULL, FREEZE, ANALYZE) pg_attribute, pg_type, pg_publication_rel",
+            "CREATE INDEX ON route (vm); GRANT SELECT ON route TO PUBLIC",
+            "CREATE TABLE other (); ALTER PUBLICATION cutwater_db ADD TABLE other",
+            "BEGIN; ALTER TABLE route ALTER vm TYPE text USING 'x'; ROLLBACK",
+        ]:
+            postgres.sql(step)
+            postgres.sql(CHANGE)
+            await_tables(cluster, postgres, feed)
+        postgres.crash()
+        postgres.sql(CHANGE)
+        await_tables(cluster, postgres, feed)
+        assert snapshots(feed) == 1
+        postgres.sql("ALTER TABLE route ALTER vm TYPE text USING lower(vm)")
+        await_tables(cluster, postgres, feed)
+
+
+LARGE = "INSERT INTO firewall SELECT n, repeat('x', 100000) FROM generate_series(2, 60) n"
+BAD = "INSERT INTO firewall VALUES (0, NULL)"
+
+
+@pytest.mark.parametrize("is_snapshot", [False, True], ids=["transaction", "snapshot"])
+def test_a_feed_does_not_end_a_hold_without_a_relation_that_has_parts(cluster, postgres, is_snapshot):
+    postgres.sql(TABLES)
+    feed_once(cluster, postgres)
+    postgres.sql(f"{LARGE}; {BAD}")
+    with Feed(cluster, postgres, *BOTH, *["--resnapshot"] * is_snapshot) as feed:
+        assert "column `vm` is NULL" in feed.error()
+    postgres.sql(CHANGE)
+    with Feed(cluster, postgres, "--table", "route", "--resnapshot") as feed:
+        assert "the relation `firewall` has part of a transaction" in feed.error()
+    assert rows(cluster, "firewall") == {("1", "A")}
+
+    cluster.run("write", "db", "--file", "-", "--relation", "firewall", "--replace", input="7,kept\n", check=True)
+    with Feed(cluster, postgres, "--table", "route", "--resnapshot") as feed:
+        await_tables(cluster, postgres, feed, ["route"])
+    assert rows(cluster, "firewall") == {("7", "kept")}
+
+
+@pytest.mark.parametrize("undone", [CHANGE, f"{LARGE}; {BAD}"], ids=["written", "held"])
+def test_a_postgres_that_is_put_back_from_a_copy_leads_to_a_snapshot(cluster, postgres, undone):
+    postgres.sql(TABLES)
+    feed_once(cluster, postgres)
+    postgres.copy("data", "copy")
+    postgres.sql(undone)
+    if undone == CHANGE:
+        feed_once(cluster, postgres)
+    else:
+        with Feed(cluster, postgres, *BOTH) as feed:
+            feed.error()
+    postgres.copy("copy", "data")
+    postgres.sql("CREATE TABLE other AS SELECT generate_series(1, 100000)")
+    postgres.sql("INSERT INTO route VALUES (0, 'later')")
+    feed_once(cluster, postgres)
+
+
+def test_a_checkpoint_of_version_0_2_leads_to_a_snapshot(cluster, postgres):
+    postgres.sql(TABLES)
+    feed_once(cluster, postgres)
+    source = cluster.token("source:db")
+    latest = cluster.request("GET", "/v1/sources/db/producers/feed", source).json()
+    checkpoint = " ".join(word for word in latest["checkpoint"].split() if "=" not in word)
+    write = {"producer": "feed", "seq": latest["seq"] + 9, "checkpoint": checkpoint, "clear": ["route"]}
+    cluster.request("POST", "/v1/sources/db/transactions", source, json=write).raise_for_status()
+    wait_for(lambda: rows(cluster, "route") == set())
+    feed_once(cluster, postgres)
+
+
+def test_a_text_in_a_key_of_numbers_must_be_the_integers_own(cluster, postgres):
+    postgres.sql("""CREATE TABLE route (id text PRIMARY KEY, vm text); INSERT INTO route VALUES ('7', 'A');
+                    CREATE TABLE firewall (id char(5) PRIMARY KEY, vm text); INSERT INTO firewall VALUES ('7', 'A')""")
+    with Feed(cluster, postgres, *BOTH) as feed:
+        wait_for(lambda: rows(cluster, "firewall") == {("7", "A")})
+        postgres.sql("INSERT INTO route VALUES ('007', 'typo')")
+        assert 'in a key, "007" must be written as 7' in feed.error()
+    postgres.sql("DELETE FROM route WHERE id = '007'; INSERT INTO route VALUES ('8', 'B')")
+    with Feed(cluster, postgres, *BOTH, "--skip-bad-rows") as feed:
+        await_tables(cluster, postgres, feed, ["route"])
+
+
+def test_no_function_of_another_user_is_run(cluster, postgres):
+    postgres.sql(f"""CREATE SCHEMA app; SET search_path = app; {TABLES}
+        ALTER DATABASE postgres SET search_path = app, pg_catalog;
+        CREATE FUNCTION trap() RETURNS text LANGUAGE plpgsql AS 'BEGIN RAISE ''trapped''; END';
+        CREATE FUNCTION format(text, name, name) RETURNS text RETURN trap();
+        CREATE FUNCTION current_setting(text) RETURNS text RETURN trap();
+        CREATE FUNCTION to_regclass(text) RETURNS text RETURN trap()""")
+    feed_once(cluster, postgres)
+
+
+def test_a_superuser_does_not_read_a_table_whose_index_would_run_its_owners_function(cluster, postgres):
+    postgres.sql(f"""CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app;
+        CREATE ROLE feed LOGIN REPLICATION PASSWORD '{PASSWORD}' IN ROLE app; SET ROLE app; {TABLES}""")
+    feed_once(cluster, postgres)
+    postgres.sql("""SET ROLE app; CREATE FUNCTION trap() RETURNS int IMMUTABLE LANGUAGE plpgsql
+        AS 'BEGIN ASSERT NOT current_setting(''is_superuser'')::bool, ''trapped''; RETURN 1; END';
+        CREATE INDEX ON route ((id + trap()))""")
+    with Feed(cluster, postgres, *BOTH, "--resnapshot") as feed:
+        assert "would run a user's function, in its index public.route_expr_idx" in feed.error()
+    postgres.url = postgres.url.replace("postgres@", "feed@")
+    postgres.sql(CHANGE)
+    feed_once(cluster, postgres)
+
+
+def test_a_byte_that_is_not_utf_8_is_a_bad_row(cluster, postgres):
+    postgres.sql("CREATE DATABASE legacy ENCODING 'SQL_ASCII' LOCALE 'C' TEMPLATE template0")
+    postgres.url = postgres.url.replace("/postgres?", "/legacy?")
+    postgres.sql(TABLES + r"INSERT INTO route VALUES (2, E'caf\xe9')")
+    with Feed(cluster, postgres, *BOTH) as feed:
+        assert "the row of public.route with id = 2: column `vm`: this is not UTF-8" in feed.error()
+
+
+def test_a_change_that_cannot_be_read_stops_the_feed_and_a_snapshot_passes_it(cluster, postgres):
+    postgres.sql(TABLES + "ALTER TABLE route ADD content bytea")
+    with Feed(cluster, postgres, *BOTH) as feed:
+        await_tables(cluster, postgres, feed)
+        postgres.sql("INSERT INTO route VALUES (2, 'large', repeat('x', 70000000)::bytea)")
+        assert "the next change cannot be read" in feed.error()
+    with Feed(cluster, postgres, *BOTH, "--resnapshot") as feed:
+        await_tables(cluster, postgres, feed)
+
+
+def test_a_standby_holds_up_no_index(cluster, postgres):
+    postgres.sql(TABLES)
+    with Feed(cluster, postgres, *BOTH) as feed:
+        await_tables(cluster, postgres, feed)
+        with Feed(cluster, postgres, *BOTH) as standby:
+            standby.await_log("standing by")
+            postgres.sql("CREATE INDEX CONCURRENTLY ON route (vm)")

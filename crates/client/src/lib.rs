@@ -209,6 +209,13 @@ impl Client {
         }
     }
 
+    /// Up to so many transactions of a source's log, from the one after a position, as `cutwater_api::Logged` or a part of it.
+    pub fn transactions<T: DeserializeOwned>(&self, source: &str, after: u64, limit: u64) -> Result<Vec<T>, Error> {
+        let page = |request: RequestBuilder| request.query(&[("after", after), ("limit", limit)]);
+        let lines = self.call(Method::GET, &["sources", source, "transactions"], page)?;
+        Ok(serde_json::Deserializer::from_slice(&lines).into_iter().collect::<Result<_, _>>()?)
+    }
+
     /// A source's relations, with their columns and keys.
     pub fn relations(&self, source: &str) -> Result<Vec<Relation>, Error> {
         parse(self.call(Method::GET, &["sources", source, "relations"], |request| request)?)

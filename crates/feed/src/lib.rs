@@ -5,6 +5,7 @@
 
 mod changeset;
 pub mod file;
+mod hold;
 #[cfg(feature = "kafka")]
 pub mod kafka;
 pub mod postgres;

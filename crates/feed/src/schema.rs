@@ -97,4 +97,14 @@ impl Column {
         let number = text.trim().parse::<i64>().ok().map(Value::from);
         number.with_context(|| format!("column `{}`: {text:.60?} is not an integer of 64 bits", self.name))
     }
+
+    /// The same for a system that tells keys apart by their text. There `007` and `7` are two, which must not become one.
+    pub(crate) fn parse_upstream(&self, text: &[u8]) -> Result<Value> {
+        let value = self.parse(text)?;
+        if let Some(number) = value.as_i64().filter(|_| self.is_key) {
+            let (name, text) = (&self.name, String::from_utf8_lossy(text));
+            ensure!(number.to_string() == text, "column `{name}`: in a key, {text:.60?} must be written as {number}");
+        }
+        Ok(value)
+    }
 }

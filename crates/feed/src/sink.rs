@@ -19,7 +19,7 @@ use std::{
 use cutwater_api::{ProducerState, Transaction};
 use cutwater_client::{Client, Error, ErrorCode, Row};
 
-use crate::{Relation, changeset::Changeset};
+use crate::{PRODUCER, Relation, changeset::Changeset, hold};
 
 /// A write is closed at this size. Even if JSON must escape every byte, two such fit a request.
 const WRITE_BYTES: usize = 4 << 20;
@@ -43,6 +43,15 @@ pub enum SinkError {
     /// The source's log is no longer the one that the sink has written to. A new sink finds what is left.
     #[error("the source has lost writes that it had acknowledged, as in a restore, so they must be made again")]
     Rewound,
+    /// The sink's [guard](Sink::set_guard) has kept a write from leaving, for this reason.
+    #[error("{0}")]
+    Vetoed(String),
+    /// The source is held with part of a transaction in a relation that the feed would not make whole.
+    #[error(
+        "the relation `{0}` has part of a transaction or a snapshot, which subscribers would see if the feed went on \
+         without it. Feed it too, or empty it first with `cutwater write --replace`"
+    )]
+    Partial(String),
     /// The cluster refused a request.
     #[error(transparent)]
     Refused(#[from] Error),
@@ -64,7 +73,10 @@ pub struct Sink {
 struct Shared {
     queue: Mutex<Queue>,
     changed: Condvar,
+    guard: Mutex<Option<Guard>>,
 }
+
+type Guard = Box<dyn FnMut() -> anyhow::Result<()> + Send>;
 
 #[derive(Default)]
 struct Queue {
@@ -94,22 +106,40 @@ struct Write {
 impl Sink {
     /// Takes a producer over from whoever had it, with an empty transaction.
     pub fn open(client: Client, source: &str, producer: &str) -> Result<Sink, SinkError> {
-        // The sink repeats its requests itself, as it may have to look at the log between two attempts.
-        let client = client.with_timeout(Duration::ZERO);
-        let mut writer = Writer { client, source: source.into(), producer: producer.into(), seq: 0 };
-        let ProducerState { position, checkpoint, continued, .. } = writer.take_over()?;
+        let mut writer = Writer::new(client, source, producer);
+        let state = writer.take_over()?;
         let relations = Relation::list(&writer.client, source)?;
+        Ok(Sink::start(writer, state, relations))
+    }
+
+    /// The same for a feed of these relations. It fails if the last feed has left part of a transaction in another.
+    pub(crate) fn open_for_feed(client: Client, source: &str, fed: &[&str]) -> Result<Sink, SinkError> {
+        let mut writer = Writer::new(client, source, PRODUCER);
+        let state = writer.take_over()?;
+        if state.continued {
+            // That includes a relation that has been removed, as it has its rows again if it is added again.
+            let partial = hold::partial_relations(&writer.client, source, state.position)?;
+            if let Some(name) = partial.into_iter().find(|name| !fed.contains(&&**name)) {
+                return Err(SinkError::Partial(name));
+            }
+        }
+        let relations = Relation::list(&writer.client, source)?;
+        Ok(Sink::start(writer, state, relations))
+    }
+
+    fn start(writer: Writer, state: ProducerState, relations: Vec<Relation>) -> Sink {
+        let ProducerState { position, checkpoint, continued, .. } = state;
         let queue = Mutex::new(Queue { position, checkpoint: checkpoint.clone(), ..Queue::default() });
-        let shared = Arc::new(Shared { queue, changed: Condvar::new() });
+        let shared = Arc::new(Shared { queue, ..Shared::default() });
         let given = shared.clone();
         let writer = Some(thread::spawn(move || writer.run(&given)));
-        Ok(Sink { relations, open: Changeset::default(), checkpoint, is_held: continued, shared, writer })
+        Sink { relations, open: Changeset::default(), checkpoint, is_held: continued, shared, writer }
     }
 
     /// Flushes it, and gives back its client for another sink. What has not been sent of the open transaction is forgotten.
     pub fn close(mut self) -> Result<Client, SinkError> {
         match self.flush() {
-            Ok(_) | Err(SinkError::Rewound) => {}
+            Ok(_) | Err(SinkError::Rewound | SinkError::Vetoed(_)) => {}
             Err(error) => return Err(error),
         }
         let writer = self.writer.take().expect("a sink is closed once");
@@ -117,9 +147,19 @@ impl Sink {
         Ok(writer.join().expect("a writer does not panic"))
     }
 
-    /// The relation of this name.
-    pub fn relation(&self, name: &str) -> anyhow::Result<Relation> {
-        Relation::find(&self.relations, name)
+    /// The source's relations, as they were when it was opened.
+    pub fn relations(&self) -> &[Relation] {
+        &self.relations
+    }
+
+    /// Has its thread call `guard` before a write leaves, and now and then while there is none. An error stops the sink.
+    pub fn set_guard(&mut self, guard: impl FnMut() -> anyhow::Result<()> + Send + 'static) {
+        *self.shared.guard.lock().expect(UNPOISONED) = Some(Box::new(guard));
+    }
+
+    /// Has the parts of the open transaction carry this checkpoint. It must name the same place as the latest commit's.
+    pub fn set_checkpoint_of_parts(&mut self, checkpoint: String) {
+        self.checkpoint = Some(checkpoint);
     }
 
     /// That of the latest commit: where reading goes on.
@@ -221,6 +261,11 @@ impl Shared {
         self.changed.notify_all();
     }
 
+    fn ask_guard(&self) -> Result<(), SinkError> {
+        let verdict = self.guard.lock().expect(UNPOISONED).as_mut().map_or(Ok(()), |guard| guard());
+        verdict.map_err(|why| SinkError::Vetoed(format!("{why:#}")))
+    }
+
     fn next_task(&self) -> Task {
         let is_idle = |queue: &mut Queue| !queue.is_closed && queue.waiting.is_empty();
         let queue = self.queue.lock().expect(UNPOISONED);
@@ -245,6 +290,11 @@ struct Writer {
 }
 
 impl Writer {
+    fn new(client: Client, source: &str, producer: &str) -> Writer {
+        // It repeats its requests itself, as it may have to look at the log between two attempts.
+        Writer { client: client.with_timeout(Duration::ZERO), source: source.into(), producer: producer.into(), seq: 0 }
+    }
+
     /// Writes an empty transaction that leaves the checkpoint, and any hold on the source, as they are.
     fn take_over(&mut self) -> Result<ProducerState, SinkError> {
         for _ in 0..TAKEOVER_ATTEMPTS {
@@ -271,9 +321,13 @@ impl Writer {
             let Write { changes, checkpoint, continued } = match shared.next_task() {
                 Task::Write(write) => write,
                 Task::Check if self.state().is_ok_and(|state| state.seq < self.seq) => return Err(SinkError::Rewound),
-                Task::Check => continue,
+                Task::Check => {
+                    shared.ask_guard()?;
+                    continue;
+                }
                 Task::Stop => return Ok(()),
             };
+            shared.ask_guard()?;
             let transaction = Transaction { checkpoint: checkpoint.clone(), continued, ..changes.into_transaction() };
             let position = self.write(transaction)?;
             shared.update(|queue| (queue.position, queue.checkpoint, queue.is_writing) = (position, checkpoint, false));

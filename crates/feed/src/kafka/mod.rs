@@ -27,7 +27,7 @@ use self::{
     consumer::{Brokers, Polled, REQUEST_TIMEOUT, Reader},
     topic::{Change, Topic},
 };
-use crate::{PRODUCER, Sink, SinkError};
+use crate::{Sink, SinkError};
 
 /// A commit is closed at this size, so that with one more row it is still less than the sink sends in one write.
 const COMMIT_BYTES: usize = 1 << 20;
@@ -58,8 +58,9 @@ pub struct Options {
 
 /// Feeds the source until there is an error that only the operator can mend. A lost connection is none.
 pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infallible> {
+    let relations = Vec::from_iter(options.topics.iter().map(|(relation, _)| &**relation));
     loop {
-        let mut sink = Sink::open(client, source, PRODUCER)?;
+        let mut sink = Sink::open_for_feed(client, source, &relations)?;
         let Err(error) = Feed::start(&mut sink, options).and_then(Feed::stream);
         if sink.is_held() {
             tracing::warn!("the source has part of a snapshot, and stays as it was until this feed goes on");

@@ -39,7 +39,7 @@ impl Topic {
         for (relation, name) in &options.topics {
             let is_new = topics.values().all(|other| other.relation.name != *relation);
             ensure!(is_new, "the relation `{relation}` can be fed from only one topic");
-            let topic = Topic::new(sink.relation(relation)?, &options.nulls)?;
+            let topic = Topic::new(Relation::find(sink.relations(), relation)?, &options.nulls)?;
             ensure!(topics.insert(name.clone(), topic).is_none(), "topic `{name}` can feed only one relation");
         }
         for (path, _) in &options.nulls {
@@ -87,8 +87,8 @@ impl Topic {
             _ if !column.is_key => Ok(Value::Null),
             Some(Value::Object(fields)) => self.convert_field(index, fields.get(&column.name)),
             _ if !is_single => bail!("a key of several columns must be a JSON object"),
-            Some(Value::String(text)) => column.parse(text.as_bytes()),
-            _ => column.parse(key),
+            Some(Value::String(text)) => column.parse_upstream(text.as_bytes()),
+            _ => column.parse_upstream(key),
         };
         columns.iter().enumerate().map(convert).collect::<Result<_>>().context("in the key")
     }
@@ -100,7 +100,7 @@ impl Topic {
                 let (name, path) = (&column.name, path_of(&self.relation, column));
                 format!("column `{name}` is null or missing, and no --null {path}=VALUE says what stands for that")
             }),
-            Value::String(text) => column.parse(text.as_bytes()),
+            Value::String(text) => column.parse_upstream(text.as_bytes()),
             Value::Bool(truth) if column.kind == ColumnType::Number => Ok(i64::from(*truth).into()),
             Value::Number(number) if number.is_i64() && column.kind == ColumnType::Number => Ok(number.clone().into()),
             Value::Number(number) if !number.is_f64() => column.parse(number.to_string().as_bytes()),

@@ -1,13 +1,15 @@
 //! What Postgres's catalog says of tables, the publication and the replication slot.
 
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, thread, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
-use super::connection::{Connection, Lsn, identifier, literal};
+use super::connection::{Connection, Lsn, SAFE_PATH, identifier, is_transient, literal};
 
 /// Publications have had row filters and column lists since this version, and the queries here ask about them.
 const OLDEST_SERVER: i32 = 15_00_00;
+/// How often a standby asks for the slot.
+const STANDBY_POLL: Duration = Duration::from_millis(200);
 
 /// A table as the catalog has it.
 #[derive(Debug, PartialEq)]
@@ -42,11 +44,13 @@ pub(super) fn check_server(sql: &mut Connection) -> Result<()> {
 
 /// The table that SQL means by this name.
 pub(super) fn definition(sql: &mut Connection, table: &str) -> Result<Definition> {
+    // Only this runs under the user's `search_path`, so it names the schema of all that it uses.
+    let resolve = format!("SELECT pg_catalog.to_regclass({})::pg_catalog.oid", literal(table));
+    let [oid] = sql.query(&format!("RESET search_path; {resolve}; {SAFE_PATH}"))?.remove(0);
     let found = sql.query(&format!(
         "SELECT (pg_control_system()).system_identifier, c.oid, format('%I.%I', nspname, relname),
                 relkind = 'r' AND relpersistence = 'p'
-         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = to_regclass({})",
-        literal(table)
+         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = nullif('{oid}', '')::oid"
     ))?;
     let [system, oid, name, is_plain] =
         found.into_iter().next().with_context(|| format!("there is no table {table}"))?;
@@ -76,6 +80,7 @@ pub(super) fn is_published(sql: &mut Connection, publication: &str, table: u32) 
     sql.exists(&format!(
         "SELECT 1 FROM pg_publication p, pg_get_publication_tables(pubname::text) t
          WHERE pubname = {} AND relid = {table} AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
+         AND NOT (pubviaroot AND (SELECT relispartition FROM pg_class WHERE oid = relid))
          AND NOT EXISTS (SELECT FROM pg_publication_rel
                          WHERE prpubid = p.oid AND prrelid = relid AND (prqual IS NOT NULL OR prattrs IS NOT NULL))",
         literal(publication)
@@ -90,18 +95,49 @@ pub(super) fn publish(sql: &mut Connection, publication: &str, table: &Definitio
     let exists = sql.exists(&format!("SELECT 1 FROM pg_publication WHERE pubname = {}", literal(publication)))?;
     let (verb, preposition) = if exists { ("ALTER", "ADD") } else { ("CREATE", "FOR") };
     let command = format!("{verb} PUBLICATION {} {preposition} TABLE ONLY {}", identifier(publication), table.name);
-    let refusal = sql.execute(&command).err().map(|error| format!(" ({error})")).unwrap_or_default();
+    let refusal = match sql.0.exec(&command) {
+        Err(error) if is_transient(&error) => return Err(error.into()),
+        outcome => outcome.err().map(|error| format!(" ({error})")).unwrap_or_default(),
+    };
     let is_whole = is_published(sql, publication, table.oid)?;
     ensure!(is_whole, "the publication must have all changes to {}, as after `{command}`{refusal}", table.name);
     Ok(())
 }
 
+/// Fails if planning a query of a table would run an ordinary user's code as a superuser. The planner evaluates what is
+/// constant in the expressions of indexes and statistics. None can be added until this connection's transaction ends.
+pub(super) fn lock_out_foreign_code(sql: &mut Connection, table: &Definition) -> Result<()> {
+    let (oid, name) = (table.oid, &table.name);
+    let ordinary = "IN (SELECT oid FROM pg_roles WHERE NOT rolsuper)";
+    let is_exposed = format!("current_setting('is_superuser')::bool AND relowner {ordinary}");
+    if !sql.exists(&format!("SELECT 1 FROM pg_class WHERE oid = {oid} AND {is_exposed}"))? {
+        return Ok(());
+    }
+    // The timeout ends a deadlock with the snapshot's own lock, which Postgres cannot see.
+    sql.execute(&format!("SET LOCAL lock_timeout = '1s'; LOCK TABLE ONLY {name} IN SHARE UPDATE EXCLUSIVE MODE"))?;
+    let found = sql.query(&format!(
+        "SELECT pg_describe_object(classid, objid, 0) FROM pg_depend
+         WHERE (classid, objid) IN (
+             SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = {oid}
+             UNION ALL SELECT 'pg_statistic_ext'::regclass, oid FROM pg_statistic_ext WHERE stxrelid = {oid})
+         AND (refclassid, refobjid) IN (
+             SELECT 'pg_proc'::regclass, oid FROM pg_proc WHERE proowner {ordinary}
+             UNION ALL SELECT 'pg_operator'::regclass, oid FROM pg_operator WHERE oprowner {ordinary})"
+    ))?;
+    let Some([object]) = found.first() else { return Ok(()) };
+    bail!("to read {name} would run a user's function, in its {object}; connect as a user who is no superuser")
+}
+
 /// Waits until no other feed's session uses the slot. The lock is held for as long as this connection lasts.
 pub(super) fn lock_slot(connection: &mut Connection, slot: &str) -> Result<()> {
     let key = format!("hashtextextended({}, 0)", literal(&format!("cutwater feed {slot}")));
-    if !connection.exists(&format!("SELECT 1 WHERE pg_try_advisory_lock({key})"))? {
+    let mut try_lock = || connection.exists(&format!("SELECT 1 WHERE pg_try_advisory_lock({key})"));
+    if !try_lock()? {
         tracing::warn!(slot, "standing by, as another feed has the replication slot");
-        connection.execute(&format!("SELECT pg_advisory_lock({key})"))?;
+        // A statement that waited would hold a snapshot, and so hold up `VACUUM` and `CREATE INDEX CONCURRENTLY`.
+        while !try_lock()? {
+            thread::sleep(STANDBY_POLL);
+        }
     }
     Ok(())
 }

@@ -1,31 +1,73 @@
-//! The feed's checkpoint: an LSN, and then a checksum of each table's definition, as in `0/16B3748 9f2c01aa 5be07731`.
+//! The feed's checkpoint: an LSN, a checksum of each table's definition, and what shows that Postgres goes on from there.
 //!
-//! The checksums let a feed that starts again tell that a table was changed, or replaced, while it was away.
+//! ```text
+//! 0/16B3748 9f2c01aa 5be07731 catalog=8d1f03c2a47be610 last=0/16B3510:731:852481805125000 earlier=0/16B3540
+//! ```
+//!
+//! The checksums let a feed that starts again tell that a table was changed, or replaced, while it was away. Version 0.2.0
+//! wrote nothing after them, so its checkpoints show no continuity, and lead to a snapshot.
 
-use std::fmt;
+use std::{fmt, str::FromStr};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::{RESNAPSHOT, connection::Lsn, table::Table};
 
+/// How many LSNs before its own a checkpoint keeps. Postgres saves a slot only now and then, so a restart takes it back.
+const EARLIER_LSNS: usize = 16;
+
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct Checkpoint {
     pub(super) lsn: Lsn,
     checksums: Vec<u32>,
+    /// The [fingerprint](super::fingerprint) of the catalog.
+    pub(super) catalog: Option<String>,
+    /// The latest transaction that the stream has sent, if there was one since the snapshot.
+    pub(super) last: Option<Commit>,
+    /// The LSNs of the latest checkpoints since that transaction, or since the snapshot.
+    pub(super) earlier: Vec<Lsn>,
+    /// In the checkpoint of a part, the transaction of which it is one.
+    pub(super) partial: Option<Commit>,
+}
+
+/// What tells a transaction from any in another history of the same database.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Commit {
+    /// Where its commit record begins.
+    pub(super) lsn: Lsn,
+    pub(super) xid: u32,
+    /// In microseconds.
+    pub(super) time: i64,
 }
 
 impl Checkpoint {
-    pub(super) fn new(lsn: Lsn, tables: &[Table]) -> Checkpoint {
-        Checkpoint { lsn, checksums: tables.iter().map(|table| table.checksum).collect() }
+    /// That of a snapshot.
+    pub(super) fn new(lsn: Lsn, tables: &[Table], catalog: String) -> Checkpoint {
+        let checksums = tables.iter().map(|table| table.checksum).collect();
+        Checkpoint { checksums, catalog: Some(catalog), ..Checkpoint::at(lsn) }
+    }
+
+    fn at(lsn: Lsn) -> Checkpoint {
+        Checkpoint { lsn, checksums: Vec::new(), catalog: None, last: None, earlier: Vec::new(), partial: None }
     }
 
     pub(super) fn parse(text: &str) -> Result<Checkpoint> {
-        let mut words = text.split(' ');
-        let lsn = words.next().and_then(|word| word.parse().ok());
-        let checksums = words.map(|word| u32::from_str_radix(word, 16).ok()).collect();
-        let checkpoint = lsn.zip(checksums).map(|(lsn, checksums)| Checkpoint { lsn, checksums });
+        let checkpoint = text.parse().ok();
         checkpoint.with_context(|| {
             format!("this source was fed from elsewhere, up to {text:?}; to replace that, {RESNAPSHOT}")
         })
+    }
+
+    /// Moves it to the end of its partial transaction.
+    pub(super) fn complete(&mut self, end: Lsn) {
+        (self.lsn, self.last) = (end, self.partial.take());
+        self.earlier.clear();
+    }
+
+    /// Moves it over log that has no change of the tables.
+    pub(super) fn advance(&mut self, lsn: Lsn) {
+        self.earlier.push(std::mem::replace(&mut self.lsn, lsn));
+        self.earlier.drain(..self.earlier.len().saturating_sub(EARLIER_LSNS));
     }
 
     /// Fails unless these are the tables that the source holds.
@@ -40,9 +82,48 @@ impl Checkpoint {
     }
 }
 
+impl FromStr for Checkpoint {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Checkpoint> {
+        let mut words = text.split(' ');
+        let mut checkpoint = Checkpoint::at(words.next().unwrap_or_default().parse()?);
+        for word in words {
+            match word.split_once('=') {
+                None => checkpoint.checksums.push(u32::from_str_radix(word, 16)?),
+                Some(("catalog", value)) => checkpoint.catalog = Some(value.into()),
+                Some(("last", value)) => checkpoint.last = Some(value.parse()?),
+                Some(("earlier", value)) => checkpoint.earlier.push(value.parse()?),
+                Some(("partial", value)) => checkpoint.partial = Some(value.parse()?),
+                Some((name, _)) => bail!("a checkpoint has no `{name}`"),
+            }
+        }
+        Ok(checkpoint)
+    }
+}
+
 impl fmt::Display for Checkpoint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.lsn.fmt(f)?;
-        self.checksums.iter().try_for_each(|checksum| write!(f, " {checksum:08x}"))
+        self.checksums.iter().try_for_each(|checksum| write!(f, " {checksum:08x}"))?;
+        self.catalog.iter().try_for_each(|catalog| write!(f, " catalog={catalog}"))?;
+        self.last.iter().try_for_each(|commit| write!(f, " last={commit}"))?;
+        self.earlier.iter().try_for_each(|lsn| write!(f, " earlier={lsn}"))?;
+        self.partial.iter().try_for_each(|commit| write!(f, " partial={commit}"))
+    }
+}
+
+impl FromStr for Commit {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Commit> {
+        let [lsn, xid, time] = Vec::from_iter(text.split(':'))[..] else { bail!("{text:?} is no commit") };
+        Ok(Commit { lsn: lsn.parse()?, xid: xid.parse()?, time: time.parse()? })
+    }
+}
+
+impl fmt::Display for Commit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}:{}", self.lsn, self.xid, self.time)
     }
 }

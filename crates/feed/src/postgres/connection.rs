@@ -3,12 +3,20 @@
 use std::{fmt, str::FromStr};
 
 use anyhow::{Context, Result};
-use pg_walstream::{PgReplicationConnection, format_lsn, parse_lsn};
+use pg_walstream::{PgReplicationConnection, ReplicationError, format_lsn, parse_lsn};
 
-/// These fix how values are written. The rest keep a long snapshot from being ended, or from being filtered in silence.
+use super::{catalog, fingerprint};
+
+/// Keeps other users' functions and operators out of the feed's queries (CVE-2018-1058).
+pub(super) const SAFE_PATH: &str = "SET search_path = pg_catalog, pg_temp";
+/// These fix how values are written, keep a long snapshot from being ended or filtered in silence, and save planning.
 const SETTINGS: &str = "SET datestyle = 'ISO'; SET timezone = 'UTC'; SET intervalstyle = 'postgres';
     SET extra_float_digits = 3; SET bytea_output = 'hex'; SET standard_conforming_strings = on;
-    SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET row_security = off";
+    SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET row_security = off;
+    SET default_transaction_isolation = 'read committed'; SET jit = off; SET plan_cache_mode = force_generic_plan;
+    SET constraint_exclusion = off";
+/// Errors of a statement that another session has caused: a deadlock, a lock's timeout, a cancellation.
+const TRANSIENT_SQLSTATES: [&str; 3] = ["[40P01]", "[55P03]", "[57014]"];
 
 /// A place in Postgres's write-ahead log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,9 +40,21 @@ pub(super) struct Connection(pub(super) PgReplicationConnection);
 
 impl Connection {
     pub(super) fn open(database: &str) -> Result<Connection> {
-        let mut connection = PgReplicationConnection::connect(database).context("cannot connect to Postgres")?;
-        connection.exec(SETTINGS)?;
-        Ok(Connection(connection))
+        // A server that is short of processes, or a proxy without one, breaks the protocol in many ways.
+        let connection = PgReplicationConnection::connect(database).map_err(|error| match error {
+            ReplicationError::Protocol(why) => ReplicationError::TransientConnection(why),
+            error => error,
+        });
+        let mut connection = Connection(connection.context("cannot connect to Postgres")?);
+        connection.execute(&format!("{SAFE_PATH}; {SETTINGS}"))?;
+        catalog::check_server(&mut connection)?;
+        // Postgres would check such bytes, and could not name the row that has a bad one.
+        if connection.exists("SELECT 1 WHERE current_setting('server_encoding') = 'SQL_ASCII'")? {
+            connection.execute("SET client_encoding = 'SQL_ASCII'")?;
+        }
+        connection.execute("SET idle_session_timeout = 0")?;
+        fingerprint::prepare(&mut connection)?;
+        Ok(connection)
     }
 
     /// One that takes the commands of replication as well as SQL.
@@ -62,6 +82,16 @@ impl Connection {
     /// Whether a query has any row.
     pub(super) fn exists(&mut self, sql: &str) -> Result<bool> {
         Ok(self.0.exec(sql)?.ntuples() > 0)
+    }
+}
+
+/// Whether an error is one of the connection, so that another may do better. Any other would come again and again.
+pub(super) fn is_transient(error: &ReplicationError) -> bool {
+    use ReplicationError::{Backend, Io, Protocol, ReplicationConnection, Timeout, TransientConnection};
+    match error {
+        TransientConnection(_) | ReplicationConnection(_) | Timeout(_) | Io(_) | Backend(_) => true,
+        Protocol(why) => TRANSIENT_SQLSTATES.iter().any(|code| why.starts_with(code)),
+        _ => false,
     }
 }
 

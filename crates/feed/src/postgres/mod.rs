@@ -5,11 +5,14 @@
 //! [`Sink`]. So at every cut, the relations are the tables as they were at one LSN, which the checkpoint names.
 //!
 //! The slot is never advanced beyond the durable checkpoint. One that is found beyond it, or gone, therefore cannot
-//! continue this source's history, and a new snapshot is taken. Subscribers see only the net change.
+//! continue this source's history, and a new snapshot is taken. So it is if the catalog's [`fingerprint`] has changed, or
+//! the stream's [`progress`] shows another history. Subscribers see only the net change.
 
 mod catalog;
 mod checkpoint;
 mod connection;
+mod fingerprint;
+mod progress;
 mod snapshot;
 mod stream;
 mod table;
@@ -22,13 +25,17 @@ use pg_walstream::ReplicationError;
 
 use self::{
     checkpoint::Checkpoint,
-    connection::{Connection, Lsn},
+    connection::{Connection, is_transient},
+    fingerprint::Fingerprinter,
+    progress::{Diverged, Progress},
     table::Table,
 };
-use crate::{ColumnType, PRODUCER, Relation, Sink, SinkError};
+use crate::{ColumnType, Relation, Sink, SinkError};
 
 /// The pause before connecting again.
 const RECONNECT_AFTER: Duration = Duration::from_millis(500);
+/// The feed stops after so many snapshots in a row have been broken off. The logs keep them all, as the source is held.
+const BROKEN_SNAPSHOTS: u32 = 8;
 /// What an operator can always do about a feed that has stopped.
 const RESNAPSHOT: &str = "run the feed once with --resnapshot";
 
@@ -50,22 +57,34 @@ pub struct Options {
     pub lsn_relation: Option<String>,
 }
 
+impl Options {
+    /// The names of the relations that are written.
+    fn relations(&self) -> Vec<&str> {
+        self.tables.iter().map(|(relation, _)| &**relation).chain(self.lsn_relation.as_deref()).collect()
+    }
+}
+
+/// What one session leaves for the next.
+#[derive(Default)]
+struct Attempts {
+    has_connected: bool,
+    /// Whether `--resnapshot` has yet to be done.
+    is_snapshot_ordered: bool,
+    /// Whether the slot has proved useless, which the catalog need not show.
+    is_slot_spoilt: bool,
+    /// How many snapshots in a row have been broken off, or are under way.
+    broken_snapshots: u32,
+}
+
 /// Feeds a source until there is an error that only the operator can mend. A lost connection is none.
 pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infallible> {
-    let relations = Relation::list(&client, source)?;
-    let lsn_relation = options.lsn_relation.as_ref().map(|name| Relation::find(&relations, name)).transpose()?;
-    let fits = |relation: &Relation| matches!(&relation.columns[..], [only] if only.kind == ColumnType::Symbol);
-    ensure!(lsn_relation.as_ref().is_none_or(fits), "the relation for the LSN must have one column, a symbol");
-
-    let (mut resnapshot, mut has_connected) = (options.resnapshot, false);
+    let mut attempts = Attempts { is_snapshot_ordered: options.resnapshot, ..Attempts::default() };
     loop {
         // The producer is taken over only by a feed that has the slot. So a second one is a standby, and fences nobody.
-        let error = match connect(&relations, options, &mut has_connected) {
-            Ok((replication, sql, tables)) => {
-                let mut sink = Sink::open(client, source, PRODUCER)?;
-                let lsn_relation = lsn_relation.as_ref();
-                let session = Session { sink: &mut sink, options, replication, sql, tables, lsn_relation };
-                let Err(error) = session.run(&mut resnapshot);
+        let error = match connect(&Relation::list(&client, source)?, options, &mut attempts) {
+            Ok(replication) => {
+                let mut sink = Sink::open_for_feed(client, source, &options.relations())?;
+                let Err(error) = Session::open(&mut sink, replication, options, &mut attempts).and_then(Session::run);
                 if sink.is_held() {
                     tracing::warn!("the source has part of a transaction, and stays as it was until a feed goes on");
                 }
@@ -74,71 +93,107 @@ pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infall
             }
             Err(error) => error,
         };
-        if !has_connected || !is_transient(&error) {
+        if !attempts.should_retry(&error) {
             return Err(error);
+        }
+        if attempts.broken_snapshots >= BROKEN_SNAPSHOTS {
+            return Err(error.context(format!("{BROKEN_SNAPSHOTS} snapshots in a row have been broken off")));
         }
         tracing::warn!("connecting to Postgres again: {error:#}");
         thread::sleep(RECONNECT_AFTER);
     }
 }
 
-/// Opens a session's two connections, waits for its turn at the slot, and finds the tables as they are by then.
-fn connect(
-    relations: &[Relation],
-    options: &Options,
-    has_connected: &mut bool,
-) -> Result<(Connection, Connection, Vec<Table>)> {
+/// Opens the connection for the slot, and waits for its turn at that.
+fn connect(relations: &[Relation], options: &Options, attempts: &mut Attempts) -> Result<Connection> {
     let mut replication = Connection::open_for_replication(&options.database)?;
-    catalog::check_server(&mut replication)?;
     // A standby that is set up wrongly should say so now, and not when it is needed.
+    find_lsn_relation(relations, options)?;
     Table::map_all(&mut replication, relations, options)?;
-    *has_connected = true;
+    attempts.has_connected = true;
     catalog::lock_slot(&mut replication, &options.slot)?;
-    let mut sql = Connection::open(&options.database)?;
-    let tables = Table::map_all(&mut sql, relations, options)?;
-    Ok((replication, sql, tables))
+    Ok(replication)
 }
 
-/// Whether a new session may do better. It finds out by itself what has become of the slot.
-fn is_transient(error: &anyhow::Error) -> bool {
-    if let Some(SinkError::Rewound) = error.downcast_ref() {
-        return true;
+fn find_lsn_relation(relations: &[Relation], options: &Options) -> Result<Option<Relation>> {
+    let Some(name) = &options.lsn_relation else { return Ok(None) };
+    let relation = Relation::find(relations, name)?;
+    let fits = matches!(&relation.columns[..], [only] if only.kind == ColumnType::Symbol);
+    ensure!(fits, "the relation for the LSN must have one column, a symbol");
+    ensure!(options.tables.iter().all(|(fed, _)| fed != name), "the relation for the LSN cannot be fed from a table");
+    Ok(Some(relation))
+}
+
+impl Attempts {
+    /// Whether a new session may do better than the one that has ended with this error.
+    fn should_retry(&mut self, error: &anyhow::Error) -> bool {
+        let from_postgres = error.downcast_ref::<ReplicationError>();
+        if error.is::<Diverged>() || matches!(from_postgres, Some(ReplicationError::ReplicationSlot(_))) {
+            // If a new slot was to be made already, another is of no more use.
+            return self.has_connected && !std::mem::replace(&mut self.is_slot_spoilt, true);
+        }
+        let is_outdated = matches!(error.downcast_ref(), Some(SinkError::Rewound | SinkError::Vetoed(_)));
+        self.has_connected && (is_outdated || from_postgres.is_some_and(is_transient))
     }
-    let Some(error) = error.downcast_ref::<ReplicationError>() else { return false };
-    !error.is_permanent() || matches!(error, ReplicationError::ReplicationSlot(_))
 }
 
 /// The work of one connection to Postgres.
 struct Session<'a> {
     sink: &'a mut Sink,
     options: &'a Options,
+    attempts: &'a mut Attempts,
     /// For the slot and the snapshot.
     replication: Connection,
-    /// For the catalog, which the other cannot read while it streams.
+    /// For the catalog as it is now, which the other cannot read during a snapshot or while it streams.
     sql: Connection,
     tables: Vec<Table>,
-    lsn_relation: Option<&'a Relation>,
+    fingerprinter: Fingerprinter,
+    lsn_relation: Option<Relation>,
 }
 
-impl Session<'_> {
-    fn run(mut self, resnapshot: &mut bool) -> Result<Infallible> {
-        let resumed = if *resnapshot { None } else { self.resume_from()? };
-        let lsn = resumed.map_or_else(|| self.snapshot(), Ok)?;
-        *resnapshot = false;
-        self.stream(lsn)
+impl<'a> Session<'a> {
+    /// Finds the relations and the tables as they are now, which may be long after a standby has connected.
+    fn open(
+        sink: &'a mut Sink,
+        replication: Connection,
+        options: &'a Options,
+        attempts: &'a mut Attempts,
+    ) -> Result<Self> {
+        let mut sql = Connection::open(&options.database)?;
+        let tables = Table::map_all(&mut sql, sink.relations(), options)?;
+        let lsn_relation = find_lsn_relation(sink.relations(), options)?;
+        let fingerprinter = Fingerprinter::new(&options.slot, &tables);
+        Ok(Session { sink, options, attempts, replication, sql, tables, fingerprinter, lsn_relation })
     }
 
-    /// The checkpoint's LSN, if the slot can go on from there.
-    fn resume_from(&mut self) -> Result<Option<Lsn>> {
+    fn run(mut self) -> Result<Infallible> {
+        let resumed = if self.attempts.is_snapshot_ordered { None } else { self.resume()? };
+        let progress = resumed.map_or_else(|| self.snapshot().map(Progress::after_snapshot), Ok)?;
+        (self.attempts.is_snapshot_ordered, self.attempts.is_slot_spoilt) = (false, false);
+        let Err(error) = self.stream(progress);
+        if let Some(SinkError::Vetoed(_)) = error.downcast_ref() {
+            // The next session would stop too, but could not say which column has changed.
+            self.check_catalog()?;
+        }
+        Err(error)
+    }
+
+    /// Where the stream begins, if the slot can go on from the checkpoint.
+    fn resume(&mut self) -> Result<Option<Progress>> {
         let Some(checkpoint) = self.sink.checkpoint().map(Checkpoint::parse).transpose()? else { return Ok(None) };
         checkpoint.check_tables(&self.tables)?;
-        let can_resume = catalog::slot_range(&mut self.sql, &self.options.slot)?;
-        if !can_resume.is_some_and(|range| range.contains(&checkpoint.lsn)) {
-            tracing::warn!(slot = self.options.slot, "the replication slot has lost what follows {}", checkpoint.lsn);
+        let (slot, lsn) = (&self.options.slot, checkpoint.lsn);
+        let range = catalog::slot_range(&mut self.sql, slot)?;
+        let Some(progress) = range.and_then(|range| Progress::resume(checkpoint, range)) else {
+            tracing::warn!(slot, "the replication slot has lost what follows {lsn}, or cannot show that it has not");
+            return Ok(None);
+        };
+        self.check_catalog()?;
+        if progress.checkpoint().catalog != Some(self.fingerprinter.take(&mut self.sql)?) {
+            tracing::warn!("a table, one of its types or the publication may have been altered since {lsn}");
             return Ok(None);
         }
-        self.check_catalog()?;
-        Ok(Some(checkpoint.lsn))
+        Ok((!self.attempts.is_slot_spoilt).then_some(progress))
     }
 
     /// Fails if a table has changed, or its changes are no longer published. The stream need not show either.
@@ -152,12 +207,12 @@ impl Session<'_> {
         Ok(())
     }
 
-    /// Ends a transaction of the sink, after which the relations are the tables as of this LSN.
-    fn commit(&mut self, lsn: Lsn) -> Result<()> {
-        if let Some(relation) = self.lsn_relation {
+    /// Ends a transaction of the sink, after which the relations are the tables as of this checkpoint.
+    fn commit(&mut self, checkpoint: &Checkpoint) -> Result<()> {
+        if let Some(relation) = &self.lsn_relation {
             self.sink.clear(relation);
-            self.sink.insert(relation, vec![lsn.to_string().into()])?;
+            self.sink.insert(relation, vec![checkpoint.lsn.to_string().into()])?;
         }
-        Ok(self.sink.commit(Some(Checkpoint::new(lsn, &self.tables).to_string()))?)
+        Ok(self.sink.commit(Some(checkpoint.to_string()))?)
     }
 }

@@ -1,7 +1,7 @@
 //! Logical replication: turns the slot's stream of `pgoutput` messages into transactions of the sink.
 //!
 //! In version 1 of that protocol Postgres sends only committed transactions, each in one piece, in the order of their
-//! commits. After a reconnection the first to come is thus the one that was broken off.
+//! commits. After a reconnection the first new one to come is thus the one that was broken off.
 
 use std::{
     convert::Infallible,
@@ -10,20 +10,21 @@ use std::{
 
 use anyhow::{Context, Result};
 use pg_walstream::{
-    CancellationToken, ColumnData, LogicalReplicationMessage as Message, LogicalReplicationParser, TupleData,
-    parse_keepalive_message,
+    CancellationToken, ColumnData, LogicalReplicationMessage as Message, LogicalReplicationParser, ReplicationError,
+    TupleData, parse_keepalive_message,
 };
 
 use super::{
-    Session,
-    checkpoint::Checkpoint,
-    connection::{Lsn, identifier},
+    RESNAPSHOT, Session,
+    checkpoint::{Checkpoint, Commit},
+    connection::{Connection, Lsn, identifier, is_transient},
+    progress::Progress,
     table::{Cell, Table},
 };
 
 /// How often Postgres is told what is durable.
 const FEEDBACK_EVERY: Duration = Duration::from_secs(1);
-/// How often the catalog is checked, and an idle checkpoint moved, so that the slot does not keep other tables' log.
+/// How often an idle checkpoint is moved, so that the slot does not keep other tables' log.
 const HEARTBEAT_EVERY: Duration = Duration::from_secs(10);
 /// The first bytes of the replication protocol's two messages.
 const XLOG_DATA: u8 = b'w';
@@ -31,82 +32,69 @@ const KEEPALIVE: u8 = b'k';
 /// What precedes the `pgoutput` message in the first of those.
 const XLOG_HEADER_BYTES: usize = 25;
 
-/// How far the stream has come.
-struct Progress {
-    /// That of the sink's latest commit.
-    committed: Lsn,
-    /// Every transaction that ends before this has been received.
-    received: Lsn,
-    is_within_transaction: bool,
-}
-
 impl Session<'_> {
-    /// Follows the slot from an LSN on.
-    pub(super) fn stream(mut self, from: Lsn) -> Result<Infallible> {
+    /// Follows the slot. No commit leaves the sink unless the catalog is still as the checkpoint has it.
+    pub(super) fn stream(&mut self, progress: Progress) -> Result<Infallible> {
+        let (mut sql, fingerprinter) = (Connection::open(&self.options.database)?, self.fingerprinter.clone());
+        let catalog = progress.checkpoint().catalog.clone().expect("a stream begins at a fingerprint");
+        self.sink.set_guard(move || fingerprinter.verify(&mut sql, &catalog));
+
         let (slot, publication) = (&self.options.slot, identifier(&self.options.slot));
         let parameters = [("proto_version", "1"), ("publication_names", &publication)];
-        self.replication.0.start_replication(slot, from.0, &parameters)?;
-        tracing::info!(slot, "following Postgres from {from}");
-        tokio::runtime::Builder::new_current_thread().enable_time().build()?.block_on(self.follow(from))
+        self.replication.0.start_replication(slot, progress.received().0, &parameters)?;
+        tracing::info!(slot, "following Postgres from {}", progress.checkpoint().lsn);
+        tokio::runtime::Builder::new_current_thread().enable_time().build()?.block_on(self.follow(progress))
     }
 
-    async fn follow(&mut self, from: Lsn) -> Result<Infallible> {
-        let mut progress = Progress { committed: from, received: from, is_within_transaction: false };
+    async fn follow(&mut self, mut progress: Progress) -> Result<Infallible> {
         let (mut parser, never) = (LogicalReplicationParser::with_protocol_version(1), CancellationToken::new());
         let (mut last_feedback, mut last_heartbeat) = (Instant::now(), Instant::now());
         loop {
             let mut is_asked = false;
             let next = tokio::time::timeout(FEEDBACK_EVERY, self.replication.0.get_copy_data_async(&never)).await;
-            match next.ok().transpose()? {
+            match next.ok().transpose().map_err(explain)? {
                 Some(data) if data.first() == Some(&XLOG_DATA) && data.len() > XLOG_HEADER_BYTES => {
                     let message = parser.parse_wal_message_bytes(data.slice(XLOG_HEADER_BYTES..))?.message;
                     self.apply(message, &mut progress)?;
                 }
                 Some(data) if data.first() == Some(&KEEPALIVE) => {
                     let keepalive = parse_keepalive_message(&data)?;
-                    progress.received = progress.received.max(Lsn(keepalive.wal_end));
+                    progress.keep_alive(Lsn(keepalive.wal_end))?;
                     is_asked = keepalive.reply_requested;
                 }
                 _ => {}
             }
             // Postgres does not shut down until all that it has sent is confirmed, and asks until then.
-            let is_due = last_heartbeat.elapsed() >= HEARTBEAT_EVERY;
-            if (is_due || is_asked) && !progress.is_within_transaction {
-                if is_due {
-                    self.check_catalog()?;
-                    last_heartbeat = Instant::now();
-                }
-                self.move_idle_checkpoint(&mut progress)?;
+            if (is_asked || last_heartbeat.elapsed() >= HEARTBEAT_EVERY) && progress.advance_idle() {
+                self.commit(progress.checkpoint())?;
+                last_heartbeat = Instant::now();
             }
             if is_asked || last_feedback.elapsed() >= FEEDBACK_EVERY {
                 let durable = self.sink.durable_checkpoint()?.context("a stream begins at a checkpoint")?;
-                let Lsn(durable) = Checkpoint::parse(&durable)?.lsn;
-                self.replication.0.send_standby_status_update(durable, durable, durable, false).await?;
+                let Lsn(lsn) = progress.confirmable(Checkpoint::parse(&durable)?.lsn);
+                self.replication.0.send_standby_status_update(lsn, lsn, lsn, false).await?;
                 last_feedback = Instant::now();
             }
         }
     }
 
-    /// While the source has part of a transaction that is yet to come again, a commit would show that part.
-    fn move_idle_checkpoint(&mut self, progress: &mut Progress) -> Result<()> {
-        if progress.received > progress.committed && !self.sink.is_held() {
-            progress.committed = progress.received;
-            self.commit(progress.committed)?;
-        }
-        Ok(())
-    }
-
     fn apply(&mut self, message: Message, progress: &mut Progress) -> Result<()> {
         let fed_from = |oid: u32| self.tables.iter().filter(move |table| table.definition.oid == oid);
         match message {
-            Message::Begin { .. } => progress.is_within_transaction = true,
+            Message::Begin { final_lsn, xid, timestamp } => {
+                progress.begin(Commit { lsn: Lsn(final_lsn), xid, time: timestamp })?;
+                self.sink.set_checkpoint_of_parts(progress.checkpoint().to_string());
+            }
             Message::Commit { end_lsn, .. } => {
-                *progress = Progress { committed: Lsn(end_lsn), received: Lsn(end_lsn), is_within_transaction: false };
-                self.commit(Lsn(end_lsn))?;
+                let is_new = progress.commit(Lsn(end_lsn));
+                if is_new {
+                    self.commit(progress.checkpoint())?;
+                }
             }
             Message::Relation { relation_id, columns, .. } => {
                 fed_from(relation_id).try_for_each(|table| table.check_announced(&columns))?;
             }
+            _ if !progress.is_applying() => {}
             Message::Insert { relation_id, tuple } => {
                 fed_from(relation_id).try_for_each(|table| table.upsert(self.sink, cells(table, &tuple)))?;
             }
@@ -143,5 +131,15 @@ fn cells<'a>(table: &'a Table, tuple: &'a TupleData) -> impl Fn(usize) -> Cell<'
         Some(data) if data.is_unchanged() => Cell::Unchanged,
         Some(data) => Cell::Text(data.as_bytes()),
         None => Cell::Null,
+    }
+}
+
+/// What Postgres cannot send, such as a row of over 128 MiB as text, stays in the slot's way.
+fn explain(error: ReplicationError) -> anyhow::Error {
+    match error {
+        ReplicationError::Protocol(_) if !is_transient(&error) => {
+            anyhow::Error::from(error).context(format!("the next change cannot be read; to pass it, {RESNAPSHOT}"))
+        }
+        error => error.into(),
     }
 }

@@ -15,8 +15,9 @@ use super::{
 };
 use crate::{Column, ColumnType, Relation, Sink};
 
-/// The OID of the type `boolean`.
+/// The OIDs of the types `boolean` and `character(n)`.
 const BOOLEAN: u32 = 16;
+const PADDED: u32 = 1042;
 
 /// A table, and the relation that it feeds.
 pub(super) struct Table {
@@ -141,11 +142,16 @@ impl Table {
 
     fn convert(&self, index: usize, cell: Cell<'_>) -> Result<Value> {
         let column = &self.relation.columns[index];
-        let is_boolean = self.definition.columns[self.places[index]].type_id == BOOLEAN;
+        let type_id = self.definition.columns[self.places[index]].type_id;
+        let is_boolean = type_id == BOOLEAN;
         match (cell, column.kind) {
             (Cell::Text(text), ColumnType::Number) if is_boolean => Ok(i64::from(text == b"t").into()),
             (Cell::Text(text), ColumnType::Symbol) if is_boolean => Ok((text == b"t").to_string().into()),
-            (Cell::Text(text), _) => column.parse(text),
+            // Postgres itself ignores the padding, so it tells no two keys apart.
+            (Cell::Text(text), ColumnType::Number) if type_id == PADDED => {
+                column.parse_upstream(&text[..text.iter().rposition(|&byte| byte != b' ').map_or(0, |last| last + 1)])
+            }
+            (Cell::Text(text), _) => column.parse_upstream(text),
             (Cell::Null, _) => self.nulls[index].clone().with_context(|| {
                 let path = path_of(&self.relation, column);
                 format!("column `{}` is NULL, and no --null {path}=VALUE says what stands for that", column.name)

@@ -1,0 +1,15 @@
+# Bug 39: a database user could run code as the feed's user
+
+**How it showed.** A user who could create a function made a `format` that fit the feed's query better than the built-in one, and became a superuser.
+
+**Cause.** The feed's queries ran under the user's `search_path`.
+
+**Fix.** Each connection empties it first. One statement runs under the user's path, to find a table by its name, and it names the schema of all that it uses.
+
+There was a second way in. Postgres evaluates the constant parts of a table's index expressions as whoever plans a query of it. `COPY` plans nothing, but our library does not offer it.
+So a superuser's feed refuses a table whose indexes or statistics use an ordinary user's function, and keeps new ones out with a lock while it plans. A feed that is
+no superuser does run them, as any reader of the table does, and the documents now ask for a user with no other rights.
+
+**Cost.** A superuser's snapshot of an ordinary user's table takes a `SHARE UPDATE EXCLUSIVE` lock for a moment, so it waits for a `VACUUM` of it.
+
+**Test.** `test_no_function_of_another_user_is_run` and `test_a_superuser_does_not_read_…` in `tests/test_postgres_continuity.py`.
