@@ -3,14 +3,20 @@
 //! The cut log's stream has three relations. `time(milliseconds)` has one row, and `head(slot, position, term, index)` one
 //! for each log that has an entry in the cut. A cut replaces the rows that have moved. `lagging()` has its row while log
 //! servers are to refuse writes.
+//!
+//! The floor may be held for days, so all but about `CUTS_IN_MEMORY` of the cuts wait on the node's disk.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{cell::Cell, io, sync::Arc};
 
 use cutwater_protocol::{Cut, Epoch, Lineage, Position};
 use cutwater_rows::{Row, Sign, Value};
-use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
+use cutwater_runtime::{
+    Disk, Event, Fatal, Instant, Io, Link, NodeId,
+    paged::{PAGE_ITEMS, PagedQueue},
+};
 use cutwater_stream::{Delta, Inlet, Input, Selection};
 use cutwater_topology::{Layout, Publisher, SourceId};
+use serde::{Deserialize, Serialize};
 
 /// The number of the relation `time`.
 pub const TIME: usize = 0;
@@ -18,6 +24,11 @@ pub const TIME: usize = 0;
 pub const HEAD: usize = 1;
 /// That of `lagging`.
 pub const LAGGING: usize = 2;
+
+/// How many pages of the latest cuts stay in memory, and how many of earlier ones that have been asked for.
+const PAGES_IN_MEMORY: usize = 8;
+/// The most cuts in memory, unless the disk is full: those, the oldest page and one that is filling.
+pub const CUTS_IN_MEMORY: usize = (2 * PAGES_IN_MEMORY + 2) * PAGE_ITEMS;
 
 /// A log's place in a cut's vector: the registry's is first, and then come the sources.
 pub fn slot(log: Publisher) -> usize {
@@ -29,7 +40,7 @@ pub fn slot(log: Publisher) -> usize {
 }
 
 /// What a cut names.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CutVector {
     /// When it was taken, in milliseconds since 1970.
     pub time: u64,
@@ -62,7 +73,9 @@ impl CutVector {
 pub struct CutFollower {
     inlet: Inlet,
     /// A cut that is not listed is the same as the one before it.
-    vectors: VecDeque<(Cut, Arc<CutVector>)>,
+    vectors: PagedQueue<Cut, Arc<CutVector>>,
+    /// Why some of those could not be read back.
+    failure: Cell<Option<io::Error>>,
     advanced: Option<Instant>,
 }
 
@@ -76,7 +89,7 @@ impl CutFollower {
     pub fn of(relations: &[usize], layout: &Layout, me: NodeId) -> Self {
         let wanted = relations.iter().map(|&relation| (Publisher::Cuts, Selection::all(relation, relation)));
         let inlet = Inlet::new(Input::gather(layout, me, wanted));
-        CutFollower { inlet, vectors: VecDeque::new(), advanced: None }
+        CutFollower { inlet, vectors: PagedQueue::new(PAGES_IN_MEMORY), failure: Cell::new(None), advanced: None }
     }
 
     /// The epoch of its cuts. When a new one begins, [`CutFollower::handle`] stops the node.
@@ -105,14 +118,30 @@ impl CutFollower {
     }
 
     /// What a cut names; `None` if it is yet to be heard of, or below the floor and forgotten.
-    pub fn at(&self, cut: Cut) -> Option<&Arc<CutVector>> {
-        let listed = self.vectors.partition_point(|&(listed, _)| listed <= cut).checked_sub(1)?;
-        (Some(cut) <= self.latest()).then(|| &self.vectors[listed].1)
+    pub fn at(&self, cut: Cut) -> Option<Arc<CutVector>> {
+        let (_, vector) = self.or_fail(self.vectors.at(cut))??;
+        (Some(cut) <= self.latest()).then_some(vector)
+    }
+
+    /// What the latest cut names.
+    pub fn latest_vector(&self) -> Option<&CutVector> {
+        self.vectors.back().map(|(_, vector)| &**vector)
     }
 
     /// The earliest known cut that passes a test which, once a cut has passed it, all later ones pass.
     pub fn first_where(&self, test: impl Fn(&CutVector) -> bool) -> Option<Cut> {
-        self.vectors.get(self.vectors.partition_point(|(_, vector)| !test(vector))).map(|&(cut, _)| cut)
+        let first = self.vectors.partition_point(|vector| !test(vector)).and_then(|index| self.vectors.get(index));
+        self.or_fail(first)?.map(|(cut, _)| cut)
+    }
+
+    /// How many cuts it has in memory.
+    pub fn cuts_in_memory(&self) -> usize {
+        self.vectors.count_in_memory()
+    }
+
+    /// Fails if a cut could not be read back from the disk, and so was said to be unknown. The node must then stop.
+    pub fn check(&self) -> io::Result<()> {
+        self.failure.take().map_or(Ok(()), Err)
     }
 
     /// Whether a link is one of its own.
@@ -122,6 +151,7 @@ impl CutFollower {
 
     /// Takes an event on a link of `Service::Stream` that this node dialed.
     pub fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        self.check()?;
         self.inlet.handle(io, link, event)
     }
 
@@ -134,17 +164,20 @@ impl CutFollower {
     pub fn poll_with(&mut self, io: &mut dyn Io, mut on_delta: impl FnMut(Epoch, &Delta)) -> Instant {
         while let Some((delta, epoch)) = self.inlet.release().zip(self.inlet.epoch()) {
             on_delta(epoch, &delta);
-            self.extend(&delta);
+            self.extend(&*io.disk(), &delta);
             self.advanced = Some(io.now());
         }
-        while self.vectors.get(1).is_some_and(|&(cut, _)| cut <= self.floor()) {
-            self.vectors.pop_front();
-        }
+        let trimmed = self.vectors.trim(self.floor());
+        self.or_fail(trimmed);
         self.inlet.poll(io)
     }
 
-    fn extend(&mut self, delta: &Delta) {
-        let mut vector = self.vectors.back().map_or_else(CutVector::default, |(_, vector)| CutVector::clone(vector));
+    fn or_fail<T>(&self, read: io::Result<T>) -> Option<T> {
+        read.map_err(|error| self.failure.set(Some(error))).ok()
+    }
+
+    fn extend(&mut self, disk: &dyn Disk, delta: &Delta) {
+        let mut vector = self.latest_vector().cloned().unwrap_or_default();
         for (relation, changes) in &delta.changes {
             for (_, row) in changes.iter().filter(|&(sign, _)| sign == Sign::Insert) {
                 if *relation == TIME {
@@ -156,7 +189,7 @@ impl CutFollower {
                 }
             }
         }
-        self.vectors.push_back((delta.cut, Arc::new(vector)));
+        self.vectors.push(disk, delta.cut, Arc::new(vector));
     }
 }
 

@@ -4,7 +4,7 @@
 //! server must not, since a restart costs its logs a replica. It makes a new follower instead, and its streams begin
 //! again if they must.
 
-use std::{sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use cutwater_log_client::{
     CutFollower, CutVector,
@@ -38,7 +38,7 @@ impl CutDispatcher {
     }
 
     pub(crate) fn latest(&self) -> Option<&CutVector> {
-        self.cut_follower.at(self.cut_follower.latest()?).map(Arc::as_ref)
+        self.cut_follower.latest_vector()
     }
 
     pub(crate) fn progress(&self) -> Option<Progress> {
@@ -87,8 +87,8 @@ impl CutDispatcher {
     }
 
     /// Passes on the cuts that have come, and queues the writes that waited for them.
-    pub(crate) fn poll(&mut self, io: &mut dyn Io, replicas: &mut [Replica]) -> Instant {
-        let before = self.cut_follower.latest();
+    pub(crate) fn poll(&mut self, io: &mut dyn Io, replicas: &mut [Replica]) -> io::Result<Instant> {
+        let (before, disk) = (self.cut_follower.latest(), io.disk());
         let CutDispatcher { cut_follower, heads, lagging, .. } = self;
         let deadline = cut_follower.poll_with(io, |epoch, delta| {
             let is_first = heads.is_empty();
@@ -109,7 +109,7 @@ impl CutDispatcher {
             for replica in replicas.iter_mut().filter(|replica| replica.log != Publisher::Cuts) {
                 let head = heads[slot(replica.log)];
                 match replica.boundaries_mut() {
-                    Some(boundaries) if !is_first => boundaries.extend(delta.cut, head),
+                    Some(boundaries) if !is_first => boundaries.extend(&*disk, delta.cut, head),
                     boundaries => *boundaries = Some(CutBoundaries::new(epoch, delta.cut, head)),
                 }
             }
@@ -117,13 +117,13 @@ impl CutDispatcher {
         if self.cut_follower.latest() != before {
             for replica in replicas.iter_mut().filter(|replica| replica.log != Publisher::Cuts) {
                 if let Some(boundaries) = replica.boundaries_mut() {
-                    boundaries.raise_floor(self.cut_follower.floor());
+                    boundaries.raise_floor(self.cut_follower.floor())?;
                     boundaries.lineage = self.cut_follower.lineage().clone();
                 }
                 replica.check_follows(io, self.latest());
             }
         }
-        deadline
+        Ok(deadline)
     }
 }
 

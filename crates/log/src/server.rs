@@ -388,7 +388,7 @@ impl Role for LogServer {
             self.tick(io)?;
         }
         let known = self.cut_dispatcher.progress();
-        let mut deadline = self.next_tick.min(self.cut_dispatcher.poll(io, &mut self.replicas));
+        let mut deadline = self.next_tick.min(self.cut_dispatcher.poll(io, &mut self.replicas)?);
         let has_new_cut = self.cut_dispatcher.progress() != known;
         self.replicate(io)?;
         if self.apply(io, has_new_cut)? {

@@ -10,6 +10,7 @@ pub mod failover;
 mod fatal;
 mod io;
 mod job;
+pub mod paged;
 pub mod process;
 mod reconnect;
 pub mod record;

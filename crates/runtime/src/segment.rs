@@ -40,6 +40,26 @@ impl<Header> Block<Header> {
         record::read(&*self.file, self.offset, self.length)
     }
 
+    /// The encodings of its values, of which it has several once it has [absorbed](Block::absorb) others.
+    pub fn read_all(&self) -> io::Result<Vec<Bytes>> {
+        let (mut rest, mut payloads) = (self.file.read(self.offset, self.length)?, Vec::new());
+        while !rest.is_empty() {
+            let length = record::check(&rest, record::MAX_BYTES)?.ok_or(record::Corruption::Torn)?;
+            payloads.push(rest.split_to(length).slice(record::HEADER_BYTES..));
+        }
+        Ok(payloads)
+    }
+
+    /// Takes in the block that follows it in its file, and that one's header, unless they are larger than this together. Otherwise
+    /// gives that back. So many small records need little memory.
+    pub fn absorb(&mut self, next: Block<Header>, max_bytes: usize) -> Option<Block<Header>> {
+        if !Arc::ptr_eq(&self.file, &next.file) || self.end() != next.offset || self.length + next.length > max_bytes {
+            return Some(next);
+        }
+        (self.header, self.length) = (next.header, self.length + next.length);
+        None
+    }
+
     /// The same block with another header.
     pub fn with_header<Other>(self, header: Other) -> Block<Other> {
         Block { header, file: self.file, offset: self.offset, length: self.length }
@@ -152,6 +172,16 @@ impl<Header> Segments<Header> {
         let block = Block::write(file, header, value)?;
         self.segments.back_mut().expect("an open segment").blocks += 1;
         Ok(self.blocks.push_back_mut(block))
+    }
+
+    /// Has the last block but one [absorb](Block::absorb) the last.
+    pub fn join_last(&mut self, max_bytes: usize) {
+        let Some(segment) = self.segments.back_mut().filter(|segment| segment.blocks > 1) else { return };
+        let last = self.blocks.pop_back().expect("two blocks");
+        match self.blocks.back_mut().expect("two blocks").absorb(last, max_bytes) {
+            Some(last) => self.blocks.push_back(last),
+            None => segment.blocks -= 1,
+        }
     }
 
     /// Has the next block start a new segment.

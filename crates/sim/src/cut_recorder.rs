@@ -33,7 +33,7 @@ impl Role for CutRecorder {
         while Some(self.next) <= self.cut_follower.latest() {
             if let Some(vector) = self.cut_follower.at(self.next) {
                 let known = history.cuts.entry(self.next).or_insert_with(|| vector.clone());
-                assert_eq!(known, vector, "cut {} names two things", self.next);
+                assert_eq!(*known, vector, "cut {} names two things", self.next);
                 if history.epoch.map(|(epoch, _)| epoch) < self.cut_follower.epoch() {
                     history.epoch = self.cut_follower.epoch().map(|epoch| (epoch, self.next));
                 }

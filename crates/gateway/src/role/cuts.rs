@@ -92,7 +92,7 @@ impl Cuts {
     pub(super) fn event_header(&mut self, cut: Cut, revision: u64) -> Option<Arc<EventHeader>> {
         let slot = cut.0 as usize % CACHED_HEADERS;
         if self.headers[slot].as_ref().is_none_or(|event_header| event_header.cut != cut) {
-            let vector = self.follower.at(cut)?.clone();
+            let vector = self.follower.at(cut)?;
             let cursor = self.key.name(self.epoch(), self.follower.lineage(), cut).to_string();
             self.headers[slot] =
                 Some(Arc::new(EventHeader { cut, revision, cursor, time: format_time(vector.time), vector }));

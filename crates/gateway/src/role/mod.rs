@@ -338,6 +338,7 @@ impl Role for Gateway {
             let next = next.min(self.examinations.poll(io, &mut self.shared));
             let next = next.min(self.profiles.poll(io, &mut self.shared));
             let next = next.min(self.watches.poll(io, &mut self.shared)).min(self.shared.logs.poll(io));
+            self.shared.cuts.follower.check()?;
             if !self.take_replies(io) {
                 return Ok(next);
             }

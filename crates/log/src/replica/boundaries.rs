@@ -1,14 +1,17 @@
 //! Where each cut ends in one log, from the floor on.
 
-use std::collections::VecDeque;
+use std::io;
 
 use cutwater_protocol::{Cut, Epoch, Lineage};
+use cutwater_runtime::{Disk, paged::PagedQueue};
 
 use crate::machine::Head;
 
 /// Boundaries below the floor are kept for a stream that has yet to pass them, but only while there are fewer than
 /// this.
 const MAX_BOUNDARIES: usize = 1 << 18;
+/// How many pages of the latest boundaries stay in memory. The others wait on the disk.
+const PAGES_IN_MEMORY: usize = 1;
 
 /// A cut, and the last entry of the log that it holds.
 #[derive(Clone, Copy, Debug)]
@@ -26,7 +29,7 @@ pub(crate) struct CutBoundaries {
     /// Whether the floor has risen from the first cut. An epoch's first is its floor at once, however young it is.
     pub(super) has_risen: bool,
     /// Never empty. A cut that is not listed ends where the one before it does.
-    moves: VecDeque<CutBoundary>,
+    moves: PagedQueue<Cut, Head>,
 }
 
 /// The cut from which a stream is to go on.
@@ -41,72 +44,89 @@ impl CutBoundaries {
     /// Boundaries that start at a cut which is not above the floor.
     pub(crate) fn new(epoch: Epoch, cut: Cut, head: Head) -> Self {
         let floor = CutBoundary { cut, head };
-        let moves = VecDeque::from([floor]);
+        let moves = PagedQueue::starting_with(PAGES_IN_MEMORY, cut, head);
         CutBoundaries { epoch, lineage: Lineage::default(), upper: cut, floor, has_risen: false, moves }
     }
 
     /// There is a later cut, which ends here.
-    pub(crate) fn extend(&mut self, cut: Cut, head: Head) {
+    pub(crate) fn extend(&mut self, disk: &dyn Disk, cut: Cut, head: Head) {
         self.upper = cut;
-        if self.moves.back().is_some_and(|last| last.head != head) {
-            self.moves.push_back(CutBoundary { cut, head });
+        if self.moves.back().is_some_and(|&(_, last)| last != head) {
+            self.moves.push(disk, cut, head);
         }
     }
 
     /// Records the floor, unless it is a cut that is yet to be heard of.
-    pub(crate) fn raise_floor(&mut self, floor: Cut) {
+    pub(crate) fn raise_floor(&mut self, floor: Cut) -> io::Result<()> {
         if self.floor.cut < floor && floor <= self.upper {
-            self.floor = self.at(floor);
+            self.floor = self.at(floor)?;
             self.has_risen = true;
         }
+        Ok(())
     }
 
     /// Where a stream that has come as far as `published` goes on, if the effects of all entries after the index
     /// `published_index` are at hand. `None` if this replica's snapshot is ahead of the floor that is known here.
-    pub(super) fn resume_point(&self, published: Option<(Epoch, Cut)>, published_index: u64) -> Option<ResumePoint> {
+    pub(super) fn resume_point(
+        &self,
+        published: Option<(Epoch, Cut)>,
+        published_index: u64,
+    ) -> io::Result<Option<ResumePoint>> {
         if published >= Some((self.epoch, self.upper)) {
-            return Some(ResumePoint { boundary: self.at(self.upper), needs_snapshot: false });
+            return Ok(Some(ResumePoint { boundary: self.at(self.upper)?, needs_snapshot: false }));
         }
         let is_at_hand = |boundary: CutBoundary| boundary.head.end.index >= published_index;
         if let Some((epoch, cut)) = published
-            && (epoch, cut) >= (self.epoch, self.moves[0].cut)
+            && (epoch, cut) >= (self.epoch, self.first())
         {
-            let boundary = self.at(cut);
+            let boundary = self.at(cut)?;
             if is_at_hand(boundary) {
-                return Some(ResumePoint { boundary, needs_snapshot: false });
+                return Ok(Some(ResumePoint { boundary, needs_snapshot: false }));
             }
         }
-        is_at_hand(self.floor).then_some(ResumePoint { boundary: self.floor, needs_snapshot: true })
+        Ok(is_at_hand(self.floor).then_some(ResumePoint { boundary: self.floor, needs_snapshot: true }))
     }
 
     /// The later cuts at which the log has moved.
-    pub(super) fn after(&self, cut: Cut) -> impl Iterator<Item = CutBoundary> {
-        self.moves.range(self.count_through(cut)..).copied()
+    pub(super) fn after(&self, cut: Cut) -> io::Result<impl Iterator<Item = io::Result<CutBoundary>>> {
+        let later = (self.moves.count_through(cut)?..).map_while(|index| self.moves.get(index).transpose());
+        Ok(later.map(|read| read.map(|(cut, head)| CutBoundary { cut, head })))
     }
 
     /// Forgets what lies below the floor, as far as the stream has passed it.
-    pub(super) fn trim(&mut self, published: Option<(Epoch, Cut)>) {
-        let needed = published.filter(|&(epoch, _)| epoch == self.epoch && self.moves.len() < MAX_BOUNDARIES);
-        let kept = needed.map_or(self.floor.cut, |(_, cut)| cut.min(self.floor.cut));
-        while self.moves.get(1).is_some_and(|next| next.cut <= kept) {
-            self.moves.pop_front();
-        }
+    pub(super) fn trim(&mut self, published: Option<(Epoch, Cut)>) -> io::Result<()> {
+        let needed = published.filter(|&(epoch, _)| epoch == self.epoch && self.moves.count() < MAX_BOUNDARIES);
+        self.moves.trim(needed.map_or(self.floor.cut, |(_, cut)| cut.min(self.floor.cut)))
     }
 
     /// The last entry that a cut holds, if the cut is one of those that are known.
-    pub(super) fn head_at(&self, cut: Cut) -> Option<Head> {
-        (self.moves[0].cut..=self.upper).contains(&cut).then(|| self.at(cut).head)
+    pub(super) fn head_at(&self, cut: Cut) -> io::Result<Option<Head>> {
+        Ok(self.moves.at(cut)?.filter(|_| cut <= self.upper).map(|(_, head)| head))
     }
 
-    fn at(&self, cut: Cut) -> CutBoundary {
-        CutBoundary { cut, head: self.moves[self.count_through(cut) - 1].head }
+    fn first(&self) -> Cut {
+        self.moves.front().expect("never empty").0
     }
 
-    /// How many moves there are up to a cut. It is nearly always one of the last two, which spares a search.
-    fn count_through(&self, cut: Cut) -> usize {
-        match self.moves.iter().rev().take(2).position(|boundary| boundary.cut <= cut) {
-            Some(later) => self.moves.len() - later,
-            None => self.moves.partition_point(|boundary| boundary.cut <= cut),
-        }
+    fn at(&self, cut: Cut) -> io::Result<CutBoundary> {
+        let (_, head) = self.moves.at(cut)?.expect("a cut that is known");
+        Ok(CutBoundary { cut, head })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_protocol::Position;
+    use cutwater_runtime::{paged::PAGE_ITEMS, simulated::SimulatedDisk};
+
+    use super::*;
+
+    #[test]
+    fn few_boundaries_are_in_memory_while_the_floor_is_held() {
+        let (disk, head) = (SimulatedDisk::new(0), |cut| Head { position: Position(cut), ..Head::default() });
+        let mut boundaries = CutBoundaries::new(Epoch { began: 1, nonce: 1 }, Cut(0), head(0));
+        (1..10_000).for_each(|cut| boundaries.extend(&disk, Cut(cut), head(cut)));
+        assert!(boundaries.after(Cut(0)).unwrap().map(|read| read.unwrap().head).eq((1..10_000).map(head)));
+        assert!(boundaries.moves.count_in_memory() <= 4 * PAGE_ITEMS);
     }
 }

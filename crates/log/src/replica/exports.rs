@@ -63,7 +63,7 @@ impl Replica {
         let Some(boundaries) = self.boundaries.as_ref().filter(has_heard) else { return Ok(Err(Reply::Unknown)) };
         let is_same_history =
             boundaries.epoch == at.epoch && boundaries.lineage.branch_at(at.cut) == at.lineage.branch_at(at.cut);
-        match boundaries.head_at(at.cut) {
+        match boundaries.head_at(at.cut)? {
             Some(head) if is_same_history && self.group.store().contains(head.end) && head <= self.positions.head => {
                 Replay::new(self.group.store_mut(), State::new(self.log), head).map(Ok)
             }

@@ -251,7 +251,7 @@ impl Replica {
             && let Some(compaction) = self.compaction.take()
             && let Some(base) = compaction.install(io, self.group.store_mut())?
         {
-            self.positions.rebase(base);
+            self.positions.rebase(base)?;
         }
         Ok(self.compaction.is_some())
     }
@@ -267,17 +267,18 @@ impl Replica {
         self.positions = PositionIndex::new(applier.state.head);
         self.applier = ApplierSlot::Local(applier);
         self.idle_at = None;
-        self.update_own_boundaries();
+        self.update_own_boundaries().expect("new boundaries have nothing on the disk");
     }
 
     /// The cut log has its floor and its lineage from its own state.
-    fn update_own_boundaries(&mut self) {
+    fn update_own_boundaries(&mut self) -> io::Result<()> {
         if let ApplierSlot::Local(applier) = &self.applier
             && let (StateMachine::Cuts(cuts), Some(boundaries)) = (&applier.state.machine, &mut self.boundaries)
         {
-            boundaries.raise_floor(cuts.floor);
+            boundaries.raise_floor(cuts.floor)?;
             boundaries.lineage = cuts.lineage.clone();
         }
+        Ok(())
     }
 
     /// How far its stream has come.
@@ -292,15 +293,19 @@ impl Replica {
         let applied = self.head().end;
 
         // Where the stream goes on, and the cuts after that. Each counts only if this log has the entry that it names.
-        let resume_point =
-            self.boundaries.as_ref().and_then(|boundaries| boundaries.resume_point(published, applier.published_index));
+        let resume_point = self
+            .boundaries
+            .as_ref()
+            .map_or(Ok(None), |boundaries| boundaries.resume_point(published, applier.published_index))?;
         let resume_point =
             resume_point.filter(|resume_point| self.group.commit_if_present(resume_point.boundary.head.end));
         let resume_index = resume_point.map_or(0, |resume_point| resume_point.boundary.head.end.index);
         let mut later_cuts = Vec::new();
         if let (Some(boundaries), Some(resume_point)) = (&self.boundaries, resume_point) {
-            let later = boundaries.after(resume_point.boundary.cut).take(BACKLOG_ENTRIES as usize);
-            later_cuts.extend(later.take_while(|boundary| self.group.commit_if_present(boundary.head.end)));
+            let later = boundaries.after(resume_point.boundary.cut)?.take(BACKLOG_ENTRIES as usize);
+            let present =
+                later.take_while(|read| read.as_ref().map_or(true, |it| self.group.commit_if_present(it.head.end)));
+            later_cuts = present.collect::<io::Result<_>>()?;
         }
 
         // No cut of a new generation comes until its leader has applied all, so there the limit would wait for ever.
@@ -316,7 +321,7 @@ impl Replica {
         let last_index = range.end().index;
         let publication = match (&self.boundaries, resume_point) {
             (Some(boundaries), Some(resume_point)) if !resume_point.needs_snapshot || resume_index <= last_index => {
-                publishable(boundaries, resume_point, published, later_cuts, last_index)
+                publishable(boundaries, resume_point, published, later_cuts, last_index)?
             }
             _ => None,
         };
@@ -342,17 +347,18 @@ impl Replica {
             self.holders = applier.state.holders().take(HOLDERS_REPORTED).cloned().collect();
             self.rows = applier.state.rows();
         }
+        let disk = io.disk();
         for (head, reply) in outcome.replies {
-            self.positions.extend(head);
+            self.positions.extend(&*disk, head);
             self.requests.applied(io, head.end, reply);
         }
         for (epoch, CutBoundary { cut, head }) in outcome.new_cuts {
             match &mut self.boundaries {
-                Some(boundaries) if boundaries.epoch == epoch => boundaries.extend(cut, head),
+                Some(boundaries) if boundaries.epoch == epoch => boundaries.extend(&*disk, cut, head),
                 boundaries => *boundaries = Some(CutBoundaries::new(epoch, cut, head)),
             }
         }
-        self.update_own_boundaries();
+        self.update_own_boundaries()?;
         if let Some((epoch, lineage, snapshot)) = outcome.snapshot {
             outlet.stream_mut(self.log).begin(io, epoch, &lineage, snapshot)?;
         }
@@ -372,7 +378,7 @@ impl Replica {
         self.idle_at = (!waits).then_some(committed);
         self.group.store_mut().shorten_tail(committed)?;
         let Some(boundaries) = &mut self.boundaries else { return Ok(()) };
-        boundaries.trim(published);
+        boundaries.trim(published)?;
         let floor = boundaries.floor.cut;
         if published.is_some_and(|(epoch, upper)| epoch == boundaries.epoch && floor <= upper) {
             outlet.stream_mut(self.log).raise_floor(floor)?;
@@ -432,20 +438,21 @@ fn publishable(
     published: Option<(Epoch, Cut)>,
     mut later_cuts: Vec<CutBoundary>,
     last_index: u64,
-) -> Option<Publication> {
+) -> io::Result<Option<Publication>> {
     later_cuts.truncate(later_cuts.partition_point(|boundary| boundary.head.end.index <= last_index));
     let last = later_cuts.last().copied().unwrap_or(resume_point.boundary);
-    let quiet_until = boundaries.after(last.cut).next().map_or(boundaries.upper, |next| next.cut.previous());
+    let quiet_until =
+        boundaries.after(last.cut)?.next().transpose()?.map_or(boundaries.upper, |next| next.cut.previous());
     if quiet_until > last.cut && last.head.end.index <= last_index {
         later_cuts.push(CutBoundary { cut: quiet_until, ..last });
     }
     let snapshot_cut = resume_point.needs_snapshot.then_some(resume_point.boundary.cut);
     let has_new_cuts =
         snapshot_cut.is_some() || later_cuts.last().is_some_and(|last| published < Some((boundaries.epoch, last.cut)));
-    has_new_cuts.then(|| Publication {
+    Ok(has_new_cuts.then(|| Publication {
         epoch: boundaries.epoch,
         lineage: boundaries.lineage.clone(),
         snapshot_cut,
         boundaries: later_cuts,
-    })
+    }))
 }

@@ -4,7 +4,7 @@
 //! that take none (a new leader's first, a retry, a conflict, a slice).
 
 use std::{
-    collections::{BTreeMap, VecDeque, btree_map},
+    collections::{BTreeMap, btree_map},
     io,
     ops::Range,
 };
@@ -18,6 +18,7 @@ use cutwater_protocol::{
         pages::{Page, PageToken},
     },
 };
+use cutwater_runtime::{Disk, paged::PagedQueue};
 
 use crate::{
     machine::{
@@ -27,34 +28,43 @@ use crate::{
     storage::{EntryRange, LogStore},
 };
 
+/// How many pages of the latest steps stay in memory. The others wait on the disk.
+const PAGES_IN_MEMORY: usize = 1;
+
 pub(super) struct PositionIndex {
-    /// The index and the position after the snapshot, and then after each entry that did not take exactly one position.
-    steps: VecDeque<(u64, Position)>,
+    /// The snapshot's end.
+    base: Head,
+    /// The position and the index after each entry that did not take exactly one position. Only the first may be before the base.
+    steps: PagedQueue<Position, u64>,
     pub(super) head: Head,
 }
 
 impl PositionIndex {
     pub(super) fn new(base: Head) -> Self {
-        PositionIndex { steps: VecDeque::from([(base.end.index, base.position)]), head: base }
+        let steps = PagedQueue::starting_with(PAGES_IN_MEMORY, base.position, base.end.index);
+        PositionIndex { base, steps, head: base }
     }
 
     /// The next entry has been applied.
-    pub(super) fn extend(&mut self, head: Head) {
+    pub(super) fn extend(&mut self, disk: &dyn Disk, head: Head) {
         if head.position.0 != self.head.position.0 + 1 {
-            self.steps.push_back((head.end.index, head.position));
+            self.steps.push(disk, head.position, head.end.index);
         }
         self.head = head;
     }
 
     /// The log now starts at a later snapshot.
-    pub(super) fn rebase(&mut self, base: Head) {
-        while self.steps.pop_front_if(|&mut (index, _)| index <= base.end.index).is_some() {}
-        self.steps.push_front((base.end.index, base.position));
+    pub(super) fn rebase(&mut self, base: Head) -> io::Result<()> {
+        self.base = base;
+        self.steps.trim(base.position)
     }
 
     pub(super) fn read(&self, store: &LogStore, from: PageToken, limit: usize, bytes: usize) -> io::Result<Reply> {
-        let is_in_place = |end: EntryId| from.after < self.head.position && self.find(from.after).0 == end.index;
-        if from.after < self.steps[0].1 || from.within.is_some_and(|(end, _)| !is_in_place(end) || !store.contains(end))
+        if from.after < self.base.position {
+            return Ok(Reply::Gone);
+        }
+        if let Some((end, _)) = from.within
+            && (from.after >= self.head.position || self.find(from.after)?.0 != end.index || !store.contains(end))
         {
             return Ok(Reply::Gone);
         }
@@ -62,9 +72,9 @@ impl PositionIndex {
         let (mut page, mut next) = (Vec::new(), from);
         let mut range = EntryRange::empty(EntryId::default());
         while next.after < last && page.len() < bytes {
-            let (index, first) = self.find(next.after);
+            let (index, first) = self.find(next.after)?;
             if index > range.end().index {
-                range = store.read(index - 1, self.find(Position(last.0 - 1)).0, bytes - page.len())?;
+                range = store.read(index - 1, self.find(Position(last.0 - 1))?.0, bytes - page.len())?;
             }
             let entry = &range.entries[(index - range.after.index - 1) as usize];
             let mut reader = EntryReader::new(store, index, &entry.data)?;
@@ -84,12 +94,12 @@ impl PositionIndex {
     }
 
     /// The index of the entry that has the transaction after a position, and that transaction's number within it.
-    fn find(&self, after: Position) -> (u64, usize) {
-        let next = self.steps.partition_point(|&(_, position)| position <= after);
-        let (index, position) = self.steps[next - 1];
+    fn find(&self, after: Position) -> io::Result<(u64, usize)> {
+        let next = self.steps.count_through(after)?;
+        let (position, index) = self.steps.get(next - 1)?.expect("a step at or before the base");
         let one_each = index + 1 + (after.0 - position.0);
-        let index = self.steps.get(next).map_or(one_each, |&(batch, _)| batch.min(one_each));
-        (index, (one_each - index) as usize)
+        let index = self.steps.get(next)?.map_or(one_each, |(_, batch)| batch.min(one_each));
+        Ok((index, (one_each - index) as usize))
     }
 }
 

@@ -11,16 +11,21 @@ use cutwater_runtime::{File, segment, segment::Segments};
 use super::{EntryRange, LogFiles, malformed, unreadable, valid_blocks};
 
 pub(super) const KIND: &str = "entries";
+/// Each checkpoint writes a record, however little there is. Those are one block in memory, up to this size.
+const JOINED_BYTES: usize = cutwater_runtime::kib(32);
 
 /// A range of entries that has been written. Its header is the id of the last.
 pub(crate) type Block = segment::Block<EntryId>;
 
 pub(crate) fn read_entries(block: &Block) -> io::Result<EntryRange> {
-    let range = EntryRange::decode(&block.read()?).map_err(malformed)?;
-    if range.end() != block.header {
-        return Err(malformed("a block of a log is not the one that was written"));
+    let misplaced = || malformed("a block of a log is not the one that was written");
+    let mut parts = block.read_all()?.into_iter().map(|payload| EntryRange::decode(&payload).map_err(malformed));
+    let mut range = parts.next().ok_or_else(misplaced)??;
+    for part in parts {
+        let part = Some(part?).filter(|part| part.after == range.end()).ok_or_else(misplaced)?;
+        range.entries.extend(part.entries);
     }
-    Ok(range)
+    if range.end() == block.header { Ok(range) } else { Err(misplaced()) }
 }
 
 pub(super) struct Archive {
@@ -50,7 +55,12 @@ impl Archive {
                 }
                 found(&range);
                 end = range.end();
-                blocks.push(block.with_header(end));
+                let block = block.with_header(end);
+                let apart = match blocks.last_mut() {
+                    Some(last) => Block::absorb(last, block, JOINED_BYTES),
+                    None => Some(block),
+                };
+                blocks.extend(apart);
             }
             unsynced.extend((!blocks.is_empty()).then_some(file));
             segments.recover(name, blocks)?;
@@ -66,6 +76,7 @@ impl Archive {
         if self.unsynced.last().is_none_or(|last| !Arc::ptr_eq(last, file)) {
             self.unsynced.push(file.clone());
         }
+        self.segments.join_last(JOINED_BYTES);
         self.segments.close_if_full();
         Ok(())
     }

@@ -228,6 +228,22 @@ mod tests {
     }
 
     #[test]
+    fn the_records_of_many_checkpoints_are_few_blocks_in_memory_also_after_a_restart() {
+        let files = LogFiles { disk: Arc::new(SimulatedDisk::new(0)), log: "log".to_owned() };
+        let mut store = LogStore::recover(files.clone(), None).unwrap();
+        for index in 1..=1000u64 {
+            let entries = vec![Entry { term: 1, data: index.to_string().into() }];
+            store.append(EntryRange { after: store.end(), entries });
+            store.checkpoint(index).unwrap();
+        }
+        for mut store in [store, LogStore::recover(files, None).unwrap()] {
+            assert!(store.blocks_through(1000).unwrap().len() < 10);
+            let read = store.read(499, 501, usize::MAX).unwrap();
+            assert_eq!(Vec::from_iter(read.entries.into_iter().map(|entry| entry.data)), ["500", "501"]);
+        }
+    }
+
+    #[test]
     fn a_record_replaces_only_entries_that_conflict_with_it() {
         assert_eq!(replayed(&[((0, 0), &[1, 1, 1]), ((0, 0), &[1])]), [1, 1, 1]);
         assert_eq!(replayed(&[((0, 0), &[1, 1, 1]), ((0, 0), &[1, 2])]), [1, 2]);

@@ -94,7 +94,7 @@ impl Checker {
                 assert!(point.time >= before.time && point.includes(&positions), "cut {cut} goes back");
             }
             if let Some(known) = self.points.insert((epoch, cut), point.clone()) {
-                return assert_eq!(known, *point, "cut {cut} has changed");
+                return assert_eq!(known, point, "cut {cut} has changed");
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cutwater_log_client::cut_follower::CUTS_IN_MEMORY;
 use cutwater_protocol::{
     Cut,
     log::{Overload, Reply, Request},
@@ -66,6 +67,33 @@ fn a_program_that_is_silent_rebuilding_or_stalled_holds_the_floor_but_not_the_cu
         cluster.until(|client| client.cut_follower.floor() >= status.cut);
         assert_eq!(cluster.status().floor_holders, []);
     }
+}
+
+#[test]
+fn the_cuts_above_a_floor_that_is_held_are_all_known_but_few_are_in_memory() {
+    let mut cluster = Cluster::keeping(RETENTION);
+    let healthy = cluster.with_client(|client| std::mem::replace(&mut client.report_script, Box::new(|_| None)));
+    let mut cuts = Vec::new();
+    while cuts.len() < CUTS_IN_MEMORY + 500 {
+        let position = cluster.write(SOURCE);
+        cluster.until(|client| client.cut_follower.latest_vector().is_some_and(|it| it.position(SOURCE) == position));
+        let follower = &cluster.client().cut_follower;
+        cuts.push((follower.latest().unwrap(), follower.latest_vector().unwrap().clone()));
+    }
+    let follower = &cluster.client().cut_follower;
+    for (cut, vector) in &cuts {
+        assert_eq!(follower.at(*cut).as_deref(), Some(vector));
+        assert_eq!(follower.first_where(|it| it.position(SOURCE) >= vector.position(SOURCE)), Some(*cut));
+    }
+    assert!(follower.cuts_in_memory() <= CUTS_IN_MEMORY);
+
+    // A replica makes its stream anew from the floor on, which the readers check at every cut.
+    cluster.restart_on(cluster.servers[1], None);
+    cluster.settle();
+    cluster.with_client(TestClient::read_afresh);
+    cluster.settle();
+    cluster.with_client(|client| client.report_script = healthy);
+    cluster.until(|client| client.cut_follower.floor() > cuts[cuts.len() - 1].0);
 }
 
 #[test]
