@@ -3,20 +3,21 @@
 //! Each step chooses a cut, seals it in the registry, waits until the seal has *settled* (every answer that is
 //! acknowledged below it has been saved), and publishes it.
 //!
-//! The floor is a cut that every unit had reached one retention ago. That age is measured on this node's monotonic clock
-//! and never by the cuts' own times, which a jump of the calendar would make a day old at once. All three replicas keep
+//! The floor is a cut that every unit had reached one retention ago. That [age](super::ages) is measured on this node's monotonic
+//! clock and never by the cuts' own times, which a jump of the calendar would make a day old at once. All three replicas keep
 //! the samples, so that a new leader need not wait a whole retention.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use cutwater_log_client::Client;
 use cutwater_protocol::{
     Cut, Epoch,
     log::{Command, Reply, Request},
 };
-use cutwater_runtime::{Instant, Io};
+use cutwater_runtime::{Disk, Instant, Io};
 
-use super::health::Health;
+use super::{ages::Ages, health::Health};
+use crate::machine::Cuts;
 
 /// The floor rises at most this many times in one retention.
 pub(crate) const FLOOR_STEPS: u32 = 10;
@@ -27,8 +28,7 @@ const SEAL_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) struct Floor {
     retention: Duration,
     epoch: Epoch,
-    /// What every unit had reached, and when. Only the first can be older than the retention.
-    samples: VecDeque<(Instant, Cut)>,
+    ages: Ages,
     next_sample: Instant,
     next_step: Instant,
     /// The cut that is sealed, or about to be.
@@ -39,11 +39,11 @@ pub(super) struct Floor {
 }
 
 impl Floor {
-    pub(super) fn new(retention: Duration, epoch: Epoch) -> Self {
+    pub(super) fn new(disk: &dyn Disk, now: Instant, retention: Duration, epoch: Epoch) -> Self {
         Floor {
             retention,
             epoch,
-            samples: VecDeque::new(),
+            ages: Ages::recover(disk, now, retention, epoch),
             next_sample: Instant::START,
             next_step: Instant::START,
             candidate: Cut(0),
@@ -70,23 +70,18 @@ impl Floor {
     }
 
     /// Takes a sample if one is due, and returns whether it did.
-    pub(super) fn sample(&mut self, now: Instant, health: &Health, latest: Cut) -> bool {
+    pub(super) fn sample(&mut self, disk: &dyn Disk, now: Instant, health: &Health, cuts: &Cuts) -> bool {
         if now < self.next_sample {
             return false;
         }
         self.next_sample = now + INTERVAL;
-        if let Some(reached) = health.reached(now, self.epoch, latest) {
-            self.samples.push_back((now, reached));
-        }
-        while self.samples.get(1).is_some_and(|&(taken, _)| now - taken >= self.retention) {
-            self.samples.pop_front();
-        }
+        self.ages.note(disk, now, cuts, health.reached(now, self.epoch, cuts.cut));
         true
     }
 
     /// What every unit had reached one retention ago, once this node has been taking samples for so long.
     pub(super) fn due(&self, now: Instant) -> Option<Cut> {
-        self.samples.front().filter(|&&(taken, _)| now - taken >= self.retention).map(|&(_, reached)| reached)
+        self.ages.due(now)
     }
 
     /// The highest cut that could be the floor. A copy that stays behind the other holds it back, but does not stop it.

@@ -256,12 +256,13 @@ mod tests {
     #[test]
     fn the_floor_follows_a_copy_that_stays_more_than_a_retention_behind_the_other() {
         let (mut health, mut now) = (two_copies(), Instant::START);
-        let mut floor = Floor::new(Duration::from_secs(10), EPOCH);
+        let disk = cutwater_runtime::simulated::SimulatedDisk::new(0);
+        let mut floor = Floor::new(&disk, Instant::START, Duration::from_secs(10), EPOCH);
         for second in 100..200 {
             now = now + Duration::from_secs(1);
             health.on_report(now, NodeId(0), at(second), Duration::ZERO);
             health.on_report(now, NodeId(1), at(second - 30), Duration::from_secs(30));
-            floor.sample(now, &health, Cut(second));
+            floor.sample(&disk, now, &health, &crate::machine::Cuts { cut: Cut(second), ..Default::default() });
             assert_eq!(floor.highest(now, &health), (second >= 110).then_some(Cut(second - 30)));
         }
     }

@@ -11,6 +11,7 @@
 //! A log whose disk was trusted by force shows up with a new generation of terms, and may have used positions again. No
 //! cut is then taken until every log's leader has confirmed its head, and the next begins a new epoch.
 
+mod ages;
 mod contention;
 mod floor;
 mod gaps;
@@ -242,11 +243,11 @@ impl Cutter {
         if self.floor.as_ref().is_some_and(|floor| floor.epoch() != epoch) {
             self.floor = None;
         }
-        let floor = self.floor.get_or_insert_with(|| Floor::new(self.settings.retention, epoch));
+        let floor = self.floor.get_or_insert_with(|| Floor::new(&*io.disk(), io.now(), self.settings.retention, epoch));
         while let Some((sealed, reply)) = self.client.take_reply() {
             floor.on_seal_reply(sealed, &reply);
         }
-        if floor.sample(io.now(), &self.health, cuts.cut) && leads {
+        if floor.sample(&*io.disk(), io.now(), &self.health, cuts) && leads {
             floor.seal(io, &self.health, &mut self.client, cuts.floor);
         }
     }

@@ -51,6 +51,23 @@ fn the_floor_is_one_retention_old_by_the_monotonic_clock_whatever_the_calendar_d
 }
 
 #[test]
+fn the_time_between_restarts_adds_up_to_a_retention_and_the_time_of_an_outage_does_not_count() {
+    let mut cluster = Cluster::keeping(RETENTION);
+    let cut = cluster.status().cut;
+    let mut lived = Duration::ZERO;
+    while cluster.status().floor <= cut {
+        assert!(lived < 2 * RETENTION, "the floor does not rise");
+        cluster.servers.iter().for_each(|&server| cluster.world.kill(server));
+        cluster.world.run_for(RETENTION);
+        let started = cluster.world.now();
+        cluster.servers.iter().for_each(|&server| cluster.world.start(server));
+        cluster.world.run_for(RETENTION / 3);
+        lived += cluster.world.now() - started;
+    }
+    assert!(lived >= RETENTION);
+}
+
+#[test]
 fn a_program_that_is_silent_rebuilding_or_stalled_holds_the_floor_but_not_the_cuts() {
     let accounts: [ReportScript; 3] =
         [Box::new(|_| None), Box::new(|_| Some(Report::default())), program(Some(Publisher::Cuts), |_| Cut(0))];

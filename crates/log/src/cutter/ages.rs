@@ -1,0 +1,168 @@
+//! How old the cuts are: samples of what every unit had reached, and when.
+//!
+//! Time is this server's monotonic clock, added up over its starts. The time for which it was down does not count, so a cut is
+//! never taken for older than it is. The samples are a cache: they are appended to a file that is never synced, and whatever is
+//! lost of that only makes the floor wait.
+
+use std::{collections::VecDeque, io, sync::Arc, time::Duration};
+
+use cutwater_protocol::{BranchId, Cut, Epoch};
+use cutwater_runtime::{Disk, File, Instant, decode, record};
+use serde::{Deserialize, Serialize};
+
+use crate::machine::Cuts;
+
+const FILE: &str = "cut-ages";
+const NEW_FILE: &str = "cut-ages.new";
+/// About so many samples are kept at most, however long the retention is.
+const MAX_SAMPLES: u32 = 2048;
+/// The file is written anew once it has so many records more than twice the samples.
+const SPARE_RECORDS: usize = 64;
+
+pub(super) struct Ages {
+    retention: Duration,
+    epoch: Epoch,
+    /// An instant, and the time that had been lived by then.
+    origin: (Instant, Duration),
+    /// Only the first can be older than the retention.
+    samples: VecDeque<Sample>,
+    /// Those of earlier starts, until this replica has come far enough to see that they are of its history.
+    inherited: Vec<Sample>,
+    /// With the number of its records. `None` if it is to be written anew.
+    file: Option<(Arc<dyn File>, usize)>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Sample {
+    lived: Duration,
+    reached: Cut,
+    /// Restored logs use a cut's number again, for a younger cut.
+    branch: Option<BranchId>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    /// It comes first.
+    Epoch(Epoch),
+    Sample(Sample),
+    /// So much time has been lived.
+    Lived(Duration),
+}
+
+impl Ages {
+    /// Goes on from what the disk has of this epoch.
+    pub(super) fn recover(disk: &dyn Disk, now: Instant, retention: Duration, epoch: Epoch) -> Self {
+        let (mut lived, mut inherited) = (Duration::ZERO, Vec::new());
+        let records = read(disk).unwrap_or_default();
+        if matches!(records.first(), Some(Record::Epoch(stored)) if *stored == epoch) {
+            for record in records {
+                match record {
+                    Record::Epoch(_) => {}
+                    Record::Sample(sample) => {
+                        lived = sample.lived;
+                        inherited.push(sample);
+                    }
+                    Record::Lived(time) => lived = time,
+                }
+            }
+        }
+        Ages { retention, epoch, origin: (now, lived), samples: VecDeque::new(), inherited, file: None }
+    }
+
+    /// Notes the time, and the cut that every unit has `reached`, if that is known.
+    pub(super) fn note(&mut self, disk: &dyn Disk, now: Instant, cuts: &Cuts, reached: Option<Cut>) {
+        let lived = self.lived(now);
+        if self.inherited.last().is_some_and(|last| last.reached <= cuts.cut) {
+            let is_ours = |sample: &Sample| sample.branch == cuts.lineage.branch_at(sample.reached);
+            self.samples = self.inherited.drain(..).filter(is_ours).chain(self.samples.drain(..)).collect();
+        }
+        let is_due = self.samples.back().is_none_or(|last| lived - last.lived >= self.retention / MAX_SAMPLES);
+        let sample = |reached| Sample { lived, reached, branch: cuts.lineage.branch_at(reached) };
+        let sample = reached.filter(|_| is_due).map(sample);
+        self.samples.extend(sample);
+        while self.samples.get(1).is_some_and(|next| lived - next.lived >= self.retention) {
+            self.samples.pop_front();
+        }
+        // A replica that replays an earlier epoch has no sample of it, and leaves the file alone.
+        if !self.samples.is_empty() && self.save(disk, sample, lived).is_err() {
+            self.file = None;
+        }
+    }
+
+    /// What every unit had reached one retention ago, once samples have been taken for so long.
+    pub(super) fn due(&self, now: Instant) -> Option<Cut> {
+        let is_old = |sample: &&Sample| self.lived(now) - sample.lived >= self.retention;
+        self.samples.front().filter(is_old).map(|sample| sample.reached)
+    }
+
+    fn lived(&self, now: Instant) -> Duration {
+        self.origin.1 + (now - self.origin.0)
+    }
+
+    fn save(&mut self, disk: &dyn Disk, latest: Option<Sample>, lived: Duration) -> io::Result<()> {
+        let (mut bytes, kept) = (Vec::new(), self.inherited.len() + self.samples.len());
+        if let Some((file, records)) = self.file.as_mut().filter(|(_, records)| *records < 2 * kept + SPARE_RECORDS) {
+            *records += 1;
+            record::put_value(&mut bytes, &latest.map_or(Record::Lived(lived), Record::Sample));
+            return file.append(&bytes);
+        }
+        let samples = self.inherited.iter().chain(&self.samples).copied().map(Record::Sample);
+        for record in [Record::Epoch(self.epoch)].into_iter().chain(samples).chain([Record::Lived(lived)]) {
+            record::put_value(&mut bytes, &record);
+        }
+        let file = disk.create(NEW_FILE)?;
+        file.append(&bytes)?;
+        self.file = Some((file, kept));
+        disk.rename(NEW_FILE, FILE)
+    }
+}
+
+/// The file's records, as far as they are sound.
+fn read(disk: &dyn Disk) -> io::Result<Vec<Record>> {
+    if !disk.list()?.iter().any(|name| name == FILE) {
+        return Ok(Vec::new());
+    }
+    let file = disk.open(FILE)?;
+    let mut scan = record::Scan::new(&*file);
+    Ok(std::iter::from_fn(|| decode(&scan.next_payload().ok()??).ok()).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_runtime::simulated::SimulatedDisk;
+
+    use super::*;
+
+    const EPOCH: Epoch = Epoch { began: 1, nonce: 1 };
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// Starts, and notes each of some cuts a second after the last. From cut 5 on they are of this branch.
+    fn live(disk: &dyn Disk, retention: Duration, branch: u64, numbers: std::ops::Range<u64>) -> (Ages, Instant) {
+        let (mut now, mut cuts) = (Instant::START, Cuts::default());
+        let mut ages = Ages::recover(disk, now, retention, EPOCH);
+        cuts.lineage.push(Cut(5), BranchId(branch));
+        for cut in numbers.map(Cut) {
+            (now, cuts.cut) = (now + SECOND, cut);
+            ages.note(disk, now, &cuts, Some(cut));
+        }
+        (ages, now)
+    }
+
+    #[test]
+    fn a_cut_of_restored_logs_is_not_as_old_as_the_undone_one_of_its_number() {
+        for (branch, due) in [(1, Cut(9)), (2, Cut(4))] {
+            let disk = SimulatedDisk::new(0);
+            live(&disk, 10 * SECOND, 1, 0..10);
+            let (ages, now) = live(&disk, 10 * SECOND, branch, 10..20);
+            assert_eq!(ages.due(now), Some(due));
+        }
+    }
+
+    #[test]
+    fn a_long_retention_has_few_samples() {
+        let disk = SimulatedDisk::new(0);
+        let (ages, now) = live(&disk, 20_000 * SECOND, 1, 0..30_000);
+        assert!(ages.samples.len() <= MAX_SAMPLES as usize + 1 && disk.used_bytes() < 200_000);
+        assert!((Some(Cut(9_980))..Some(Cut(10_000))).contains(&ages.due(now)));
+    }
+}
