@@ -67,6 +67,9 @@ pub struct Host {
     pub health: HostHealth,
     /// Whether the operator wants no node on it.
     pub draining: bool,
+    /// The nodes that have left it since its drain began. If none has, this is left out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub moved: Vec<String>,
     /// Whether it has lately been silent or slow for so long that programs and evaluators leave it, and none comes.
     pub avoided: bool,
     /// How many nodes it is to run.
@@ -126,6 +129,9 @@ pub struct Node {
     /// Whether it runs a version of its program that is not in force. If it does not, this is left out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version: Option<Version>,
+    /// The log servers with the same logs that are in its zone, though the hosts are in three zones. If none is, this is left out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shares_zone_with: Vec<String>,
 }
 
 /// Why a version of a program is not in force.

@@ -16,7 +16,7 @@ use cutwater_runtime::{
     Incarnation, NodeId,
     simulated::{Image, World},
 };
-use cutwater_topology::{HostChange, NodeKind, Placement, Publisher, SourceId};
+use cutwater_topology::{HostChange, Node, NodeKind, Placement, Publisher, SourceId};
 use fastrand::Rng;
 
 use crate::{
@@ -126,6 +126,22 @@ fn the_logs_go_on_and_no_replica_moves_if_another_is_paused_as_it_is_about_to() 
             cluster.world().resume(replicas[paused]);
         });
     }
+}
+
+#[test]
+fn a_replica_waits_for_the_other_host_of_its_zone_rather_than_share_a_zone() {
+    tell(6, async |cluster, rng| {
+        let leaving = cluster.replicas(Publisher::Registry)[1];
+        let Node { host: drained, zone, .. } = cluster.node(leaving);
+        let machines = cluster.machines_on((index_of(&drained) + 3) % 6);
+        machines.iter().for_each(|&machine| cluster.world().cut_power(machine));
+        cluster.sleep(4 * SECOND).await;
+        record(cluster, rng, &HostChange::Drain(drained)).await;
+        cluster.sleep(LONG).await;
+        machines.iter().for_each(|&machine| cluster.start(machine));
+        settle(cluster).await;
+        assert_eq!(cluster.catalog().layout.node(leaving).zone, zone);
+    });
 }
 
 /// The hosts would otherwise stop the replica that counts, and start one that the fence shuts out.

@@ -208,3 +208,16 @@ fn a_lost_host_or_zone_takes_the_workers_of_only_one_copy() {
         assert_eq!(nodes.iter().map(|&node| &layout.node(node).host).collect::<BTreeSet<_>>().len(), used);
     }
 }
+
+#[test]
+fn replicas_that_share_a_zone_are_named_only_if_there_are_three() {
+    let layout = Layout::plan(&network(1), &on(6, 3)).unwrap();
+    let [first, second, third] = layout.copies(Publisher::Cuts)[..] else { panic!("three replicas") };
+    assert_eq!(layout.replicas_in_zone_of(first), []);
+    let host = layout.host_index(&layout.node(second).host).unwrap();
+    let moved = Catalog::first(network(1), layout).move_nodes(&[(first, host)]).unwrap().layout;
+    assert_eq!([first, second, third].map(|it| moved.replicas_in_zone_of(it)), [vec![second], vec![first], vec![]]);
+
+    let layout = Layout::plan(&network(1), &on(6, 2)).unwrap();
+    assert!(layout.iter().all(|(id, _)| layout.replicas_in_zone_of(id).is_empty()));
+}

@@ -68,6 +68,7 @@ impl Drain {
                 return Ok(vec![name.to_owned()]);
             };
             has_been_draining = true;
+            leaving.extend(host.moved.iter().cloned());
             leaving.extend(status.nodes.iter().filter(|node| node.host == name).map(|node| node.name.clone()));
             let awaited = status.nodes.iter().filter(|node| {
                 node.host == name

@@ -79,6 +79,16 @@ impl Status {
             )?;
         }
         hosts.iter().filter_map(describe_host).try_for_each(|line| writeln!(out, "{line}"))?;
+        for Node { name, shares_zone_with, .. } in &nodes {
+            if shares_zone_with.iter().min().is_some_and(|other| name < other) {
+                let remedy = "have a host join in a zone that has none of them, and drain the host of one";
+                writeln!(
+                    out,
+                    "{name} shares its zone with {}, and their logs stop if that is lost; {remedy}",
+                    some_of(shares_zone_with)
+                )?;
+            }
+        }
         if shards != wanted_shards {
             writeln!(out, "the tenants are going from {shards} shards to {wanted_shards}")?;
         }

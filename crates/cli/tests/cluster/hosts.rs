@@ -90,6 +90,8 @@ fn a_cluster_moves_to_other_hosts_whole_while_clients_that_knew_only_the_first_g
     });
 
     assert!(under_load(&model, &mut subscriber, cluster.command(&["drain", FIRST])).contains("log-2"));
+    // A second run knows what has left the host, and so what to wait for.
+    assert!(printed(&mut cluster.command(&["drain", FIRST, "--data", JOINING[0]])).contains("log-2"));
     assert!(cluster.nodes().is_empty() && cluster.path("data/nodes/log-0").exists());
     cluster.stop(rustix::process::Signal::KILL);
     for host in JOINING {

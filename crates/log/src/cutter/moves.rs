@@ -226,14 +226,17 @@ impl<'a> Plan<'a> {
         self.moves.extend(host.map(|host| (self.nodes[index], host)));
     }
 
-    /// A log's replicas share a host only for want of others, and not as one of those is down for a while.
+    /// A log's replicas share a host or a zone only for want of others, and not as one of those is down for a while.
     fn destination(&mut self, index: usize, copies: &[Vec<NodeId>]) -> Option<usize> {
         let (id, layout) = (self.nodes[index], self.layout);
-        let has_sibling =
-            |host: usize| copies.iter().any(|copy| layout.node(copy[0]).host == layout.hosts[host].host.name);
-        let keeps_apart = matches!(layout.node(id).kind, NodeKind::Log { .. })
-            && (0..layout.hosts.len()).any(|host| !layout.hosts[host].is_draining && !has_sibling(host));
-        self.balancer.destination(index, |host| self.is_open[host] && !(keeps_apart && has_sibling(host)))
+        let siblings = || copies.iter().filter(|copy| copy[0] != id).map(|copy| layout.node(copy[0]));
+        let shares = |host: usize| {
+            let Host { name, zone } = &layout.hosts[host].host;
+            (siblings().any(|it| it.host == *name), siblings().any(|it| it.zone.is_some() && it.zone == *zone))
+        };
+        let least = (0..layout.hosts.len()).filter(|&host| !layout.hosts[host].is_draining).map(shares).min();
+        let is_log = matches!(layout.node(id).kind, NodeKind::Log { .. });
+        self.balancer.destination(index, |host| self.is_open[host] && (!is_log || Some(shares(host)) == least))
     }
 
     fn balance(&mut self, is_short_of_cpu: bool) {

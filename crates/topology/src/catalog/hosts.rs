@@ -3,7 +3,7 @@
 //! The operator says only what is wanted: that a host joins or drains, or how many shards there are to be. The cut log's leader
 //! then takes the other steps, each when it is safe.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use cutwater_runtime::{Address, AddressBook, Incarnation, NodeId};
 
@@ -47,7 +47,10 @@ impl Catalog {
         let mut next = self.next();
         let layout = Arc::make_mut(&mut next.layout);
         match change {
-            HostChange::Join(member) => layout.join(member)?,
+            HostChange::Join(member) => {
+                layout.join(member)?;
+                next.past.drained.remove(&member.host.name);
+            }
             HostChange::Drain(name) => {
                 let index = layout.host_index(name).ok_or_else(|| HostError::Unknown(name.clone()))?;
                 layout.hosts[index].is_draining = true;
@@ -66,12 +69,20 @@ impl Catalog {
         let mut next = self.next();
         let layout = Arc::make_mut(&mut next.layout);
         for &(id, host) in moves {
-            let Node { name, incarnation, kind, .. } = layout.node(id).clone();
+            let Node { name, host: from, incarnation, kind, .. } = layout.node(id).clone();
+            if layout.host_index(&from).is_some_and(|index| layout.hosts[index].is_draining) {
+                next.past.drained.entry(from).or_default().insert(id);
+            }
             let moved = Node { incarnation: Incarnation(incarnation.0 + 1), ..layout.new_node(name, kind, host)? };
             layout.nodes.insert(id, moved);
             next.leaving.remove(&id);
         }
         Ok(next)
+    }
+
+    /// The nodes that have left a host since its drain began, as far as they still exist.
+    pub fn drained_from(&self, host: &str) -> impl Iterator<Item = &Node> {
+        self.past.drained.get(host).into_iter().flatten().filter_map(|id| self.layout.nodes.get(id))
     }
 
     /// Adds evaluators that no watch uses yet: for each shard, a copy on each of some hosts.
@@ -118,6 +129,17 @@ impl Layout {
     /// The nodes of a host.
     pub fn nodes_on<'a>(&'a self, host: &'a str) -> impl Iterator<Item = (NodeId, &'a Node)> {
         self.iter().filter(move |(_, node)| node.host == host)
+    }
+
+    /// The other replicas of a log server's logs that are in its zone, if the hosts are in enough zones for one each.
+    pub fn replicas_in_zone_of(&self, server: NodeId) -> Vec<NodeId> {
+        let Node { kind: NodeKind::Log { logs }, zone: zone @ Some(_), .. } = self.node(server) else {
+            return Vec::new();
+        };
+        let mut replicas = logs.first().map(|&log| self.copies(log)).unwrap_or_default();
+        let has_enough_zones = BTreeSet::from_iter(self.hosts.iter().map(|it| &it.host.zone)).len() >= replicas.len();
+        replicas.retain(|&other| has_enough_zones && other != server && self.node(other).zone == *zone);
+        replicas
     }
 
     /// Puts in the log servers that have `moved` without its knowing, and returns whether there are any. `later` may have hosts

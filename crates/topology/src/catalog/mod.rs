@@ -20,7 +20,7 @@ mod restoring;
 mod stored;
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -88,6 +88,9 @@ struct Past {
     /// Whether the cluster began with a backup.
     #[serde(default)]
     is_restored: bool,
+    /// For each host that is draining, the nodes that have left it since.
+    #[serde(default)]
+    drained: BTreeMap<String, BTreeSet<NodeId>>,
 }
 
 /// One numbered network.
@@ -187,6 +190,7 @@ impl Catalog {
             definitions: [network.definition.digest()].into(),
             outcomes: VecDeque::new(),
             is_restored: false,
+            drained: BTreeMap::new(),
         };
         let cluster = packed::digest(&network, &layout);
         let first = Revision { id: RevisionId::FIRST, number: 1, network, staged_at: None, in_force_at: None };

@@ -25,6 +25,7 @@ impl Catalog {
             .collect();
         next.past.next.node = layout.nodes.len();
         next.past.is_restored = true;
+        next.past.drained.clear();
         next.leaving.clear();
         let digest =
             Sha256::new_with_prefix(packed::digest(&present.network, &layout)).chain_update(backup.to_le_bytes());

@@ -102,8 +102,8 @@ pub(super) async fn set_shards(
     Ok(StatusCode::NO_CONTENT)
 }
 
-pub(super) fn describe_hosts(layout: &Layout, reported: &log::Status) -> Vec<status::Host> {
-    let mut nodes = BTreeMap::<_, usize>::new();
+pub(super) fn describe_hosts(catalog: &Catalog, reported: &log::Status) -> Vec<status::Host> {
+    let (layout, mut nodes) = (&catalog.layout, BTreeMap::<_, usize>::new());
     layout.nodes.values().for_each(|node| *nodes.entry(&node.host).or_default() += 1);
     // Of a host that has just been upgraded, some nodes may have yet to be heard again.
     let mut heard = Vec::from_iter(layout.iter().filter_map(|(id, node)| Some((&node.host, reported.of(id)?))));
@@ -121,6 +121,7 @@ pub(super) fn describe_hosts(layout: &Layout, reported: &log::Status) -> Vec<sta
             zone: host.zone.clone(),
             health,
             draining: *is_draining,
+            moved: catalog.drained_from(&host.name).map(|node| node.name.clone()).collect(),
             avoided: reported.is_some_and(|reported| reported.is_avoided),
             nodes: nodes.get(&host.name).copied().unwrap_or(0),
             processes: reported.and_then(|reported| reported.processes),

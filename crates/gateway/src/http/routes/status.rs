@@ -111,7 +111,14 @@ pub(super) fn source_reports(status: &log::Status, source: SourceId) -> impl Ite
 
 pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Status {
     let (network, layout) = (catalog.network(), &catalog.layout);
-    let node = |(id, node)| (id, describe_node(catalog, node, status.of(id), status.cut));
+    let node = |(id, node): (_, &cutwater_topology::Node)| {
+        // The cut log's leader may have yet to hear of a move, and then has the report of the node's predecessor.
+        let reported = status.of(id).filter(|reported| reported.report.incarnation >= node.incarnation);
+        let mut described = describe_node(catalog, node, reported, status.cut);
+        described.shares_zone_with =
+            layout.replicas_in_zone_of(id).iter().map(|&it| layout.node(it).name.clone()).collect();
+        (id, described)
+    };
     let mut nodes: Nodes = layout.iter().map(node).collect();
     // For each program that is in a gap, since when.
     let (mut programs, mut gaps) = (Programs::new(), BTreeMap::new());
@@ -158,7 +165,7 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
         overloaded: status.lagging,
         shards: layout.shards,
         wanted_shards: layout.wanted_shards.unwrap_or(layout.shards),
-        hosts: super::hosts::describe_hosts(layout, status),
+        hosts: super::hosts::describe_hosts(catalog, status),
         sources: network.sources.iter().enumerate().filter(|(_, source)| !source.is_removed).map(source).collect(),
         views: network.views.values().map(view).collect(),
         programs: programs.into_values().collect(),
@@ -218,6 +225,7 @@ fn describe_node(
         cut: reported.and_then(|reported| Some(reported.report.progress?.cut.0)),
         lag_ms: lag.map(|lag| lag.as_millis() as u64),
         waiting_for: awaited.and_then(|publisher| Some(name_of(catalog, publisher)?.into())),
+        shares_zone_with: Vec::new(),
         version: match node.kind {
             NodeKind::Program { program, .. } if catalog.span(program).is_staged => Some(Version::Staged),
             NodeKind::Program { program, .. } if !catalog.network().programs.contains_key(&program) => {
