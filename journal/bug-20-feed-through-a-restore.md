@@ -7,14 +7,15 @@ the restore never came again. `write --replace` likewise lost its first parts, a
 
 **Fix.** A write may be `consecutive`, and the source's state machine then refuses it if it skips a `seq`. Every write of the sink is. A sink that is
 refused with a latest `seq` below its own is *rewound*: a feed opens a new one, and goes on from the checkpoint that is left, and `write` exits with 1.
-An idle sink asks every 2 s, as no write would tell it.
+An idle sink asks every 2 s, as no write would tell it. After a silence of 250 ms it also compares the producer's position and checkpoint with its own before it writes,
+since a standby may have come to the same `seq` in the restored log.
 
 While format 6 is in force no entry can hold the precondition. The gateway then reads the producer's latest write, and sends the batch without it.
 Another writer can only use the `seq` up, which the log notices, and no gateway outlives a restore. A gateway of 0.2.0 refuses the member,
 and the sink then makes that read itself, before each attempt. Either way the log would have to be put back within one attempt.
 
-**Cost.** A new attribute of an entry, in format 7, and a new member of a write. Before that format a write of a sink takes one more round trip, and
+**Cost.** A new attribute of an entry, in format 7, and a new member of a write. A write after a silence takes one more round trip. Before that format every write of a sink takes one more round trip, and
 through a gateway of 0.2.0 it is sent twice.
 
-**Tests.** `a_consecutive_batch_is_applied_only_directly_after_its_producers_latest` in `log/tests/logs/batches.rs`, and the two about a restore in
-`tests/test_postgres_continuity.py`.
+**Tests.** `a_consecutive_batch_is_applied_only_directly_after_its_producers_latest` in `log/tests/logs/batches.rs`, and those about a restore in
+`tests/test_postgres_continuity.py` and `cli/tests/kafka.rs`.

@@ -61,6 +61,31 @@ def test_a_feed_that_runs_through_a_restore_writes_again_what_that_undid(cluster
         await_tables(cluster, postgres, feed)
 
 
+def test_a_feed_is_not_misled_by_another_that_has_come_to_the_same_seq_after_a_restore(cluster, postgres):
+    source = cluster.token("source:db")
+
+    def latest():
+        return wait_for(lambda: cluster.request("GET", "/v1/sources/db/producers/feed", source).json().get("seq"))
+
+    postgres.sql(TABLES)
+    with Feed(cluster, postgres, *BOTH) as feed:
+        await_tables(cluster, postgres, feed)
+        backup = back_up(cluster)
+        postgres.sql("UPDATE route SET id = 2")
+        await_tables(cluster, postgres, feed)
+        feed.process.send_signal(signal.SIGSTOP)
+        seq = latest()
+        cluster.restore(backup)
+        with cluster.client("source:db") as other:
+            write = {"producer": "feed", "seq": seq, "checkpoint": other.latest_write("db", "feed").checkpoint}
+        wait_for(lambda: cluster.request("POST", "/v1/sources/db/transactions", source, json=write).is_success)
+        postgres.sql("INSERT INTO route VALUES (3, 'C')")
+        feed.process.send_signal(signal.SIGCONT)
+        # A feed that was stopped within a write takes the other for a rival.
+        wait_for(lambda: feed.process.poll() is not None or ("3", "C") in (rows(cluster, "route") or ()))
+        assert feed.process.poll() == 1 or wait_for(lambda: rows(cluster, "route")) == {("2", "A"), ("3", "C")}
+
+
 @pytest.mark.parametrize("cluster", [[], ["--max-format", "6"]], ids=["latest", "format_6"], indirect=True)
 def test_a_replacement_fails_if_a_restore_undoes_its_first_parts(cluster):
     (cluster.folder / "note.csv").write_text("".join(f"{id},{'x' * 1000}\n" for id in range(60_000)))

@@ -29,6 +29,8 @@ const QUEUED_WRITES: usize = 2;
 const TAKEOVER_ATTEMPTS: usize = 3;
 /// How often an idle sink asks whether the source still has its last write.
 const CHECK_EVERY: Duration = Duration::from_secs(2);
+/// After a longer silence the log may have been put back, and another sink have come to the same `seq`. So a sink looks first.
+const TRUSTED_FOR: Duration = Duration::from_millis(250);
 /// The pause between two attempts while the cluster is unavailable, and that between two warnings of it.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const WARN_EVERY: Duration = Duration::from_secs(5);
@@ -285,25 +287,27 @@ struct Writer {
     client: Client,
     source: String,
     producer: String,
-    /// That of its latest write.
-    seq: u64,
+    /// Its latest write, and when the source was last known to have that.
+    latest: ProducerState,
+    confirmed: Instant,
 }
 
 impl Writer {
     fn new(client: Client, source: &str, producer: &str) -> Writer {
         // It repeats its requests itself, as it may have to look at the log between two attempts.
-        Writer { client: client.with_timeout(Duration::ZERO), source: source.into(), producer: producer.into(), seq: 0 }
+        let client = client.with_timeout(Duration::ZERO);
+        let (latest, confirmed) = (ProducerState::default(), Instant::now());
+        Writer { client, source: source.into(), producer: producer.into(), latest, confirmed }
     }
 
     /// Writes an empty transaction that leaves the checkpoint, and any hold on the source, as they are.
     fn take_over(&mut self) -> Result<ProducerState, SinkError> {
         for _ in 0..TAKEOVER_ATTEMPTS {
-            let state = retry(|| self.state())?;
-            self.seq = state.seq;
-            let (checkpoint, continued) = (state.checkpoint.clone(), state.continued);
+            (self.latest, self.confirmed) = (retry(|| self.state())?, Instant::now());
+            let (checkpoint, continued) = (self.latest.checkpoint.clone(), self.latest.continued);
             match self.write(Transaction { checkpoint, continued, ..Transaction::default() }) {
                 Err(SinkError::Fenced(_) | SinkError::Rewound) => {}
-                written => return Ok(ProducerState { position: written?, ..state }),
+                written => return written.map(|_| self.latest.clone()),
             }
         }
         Err(SinkError::Fenced(self.producer.clone()))
@@ -320,7 +324,7 @@ impl Writer {
         loop {
             let Write { changes, checkpoint, continued } = match shared.next_task() {
                 Task::Write(write) => write,
-                Task::Check if self.state().is_ok_and(|state| state.seq < self.seq) => return Err(SinkError::Rewound),
+                Task::Check if self.is_rewound().unwrap_or(false) => return Err(SinkError::Rewound),
                 Task::Check => {
                     shared.ask_guard()?;
                     continue;
@@ -335,23 +339,28 @@ impl Writer {
     }
 
     fn write(&mut self, transaction: Transaction) -> Result<u64, SinkError> {
-        let (producer, seq) = (Some(self.producer.clone()), Some(self.seq + 1));
+        let (producer, seq) = (Some(self.producer.clone()), Some(self.latest.seq + 1));
         let mut transaction = Transaction { producer, seq, ..transaction };
         if let Some(position) = retry(|| self.attempt(&mut transaction))? {
-            self.seq += 1;
+            let Transaction { checkpoint, continued, .. } = transaction;
+            self.latest = ProducerState { seq: self.latest.seq + 1, position, checkpoint, continued };
             return Ok(position);
         }
-        let is_rewound = retry(|| self.state())?.seq <= self.seq;
+        let is_rewound = retry(|| self.state())?.seq <= self.latest.seq;
         Err(if is_rewound { SinkError::Rewound } else { SinkError::Fenced(self.producer.clone()) })
     }
 
     /// Sends a write. `None` if it does not directly follow the producer's latest.
-    fn attempt(&self, transaction: &mut Transaction) -> Result<Option<u64>, Error> {
+    fn attempt(&mut self, transaction: &mut Transaction) -> Result<Option<u64>, Error> {
+        if self.confirmed.elapsed() >= TRUSTED_FOR && self.is_rewound()? {
+            return Ok(None);
+        }
+        let sent = Instant::now();
         transaction.consecutive = true;
         let mut outcome = self.client.write_as_is(&self.source, transaction);
         // A gateway of version 0.2.0 does not know the precondition, so it is checked here, just before each attempt.
         if matches!(&outcome, Err(Error::Refused(why)) if why.detail.contains("unknown field `consecutive`")) {
-            if self.state()?.seq < self.seq {
+            if self.is_rewound()? {
                 return Ok(None);
             }
             transaction.consecutive = false;
@@ -359,8 +368,17 @@ impl Writer {
         }
         match outcome {
             Err(Error::Refused(why)) if why.code == ErrorCode::SeqConflict => Ok(None),
-            outcome => outcome.map(Some),
+            Ok(position) => {
+                self.confirmed = sent;
+                Ok(Some(position))
+            }
+            Err(error) => Err(error),
         }
+    }
+
+    /// Whether the log has lost its latest write. If the log has a later one, the next write finds out whose that is.
+    fn is_rewound(&self) -> Result<bool, Error> {
+        self.state().map(|state| state.seq <= self.latest.seq && state != self.latest)
     }
 
     fn state(&self) -> Result<ProducerState, Error> {

@@ -152,6 +152,13 @@ mod tests {
     }
 
     #[test]
+    fn two_keys_never_become_one_number() {
+        for key in ["022", "+22", "22 ", r#""022""#, r#"{"port": "022"}"#] {
+            assert!(convert(&["port"], Some(key), None).ends_with("must be written as 22"), "{key}");
+        }
+    }
+
+    #[test]
     fn without_a_key_in_the_record_or_in_the_relation_all_comes_from_the_value() {
         let value = Some(r#"{"name": 7, "zone": true, "port": "-9223372036854775808"}"#);
         assert_eq!(convert(&["name"], None, value), r#"+["7","true",-9223372036854775808]"#);
