@@ -220,7 +220,7 @@ impl DataDir {
             return Ok(StoredCatalog::default());
         };
         let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let stored = postcard::from_bytes(&bytes).ok().filter(StoredCatalog::is_intact);
+        let stored = StoredCatalog::from_file(&bytes).ok().filter(StoredCatalog::is_intact);
         stored.with_context(|| {
             format!("{} is damaged; delete it, and it is taken from a log server or from another host", path.display())
         })
@@ -233,7 +233,7 @@ impl DataDir {
 
     /// It is durable before any node hears of it, so that no log server has a log of which its host has no record.
     pub fn save_catalog(&self, stored: &StoredCatalog) -> Result<()> {
-        self.replace(CATALOG, &postcard::to_stdvec(stored)?[..], READABLE, File::sync_all)
+        self.replace(CATALOG, &stored.to_file()[..], READABLE, File::sync_all)
     }
 
     /// Each `up` makes it anew, so it need not outlast a loss of power.

@@ -41,7 +41,7 @@ impl Label {
             let bytes = bytes?;
             let mut rest = &bytes[..];
             let label = serde_json::from_slice(&record::read_next(&mut rest, bytes.len())?)?;
-            Ok(Label { catalog: postcard::from_bytes(&record::read_next(&mut rest, bytes.len())?)?, ..label })
+            Ok(Label { catalog: StoredCatalog::from_file(&record::read_next(&mut rest, bytes.len())?)?, ..label })
         };
         decode().inspect_err(|error| tracing::warn!("{} is of no use: {error}", path.display())).ok()
     }
@@ -63,7 +63,7 @@ impl Label {
             let (label, mut bytes) =
                 (Label { node: node.to_owned(), cluster: catalog.cluster, record, catalog: stored }, Vec::new());
             record::put(&mut bytes, &serde_json::to_vec(&label)?);
-            record::put_value(&mut bytes, &label.catalog);
+            record::put(&mut bytes, &label.catalog.to_file());
             let folder = FileDisk::open(&data.node_dir(node))?;
             let draft = folder.create(DRAFT)?;
             draft.append(&bytes)?;

@@ -151,6 +151,7 @@ impl RunNode {
                     secrets,
                     tls: flags.tls(),
                     identity_provider: flags.identity_provider(),
+                    retention: settings.for_logs().retention,
                     audit_file: flags.audit_file(),
                     dir: data.node_dir(&self.name),
                 };

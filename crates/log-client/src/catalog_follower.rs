@@ -1,16 +1,42 @@
 //! Follows the catalog for a host's supervisor. [`cutwater_protocol::catalog`] has the protocol.
 //!
 //! While the catalog does not change, it costs only the heartbeats.
+//!
+//! A replica may be a leftover of another cluster, and so may this host. A host goes with its logs if they name a cluster, and
+//! else with most of the replicas, or else with its catalog. It takes no catalog of another, and stops if most replicas are of one.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use cutwater_protocol::{
+    ClusterId,
     catalog::{CatalogTag, Follow, FromSupervisor, StoredCatalog},
     log::{Reply, envelope::Notice},
     report::INTERVAL,
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, ReconnectingLink, Role, Service, decode};
-use cutwater_topology::{Catalog, Publisher};
+use cutwater_topology::{Catalog, FORMAT_7, Publisher};
+
+/// A replica whose catalog was refused is asked again after this long.
+const REFUSAL_LASTS: Duration = Duration::from_secs(1);
+
+/// What the folders of a host's log servers hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HostLogs {
+    /// The cluster that most of them name.
+    pub cluster: Option<ClusterId>,
+    /// Whether any has an entry.
+    pub have_entries: bool,
+}
+
+struct Replica {
+    link: ReconnectingLink,
+    /// The cluster that it has named on this link.
+    cluster: Option<ClusterId>,
+    /// When to send it a `Follow` again, if its catalog was refused.
+    retry: Instant,
+    /// Whether a refusal has been logged for this link.
+    is_reported: bool,
+}
 
 /// Keeps a link to each replica of the registry, and takes whichever catalog comes first.
 pub struct CatalogFollower {
@@ -19,24 +45,44 @@ pub struct CatalogFollower {
     catalog: Arc<Catalog>,
     /// Its id rises with each catalog, so that an answer to an earlier one is ignored.
     follow: Follow,
-    replicas: Vec<ReconnectingLink>,
+    /// That of the catalog, if it is known.
+    cluster: Option<ClusterId>,
+    logs: HostLogs,
+    replicas: Vec<Replica>,
     news: Option<StoredCatalog>,
     next_heartbeat: Instant,
 }
 
 impl CatalogFollower {
-    /// A follower for a host whose version 0 is `first`, and that has the `catalog` with this tag.
-    pub fn new(first: Arc<Catalog>, catalog: Arc<Catalog>, has: CatalogTag) -> Self {
-        let link = |replica| ReconnectingLink::new(replica, Service::Catalog);
+    /// A follower for a host whose version 0 is `first`, and that has the `catalog` with this tag, from this `cluster`.
+    pub fn new(first: Arc<Catalog>, catalog: Arc<Catalog>, has: CatalogTag, cluster: Option<ClusterId>) -> Self {
+        let link = |replica| Replica {
+            link: ReconnectingLink::new(replica, Service::Catalog),
+            cluster: None,
+            retry: Instant::NEVER,
+            is_reported: false,
+        };
         let replicas = catalog.layout.copies(Publisher::Registry).into_iter().map(link).collect();
         CatalogFollower {
             first,
             catalog,
             follow: Follow { id: 0, has },
+            cluster,
+            logs: HostLogs::default(),
             replicas,
             news: None,
             next_heartbeat: Instant::START,
         }
+    }
+
+    /// The latest catalog.
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// Says what the host's logs are by now. Call it before each event.
+    pub fn set_logs(&mut self, logs: HostLogs) {
+        self.logs = logs;
     }
 
     /// The latest catalog with its stored form, if it has changed since the last call.
@@ -49,7 +95,7 @@ impl CatalogFollower {
         if io.now() >= self.next_heartbeat {
             self.next_heartbeat = io.now() + INTERVAL;
             let heartbeat = FromSupervisor::Heartbeat { host: host.to_owned(), processes };
-            for link in self.replicas.iter().filter_map(ReconnectingLink::link) {
+            for link in self.links() {
                 if io.unsent(link) == 0 {
                     io.send(link, &heartbeat);
                 }
@@ -58,62 +104,110 @@ impl CatalogFollower {
         self.next_heartbeat
     }
 
-    fn adopt(&mut self, io: &mut dyn Io, stored: StoredCatalog) -> Result<(), Fatal> {
+    fn links(&self) -> impl Iterator<Item = Link> {
+        self.replicas.iter().filter_map(|replica| replica.link.link())
+    }
+
+    fn send_follow(&self, io: &mut dyn Io, link: Link) {
+        io.send(link, &(FromSupervisor::Follow(self.follow), self.cluster));
+    }
+
+    /// The cluster that two replicas have named.
+    fn majority(&self) -> Option<ClusterId> {
+        let named = || self.replicas.iter().filter_map(|replica| replica.cluster);
+        named().find(|&cluster| named().filter(|&other| other == cluster).count() > 1)
+    }
+
+    /// The catalog that a replica has sent, unless it may be another cluster's.
+    fn accept(&self, stored: &StoredCatalog) -> Result<Option<Arc<Catalog>>, Fatal> {
+        let is_possible = match (self.logs.cluster.or(self.majority()).or(self.cluster), stored.cluster) {
+            (Some(expected), Some(named)) => expected == named,
+            // The catalog that brings format 7 comes from replicas that may have yet to learn their cluster.
+            (Some(_), None) => self.catalog.format < FORMAT_7,
+            (None, named) => named.is_none() || !self.logs.have_entries,
+        };
+        let has_own_digest = stored.tag.version == 0 || Catalog::digest_in(&stored.bytes) == Some(self.catalog.cluster);
+        let is_of_own_logs = self.logs.cluster.is_some() && self.logs.cluster == stored.cluster;
+        if !(is_possible && (has_own_digest || is_of_own_logs || !self.logs.have_entries)) {
+            return Ok(None);
+        }
         let catalog = match stored.tag.version {
             0 => (!self.catalog.is_restored()).then(|| self.first.clone()),
             _ => Some(Arc::new(Catalog::decode(&stored.bytes, Some(&self.catalog))?)),
         };
-        let Some(catalog) = catalog.filter(|catalog| !self.catalog.is_foreign_to(catalog)) else {
-            tracing::warn!(
-                "a log server belongs to another cluster: restore the same backup on every host, and give `up` the same flags"
-            );
-            return Ok(());
-        };
-        self.catalog = catalog;
+        Ok(catalog.filter(|catalog| !self.catalog.is_foreign_to(catalog)))
+    }
+
+    fn adopt(&mut self, io: &mut dyn Io, catalog: Arc<Catalog>, stored: StoredCatalog) {
+        (self.catalog, self.cluster) = (catalog, stored.cluster);
         self.follow = Follow { id: self.follow.id + 1, has: stored.tag };
         self.news = Some(stored);
         for replica in self.catalog.layout.copies(Publisher::Registry) {
             io.set_address(replica, &self.catalog.layout.node(replica).address());
         }
-        self.replicas
-            .iter()
-            .filter_map(ReconnectingLink::link)
-            .for_each(|link| io.send(link, &FromSupervisor::Follow(self.follow)));
-        Ok(())
+        self.replicas.iter_mut().for_each(|replica| replica.retry = Instant::NEVER);
+        self.links().for_each(|link| self.send_follow(io, link));
+    }
+
+    fn refuse(&mut self, now: Instant, at: usize, link: Link) {
+        let replica = &mut self.replicas[at];
+        replica.retry = now + REFUSAL_LASTS;
+        if !std::mem::replace(&mut replica.is_reported, true) {
+            tracing::warn!(
+                host = self.catalog.layout.node(link.peer).host,
+                "a log server belongs to another cluster, and its catalog is not taken: start every host on its own folder, or \
+                 restore the same backup on every host, and give `up` the same flags"
+            );
+        }
     }
 }
 
 impl Role for CatalogFollower {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
-        let Some(replica) = self.replicas.iter_mut().find(|replica| replica.link() == Some(link)) else {
+        let Some(at) = self.replicas.iter().position(|replica| replica.link.link() == Some(link)) else {
             return Ok(());
         };
+        let replica = &mut self.replicas[at];
         let Event::Received(message) = event else {
-            replica.on_closed();
+            replica.link.on_closed();
+            (replica.cluster, replica.retry, replica.is_reported) = (None, Instant::NEVER, false);
             return Ok(());
         };
         match decode(&message)? {
+            Notice::Cluster(cluster) => replica.cluster = Some(cluster),
             Notice::Reply { id, .. } | Notice::Deposed { id } if id != self.follow.id => {}
             Notice::Reply { reply: Reply::Catalog(stored), .. } if stored.tag != self.follow.has => {
-                self.adopt(io, stored)?
+                let stored = StoredCatalog { cluster: replica.cluster, ..stored };
+                match self.accept(&stored)? {
+                    Some(catalog) => self.adopt(io, catalog, stored),
+                    None => self.refuse(io.now(), at, link),
+                }
             }
             Notice::Reply { reply: Reply::CatalogWanted, .. } => {
                 io.send(link, &FromSupervisor::Catalog(StoredCatalog::new(&self.catalog)));
-                io.send(link, &FromSupervisor::Follow(self.follow));
+                self.send_follow(io, link);
             }
-            _ => io.send(link, &FromSupervisor::Follow(self.follow)),
+            _ => self.send_follow(io, link),
         }
-        Ok(())
+        match self.logs.cluster.zip(self.majority()) {
+            Some((ClusterId(found), ClusterId(expected))) if found != expected => {
+                Err(Fatal::OtherCluster { found, expected })
+            }
+            _ => Ok(()),
+        }
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
-        let mut deadline = Instant::NEVER;
+        let (mut deadline, mut due) = (Instant::NEVER, Vec::new());
         for replica in &mut self.replicas {
-            if let Some(link) = replica.dial(io) {
-                io.send(link, &FromSupervisor::Follow(self.follow));
+            if io.now() >= replica.retry {
+                replica.retry = Instant::NEVER;
+                due.extend(replica.link.link());
             }
-            deadline = deadline.min(replica.deadline());
+            due.extend(replica.link.dial(io));
+            deadline = deadline.min(replica.link.deadline()).min(replica.retry);
         }
+        due.into_iter().for_each(|link| self.send_follow(io, link));
         Ok(deadline)
     }
 }

@@ -64,7 +64,7 @@ impl<R: Read> Backup<R> {
         }
         let (header, registry): (Header, _) = (read_value(&mut reader)?, read_state(&mut reader)?);
         let StateMachine::Registry(machine) = &registry.machine else { return Err(invalid("it has no registry")) };
-        let StoredCatalog { tag, bytes } = &machine.catalog.stored;
+        let StoredCatalog { tag, bytes, .. } = &machine.catalog.stored;
         let mut catalog =
             Catalog::decode(if tag.version == 0 { &header.catalog } else { bytes }, None).map_err(invalid)?;
         catalog.version = tag.version;

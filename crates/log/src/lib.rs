@@ -34,6 +34,7 @@ mod storage;
 mod supervisors;
 
 pub use backup::{Backup, Summary};
+pub use consensus::identify;
 pub use salvage::Salvage;
 pub use server::{LogServer, Settings};
 pub use startup::{has_run, registry_catalog, trust_disk};

@@ -17,7 +17,7 @@ use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure};
 
 use crate::{
     admission::DiskAdmission,
-    consensus::{Conditions, Gossip, LogHead, Peers, SlowPeers, TICK},
+    consensus::{Conditions, Folder, Gossip, Identity, LogHead, Peers, SlowPeers, TICK, check_not_retired},
     cut_dispatcher::CutDispatcher,
     cutter::{Cutter, FLOOR_STEPS, LOGS_TAKING_OVER},
     gateways::GatewayList,
@@ -94,7 +94,12 @@ impl LogServer {
     /// Reads back whatever its disk holds. Each of its logs takes part once both other replicas have been heard.
     pub fn new(io: &mut dyn Io, catalog: Arc<Catalog>, me: NodeId, settings: Settings) -> Result<Self, Fatal> {
         let (layout, mut outlet) = (catalog.layout.clone(), Outlet::default());
+        check_not_retired(io)?;
+        let (identity, is_trusted) = (Identity::recover(io)?, startup::is_trusted(&*io.disk())?);
         let (replicas, wal) = startup::recover(io, &catalog, me, &mut outlet)?;
+        let has_entries = replicas.iter().any(|replica| replica.group.store().end().index > 0);
+        let mut peers = Peers::new(io, &layout, me, Folder { identity, has_entries, is_trusted })?;
+        peers.set_format(catalog.format);
         let has_cut_log =
             replicas.first().ok_or_else(|| Fatal::config("a log server without logs"))?.log == Publisher::Cuts;
         let mut server = LogServer {
@@ -104,7 +109,7 @@ impl LogServer {
             supervisors: Supervisors::default(),
             replicas,
             wal,
-            peers: Peers::new(io, &layout, me)?,
+            peers,
             gossip: BTreeMap::new(),
             told_leads_cuts: None,
             head_notifier: HeadNotifier::new(&layout),
@@ -156,6 +161,8 @@ impl LogServer {
         if io.now() >= self.next_disk_check {
             self.check_disk(io)?;
         }
+        self.peers.tick(io)?;
+        self.follow_peers()?;
         let server_is_caught_up =
             !self.replicas.iter().any(|replica| replica.group.is_catching_up() || replica.is_replaying());
         let disk_is_slow = self.wal.is_slow(io.now());
@@ -339,6 +346,7 @@ impl LogServer {
 impl Reconfigure for LogServer {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
         self.follow(io, &catalog.layout)?;
+        self.peers.set_format(catalog.format);
         let logs = self.replicas.len();
         startup::add_logs(io, catalog, self.me, &mut self.outlet, &mut self.replicas)?;
         if self.replicas.len() > logs {
@@ -360,7 +368,7 @@ impl Role for LogServer {
             (Service::Replication, ..) => self.handle_peer(io, link, event)?,
             (Service::Log, false, _) => self.handle_client(io, link, event)?,
             (Service::Log, true, Some(cutter)) => cutter.handle(io, link, event)?,
-            (Service::Stream, false, _) => self.outlet.handle(io, link, event)?,
+            (Service::Stream, false, _) if self.peers.is_confirmed() => self.outlet.handle(io, link, event)?,
             (Service::Stream, true, _) => self.cut_dispatcher.handle(io, link, event),
             (Service::Report, false, Some(cutter)) => {
                 if let Event::Received(message) = event {
@@ -375,7 +383,9 @@ impl Role for LogServer {
                 io.send(link, &doubts);
             }
             (Service::Ping, ..) => self.gateways.handle(io, link, event)?,
-            (Service::Catalog, _, cutter) => self.supervisors.handle(io.now(), link, event, cutter.as_mut())?,
+            (Service::Catalog, _, cutter) => {
+                self.supervisors.handle(io.now(), link, event, &self.catalog, cutter.as_mut())?
+            }
             _ => io.close(link),
         }
         Ok(())
@@ -388,7 +398,10 @@ impl Role for LogServer {
             self.tick(io)?;
         }
         let known = self.cut_dispatcher.progress();
-        let mut deadline = self.next_tick.min(self.cut_dispatcher.poll(io, &mut self.replicas)?);
+        let mut deadline = self.next_tick;
+        if self.peers.is_confirmed() {
+            deadline = deadline.min(self.cut_dispatcher.poll(io, &mut self.replicas)?);
+        }
         let has_new_cut = self.cut_dispatcher.progress() != known;
         self.replicate(io)?;
         if self.apply(io, has_new_cut)? {
@@ -400,6 +413,7 @@ impl Role for LogServer {
             self.replicas[0].group.drive(&mut self.wal, &mut self.peers)?;
         }
         if let Some(registry) = self.find(Publisher::Registry) {
+            self.supervisors.name_cluster(io, self.peers.cluster());
             self.supervisors.poll(io, &mut self.replicas[registry], &self.catalog, self.peers.moved(), ticked);
         }
         self.compact(io, ticked)?;

@@ -7,8 +7,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_protocol::{
+    ClusterId,
     catalog::{CatalogTag, Follow, FromSupervisor, StoredCatalog},
-    log::{Command, Reply, Request},
+    log::{Command, Reply, Request, envelope::Notice},
 };
 use cutwater_runtime::{AddressBook, Event, Fatal, Instant, Io, Link, decode};
 use cutwater_topology::Catalog;
@@ -24,8 +25,12 @@ const ASKING_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Supervisors {
+    /// That of this server, once it knows.
+    cluster: Option<ClusterId>,
     /// Those that have yet to get an answer.
     waiting: BTreeMap<Link, Follow>,
+    /// What each has said of its catalog, and been told.
+    introduced: BTreeMap<Link, Introduction>,
     /// The catalog with which they were last compared.
     compared: CatalogTag,
     /// While the replica is recovering, when it is next to ask for a catalog.
@@ -36,6 +41,16 @@ pub(crate) struct Supervisors {
     checked: (CatalogTag, AddressBook),
 }
 
+#[derive(Default)]
+struct Introduction {
+    /// The cluster that a supervisor's catalog is of, if it knows.
+    cluster: Option<ClusterId>,
+    /// Whether it can be told this server's cluster, and has yet to be.
+    wants_cluster: bool,
+    /// Whether it has offered the catalog of another network or layout.
+    is_foreign: bool,
+}
+
 impl Supervisors {
     /// Takes an event on a link of `Service::Catalog`. Heartbeats are for the cutter.
     pub(crate) fn handle(
@@ -43,19 +58,46 @@ impl Supervisors {
         now: Instant,
         link: Link,
         event: Event,
+        own: &Catalog,
         cutter: Option<&mut Cutter>,
     ) -> Result<(), Fatal> {
         let Event::Received(message) = event else {
             self.waiting.remove(&link);
+            self.introduced.remove(&link);
             return Ok(());
         };
-        match (decode(&message)?, cutter) {
-            (FromSupervisor::Follow(follow), _) => drop(self.waiting.insert(link, follow)),
+        let (message, rest) = postcard::take_from_bytes(&message).map_err(Fatal::malformed::<FromSupervisor>)?;
+        match (message, cutter) {
+            (FromSupervisor::Follow(follow), _) => {
+                let first = || Introduction { wants_cluster: !rest.is_empty(), ..Introduction::default() };
+                self.introduced.entry(link).or_insert_with(first).cluster =
+                    if rest.is_empty() { None } else { decode(rest)? };
+                self.waiting.insert(link, follow);
+            }
             (FromSupervisor::Heartbeat { host, processes }, Some(cutter)) => cutter.on_heartbeat(now, &host, processes),
-            (FromSupervisor::Catalog(later), _) if later.tag.version > self.relayed.tag.version => self.relayed = later,
+            (FromSupervisor::Catalog(later), _) if later.tag.version > self.relayed.tag.version => {
+                let Some(sender) = self.introduced.get_mut(&link) else { return Ok(()) };
+                // Until the cluster has an id, the digest is all there is to go by.
+                sender.is_foreign = sender.cluster.is_none() && Catalog::digest_in(&later.bytes) != Some(own.cluster);
+                if !sender.is_foreign && sender.cluster == self.cluster {
+                    self.relayed = later;
+                }
+            }
             (FromSupervisor::Heartbeat { .. } | FromSupervisor::Catalog(_), _) => {}
         }
         Ok(())
+    }
+
+    /// Tells the supervisors this server's cluster, once it has one. Call it before each [`Supervisors::poll`].
+    pub(crate) fn name_cluster(&mut self, io: &mut dyn Io, cluster: Option<ClusterId>) {
+        let Some(cluster) = cluster else { return };
+        if self.cluster.replace(cluster).is_none() {
+            self.relayed = StoredCatalog::default();
+        }
+        for (&link, supervisor) in self.introduced.iter_mut().filter(|(_, it)| it.wants_cluster) {
+            supervisor.wants_cluster = false;
+            io.send(link, &Notice::Cluster(cluster));
+        }
     }
 
     /// Answers those whose catalog is not the one in this server's replica of the registry: at each tick, and when that changes.
@@ -94,11 +136,12 @@ impl Supervisors {
         let next_asking = self.next_asking.get_or_insert(io.now() + ASKING_INTERVAL);
         let stored = std::cmp::max_by_key(&self.relayed, &state.catalog.stored, |stored| stored.tag.version).clone();
         self.waiting.retain(|&link, &mut Follow { id, has }| {
+            let is_ours = self.introduced.get(&link).is_some_and(|it| it.cluster == self.cluster && !it.is_foreign);
             if has.version < stored.tag.version {
                 ReplyTo { link, id }.reply(io, Reply::Catalog(stored.clone()));
             } else if has != stored.tag && registry.serving_term().is_some() {
                 registry.accept(io, ReplyTo { link, id }, Request::Catalog, None);
-            } else if has.version > stored.tag.version && io.now() >= *next_asking {
+            } else if has.version > stored.tag.version && is_ours && io.now() >= *next_asking {
                 *next_asking = io.now() + ASKING_INTERVAL;
                 ReplyTo { link, id }.reply(io, Reply::CatalogWanted);
             } else {

@@ -8,10 +8,16 @@
 //! A replica that has moved starts only once its new host has the catalog that says so, and the other two cannot recover from a
 //! restart without it. They may not have applied that catalog, though some supervisor has acted on it. So a replica that stays
 //! in recovery [asks](crate::log::Reply::CatalogWanted) a supervisor for its later catalog, and passes that on.
+//!
+//! No catalog goes from one cluster to another. After each `Follow`, in its frame, a supervisor names the [`ClusterId`] of its
+//! catalog, or `None`, and only one of the replica's own cluster is asked for it. A replica tells such a supervisor its own id, ahead
+//! of any catalog. A build before format 7 reads no further than the `Follow`, names no id, and is told none.
 
 use bytes::Bytes;
 use cutwater_topology::{Catalog, Network, RevisionId, ViewId};
 use serde::{Deserialize, Serialize};
+
+use crate::ClusterId;
 
 /// Names a catalog without its contents. The default is that of version 0, which the registry does not have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,13 +58,27 @@ pub struct StoredCatalog {
     pub tag: CatalogTag,
     /// For [`Catalog::decode`]; none at version 0.
     pub bytes: Bytes,
+    /// At a host, the cluster whose registry it came from, if that is known.
+    #[serde(skip)]
+    pub cluster: Option<ClusterId>,
 }
 
 impl StoredCatalog {
     /// The stored form of a catalog of a version above 0.
     pub fn new(catalog: &Catalog) -> StoredCatalog {
         let bytes = Bytes::from(catalog.encode());
-        StoredCatalog { tag: CatalogTag::of(catalog.version, &bytes), bytes }
+        StoredCatalog { tag: CatalogTag::of(catalog.version, &bytes), bytes, cluster: None }
+    }
+
+    /// As a host keeps it: with its cluster last, which a build before format 7 neither writes nor reads.
+    pub fn to_file(&self) -> Vec<u8> {
+        postcard::to_stdvec(&(self, self.cluster)).expect("every catalog can be encoded")
+    }
+
+    /// Reads what [`StoredCatalog::to_file`] has written.
+    pub fn from_file(bytes: &[u8]) -> postcard::Result<StoredCatalog> {
+        let (stored, rest) = postcard::take_from_bytes(bytes)?;
+        Ok(StoredCatalog { cluster: postcard::from_bytes(rest).ok().flatten(), ..stored })
     }
 
     /// Whether its bytes are those that its tag names.

@@ -1,4 +1,4 @@
-//! The id of a log entry. Those of sources, programs and views come with the topology.
+//! The ids of a log entry and of a cluster. Those of sources, programs and views come with the topology.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,4 +10,14 @@ pub struct EntryId {
     pub term: u64,
     /// Its index in the log, from 1.
     pub index: u64,
+}
+
+/// The random id of a cluster's logs. Two clusters with one network, hosts and secret differ in it, as do two restores of a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+impl std::fmt::Display for ClusterId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
 }

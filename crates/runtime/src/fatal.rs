@@ -44,6 +44,36 @@ pub enum Fatal {
     /// An operator has trusted this node's disk.
     #[error("told to trust this disk, which takes a restart")]
     DiskTrusted,
+    /// The folder has the logs of another cluster than most of the cut log's servers have.
+    #[error(
+        "the logs in this folder are those of cluster {found:016x}, and the other log servers have cluster {expected:016x}. They \
+         are left as they are, and take no part. If this host is the wrong one, start it on the folder that it has in that \
+         cluster, or on an empty one, which is refilled. If the others are, start them on their folders of this cluster"
+    )]
+    OtherCluster {
+        /// The id of the folder's cluster.
+        found: u64,
+        /// That of the others'.
+        expected: u64,
+    },
+    /// Nothing says which cluster the folder's logs are of, and both other replicas can refill it.
+    #[error(
+        "the logs in this folder name no cluster, as if they were from before an upgrade or from a backup. They will be kept \
+         under names that end in `.aside`, which may be deleted once this server has caught up with the others"
+    )]
+    Unidentified,
+    /// A later process has the seat of this log server.
+    #[error("another process has started as this log server since this one did")]
+    Succeeded,
+    /// Another machine has been found to run this log server.
+    #[error(
+        "this folder was replaced: another machine runs its log server under this host's name. Turn this machine off. Or, to go \
+         back to it, stop the other, and then delete the file `{mark}` in this node's folder"
+    )]
+    Replaced {
+        /// The file that says so.
+        mark: String,
+    },
 }
 
 impl Fatal {

@@ -26,6 +26,7 @@ use crate::{
     failures::{Failures, short_memory},
     history::History,
     hosts,
+    impostors::Impostors,
     random_network::RandomNetwork,
     revisions::Revisions,
     supervisors::{HOSTS, Host},
@@ -69,6 +70,8 @@ pub(crate) struct Cluster {
     pub(crate) replay_steps: Cell<u32>,
     /// When the run fails for not having ended, and what it was waiting for.
     pub(crate) limit: Cell<(Duration, &'static str)>,
+    /// Which machines of the logs are not what they should be.
+    pub(crate) impostors: Impostors,
     world: RefCell<World>,
     history: Rc<RefCell<History>>,
     /// The earliest deadline of those who wait.
@@ -107,6 +110,7 @@ impl Cluster {
             program_mode: Rc::default(),
             replay_steps: Cell::new(0),
             limit: Cell::new((Duration::MAX, "")),
+            impostors: Impostors::default(),
             world: RefCell::new(world),
             history: history.clone(),
             next_deadline: Cell::new(Duration::MAX),
@@ -136,7 +140,7 @@ impl Cluster {
         let (mut world, name, host) = (self.world(), &node.name, self.hosts[self.host_of(me, &node.host)].clone());
         let catalog = move |io: &mut dyn Io| host.borrow().start(io);
         let (program_mode, is_short_of_memory) = (self.program_mode.clone(), self.is_short_of_memory.clone());
-        let settings = Settings { retention: self.retention, move_after: hosts::MOVE_AFTER, ..Settings::default() };
+        let settings = self.settings();
         match node.kind {
             NodeKind::Log { .. } => world.add_at(machine, name, move |io| {
                 let catalog = catalog(io);
@@ -172,6 +176,26 @@ impl Cluster {
         }
         // Standby copies defer their large work: on some hosts for a moment, and on others for as long as they may.
         world.set_host_busy(machine, me.0.is_multiple_of(3));
+    }
+
+    /// Starts a log server on an empty [twin](World::twin) of its machine.
+    pub(crate) fn start_twin(&self, machine: NodeId) -> NodeId {
+        let (twin, me, node) = (World::twin(machine), World::node(machine), self.node(machine));
+        let (mut world, host, settings) =
+            (self.world(), self.hosts[self.host_of(me, &node.host)].clone(), self.settings());
+        if world.has(twin) {
+            world.disk(twin).wipe();
+            world.start(twin);
+            return twin;
+        }
+        world.add_at(twin, &format!("{}-twin", node.name), move |io| {
+            let catalog = host.borrow().start(io);
+            LogServer::new(io, catalog, me, settings)
+        })
+    }
+
+    pub(crate) fn settings(&self) -> Settings {
+        Settings { retention: self.retention, move_after: hosts::MOVE_AFTER, ..Settings::default() }
     }
 
     /// Stops a node, and deletes what it has derived.

@@ -18,6 +18,7 @@ mod explanations;
 mod failures;
 mod history;
 mod hosts;
+mod impostors;
 mod machines;
 #[cfg(test)]
 mod moves;

@@ -35,13 +35,13 @@ const SECOND: Duration = Duration::from_secs(1);
 /// Ten times as long as nodes take to leave a silent host.
 const LONG: Duration = Duration::from_secs(20);
 
-fn start(seed: u64, spec: RandomNetwork, hosts: usize) -> Cluster {
+pub(crate) fn start(seed: u64, spec: RandomNetwork, hosts: usize) -> Cluster {
     let placement = Placement { hosts: (0..hosts).map(host).collect(), shards: Some(1), ..Placement::default() };
     Cluster::new(World::new(seed), RandomNetwork { has_hosts: true, ..spec }, &placement, 5 * SECOND)
 }
 
 /// Tells a story on so many hosts, once they are at rest, to a few networks that have workers.
-fn tell(hosts: usize, story: impl AsyncFn(&Cluster, &mut Rng)) {
+pub(crate) fn tell(hosts: usize, story: impl AsyncFn(&Cluster, &mut Rng)) {
     for seed in 0..3 {
         let mut rng = Rng::with_seed(seed);
         let mut spec = RandomNetwork::with_workers(&mut rng);

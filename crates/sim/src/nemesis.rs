@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// The longest that a fault lasts: longer than a link takes to time out, and than most runs' retention.
-const MAX_FAULT_TIME: Duration = Duration::from_secs(14);
+pub(crate) const MAX_FAULT_TIME: Duration = Duration::from_secs(14);
 /// The most by which a slow node's messages are late, and for which it stands still at a time.
 const MAX_DELAY: Duration = Duration::from_millis(400);
 /// How often it looks whether an election is over.
@@ -62,11 +62,15 @@ pub(crate) enum Fault {
     DeposedLeader,
     /// A replica misses some writes while another is about to move; then the third loses its disk. Only where hosts change.
     AmnesiaInDrain,
+    /// A log server starts on the disk of another cluster with the same network and layout.
+    ForeignDisk,
+    /// A log server's machine is cut off and replaced under its name, and then returns to one side of a partition.
+    ReplacedHost,
 }
 
 impl Fault {
     /// Those that any run may have.
-    pub(crate) const ALL: [Fault; 20] = [
+    pub(crate) const ALL: [Fault; 22] = [
         Fault::Kill,
         Fault::PowerCut,
         Fault::PowerCutWithinStep,
@@ -87,6 +91,8 @@ impl Fault {
         Fault::Outage,
         Fault::Amnesia,
         Fault::DeposedLeader,
+        Fault::ForeignDisk,
+        Fault::ReplacedHost,
     ];
 }
 
@@ -114,10 +120,20 @@ impl Nemesis<'_> {
         let cluster = self.cluster;
         let each =
             |act: &mut dyn FnMut(&mut World, NodeId)| nodes.iter().for_each(|&node| act(&mut cluster.world(), node));
-        use Fault::{Amnesia, AmnesiaInDrain, DeposedLeader, FailedWriteback, Outage, PowerCutOnAcknowledgement};
+        use Fault::{
+            Amnesia, AmnesiaInDrain, DeposedLeader, FailedWriteback, ForeignDisk, Outage, PowerCutOnAcknowledgement,
+            ReplacedHost,
+        };
         if !matches!(
             fault,
-            PowerCutOnAcknowledgement | FailedWriteback | Outage | Amnesia | AmnesiaInDrain | DeposedLeader
+            PowerCutOnAcknowledgement
+                | FailedWriteback
+                | Outage
+                | Amnesia
+                | AmnesiaInDrain
+                | DeposedLeader
+                | ForeignDisk
+                | ReplacedHost
         ) {
             self.announce(fault, &nodes);
         }
@@ -150,6 +166,8 @@ impl Nemesis<'_> {
             Fault::Amnesia => return self.amnesia(rng).await,
             Fault::AmnesiaInDrain => return self.amnesia_in_drain(rng).await,
             Fault::DeposedLeader => return self.depose_leader(rng).await,
+            Fault::ForeignDisk => return self.foreign_disk(rng).await,
+            Fault::ReplacedHost => return self.replace_host(rng).await,
         }
         self.sleep_up_to(rng, MAX_FAULT_TIME).await;
         self.heal(&nodes, matches!(fault, Fault::Partition | Fault::OneWayPartition));
@@ -176,7 +194,7 @@ impl Nemesis<'_> {
     }
 
     /// The three servers of some log.
-    fn replicas(&self, rng: &mut Rng) -> [NodeId; 3] {
+    pub(crate) fn replicas(&self, rng: &mut Rng) -> [NodeId; 3] {
         let logs = self.cluster.nodes().into_iter().filter_map(|node| self.cluster.logs_at(node).first().copied());
         let log = rng.choice(Vec::from_iter(logs)).expect("a log");
         self.cluster.replicas(log)
@@ -266,10 +284,15 @@ impl Nemesis<'_> {
         cluster.start(restarted);
         let (began, deaths) = (cluster.now(), cluster.world().deaths(down));
         let none_moves = || cluster.all_know(cluster.logs_at(down)[0], &replicas);
-        let none_was_moving = none_moves();
+        let (none_was_moving, twins) = (none_moves(), cluster.impostors.twins_ended());
         self.sleep_up_to(rng, MAX_FAULT_TIME).await;
         // Another fault's end may have started it meanwhile, or another machine may have had a replica's seat.
-        if cluster.world().is_down(down) && cluster.world().deaths(down) == deaths && none_was_moving && none_moves() {
+        if cluster.world().is_down(down)
+            && cluster.world().deaths(down) == deaths
+            && none_was_moving
+            && none_moves()
+            && twins == cluster.impostors.twins_started()
+        {
             cluster.history().outages.push(Outage { logs: cluster.logs_at(down).to_vec(), time: began..cluster.now() });
         }
         self.heal(&[down], false);
@@ -376,7 +399,7 @@ impl Nemesis<'_> {
         self.heal(&[lost], false);
     }
 
-    fn announce(&self, fault: Fault, nodes: &[NodeId]) {
+    pub(crate) fn announce(&self, fault: Fault, nodes: &[NodeId]) {
         let started = self.cluster.started.borrow();
         let names =
             Vec::from_iter(nodes.iter().map(|node| started.nodes.get(node).map_or("a supervisor", |it| &it.name)));
@@ -385,7 +408,7 @@ impl Nemesis<'_> {
     }
 
     /// Lets some time pass, within the phase.
-    async fn sleep_up_to(&self, rng: &mut Rng, longest: Duration) {
+    pub(crate) async fn sleep_up_to(&self, rng: &mut Rng, longest: Duration) {
         self.cluster.sleep_until(self.end.min(self.cluster.now() + random_duration(rng, longest))).await;
     }
 
@@ -398,6 +421,7 @@ impl Nemesis<'_> {
         }
         for &node in nodes {
             cluster.world().disk(node).repair();
+            cluster.follow_advice(node);
             cluster.world().delay_messages(node, Duration::ZERO);
             cluster.world().resume(node);
             cluster.start(node);

@@ -15,7 +15,10 @@ use cutwater_compute::{ProgramNode, QueryEvaluator};
 use cutwater_examiner::Examiner;
 use cutwater_log::LogServer;
 use cutwater_log_client::CatalogFollower;
-use cutwater_protocol::catalog::{CatalogTag, StoredCatalog};
+use cutwater_protocol::{
+    ClusterId,
+    catalog::{CatalogTag, StoredCatalog},
+};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, simulated::World};
 use cutwater_topology::{Catalog, Node, NodeKind, Publisher, Reconfigure};
 use fastrand::Rng;
@@ -42,15 +45,17 @@ pub(crate) struct Host {
     /// That by which its nodes start.
     pub(crate) catalog: Arc<Catalog>,
     tag: CatalogTag,
+    /// That of the registry which sent it.
+    cluster: Option<ClusterId>,
     /// A later one, which has yet to be acted on.
-    news: Option<(Arc<Catalog>, CatalogTag)>,
+    news: Option<(Arc<Catalog>, StoredCatalog)>,
     /// Whether it is gone for good.
     pub(crate) is_lost: bool,
 }
 
 impl Host {
     pub(crate) fn new(first: Arc<Catalog>) -> Host {
-        Host { catalog: first, tag: CatalogTag::default(), news: None, is_lost: false }
+        Host { catalog: first, tag: CatalogTag::default(), cluster: None, news: None, is_lost: false }
     }
 
     /// Tells a process that starts where the nodes are, and gives it its catalog.
@@ -75,7 +80,7 @@ impl Role for Supervisor {
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         if let Some((catalog, stored)) = self.follower.take_news() {
-            self.host.borrow_mut().news = Some((catalog, stored.tag));
+            self.host.borrow_mut().news = Some((catalog, stored));
             self.replies.borrow_mut().has_new = true;
         }
         let deadline = self.follower.poll(io)?;
@@ -93,7 +98,8 @@ pub(crate) async fn supervise(cluster: &Cluster, rng: Rng) {
         let (first, host, replies) = (host.borrow().catalog.clone(), host.clone(), cluster.replies.clone());
         let name = cluster.spec.has_hosts.then(|| hosts::host(index).name);
         cluster.world().add_at(supervisor_of(index), &format!("supervisor-{index}"), move |io| {
-            let follower = CatalogFollower::new(first.clone(), host.borrow().start(io), host.borrow().tag);
+            let follower =
+                CatalogFollower::new(first.clone(), host.borrow().start(io), host.borrow().tag, host.borrow().cluster);
             Ok(Supervisor { name: name.clone(), follower, host: host.clone(), replies: replies.clone() })
         });
     }
@@ -107,9 +113,9 @@ async fn act_on_catalogs(cluster: &Cluster, mut rng: Rng) {
         let news =
             || (0..cluster.hosts.len()).find_map(|host| Some((host, cluster.hosts[host].borrow_mut().news.take()?)));
         let next = due.values().copied().min().unwrap_or(Duration::MAX);
-        if let Some((host, (catalog, tag))) = cluster.wait(next, news).await {
+        if let Some((host, (catalog, stored))) = cluster.wait(next, news).await {
             let longest = if rng.u8(..4) == 0 { MAX_DELAY } else { MAX_DELAY / 100 };
-            for node in take_catalog(cluster, host, catalog, tag) {
+            for node in take_catalog(cluster, host, catalog, stored) {
                 due.entry((node, host)).or_insert(cluster.now() + random_duration(&mut rng, longest));
             }
         }
@@ -122,15 +128,17 @@ async fn act_on_catalogs(cluster: &Cluster, mut rng: Rng) {
 }
 
 /// Has a host go by a new catalog, and stops the nodes that it lacks. Gives those that it concerns.
-fn take_catalog(cluster: &Cluster, host: usize, catalog: Arc<Catalog>, tag: CatalogTag) -> BTreeSet<NodeId> {
+fn take_catalog(cluster: &Cluster, host: usize, catalog: Arc<Catalog>, stored: StoredCatalog) -> BTreeSet<NodeId> {
+    let tag = stored.tag;
     tracing::info!(
         "{:?} host {host} has catalog {}, at revision {}",
         cluster.now(),
         tag.version,
         catalog.present().number
     );
-    let earlier =
-        cluster.hosts[host].replace(Host { catalog: catalog.clone(), tag, news: None, is_lost: false }).catalog;
+    let earlier = cluster.hosts[host]
+        .replace(Host { catalog: catalog.clone(), tag, cluster: stored.cluster, news: None, is_lost: false })
+        .catalog;
     let continues = catalog.continues(&earlier);
     assert!(continues || cluster.history().restores > 0, "catalog {} follows {}", catalog.version, earlier.version);
     let epoch = cluster.history().epoch;
@@ -190,7 +198,7 @@ async fn rejoin_stranded_hosts(cluster: &Cluster) {
             let has_moved = |&id: &NodeId| own.layout.node(id).incarnation != latest.layout.node(id).incarnation;
             if latest.layout.copies(Publisher::Registry).iter().all(has_moved) && !host.borrow().is_lost {
                 cluster.world().kill(supervisor_of(index));
-                host.borrow_mut().news = Some((latest.clone(), StoredCatalog::new(&latest).tag));
+                host.borrow_mut().news = Some((latest.clone(), StoredCatalog::new(&latest)));
                 cluster.wait(Duration::MAX, || host.borrow().news.is_none().then_some(())).await;
                 cluster.start(supervisor_of(index));
             }

@@ -1,6 +1,7 @@
 //! Brings the supervisor each new catalog, from a thread that follows the registry.
 
 use std::{
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -9,13 +10,13 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use cutwater_log_client::CatalogFollower;
+use cutwater_log_client::{CatalogFollower, HostLogs};
 use cutwater_protocol::catalog::{CatalogTag, StoredCatalog};
 use cutwater_runtime::{
     Address, Build, Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets,
-    process::{ANY_CLUSTER, Config, Process},
+    process::{ANY_CLUSTER, Config, FileDisk, Process},
 };
-use cutwater_topology::Catalog;
+use cutwater_topology::{Catalog, NodeKind};
 
 use crate::data_dir::DataDir;
 
@@ -33,13 +34,30 @@ pub struct Known {
 
 struct Forwarder<F> {
     follower: CatalogFollower,
+    data: DataDir,
     host: String,
     processes: Option<Arc<AtomicUsize>>,
     deliver: F,
 }
 
+/// What the folders of a host's log servers hold. One that cannot be read is for its server to report.
+fn host_logs(data: &DataDir, catalog: &Catalog, host: &str) -> HostLogs {
+    let servers = catalog.layout.nodes_on(host).filter(|(_, node)| matches!(node.kind, NodeKind::Log { .. }));
+    let folders = servers.map(|(_, node)| data.node_dir(&node.name)).filter(|folder| folder.exists());
+    let identify = |folder: PathBuf| FileDisk::open(&folder).and_then(|disk| cutwater_log::identify(&disk));
+    let found = Vec::from_iter(folders.map(|folder| identify(folder).unwrap_or((None, true))));
+    let named = || found.iter().filter_map(|&(cluster, _)| cluster);
+    HostLogs {
+        cluster: named().max_by_key(|&cluster| named().filter(|&other| other == cluster).count()),
+        have_entries: found.iter().any(|&(_, has_entries)| has_entries),
+    }
+}
+
 impl<F: FnMut(News) -> bool> Role for Forwarder<F> {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        if let Event::Received(_) = event {
+            self.follower.set_logs(host_logs(&self.data, self.follower.catalog(), &self.host));
+        }
         self.follower.handle(io, link, event)
     }
 
@@ -69,8 +87,8 @@ pub fn follow(
     // Any build may follow the catalog, in any format.
     let (fingerprint, build, format) = (ANY_CLUSTER, Build::default(), 0);
     let config = Config { me, addresses, listen: false, secrets, fingerprint, build, format, dir, sockets };
-    let mut forwarder =
-        Forwarder { follower: CatalogFollower::new(first, catalog, tag), host: host.to_owned(), processes, deliver };
+    let follower = CatalogFollower::new(first, catalog, tag, data.catalog().ok().and_then(|stored| stored.cluster));
+    let mut forwarder = Forwarder { follower, data: data.clone(), host: host.to_owned(), processes, deliver };
     let run = move || {
         let stop = Process::new(config).map_or_else(Fatal::from, |mut process| process.run(&mut forwarder));
         (forwarder.deliver)(Err(stop));

@@ -92,7 +92,11 @@ fn adopt(
         return Ok((known, retention));
     }
     if catalog.version > 0 {
-        data.save_catalog(&StoredCatalog { tag: CatalogTag::of(catalog.version, &bytes), bytes: bytes.into() })?;
+        data.save_catalog(&StoredCatalog {
+            tag: CatalogTag::of(catalog.version, &bytes),
+            bytes: bytes.into(),
+            cluster: None,
+        })?;
     }
     Ok((Arc::new(catalog), retention))
 }

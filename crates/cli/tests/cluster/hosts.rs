@@ -131,6 +131,27 @@ fn programs_leave_a_dead_host_which_returns_with_its_old_folder_and_takes_some_a
 }
 
 #[test]
+fn a_joined_host_is_replaced_by_an_empty_one_while_the_logs_wait_for_it() {
+    let mut cluster = start();
+    let model = Model::new(&cluster);
+    let mut subscriber = model.subscribe();
+    let mut joined = Vec::from(JOINING.map(|host| join(&cluster, host)));
+    wait_until(&cluster, "data", "the hosts to join", |status| status.hosts.len() == 4);
+    under_load(&model, &mut subscriber, cluster.command(&["drain", FIRST]));
+    cluster.stop(rustix::process::Signal::KILL);
+
+    let gateway = |host| Some((host, nodes_of(&cluster, host).into_iter().find_map(|node| node.url)?));
+    let (survivor, url) = JOINING.into_iter().find_map(gateway).unwrap();
+    let lost = JOINING.into_iter().find(|host| *host != survivor).unwrap();
+    joined.clear();
+    wait_for("the folder to go", || fs::remove_dir_all(cluster.path(lost)).ok());
+    let _survivors = Vec::from_iter(JOINING.into_iter().filter(|host| *host != lost).map(|host| join(&cluster, host)));
+    let _empty = Joined(join_command(&cluster, &url, lost).stdout(Stdio::null()).spawn().unwrap());
+    model.churn(&mut Rng::with_seed(1), 20);
+    subscriber.catch_up();
+}
+
+#[test]
 fn tenants_are_divided_anew_while_they_watch_and_their_cursors_stay_good() {
     let cluster = start();
     let model = Model::new(&cluster);

@@ -10,6 +10,7 @@ mod gateways;
 mod harness;
 mod history;
 mod hosts;
+mod identity;
 mod inside;
 mod limits;
 mod logging;

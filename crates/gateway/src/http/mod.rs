@@ -32,6 +32,7 @@ use std::{
     path::PathBuf,
     sync::{Arc, Mutex},
     thread,
+    time::Duration,
 };
 
 use cutwater_api::Verifier;
@@ -72,12 +73,16 @@ pub struct Options {
     pub audit_file: Option<AuditFile>,
     /// The node's folder, which holds nothing but a copy of the identity provider's keys.
     pub dir: PathBuf,
+    /// That of its own host, for a host that joins while the cut log cannot say.
+    pub retention: Duration,
 }
 
 /// The state that the handlers of one HTTP thread share.
 struct AppState {
     /// The role's, as of its last change.
     catalog: watch::Receiver<Arc<Catalog>>,
+    /// See [`Options::retention`].
+    retention: Duration,
     metrics: Arc<Metrics>,
     accounts: Arc<Accounts>,
     /// Only this thread takes the lock.
@@ -127,6 +132,7 @@ pub fn serve(
         let (role, forwarder) = driver.new_handle(process.waker());
         let app = AppState {
             catalog: driver.catalog.subscribe(),
+            retention: options.retention,
             metrics: metrics.clone(),
             accounts: accounts.clone(),
             verifier: Mutex::new(verifier.clone()),

@@ -97,6 +97,7 @@ fn run(network: Arc<Network>, layout: Arc<Layout>, me: NodeId, dir: &Path, tls: 
             Catalog::first(network, layout),
             me,
             &Options {
+                retention: Duration::from_secs(600),
                 secrets: Secrets::only(SECRET),
                 tls: Some(tls),
                 identity_provider: None,

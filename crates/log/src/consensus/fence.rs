@@ -12,16 +12,16 @@
 //! 5. A server knows all the moves in its layout.
 //! 6. Of a log's replicas, one moves at a time. That is for whoever changes the layout to ensure.
 //!
-//! `tests/fence_model.rs` searches a model of these exhaustively, and loses a write without any one of them.
+//! `tests/fence_model.rs` searches a model of these exhaustively, and loses a write without any one of them. Since format 7 a newcomer
+//! also has a later [tenure](super::tenure), which does the work of rules 2 and 4 unless a mate runs an earlier build.
 
 use std::{collections::BTreeMap, io};
 
-use cutwater_runtime::{Address, AddressBook, Disk, Incarnation, Io, NodeId, decode, record};
+use cutwater_runtime::{Address, AddressBook, Incarnation, Io, NodeId};
 
-use crate::storage::unreadable;
+use crate::storage::small_file;
 
 const FILE: &str = "moved-servers";
-const NEW_FILE: &str = "moved-servers.new";
 
 /// What one log server knows of those that have moved.
 pub(super) struct Fence {
@@ -34,7 +34,7 @@ pub(super) struct Fence {
 impl Fence {
     /// Reads the disk. A damaged file counts as an old one.
     pub(super) fn recover(io: &mut dyn Io) -> io::Result<Self> {
-        let moved = read(&*io.disk())?.unwrap_or_default();
+        let moved: AddressBook = small_file::read(&*io.disk(), FILE)?.unwrap_or_default();
         moved.iter().for_each(|(node, address)| io.set_address(node, address));
         Ok(Fence { moved, told: BTreeMap::new() })
     }
@@ -54,7 +54,7 @@ impl Fence {
             io.set_address(node, address);
         }
         if !news.is_empty() {
-            write(&*io.disk(), &self.moved)?;
+            small_file::write(&*io.disk(), FILE, &self.moved)?;
         }
         Ok(news.into_iter().map(|(node, _)| node).collect())
     }
@@ -71,27 +71,10 @@ impl Fence {
     }
 }
 
-fn read(disk: &dyn Disk) -> io::Result<Option<AddressBook>> {
-    if !disk.list()?.iter().any(|name| name == FILE) {
-        return Ok(None);
-    }
-    match record::Scan::new(&*disk.open(FILE)?).next_payload() {
-        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
-        payload => payload?.map(|payload| decode(&payload).map_err(|why| unreadable(FILE, why))).transpose(),
-    }
-}
-
-fn write(disk: &dyn Disk, moved: &AddressBook) -> io::Result<()> {
-    let (file, mut bytes) = (disk.create(NEW_FILE)?, Vec::new());
-    record::put_value(&mut bytes, moved);
-    file.append(&bytes)?;
-    file.sync()?;
-    disk.rename(NEW_FILE, FILE)?;
-    disk.sync_names()
-}
-
 #[cfg(test)]
 mod tests {
+    use cutwater_runtime::decode;
+
     use super::*;
 
     #[test]

@@ -8,7 +8,9 @@
 //!
 //! - The members never change. A replica that moves to another host keeps its seat, and a [`fence`] shuts out the old one.
 //!   Before that, the other two take over all that it has helped to commit: see `group/handover.rs`.
+//!   A machine that is replaced under its name is shut out by a later [`tenure`].
 //! - A replica may restart with an empty or an old disk, because it runs the [`recovery`] protocol after every start.
+//!   One with the disk of another cluster is kept out by its [`identity`].
 //! - Election timeouts are staggered in a fixed order, and not random.
 //! - A snapshot is pulled by the follower, and not pushed by the leader: see [`transfer`].
 //!
@@ -17,16 +19,21 @@
 
 mod fence;
 mod group;
+mod identity;
 mod members;
 mod peers;
 mod preference;
 mod raft_store;
 mod recovery;
 mod slow_peers;
+mod tenure;
 mod transfer;
 
 pub(crate) use group::{Conditions, ConfirmedRead, Group, TICK};
+pub(crate) use identity::Identity;
+pub use identity::identify;
 pub(crate) use members::Members;
-pub(crate) use peers::{Envelope, Gossip, LogHead, PeerEvent, PeerMessage, Peers};
+pub(crate) use peers::{Envelope, Folder, Gossip, LogHead, PeerEvent, PeerMessage, Peers};
 pub(crate) use recovery::generation;
 pub(crate) use slow_peers::SlowPeers;
+pub(crate) use tenure::check_not_retired;

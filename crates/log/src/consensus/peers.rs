@@ -8,19 +8,25 @@
 //! until that is answered. So a dead process's link that is accepted late carries nothing, and at worst makes the
 //! running one dial again.
 //!
-//! A hello is its sender's address. No link is kept with a server that the [`Fence`] knows to have moved.
+//! A hello is its sender's address. No link is kept with a server that the [`Fence`] knows to have moved, and none is used
+//! before its [`admission`].
+
+mod admission;
 
 use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
 use cutwater_protocol::EntryId;
-use cutwater_runtime::{
-    Address, AddressBook, Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode,
-};
-use cutwater_topology::{Layout, NodeKind, Publisher};
+use cutwater_runtime::{Address, AddressBook, Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service};
+use cutwater_topology::{FORMAT_7, Layout, NodeKind, Publisher};
 use serde::{Deserialize, Serialize};
 
-use super::fence::Fence;
+use self::admission::{Greeted, Standing};
+use super::{
+    fence::Fence,
+    identity::Identity,
+    tenure::{Tenure, Tenures},
+};
 use crate::{machine::Head, storage::SnapshotChunk};
 
 /// Envelopes are sent together, in frames that end with the envelope that takes them to this size.
@@ -43,6 +49,8 @@ pub(crate) enum Envelope {
     Pong,
     /// The log servers that the sender knows to have moved. It comes first on a link, and again whenever it changes.
     Moved(AddressBook),
+    /// In a frame of its own, and only to a server whose hello had one.
+    Standing(Standing),
 }
 
 /// From one replica of a log to another.
@@ -98,43 +106,95 @@ pub(crate) struct LogHead {
 /// What an event on a link means.
 pub(crate) enum PeerEvent {
     Received(Vec<Envelope>),
-    /// There is a new link, perhaps after a restart. Nothing more comes of any earlier one.
-    Connected,
     Disconnected,
 }
 
 pub(crate) struct Peers {
     peers: BTreeMap<NodeId, Peer>,
+    me: NodeId,
     own_address: Address,
     fence: Fence,
+    identity: Identity,
+    /// That of this process, once its mates have let it take one.
+    tenure: Option<Tenure>,
+    /// Those of its mates, as they are on the disk.
+    tenures: Tenures,
+    /// Whether it is for this server to found the cluster.
+    is_founder: bool,
+    has_format_7: bool,
+    /// Whether the operator has said to trust this disk.
+    is_trusted: bool,
+    /// Whether the disk had any at the start.
+    has_entries: bool,
+    is_confirmed: bool,
+    /// Since the last warnings.
+    ticks: u32,
+    /// The servers that have a new link since [`Peers::take_admitted`] was last called.
+    newly_admitted: Vec<NodeId>,
+    /// Likewise for [`Peers::take_shut_out`].
+    newly_shut_out: Vec<NodeId>,
     /// The servers that have moved since [`Peers::take_moved`] was last called.
     newly_moved: Vec<NodeId>,
 }
 
 struct Peer {
-    /// Whether it shares a log with this server, or holds the cut log.
-    wants_gossip: bool,
+    /// Whether it shares a log with this server.
+    is_mate: bool,
+    holds_cuts: bool,
     /// If it is for this server to dial.
     dialer: Option<ReconnectingLink>,
-    /// The link on which both have said hello.
-    link: Option<Link>,
+    /// The link that is in use.
+    admitted: Option<Greeted>,
+    /// The newest link that may yet be.
+    pending: Option<Greeted>,
+    /// When anything last came on the admitted link.
+    heard: Instant,
     frames: Vec<Vec<u8>>,
 }
 
+/// What a server has found in its folder.
+pub(crate) struct Folder {
+    pub(crate) identity: Identity,
+    pub(crate) has_entries: bool,
+    pub(crate) is_trusted: bool,
+}
+
 impl Peers {
-    pub(crate) fn new(io: &mut dyn Io, layout: &Layout, me: NodeId) -> io::Result<Self> {
+    pub(crate) fn new(io: &mut dyn Io, layout: &Layout, me: NodeId, folder: Folder) -> io::Result<Self> {
         let logs = |id| if let NodeKind::Log { logs } = &layout.node(id).kind { Some(logs) } else { None };
         let own = logs(me).expect("a log server");
         let peer = |id| {
-            let wants_gossip = logs(id)?.iter().any(|log| *log == Publisher::Cuts || own.contains(log));
+            let (is_mate, holds_cuts) =
+                (logs(id)?.iter().any(|log| own.contains(log)), logs(id)?.contains(&Publisher::Cuts));
             let dialer = (me < id).then(|| ReconnectingLink::new(id, Service::Replication));
-            let peer = Peer { wants_gossip, dialer, link: None, frames: Vec::new() };
-            (id != me && (wants_gossip || own.contains(&Publisher::Cuts))).then_some((id, peer))
+            let peer = Peer {
+                is_mate,
+                holds_cuts,
+                dialer,
+                admitted: None,
+                pending: None,
+                heard: Instant::START,
+                frames: Vec::new(),
+            };
+            (id != me && (is_mate || holds_cuts || own.contains(&Publisher::Cuts))).then_some((id, peer))
         };
+        let Folder { identity, has_entries, is_trusted } = folder;
         let mut peers = Peers {
             peers: layout.nodes.keys().copied().filter_map(peer).collect(),
+            me,
             own_address: layout.node(me).address(),
             fence: Fence::recover(io)?,
+            identity: identity.with_entries(has_entries),
+            tenure: None,
+            tenures: Tenures::recover(&*io.disk()),
+            is_founder: layout.copies(Publisher::Cuts).into_iter().min() == Some(me),
+            has_format_7: false,
+            is_trusted,
+            has_entries,
+            is_confirmed: false,
+            ticks: 0,
+            newly_admitted: Vec::new(),
+            newly_shut_out: Vec::new(),
             newly_moved: Vec::new(),
         };
         peers.follow(io, layout)?;
@@ -148,11 +208,26 @@ impl Peers {
         self.learn(io, &addresses.iter().filter(is_log_server).map(|(node, address)| (node, address.clone())).collect())
     }
 
+    /// Takes note of the format in force.
+    pub(crate) fn set_format(&mut self, format: u32) {
+        self.has_format_7 = format >= FORMAT_7;
+    }
+
     /// Takes an [`Envelope::Moved`].
     pub(crate) fn on_moved(&mut self, io: &mut dyn Io, peer: NodeId, moved: AddressBook) -> io::Result<()> {
         self.learn(io, &moved)?;
         self.fence.on_told(peer, moved);
         Ok(())
+    }
+
+    /// The servers that have a new link, perhaps after a restart. Nothing more comes of any earlier one.
+    pub(crate) fn take_admitted(&mut self) -> Vec<NodeId> {
+        std::mem::take(&mut self.newly_admitted)
+    }
+
+    /// The servers whose process no longer counts, as another has its seat. Their links are closed, without an event.
+    pub(crate) fn take_shut_out(&mut self) -> Vec<NodeId> {
+        std::mem::take(&mut self.newly_shut_out)
     }
 
     /// The servers that are newly known to have moved. Their old links are closed, without an event.
@@ -174,7 +249,9 @@ impl Peers {
         let news = self.fence.learn(io, addresses)?;
         if !news.is_empty() {
             for (node, peer) in &mut self.peers {
-                if let Some(link) = peer.link.filter(|_| news.contains(node)) {
+                let latest = self.fence.moved().incarnation(*node);
+                let earlier = peer.admitted.iter().chain(&peer.pending).filter(|it| it.address.incarnation < latest);
+                for link in Vec::from_iter(earlier.map(|greeted| greeted.link)) {
                     peer.close(io, link);
                 }
                 peer.send(&Envelope::Moved(self.fence.moved().clone()));
@@ -189,24 +266,30 @@ impl Peers {
         let peer =
             self.peers.get_mut(&link.peer).ok_or_else(|| Fatal::protocol("replication with a node that is no peer"))?;
         let Event::Received(frame) = event else { return Ok(peer.on_closed(link)) };
-        if peer.link == Some(link) {
-            return Ok(PeerEvent::Received(decode_envelopes(&frame)?));
+        let is_admitted = peer.link() == Some(link);
+        if is_admitted {
+            peer.heard = io.now();
         }
-        let address: Address = decode(&frame)?;
-        if address.incarnation < self.fence.moved().incarnation(link.peer) {
-            return Ok(peer.close(io, link));
+        if let Some(greeted) = peer.admitted.iter_mut().chain(&mut peer.pending).find(|it| it.link == link) {
+            let mut envelopes = decode_envelopes(&frame)?;
+            let Some(Envelope::Standing(standing)) = envelopes.pop_if(|it| matches!(it, Envelope::Standing(_))) else {
+                return Ok(PeerEvent::Received(if is_admitted { envelopes } else { Vec::new() }));
+            };
+            greeted.on_standing(standing);
+        } else {
+            let (address, standing) = decode_hello(&frame)?;
+            if address.incarnation < self.fence.moved().incarnation(link.peer) {
+                return Ok(peer.close(io, link));
+            }
+            if let Some(older) = peer.pending.replace(Greeted { link, address, standing, told: None, turned_away: 0 }) {
+                peer.close(io, older.link);
+            }
+            if !link.dialed {
+                self.answer_hello(io, link);
+            }
         }
-        self.learn(io, &AddressBook::from_iter([(link.peer, address)]))?;
-        let peer = self.peers.get_mut(&link.peer).expect("a peer");
-        if let Some(older) = peer.link.replace(link) {
-            io.close(older);
-        }
-        peer.frames.clear();
-        if !link.dialed {
-            io.send(link, &self.own_address);
-        }
-        peer.send(&Envelope::Moved(self.fence.moved().clone()));
-        Ok(PeerEvent::Connected)
+        self.review(io)?;
+        Ok(PeerEvent::Received(Vec::new()))
     }
 
     /// Queues an envelope, if there is a link.
@@ -217,16 +300,16 @@ impl Peers {
     /// Queues gossip for the peers that want it at each tick, or for all.
     pub(crate) fn gossip(&mut self, gossip: Gossip, to_all: bool) {
         let envelope = Envelope::Gossip(gossip);
-        for peer in self.peers.values_mut().filter(|peer| to_all || peer.wants_gossip) {
+        for peer in self.peers.values_mut().filter(|peer| to_all || peer.is_mate || peer.holds_cuts) {
             peer.send(&envelope);
         }
     }
 
     /// Sends what is queued, and dials.
     pub(crate) fn flush(&mut self, io: &mut dyn Io) -> Instant {
-        let mut deadline = Instant::NEVER;
+        let (mut deadline, mut dialed) = (Instant::NEVER, Vec::new());
         for peer in self.peers.values_mut() {
-            if let Some(link) = peer.link.filter(|_| !peer.frames.is_empty()) {
+            if let Some(link) = peer.link().filter(|_| !peer.frames.is_empty()) {
                 for frame in peer.frames.drain(..) {
                     io.send_bytes(link, &frame);
                 }
@@ -235,19 +318,31 @@ impl Peers {
                 }
             }
             if let Some(dialer) = &mut peer.dialer {
-                if let Some(link) = dialer.dial(io) {
-                    io.send(link, &self.own_address);
-                }
+                dialed.extend(dialer.dial(io));
                 deadline = deadline.min(dialer.deadline());
             }
+        }
+        for link in dialed {
+            self.say_hello(io, link);
         }
         deadline
     }
 }
 
 impl Peer {
+    fn link(&self) -> Option<Link> {
+        self.admitted.as_ref().map(|admitted| admitted.link)
+    }
+
+    /// Closes the admitted link, if there is one.
+    fn shut_out(&mut self, io: &mut dyn Io) {
+        if let Some(link) = self.link() {
+            self.close(io, link);
+        }
+    }
+
     fn send(&mut self, envelope: &Envelope) {
-        if self.link.is_some() {
+        if self.admitted.is_some() {
             let open = self.frames.pop_if(|frame| frame.len() < FRAME_BYTES);
             let mut frame = open.unwrap_or_else(|| Vec::with_capacity(USUAL_FRAME_BYTES));
             postcard::to_io(envelope, &mut frame).expect("every envelope can be encoded");
@@ -266,12 +361,18 @@ impl Peer {
         {
             dialer.on_closed();
         }
-        if self.link != Some(link) {
+        self.pending.take_if(|pending| pending.link == link);
+        if self.admitted.take_if(|admitted| admitted.link == link).is_none() {
             return PeerEvent::Received(Vec::new());
         }
-        self.link = None;
         PeerEvent::Disconnected
     }
+}
+
+/// An address and, unless its sender runs a build before format 7, a standing.
+fn decode_hello(frame: &[u8]) -> Result<(Address, Option<Standing>), Fatal> {
+    let (address, rest) = postcard::take_from_bytes(frame).map_err(Fatal::malformed::<Address>)?;
+    Ok((address, (!rest.is_empty()).then(|| cutwater_runtime::decode(rest)).transpose()?))
 }
 
 fn decode_envelopes(mut frame: &[u8]) -> Result<Vec<Envelope>, Fatal> {
@@ -324,7 +425,10 @@ mod tests {
                 kind: NodeKind::Log { logs: vec![Publisher::Cuts] },
             };
             let layout = Layout { nodes: Layout::number(vec![node; 2]), ..Layout::default() };
-            world.add("log", move |io| Ok(Server(Peers::new(io, &layout, NodeId(me))?, Vec::new())))
+            world.add("log", move |io| {
+                let folder = Folder { identity: Identity::recover(io)?, has_entries: false, is_trusted: false };
+                Ok(Server(Peers::new(io, &layout, NodeId(me), folder)?, Vec::new()))
+            })
         });
         let [earlier, later] = [(); 2].map(|()| {
             let link = world.with(dialer, |_: &mut Server, io| io.connect(listener, Service::Replication));

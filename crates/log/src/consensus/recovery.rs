@@ -60,7 +60,7 @@ impl Recovery {
     /// Takes a peer's answer, and returns whether it is that peer's first that counts. With a trusted disk there may be no
     /// third replica to [witness](super::fence) it.
     pub(super) fn on_answer(&mut self, peer: u64, end: EntryId, is_witnessed: bool) -> bool {
-        if !is_witnessed && self.trusting.is_none() {
+        if !is_witnessed && self.trusting.is_none() && self.needed > 1 {
             return false;
         }
         // Any answer since this start will do. The least does not keep moving under load, nor name entries that the

@@ -139,7 +139,11 @@ fn commands(format: u32) -> Vec<Command> {
         Command::GrantWithin { answer: AnswerId { cut, ..answer(11) }, size: 400, quota: 300, capacity: 9000 },
         Command::Expire(answer(2)),
         Command::SetCatalog(CatalogChange {
-            catalog: StoredCatalog { tag: CatalogTag { version: 1, checksum: u32::MAX - 3 }, bytes: "opaque".into() },
+            catalog: StoredCatalog {
+                tag: CatalogTag { version: 1, checksum: u32::MAX - 3 },
+                bytes: "opaque".into(),
+                cluster: None,
+            },
             revision: RevisionId(300),
             views: vec![ViewId(0), ViewId(200)],
             spares_queries_of: Some(vec![ViewId(0), ViewId(200), ViewId(201)]),

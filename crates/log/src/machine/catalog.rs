@@ -22,7 +22,11 @@ impl CatalogState {
 
     /// The change to a next version with the same revision, which has these bytes. `first` is the views of version 0.
     pub(crate) fn change_to(&self, bytes: Vec<u8>, first: impl FnOnce() -> Vec<ViewId>) -> CatalogChange {
-        let catalog = StoredCatalog { tag: CatalogTag::of(self.stored.tag.version + 1, &bytes), bytes: bytes.into() };
+        let catalog = StoredCatalog {
+            tag: CatalogTag::of(self.stored.tag.version + 1, &bytes),
+            bytes: bytes.into(),
+            cluster: None,
+        };
         let views = self.views.clone().unwrap_or_else(first);
         CatalogChange { catalog, revision: self.revision, views, spares_queries_of: None }
     }

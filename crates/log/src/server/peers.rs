@@ -1,5 +1,7 @@
 //! What a log server does with the messages of other log servers, and when one of them comes, goes or moves.
 
+use std::io;
+
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
 
 use super::LogServer;
@@ -11,18 +13,11 @@ use crate::{
 impl LogServer {
     pub(super) fn handle_peer(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         let event = self.peers.handle(io, link, event)?;
-        self.forget_moved_peers();
+        self.follow_peers()?;
         match event {
             PeerEvent::Received(envelopes) => {
                 for envelope in envelopes {
                     self.on_envelope(io, link.peer, envelope)?;
-                }
-            }
-            PeerEvent::Connected => {
-                self.told_leads_cuts = None;
-                self.slow_peers.on_link_change(link.peer, true);
-                for replica in &mut self.replicas {
-                    replica.group.on_connect(link.peer, &mut self.peers)?;
                 }
             }
             PeerEvent::Disconnected => self.on_disconnect(link.peer),
@@ -61,6 +56,23 @@ impl LogServer {
         self.replicas.iter().any(|replica| replica.group.is_taking_over())
     }
 
+    /// Tells the logs of the peers that no longer count, and then of those that have a new link.
+    pub(super) fn follow_peers(&mut self) -> io::Result<()> {
+        self.forget_moved_peers();
+        for peer in self.peers.take_shut_out() {
+            self.on_disconnect(peer);
+            self.replicas.iter_mut().for_each(|replica| replica.group.on_shut_out(peer));
+        }
+        for peer in self.peers.take_admitted() {
+            self.told_leads_cuts = None;
+            self.slow_peers.on_link_change(peer, true);
+            for replica in &mut self.replicas {
+                replica.group.on_connect(peer, &mut self.peers)?;
+            }
+        }
+        Ok(())
+    }
+
     fn on_envelope(&mut self, io: &mut dyn Io, peer: NodeId, envelope: Envelope) -> Result<(), Fatal> {
         match envelope {
             Envelope::Log(log, message) => {
@@ -83,6 +95,7 @@ impl LogServer {
                 self.peers.on_moved(io, peer, moved)?;
                 self.forget_moved_peers();
             }
+            Envelope::Standing(_) => return Err(Fatal::protocol("a standing that shares its frame")),
             Envelope::Ping => self.peers.send(peer, &Envelope::Pong),
             Envelope::Pong => self.slow_peers.on_pong(io.now(), peer),
         }

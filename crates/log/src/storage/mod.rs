@@ -18,6 +18,7 @@
 
 mod archive;
 mod entries;
+pub(crate) mod small_file;
 mod snapshot;
 mod source_names;
 mod store;
@@ -78,6 +79,11 @@ impl LogFiles {
     fn tombstone(&self) -> String {
         format!("{}.condemned", self.log)
     }
+}
+
+/// Whether a folder has a snapshot or an archive of any log, as it does within seconds of its first entry.
+pub(crate) fn has_entries(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(disk.list()?.iter().any(|name| name.ends_with(snapshot::KIND) || name.ends_with(archive::KIND)))
 }
 
 /// The blocks of a file, each with its payload, up to the file's end, its padding or corruption.

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{LogFiles, malformed, unreadable};
 
-const KIND: &str = "state";
+pub(super) const KIND: &str = "state";
 const CHUNK_BYTES: usize = cutwater_runtime::kib(256);
 /// So much of a state is compressed at a time.
 const BLOCK_BYTES: usize = cutwater_runtime::mib(1);

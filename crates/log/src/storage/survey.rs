@@ -14,6 +14,8 @@ pub(crate) const STREAM: &str = "stream-";
 /// What the name of a file begins with that has been set aside: until the server has caught up, and afterwards.
 const REFILLING: &str = "refilling.";
 const SET_ASIDE: &str = "unreadable.";
+/// And that of one which was not known to be of this cluster.
+pub(crate) const UNIDENTIFIED: &str = "unidentified-";
 const PREFIX_DRAFT: &str = "prefix.draft";
 const READ_BYTES: u64 = 1 << 20;
 const SECTOR_BYTES: u64 = 512;
@@ -30,7 +32,9 @@ pub(crate) struct BadFile {
 pub(crate) fn survey(disk: &dyn Disk) -> io::Result<Vec<BadFile>> {
     let mut bad_files = Vec::new();
     for name in disk.list()? {
-        if name.ends_with(".draft") || [STREAM, REFILLING, SET_ASIDE].iter().any(|start| name.starts_with(start)) {
+        if name.ends_with(".draft")
+            || [STREAM, REFILLING, SET_ASIDE, UNIDENTIFIED].iter().any(|start| name.starts_with(start))
+        {
             continue;
         }
         let named = |error: io::Error| io::Error::new(error.kind(), format!("{name}: {error}"));

@@ -197,6 +197,17 @@ impl Cluster {
         self.servers[server.0]
     }
 
+    /// Starts a server on a second machine of the same name, which all others dial from now on. The first runs on.
+    pub fn start_twin(&mut self, server: NodeId, disk: Image) -> NodeId {
+        let (catalog, settings) = (Catalog::first(self.network.clone(), self.layout.clone()), self.settings);
+        let boot = move |io: &mut dyn Io| LogServer::new(io, catalog.clone(), server, settings);
+        let twin = self.world.add_at(World::twin(server), "twin", boot);
+        self.servers[server.0] = twin;
+        self.servers.iter().chain([&self.client]).for_each(|&dialer| self.world.point(dialer, twin));
+        self.restart_on(twin, Some(disk));
+        twin
+    }
+
     /// Gives the latest layout to the client or to a server that is running. A server that restarts has its first again.
     pub fn tell_of_moves(&mut self, machine: NodeId) {
         let addresses = self.layout.addresses();

@@ -13,6 +13,7 @@ mod cuts;
 mod elections;
 mod files;
 mod floor;
+mod identity;
 mod moves;
 mod parking;
 mod random;

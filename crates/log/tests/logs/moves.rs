@@ -18,7 +18,7 @@ fn move_and_settle(cluster: &mut Cluster, server: NodeId) -> NodeId {
 }
 
 /// Cuts some machines off from the other servers, but not from the client.
-fn separate(cluster: &mut Cluster, side: &[NodeId], others: &[NodeId]) {
+pub fn separate(cluster: &mut Cluster, side: &[NodeId], others: &[NodeId]) {
     for (&one, &other) in side.iter().flat_map(|one| others.iter().map(move |other| (one, other))) {
         cluster.world.block(one, other);
         cluster.world.block(other, one);

@@ -328,7 +328,7 @@ fn a_query_that_is_deleted_or_has_failed_no_longer_holds_the_floor() {
 #[test]
 fn a_query_is_either_found_by_the_revision_that_removes_its_view_or_refused_after_it() {
     let mut cluster = Cluster::small();
-    let catalog = StoredCatalog { tag: CatalogTag { version: 1, checksum: 0 }, bytes: Default::default() };
+    let catalog = StoredCatalog { tag: CatalogTag { version: 1, checksum: 0 }, ..StoredCatalog::default() };
     let change =
         CatalogChange { catalog, revision: RevisionId(1), views: Vec::new(), spares_queries_of: Some(Vec::new()) };
     let commit = || Request::Change(Command::SetCatalog(change.clone()));

@@ -6,7 +6,10 @@
 use cutwater_topology::Publisher;
 use serde::{Deserialize, Serialize};
 
-use crate::log::{Reply, Request};
+use crate::{
+    ClusterId,
+    log::{Reply, Request},
+};
 
 /// From a client.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,4 +47,6 @@ pub enum Notice {
         /// The request's number.
         id: u64,
     },
+    /// The cluster that it belongs to. Only for a supervisor that has [named its own](crate::catalog).
+    Cluster(ClusterId),
 }

@@ -1,7 +1,7 @@
 //! What one node has to itself, and the [`Io`] that its role is handed.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -26,6 +26,8 @@ const STRAGGLERS: u32 = 8;
 
 /// A machine's id has its node's id in this many bits, and its incarnation above them.
 const NODE_BITS: u32 = 20;
+/// Set in the id of a second machine that has the name of the first.
+pub(super) const TWIN: usize = 1 << 60;
 
 pub(super) fn machine_id(node: NodeId, incarnation: Incarnation) -> NodeId {
     NodeId(node.0 | (incarnation.0 as usize) << NODE_BITS)
@@ -33,13 +35,15 @@ pub(super) fn machine_id(node: NodeId, incarnation: Incarnation) -> NodeId {
 
 /// The node that runs on a machine, and which incarnation.
 pub(super) fn identity(machine: NodeId) -> (NodeId, Incarnation) {
-    (NodeId(machine.0 % (1 << NODE_BITS)), Incarnation((machine.0 >> NODE_BITS) as u32))
+    (NodeId(machine.0 % (1 << NODE_BITS)), Incarnation(((machine.0 & !TWIN) >> NODE_BITS) as u32))
 }
 
 pub(super) struct Machine {
     pub(super) id: NodeId,
     /// What its process has been told. Any other node is taken to be in its first incarnation.
     pub(super) addresses: AddressBook,
+    /// The machines whose name leads this one to their twin.
+    pub(super) dials_twins: BTreeSet<NodeId>,
     pub(super) disk: Arc<SimulatedDisk>,
     pub(super) build: Build,
     /// By how many milliseconds its wall clock is wrong.
@@ -70,6 +74,7 @@ impl Machine {
         Machine {
             id,
             addresses: AddressBook::default(),
+            dials_twins: BTreeSet::new(),
             disk: Arc::new(disk),
             build: Build::default(),
             clock_error: 0,
@@ -158,6 +163,7 @@ impl Io for SimulatedIo<'_> {
 
     fn connect(&mut self, peer: NodeId, service: Service) -> Link {
         let peer = machine_id(peer, self.machine.addresses.incarnation(peer));
+        let peer = if self.machine.dials_twins.contains(&peer) { NodeId(peer.0 | TWIN) } else { peer };
         self.links.connect(self.scheduler, self.machine.id, peer, service)
     }
 

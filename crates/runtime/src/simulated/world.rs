@@ -12,7 +12,7 @@ use fastrand::Rng;
 use super::{
     disk::SimulatedDisk,
     links::{EndId, Links},
-    machine::{Machine, SOCKET_BYTES, SimulatedIo, identity, machine_id},
+    machine::{Machine, SOCKET_BYTES, SimulatedIo, TWIN, identity, machine_id},
     scheduler::{Action, Latencies, Scheduler},
 };
 use crate::{Event, Fatal, Incarnation, Instant, Io, NodeId, Role};
@@ -86,6 +86,17 @@ impl World {
     /// incarnation the two are equal. A process dials the incarnation that it was [told of](Io::set_address).
     pub fn machine(node: NodeId, incarnation: Incarnation) -> NodeId {
         machine_id(node, incarnation)
+    }
+
+    /// A second machine with the name of this one. Only those that are [pointed](World::point) at it dial it.
+    pub fn twin(machine: NodeId) -> NodeId {
+        NodeId(machine.0 | TWIN)
+    }
+
+    /// Has a name lead one machine to this one from now on, be that the first of the name or its twin. Open links stay.
+    pub fn point(&mut self, dialer: NodeId, machine: NodeId) {
+        let (twins, name) = (&mut self.nodes[dialer.0].machine.dials_twins, NodeId(machine.0 & !TWIN));
+        _ = if machine == name { twins.remove(&name) } else { twins.insert(name) };
     }
 
     /// The node of which a machine has some incarnation.

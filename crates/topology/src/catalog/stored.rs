@@ -54,6 +54,16 @@ impl Catalog {
         Arc::make_mut(&mut next.layout).restore_moves(moved, &self.layout).ok()?.then(|| next.compress())
     }
 
+    /// The [digest](Catalog::cluster) in a stored form, which is read without compiling anything.
+    pub fn digest_in(bytes: &[u8]) -> Option<[u8; 32]> {
+        #[derive(Deserialize)]
+        struct DigestOnly {
+            cluster: [u8; 32],
+        }
+        let json = lz4_flex::block::decompress_size_prepended(bytes).ok()?;
+        serde_json::from_slice(&json).ok().map(|DigestOnly { cluster }| cluster)
+    }
+
     /// Reads the stored form. It compiles only the revisions that a `known` catalog lacks, and takes over its limits.
     pub fn decode(bytes: &[u8], known: Option<&Catalog>) -> Result<Catalog, Fatal> {
         let mut stored = Catalog::decompress(bytes)?;

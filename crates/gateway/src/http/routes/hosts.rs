@@ -2,8 +2,8 @@
 //!
 //! So a change goes on whatever becomes of its client or its gateway, and each request can be sent again.
 
-use std::sync::Arc;
 use std::{cmp::Reverse, collections::BTreeMap};
+use std::{sync::Arc, time::Duration};
 
 use axum::{Json, body::Body, extract::State, http::StatusCode};
 use base64::{Engine, prelude::BASE64_STANDARD};
@@ -11,6 +11,7 @@ use cutwater_api::{ErrorCode, Join, Membership, Shards, status};
 use cutwater_protocol::{catalog::CatalogChange, log, report::HostState};
 use cutwater_topology::{Catalog, Host, HostChange, HostError, Layout, Member};
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
 
 use super::revisions::{ATTEMPTS, keeps_changing, latest_catalog};
 use crate::{
@@ -23,6 +24,8 @@ use crate::{
 };
 
 const BODY_BYTES: usize = 4 << 10;
+/// For how long a host that has nodes waits for a log. That may be waiting for this very host.
+const LOG_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Have a host join
 ///
@@ -47,7 +50,12 @@ pub(super) async fn join(
         let port = port.unwrap_or(layout.hosts[layout.host_index(&host.name).unwrap_or(0)].port);
         HostChange::Join(Member { host: host.clone(), port, is_draining: false })
     };
-    membership(&app, &operator, change(&app, &operator, joining).await?).await
+    // A host that takes the place of one with nodes needs nothing recorded, but that a drain is off.
+    let own = app.catalog();
+    let has_its_place =
+        own.layout.nodes_on(&host.name).next().is_some() && own.change_hosts(&joining(&own.layout)).is_ok();
+    let catalog = unless_stopped(change(&app, &operator, joining), has_its_place.then_some(own)).await?;
+    membership(&app, &operator, catalog).await
 }
 
 /// Read what a host needs to run its nodes
@@ -63,7 +71,8 @@ pub(super) async fn read_membership(
     operator: Operator,
     PathParameter(name): PathParameter<String>,
 ) -> Result<Json<Membership>, HttpError> {
-    let catalog = latest_catalog(&app).await?;
+    let own = Some(app.catalog()).filter(|own| own.layout.host_index(&name).is_some());
+    let catalog = unless_stopped(latest_catalog(&app), own).await?;
     catalog.layout.host_index(&name).ok_or_else(|| refusal(HostError::Unknown(name)))?;
     membership(&app, &operator, catalog).await
 }
@@ -157,12 +166,26 @@ async fn change(
     Err(keeps_changing())
 }
 
+/// The catalog that the registry gives; or, if that does not answer soon, this gateway's `own`, provided that it will do.
+async fn unless_stopped(
+    latest: impl Future<Output = Result<Arc<Catalog>, Refusal>>,
+    own: Option<Arc<Catalog>>,
+) -> Result<Arc<Catalog>, Refusal> {
+    let Some(own) = own else { return latest.await };
+    match timeout(LOG_TIMEOUT, latest).await {
+        Ok(Err(refusal)) if refusal.code != ErrorCode::Unavailable => Err(refusal),
+        Ok(Ok(latest)) => Ok(latest),
+        _ => Ok(own),
+    }
+}
+
 async fn membership(
     app: &AppState,
     Operator(account): &Operator,
     catalog: Arc<Catalog>,
 ) -> Result<Json<Membership>, HttpError> {
-    let retention_ms = super::status::fetch(app).await?.retention.as_millis() as u64;
+    let status = timeout(LOG_TIMEOUT, super::status::fetch(app)).await.ok().and_then(Result::ok);
+    let retention_ms = status.map_or(app.retention, |status| status.retention).as_millis() as u64;
     let catalog = account.run_blocking(move || BASE64_STANDARD.encode(catalog.encode())).await;
     Ok(Json(Membership { catalog, retention_ms, tls: app.redirector.tls }))
 }

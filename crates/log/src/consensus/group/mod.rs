@@ -257,14 +257,19 @@ impl Group {
         Ok(())
     }
 
-    /// A server has moved. This is rule 3 of the [fence](super::fence).
-    pub(crate) fn on_moved(&mut self, node: NodeId) {
+    /// Another process has a server's seat, so its answer is void, as after a move.
+    pub(crate) fn on_shut_out(&mut self, node: NodeId) {
         if let Some((recovery, peer)) = self.recovery.as_mut().zip(self.members.id(node)) {
             recovery.forget_answer(peer);
         }
         if self.leaver() == self.members.id(node) {
             self.handover = None;
         }
+    }
+
+    /// A server has moved. This is rule 3 of the [fence](super::fence).
+    pub(crate) fn on_moved(&mut self, node: NodeId) {
+        self.on_shut_out(node);
     }
 
     /// Handles a message from another replica.

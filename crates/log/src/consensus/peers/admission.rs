@@ -1,0 +1,249 @@
+//! Which links are admitted: only those to a process that is [of this cluster](crate::consensus::identity), and that
+//! [has its seat](crate::consensus::tenure).
+//!
+//! A hello is followed, in its frame, by its sender's [`Standing`], and that is sent again whenever it changes, ahead of all that
+//! depends on it. Until the two standings fit, the link is *pending*, and carries nothing else. A pending link does not disturb
+//! the one that is admitted. Both ends judge by the same two standings, so whatever one sends, the other reads.
+//!
+//! A build before format 7 reads no further than the hello, and sends no standing. It is admitted until the cluster is founded.
+
+use std::time::Duration;
+
+use cutwater_protocol::ClusterId;
+use cutwater_runtime::{Address, AddressBook, Fatal, Instant, Io, Link, NodeId};
+use serde::{Deserialize, Serialize};
+
+use super::{Envelope, Peer, Peers};
+use crate::consensus::{
+    identity::{Heard, Identity},
+    tenure::{Tenure, Tenures, retire},
+};
+
+/// A process keeps others from its seat until it has been silent for this long.
+const SEAT_HELD: Duration = Duration::from_secs(2);
+/// A process that a mate turns away at this many ticks in a row has a rival, and not a predecessor that has just died.
+const TICKS_TURNED_AWAY: u32 = 100;
+/// What keeps a server waiting is logged once in this many ticks.
+const TICKS_BETWEEN_WARNINGS: u32 = 100;
+
+/// What a server says of itself to one peer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    identity: Identity,
+    /// That of its process, once it has one.
+    tenure: Option<Tenure>,
+    /// Those that it knows of its mates.
+    known: Tenures,
+    /// For a server that cannot be admitted before it has found those that have moved.
+    moved: AddressBook,
+    /// Whether it hears another process in the peer's seat.
+    has_other: bool,
+}
+
+/// A link on which the peer has said hello.
+pub(super) struct Greeted {
+    pub(super) link: Link,
+    pub(super) address: Address,
+    /// The peer's latest, unless it runs a build before format 7.
+    pub(super) standing: Option<Standing>,
+    /// The latest that the peer was sent.
+    pub(super) told: Option<Standing>,
+    /// How many standings in a row have said that another process has this one's seat.
+    pub(super) turned_away: u32,
+}
+
+impl Greeted {
+    pub(super) fn on_standing(&mut self, standing: Standing) {
+        self.turned_away = if standing.has_other { self.turned_away + 1 } else { 0 };
+        self.standing = Some(standing);
+    }
+
+    fn identity(&self) -> Option<&Identity> {
+        self.standing.as_ref().map(|standing| &standing.identity)
+    }
+
+    fn is_with(&self, own: &Identity) -> bool {
+        self.identity().map_or(own.cluster.is_none(), |theirs| own.is_with(theirs))
+    }
+}
+
+impl Peer {
+    fn holds_its_seat(&self, now: Instant) -> bool {
+        self.admitted.is_some() && now - self.heard < SEAT_HELD
+    }
+
+    /// The link that speaks for it.
+    fn greeted(&self) -> Option<&Greeted> {
+        self.admitted.as_ref().or(self.pending.as_ref())
+    }
+}
+
+impl Peers {
+    /// The cluster that this server belongs to, once it knows.
+    pub(crate) fn cluster(&self) -> Option<ClusterId> {
+        self.identity.cluster
+    }
+
+    /// Whether most of the cut log's servers have been found to be of this one's cluster. Until then its logs may be another's.
+    pub(crate) fn is_confirmed(&self) -> bool {
+        self.is_confirmed
+    }
+
+    /// Lets one [`TICK`](crate::consensus::TICK) pass.
+    pub(crate) fn tick(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
+        self.ticks = (self.ticks + 1) % TICKS_BETWEEN_WARNINGS;
+        for pending in self.peers.values_mut().filter_map(|peer| peer.pending.as_mut()) {
+            pending.told.take_if(|told| told.has_other);
+            if self.ticks == 0 {
+                warn_of(pending, &self.identity);
+            }
+        }
+        let is_settled = self.peers.values().all(|peer| peer.pending.is_none());
+        if is_settled && (self.identity.cluster.is_some() || !self.has_format_7) { Ok(()) } else { self.review(io) }
+    }
+
+    /// Acts on all standings, and tells the peers what has come of it.
+    pub(super) fn review(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
+        self.settle_identity(io)?;
+        self.learn_from_standings(io)?;
+        self.settle_tenure(io)?;
+        for node in Vec::from_iter(self.peers.keys().copied()) {
+            self.admit(io, node);
+            self.tell(io, node);
+        }
+        Ok(())
+    }
+
+    /// This server's, but for what it says of a peer's seat.
+    fn standing(&self) -> Standing {
+        let (identity, known, moved) = (self.identity.clone(), self.tenures.clone(), self.fence.moved().clone());
+        Standing { identity, tenure: self.tenure, known, moved, has_other: false }
+    }
+
+    /// Says hello on a link that this server has dialed. That may be read after its death, and so must claim no seat.
+    pub(super) fn say_hello(&self, io: &mut dyn Io, link: Link) {
+        io.send(link, &(&self.own_address, Standing { tenure: None, ..self.standing() }));
+    }
+
+    /// Answers the hello on a link that a peer has dialed.
+    pub(super) fn answer_hello(&self, io: &mut dyn Io, link: Link) {
+        let has_other = self.peers[&link.peer].holds_its_seat(io.now());
+        io.send(link, &(&self.own_address, Standing { has_other, ..self.standing() }));
+    }
+
+    fn settle_identity(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
+        let of = |is_wanted: fn(&Peer) -> bool| {
+            Vec::from_iter(self.peers.values().filter(|peer| is_wanted(peer)).map(|peer| peer.greeted()?.identity()))
+        };
+        let heard = Heard { cut_servers: of(|it| it.holds_cuts), mates: of(|it| it.is_mate), all: of(|_| true) };
+        if self.is_founder && self.has_format_7 {
+            self.identity.found(&*io.disk(), &heard)?;
+        }
+        self.identity.settle(&*io.disk(), &heard, self.is_trusted)?;
+        let cut_servers = self.peers.values().filter(|peer| peer.holds_cuts);
+        let against = cut_servers.filter(|peer| !peer.greeted().is_some_and(|it| it.is_with(&self.identity)));
+        self.is_confirmed |= against.count() < 2;
+        Ok(())
+    }
+
+    /// Takes what servers of this cluster know of seats. What others know serves only to find the peers, while this process lives.
+    fn learn_from_standings(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
+        let mates = Vec::from_iter(self.peers.iter().filter(|(_, peer)| peer.is_mate).map(|(&node, _)| node));
+        let (mut addresses, mut succeeded) = (AddressBook::default(), Vec::new());
+        for (&node, peer) in &self.peers {
+            for greeted in peer.admitted.iter().chain(&peer.pending) {
+                let is_with = greeted.is_with(&self.identity);
+                if is_with {
+                    addresses.learn(node, &greeted.address);
+                }
+                let Some(standing) = &greeted.standing else { continue };
+                if is_with || self.identity.cluster.is_none() {
+                    standing.moved.iter().for_each(|(node, address)| io.set_address(node, address));
+                }
+                let said = |seat| if seat == node { standing.tenure } else { standing.known.of(seat) };
+                succeeded.extend(mates.iter().filter(|&&seat| is_with && self.tenures.learn(seat, said(seat))));
+            }
+        }
+        if !succeeded.is_empty() {
+            self.tenures.save(&*io.disk())?;
+        }
+        for node in succeeded {
+            self.peers.get_mut(&node).expect("a mate").shut_out(io);
+            self.newly_shut_out.push(node);
+        }
+        Ok(self.learn(io, &addresses)?)
+    }
+
+    /// Takes a tenure once the mates let it, and stops when another process has a later one.
+    fn settle_tenure(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
+        let mates = || self.peers.values().filter(|peer| peer.is_mate);
+        let heard = Vec::from_iter(mates().filter_map(Peer::greeted).filter(|it| it.is_with(&self.identity)));
+        let standings = || heard.iter().filter_map(|greeted| greeted.standing.as_ref());
+        let latest = standings().filter_map(|standing| standing.known.of(self.me)).max();
+        if self.tenure.is_some() {
+            // One that has moved is for its supervisor to stop.
+            let is_succeeded = latest > self.tenure && latest.is_some_and(|it| it.incarnation == io.incarnation());
+            return if is_succeeded { Err(Fatal::Succeeded) } else { Ok(()) };
+        }
+        if self.has_entries && heard.iter().any(|greeted| greeted.turned_away >= TICKS_TURNED_AWAY) {
+            return Err(retire(io));
+        }
+        let needed = if self.is_trusted { 1 } else { mates().count() };
+        let awaits_founding = self.identity.is_blank && self.has_format_7;
+        if heard.len() >= needed && !awaits_founding && !standings().any(|standing| standing.has_other) {
+            self.tenure = Tenure::after(io, latest);
+            self.identity.is_blank = false;
+        }
+        Ok(())
+    }
+
+    /// Closes a peer's link if that is no longer fit, and admits its pending one if that has become so.
+    fn admit(&mut self, io: &mut dyn Io, node: NodeId) {
+        let Peers { peers, identity, tenure, tenures, .. } = self;
+        let peer = peers.get_mut(&node).expect("a peer");
+        if peer.admitted.as_ref().is_some_and(|admitted| !admitted.is_with(identity)) {
+            peer.shut_out(io);
+            self.newly_shut_out.push(node);
+        }
+        let has_seat =
+            |standing: &Standing| tenure.and(standing.tenure).is_some() && standing.tenure >= tenures.of(node);
+        let is_fit = |it: &mut Greeted| it.is_with(identity) && it.standing.as_ref().is_none_or(has_seat);
+        let Some(greeted) = peer.pending.take_if(is_fit) else { return };
+        peer.shut_out(io);
+        (peer.admitted, peer.heard) = (Some(greeted), io.now());
+        peer.frames.clear();
+        peer.send(&Envelope::Moved(self.fence.moved().clone()));
+        identity.is_blank = false;
+        self.newly_admitted.push(node);
+    }
+
+    /// Sends a peer this server's standing, if that has changed. It overtakes what is queued.
+    fn tell(&mut self, io: &mut dyn Io, node: NodeId) {
+        let own = self.standing();
+        let peer = self.peers.get_mut(&node).expect("a peer");
+        let is_held = peer.holds_its_seat(io.now());
+        for (greeted, has_other) in [(&mut peer.admitted, false), (&mut peer.pending, is_held)] {
+            let standing = Standing { has_other, ..own.clone() };
+            if let Some(greeted) = greeted.as_mut().filter(|it| it.standing.is_some())
+                && greeted.told.replace(standing.clone()).as_ref() != Some(&standing)
+            {
+                io.send(greeted.link, &Envelope::Standing(standing));
+            }
+        }
+    }
+}
+
+/// Tells the operator why a link stays pending, if that is for the operator to end.
+fn warn_of(pending: &Greeted, own: &Identity) {
+    let Greeted { address: Address { host, port, .. }, turned_away, .. } = pending;
+    if *turned_away >= TICKS_TURNED_AWAY {
+        tracing::warn!(
+            "another machine runs this log server under this host's name: this one waits until that is stopped"
+        );
+    } else if let Some(theirs) = pending.identity().filter(|it| !(own.is_with(it) || own.is_blank || it.is_blank)) {
+        tracing::warn!(
+            "this log server has {own}, and that at {host}:{port} has {theirs}, so they do not work together. Start the host \
+             that is wrong on its own folder or, if both other replicas of its logs are right, on an empty one"
+        );
+    }
+}

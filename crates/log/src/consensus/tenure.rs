@@ -1,0 +1,98 @@
+//! Which process has a log server's seat, when two machines answer to one name.
+//!
+//! A host is replaced under its name without any change of the layout, even while the registry is stopped. The old machine may
+//! run on or return, and the new one may have a copy of its folder, so neither an incarnation nor a folder's id tells them
+//! apart. Instead every process takes a *tenure* as it starts, above all that its mates know of. Three rules then hold:
+//!
+//! 1. A server writes a mate's later tenure to its disk, and drops its link to the earlier, before it acts on the news.
+//! 2. Servers tell one another all the tenures that they know, ahead of any request for recovery and any answer.
+//! 3. A recovering replica forgets the answer of a process whose tenure is over.
+//!
+//! These are the crash vectors of Michael et al. ("Recovering Shared Objects Without Stable Storage", 2017). A server can forget a
+//! tenure only by restarting, and so by taking a new one itself. Its earlier answer is then void, so the [fence](super::fence)'s
+//! witness is not needed here.
+//!
+//! That alone is safe, but two machines would take the seat from each other for ever. So a process takes no tenure while a mate
+//! still hears the one that has it. If that lasts, its folder is marked as replaced, and no server starts on it again.
+
+use std::{collections::BTreeMap, io, time::SystemTime};
+
+use cutwater_runtime::{Disk, Fatal, Incarnation, Io, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::storage::small_file;
+
+const FILE: &str = "tenures";
+
+/// One process's hold on a seat. Of two, the greater has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Tenure {
+    pub(super) incarnation: Incarnation,
+    /// No less than the wall clock's milliseconds. As a rule that puts a process above a predecessor which its mates have not heard
+    /// of, and so saves it a restart. Nothing else depends on the clock.
+    number: u64,
+    /// Decides between two that were taken at once.
+    nonce: u64,
+}
+
+impl Tenure {
+    /// A tenure for this process, unless the `latest` is that of a later incarnation.
+    pub(super) fn after(io: &mut dyn Io, latest: Option<Tenure>) -> Option<Tenure> {
+        let clock = io.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let number = latest.map_or(clock, |latest| clock.max(latest.number + 1));
+        Some(Tenure { incarnation: io.incarnation(), number, nonce: io.random() }).filter(|&new| Some(new) > latest)
+    }
+}
+
+/// The greatest tenure that is known of each of some seats.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tenures(BTreeMap<NodeId, Tenure>);
+
+impl Tenures {
+    /// Reads the disk. A file that is damaged counts as an old one.
+    pub(super) fn recover(disk: &dyn Disk) -> Tenures {
+        small_file::read(disk, FILE).ok().flatten().unwrap_or_default()
+    }
+
+    pub(super) fn of(&self, seat: NodeId) -> Option<Tenure> {
+        self.0.get(&seat).copied()
+    }
+
+    /// Takes a tenure, and returns whether it is news. That must be saved before anything is sent.
+    pub(super) fn learn(&mut self, seat: NodeId, tenure: Option<Tenure>) -> bool {
+        let news = tenure.filter(|_| tenure > self.of(seat));
+        news.map(|tenure| self.0.insert(seat, tenure)).is_some()
+    }
+
+    pub(super) fn save(&self, disk: &dyn Disk) -> io::Result<()> {
+        small_file::write(disk, FILE, self)
+    }
+}
+
+/// The mark is for one incarnation, as a later move may bring the server back to this folder.
+fn mark(io: &dyn Io) -> String {
+    format!("replaced-{}", io.incarnation().0)
+}
+
+/// Marks this folder as replaced, and gives the reason to stop.
+pub(super) fn retire(io: &dyn Io) -> Fatal {
+    let marked = io.disk().open(&mark(io)).and_then(|_| io.disk().sync_names());
+    marked.map_or_else(Fatal::from, |()| Fatal::Replaced { mark: mark(io) })
+}
+
+/// Fails if this folder is marked as replaced.
+pub(crate) fn check_not_retired(io: &dyn Io) -> Result<(), Fatal> {
+    let mark = mark(io);
+    if io.disk().list()?.contains(&mark) { Err(Fatal::Replaced { mark }) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_stored_form_stays_readable() {
+        let tenures: Tenures = cutwater_runtime::decode(b"\x01\x02\x03\x04\x05").unwrap();
+        assert_eq!(tenures.of(NodeId(2)), Some(Tenure { incarnation: Incarnation(3), number: 4, nonce: 5 }));
+    }
+}
