@@ -24,10 +24,14 @@ use crate::consensus::Members;
 
 /// The last round may take twice as long as the one before it, and so many ticks more.
 const SPARE_TICKS: usize = 5;
+/// What comes within so many ticks of the mark may have been sent before it, by a replica that has since stopped.
+const IN_FLIGHT_TICKS: usize = 2;
 
 /// A replica's part in the move of another.
 pub(super) struct Handover {
     leaver: u64,
+    /// Since the mark.
+    ticks: usize,
     /// Whether the other that stays has sent a Raft message since the mark.
     has_heard_stayer: bool,
     /// Whether it has taken over, or may have before it restarted.
@@ -54,6 +58,7 @@ impl Group {
             let is_trusted = self.recovery.as_ref().is_some_and(|recovery| recovery.is_trusting());
             self.handover = leaver.map(|leaver| Handover {
                 leaver,
+                ticks: 0,
                 has_heard_stayer: false,
                 is_irrevocable: was_marked_at_start && !is_trusted,
                 has_taken_over: false,
@@ -82,11 +87,12 @@ impl Group {
 
     pub(super) fn note_sender(&mut self, from: u64) {
         if let Some(handover) = &mut self.handover {
-            handover.has_heard_stayer |= from != handover.leaver;
+            handover.has_heard_stayer |= from != handover.leaver && handover.ticks >= IN_FLIGHT_TICKS;
         }
     }
 
     pub(super) fn tick_handover(&mut self) {
+        self.handover.iter_mut().for_each(|handover| handover.ticks += 1);
         let Some(handover) = self.handover.as_ref().filter(|it| !it.has_taken_over && it.has_heard_stayer) else {
             return;
         };
