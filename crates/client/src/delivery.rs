@@ -95,7 +95,7 @@ impl<'a> Delivery<'a> {
                 None => self.attempt_front(&rest[..self.most.min(rest.len())]),
             };
             let outcome = outcome.map_err(|error| match error {
-                Error::Unavailable { gateway, reason } => {
+                Error::Unavailable { gateway, reason } if self.trail.in_doubt > 0 => {
                     Error::Unavailable { gateway, reason: format!("{reason}; {}", self.how_to_find_out(rest[0])) }
                 }
                 other => other,
