@@ -131,3 +131,48 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 ## The code
 
 - [The crates, and the names that cross them](crates-and-names.md), with a table of the old names
+
+## Bugs
+
+Each says how the bug showed, what caused it, how it was fixed and at what cost, and which test shows it.
+
+- [Bug 1: a quiet source used up the open files](bug-1-quiet-sources-use-up-open-files.md)
+- [Bug 2: a failed writeback lost acknowledged writes at the next reboot](bug-2-failed-writeback-loses-writes.md)
+- [Bug 3: a file that could not be read stopped every start](bug-3-unreadable-file-stops-every-start.md)
+- [Bug 4: a backup saved as `DIR/backup` erased the logs](bug-4-backup-in-the-data-folder-erases-the-logs.md)
+- [Bug 5: the name of a new data folder was not durable](bug-5-new-data-folder-is-not-durable.md)
+- [Bug 6: a drain turned one lost disk into lost writes](bug-6-drain-and-one-lost-disk.md)
+- [Bug 9: `up` took another host's folder](bug-9-swapped-folders.md)
+- [Bug 11: The log servers' folders alone lost writes](bug-11-log-folders-alone.md)
+- [Bug 12: Deleting a damaged catalog stopped the cluster for good](bug-12-lost-catalog.md)
+- [Bug 13: Logs from before a source was added never started again](bug-13-logs-from-before-a-source.md)
+- [Bug 16: a late `DELETE` or `PUT` undid a later request](bug-16-late-request-undoes-a-later-one.md)
+- [Bug 17: a relation with the name of a test was never read](bug-17-relation-named-as-a-test.md)
+- [Bug 18: `show` read a removed source in place of a program](bug-18-show-reads-a-removed-source.md)
+- [Bug 19: a preview missed a query that `apply` then ended](bug-19-preview-misses-a-query-that-breaks.md)
+- [Bug 20: a feed that ran through a restore skipped all that the restore undid](bug-20-feed-through-a-restore.md)
+- [Bug 21: after a revision, a feed wrote rows into another relation](bug-21-rows-in-another-relation.md)
+- [Bug 22: after a table was swapped, cuts held half of each transaction](bug-22-half-a-transaction-after-a-swap.md)
+- [Bug 23: changes were lost while a table was out of the publication](bug-23-out-of-the-publication.md)
+- [Bug 24: a rewrite, a renamed label and a spell as `UNLOGGED` were missed](bug-24-rewrites-and-labels.md)
+- [Bug 25: going on without a table showed the half transaction that was held](bug-25-half-a-transaction-without-a-table.md)
+- [Bug 26: a Postgres that was put back was taken for the same history](bug-26-postgres-put-back.md)
+- [Bug 27: two text keys became one in a number column](bug-27-two-keys-become-one.md)
+- [Bug 30: the clients guessed a retry from equal content](bug-30-clients-guess-a-retry.md)
+- [Bug 31: the refusal of a retry was taken for the outcome](bug-31-refusal-of-a-retry-is-taken-for-the-outcome.md)
+- [Bug 32: `close` dropped what was sent during an outage](bug-32-close-drops-what-was-sent.md)
+- [Bug 33: `write` exited with 0 when its output was closed](bug-33-write-exits-with-0-when-its-output-is-closed.md)
+- [Bug 34: an unclosed quote swallowed the rest of a CSV file](bug-34-unclosed-quote-swallows-a-csv-file.md)
+- [Bug 35: a file was read again after it was checked](bug-35-file-is-read-again-after-it-was-checked.md)
+- [Bug 36: two `--replace`s mixed their files](bug-36-two-replacements-mix-their-files.md)
+- [Bug 37: `write` dropped what was named twice](bug-37-names-given-twice-are-dropped.md)
+- [Bug 38: `watch("a,b")` gave empty events](bug-38-watch-of-names-with-a-comma.md)
+- [Bug 39: a database user could run code as the feed's user](bug-39-database-user-becomes-the-feed.md)
+- [Bug 40: lasting errors of Postgres were retried for ever](bug-40-lasting-errors-of-postgres.md)
+- [Bug 41: a standby feed stopped `VACUUM` and `CREATE INDEX CONCURRENTLY`](bug-41-standby-stops-vacuum.md)
+- [Bug 42: an idle client never found gateways that had moved](bug-42-idle-client-never-finds-moved-gateways.md)
+- [Bug 49: while the floor was held, every cut stayed in memory](bug-49-every-cut-in-memory.md)
+- [Bug 50: frequent restarts kept the floor from rising](bug-50-restarts-keep-the-floor-down.md)
+- [Bug 60: starts that failed filled the disk for good](bug-60-failed-starts-fill-the-disk.md)
+- [Bug 97: `drain`, run again, returned before the log server had any data](bug-97-drain-run-again-returns-early.md)
+- [Bug 101: a drain could leave two replicas of a log in one zone](bug-101-two-replicas-in-one-zone.md)
