@@ -34,6 +34,8 @@ mod restarts;
 mod restore;
 mod revisions;
 mod scenario;
+#[cfg(test)]
+mod stalls;
 mod subscriber;
 mod supervisors;
 mod transport;

@@ -68,6 +68,8 @@ pub struct ProgramNode {
     cut: Option<Cut>,
     /// The last cut that the inlet has released with any rows.
     last_change: Cut,
+    /// Whether it has released rows of the next cut already. They may be all that the cut has.
+    has_early_rows: bool,
     /// Whether the inlet has released a cut that the evaluator was not given, as it is within a gap.
     has_skipped: bool,
 }
@@ -133,6 +135,7 @@ impl ProgramNode {
             result: Vec::new(),
             cut: None,
             last_change: Cut(0),
+            has_early_rows: false,
             has_skipped: false,
             setup,
         })
@@ -209,10 +212,14 @@ impl ProgramNode {
             return None;
         }
         let arrival = self.inlet.release_early(self.last_cut())?;
-        if let Arrival::Cut(Delta { cut, changes }) = &arrival
-            && !changes.is_empty()
-        {
-            self.last_change = *cut;
+        match &arrival {
+            Arrival::Rows(..) => self.has_early_rows = true,
+            Arrival::Withdrawn => self.has_early_rows = false,
+            Arrival::Cut(Delta { cut, changes }) => {
+                if std::mem::take(&mut self.has_early_rows) || !changes.is_empty() {
+                    self.last_change = *cut;
+                }
+            }
         }
         Some(arrival)
     }

@@ -129,7 +129,7 @@ impl ViewStream {
             && difference.revision == *revision
         {
             difference.at = *at;
-            return Ok(());
+            return reader.check(difference.from.iter());
         }
         self.drop_difference(io);
         let Some((revision, from, at)) = next else { return Ok(()) };
