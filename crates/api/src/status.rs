@@ -237,7 +237,7 @@ pub struct Program {
     pub pace: Pace,
 }
 
-/// Where a program has outgrown its `memory`.
+/// Where a program has outgrown its `memory`, or its limit of work.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ProgramFailure {
     /// The first cut that it could not evaluate.
@@ -245,9 +245,12 @@ pub struct ProgramFailure {
     /// When that was recorded.
     #[schema(format = DateTime)]
     pub time: String,
-    /// Its largest relation at that cut.
+    /// Whether that cut took too much work, and not too much memory.
+    #[serde(default)]
+    pub out_of_work: bool,
+    /// Its largest relation at that cut, or that on which it was working.
     pub relation: String,
-    /// How much of the memory that relation had taken, in bytes.
+    /// How much of the memory that relation had taken, in bytes. It is 0 if the program ran out of work.
     pub relation_bytes: u64,
     /// Its `memory` in bytes, or less if the system limits its process to less.
     pub memory: u64,

@@ -12,7 +12,7 @@ use std::ops::{Add, Sub};
 
 use cutwater_datalog::value::MAX_CAT_BYTES;
 
-use crate::tenant::views::MAX_INDEXES;
+use crate::{WorkLimit, tenant::views::MAX_INDEXES};
 
 /// How many bytes of text are copied, compared or hashed for a unit of work.
 pub(crate) const BYTES_PER_WORK: usize = 32;
@@ -23,6 +23,8 @@ pub(crate) const SEEK_WORK: usize = 12;
 /// The work of entering a row in an index, beyond as many as an ordinary table may have.
 const INDEX_WORK: usize = 4;
 const COUNTED_INDEXES: usize = 8;
+/// The work between two questions to a [`Watchdog`].
+const CHECKPOINT_WORK: i64 = 1 << 14;
 /// The longest row of an answer, which goes in one piece to a gateway, and perhaps to the registry. Any row that was
 /// written fits.
 pub(crate) const MAX_ROW_BYTES: usize = 128 << 20;
@@ -192,6 +194,18 @@ impl Sub for Size {
 pub(crate) struct Meter {
     pub work: i64,
     pub headroom: Size,
+    /// Once less work than this is left, the `watchdog` is asked.
+    checkpoint: i64,
+    watchdog: Option<Watchdog>,
+}
+
+/// Holds a task to a program's [`WorkLimit`], which may change while it runs.
+pub(crate) struct Watchdog {
+    pub limit: WorkLimit,
+    pub is_load: bool,
+    /// The work that the meter had left when the cut began, and its headroom if nothing were held.
+    pub work: i64,
+    pub memory: i64,
 }
 
 impl Meter {
@@ -199,7 +213,12 @@ impl Meter {
     pub const UNLIMITED: i64 = i64::MAX / 2;
 
     pub fn new(work: i64, headroom: Size) -> Meter {
-        Meter { work, headroom }
+        Meter { work, headroom, checkpoint: 0, watchdog: None }
+    }
+
+    /// The same meter, which also stops when the watchdog says so. It must not be [`weighted`](Meter::weighted).
+    pub fn watched_by(self, watchdog: Watchdog) -> Meter {
+        Meter { checkpoint: self.work, watchdog: Some(watchdog), ..self }
     }
 
     pub fn of_work(work: i64) -> Meter {
@@ -213,7 +232,19 @@ impl Meter {
     #[inline]
     pub fn spend(&mut self, work: usize) -> Metered {
         self.work -= work as i64;
-        if self.work < 0 { Err(Limit::Work) } else { Ok(()) }
+        if self.work < self.checkpoint { self.check() } else { Ok(()) }
+    }
+
+    #[cold]
+    fn check(&mut self) -> Metered {
+        let allows = |Watchdog { limit, is_load, work, memory }: &Watchdog| {
+            limit.allows((work - self.work) as u64, (memory - self.headroom.bytes).max(0) as u64, *is_load)
+        };
+        if self.work < 0 || !self.watchdog.as_ref().is_some_and(allows) {
+            return Err(Limit::Work);
+        }
+        self.checkpoint = (self.work - CHECKPOINT_WORK).max(0);
+        Ok(())
     }
 
     /// Charges for rows that are inserted in or deleted from a table with this many indexes.

@@ -8,7 +8,7 @@
 //! - `table` stores counted rows with their indexes, `symbols` interns their texts, and `parallel` divides large tasks.
 //! - `planner` compiles a plan to bytecode: it rewrites rules, orders their joins, and picks indexes.
 //! - `eval` runs that: counting, semi-naive evaluation, DRed, aggregates and subsumption.
-//! - `program` evaluates a program's inputs. `tenant` evaluates queries over views, within a `budget`.
+//! - `program` evaluates a program's inputs, within a limit of `work`. `tenant` evaluates queries over views, within a `budget`.
 //!
 //! A program that has several [`Worker`]s runs the same plans on differential dataflow.
 
@@ -21,6 +21,7 @@ mod program;
 pub mod symbols;
 mod table;
 mod tenant;
+mod work;
 
 use cutwater_datalog::{
     plan::{RelationId, declared_name},
@@ -37,6 +38,7 @@ pub use crate::{
     program::{DeltaRules, ranked::evaluate_ranked},
     table::codec::PIECE_BYTES,
     tenant::{Outcome, Tenant, cache::Interest, public::PublicView},
+    work::{Patience, WorkLimit},
 };
 
 /// Changes to some relations, which take effect together. A relation may be listed any number of times.
@@ -51,16 +53,25 @@ pub enum Part {
     End,
 }
 
-/// What took most of the memory of an evaluator that has outgrown it.
+/// What took most of the memory of an evaluator that has outgrown it, or what it was busy with when it had worked too much.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exhausted {
-    /// The name of its largest relation.
+    /// The name of that relation.
     pub relation: String,
-    /// What that relation took, with its indexes.
+    /// What it took, with its indexes. Workers of every build exchange this type, so the greatest number stands for work.
     pub bytes: u64,
 }
 
 impl Exhausted {
+    /// Whether it has met its [`WorkLimit`], and not the end of its memory.
+    pub fn is_of_work(&self) -> bool {
+        self.bytes == u64::MAX
+    }
+
+    fn of_work(relation: &str) -> Exhausted {
+        Exhausted { relation: declared_name(relation).to_owned(), bytes: u64::MAX }
+    }
+
     /// A relation that planning has added goes by the name of the one that it serves.
     fn largest_of<'a>(relations: impl Iterator<Item = (&'a str, usize)>) -> Exhausted {
         let (name, bytes) = relations.max_by_key(|&(_, bytes)| bytes).unwrap_or_default();
@@ -86,7 +97,7 @@ pub trait Evaluator {
     /// it is exhausted.
     fn pull(&mut self) -> Option<Part>;
 
-    /// Set once it has outgrown its memory. The result that was being pulled then never ends.
+    /// Set once it has outgrown its memory, or its limit of work. The result that was being pulled then never ends.
     fn exhausted(&self) -> Option<Exhausted> {
         None
     }

@@ -13,6 +13,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use cutwater_engine::Patience;
 use cutwater_log_client::{Client, Reporter};
 use cutwater_protocol::{
     Cut,
@@ -58,8 +59,9 @@ struct Entry {
     /// It has the nodes of that cut's revision, which a later one may lack.
     layout: Arc<Layout>,
     stage: Stage,
-    /// Whether its gateway has hung up. A job cannot be stopped, so it keeps its place until it ends.
+    /// Whether its gateway has hung up. Its job is then told to stop, and keeps its place until it has.
     is_cancelled: bool,
+    patience: Patience,
 }
 
 enum Stage {
@@ -116,16 +118,22 @@ impl Examiner {
             return Err(Failure::Unavailable("the examiner does not have the revision of that cut".to_owned()));
         };
         self.next_turn += 1;
-        let task = Task::new(self.catalog.clone(), revision.network.clone(), examination);
+        let patience = Patience::new(Patience::LOAD);
+        let task = Task::new(self.catalog.clone(), revision.network.clone(), examination, patience.clone());
         let stage = Stage::Queued { turn: self.next_turn, task };
-        self.examinations
-            .insert(link, Entry { asker, at, layout: self.catalog.layout.clone(), stage, is_cancelled: false });
+        self.examinations.insert(
+            link,
+            Entry { asker, at, layout: self.catalog.layout.clone(), stage, is_cancelled: false, patience },
+        );
         Ok(())
     }
 
     fn cancel(&mut self, io: &mut dyn Io, link: Link) {
         match self.examinations.get_mut(&link) {
-            Some(Entry { stage: Stage::Computing(_), is_cancelled, .. }) => *is_cancelled = true,
+            Some(Entry { stage: Stage::Computing(_), is_cancelled, patience, .. }) => {
+                *is_cancelled = true;
+                patience.end();
+            }
             Some(_) => {
                 if let Some(Stage::Waiting(_, wait)) = self.remove(link) {
                     wait.close(io);

@@ -95,7 +95,8 @@ impl<'n> Scope<'n> {
             inputs.push((id, union(from.iter().map(|(_, rows)| rows))));
             origins.insert(name.clone(), from);
         }
-        let mut tables = evaluate_ranked(&plan, &inputs, self.budget).map_err(|limit| self.failure(limit))?;
+        let mut tables = evaluate_ranked(&plan, &inputs, self.budget, cluster.patience.clone())
+            .map_err(|limit| self.failure(limit))?;
         tracing::debug!(bytes = tables.values().map(|table| table.rows.size()).sum::<usize>(), "evaluated");
         tables.extend(inputs.into_iter().map(|(id, rows)| (id, RankedRows { rows, ranks: Vec::new() })));
         Ok(Evaluated { plan, tables, origins })

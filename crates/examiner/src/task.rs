@@ -12,6 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use cutwater_api::CutInfo;
+use cutwater_engine::Patience;
 use cutwater_protocol::{
     examine::{Examination, ExaminedCut, Failure, Question},
     log,
@@ -57,9 +58,14 @@ struct Exchange {
 
 impl Task {
     /// `network` is that of the cut's revision.
-    pub fn new(catalog: Arc<Catalog>, network: Arc<Network>, Examination { asker, question, at }: Examination) -> Task {
+    pub fn new(
+        catalog: Arc<Catalog>,
+        network: Arc<Network>,
+        Examination { asker, question, at }: Examination,
+        patience: Patience,
+    ) -> Task {
         let exchange = Arc::<Mutex<Exchange>>::default();
-        let cluster = Cluster { network, at, exchange: exchange.clone() };
+        let cluster = Cluster { network, at, patience, exchange: exchange.clone() };
         let future = async move {
             match question {
                 Question::Why(question) => why(&cluster, question, asker == Shard::OPERATOR).await,
@@ -98,6 +104,8 @@ pub(crate) struct Wanted<'t> {
 pub(crate) struct Cluster {
     pub network: Arc<Network>,
     pub at: ExaminedCut,
+    /// It ends once nobody waits for the answer, and any evaluation with it.
+    pub patience: Patience,
     exchange: Arc<Mutex<Exchange>>,
 }
 

@@ -97,7 +97,7 @@ function summary({ nodes: all, overloaded }, parts) {
   const unhealthy = nodes.filter(({ state }) => state === "stalled");
   if (overloaded) return ["stalled", "Writes are being refused, as they come faster than the programs can follow"];
   const failed = parts.filter(({ failure }) => failure);
-  if (failed.length > 1) return ["stalled", `${failed.length} programs have outgrown their memory: ${names(failed)}`];
+  if (failed.length > 1) return ["stalled", `${failed.length} programs have failed: ${names(failed)}`];
   if (failed.length) return ["stalled", `The program ${names(failed)} ${describeFailure(failed[0].failure)}`];
   if (late.length) {
     const blockers = listed([...new Set(late.flatMap((view) => view.held_back_by))], MAX_NAMES);
@@ -108,7 +108,8 @@ function summary({ nodes: all, overloaded }, parts) {
   return ["healthy", `All ${nodes.length} nodes keep up`];
 }
 
-function describeFailure({ cut, relation }) {
+function describeFailure({ cut, relation, out_of_work }) {
+  if (out_of_work) return `has taken too much work for cut ${cut}, in the rules of ${relation}`;
   return `has outgrown its memory at cut ${cut}. Its largest relation is ${relation}`;
 }
 

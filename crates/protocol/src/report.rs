@@ -20,7 +20,7 @@ pub struct Report {
     pub progress: Option<Progress>,
     /// The input that it waits for, if it has done all that it was given. `None` says that its lag is its own.
     pub waiting_for: Option<Publisher>,
-    /// Where a program's copy has outgrown its memory, until a gap takes it beyond that cut.
+    /// Where a program's copy has failed, until a gap takes it beyond that cut.
     pub failure: Option<Failure>,
     /// A cut within its gap that a program's copy has been able to evaluate from scratch.
     pub evaluable: Option<(Epoch, Cut)>,
@@ -46,19 +46,29 @@ pub struct Report {
     pub counters: Vec<(String, u64)>,
 }
 
-/// A program has outgrown its memory.
+/// A program has outgrown its memory, or its limit of work.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Failure {
     /// The epoch of its cut.
     pub epoch: Epoch,
     /// The cut that it could not finish.
     pub cut: Cut,
-    /// The name of its largest relation.
+    /// The name of its largest relation, or of that on which it was working.
     pub relation: String,
-    /// How much memory that had taken.
+    /// How much memory that had taken, or [`Failure::WORK`].
     pub bytes: u64,
     /// Its program's `memory`, unless the process has a lower limit of its own.
     pub memory: u64,
+}
+
+impl Failure {
+    /// In place of its bytes, says that the cut took too much work. Every format has room for that.
+    pub const WORK: u64 = u64::MAX;
+
+    /// Whether the cut took too much work, and not too much memory.
+    pub fn is_of_work(&self) -> bool {
+        self.bytes == Failure::WORK
+    }
 }
 
 /// A source, as its leader has it.

@@ -23,7 +23,7 @@ use cutwater_topology::{Catalog, Layout, Limits, Network, Node, NodeKind, Placem
 
 use crate::{
     cut_recorder::CutRecorder,
-    failures::{Failures, short_memory},
+    failures::{self, Failures, short_memory},
     history::History,
     hosts,
     impostors::Impostors,
@@ -146,10 +146,12 @@ impl Cluster {
                 let catalog = catalog(io);
                 LogServer::new(io, catalog, me, settings)
             }),
-            NodeKind::Program { .. } => world.add_at(machine, name, move |io| {
+            NodeKind::Program { program, .. } => world.add_at(machine, name, move |io| {
                 let (catalog, draw) = (catalog(io), io.random());
                 let is_small = program_mode.get().unwrap_or(draw.is_multiple_of(3));
+                let may_run_away = catalog.program(program).is_some_and(|it| it.memory == failures::MEMORY);
                 let node = ProgramNode::new(io, catalog, me)?;
+                let node = if may_run_away { node.with_work_of(failures::WORK) } else { node };
                 let node = if is_short_of_memory.get() { node.with_at_most(short_memory(draw)) } else { node };
                 Ok(if is_small { node.with_steps_of(SMALL_STEP_BYTES) } else { node })
             }),

@@ -1,4 +1,4 @@
-//! Programs that outgrow their memory, and the checker of promise 9.
+//! Programs that outgrow their memory or their work, and the checker of promise 9.
 //!
 //! In such a run some programs run away whenever they read one certain row, which the writers insert and delete like any
 //! other. The oracle knows at which cuts that is. After the last fault the row is left as it is for longer than a short
@@ -31,9 +31,13 @@ use crate::{
 /// Added to a program, this never ends while its input `l` has the row [`TRIGGER`]. It uses up `MEMORY` in few rounds.
 pub(crate) const RUNAWAY: &str = r#".decl n(x: symbol) n("") :- l("cy", "0", "1").
     n(cat(x, "................................................................")) :- n(x). e(x, x, x) :- n(x), x = "?"."#;
+/// This does the same, and takes no memory.
+pub(crate) const ENDLESS_LOOP: &str = r#".decl n(x: number) n(9000000000000000000) :- l("cy", "0", "1").
+    e("", "", "") :- n(x), y = range(0, x), y band 1 = 2."#;
 pub(crate) const TRIGGER: [&str; 3] = ["cy", "0", "1"];
 /// Far more than an honest program needs.
-pub(crate) const MEMORY: &str = "2MiB";
+pub(crate) const MEMORY: u64 = 2 << 20;
+pub(crate) const WORK: u64 = 20_000;
 /// An honest program needs up to about so much, with short symbols.
 const SHORT_MEMORY: u64 = 6000;
 /// Longer than a short retention, and than it takes to log a gap or its end.

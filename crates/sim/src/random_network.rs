@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, fmt::Write};
 
-use cutwater_topology::Definition;
+use cutwater_topology::{ByteSize, Definition};
 use fastrand::Rng;
 
 use crate::failures::{self, Failures};
@@ -67,7 +67,7 @@ pub(crate) struct Program {
     pub(crate) rules: String,
     /// For each of [`INPUTS`], the relations of which it is the union; or nothing, for a program of facts.
     pub(crate) inputs: Vec<Vec<Offer>>,
-    /// Whether it has [`failures::RUNAWAY`] besides its rules.
+    /// Whether it has [`failures::RUNAWAY`] besides its rules, or in every other place [`failures::ENDLESS_LOOP`].
     pub(crate) runs_away: bool,
 }
 
@@ -163,7 +163,7 @@ impl RandomNetwork {
         for (index, program) in self.programs.iter().enumerate() {
             lines.push(format!("[programs.p{index}]\nrules = 'p{index}.dl'\nworkers = {}", program.workers));
             if program.runs_away {
-                lines.push(format!("memory = '{}'", failures::MEMORY));
+                lines.push(format!("memory = '{}'", ByteSize(failures::MEMORY)));
             }
             lines.extend(
                 INPUTS.iter().zip(&program.inputs).map(|(input, from)| format!("inputs.{input} = {}", names(from))),
@@ -181,8 +181,9 @@ impl RandomNetwork {
         let mut schema = RELATIONS.map(|relation| format!(".decl {relation}{COLUMNS}\n"));
         schema.rotate_left(usize::from(self.is_schema_reversed));
         let paths = Vec::from_iter((0..self.programs.len()).map(|index| format!("p{index}.dl")));
-        let text = |program: &Program| program.rules.clone() + if program.runs_away { failures::RUNAWAY } else { "" };
-        let texts = Vec::from_iter(self.programs.iter().map(text));
+        let runaway = |index: usize| [failures::ENDLESS_LOOP, failures::RUNAWAY][(self.sources + index) % 2];
+        let text = |(index, it): (usize, &Program)| it.rules.clone() + if it.runs_away { runaway(index) } else { "" };
+        let texts = Vec::from_iter(self.programs.iter().enumerate().map(text));
         let rules = paths.iter().zip(&texts).map(|(path, text)| (&**path, &**text));
         Definition::new(&self.manifest(), rules.chain([("source.dl", &*schema.concat())]))
     }

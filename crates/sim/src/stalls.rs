@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use cutwater_gateway::{Request, WatchStart};
+use cutwater_protocol::Position;
 use cutwater_rows::Sign;
 use cutwater_runtime::{NodeId, simulated::World};
-use cutwater_topology::{NodeKind, Placement, ProgramId, Publisher, Shard};
+use cutwater_topology::{NodeKind, Placement, ProgramId, Publisher, Shard, SourceId};
 use fastrand::Rng;
 
 use crate::{
@@ -15,7 +17,7 @@ use crate::{
     },
     operator::Operator,
     random_network::{COLUMNS, Offer, Program, RandomNetwork, View},
-    restarts::status,
+    restarts::{ask, first_event, rows, status},
     scenario::fail_on_timeout,
     supervisors::supervise,
 };
@@ -125,4 +127,81 @@ fn a_failed_program_tries_again_although_the_rows_that_mend_it_were_released_ear
         resume(cluster, &other_arm);
         await_failures(cluster, 0).await;
     });
+}
+
+/// The second of two programs, which is the one that has the endless loop.
+fn start_looping(rule: &str, workers: u32) -> Cluster {
+    let programs = vec![program(PASS_ON, &[SOURCE], false), Program { workers, ..program(rule, &[SOURCE], true) }];
+    let cluster = start(programs, 2, Duration::from_secs(3));
+    let text = ".decl answer(a: symbol) .output answer answer(a) :- v0(_, a, _).".into();
+    let register = Request::register(&cluster.network, "ada".into(), "q".into(), text).unwrap();
+    cluster.block_on(async { drop(ask(&cluster, register).await) });
+    cluster
+}
+
+async fn answer_size(cluster: &Cluster, position: u64) -> usize {
+    let at_least = vec![(SourceId(0), Position(position))];
+    rows(first_event(cluster, "ada", WatchStart::Answer { at_least }).await.1).len()
+}
+
+#[test]
+fn a_loop_that_takes_no_memory_is_named_and_ends_with_its_row_or_its_rule() {
+    for workers in [1, 2] {
+        let cluster = &start_looping(PASS_ON, workers);
+        let story = async {
+            write(cluster, Sign::Insert, &[TRIGGER, ["one", "good", "row"]]).await;
+            await_failures(cluster, 1).await;
+            let (failure, _) = &status(cluster).await.failures[&ProgramId(1)];
+            assert!(failure.is_of_work() && failure.relation == "e", "{failure:?}");
+            write(cluster, Sign::Delete, &[TRIGGER]).await;
+            assert_eq!(answer_size(cluster, 2).await, 1);
+
+            write(cluster, Sign::Insert, &[TRIGGER]).await;
+            Operator { cluster, rng: Rng::with_seed(0) }.apply(|network| network.programs[1].runs_away = false).await;
+            assert_eq!(answer_size(cluster, 3).await, 2);
+        };
+        cluster.block_on(alongside(story, supervise(cluster, Rng::with_seed(0))));
+    }
+}
+
+/// Each row takes a good part of the limit of work.
+const LABORIOUS: &str = "e(t, a, b) :- l(t, a, b), n = range(0, 1000 * strlen(t)), n * n = 1.";
+
+#[test]
+fn a_program_that_grew_within_its_limit_of_work_is_rebuilt_without_a_gap() {
+    for workers in [1, 2] {
+        let cluster = &start_looping(LABORIOUS, workers);
+        cluster.block_on(async {
+            for row in 0..200 {
+                write(cluster, Sign::Insert, &[["t", &row.to_string(), ""]]).await;
+                assert_eq!(answer_size(cluster, row + 1).await, row as usize + 1);
+            }
+            for (position, loses_disk) in [(201, false), (202, true)] {
+                cluster.sleep(100 * MOMENT).await;
+                for node in cluster.layout.copies(Publisher::Program(ProgramId(1))) {
+                    cluster.world().kill(node);
+                    loses_disk.then(|| cluster.world().disk(node).wipe());
+                    cluster.start(node);
+                }
+                for _ in 0..100 {
+                    assert!(status(cluster).await.failures.is_empty());
+                    cluster.sleep(MOMENT).await;
+                }
+                write(cluster, Sign::Insert, &[["t", &position.to_string(), ""]]).await;
+                assert_eq!(answer_size(cluster, position).await, position as usize);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_cut_that_is_only_long_is_evaluated_in_the_end_without_another_write() {
+    for (workers, length) in [(1, 100), (2, 20)] {
+        let cluster = &start_looping(LABORIOUS, workers);
+        cluster.block_on(async {
+            write(cluster, Sign::Insert, &[[&"t".repeat(length), "a long", "cut"]]).await;
+            await_failures(cluster, 1).await;
+            assert_eq!(answer_size(cluster, 1).await, 1);
+        });
+    }
 }

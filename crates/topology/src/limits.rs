@@ -28,6 +28,8 @@ pub struct Limits {
     /// A task of more work than this, in the units of the quota, is divided among threads, in turns of this much.
     /// As many bytes of one view and cut go into a tenant's tables without waiting for its other views.
     pub large_step_work: usize,
+    /// The work that any program may do for one cut. One that has more bytes of `memory` may do a unit for each.
+    pub program_work: u64,
 
     // A query evaluator.
     /// How many tenants' queries are evaluated at once, apart from small changes. Each may be using up its quota of memory.
@@ -67,6 +69,7 @@ impl Default for Limits {
 
             // Programs and queries.
             large_step_work: 128 << 10,
+            program_work: 1 << 29,
 
             // A query evaluator.
             evaluator_threads: 32,

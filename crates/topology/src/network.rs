@@ -150,6 +150,11 @@ impl Program {
             == (&other.name, &other.plan, &other.inputs, &other.workers, &other.memory)
     }
 
+    /// The work that each of its processes may do for one cut, before what it holds is added.
+    pub fn work(&self, limits: &Limits) -> u64 {
+        self.memory.max(limits.program_work)
+    }
+
     /// The inputs that are the union of several relations, and so may get a row more than once.
     pub fn unions(&self) -> Vec<RelationId> {
         self.inputs.iter().filter(|(_, from)| from.len() > 1).map(|&(input, _)| input).collect()

@@ -62,12 +62,12 @@ impl Status {
         let more = if all { "" } else { "; --all lists the healthy programs too" };
         writeln!(out, "\n{healthy} of {} nodes are healthy at cut {cut}, taken {time}{more}", nodes.len())?;
         for program in &programs {
-            if let Some(ProgramFailure { cut, relation, memory, .. }) = &program.failure {
-                let (name, memory) = (&program.name, ByteSize(*memory));
-                writeln!(
-                    out,
-                    "the program {name} has failed at cut {cut}, beyond its memory of {memory}; its largest relation is {relation}"
-                )?;
+            if let Some(ProgramFailure { cut, out_of_work, relation, memory, .. }) = &program.failure {
+                let cause = match out_of_work {
+                    true => format!("its limit of work; it was working on {relation}"),
+                    false => format!("its memory of {}; its largest relation is {relation}", ByteSize(*memory)),
+                };
+                writeln!(out, "the program {} has failed at cut {cut}, beyond {cause}", program.name)?;
             }
         }
         writeln!(out, "revision {revision} is in force")?;

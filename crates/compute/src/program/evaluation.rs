@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use cutwater_datalog::{plan::RelationId, profile::Profile};
-use cutwater_engine::{Exhausted, Parallelism, Part, parallel_map};
+use cutwater_engine::{Exhausted, Parallelism, Part, Patience, parallel_map};
 use cutwater_protocol::Cut;
 use cutwater_rows::Changes;
 use cutwater_runtime::{Fatal, Instant, Io};
@@ -41,8 +41,11 @@ pub(super) trait Evaluation {
     /// Whether [`Evaluation::pop`] has anything.
     fn has_output(&self) -> bool;
 
-    /// The cut at which it has outgrown its memory, once all that it made before has been taken.
+    /// The cut at which it has outgrown its memory or its work, once all that it made before has been taken.
     fn exhausted(&self) -> Option<(Cut, &Exhausted)>;
+
+    /// How many times the limit of work its first cut may take.
+    fn patience(&self) -> &Patience;
 
     /// Whether it is in a large step, or has one before it.
     fn has_large_step(&self) -> bool;

@@ -1,4 +1,4 @@
-//! What a program's copy does when it has outgrown its memory, or one of its inputs has.
+//! What a program's copy does when it has outgrown its memory or its limit of work, or one of its inputs has.
 //!
 //! ```text
 //!   Evaluating ──▶ Failed ──▶ InGap ──▶ Evaluating, from scratch at the gap's end
@@ -11,10 +11,13 @@
 //! A copy never decides on a gap by itself. It reports its failure, and the cut log says where the gap begins. Within it,
 //! the copy tries the latest cut from scratch whenever its inputs have changed, and reports when one succeeds. The cut log
 //! then says where the gap ends. Trials publish nothing, and run beside the stream.
+//!
+//! A cut that took too much work may only be long. So each trial that runs out of work gives the next more, and that is made
+//! whether the inputs have changed or not: whatever has an end gets there. A trial of unchanged inputs gives way to any change.
 
 use std::time::Duration;
 
-use cutwater_engine::Exhausted;
+use cutwater_engine::{Exhausted, Patience};
 use cutwater_protocol::{Cut, Epoch, GapNotice, Gaps, report::Failure};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
 use cutwater_stream::{Inlet, Stream};
@@ -25,25 +28,35 @@ use super::{
     group::Group,
 };
 
-/// After a trial that has failed, the next waits for as long as that one took, and for this long at least.
+/// After a trial that has failed, the next waits for as long as that one took, and for this long times its patience at least.
 const MIN_TRIAL_PAUSE: Duration = Duration::from_millis(500);
+/// A trial that runs out of work raises the next one's limit by itself divided by this. A mended input may wait for a whole
+/// trial and its pause, and so for about this share of the time for which the program has been failing.
+const PATIENCE_SHARE: u64 = 4;
+/// The load at a gap's end may take this many times the work of the last trial, as its cut is a later one.
+const GAP_END_MARGIN: u64 = 2;
 /// After a change of state, the node is polled again at once.
 const AGAIN: Pending = Pending { is_behind: true, deadline: Instant::START };
 
 pub(super) enum State {
     /// `after_gap` is the end of the gap in which the stream stands, if the copy is loading for that cut.
     Evaluating { after_gap: Option<(Epoch, Cut)> },
-    /// It has outgrown its memory at the cut `tried`, and waits for a gap.
-    Failed { after_gap: Option<(Epoch, Cut)>, failure: Failure, tried: Cut },
+    /// It has failed at the cut `tried`, and waits for a gap. From scratch that cut may still succeed, unless it `is_sure`.
+    Failed { after_gap: Option<(Epoch, Cut)>, failure: Failure, tried: Cut, is_sure: bool },
     /// The gap is an input's, or else its own, in which it makes trials.
     InGap(Option<Trials>),
 }
 
 pub(super) struct Trials {
     running: Option<Box<Trial>>,
-    /// The last cut that is known to be too much, and when the next may be tried.
+    /// The last cut that has been too much, whether it would be so again, and when the next may be tried.
     tried: Cut,
+    is_sure: bool,
     due: Instant,
+    /// Whether the latest trial is of inputs that had been tried before.
+    is_repeat: bool,
+    /// How many times the limit of work a trial may take.
+    patience: u64,
     succeeded: Option<(Epoch, Cut)>,
 }
 
@@ -140,20 +153,26 @@ impl ProgramNode {
         own.or(self.inlet.is_in_gap().then_some(released))
     }
 
-    pub(super) fn fail(&mut self, cut: Cut, Exhausted { relation, bytes }: Exhausted) -> Result<Pending, Fatal> {
+    pub(super) fn fail(&mut self, cut: Cut, exhausted: Exhausted) -> Result<Pending, Fatal> {
         let State::Evaluating { after_gap } = self.state else { unreachable!("only an evaluation fails") };
         let epoch = self.inlet.epoch().expect("an inlet that has released a cut");
-        tracing::warn!(%cut, relation, bytes, "outgrows its memory");
+        let (is_of_work, Exhausted { relation, bytes }) = (exhausted.is_of_work(), exhausted);
+        if is_of_work {
+            tracing::warn!(%cut, relation, "takes too much work");
+        } else {
+            tracing::warn!(%cut, relation, bytes, "outgrows its memory");
+        }
+        // A step also holds what the cut has deleted, and garbage.
+        let is_sure = self.cut.is_none() && !is_of_work;
         // If an earlier process has finished the cut at which this one loads, it stands.
-        let is_in_gap = self.outlet.stream(self.publisher).gaps().is_some_and(|gaps| gaps.contains(cut));
-        let is_finished = self.is_kept(cut) && self.group.is_kept_by_all(cut) && !is_in_gap;
+        let is_finished = self.has_finished(cut) && self.group.is_kept_by_all(cut);
         if is_finished {
             self.cut = Some(cut);
         }
-        let memory = self.setup.program.memory;
+        let (memory, bytes) = (self.setup.program.memory, if is_of_work { Failure::WORK } else { bytes });
         let failure = Failure { epoch, cut: if is_finished { cut.next() } else { cut }, relation, bytes, memory };
-        self.runner = self.setup.runner(false);
-        self.state = State::Failed { after_gap, failure, tried: cut };
+        self.runner = self.setup.runner();
+        self.state = State::Failed { after_gap, failure, tried: cut, is_sure };
         self.reporter.expedite();
         Ok(AGAIN)
     }
@@ -161,13 +180,19 @@ impl ProgramNode {
     /// Waits for a gap to be logged. If the other copies go on instead, it starts again once the floor has passed it,
     /// or at once if it has been replaced before it.
     pub(super) fn await_gap(&mut self, io: &mut dyn Io) -> Result<Pending, Fatal> {
-        let State::Failed { failure: Failure { cut: failed, .. }, .. } = self.state else { unreachable!() };
+        let State::Failed { failure, .. } = &self.state else { unreachable!() };
+        let (failed, is_of_work) = (failure.cut, failure.is_of_work());
         while self.release().is_some() {}
         self.follow_lineage()?;
         let gap = self.own_gaps.gaps().and_then(|gaps| gaps.first_within(self.cut.map_or(failed, Cut::next)));
         match gap.filter(|&gap| gap <= failed && Some(gap) <= self.inlet.released()) {
             Some(gap) => self.enter_gap(io, gap),
-            None if self.floor() > failed || self.last_cut() < failed => Ok(self.start_again(io)),
+            None if self.floor() > failed || self.last_cut() < failed => {
+                if is_of_work {
+                    self.load_patience = Patience::LOAD.max(self.load_patience.saturating_mul(2));
+                }
+                Ok(self.start_again(io))
+            }
             None => Ok(Pending { is_behind: false, deadline: Instant::NEVER }),
         }
     }
@@ -178,18 +203,20 @@ impl ProgramNode {
         if !is_own {
             self.group.enter_input_gap(io, cut);
         }
-        let tried = match self.state {
-            State::Failed { tried, .. } => tried,
+        let (tried, is_sure) = match self.state {
+            State::Failed { tried, is_sure, .. } => (tried, is_sure),
             // A copy that has not failed here makes a trial, even if no input changes: it may have more memory than those that did.
             _ => {
                 self.last_change = self.last_change.max(cut).max(Cut(1));
-                cut.previous()
+                (cut.previous(), true)
             }
         };
-        self.runner = self.setup.runner(false);
+        self.runner = self.setup.runner();
         self.result.clear();
         self.publish(io, cut, None)?;
-        self.state = State::InGap(is_own.then_some(Trials { running: None, tried, due: io.now(), succeeded: None }));
+        let trials =
+            Trials { running: None, tried, is_sure, due: io.now(), is_repeat: false, patience: 1, succeeded: None };
+        self.state = State::InGap(is_own.then_some(trials));
         self.reporter.expedite();
         Ok(AGAIN)
     }
@@ -213,6 +240,9 @@ impl ProgramNode {
         if let Some(end) = end.filter(|&end| through.max(written).next() >= end) {
             tracing::info!(cut = %end, "a gap ends");
             self.group.end_gap(end);
+            if let State::InGap(Some(trials)) = &self.state {
+                self.load_patience = trials.patience.saturating_mul(GAP_END_MARGIN);
+            }
             return Ok(self.load(io, Some((epoch, end)), Some((epoch, end))));
         }
         self.group.ends_no_gap_through(through);
@@ -220,9 +250,9 @@ impl ProgramNode {
         if let State::InGap(Some(trials)) = &mut self.state
             && trials.succeeded.is_none()
         {
-            let is_worth_it =
-                self.last_change > trials.tried && !self.inlet.is_in_gap() || self.group.is_trial_awaited();
-            deadline = trials.poll(io, &self.setup, &mut self.group, is_worth_it.then_some((epoch, released)))?;
+            let has_changed = self.last_change > trials.tried;
+            let latest = (!self.inlet.is_in_gap() || self.group.is_trial_awaited()).then_some((epoch, released));
+            deadline = trials.poll(io, &self.setup, &mut self.group, latest, has_changed)?;
             if trials.succeeded.is_some() {
                 self.reporter.expedite();
             }
@@ -246,7 +276,7 @@ impl ProgramNode {
     fn load(&mut self, io: &mut dyn Io, start: Option<(Epoch, Cut)>, after_gap: Option<(Epoch, Cut)>) -> Pending {
         self.state.end_trial(io);
         std::mem::replace(&mut self.inlet, self.setup.inlet(start)).close(io);
-        self.runner = self.setup.runner(false);
+        self.runner = self.setup.runner();
         self.result.clear();
         (self.cut, self.is_finished, self.has_skipped) = (None, false, false);
         self.state = State::Evaluating { after_gap };
@@ -255,33 +285,48 @@ impl ProgramNode {
 }
 
 impl Trials {
-    /// Goes on with the running trial, or starts one at the cut that is `wanted`.
+    /// Goes on with the running trial, or starts one at the `latest` cut if there is a reason.
     fn poll(
         &mut self,
         io: &mut dyn Io,
         setup: &Setup,
         group: &mut Group,
-        wanted: Option<(Epoch, Cut)>,
+        latest: Option<(Epoch, Cut)>,
+        has_changed: bool,
     ) -> Result<Instant, Fatal> {
+        let gives_way = self.is_repeat && has_changed;
         if self.running.is_none() {
-            let Some(start @ (epoch, cut)) = wanted else { return Ok(Instant::NEVER) };
-            if io.now() < self.due {
+            let is_new = has_changed || group.is_trial_awaited();
+            let Some(start @ (epoch, cut)) = latest.filter(|_| is_new || !self.is_sure) else {
+                return Ok(Instant::NEVER);
+            };
+            if io.now() < self.due && !gives_way {
                 return Ok(self.due);
             }
-            let runner = setup.runner(true);
+            let runner = setup.runner();
+            runner.patience().lower_to(self.patience);
+            self.is_repeat = !is_new;
             group.begin_trial();
             self.tried = cut;
             self.running =
                 Some(Box::new(Trial { inlet: Some(setup.inlet(Some(start))), runner, epoch, began: io.now() }));
+        } else if let Some(trial) = self.running.as_ref().filter(|_| gives_way) {
+            trial.runner.patience().end();
         }
         let trial = self.running.as_mut().expect("one has been started");
         match trial.poll(io, group)? {
             Outcome::Pending(deadline) => return Ok(deadline),
             Outcome::Evaluated(cut) => self.succeeded = Some((trial.epoch, cut)),
-            Outcome::Failed => {}
+            Outcome::OutOfMemory => self.is_sure = true,
+            Outcome::OutOfWork if trial.runner.patience().times() == 0 => {}
+            Outcome::OutOfWork => {
+                self.is_sure = false;
+                self.patience = self.patience.saturating_add(self.patience.div_ceil(PATIENCE_SHARE));
+            }
             Outcome::Inconclusive => self.tried = Cut(0),
         }
-        self.due = io.now() + MIN_TRIAL_PAUSE.max(io.now() - trial.began);
+        let least = MIN_TRIAL_PAUSE * u32::try_from(self.patience).unwrap_or(u32::MAX);
+        self.due = io.now() + least.max(io.now() - trial.began);
         self.running = None;
         Ok(Instant::START)
     }
@@ -290,7 +335,8 @@ impl Trials {
 enum Outcome {
     Pending(Instant),
     Evaluated(Cut),
-    Failed,
+    OutOfMemory,
+    OutOfWork,
     /// Its snapshot came from a copy that is still in an earlier epoch, or lay within an input's gap.
     Inconclusive,
 }
@@ -315,6 +361,10 @@ impl Trial {
                 return Ok(Outcome::Evaluated(cut));
             }
         }
-        Ok(if self.runner.exhausted().is_some() { Outcome::Failed } else { Outcome::Pending(deadline) })
+        Ok(match self.runner.exhausted() {
+            Some((_, exhausted)) if exhausted.is_of_work() => Outcome::OutOfWork,
+            Some(_) => Outcome::OutOfMemory,
+            None => Outcome::Pending(deadline),
+        })
     }
 }

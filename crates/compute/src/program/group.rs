@@ -29,7 +29,7 @@ enum Message {
     Lineage(Lineage),
     /// One of the dataflow's own.
     Dataflow(Bytes),
-    /// Some worker has outgrown its memory, so the sender takes no more steps.
+    /// Some worker has outgrown its memory or its work, so the sender takes no more steps.
     Halt(Halt),
     /// An input of the sender is in a gap from this cut on.
     InputGap(Cut),
@@ -164,6 +164,11 @@ impl Group {
 
     pub(super) fn is_lost(&self) -> bool {
         self.is_lost
+    }
+
+    /// Has all workers start again.
+    pub(super) fn give_up(&mut self) {
+        self.is_lost = true;
     }
 
     /// Closes its links, and begins to form again.

@@ -11,7 +11,7 @@
 //! A copy may be a [`group`] of workers, each a node like this with a partition of the inputs and of the stream. They load at
 //! the last cut that all their streams hold, and each passes over the results that its own has already.
 //!
-//! [`gap`] has what a copy does when it outgrows its memory, or an input has, and [`span`] where a version begins and ends.
+//! [`gap`] has what a copy does when it outgrows its memory or its work, or an input has, and [`span`] where a version begins and ends.
 
 mod evaluation;
 mod gap;
@@ -22,7 +22,7 @@ mod worker;
 
 use std::{sync::Arc, time::Duration};
 
-use cutwater_engine::Parallelism;
+use cutwater_engine::{Parallelism, Patience, WorkLimit};
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
     Cut, Epoch, Gaps,
@@ -44,6 +44,8 @@ use crate::deferral::Deferral;
 
 /// A step is large from this size on, and this much of a result is written before its readers are served.
 const STEP_BYTES: usize = cutwater_runtime::kib(256);
+/// A load at a cut that has been finished before does end, if its joins are in as good an order. So it may take this much longer.
+const FINISHED_CUT_PATIENCE: u64 = 64;
 /// A report may be this late, so that it can share a wake-up with other work.
 const REPORT_LEEWAY: Duration = Duration::from_millis(250);
 
@@ -54,6 +56,10 @@ pub struct ProgramNode {
     span: Span,
     /// Whether it has come to the end of that.
     is_finished: bool,
+    /// Whether a revision, staged or not, has another version in its place.
+    is_superseded: bool,
+    /// How many times the limit of work its next load may take.
+    load_patience: u64,
     inlet: Inlet,
     runner: Box<dyn Evaluation>,
     group: Group,
@@ -79,6 +85,8 @@ struct Setup {
     inputs: Vec<Input>,
     kind: NodeKind,
     program: Program,
+    /// The base of its limit of work.
+    work: u64,
     steps: Steps,
 }
 
@@ -94,10 +102,12 @@ impl Setup {
         Inlet::resuming(self.inputs.clone(), start)
     }
 
-    fn runner(&self, is_trial: bool) -> Box<dyn Evaluation> {
+    /// Its patience is to be lowered before it runs.
+    fn runner(&self) -> Box<dyn Evaluation> {
+        let (work, steps) = (WorkLimit { base: self.work, patience: Patience::new(u64::MAX) }, self.steps.clone());
         match self.kind.partition() {
-            Partition::WHOLE => Box::new(Runner::new(&self.program, self.steps.clone(), is_trial)),
-            partition => Box::new(WorkerRunner::new(&self.program, partition, self.steps.clone())),
+            Partition::WHOLE => Box::new(Runner::new(&self.program, work, steps)),
+            partition => Box::new(WorkerRunner::new(&self.program, partition, steps).with_work(work)),
         }
     }
 }
@@ -108,6 +118,7 @@ impl ProgramNode {
         let (layout, kind) = (&catalog.layout, catalog.layout.node(me).kind.clone());
         let NodeKind::Program { program, .. } = kind else { panic!("{me:?} is no program") };
         let network = catalog.network_of(program).expect("a program that has nodes");
+        let is_superseded = span::is_superseded(&catalog, program);
         let (publisher, span) = (Publisher::Program(program), catalog.span(program));
         let program = network.programs[&program].clone();
         let stream = Stream::recover(io.disk(), "stream")?;
@@ -119,13 +130,16 @@ impl ProgramNode {
         let tenant_columns =
             (0..program.plan.relations.len()).map(|it| tenant_column(network, publisher, it)).collect();
         let steps = Steps { bytes: STEP_BYTES, parallelism, tenant_columns, shards: Arc::new(layout.shards.into()) };
-        let setup = Setup { inputs: inputs(&program, layout, me), kind, program, steps };
+        let work = program.work(&network.limits);
+        let setup = Setup { inputs: inputs(&program, layout, me), kind, program, work, steps };
         Ok(ProgramNode {
             publisher,
             span,
             is_finished: false,
+            is_superseded,
+            load_patience: Patience::LOAD,
             inlet: setup.inlet(resume),
-            runner: setup.runner(false),
+            runner: setup.runner(),
             group: Group::new(&layout.group(me), me),
             deferral: Deferral::default(),
             outlet,
@@ -144,7 +158,7 @@ impl ProgramNode {
     /// The same node, with steps of this size. With a few bytes, it treats small cuts as it would a storm.
     pub fn with_steps_of(mut self, bytes: usize) -> Self {
         self.setup.steps.bytes = bytes;
-        self.runner = self.setup.runner(false);
+        self.runner = self.setup.runner();
         self
     }
 
@@ -152,8 +166,15 @@ impl ProgramNode {
     pub fn with_at_most(mut self, memory: u64) -> Self {
         if memory < self.setup.program.memory {
             self.setup.program.memory = memory;
-            self.runner = self.setup.runner(false);
+            self.runner = self.setup.runner();
         }
+        self
+    }
+
+    /// The same node, with this base for its limit of work, whatever its memory.
+    pub fn with_work_of(mut self, work: u64) -> Self {
+        self.setup.work = work;
+        self.runner = self.setup.runner();
         self
     }
 
@@ -181,6 +202,7 @@ impl ProgramNode {
         if let Some(next) = self.runner.next_cut().filter(|&next| gap.is_none_or(|gap| next < gap)) {
             self.group.awaits(next);
         }
+        self.limit_load();
         let is_full = !self.runner.has_room();
         // A copy that is still loading stands in for nobody yet, so it does not wait.
         let may_defer = self.cut.is_some() && self.runner.has_large_step();
@@ -202,6 +224,18 @@ impl ProgramNode {
         let has_made_room = is_full && self.runner.has_room();
         let deadline = if self.runner.has_output() || has_made_room { Instant::START } else { deadline };
         Ok(Pending { is_behind: is_full || self.runner.next_cut().is_some(), deadline })
+    }
+
+    /// Says how long the load may take, once its cut is known. A revision waits for the version that it replaces, or for its gap.
+    fn limit_load(&self) {
+        let Some(cut) = self.runner.next_cut().filter(|_| self.cut.is_none()) else { return };
+        let times = if self.has_finished(cut) { FINISHED_CUT_PATIENCE } else { 1 }.saturating_mul(self.load_patience);
+        self.runner.patience().lower_to(if self.is_superseded { 1 } else { times });
+    }
+
+    /// Whether the stream has the rows of a cut already, from an earlier process or group.
+    fn has_finished(&self, cut: Cut) -> bool {
+        self.is_kept(cut) && !self.outlet.stream(self.publisher).gaps().is_some_and(|gaps| gaps.contains(cut))
     }
 
     /// What the inlet has next. Nothing is taken before the program's gaps are known.
@@ -254,6 +288,7 @@ impl ProgramNode {
         }
         let ends_gap = self.cut.is_none()
             && matches!(self.state, State::Evaluating { after_gap } | State::Failed { after_gap, .. } if after_gap == Some((epoch, cut)));
+        self.load_patience = Patience::LOAD;
         let is_next = self.cut.replace(cut).is_some() || ends_gap;
         let follows_gap = ends_gap || matches!(self.state, State::InGap(_));
         let is_kept = self.is_kept(cut);

@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 
 use cutwater_datalog::{plan::RelationId, profile::Profile};
-use cutwater_engine::{DeltaRules, Evaluator, Exhausted, Parallelism, Part, parallel_map};
+use cutwater_engine::{DeltaRules, Evaluator, Exhausted, Parallelism, Part, Patience, WorkLimit, parallel_map};
 use cutwater_protocol::Cut;
 use cutwater_runtime::{Fatal, Instant, Io, Job};
 use cutwater_stream::{Arrival, Delta};
@@ -27,8 +27,9 @@ const CUTS_PER_STEP: usize = 256;
 
 pub(super) struct Runner {
     steps: Steps,
-    /// Whether it takes every step for a large one, so that the node's own thread is never held up.
-    is_trial: bool,
+    /// Until its first result every step counts as large. That may take long, and the node may have to end it meanwhile.
+    is_loading: bool,
+    patience: Patience,
     /// `None` while a worker thread has it, and once it is exhausted.
     evaluator: Option<Box<DeltaRules>>,
     exhausted: Option<Exhausted>,
@@ -53,12 +54,14 @@ pub(super) struct Runner {
 type Returned = (Box<DeltaRules>, Vec<Output>);
 
 impl Runner {
-    pub(super) fn new(program: &Program, steps: Steps, is_trial: bool) -> Self {
-        let evaluator =
-            Box::new(DeltaRules::with_parallelism(&program.plan, steps.parallelism).with_memory(program.memory));
+    pub(super) fn new(program: &Program, work: WorkLimit, steps: Steps) -> Self {
+        let (patience, evaluator) =
+            (work.patience.clone(), DeltaRules::with_parallelism(&program.plan, steps.parallelism));
+        let evaluator = Box::new(evaluator.with_memory(program.memory).with_work(work));
         Runner {
             steps,
-            is_trial,
+            is_loading: true,
+            patience,
             evaluator: Some(evaluator),
             exhausted: None,
             worker: None,
@@ -114,7 +117,7 @@ impl Runner {
     }
 
     fn is_large(&self) -> bool {
-        self.unfinished > 0 || self.input_bytes >= self.steps.bytes || self.is_trial
+        self.unfinished > 0 || self.input_bytes >= self.steps.bytes || self.is_loading
     }
 
     /// Takes the evaluator back, with what it has made.
@@ -122,13 +125,20 @@ impl Runner {
         for output in outputs {
             match &output {
                 Output::Rows(_, changes) => self.output_bytes += changes.weight(),
-                Output::End => self.unfinished -= 1,
+                Output::End => (self.unfinished, self.is_loading) = (self.unfinished - 1, false),
             }
             self.output.push_back(output);
         }
         self.undefined = evaluator.undefined();
         self.exhausted = evaluator.exhausted();
         self.evaluator = self.exhausted.is_none().then_some(evaluator);
+    }
+}
+
+/// Its worker thread would go on for nobody.
+impl Drop for Runner {
+    fn drop(&mut self) {
+        self.patience.end();
     }
 }
 
@@ -179,6 +189,10 @@ impl Evaluation for Runner {
     fn exhausted(&self) -> Option<(Cut, &Exhausted)> {
         let exhausted = self.exhausted.as_ref().filter(|_| self.output.is_empty())?;
         Some((self.cuts[0], exhausted))
+    }
+
+    fn patience(&self) -> &Patience {
+        &self.patience
     }
 
     fn has_large_step(&self) -> bool {

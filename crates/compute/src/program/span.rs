@@ -11,9 +11,13 @@ use cutwater_protocol::{
     report::{Progress, Report},
 };
 use cutwater_runtime::{Fatal, Instant, Io};
-use cutwater_topology::{Catalog, Publisher, Reconfigure};
+use cutwater_topology::{Catalog, ProgramId, Publisher, Reconfigure};
 
 use super::ProgramNode;
+
+pub(super) fn is_superseded(catalog: &Catalog, program: ProgramId) -> bool {
+    catalog.all_revisions().last().is_some_and(|latest| !latest.network.programs.contains_key(&program))
+}
 
 impl ProgramNode {
     /// Nobody waits for a staged version, nor for a standby that no first copy reads.
@@ -42,7 +46,7 @@ impl ProgramNode {
         if !std::mem::replace(&mut self.is_finished, true) {
             self.inlet.close(io);
             self.state.end_trial(io);
-            self.runner = self.setup.runner(false);
+            self.runner = self.setup.runner();
         }
         if let Some(notice) = self.own_gaps.of(epoch)
             && !self.outlet.follow(self.publisher, notice.epoch, &notice.lineage)?
@@ -61,7 +65,7 @@ impl Reconfigure for ProgramNode {
         if let Publisher::Program(program) = self.publisher
             && catalog.program(program).is_some()
         {
-            self.span = catalog.span(program);
+            (self.span, self.is_superseded) = (catalog.span(program), is_superseded(catalog, program));
             self.set_priority(io);
         }
         Ok(())

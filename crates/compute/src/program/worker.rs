@@ -3,16 +3,18 @@
 //! A cut is a time of the dataflow, counted from the cut at which the `group` has loaded. Each worker gives it its own
 //! partition of the inputs as they come, and a cut's result is there once all workers have finished with that cut.
 //!
+//! The times last for some years of cuts. At their end the group starts again, from its streams.
+//!
 //! Timely's channels have no limit. So a worker takes no step while one of its links is full, and is given only a few cuts
 //! beyond the last that is complete. A worker that is slow or paused thus holds back all, and their inputs wait on disk.
 //!
-//! When one outgrows its memory, all halt. Some may know of more complete cuts than others, and have published those. The
+//! When one outgrows its memory or its work, all halt. Some may know of more complete cuts than others, and have published those. The
 //! others have then been sent all that it takes to know the same, so they catch up, and all fail at one cut.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use cutwater_datalog::{Plan, plan::RelationId, profile::Profile};
-use cutwater_engine::{Exhausted, Part, Time, Worker};
+use cutwater_engine::{Exhausted, Part, Patience, Time, WorkLimit, Worker};
 use cutwater_protocol::Cut;
 use cutwater_rows::{Changes, Partition};
 use cutwater_runtime::{Fatal, Instant, Io};
@@ -26,6 +28,8 @@ use super::{
 
 /// How many cuts are in the dataflow at once. The work for a row in a loop grows with the square of the number that change it.
 const MAX_CUTS_IN_FLIGHT: usize = 64;
+/// The dataflow advances beyond each time that it is given, and keeps the greatest for "never".
+const LAST_TIME: Time = Time::MAX - 2;
 /// The input that waits comes to about this many steps, and the dataflow is given this much at a time.
 const INPUT_STEPS: usize = 4;
 /// A link is full with this many steps' worth.
@@ -36,6 +40,7 @@ const FULL_LINK_INTERVAL: Duration = Duration::from_millis(10);
 pub(super) struct WorkerRunner {
     plan: Arc<Plan>,
     memory: u64,
+    work: WorkLimit,
     steps: Steps,
     worker: Worker,
     /// The first cut that has come, which is time 0, and the last.
@@ -60,6 +65,7 @@ impl WorkerRunner {
         WorkerRunner {
             plan: program.plan.clone(),
             memory: program.memory,
+            work: WorkLimit::until(Patience::new(1)),
             steps,
             worker: Worker::new(&program.plan, &program.unions(), partition),
             cuts: None,
@@ -74,13 +80,17 @@ impl WorkerRunner {
         }
     }
 
+    /// The same worker, with a limit on its work for a cut.
+    pub(super) fn with_work(self, work: WorkLimit) -> Self {
+        WorkerRunner { work, ..self }
+    }
+
     fn cut_at(&self, time: Time) -> Cut {
         Cut(self.cuts.expect("a cut has come").0.0 + u64::from(time))
     }
 
-    /// The end of the times is a restart, after some years of cuts.
     fn time_of(&self, cut: Cut) -> Time {
-        Time::try_from(cut.0 - self.cut_at(0).0).expect("at most 2^32 cuts between restarts")
+        Time::try_from(cut.0 - self.cut_at(0).0).expect("no cut is fed beyond the last time")
     }
 
     /// Gives the dataflow some of the input.
@@ -110,7 +120,11 @@ impl WorkerRunner {
     }
 
     fn can_feed(&self) -> bool {
-        !self.input.is_empty() && self.in_flight.len() < MAX_CUTS_IN_FLIGHT
+        !self.input.is_empty() && self.in_flight.len() < MAX_CUTS_IN_FLIGHT && !self.is_out_of_times()
+    }
+
+    fn is_out_of_times(&self) -> bool {
+        self.input.front().is_some_and(|next| next.cut > self.cut_at(LAST_TIME))
     }
 
     /// Takes the results that are complete and before `limit`: the first, those that have rows, and the last.
@@ -184,6 +198,10 @@ impl Evaluation for WorkerRunner {
         if self.has_output() {
             return Ok(Instant::START);
         }
+        if self.is_out_of_times() && self.in_flight.is_empty() {
+            group.give_up();
+            return Ok(Instant::START);
+        }
         group.receive().into_iter().for_each(|message| self.worker.receive(message));
         let mut exhausted = group.halts().flatten().next().map(|halt| halt.exhausted.clone());
         if exhausted.is_none() {
@@ -194,6 +212,7 @@ impl Evaluation for WorkerRunner {
             self.worker.step();
             self.worker.send(|partition, message| group.send(io, partition, message));
             exhausted = self.worker.outgrows(&self.plan, self.memory);
+            exhausted = exhausted.or_else(|| self.worker.overruns(&self.plan, &self.work));
         }
         if let Some(exhausted) = exhausted {
             return self.halt(io, group, exhausted).map(|()| Instant::NEVER);
@@ -222,6 +241,10 @@ impl Evaluation for WorkerRunner {
         !self.output.is_empty()
     }
 
+    fn patience(&self) -> &Patience {
+        &self.work.patience
+    }
+
     fn has_large_step(&self) -> bool {
         self.input_bytes >= self.steps.bytes
     }
@@ -236,5 +259,32 @@ impl Evaluation for WorkerRunner {
 
     fn undefined(&self) -> u64 {
         self.worker.undefined()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_engine::Parallelism;
+    use cutwater_topology::{Definition, Network, ProgramId};
+
+    use super::*;
+
+    /// At 55 cuts a second, this cut comes 904 days after a copy has loaded.
+    #[test]
+    fn a_worker_outlives_four_billion_cuts() {
+        let definition = Definition::new("programs.p.rules = 'p.dl'", [("p.dl", ".decl r(x: number) .output r")]);
+        let program = &Network::check(&definition).unwrap().programs[&ProgramId(0)];
+        let steps = Steps {
+            bytes: 1024,
+            parallelism: Parallelism::default(),
+            tenant_columns: [None].into(),
+            shards: Arc::new(1.into()),
+        };
+        let mut runner = WorkerRunner::new(program, Partition { index: 0, of: 2 }, steps);
+        for cut in [1, 1 << 31, u64::from(LAST_TIME) + 1, (1 << 32) + 1] {
+            runner.push(Arrival::Cut(Delta { cut: Cut(cut), changes: Vec::new() }));
+            runner.feed();
+        }
+        assert_eq!((runner.in_flight.len(), runner.is_out_of_times()), (3, true));
     }
 }

@@ -72,6 +72,7 @@ impl<H: Half> Stage<Round, H> for LoopDistinct<H> {
                 Entry::Vacant(entry) => entry.insert_entry(History::default()),
             };
             let history = entry.get_mut();
+            output.work += history.0.len() as u64;
             let change = history.change_at(now, diff);
             if change != 0 {
                 output.updates.push(row.clone(), now, change);

@@ -1,7 +1,7 @@
 //! A whole group of workers on one thread, as an [`Evaluator`] that others can be checked against.
 //!
 //! It makes things hard for them. They take turns in an order drawn from a seed, so some run far ahead of others, messages
-//! wait on their links, and dictionaries are swept as early as they can be.
+//! wait on their links, operators yield after a few rows, and dictionaries are swept as early as they can be.
 
 use std::collections::VecDeque;
 
@@ -9,8 +9,11 @@ use bytes::Bytes;
 use cutwater_datalog::{Plan, plan::RelationId};
 use cutwater_rows::Partition;
 
-use super::{Time, Worker};
+use super::{Time, Worker, rule::TURN_WORK};
 use crate::{Evaluator, Part, Transaction};
+
+/// The work after which the operators of a worker yield.
+const TURNS: [u64; 3] = [TURN_WORK, 20, 1000];
 
 /// Evaluates one program on differential dataflow.
 pub struct Dataflow {
@@ -29,8 +32,11 @@ pub struct Dataflow {
 impl Dataflow {
     /// So many workers, whose inputs are empty. Only those that are `overlapping` may count a row more than once.
     pub fn new(plan: &Plan, overlapping: &[RelationId], workers: u32, seed: u64) -> Dataflow {
-        let workers =
-            Vec::from_iter(Partition::all(workers).map(|partition| Worker::new(plan, overlapping, partition)));
+        let worker = |partition: Partition| {
+            let turn_work = TURNS[(seed as usize + partition.index as usize) % TURNS.len()];
+            Worker::with_turns_of(turn_work, plan, overlapping, partition)
+        };
+        let workers = Vec::from_iter(Partition::all(workers).map(worker));
         workers.iter().for_each(|worker| worker.context.borrow_mut().dictionary.is_eager = true);
         Dataflow {
             random: fastrand::Rng::with_seed(seed),

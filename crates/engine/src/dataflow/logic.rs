@@ -16,8 +16,12 @@ use cutwater_rows::Value;
 use super::{
     dictionary::{Dictionary, Word, number},
     meter::Meter,
-    tuple::{Diff, Half, Layout, MAX_PADDING, Tuple},
+    tuple::{Diff, Half, Layout, Tuple},
 };
+use crate::budget::BYTES_PER_WORK;
+
+/// The work of computing a value, beyond that of its text.
+const EXPRESSION_WORK: u64 = 4;
 
 /// A function from one row to any number of rows.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -59,6 +63,24 @@ impl Logic {
         Layout { columns: self.output.len(), key: self.key }
     }
 
+    /// The result that these registers have.
+    #[inline]
+    pub fn result<H: Half>(&self, registers: &[Word]) -> Tuple<H> {
+        let (first, second) = self.output.split_at(self.layout().split::<H>());
+        (H::gather(registers, first), H::gather(registers, second))
+    }
+
+    /// The index of the first step that enumerates a range.
+    pub fn first_range(&self) -> Option<usize> {
+        self.steps.iter().position(|step| matches!(step, Step::Each(_)))
+    }
+
+    /// The register that such a step fills. The row and the steps before it have filled those below, and no others.
+    pub fn range_register(&self, step: usize) -> usize {
+        let Step::Each(range) = &self.steps[step] else { unreachable!("the step enumerates a range") };
+        range.variable.0
+    }
+
     /// Whether each tuple of this layout would come out as it went in.
     pub fn changes_nothing<H: Half>(&self, input: Layout) -> bool {
         let same_columns = self.output.iter().copied().eq(0..input.columns);
@@ -67,7 +89,6 @@ impl Logic {
 }
 
 /// What all the operators of one dataflow share.
-#[derive(Default)]
 pub struct Context {
     /// The words of its rows.
     pub dictionary: Dictionary,
@@ -75,45 +96,22 @@ pub struct Context {
     pub undefined: u64,
     /// What its operators hold.
     pub meter: Meter,
+    /// The work after which an operator yields.
+    pub turn_work: u64,
     patterns: Patterns,
 }
 
 /// A [`Context`], as an operator holds it.
 pub type SharedContext = Rc<RefCell<Context>>;
 
-/// Runs one [`Logic`].
-pub struct Interpreter {
-    logic: Logic,
-    registers: Vec<Word>,
-    context: SharedContext,
-}
-
-impl Interpreter {
-    /// An interpreter with empty registers.
-    pub fn new(logic: &Logic, context: &SharedContext) -> Interpreter {
-        let registers = vec![0; logic.registers + MAX_PADDING];
-        Interpreter { logic: logic.clone(), registers, context: context.clone() }
-    }
-
-    /// Puts half of a row in the registers from `first` on. Its padding goes too, so load from left to right.
-    #[inline]
-    pub fn load(&mut self, first: usize, half: &impl Half) {
-        self.registers[first..][..half.words().len()].copy_from_slice(half.words());
-    }
-
-    /// Emits the results for the row that was loaded.
-    #[inline]
-    pub fn run<H: Half>(&mut self, diff: Diff, mut emit: impl FnMut(Tuple<H>, Diff)) {
-        let Interpreter { logic, registers, context } = self;
-        let (first, second) = logic.output.split_at(logic.layout().split::<H>());
-        let diff = if logic.negated { -diff } else { diff };
-        let mut finish = |registers: &[Word]| emit((H::gather(registers, first), H::gather(registers, second)), diff);
-        if logic.steps.is_empty() {
-            finish(registers);
-        } else {
-            context.borrow_mut().run(&logic.steps, registers, diff, &mut finish);
-        }
-    }
+/// How far some steps have taken a row.
+pub enum Reached {
+    /// One of them has dropped it.
+    Nothing,
+    /// The registers have a result.
+    End,
+    /// The step with this index is to fill its register with each of these numbers.
+    Range(usize, Steps),
 }
 
 /// The value of an expression.
@@ -130,6 +128,10 @@ impl Computed<'_> {
         }
     }
 
+    fn work(&self) -> u64 {
+        EXPRESSION_WORK + if let Value::Symbol(text) = self.value() { (text.len() / BYTES_PER_WORK) as u64 } else { 0 }
+    }
+
     fn detached(value: Value<'_>) -> Computed<'static> {
         match value {
             Value::Number(number) => Computed::Held(Value::Number(number)),
@@ -139,21 +141,31 @@ impl Computed<'_> {
 }
 
 impl Context {
-    fn run(&mut self, steps: &[Step], registers: &mut [Word], diff: Diff, finish: &mut dyn FnMut(&[Word])) {
-        if self.run_defined(steps, registers, diff, finish).is_none() {
+    /// One whose operators yield after so much work.
+    pub fn new(turn_work: u64) -> Context {
+        let (dictionary, meter, patterns) = Default::default();
+        Context { dictionary, undefined: 0, meter, turn_work, patterns }
+    }
+
+    /// Takes a row through the steps from `first` on, up to the next range, and adds to the `work`.
+    pub fn run(&mut self, steps: &[Step], first: usize, registers: &mut [Word], diff: Diff, work: &mut u64) -> Reached {
+        self.run_defined(steps, first, registers, diff, work).unwrap_or_else(|| {
             self.undefined += diff.max(0) as u64;
-        }
+            Reached::Nothing
+        })
     }
 
     /// Gives nothing if an expression has no value.
     fn run_defined(
         &mut self,
-        mut steps: &[Step],
+        steps: &[Step],
+        first: usize,
         registers: &mut [Word],
         diff: Diff,
-        finish: &mut dyn FnMut(&[Word]),
-    ) -> Option<()> {
-        while let Some(step) = steps.split_off_first() {
+        work: &mut u64,
+    ) -> Option<Reached> {
+        for (index, step) in steps.iter().enumerate().skip(first) {
+            *work += 1;
             let goes_on = match step {
                 &Step::Load(register, word) => {
                     registers[register] = word;
@@ -163,31 +175,26 @@ impl Context {
                 &Step::Differ(a, b) => registers[a] != registers[b],
                 Step::Test(test, a, b) => {
                     let (a, b) = (compute(a, registers, &self.dictionary)?, compute(b, registers, &self.dictionary)?);
+                    *work += a.work() + b.work();
                     test.holds(a.value(), b.value(), &mut self.patterns)?
                 }
                 Step::Let(register, expression) => {
                     let computed = Computed::detached(compute(expression, registers, &self.dictionary)?.value());
+                    *work += computed.work();
                     registers[*register] = self.dictionary.word(computed.value(), diff);
                     true
                 }
-                Step::Each(range) => {
-                    for number in self.numbers(range, registers)? {
-                        registers[range.variable.0] = self.dictionary.word(number.into(), diff);
-                        self.run(steps, registers, diff, finish);
-                    }
-                    false
-                }
+                Step::Each(range) => return Some(Reached::Range(index, self.numbers(range, registers)?)),
                 Step::Within(range) => {
                     let number = self.number(&Expression::Variable(range.variable), registers)?;
                     self.numbers(range, registers)?.contains(number)
                 }
             };
             if !goes_on {
-                return Some(());
+                return Some(Reached::Nothing);
             }
         }
-        finish(registers);
-        Some(())
+        Some(Reached::End)
     }
 
     fn numbers(&self, range: &Range, registers: &[Word]) -> Option<Steps> {

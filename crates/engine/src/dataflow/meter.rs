@@ -1,4 +1,4 @@
-//! Counts the memory and the time of one worker's dataflow, by the relation that each operator serves.
+//! Counts the memory, the work and the time of one worker's dataflow, by the relation that each operator serves.
 //!
 //! Differential dataflow tells how many updates its indexes hold through its log, and the other operators have gauges. Both
 //! count rows and not allocations, so the same calls always give the same figures. Timely's log tells when each operator
@@ -15,7 +15,7 @@ use timely::{
 
 use super::{
     circuit::Placed,
-    tuple::{Half, Round, Update},
+    tuple::{Half, Round, Time, Update},
 };
 
 /// The counts, as all operators share them.
@@ -28,6 +28,10 @@ struct Counts {
     /// For the operators from each id on: their relation, and the size of one of their updates.
     owners: BTreeMap<usize, (RelationId, isize)>,
     costs: BTreeMap<RelationId, Cost>,
+    /// For each transaction that is not complete: its work so far, and the relation that has had the latest.
+    work: BTreeMap<Time, (u64, RelationId)>,
+    /// The first of those.
+    oldest: Time,
     /// The operator that has started last, unless it has stopped: when, and how many rows it has taken since.
     running: Option<(usize, Duration, u64)>,
 }
@@ -112,6 +116,18 @@ impl Meter {
         self.0.borrow().held.clone()
     }
 
+    /// Each transaction that is not complete, with its work so far and the relation that has had the latest.
+    pub fn work(&self) -> BTreeMap<Time, (u64, RelationId)> {
+        self.0.borrow().work.clone()
+    }
+
+    /// Forgets the work of the transactions before `upper`.
+    pub fn complete(&self, upper: Time) {
+        let mut counts = self.0.borrow_mut();
+        counts.work.retain(|&time, _| time >= upper);
+        counts.oldest = upper;
+    }
+
     /// What they have cost so far.
     pub fn costs(&self) -> BTreeMap<RelationId, Cost> {
         self.0.borrow().costs.clone()
@@ -119,6 +135,21 @@ impl Meter {
 }
 
 impl Gauge {
+    /// Counts work that the operator has done for a transaction.
+    pub fn spend(&self, transaction: Time, work: u64) {
+        if work > 0 {
+            let mut counts = self.meter.0.borrow_mut();
+            let spent = counts.work.entry(transaction).or_insert((0, self.relation));
+            *spent = (spent.0 + work, self.relation);
+        }
+    }
+
+    /// The same for an operator that is not told the time.
+    pub fn spend_on_oldest(&self, work: u64) {
+        let oldest = self.meter.0.borrow().oldest;
+        self.spend(oldest, work);
+    }
+
     /// Says how much the operator holds now, as numbers of rows, each with what a row takes but for the heap.
     pub fn set<const N: usize>(&mut self, held: [(usize, usize); N]) {
         let rows = held.iter().map(|&(rows, _)| rows as isize).sum();

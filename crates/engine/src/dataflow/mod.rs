@@ -4,8 +4,9 @@
 //! shares nothing with delta rules below the plan, so each also checks the other.
 //!
 //! A plan is wired (`wiring`, `order`, `operand`) into a `circuit` of operators, which is then built (`render`) for the
-//! narrowest `tuple` that fits it. Indexes, joins and loops are differential dataflow's. What a rule does to each row is
-//! interpreted (`logic`) over words (`dictionary`), and `distinct` and `aggregate` keep tables of their own (`stage`).
+//! narrowest `tuple` that fits it. Indexes and loops are differential dataflow's. What a rule does to each row is
+//! interpreted (`logic`) over words (`dictionary`), in turns of limited work (`rule`, `join`), so no step is long or large.
+//! `distinct` and `aggregate` keep tables of their own (`stage`).
 //! Rows go from worker to worker by `exchange`, in timely's messages, which the caller carries (`transport`).
 //! `meter` counts what they take.
 //!
@@ -16,6 +17,7 @@ mod circuit;
 mod dictionary;
 mod distinct;
 mod exchange;
+mod join;
 mod local_group;
 mod logic;
 mod meter;
@@ -23,6 +25,7 @@ mod operand;
 mod order;
 mod ports;
 mod render;
+mod rule;
 mod stage;
 #[cfg(test)]
 mod tests;
@@ -30,7 +33,12 @@ mod transport;
 mod tuple;
 mod wiring;
 
-use std::{cell::Cell, collections::BTreeMap, time::Instant};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+    time::Instant,
+};
 
 use bytes::Bytes;
 use cutwater_datalog::{
@@ -48,13 +56,13 @@ use timely::{
 use self::{
     circuit::Circuit,
     dictionary::Dictionary,
-    logic::SharedContext,
+    logic::{Context, SharedContext},
     ports::{Input, Output},
     transport::Transport,
     tuple::{Half, Narrow, Wide},
 };
 pub use self::{local_group::Dataflow, tuple::Time};
-use crate::{Exhausted, Transaction};
+use crate::{Exhausted, Transaction, WorkLimit};
 
 /// One of the workers that evaluate a program together.
 ///
@@ -75,7 +83,11 @@ pub struct Worker {
 impl Worker {
     /// A worker whose inputs are empty, at time 0. Only those that are `overlapping` may count a row more than once.
     pub fn new(plan: &Plan, overlapping: &[RelationId], partition: Partition) -> Worker {
-        let context = SharedContext::default();
+        Worker::with_turns_of(rule::TURN_WORK, plan, overlapping, partition)
+    }
+
+    fn with_turns_of(work: u64, plan: &Plan, overlapping: &[RelationId], partition: Partition) -> Worker {
+        let context = Rc::new(RefCell::new(Context::new(work)));
         let circuit = wiring::wire(plan, overlapping, partition.of, &mut context.borrow_mut().dictionary);
         let (transport, allocator) = Transport::new(partition);
         // The timer only stamps the log, and nothing but the profile depends on it.
@@ -129,7 +141,8 @@ impl Worker {
 
     /// Takes the results that are complete and have rows. Also gives the first time that is not complete.
     pub fn pull(&mut self) -> (BTreeMap<Time, Transaction>, Time) {
-        let (upper, dictionary) = (self.ports.upper(), &mut self.context.borrow_mut().dictionary);
+        let (upper, Context { dictionary, meter, .. }) = (self.ports.upper(), &mut *self.context.borrow_mut());
+        meter.complete(upper);
         let results = self.ports.take(upper, dictionary);
         dictionary.sweep(upper);
         (results, upper)
@@ -137,12 +150,23 @@ impl Worker {
 
     /// What takes most of its memory, if it needs more than so many bytes.
     pub fn outgrows(&self, plan: &Plan, memory: u64) -> Option<Exhausted> {
-        let context = self.context.borrow();
-        let relations = context.meter.by_relation();
-        let bytes = context.dictionary.size() + relations.values().map(|held| held.bytes as usize).sum::<usize>();
+        let relations = self.context.borrow().meter.by_relation();
         let named =
             relations.into_iter().map(|(relation, held)| (&*plan.relations[relation.0].name, held.bytes as usize));
-        (bytes as u64 > memory).then(|| Exhausted::largest_of(named))
+        (self.bytes() > memory).then(|| Exhausted::largest_of(named))
+    }
+
+    /// What it is busy with, if a transaction has taken more work than it may. That of time 0 is the load.
+    pub fn overruns(&self, plan: &Plan, limit: &WorkLimit) -> Option<Exhausted> {
+        let (mut transactions, held) = (self.context.borrow().meter.work().into_iter(), self.bytes());
+        let (_, (_, relation)) = transactions.find(|&(time, (work, _))| !limit.allows(work, held, time == 0))?;
+        Some(Exhausted::of_work(&plan.relations[relation.0].name))
+    }
+
+    fn bytes(&self) -> u64 {
+        let context = self.context.borrow();
+        context.dictionary.size() as u64
+            + context.meter.by_relation().values().map(|held| held.bytes as u64).sum::<u64>()
     }
 
     /// Its size and its costs, by relation. Rules share their operators, so they have no costs of their own.

@@ -11,26 +11,13 @@ use cutwater_rows::Partition;
 use differential_dataflow::{
     AsCollection,
     collection::concatenate,
-    lattice::Lattice,
     operators::{
         arrange::{Arranged, TraceAgent, arrangement::arrange_core},
         iterate::Variable,
-        join::join_traces,
     },
-    trace::{
-        BatchCursor, Cursor, Navigable, TraceReader,
-        implementations::{ValBatcher, ValBuilder, ValSpine},
-    },
+    trace::implementations::{ValBatcher, ValBuilder, ValSpine},
 };
-use timely::{
-    container::{CapacityContainerBuilder, PushInto},
-    dataflow::{
-        Scope,
-        channels::pact::Pipeline,
-        operators::{Operator, vec::ToStream},
-    },
-    progress::Timestamp,
-};
+use timely::dataflow::{Scope, channels::pact::Pipeline, operators::vec::ToStream};
 
 use super::{
     aggregate::summarise,
@@ -38,11 +25,17 @@ use super::{
     dictionary::number,
     distinct::{Distinct, LoopDistinct},
     exchange::exchange,
-    logic::{Interpreter, Logic, SharedContext},
+    join::join,
+    logic::{Logic, SharedContext},
+    meter::Gauge,
     ports::{Input, Output},
+    rule::map,
     stage::staged,
-    tuple::{Diff, Half, Layout, Round, Rows, Time, Update},
+    tuple::{Diff, Half, Round, Rows, Time, Timed},
 };
+
+/// The work of going over one of a key's numbers again, which takes its history out of the index and sorts it.
+const CANDIDATE_WORK: u64 = 16;
 
 type Index<'s, T, H> = Arranged<'s, TraceAgent<ValSpine<H, H, T, Diff>>>;
 
@@ -70,9 +63,9 @@ pub fn render<H: Half>(
                 is_here.then(|| ((H::gather(&[], &[]), H::gather(&[], &[])), 0, 1)).to_stream(scope).as_collection()
             }
             Node::Exchange(rows, route) => exchange(outer.rows[rows].clone(), placed.layout, *route, context),
-            Node::Map(rows, logic) => outer.map(*rows, logic),
+            Node::Map(rows, logic) => outer.map(*rows, logic, gauge),
             Node::Join(left, right, logic) => {
-                join(outer.index(*left), outer.index(*right), circuit[*left].layout, Interpreter::new(logic, context))
+                join((outer.index(*left), circuit[*left].layout), outer.index(*right), logic, context, gauge)
             }
             Node::Union(parts) => concatenate(scope, parts.iter().map(|part| outer.rows[part].clone())),
             Node::Distinct(rows) => staged(outer.rows[rows].clone(), "Distinct", gauge, Distinct::default()),
@@ -125,13 +118,13 @@ fn render_loop<'s, H: Half>(
                     rows
                 }
                 Node::Exchange(rows, route) => exchange(inner.rows[rows].clone(), circuit[id].layout, *route, context),
-                Node::Map(rows, logic) => inner.map(*rows, logic),
+                Node::Map(rows, logic) => inner.map(*rows, logic, gauge),
                 Node::Join(left, right, logic) => {
-                    let (layout, interpreter) = (circuit[*left].layout, Interpreter::new(logic, context));
+                    let left = (inner.index(*left), circuit[*left].layout);
                     if circuit[*right].looped {
-                        join(inner.index(*left), inner.index(*right), layout, interpreter)
+                        join(left, inner.index(*right), logic, context, gauge)
                     } else {
-                        join(inner.index(*left), outer.index(*right).enter(within), layout, interpreter)
+                        join(left, outer.index(*right).enter(within), logic, context, gauge)
                     }
                 }
                 Node::Union(parts) => {
@@ -140,7 +133,7 @@ fn render_loop<'s, H: Half>(
                 Node::Distinct(rows) => {
                     staged(inner.rows[rows].clone(), "LoopDistinct", gauge, LoopDistinct::default())
                 }
-                Node::Best(rows, extreme) => best(inner.index(*rows), *extreme, context.clone()),
+                Node::Best(rows, extreme) => best(inner.index(*rows), *extreme, context.clone(), gauge),
                 node => unreachable!("{node:?} is never in a loop"),
             };
             inner.rows.insert(id, rows);
@@ -155,14 +148,14 @@ fn render_loop<'s, H: Half>(
 }
 
 /// The nodes that have been built in one scope.
-struct Built<'a, 's, T: Timestamp + Lattice, H: Half> {
+struct Built<'a, 's, T: Timed, H: Half> {
     circuit: &'a Circuit,
     context: &'a SharedContext,
     rows: BTreeMap<NodeId, Rows<'s, T, H>>,
     indexes: BTreeMap<NodeId, Index<'s, T, H>>,
 }
 
-impl<'a, 's, T: Timestamp + Lattice, H: Half> Built<'a, 's, T, H> {
+impl<'a, 's, T: Timed, H: Half> Built<'a, 's, T, H> {
     fn new(circuit: &'a Circuit, context: &'a SharedContext) -> Self {
         Built { circuit, context, rows: BTreeMap::new(), indexes: BTreeMap::new() }
     }
@@ -172,26 +165,9 @@ impl<'a, 's, T: Timestamp + Lattice, H: Half> Built<'a, 's, T, H> {
         self.indexes.entry(id).or_insert_with(arrange).clone()
     }
 
-    fn map(&self, id: NodeId, logic: &Logic) -> Rows<'s, T, H> {
+    fn map(&self, id: NodeId, logic: &Logic, gauge: Gauge) -> Rows<'s, T, H> {
         let (rows, layout) = (self.rows[&id].clone(), self.circuit[id].layout);
-        if logic.changes_nothing::<H>(layout) {
-            return rows;
-        }
-        let (mut interpreter, split) = (Interpreter::new(logic, self.context), layout.split::<H>());
-        let stream = rows.inner.unary(Pipeline, "Map", |_, _| {
-            move |input, output| {
-                input.for_each(|stamp, updates| {
-                    let mut results = Vec::with_capacity(updates.len());
-                    for ((first, second), time, diff) in updates.drain(..) {
-                        interpreter.load(0, &first);
-                        interpreter.load(split, &second);
-                        interpreter.run(diff, |row, diff| results.push((row, time.clone(), diff)));
-                    }
-                    output.session(&stamp).give_container(&mut results);
-                });
-            }
-        });
-        stream.as_collection()
+        if logic.changes_nothing::<H>(layout) { rows } else { map((rows, layout), logic, self.context, gauge) }
     }
 }
 
@@ -202,37 +178,12 @@ impl<'s, H: Half> Built<'_, 's, Round, H> {
     }
 }
 
-fn join<'s, T: Timestamp + Lattice, H: Half, Right>(
-    left: Index<'s, T, H>,
-    right: Arranged<'s, Right>,
-    left_layout: Layout,
-    mut interpreter: Interpreter,
-) -> Rows<'s, T, H>
-where
-    Right: TraceReader<Time = T, Batch: Navigable> + 'static,
-    for<'a> BatchCursor<Right>: Cursor<Key<'a> = &'a H, Val<'a> = &'a H, Time = T, Diff = Diff>,
-{
-    type Results<T, H> = CapacityContainerBuilder<Vec<Update<T, H>>>;
-    let key_columns = left_layout.split::<H>();
-    let stream = join_traces(
-        left,
-        right,
-        "Join",
-        move |key: &H, left: &H, right: &H, time: T, a: &Diff, b: &Diff, results: &mut Results<T, H>| {
-            interpreter.load(0, key);
-            interpreter.load(key_columns, left);
-            interpreter.load(left_layout.columns, right);
-            interpreter.run(a * b, |row, diff| results.push_into((row, time.clone(), diff)));
-        },
-    );
-    stream.as_collection()
-}
-
 /// Each key with the best of its numbers.
-fn best<H: Half>(numbers: Index<Round, H>, extreme: Extreme, context: SharedContext) -> Rows<Round, H> {
+fn best<H: Half>(numbers: Index<Round, H>, extreme: Extreme, context: SharedContext, gauge: Gauge) -> Rows<Round, H> {
     let best = numbers.reduce_abelian::<_, ValBuilder<_, _, _, _>, ValSpine<H, H, _, Diff>, _, _>(
         "Best",
         move |_, numbers: &[(&H, Diff)], best| {
+            gauge.spend_on_oldest(CANDIDATE_WORK * numbers.len() as u64);
             let dictionary = &context.borrow().dictionary;
             let key = |half: &&H| extreme.key(number(dictionary.value(half.words()[0])));
             best.extend(numbers.iter().map(|&(half, _)| half).min_by_key(key).map(|half| (half.clone(), 1)));

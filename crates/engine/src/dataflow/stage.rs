@@ -17,12 +17,12 @@ use timely::{
         channels::pact::Pipeline,
         operators::{CapabilitySet, Operator},
     },
-    progress::{Antichain, Timestamp},
+    progress::Antichain,
 };
 
 use super::{
     meter::Gauge,
-    tuple::{Diff, Half, Messages, Rows, Tuple},
+    tuple::{Diff, Half, Messages, Rows, Timed, Tuple},
 };
 
 /// The updates that wait for one time are added up once there are this many, and again whenever they have doubled.
@@ -76,6 +76,8 @@ pub trait Stage<T, H>: 'static {
 pub struct Outcome<T, H> {
     /// The updates of its output.
     pub updates: Messages<T, H>,
+    /// Its work for this time, where that is more than a look-up for each update.
+    pub work: u64,
     waiting: BTreeMap<T, Waiting<H>>,
 }
 
@@ -108,14 +110,14 @@ impl<H: Half> Waiting<H> {
 }
 
 /// The rows that a stage makes of these.
-pub fn staged<'s, T: Timestamp, H: Half>(
+pub fn staged<'s, T: Timed, H: Half>(
     rows: Rows<'s, T, H>,
     name: &str,
     mut gauge: Gauge,
     mut stage: impl Stage<T, H>,
 ) -> Rows<'s, T, H> {
     let stream = rows.inner.unary_frontier(Pipeline, name, |_, _| {
-        let mut outcome = Outcome { updates: Messages::default(), waiting: BTreeMap::new() };
+        let mut outcome = Outcome { updates: Messages::default(), work: 0, waiting: BTreeMap::new() };
         let mut capabilities = CapabilitySet::new();
         move |(input, frontier), output| {
             input.for_each(|stamp, updates| {
@@ -138,6 +140,7 @@ pub fn staged<'s, T: Timestamp, H: Half>(
                 } else if let Some(mut waiting) = outcome.waiting.remove(&time) {
                     waiting.add_up();
                     stage.apply(time.clone(), &waiting.updates, &mut outcome);
+                    gauge.spend(time.transaction(), std::mem::take(&mut outcome.work));
                 }
                 next = outcome.waiting.range((Excluded(time), Unbounded)).next().map(|(time, _)| time.clone());
             }

@@ -210,3 +210,66 @@ fn rules_share_an_index_within_a_loop_and_outside_it() {
     ));
     assert_eq!(program.indexes(), 3);
 }
+
+/// Steps a lone worker until it is idle or beyond its limits. Gives the most that it has held, and the verdict.
+fn run_limited(rules: &str, transactions: &[&str]) -> (u64, Option<Exhausted>) {
+    let program = Program::new(rules);
+    let (plan, limit) = (&program.plan, WorkLimit { base: 1 << 22, patience: crate::Patience::new(1) });
+    let (mut worker, mut most) = (Worker::new(plan, &[], Partition::WHOLE), 0);
+    for (time, transaction) in (1..).zip(transactions) {
+        transaction
+            .split_whitespace()
+            .map(|change| program.parse(change))
+            .for_each(|(id, rows)| worker.push(id, &rows));
+        worker.advance_to(time);
+        while worker.pull().1 < time {
+            worker.step();
+            most = most.max(worker.profile(plan).bytes());
+            if let Some(exhausted) = worker.outgrows(plan, 8 << 20).or_else(|| worker.overruns(plan, &limit)) {
+                return (most, Some(exhausted));
+            }
+        }
+    }
+    (most, None)
+}
+
+#[test]
+fn no_step_goes_far_beyond_the_memory_for_one_key_or_one_range() {
+    let star = Vec::from_iter((0..3000).map(|n| format!("+edge(0,{n})"))).join(" ");
+    let bodies = [("edge(x, a), edge(x, b)", &*star), ("edge(a, n), b = range(0, n)", "+edge(0,9000000)")];
+    for (body, rows) in bodies {
+        let (most, exhausted) = run_limited(&format!("{EDGES} path(a, b) :- {body}."), &[rows]);
+        assert!(most < 10 << 20 && exhausted.is_some_and(|it| !it.is_of_work()), "{most} bytes for {body}");
+    }
+}
+
+#[test]
+fn work_that_takes_little_memory_is_ended() {
+    let star = Vec::from_iter((0..100_000).map(|n| format!("+edge(0,{n})"))).join(" ");
+    let shortest = "path(0, 0). path(b, d - 1) :- path(a, d), edge(a, b). path(a, x) <= path(a, y) :- y <= x.";
+    for (rules, rows) in [
+        ("path(a, b) :- edge(a, n), b = range(0, n), b band 1 = 2.", "+edge(0,9000000000000)"),
+        ("path(a, b) :- edge(x, a), edge(x, b), a + b < 0.", &star),
+        (shortest, "+edge(0,1) +edge(1,0)"),
+    ] {
+        let (_, exhausted) = run_limited(&format!("{EDGES} {rules}"), &["", rows]);
+        assert!(
+            exhausted.as_ref().is_some_and(|it| it.is_of_work() && it.relation == "path"),
+            "{exhausted:?} for {rules}"
+        );
+    }
+}
+
+#[test]
+fn no_range_is_enumerated_between_rows_that_never_held_together() {
+    let direct = "address(ip) :- first(a), last(b), ip = range(a, b + 1).";
+    let indirect = ".decl pool(a: number, b: number) pool(a, b) :- first(a), last(b).
+                    address(ip) :- pool(a, b), ip = range(a, b + 1).";
+    for rules in [direct, indirect] {
+        let rules = format!(".decl first, last, address(ip: number) .input first, last .output address {rules}");
+        let (low, high) = ("first(1) last(2)", "first(900000000) last(900000001)");
+        let signed = |sign, rows: &str| Vec::from_iter(rows.split(' ').map(|row| format!("{sign}{row}"))).join(" ");
+        let replace = |old, new| format!("{} {}", signed('-', old), signed('+', new));
+        assert_eq!(run_limited(&rules, &[&signed('+', low), &replace(low, high), &replace(high, low)]).1, None);
+    }
+}

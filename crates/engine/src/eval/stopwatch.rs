@@ -24,6 +24,7 @@ pub(crate) struct Stopwatch(Option<Box<Laps>>);
 
 struct Laps {
     began: Instant,
+    latest: Option<Account>,
     rules: Vec<Cost>,
     tables: Vec<Cost>,
 }
@@ -31,7 +32,7 @@ struct Laps {
 impl Stopwatch {
     pub fn new(rules: usize, tables: usize) -> Stopwatch {
         let (rules, tables) = (vec![Cost::default(); rules], vec![Cost::default(); tables]);
-        Stopwatch(Some(Box::new(Laps { began: Instant::now(), rules, tables })))
+        Stopwatch(Some(Box::new(Laps { began: Instant::now(), latest: None, rules, tables })))
     }
 
     /// Begins a lap. The time since the last is nobody's.
@@ -57,11 +58,17 @@ impl Stopwatch {
     fn add(&mut self, account: Account, work: u64) {
         let Some(laps) = &mut self.0 else { return };
         let now = Instant::now();
+        laps.latest = Some(account);
         let cost = Cost { time: now - std::mem::replace(&mut laps.began, now), work };
         *match account {
             Account::Rule(rule) => &mut laps.rules[rule],
             Account::Table(table) => &mut laps.tables[table as usize],
         } += cost;
+    }
+
+    /// What the last lap was charged to.
+    pub fn latest(&self) -> Option<Account> {
+        self.0.as_ref()?.latest
     }
 
     pub fn total(&self, account: Account) -> Cost {

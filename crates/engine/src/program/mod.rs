@@ -1,13 +1,12 @@
-//! A program on delta rules. It is trusted, so only its memory is limited, and it gets only its own inputs, so it needs
-//! no read set.
+//! A program on delta rules. It gets only its own inputs, so it needs no read set.
 //!
 //! A step is pipelined in three phases, so that a large one overlaps with the programs upstream and downstream. Its
 //! input is counted as it arrives. At its end the rules run, except those whose rows are not stored. Then its result is
 //! produced a piece at a time, by those rules and from the tables that changed. It is committed only when all of that
 //! has been pulled.
 //!
-//! Memory is counted as a tenant's is: that of the tables with their indexes, and of the symbols. A step that outgrows it
-//! is left half done, and the evaluator does nothing more.
+//! Memory is counted as a tenant's is: that of the tables with their indexes, and of the symbols. A step that outgrows it,
+//! or its [`WorkLimit`], is left half done, and the evaluator does nothing more.
 
 pub(crate) mod loader;
 mod profile;
@@ -21,8 +20,8 @@ use smallvec::{SmallVec, smallvec};
 
 use self::loader::InputLoader;
 use crate::{
-    Evaluator, Exhausted, Part,
-    budget::{Meter, Metered, Size},
+    Evaluator, Exhausted, Part, Patience, WorkLimit,
+    budget::{Limit, Meter, Metered, Size, Watchdog},
     eval::{
         Derived, Run,
         join::{Context, Scratch},
@@ -50,7 +49,10 @@ pub struct DeltaRules {
     phase: Phase,
     /// Whether the rules have run since rows were last counted. Most cuts bring none, and then touch no table.
     is_up_to_date: bool,
+    /// All the work of its rules, and how much of that was before this step; `None` in the first.
     work: u64,
+    earlier_work: Option<u64>,
+    work_limit: WorkLimit,
     /// The limit of memory, and how much of it is left.
     memory: i64,
     headroom: i64,
@@ -64,7 +66,7 @@ enum Phase {
     /// Encoding continues at this index among the outputs, with these ranges of its touched rows.
     Encoding(usize, Partitions),
     Committing,
-    Exhausted,
+    Exhausted(Limit),
 }
 
 impl DeltaRules {
@@ -98,6 +100,8 @@ impl DeltaRules {
             phase: Phase::Counting,
             is_up_to_date: false,
             work: 0,
+            earlier_work: None,
+            work_limit: WorkLimit::until(Patience::new(1)),
             memory: Meter::UNLIMITED,
             headroom: Meter::UNLIMITED,
             relations: plan.relations.iter().map(|relation| (relation.name.as_str().into(), 0)).collect(),
@@ -108,6 +112,12 @@ impl DeltaRules {
     pub fn with_memory(mut self, bytes: u64) -> DeltaRules {
         self.memory = bytes.min(Meter::UNLIMITED as u64) as i64;
         self.headroom = self.memory;
+        self
+    }
+
+    /// The same evaluator, which is also exhausted once a step takes more work than this allows.
+    pub fn with_work(mut self, limit: WorkLimit) -> DeltaRules {
+        self.work_limit = limit;
         self
     }
 
@@ -132,10 +142,16 @@ impl DeltaRules {
         }
     }
 
-    /// Runs some rules within what is left of the memory.
+    /// Runs some rules within what is left of the memory and the work.
     fn metered<T>(&mut self, task: impl FnOnce(&mut Derived, Run) -> Metered<T>) -> Metered<T> {
         let DeltaRules { derived, context, scratch, .. } = self;
-        let meter = &mut Meter::new(Meter::UNLIMITED, Size { rows: Meter::UNLIMITED, bytes: self.headroom });
+        let meter = Meter::new(Meter::UNLIMITED, Size { rows: Meter::UNLIMITED, bytes: self.headroom });
+        let meter = &mut meter.watched_by(Watchdog {
+            limit: self.work_limit.clone(),
+            is_load: self.earlier_work.is_none(),
+            work: Meter::UNLIMITED + (self.work - self.earlier_work.unwrap_or(0)) as i64,
+            memory: self.memory,
+        });
         // The input alone may have been too much.
         meter.grow(Size::default())?;
         let done = task(derived, Run { context, scratch, meter, reader: None, shared: None });
@@ -207,6 +223,7 @@ impl DeltaRules {
         collector.sweep(&mut context.symbols, stored as usize, store.tables.iter(), held);
         self.headroom = self.memory - stored - context.symbols.bytes() as i64;
         self.relations.iter_mut().for_each(|(_, unstored)| *unstored = 0);
+        self.earlier_work = Some(self.work);
     }
 }
 
@@ -231,13 +248,13 @@ impl Evaluator for DeltaRules {
                 Phase::Counting => match self.input.pop_front()? {
                     Part::Rows(input, changes) => self.count(input, changes),
                     Part::End if self.is_up_to_date => return Some(Part::End),
-                    Part::End => self.phase = self.run().unwrap_or(Phase::Exhausted),
+                    Part::End => self.phase = self.run().unwrap_or_else(Phase::Exhausted),
                 },
-                Phase::Deriving => self.phase = self.derive().unwrap_or(Phase::Exhausted),
+                Phase::Deriving => self.phase = self.derive().unwrap_or_else(Phase::Exhausted),
                 Phase::Encoding(place, partitions) => self.phase = self.encode(place, partitions),
                 Phase::Committing => self.commit(),
-                Phase::Exhausted => {
-                    self.phase = Phase::Exhausted;
+                exhausted @ Phase::Exhausted(_) => {
+                    self.phase = exhausted;
                     return None;
                 }
             }
@@ -246,7 +263,10 @@ impl Evaluator for DeltaRules {
     }
 
     fn exhausted(&self) -> Option<Exhausted> {
-        let Phase::Exhausted = self.phase else { return None };
+        let Phase::Exhausted(limit) = self.phase else { return None };
+        if limit == Limit::Work {
+            return Some(Exhausted::of_work(self.latest_relation()));
+        }
         let tables = &self.derived.store.tables;
         // Symbols are shared among the tables, and finding whose they are takes a pass over every row.
         let symbols = &self.context.symbols;

@@ -29,6 +29,16 @@ impl DeltaRules {
         profile
     }
 
+    /// The name of the relation that it has last worked on.
+    pub(super) fn latest_relation(&self) -> &str {
+        let table = match self.context.stopwatch.latest() {
+            Some(Account::Rule(rule)) => self.derived.code.rules[rule].head,
+            Some(Account::Table(table)) => table,
+            None => return "",
+        };
+        &self.relations[self.table_relations()[table as usize]].0
+    }
+
     /// For each table, the index of the relation whose rows it has or summarizes.
     fn table_relations(&self) -> Vec<usize> {
         let (code, store) = (&self.derived.code, &self.derived.store);

@@ -11,8 +11,8 @@ use cutwater_datalog::{
 use cutwater_rows::{Changes, ChangesBuilder};
 
 use crate::{
-    Budget, OverBudget, Parallelism,
-    budget::{Meter, Metered, Size},
+    Budget, OverBudget, Parallelism, Patience, WorkLimit,
+    budget::{Meter, Metered, Size, Watchdog},
     eval::{
         Run,
         code::Maintenance,
@@ -26,10 +26,18 @@ use crate::{
 
 /// The rows of a plan's outputs and pruned relations, given those of its inputs. It keeps to the calling thread.
 ///
-/// The inputs count against neither the rows nor the bytes of the budget, as a tenant's views do not.
-pub fn evaluate_ranked(plan: &Plan, inputs: &[(RelationId, Changes)], budget: Budget) -> Result<Tables, OverBudget> {
+/// The inputs count against neither the rows nor the bytes of the budget, as a tenant's views do not. Once the
+/// patience has ended, it is as if the work were spent.
+pub fn evaluate_ranked(
+    plan: &Plan,
+    inputs: &[(RelationId, Changes)],
+    budget: Budget,
+    patience: Patience,
+) -> Result<Tables, OverBudget> {
     let amount = |limit: u64| limit.min(Meter::UNLIMITED as u64) as i64;
-    let mut meter = Meter::new(amount(budget.work), Size { rows: amount(budget.rows), bytes: amount(budget.bytes) });
+    let (work, memory) = (amount(budget.work), amount(budget.bytes));
+    let watchdog = Watchdog { limit: WorkLimit::until(patience), is_load: true, work, memory };
+    let mut meter = Meter::new(work, Size { rows: amount(budget.rows), bytes: memory }).watched_by(watchdog);
     evaluate(plan, inputs, &mut meter).map_err(|limit| budget.exceeded(limit))
 }
 

@@ -1,18 +1,21 @@
-//! A program that outgrows its memory stops, and names its largest relation.
+//! A program that outgrows its memory stops, and names its largest relation. So does one that works too much.
 
 use cutwater_datalog::{File, compile};
-use cutwater_engine::{DeltaRules, Evaluator};
+use cutwater_engine::{DeltaRules, Evaluator, Patience, WorkLimit};
 
 use crate::changes;
 
 const MEMORY: u64 = 1 << 20;
+const WORK: u64 = 1 << 20;
 
 /// Gives the input `edge` each of these lists of changes in turn. Returns the step that was too much, and its relation.
 fn fails_at(rules: &str, steps: impl IntoIterator<Item = Vec<String>>) -> Option<(usize, String)> {
     let text = format!(".decl edge(a: number, b: number) .input edge\n{rules}");
     let plan = compile(&[File::new("rules", &text)]).unwrap_or_else(|errors| panic!("{errors}"));
     let (edge, _) = plan.inputs().next().unwrap();
-    let mut evaluator = DeltaRules::new(&plan).with_memory(MEMORY);
+    let mut evaluator = DeltaRules::new(&plan)
+        .with_memory(MEMORY)
+        .with_work(WorkLimit { base: WORK, patience: Patience::new(Patience::LOAD) });
     steps.into_iter().enumerate().find_map(|(step, rows)| {
         let results = evaluator.step(vec![vec![(edge, changes(rows))]]);
         assert_eq!(results.is_empty(), evaluator.exhausted().is_some());
@@ -55,4 +58,22 @@ fn an_output_counts_though_it_is_not_stored() {
 #[test]
 fn rows_that_come_and_go_use_nothing_up() {
     assert_eq!(fails_at(DEPTH, (0..200).map(|step| edges(['+', '-'][step % 2], 2000))), None);
+}
+
+const PORTS: &str = ".decl odd(a: number) .output odd odd(a) :- edge(a, n), x = range(0, n), x band 1 = 2.";
+
+#[test]
+fn a_step_that_takes_time_and_no_memory_is_ended() {
+    assert_eq!(fails_at(PORTS, [edges('+', 9), vec![format!("+0,{}", i64::MAX)]]), Some((1, "odd".into())));
+    let lengths = ".decl path(a: number, b: number, n: number) .output path
+        path(a, b, 1) :- edge(a, b). path(a, c, n + m) :- path(a, b, n), path(b, c, m).";
+    assert_eq!(fails_at(lengths, [edges('+', 1), vec!["+1,0".into()]]), Some((1, "path".into())));
+}
+
+#[test]
+fn a_load_may_take_the_work_of_many_steps() {
+    let rows = Vec::from_iter((0..20).map(|row| format!("+{row},100000")));
+    assert_eq!(fails_at(PORTS, [Vec::new()].into_iter().chain(rows.iter().map(|row| vec![row.clone()]))), None);
+    assert_eq!(fails_at(PORTS, [Vec::new(), rows.clone()]), Some((1, "odd".into())));
+    assert_eq!(fails_at(PORTS, [rows]), None);
 }

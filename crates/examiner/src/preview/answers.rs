@@ -94,7 +94,7 @@ pub(super) async fn compare(
         }
     }
     drop(relations);
-    for own in affected.chunk_by(|a, b| a.tenant == b.tenant) {
+    for own in affected.chunk_by(|a, b| a.tenant == b.tenant).take_while(|_| cluster.patience.times() > 0) {
         for (place, outcome) in views.outcomes(present, next, own) {
             match outcome {
                 Outcome::Changed(changes) => preview.queries.push(describe(own[place], &changes)),

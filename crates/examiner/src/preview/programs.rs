@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_engine::{DeltaRules, Evaluator, Part};
+use cutwater_engine::{DeltaRules, Evaluator, Part, WorkLimit};
 use cutwater_protocol::examine::Failure;
 use cutwater_rows::Changes;
 use cutwater_topology::{ByteSize, Network, Output, Program, ProgramId, Publisher};
@@ -42,7 +42,8 @@ pub(super) async fn evaluate(cluster: &Cluster, next: &Network) -> Result<Relati
     let mut relations = Relations::default();
     for (&id, program) in Vec::from_iter(rebuilt()) {
         relations.load(cluster, Vec::from_iter(inputs(program))).await;
-        run(id, program, &mut relations)?;
+        let base = program.work(&cluster.network.limits).saturating_mul(program.workers.into());
+        run(id, program, WorkLimit { base, patience: cluster.patience.clone() }, &mut relations)?;
         relations.0.retain(|output, _| in_views.contains(output) || last_reader.get(output) > Some(&id));
     }
     Ok(relations)
@@ -52,10 +53,10 @@ fn inputs(program: &Program) -> impl Iterator<Item = &Output> {
     program.inputs.iter().flat_map(|(_, from)| from)
 }
 
-/// With the evaluator that its copies would have, and within their memory.
-fn run(id: ProgramId, program: &Program, relations: &mut Relations) -> Result<(), Failure> {
+/// With the evaluator that its copies would have, and within their memory and work.
+fn run(id: ProgramId, program: &Program, work: WorkLimit, relations: &mut Relations) -> Result<(), Failure> {
     let memory = program.memory.saturating_mul(program.workers.into());
-    let mut evaluator = DeltaRules::with_parallelism(&program.plan, one_thread()).with_memory(memory);
+    let mut evaluator = DeltaRules::with_parallelism(&program.plan, one_thread()).with_memory(memory).with_work(work);
     for (input, from) in &program.inputs {
         relations.rows(from).for_each(|rows| evaluator.push(Part::Rows(*input, rows.clone())));
     }
@@ -65,7 +66,10 @@ fn run(id: ProgramId, program: &Program, relations: &mut Relations) -> Result<()
         relations.0.entry(output).or_default().push(rows);
     }
     let Some(exhausted) = evaluator.exhausted() else { return Ok(()) };
-    let (name, memory, relation) = (&program.name, ByteSize(memory), exhausted.relation);
+    let (name, memory, relation) = (&program.name, ByteSize(memory), &exhausted.relation);
+    if exhausted.is_of_work() {
+        return Err(Failure::TooLarge(format!("the program `{name}` would take too much work, in `{relation}`")));
+    }
     Err(Failure::TooLarge(format!(
         "the program `{name}` would outgrow its memory of {memory}, most of all in `{relation}`"
     )))

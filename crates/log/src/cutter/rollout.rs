@@ -117,7 +117,7 @@ impl Reports<'_> {
         matches!(publisher, Publisher::Program(program) if !self.catalog.network().programs.contains_key(&program))
     }
 
-    /// Says which of the staged programs has outgrown its memory, if any has.
+    /// Says which of the staged programs has outgrown its memory or its limit of work, if any has.
     fn failure(&self, staged: &Staged) -> Option<String> {
         self.catalog.layout.iter().find_map(|(id, node)| {
             let NodeKind::Program { program, .. } = node.kind else { return None };
@@ -129,6 +129,12 @@ impl Reports<'_> {
                 .filter(|_| self.is_staged(Publisher::Program(program)))?;
             let failure = self.of(id)?.report.failure.as_ref()?;
             let (name, memory, relation) = (&new.name, ByteSize(new.memory), &failure.relation);
+            if failure.is_of_work() {
+                return Some(format!(
+                    "the program `{name}` took too much work for cut {}, in `{relation}`",
+                    failure.cut
+                ));
+            }
             Some(format!(
                 "the program `{name}` outgrew its memory of {memory} at cut {}, most of all in `{relation}`",
                 failure.cut

@@ -135,7 +135,12 @@ fn add_sources(registry: &Registry, network: &Network, status: &log::Status) {
 /// A series for each program that has failed.
 fn add_failures(registry: &Registry, status: &Status) {
     let failures = || status.programs.iter().filter_map(|program| Some((&program.name, program.failure.as_ref()?)));
-    gauge(registry, "failed_programs", "Programs that have outgrown their memory.", failures().count() as f64);
+    gauge(
+        registry,
+        "failed_programs",
+        "Programs that have outgrown their memory, or their limit of work.",
+        failures().count() as f64,
+    );
     let options =
         Opts::new("program_failure_cut", "Number of the cut at which a program has failed, with its largest relation.");
     let cuts = register(registry, GaugeVec::new(options, &["program", "relation"]));

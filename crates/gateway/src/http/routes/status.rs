@@ -139,7 +139,8 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
             cut: failure.cut.0,
             time: format_time(*since),
             relation: failure.relation.clone(),
-            relation_bytes: failure.bytes,
+            out_of_work: failure.is_of_work(),
+            relation_bytes: if failure.is_of_work() { 0 } else { failure.bytes },
             memory: failure.memory,
         });
         programs.insert(id, describe_program(network, program, failure, &programs, &nodes, &copies));

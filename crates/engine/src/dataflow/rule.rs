@@ -1,0 +1,293 @@
+//! Applies a rule's [`Logic`] within an operator, a limited amount in each turn.
+//!
+//! One key or one `range` may give any number of rows. So an operator yields once its fuel is spent, and goes on in its next turn.
+//! Between steps the worker checks its memory and its work, and its node serves its readers.
+//!
+//! A join's output has pairs that never held together, each with an update that takes it away again. So a row waits before its
+//! first `range` until its time is complete, and only the rows that then remain are enumerated.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use cutwater_datalog::value::Steps;
+use differential_dataflow::{AsCollection, consolidation::consolidate};
+use timely::{
+    dataflow::{
+        channels::pact::Pipeline,
+        operators::{CapabilitySet, Operator},
+    },
+    progress::Antichain,
+    scheduling::Activator,
+};
+
+use super::{
+    dictionary::Word,
+    logic::{Logic, Reached, SharedContext},
+    meter::Gauge,
+    tuple::{Diff, Half, Layout, MAX_PADDING, Messages, Rows, Time, Timed, Update},
+};
+
+/// The work of one turn.
+pub const TURN_WORK: u64 = 1 << 19;
+/// The work of taking a row in, and that of making one, which other operators then sort and index.
+const TAKE_WORK: u64 = 2;
+const MAKE_WORK: u64 = 8;
+
+/// The registers of a row that has come to the first range, and its diff.
+type Waiting = (Box<[Word]>, Diff);
+
+/// A rule's part in one operator.
+pub struct Rule<T: Timed, H> {
+    logic: Logic,
+    registers: Vec<Word>,
+    context: SharedContext,
+    gauge: Gauge,
+    activator: Activator,
+    /// For all that it has yet to do or to send.
+    pub capabilities: CapabilitySet<T>,
+    results: Messages<T, H>,
+    /// The work of this turn, and how much of that has been charged. The rest is the transaction's.
+    work: u64,
+    charged: u64,
+    transaction: Time,
+    turn_work: u64,
+    /// The rows that wait: until their time is complete, and from then on.
+    waiting: BTreeMap<T, Vec<Waiting>>,
+    complete: VecDeque<(T, Vec<Waiting>)>,
+    enumeration: Option<Enumeration<T>>,
+}
+
+/// A row whose ranges are being enumerated.
+struct Enumeration<T> {
+    registers: Vec<Word>,
+    time: T,
+    diff: Diff,
+    /// From the outermost range inwards: its step, and its remaining numbers.
+    ranges: Vec<(usize, Steps)>,
+}
+
+impl<T: Timed, H: Half> Rule<T, H> {
+    /// The activator is that of its operator.
+    pub fn new(logic: &Logic, context: &SharedContext, gauge: Gauge, activator: Activator) -> Self {
+        Rule {
+            logic: logic.clone(),
+            registers: vec![0; logic.registers + MAX_PADDING],
+            context: context.clone(),
+            gauge,
+            activator,
+            capabilities: CapabilitySet::new(),
+            results: Messages::default(),
+            work: 0,
+            charged: 0,
+            transaction: 0,
+            turn_work: context.borrow().turn_work,
+            waiting: BTreeMap::new(),
+            complete: VecDeque::new(),
+            enumeration: None,
+        }
+    }
+
+    /// Keeps the right to send the results of a message, and gives the times from which they are.
+    pub fn retain(&mut self, stamp: CapabilitySet<T>) -> Vec<T> {
+        stamp.iter().for_each(|capability| self.capabilities.insert(capability.clone()));
+        stamp.iter().map(|capability| capability.time().clone()).collect()
+    }
+
+    /// Whether it may do more in this turn.
+    #[inline]
+    pub fn has_fuel(&self) -> bool {
+        self.work < self.turn_work
+    }
+
+    /// Counts work that is done for a time. What follows is for that time too.
+    #[inline]
+    pub fn spend(&mut self, time: &T, work: u64) {
+        if time.transaction() != self.transaction {
+            self.charge();
+            self.transaction = time.transaction();
+        }
+        self.work += work;
+    }
+
+    /// Puts half of a row in the registers from `first` on. Its padding goes too, so load from left to right.
+    #[inline]
+    pub fn load(&mut self, first: usize, half: &H) {
+        self.registers[first..][..half.words().len()].copy_from_slice(half.words());
+    }
+
+    /// Takes an update of the row that was loaded.
+    #[inline]
+    pub fn apply(&mut self, time: T, diff: Diff) {
+        self.spend(&time, TAKE_WORK);
+        let diff = if self.logic.negated { -diff } else { diff };
+        let reached = match &self.logic.steps[..] {
+            [] => Reached::End,
+            steps => self.context.borrow_mut().run(steps, 0, &mut self.registers, diff, &mut self.work),
+        };
+        match reached {
+            Reached::Nothing => {}
+            Reached::End => {
+                self.work += MAKE_WORK;
+                self.results.push(self.logic.result(&self.registers), time, diff);
+            }
+            Reached::Range(step, _) => {
+                let filled = &self.registers[..self.logic.range_register(step)];
+                self.waiting.entry(time).or_default().push((filled.into(), diff));
+            }
+        }
+    }
+
+    /// Enumerates ranges, and gives the results of the turn. The operator's `backlog` has results from these times on,
+    /// and further rows may come from the `frontier` on.
+    pub fn end_turn<'a>(
+        &mut self,
+        backlog: impl Iterator<Item = &'a T>,
+        frontier: impl Iterator<Item = &'a T>,
+        mut send: impl FnMut(&CapabilitySet<T>, &mut Vec<Update<T, H>>),
+    ) {
+        let mut needed = Antichain::from_iter(backlog.cloned());
+        let is_behind = !needed.is_empty();
+        if !self.waiting.is_empty() {
+            let incomplete = Antichain::from_iter(needed.iter().cloned().chain(frontier.cloned()));
+            for (time, mut rows) in self.waiting.extract_if(.., |time, _| !incomplete.less_equal(time)) {
+                consolidate(&mut rows);
+                self.complete.extend((!rows.is_empty()).then_some((time, rows)));
+            }
+        }
+        // Neither of its two tasks may starve the other, which may be of an earlier transaction.
+        self.refuel();
+        while self.has_fuel() && self.enumerate() {}
+        self.refuel();
+
+        self.results.take().iter_mut().for_each(|message| send(&self.capabilities, message));
+        let enumerated = self.complete.iter().map(|(time, _)| time).chain(self.enumeration.iter().map(|it| &it.time));
+        needed.extend(self.waiting.keys().chain(enumerated).cloned());
+        self.capabilities.downgrade(needed);
+        if is_behind || self.enumeration.is_some() || !self.complete.is_empty() {
+            self.activator.activate();
+        }
+        let held = self.waiting.values().chain(self.complete.iter().map(|(_, rows)| rows)).map(Vec::len).sum();
+        let row_bytes = size_of::<Waiting>() + self.logic.registers * size_of::<Word>();
+        self.gauge.set([(held, row_bytes)]);
+    }
+
+    /// Takes the next number of a range through the steps after it, or the next row. Returns whether there was either.
+    fn enumerate(&mut self) -> bool {
+        let Some(time) = self.enumeration.as_ref().map(|it| it.time.clone()) else { return self.begin_enumeration() };
+        self.spend(&time, TAKE_WORK);
+        let Enumeration { registers, diff, ranges, .. } = self.enumeration.as_mut().expect("just seen");
+        let Some((step, numbers)) = ranges.last_mut() else {
+            self.enumeration = None;
+            return true;
+        };
+        let Some(number) = numbers.next() else {
+            ranges.pop();
+            return true;
+        };
+        let context = &mut *self.context.borrow_mut();
+        registers[self.logic.range_register(*step)] = context.dictionary.word(number.into(), *diff);
+        match context.run(&self.logic.steps, *step + 1, registers, *diff, &mut self.work) {
+            Reached::Nothing => {}
+            Reached::End => {
+                self.work += MAKE_WORK;
+                self.results.push(self.logic.result(registers), time, *diff);
+            }
+            Reached::Range(step, numbers) => ranges.push((step, numbers)),
+        }
+        true
+    }
+
+    fn begin_enumeration(&mut self) -> bool {
+        let Some((time, rows)) = self.complete.front_mut() else { return false };
+        let (time, (filled, diff)) = (time.clone(), rows.pop().expect("no time is listed without rows"));
+        self.complete.pop_front_if(|(_, rows)| rows.is_empty());
+        let mut registers = Vec::from(filled);
+        registers.resize(self.registers.len(), 0);
+        let first = self.logic.first_range().expect("a row waits only for a range");
+        let reached = self.context.borrow_mut().run(&self.logic.steps, first, &mut registers, diff, &mut self.work);
+        let Reached::Range(step, numbers) = reached else { unreachable!("the same row always has the same range") };
+        self.enumeration = Some(Enumeration { registers, time, diff, ranges: vec![(step, numbers)] });
+        true
+    }
+
+    fn charge(&mut self) {
+        self.gauge.spend(self.transaction, self.work - std::mem::replace(&mut self.charged, self.work));
+    }
+
+    fn refuel(&mut self) {
+        self.charge();
+        (self.work, self.charged) = (0, 0);
+    }
+}
+
+/// The times from which a message is, and what is left of its updates.
+type Message<T, H> = (Vec<T>, std::vec::IntoIter<Update<T, H>>);
+
+/// What a map has yet to take.
+struct Backlog<T, H> {
+    messages: VecDeque<Message<T, H>>,
+    /// How many columns are in the first half of a row.
+    split: usize,
+}
+
+impl<T: Timed, H: Half> Backlog<T, H> {
+    fn take_turn(
+        &mut self,
+        rule: &mut Rule<T, H>,
+        frontier: &[T],
+        send: impl FnMut(&CapabilitySet<T>, &mut Vec<Update<T, H>>),
+    ) {
+        // A map makes no more rows than it is given, so only the symbols that it makes can be too much for a turn.
+        let context = rule.context.clone();
+        let most = context.borrow().dictionary.size() + rule.turn_work as usize;
+        while context.borrow().dictionary.size() <= most
+            && let Some((_, updates)) = self.messages.front_mut()
+        {
+            let Some(((first, second), time, diff)) = updates.next() else {
+                self.messages.pop_front();
+                continue;
+            };
+            rule.load(0, &first);
+            rule.load(self.split, &second);
+            rule.apply(time, diff);
+        }
+        rule.end_turn(self.messages.iter().flat_map(|(times, _)| times), frontier.iter(), send);
+    }
+}
+
+/// What the logic makes of each row.
+pub fn map<'s, T: Timed, H: Half>(
+    (rows, layout): (Rows<'s, T, H>, Layout),
+    logic: &Logic,
+    context: &SharedContext,
+    gauge: Gauge,
+) -> Rows<'s, T, H> {
+    let (scope, mut backlog) = (rows.scope(), Backlog { messages: VecDeque::new(), split: layout.split::<H>() });
+    // Without a range it need not be woken by the progress of its input.
+    let stream = if logic.first_range().is_none() {
+        rows.inner.unary(Pipeline, "Map", |_, operator| {
+            let mut rule = Rule::new(logic, context, gauge, scope.activator_for(operator.address));
+            move |input, output| {
+                input.for_each(|stamp, updates| {
+                    backlog
+                        .messages
+                        .push_back((rule.retain(stamp.retain_stamp(0)), std::mem::take(updates).into_iter()));
+                });
+                backlog.take_turn(&mut rule, &[], |stamp, results| output.session(stamp).give_container(results));
+            }
+        })
+    } else {
+        rows.inner.unary_frontier(Pipeline, "Map", |_, operator| {
+            let mut rule = Rule::new(logic, context, gauge, scope.activator_for(operator.address));
+            move |(input, frontier), output| {
+                input.for_each(|stamp, updates| {
+                    backlog
+                        .messages
+                        .push_back((rule.retain(stamp.retain_stamp(0)), std::mem::take(updates).into_iter()));
+                });
+                let frontier = frontier.frontier();
+                backlog.take_turn(&mut rule, &frontier, |stamp, results| output.session(stamp).give_container(results));
+            }
+        })
+    };
+    stream.as_collection()
+}
