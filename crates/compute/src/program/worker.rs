@@ -212,12 +212,14 @@ impl Evaluation for WorkerRunner {
             self.worker.step();
             self.worker.send(|partition, message| group.send(io, partition, message));
             exhausted = self.worker.outgrows(&self.plan, self.memory);
-            exhausted = exhausted.or_else(|| self.worker.overruns(&self.plan, &self.work));
         }
         if let Some(exhausted) = exhausted {
             return self.halt(io, group, exhausted).map(|()| Instant::NEVER);
         }
         self.collect(group, Time::MAX)?;
+        if let Some(exhausted) = self.worker.overruns(&self.plan, &self.work) {
+            return self.halt(io, group, exhausted).map(|()| Instant::NEVER);
+        }
         if self.is_behind() {
             io.prefer_low_latency();
         }

@@ -24,7 +24,7 @@ use super::{
     logic::{Logic, SharedContext},
     meter::Gauge,
     rule::Rule,
-    tuple::{Diff, Half, Layout, Rows, Timed},
+    tuple::{Diff, Half, Layout, Rows, Time, Timed},
 };
 
 const LEFT: usize = 0;
@@ -65,6 +65,7 @@ where
                     tasks.push_back(Task::new(lefts.taken(), vec![batch], rule.retain(stamp.retain_stamp(0))));
                 }
             });
+            rule.overrun().into_iter().for_each(|overrun| pairs.drop_from(overrun));
             while rule.has_fuel()
                 && let Some(task) = tasks.front_mut()
             {
@@ -149,6 +150,7 @@ impl<T: Timed, Left: Navigable, Right: Navigable> Task<T, Left, Right> {
             Ordering::Greater => right.seek_key(rights, left_key),
             Ordering::Equal => {
                 work += pairs.load(LEFT, left, lefts, meet) + pairs.load(RIGHT, right, rights, meet);
+                rule.overrun().into_iter().for_each(|overrun| pairs.drop_from(overrun));
                 pairs.begin(left_key);
             }
         }
@@ -245,6 +247,19 @@ impl<T: Timed, H: Half> Pairs<T, H> {
             self.paired = 0;
         }
         true
+    }
+
+    /// Leaves out the updates of a transaction and of all later ones.
+    fn drop_from(&mut self, transaction: Time) {
+        let is_kept = |((_, time), _): &ValueUpdate<T, H>| time.transaction() < transaction;
+        if let Some((next, side)) = self.ahead.last() {
+            let paired = self.behind[1 - side][..self.paired].iter().filter(|update| is_kept(update)).count();
+            self.paired = if is_kept(next) { paired } else { 0 };
+        }
+        let mut kept = self.ahead.iter().map(|(update, _)| is_kept(update));
+        self.meets.retain(|_| kept.next() == Some(true));
+        self.ahead.retain(|(update, _)| is_kept(update));
+        self.behind.iter_mut().for_each(|updates| updates.retain(is_kept));
     }
 
     fn shrink(&mut self) {

@@ -8,7 +8,7 @@
 use std::{cell::RefCell, rc::Rc};
 
 use cutwater_datalog::{
-    plan::{Expression, Range, Test},
+    plan::{Expression, Range, RelationId, Test},
     value::{Patterns, Steps},
 };
 use cutwater_rows::Value;
@@ -16,7 +16,7 @@ use cutwater_rows::Value;
 use super::{
     dictionary::{Dictionary, Word, number},
     meter::Meter,
-    tuple::{Diff, Half, Layout, Tuple},
+    tuple::{Diff, Half, Layout, Time, Tuple},
 };
 use crate::budget::BYTES_PER_WORK;
 
@@ -98,6 +98,8 @@ pub struct Context {
     pub meter: Meter,
     /// The work after which an operator yields.
     pub turn_work: u64,
+    /// The first transaction that has taken too much work, and the relation that had the last of it.
+    pub overrun: Option<(Time, RelationId)>,
     patterns: Patterns,
 }
 
@@ -144,7 +146,7 @@ impl Context {
     /// One whose operators yield after so much work.
     pub fn new(turn_work: u64) -> Context {
         let (dictionary, meter, patterns) = Default::default();
-        Context { dictionary, undefined: 0, meter, turn_work, patterns }
+        Context { dictionary, undefined: 0, meter, turn_work, overrun: None, patterns }
     }
 
     /// Takes a row through the steps from `first` on, up to the next range, and adds to the `work`.

@@ -156,10 +156,14 @@ impl Worker {
         (self.bytes() > memory).then(|| Exhausted::largest_of(named))
     }
 
-    /// What it is busy with, if a transaction has taken more work than it may. That of time 0 is the load.
-    pub fn overruns(&self, plan: &Plan, limit: &WorkLimit) -> Option<Exhausted> {
-        let (mut transactions, held) = (self.context.borrow().meter.work().into_iter(), self.bytes());
-        let (_, (_, relation)) = transactions.find(|&(time, (work, _))| !limit.allows(work, held, time == 0))?;
+    /// What a transaction was busy with when it had taken more work than it may, once all before it have been pulled. From
+    /// that moment on nothing is done for it or for a later one, so none of them is ever complete. Time 0 is the load.
+    pub fn overruns(&mut self, plan: &Plan, limit: &WorkLimit) -> Option<Exhausted> {
+        let (held, upper, context) = (self.bytes(), self.ports.upper(), &mut *self.context.borrow_mut());
+        let is_over = |&(time, (work, _)): &(Time, _)| !limit.allows(work, held, time == 0);
+        let over = context.meter.work().into_iter().find(is_over).map(|(time, (_, relation))| (time, relation));
+        context.overrun = context.overrun.into_iter().chain(over).min();
+        let (_, relation) = context.overrun.filter(|&(time, _)| time <= upper)?;
         Some(Exhausted::of_work(&plan.relations[relation.0].name))
     }
 

@@ -5,6 +5,9 @@
 //!
 //! A join's output has pairs that never held together, each with an update that takes it away again. So a row waits before its
 //! first `range` until its time is complete, and only the rows that then remain are enumerated.
+//!
+//! Once a transaction has taken too much work, its updates and all later ones are dropped, so that the earlier ones get their turn.
+//! The operator keeps its capabilities for what it drops, and nobody takes the rest for a whole result.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -98,6 +101,11 @@ impl<T: Timed, H: Half> Rule<T, H> {
         self.work < self.turn_work
     }
 
+    /// The first transaction whose updates are dropped, if any are.
+    pub fn overrun(&self) -> Option<Time> {
+        self.context.borrow().overrun.map(|(time, _)| time)
+    }
+
     /// Counts work that is done for a time. What follows is for that time too.
     #[inline]
     pub fn spend(&mut self, time: &T, work: u64) {
@@ -146,6 +154,12 @@ impl<T: Timed, H: Half> Rule<T, H> {
     ) {
         let mut needed = Antichain::from_iter(backlog.cloned());
         let is_behind = !needed.is_empty();
+        if let Some(overrun) = self.overrun() {
+            needed.extend(self.capabilities.iter().map(|capability| capability.time().join(&T::start_of(overrun))));
+            self.waiting.retain(|time, _| time.transaction() < overrun);
+            self.complete.retain(|(time, _)| time.transaction() < overrun);
+            self.enumeration.take_if(|it| it.time.transaction() >= overrun);
+        }
         if !self.waiting.is_empty() {
             let incomplete = Antichain::from_iter(needed.iter().cloned().chain(frontier.cloned()));
             for (time, mut rows) in self.waiting.extract_if(.., |time, _| !incomplete.less_equal(time)) {

@@ -273,3 +273,29 @@ fn no_range_is_enumerated_between_rows_that_never_held_together() {
         assert_eq!(run_limited(&rules, &[&signed('+', low), &replace(low, high), &replace(high, low)]).1, None);
     }
 }
+
+#[test]
+fn a_transaction_without_an_end_fails_only_once_those_before_it_are_complete() {
+    let star = Vec::from_iter((0..100_000).map(|n| format!("+edge(-1,{n})"))).join(" ");
+    for (rule, endless) in [
+        ("edge(b, n), c = range(0, n), c < 0", "+edge(-1,9000000000000)"),
+        ("edge(b, c), edge(b, d), c + d < 0", &star),
+    ] {
+        let rules = format!(
+            "{EDGES} path(0, 0). path(0, -1). path(0, c) :- path(0, b), edge(b, c), b >= 0. path(1, c) :- path(0, b), {rule}."
+        );
+        let (program, limit) = (Program::new(&rules), WorkLimit { base: 1 << 16, patience: crate::Patience::new(64) });
+        let mut worker = Worker::new(&program.plan, &[], Partition::WHOLE);
+        let chain = Vec::from_iter((0..100).map(|n| format!("+edge({n},{})", n + 1))).join(" ");
+        for (time, rows) in [(1, &*chain), (2, endless)] {
+            rows.split(' ').map(|change| program.parse(change)).for_each(|(id, rows)| worker.push(id, &rows));
+            worker.advance_to(time);
+        }
+        while worker.overruns(&program.plan, &limit).is_none() {
+            assert!(!worker.is_idle());
+            worker.step();
+        }
+        let (results, upper) = worker.pull();
+        assert_eq!((program.print(&results[&0]).split(' ').count(), upper), (102, 1));
+    }
+}

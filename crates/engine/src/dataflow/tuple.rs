@@ -25,17 +25,28 @@ pub type Diff = i64;
 pub trait Timed: Timestamp + Lattice {
     /// The transaction that it belongs to.
     fn transaction(&self) -> Time;
+
+    /// The first time of a transaction.
+    fn start_of(transaction: Time) -> Self;
 }
 
 impl Timed for Time {
     fn transaction(&self) -> Time {
         *self
     }
+
+    fn start_of(transaction: Time) -> Self {
+        transaction
+    }
 }
 
 impl Timed for Round {
     fn transaction(&self) -> Time {
         self.outer
+    }
+
+    fn start_of(transaction: Time) -> Self {
+        Round::new(transaction, 0)
     }
 }
 
