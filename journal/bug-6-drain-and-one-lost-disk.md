@@ -14,7 +14,7 @@ it can have helped to commit (`log/src/consensus/group/handover.rs`). Only then 
 - After a restart a replica cannot know what it has reported, so it keeps the leaver out, unless only the leaver has the log that it must recover.
 
 If the registry loses a move all the same, as it can when two disks go back, its leader puts the move back before it tells any host of that catalog (`log/src/supervisors.rs`).
-Version 0 is not stored, so from there this works only while the cluster has its first network.
+Version 0 is not stored, so a host that goes back to that keeps the moves by itself.
 
 **Cost.** A log server's move takes about a second longer, and for that second too its logs have no replica to spare. It waits while the supervisor of another replica's host is down.
 The catalog has a new field, and reports have a new counter. There is no new message, so it works in format 6 too, once the cut log's leader and the two that stay run this build.

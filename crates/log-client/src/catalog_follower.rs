@@ -132,7 +132,7 @@ impl CatalogFollower {
             return Ok(None);
         }
         let catalog = match stored.tag.version {
-            0 => (!self.catalog.is_restored()).then(|| self.first.clone()),
+            0 => (!self.catalog.is_restored()).then(|| Arc::new(self.first.with_log_servers_of(&self.catalog))),
             _ => Some(Arc::new(Catalog::decode(&stored.bytes, Some(&self.catalog))?)),
         };
         Ok(catalog.filter(|catalog| !self.catalog.is_foreign_to(catalog)))

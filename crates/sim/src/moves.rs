@@ -23,6 +23,7 @@ use crate::{
     cluster::{Cluster, RECORDER, alongside},
     hosts::{host, index_of, joining, record, settle},
     nemesis::Nemesis,
+    operator::Operator,
     random_network::{RandomNetwork, View},
     restarts::{ask, rows, watch},
     scenario::{fail_on_timeout, recover, run_and_check},
@@ -147,8 +148,8 @@ fn a_replica_waits_for_the_other_host_of_its_zone_rather_than_share_a_zone() {
 /// The hosts would otherwise stop the replica that counts, and start one that the fence shuts out.
 #[test]
 fn a_move_that_the_registry_has_lost_is_put_back_into_its_catalog() {
-    for has_catalog in [false, true] {
-        let cluster = &start(6, RandomNetwork { sources: 1, ..RandomNetwork::default() }, 3);
+    for (has_catalog, is_revised) in [(false, false), (false, true), (true, true)] {
+        let cluster = &start(6, RandomNetwork { sources: 1, is_revised, ..RandomNetwork::default() }, 3);
         fail_on_timeout(cluster, "the registry stays down");
         let story = async {
             let (rng, [leaving, stayers @ ..]) = (&mut Rng::with_seed(0), cluster.replicas(Publisher::Registry));
@@ -157,6 +158,11 @@ fn a_move_that_the_registry_has_lost_is_put_back_into_its_catalog() {
             }
             cluster.sleep(LONG).await;
             let disks = stayers.map(|stayer| (stayer, cluster.world().disk(stayer).image()));
+            if is_revised {
+                let add_view =
+                    |network: &mut RandomNetwork| network.views.push(View { from: vec![(0, 0)], public: true });
+                Operator { cluster, rng: rng.fork() }.apply(add_view).await;
+            }
             record(cluster, rng, &joining(3)).await;
             record(cluster, rng, &HostChange::Drain(cluster.node(leaving).host)).await;
             settle(cluster).await;
@@ -171,8 +177,8 @@ fn a_move_that_the_registry_has_lost_is_put_back_into_its_catalog() {
                 cluster.world().disk(server).restore(disk);
             }
             cluster.replicas(Publisher::Registry).into_iter().for_each(|server| cluster.start(server));
-            cluster.sleep(LONG).await;
-            assert_eq!(cluster.catalog().layout.node(leaving).address(), moved);
+            let gone_back = || cluster.catalogs().iter().position(|it| it.layout.node(leaving).address() != moved);
+            assert_eq!(cluster.wait(cluster.now() + LONG, gone_back).await, None, "a host has undone the move");
             write(cluster, Sign::Insert).await;
         };
         cluster.block_on(alongside(story, supervise(cluster, Rng::with_seed(0))));

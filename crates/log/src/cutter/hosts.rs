@@ -243,3 +243,21 @@ impl HostRecord {
         self.supervisor.filter(|&(at, _)| now - at < FRESH).map(|(_, processes)| processes)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cutwater_topology::{Definition, Network, Placement};
+
+    use super::*;
+
+    #[test]
+    fn a_node_that_has_moved_is_not_seen_by_the_report_of_its_predecessor() {
+        let definition = Definition::new("[sources.s]\nschema = 's.dl'", [("s.dl", ".decl r(x: number)")]);
+        let mut layout = Layout::plan(&Network::check(&definition).unwrap(), &Placement::default()).unwrap();
+        let (mut hosts, node, at) = (Hosts::new(FRESH), NodeId(0), Instant::START);
+        hosts.on_report(node, Seen { at, incarnation: Incarnation(0), catalog: 0, lag: None, is_taking_over: false });
+        assert!(hosts.seen(at, &layout, node).is_some());
+        layout.nodes.get_mut(&node).unwrap().incarnation = Incarnation(1);
+        assert!(hosts.seen(at, &layout, node).is_none());
+    }
+}

@@ -85,6 +85,15 @@ impl Catalog {
         self.past.drained.get(host).into_iter().flatten().filter_map(|id| self.layout.nodes.get(id))
     }
 
+    /// The same version, with its log servers where a `later` one has moved them. They never move back.
+    pub fn with_log_servers_of(&self, later: &Catalog) -> Catalog {
+        let servers = later.layout.iter().filter(|(_, node)| matches!(node.kind, NodeKind::Log { .. }));
+        let moved = AddressBook::from_iter(servers.map(|(id, node)| (id, node.address())));
+        let mut patched = self.clone();
+        let has_fitted = Arc::make_mut(&mut patched.layout).restore_moves(&moved, &later.layout).is_ok();
+        if has_fitted && self.cluster == later.cluster { patched } else { self.clone() }
+    }
+
     /// Adds evaluators that no watch uses yet: for each shard, a copy on each of some hosts.
     pub fn add_evaluators(&self, hosts: &[Vec<usize>]) -> Result<Catalog, PlacementError> {
         let (mut next, of) = (self.next(), hosts.len() as u32);

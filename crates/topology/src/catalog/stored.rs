@@ -42,7 +42,8 @@ impl Catalog {
     /// catalog is the host's. Nothing is compiled.
     pub fn restore_moves(&self, stored: &[u8], moved: &AddressBook) -> Option<Vec<u8>> {
         if stored.is_empty() {
-            // Version 0 is not stored, and has no move. This one will do in its place if it has no other revision.
+            // Version 0 is not stored, and has no move. This one will do in its place if it has no other revision. Otherwise
+            // the hosts first go back to version 0, and keep the moves.
             let is_first = self.present().id == RevisionId::FIRST && self.staged.is_none();
             let mut next = Catalog { version: 1, leaving: Default::default(), ..self.clone() };
             Arc::make_mut(&mut next.layout).restore_moves(moved, &self.layout).ok()?;
