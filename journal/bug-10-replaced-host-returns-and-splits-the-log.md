@@ -12,4 +12,4 @@ Tenures also do what two rules of [the fence](fencing-a-moved-replica.md) did, s
 
 **The cost.** A restart takes one or two more round trips, and two fsyncs on the loop of each mate. After a loss of power a server waits until its predecessor has been silent for two seconds. A server that starts must reach both mates at one time. Machines are fenced only once both mates run this version.
 
-**The tests.** `log/tests/logs/identity.rs`, and the fault `ReplacedHost` of the simulation.
+**The tests.** `log/tests/logs/identity.rs`, and the fault `ReplacedHost` of the simulation. `the_write_outlives_a_leader_that_dies_at_any_step_of_a_recovery` now comes to the guards of recovery, which the story of the old disk no longer does.

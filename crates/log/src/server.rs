@@ -378,7 +378,7 @@ impl Role for LogServer {
                 }
             }
             (Service::Report, true, _) => self.reporter.handle(link, &event),
-            (Service::Doubts, ..) if matches!(event, Event::Received(_)) => {
+            (Service::Doubts, ..) if matches!(event, Event::Received(_)) && self.peers.is_confirmed() => {
                 let doubts = self.doubts(io)?;
                 io.send(link, &doubts);
             }

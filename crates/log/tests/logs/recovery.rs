@@ -15,6 +15,7 @@ use crate::{
     checker::MARKS,
     client::TestClient,
     cluster::{Cluster, LOG, SECOND, SOURCE, read_after, transactions},
+    moves::separate,
 };
 
 /// Long enough for the links across a partition to close, and lose what was on its way.
@@ -99,6 +100,28 @@ fn a_recovering_replica_votes_for_no_log_that_is_worse_than_one_it_has_heard_of(
     assert_stopped(&mut cluster);
     cluster.world.start(leader);
     cluster.settle();
+}
+
+/// It dies before the witness has its tenure, or has its answer, or has its entries; or after.
+#[test]
+fn the_write_outlives_a_leader_that_dies_at_any_step_of_a_recovery() {
+    for steps in 0..16 {
+        let mut cluster = Cluster::small();
+        let (leader, witness, backup) = write_at_two_replicas(&mut cluster);
+        let absent = *cluster.servers.iter().find(|server| ![leader, witness].contains(server)).unwrap();
+        cluster.world.kill(witness);
+        cluster.world.heal();
+        separate(&mut cluster, &[leader], &[absent]);
+        cluster.restart_on(witness, Some(backup));
+        for _ in 0..steps {
+            while cluster.world.step(std::time::Duration::MAX) != Some(witness) {}
+        }
+        cluster.world.kill(leader);
+        cluster.world.run_for(10 * SECOND);
+        cluster.world.heal();
+        cluster.world.start(leader);
+        assert_eq!(cluster.write(SOURCE), Position(2), "after {steps} steps");
+    }
 }
 
 #[test]

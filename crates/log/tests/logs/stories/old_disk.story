@@ -28,8 +28,7 @@ read
 the log ends at position 2
 all have recovered
 
-# The same again, but b hears from a just before a dies. It then hears from c too, so it may vote, but only for a log
-# as up to date as a's. That of c is not.
+# The same again, but b reaches a just before a dies, and then c. It never has both at once, so it takes no part.
 backup b
 isolate c
 write
