@@ -147,7 +147,8 @@ pub struct Rule {
 }
 
 impl Rule {
-    fn bytes(&self) -> usize {
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
         let atoms =
             self.body.iter().filter_map(Literal::atom).chain([&self.head]).map(|atom| size_of_val(&*atom.terms));
         let arguments = self.body.iter().flat_map(Literal::expressions).map(Expression::argument_bytes);

@@ -39,8 +39,8 @@ const RESTORED_BUDGETS: u64 = 3 * REBUILD_BUDGETS;
 pub struct Budget {
     /// The rows of all the relations of all its queries.
     pub rows: u64,
-    /// The memory of its queries, of what they need of the views beyond their rows, and of its symbols. The encoded
-    /// size of all its answers has the same limit.
+    /// The memory of its queries, of the summaries of its views, of the rows and indexes that it needs of public views,
+    /// and of its symbols. The encoded size of all its answers has the same limit.
     pub bytes: u64,
     /// The work of one query in one commit. A unit is about one lookup, or one row visited. Over many commits a query
     /// may grow until evaluating it from scratch takes four times as much.
@@ -120,8 +120,10 @@ pub struct Usage {
     pub work: u64,
     /// How many rule instances have derived nothing because an expression had no value.
     pub undefined: u64,
-    /// The rows of its views, which count against nothing.
+    /// The rows that it holds of views. Those of public views count as `bytes`, and its own against nothing.
     pub view_rows: u64,
+    /// The keys by which its queries have searched those.
+    pub reads: u64,
 }
 
 /// Why a query failed. Each variant holds the limit.

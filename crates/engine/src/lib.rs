@@ -37,7 +37,11 @@ pub use crate::{
     planner::explain,
     program::{DeltaRules, ranked::evaluate_ranked},
     table::codec::PIECE_BYTES,
-    tenant::{Outcome, Tenant, cache::Interest, public::PublicView},
+    tenant::{
+        Outcome, Tenant,
+        cache::Interest,
+        public::{Pin, PublicView, Published},
+    },
     work::{Patience, WorkLimit},
 };
 

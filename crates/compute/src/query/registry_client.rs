@@ -1,7 +1,7 @@
 //! An evaluator's client of the registry. It logs the queries that have failed, saves the acknowledged answers that the
 //! floor is about to pass, and fetches one back when a watch resumes there. The floor waits for each such answer, so if
-//! one can no longer be computed, its cursor is expired. So are the cursors of a tenant that keeps the floor waiting
-//! for `Limits::tenant_lag`.
+//! one can no longer be computed, its cursor is expired. So are the cursors of a tenant whose own queries keep it
+//! from coming to the acknowledged cut for `Limits::tenant_lag`.
 //!
 //! Every copy writes the same, and the commands are idempotent. So nothing is remembered across a restart, and each
 //! command is retried until it succeeds or is no longer needed. The registry says at which offset of an answer to go
@@ -44,7 +44,7 @@ pub(crate) struct RegistryClient {
     queue: VecDeque<(Instant, PendingRequest)>,
     /// The answers that wait to be saved.
     unsaved: Vec<AckedAnswer>,
-    /// Those that are being read from their tenants, and since when.
+    /// Those that are being read from their tenants, and since when those have been working towards their cuts.
     reading: BTreeMap<(QueryId, Cut), (TenantId, Instant)>,
     /// How many are being sent.
     sending: usize,
@@ -134,8 +134,13 @@ impl RegistryClient {
 
     /// Expires all unsaved answers of each tenant that has owed one for `limit`. The streams were at `ingested` that
     /// long ago, so an answer up to there has waited only for its tenant, and the other copy has had as long to save
-    /// it.
+    /// it. A tenant that has come to the cut owes nothing, as the answer is read after the query that is running.
     pub(crate) fn expire_overdue(&mut self, now: Instant, limit: Duration, ingested: Cut, tenants: &mut Tenants) {
+        for (&(_, cut), (tenant, since)) in &mut self.reading {
+            if !tenants.is_working_towards(*tenant, cut) {
+                *since = now;
+            }
+        }
         let overdue = self.reading.iter().filter(|&(&(_, cut), &(_, since))| cut <= ingested && now - since >= limit);
         for slow in BTreeSet::from_iter(overdue.map(|(_, &(tenant, _))| tenant)) {
             let mut answers = Vec::from_iter(self.unsaved.extract_if(.., |answer| answer.tenant == slow));

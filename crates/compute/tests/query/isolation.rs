@@ -386,3 +386,55 @@ fn queries_that_wait_to_start_are_held_to_the_budget_too() {
     let watch = harness.cut().release(LINKS).watch("ann", &[anew], Start::Snapshot);
     harness.expect(watch, &["accepted", "snapshot 3"]);
 }
+
+#[test]
+fn the_versions_of_a_public_view_wait_on_disk_for_a_reader_that_lags() {
+    let limits = Limits { spool_bytes: 4096, spool_burst_bytes: 0, ..Limits::default() };
+    let mut harness = Harness::with_limits(13, Quotas::default(), limits);
+    let [ann, bob] =
+        [("ann", "notes(_, x), !tags(_, x)"), ("bob", "notes(_, x)")].map(|it| harness.register(it.0, it.1));
+    harness.write(NOTES, "+all:0").cut().settle().hold(TAGS);
+    let watches = [("ann", ann), ("bob", bob)].map(|(name, query)| harness.watch(name, &[query], Start::After(Cut(2))));
+    for row in 0..2000 {
+        harness.write(NOTES, &format!("-all:{row} +all:{}", row + 1)).cut();
+    }
+    let diffs = harness.settle().settle().lines(watches[1]);
+    assert_eq!(diffs.len(), 2001);
+    assert!(harness.counter(COPIES[0], "public_rows") < 100);
+
+    assert!(harness.release(TAGS).settle().lines(watches[0]) == diffs);
+    assert_eq!(harness.settle().counter(COPIES[0], "public_rows"), 1);
+}
+
+/// Takes more work than a turn has, once its tenant has a link.
+const LONG: &str = "links(_, x), i = range(0, 2000000000), i * i < strlen(x) - 9";
+
+#[test]
+fn runaways_that_are_deleted_while_they_wait_in_a_commit_do_not_run() {
+    let mut harness = Harness::with_quotas(14, Quotas { work: 21_000_000, ..Quotas::default() });
+    let runaways = [(); 5].map(|()| harness.register("ann", LONG));
+    let calm = harness.register("ann", "links(_, x)");
+    let watch = harness.cut().watch("ann", &[calm], Start::After(Cut(2)));
+    harness.settle().world.set_latencies(SLOW_JOBS);
+    harness.write(LINKS, "+ann:x").cut().settle().world.run_for(SLOW_JOBS.job.end);
+    assert_eq!(harness.settle().counter(COPIES[0], "failed_queries_total"), 1);
+    runaways.into_iter().for_each(|query| _ = harness.delete("ann", query));
+    harness.cut().world.run_for(2 * SLOW_JOBS.job.end);
+    harness.expect(watch, &["accepted", "diff 3 +0:x"]);
+}
+
+#[test]
+fn a_query_that_has_read_many_keys_is_not_deleted_on_the_shared_thread() {
+    let mut harness = Harness::new(15);
+    let query = harness.register("ann", "i = range(0, 60000), y = to_string(i), notes(y, x)");
+    harness.cut().settle().world.set_latencies(SLOW_JOBS);
+    assert_eq!(harness.delete("ann", query).cut().settle().counter(COPIES[0], "busy_tenants"), 1);
+}
+
+#[test]
+fn a_quota_of_memory_may_be_the_greatest_number() {
+    let mut harness = Harness::with_quotas(16, Quotas { memory: u64::MAX, ..Quotas::default() });
+    let query = harness.register("ann", "links(_, x)");
+    let watch = harness.write(LINKS, "+ann:x").cut().watch("ann", &[query], Start::Answer);
+    harness.expect(watch, &["accepted", "snapshot 2 +0:x"]);
+}

@@ -128,6 +128,23 @@ impl Cluster {
         cut
     }
 
+    fn delay_jobs(&mut self, delay: Duration) {
+        self.evaluators.iter().for_each(|&copy| self.world.delay_jobs(copy, delay));
+    }
+
+    fn register(&mut self, tenant: &str, name: &str, body: &str) {
+        let text = format!(".decl answer(x: symbol) .output answer answer(x) :- {body}.");
+        let registration = Registration { tenant: tenant.into(), name: name.into(), text, views: vec![ViewId(0)] };
+        self.ask(Request::Change(Command::Register(registration)));
+    }
+
+    /// The answer of `q` that the registry has saved at a cut, as far as its first page goes.
+    fn saved(&mut self, cut: Cut) -> Option<Vec<u8>> {
+        let answer = AnswerId { tenant: "ann".into(), query: self.query().id, epoch: self.status().epoch, cut };
+        let Reply::Fetched(bytes) = self.ask(Request::Fetch { answer, offset: 0 }) else { return None };
+        Some(bytes.to_vec())
+    }
+
     fn leave_free(&mut self, bytes: Option<u64>) {
         self.servers.iter().for_each(|&server| self.world.disk(server).limit_free_bytes(bytes));
     }
@@ -242,8 +259,9 @@ fn a_tenant_that_is_stuck_in_a_task_holds_the_floor_only_so_long_with_its_cursor
         let registration = Registration { tenant: "ann".into(), name, text, views: vec![ViewId(0)] };
         cluster.ask(Request::Change(Command::Register(registration)));
     }
-    // As with thousands of runaways, each of which has the whole quota of work.
-    cluster.evaluators.iter().for_each(|&copy| cluster.world.delay_jobs(copy, Duration::from_secs(1 << 20)));
+    // As with thousands of runaways before the cut, each of which has the whole quota of work.
+    cluster.delay_jobs(Duration::from_secs(1 << 20));
+    cluster.write(&[], &["before".into()]);
     let Status { epoch, cut, .. } = cluster.status();
     let registry = QueryId(u64::MAX);
     let ack = Command::Acknowledge { tenant: "ann".into(), names, epoch, cut, registry: registry.into() };
@@ -256,4 +274,36 @@ fn a_tenant_that_is_stuck_in_a_task_holds_the_floor_only_so_long_with_its_cursor
     cluster.world.run_for(lag + 10 * RETENTION);
     assert!(cluster.status().floor > cut);
     assert_eq!((cluster.query().failure, cluster.world.fatal_errors()), (None, &[][..]));
+}
+
+#[test]
+fn an_answer_is_saved_while_other_tenants_have_every_thread() {
+    let mut cluster = Cluster::new("answer(x) :- notes(x).");
+    cluster.write(&[], &bulk(100));
+    cluster.delay_jobs(Duration::from_secs(1 << 20));
+    let shards = |name: &String| (1..=4).all(|of| Shard::of(name.as_bytes(), of) == Shard::of(b"ann", of));
+    for other in (0..).map(|n| format!("t{n}")).filter(shards).take(Limits::default().evaluator_threads) {
+        cluster.register(&other, "q", "notes(x)");
+    }
+    cluster.delay_jobs(Duration::ZERO);
+    let cut = cluster.acknowledge();
+    // Its own next task waits for a thread too.
+    cluster.write(&bulk(100), &[]);
+    cluster.world.run_for(Limits::default().tenant_lag + 10 * RETENTION);
+    assert!(cluster.saved(cut).is_some_and(|bytes| bytes.len() > 10_000));
+}
+
+#[test]
+fn an_answer_is_saved_between_the_runaways_of_its_own_tenant() {
+    let quotas = Quotas { work: 21_000_000, ..Quotas::default() };
+    let mut cluster = Cluster::with_quotas("answer(x) :- notes(x).", quotas);
+    cluster.write(&[], &["old".into()]);
+    for name in ["a", "b", "c", "d"] {
+        cluster.register("ann", name, r#"notes("new"), notes(x), i = range(0, 2000000000), i * i < strlen(x) - 9"#);
+    }
+    let (cut, turn) = (cluster.acknowledge(), 2 * Limits::default().tenant_lag);
+    cluster.delay_jobs(turn);
+    cluster.write(&["old".into()], &["new".into()]);
+    cluster.world.run_for(2 * turn + 10 * RETENTION);
+    assert!(cluster.saved(cut).is_some_and(|bytes| bytes.ends_with(b"old") && bytes.len() == 5));
 }

@@ -146,10 +146,11 @@ impl<'a> Pruner<'a> {
         let Some((&(priority, place), _)) = next else { return Ok(false) };
         let (pruning, tied) = (&self.prunings[place], self.queue.remove(&(priority, place)).unwrap_or_default());
         let [candidates, chosen] = pruning.tables(store);
-        let (index, before, mut work) = (pruning.chosen_by_group, size_of_table(chosen), COUNT_WORK * tied.len());
+        let (index, mut work) = (pruning.chosen_by_group, COUNT_WORK * tied.len());
         self.sweep = priority;
         let pending = &mut pending[pruning.chosen as usize];
         for tied in tied.chunks(BATCH_ROWS) {
+            let before = size_of_table(chosen);
             candidates.prefetch(tied);
             for words in tied.iter().map(|&id| candidates.words(id)) {
                 let leader = present(chosen, index, chosen.first(index, words, &pruning.group), &mut work).next();
@@ -164,10 +165,10 @@ impl<'a> Pruner<'a> {
                     pending.push(id);
                 }
             });
+            meter.grow(size_of_table(chosen) - before)?;
         }
         meter.spend(work)?;
         meter.spend_on_indexes(pending.len(), chosen.index_count())?;
-        meter.grow(size_of_table(chosen) - before)?;
         Ok(true)
     }
 

@@ -36,6 +36,11 @@ const ROW_WORK: usize = 8;
 /// The least memory that is worth a thread to fill.
 const FILLED_BYTES: usize = 256 << 10;
 
+/// The results of all partitions' morsels take at most a sixth of this many bytes for each unit of a morsel's work.
+const BUDGET_BYTES_PER_WORK: u64 = 8 << 10;
+/// A small budget makes morsels no smaller than this.
+const MIN_MORSEL_WORK: usize = 1 << 10;
+
 /// A list for each partition.
 pub(crate) type Buckets<T> = [Vec<T>; PARTITIONS];
 
@@ -62,6 +67,12 @@ impl Parallelism {
     /// waking one.
     pub fn new(work: usize) -> Parallelism {
         Parallelism { work, threads: if work >= MORSEL_WORK / PARTITIONS { pool::threads() } else { 1 } }
+    }
+
+    /// The same, with morsels whose results are a small part of so much memory. They are charged only once applied.
+    pub(crate) fn within(self, bytes: u64) -> Parallelism {
+        let work = ((bytes / BUDGET_BYTES_PER_WORK) as usize).max(MIN_MORSEL_WORK);
+        if work < self.work { Parallelism::new(work).with_at_most(self.threads) } else { self }
     }
 
     /// How many bytes of rows are encoded or decoded in a morsel.

@@ -21,9 +21,21 @@ pub(crate) struct SymbolCollector {
     /// The size of the symbols after the last sweep, and the greatest size of the tables since.
     symbol_bytes: usize,
     table_bytes: usize,
+    /// Whether the next sweep is due whatever those say.
+    is_due: bool,
 }
 
 impl SymbolCollector {
+    /// Makes the next sweep due.
+    pub fn hasten(&mut self) {
+        self.is_due = true;
+    }
+
+    /// By how many bytes the symbols have grown since the last sweep.
+    pub fn growth(&self, symbols: &Symbols) -> usize {
+        symbols.bytes().saturating_sub(self.symbol_bytes)
+    }
+
     /// If it is due, frees each symbol that is neither in `tables`, whose size is `table_bytes`, nor `held` elsewhere.
     pub fn sweep<'a>(
         &mut self,
@@ -34,7 +46,8 @@ impl SymbolCollector {
     ) {
         self.table_bytes = self.table_bytes.max(table_bytes);
         let growth = MIN_GROWTH_BYTES.max(self.symbol_bytes / SYMBOLS_SHARE).max(table_bytes / TABLES_SHARE);
-        if symbols.bytes() <= self.symbol_bytes + growth && table_bytes >= self.table_bytes / SHRINKAGE {
+        if !self.is_due && symbols.bytes() <= self.symbol_bytes + growth && table_bytes >= self.table_bytes / SHRINKAGE
+        {
             return;
         }
         let mut in_use = vec![false; symbols.bound()];
@@ -46,6 +59,6 @@ impl SymbolCollector {
             }
         }
         symbols.retain(|word| in_use[word as usize]);
-        *self = SymbolCollector { symbol_bytes: symbols.bytes(), table_bytes };
+        *self = SymbolCollector { symbol_bytes: symbols.bytes(), table_bytes, is_due: false };
     }
 }

@@ -112,6 +112,16 @@ impl Symbols {
         self.words.len() * ENTRY_BYTES + self.long_bytes
     }
 
+    /// What a text of this length adds to that.
+    pub fn bytes_of(length: usize) -> usize {
+        ENTRY_BYTES + if length > SHORT_BYTES { length } else { 0 }
+    }
+
+    /// Whether a text has a word.
+    pub fn contains(&self, text: &[u8]) -> bool {
+        self.find(text, hash(&self.hasher, text)).is_some()
+    }
+
     /// The length of the longest text that it has ever had.
     pub fn longest(&self) -> usize {
         self.longest

@@ -49,6 +49,9 @@ const FLAG_BITS: u32 = 8;
 const STATE_WORDS: usize = 2;
 const NO_ROW: RowId = RowId::MAX;
 
+/// More than a row takes in a hash table or in an interval index.
+const ENTRY_BYTES: usize = 48;
+
 /// Rows are dense if they are more than a batch, and more than the records divided by this.
 const ORDER_SHARE: usize = 16;
 /// A table is rebuilt once its records number twice its rows and this many more.
@@ -132,6 +135,11 @@ impl Table {
     pub fn bytes(&self) -> usize {
         let slots = self.rows.bytes() + self.indexes.iter().map(Index::bytes).sum::<usize>();
         size_of::<Table>() + size_of::<u32>() * (self.records.len() + self.touched.len()) + slots
+    }
+
+    /// More memory than a further row takes, but for the doubling of hash tables.
+    pub fn row_bytes(&self) -> usize {
+        size_of::<u32>() * self.stride as usize + ENTRY_BYTES * (1 + self.index_count())
     }
 
     /// A number above every row's id. An id below it that stands for no row is neither [`OLD`] nor [`NEW`].

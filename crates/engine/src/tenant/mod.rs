@@ -3,7 +3,8 @@
 //! A commit is a sequence of small tasks: update the views' summaries, route the changes through the read set, run each
 //! query that they affect, and then compile and run each new one. A task that runs out of *fuel* is undone, or left so
 //! that it can be redone from scratch. So a caller can try a commit on a shared thread, and move it if it proves long.
-//! A large commit with unlimited fuel first runs as many queries as it can in `parallel`.
+//! A large commit with unlimited fuel first runs as many queries as it can in `parallel`. A commit can also be made in
+//! *turns*, which end between two queries and change no result.
 //!
 //! A query fails only while it grows, or for its own work. Its failure frees all that only it needed.
 
@@ -13,6 +14,7 @@ pub(crate) mod public;
 mod query;
 mod read_set;
 pub(crate) mod routing;
+mod sharing;
 pub(crate) mod views;
 
 use std::collections::BTreeMap;
@@ -36,10 +38,14 @@ use crate::{
         store::Uncounted,
     },
     parallel::Parallelism,
-    planner::rewrite::rewrite,
     symbols::collector::SymbolCollector,
     table::Table,
 };
+
+/// Unused symbols may take a tenant's unused memory divided by this. The rest of that stays for its queries.
+const ROOM_SHARE: usize = 4;
+/// For that, its unused memory counts as at least its budget divided by this. So a full tenant is not swept at each commit.
+const MIN_SWEPT_SHARE: usize = 64;
 
 /// What a commit did to a query.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,6 +61,8 @@ pub enum Outcome {
 #[derive(Default)]
 pub struct Tenant {
     budget: Budget,
+    /// That of the context is smaller if the budget is.
+    parallelism: Parallelism,
     context: Context,
     views: Views,
     reads: ReadSet,
@@ -63,15 +71,21 @@ pub struct Tenant {
     slot_of: BTreeMap<QueryId, QuerySlot>,
     added: BTreeMap<QueryId, Registration>,
     removed: Vec<QueryId>,
-    /// The commit that ran out of fuel.
+    /// The queries that have failed while the next commit was staged.
+    failed: Vec<(QueryId, Outcome)>,
+    /// The commit that ran out of fuel, or whose turn has ended.
     unfinished: Option<Box<Commit>>,
     collector: SymbolCollector,
+    /// Whether a query has been removed since the last sweep was considered.
+    has_freed: bool,
     /// The sums, over the queries, of their sizes and of those of their encoded answers.
     queries_size: Size,
     answer_bytes: i64,
     /// The size of the views with their summaries, and the memory of the summaries, when they were last measured.
     views_size: Size,
     summary_bytes: i64,
+    /// What failed queries have fetched in this step. It cannot be freed before the step ends, and counts against nobody.
+    abandoned_bytes: usize,
     work: u64,
     /// Whether the next commit evaluates every query from scratch.
     is_rebuilding: bool,
@@ -81,7 +95,10 @@ pub struct Tenant {
 #[derive(Default)]
 struct Commit {
     fuel: i64,
+    /// The tenant's work with which its turn ends.
+    turn_end: u64,
     is_summarized: bool,
+    has_run_in_parallel: bool,
     routes: Option<Routes>,
     /// The queries that have yet to run, the next one last.
     waiting: Vec<QuerySlot>,
@@ -89,7 +106,7 @@ struct Commit {
     scratch: Scratch,
 }
 
-/// The fuel ran out.
+/// The fuel ran out, or the turn is over.
 struct Interrupted;
 
 impl Tenant {
@@ -100,12 +117,15 @@ impl Tenant {
 
     /// The same, dividing its large tasks in this way.
     pub fn with_parallelism(budget: Budget, parallelism: Parallelism) -> Tenant {
-        Tenant { budget, context: Context { parallelism, ..Context::default() }, ..Tenant::default() }
+        let mut tenant = Tenant { parallelism, ..Tenant::default() };
+        tenant.set_budget(budget);
+        tenant
     }
 
     /// Holds it to another budget from the next commit on.
     pub fn set_budget(&mut self, budget: Budget) {
-        self.budget = budget;
+        (self.budget, self.views.budget) = (budget, budget.bytes as usize);
+        self.context.parallelism = self.parallelism.within(budget.bytes);
     }
 
     /// Stages changes of a view, which has any number that the caller likes. Its rows are counted, as the inputs of
@@ -120,8 +140,7 @@ impl Tenant {
         let Some((_, first)) = lists.iter().flat_map(Changes::iter).next() else { return };
         let kind = |value| if matches!(value, Value::Number(_)) { Type::Number } else { Type::Symbol };
         let table = self.views.table(view, || first.values().map(kind).collect());
-        let Context { symbols, parallelism, .. } = &mut self.context;
-        views::add(&mut self.views.store.tables[table as usize], lists, (symbols, *parallelism));
+        views::add(&mut self.views.store.tables[table as usize], lists, (&mut self.context.symbols, self.parallelism));
     }
 
     /// Declares a view public, so that the tenant caches only what its queries search for. Call it before adding any
@@ -130,25 +149,18 @@ impl Tenant {
         self.views.share(view, public);
     }
 
-    /// Stages the changes of the public views up to a version. This takes time in proportion to those changes or to
-    /// the tenant's size, whichever is less, and is not metered.
-    pub fn advance_public(&mut self, version: u64) {
-        self.assert_finished();
-        self.views.advance(version, &self.reads, &mut self.context.symbols);
-    }
-
     /// How its interest in the keys of public views has changed since the last call, in order. A version that changes
     /// no key of interest changes no answer, and needs no commit.
     pub fn take_interests(&mut self) -> Vec<Interest> {
-        std::mem::take(&mut self.views.interests)
+        self.views.take_interests()
     }
 
     /// Adds a query with the next commit, in place of any that has its number. `views[i]` is the view of the plan's
     /// i-th input. Its first outcome is its whole answer; if that is empty, it has no outcome.
     pub fn add(&mut self, query: QueryId, plan: &Plan, views: &[usize]) {
+        self.assert_finished();
         self.remove(query);
-        let public = plan.inputs().zip(views).filter(|&(_, &view)| self.views.is_shared(view));
-        let plan = rewrite(plan, Some(public.map(|((input, _), _)| input).collect()));
+        let plan = plan.clone();
         self.added.insert(query, Registration { plan, views: views.into(), rebuild_cost: RebuildCost::NONE });
     }
 
@@ -163,11 +175,16 @@ impl Tenant {
     pub fn rebuild(&mut self) {
         self.assert_finished();
         self.is_rebuilding = true;
+        for slot in Vec::from_iter(self.slot_of.values().copied()) {
+            let mut query = self.slots[slot as usize].take().expect("a query in its slot");
+            query.rebuild_cost = RebuildCost::Unknown;
+            self.restart(&mut query, slot);
+            self.slots[slot as usize] = Some(query);
+        }
     }
 
-    /// Removes a query, if there is one, with the next commit.
+    /// Removes a query, if there is one, with the next commit or the rest of an unfinished one.
     pub fn remove(&mut self, query: QueryId) {
-        self.assert_finished();
         self.added.remove(&query);
         if self.slot_of.contains_key(&query) {
             self.removed.push(query);
@@ -179,8 +196,14 @@ impl Tenant {
     /// `None` means that about `fuel` units of work were not enough. Nothing more may then be staged until another
     /// call has finished the commit. A query that was interrupted starts again from scratch, so give that call plenty.
     pub fn commit(&mut self, fuel: u64) -> Option<Vec<(QueryId, Outcome)>> {
+        self.commit_in_turns(fuel, u64::MAX)
+    }
+
+    /// The same, but it also returns `None` after the query with which it has done `turn` units of work.
+    pub fn commit_in_turns(&mut self, fuel: u64, turn: u64) -> Option<Vec<(QueryId, Outcome)>> {
         let mut commit = self.unfinished.take().map_or_else(Commit::default, |commit| *commit);
-        commit.fuel = clamp_amount(fuel);
+        (commit.fuel, commit.turn_end) = (clamp_amount(fuel), self.work.saturating_add(turn));
+        commit.outcomes.append(&mut self.failed);
         if self.advance(&mut commit).is_err() {
             self.unfinished = Some(Box::new(commit));
             return None;
@@ -191,7 +214,23 @@ impl Tenant {
         Some(commit.outcomes)
     }
 
-    /// A query's answer at the last commit, as inserts. An unknown query's is empty.
+    /// The failures of an unfinished commit so far, which are then left out of its outcomes.
+    pub fn take_failures(&mut self) -> Vec<(QueryId, OverBudget)> {
+        let outcomes = self.unfinished.iter_mut().map(|commit| &mut commit.outcomes);
+        let failure = |outcome: &Outcome| if let Outcome::Failed(reason) = outcome { Some(*reason) } else { None };
+        let failed = outcomes.flat_map(|outcomes| outcomes.extract_if(.., |(_, outcome)| failure(outcome).is_some()));
+        failed.filter_map(|(query, outcome)| Some((query, failure(&outcome)?))).collect()
+    }
+
+    /// What an unfinished commit has changed of a query's [`Tenant::answer`] so far.
+    pub fn unfinished_changes(&self, query: QueryId) -> &[Changes] {
+        match self.unfinished.iter().flat_map(|commit| &commit.outcomes).find(|(id, _)| *id == query) {
+            Some((_, Outcome::Changed(changes))) => changes,
+            _ => &[],
+        }
+    }
+
+    /// A query's answer when it last ran, as inserts. An unknown query's is empty.
     pub fn answer(&self, query: QueryId) -> Changes {
         let query = self.slot_of.get(&query).and_then(|&slot| self.slots[slot as usize].as_ref());
         query.map(|query| query.answer(&self.context.symbols)).unwrap_or_default()
@@ -199,12 +238,31 @@ impl Tenant {
 
     /// What the tenant used at the last commit.
     pub fn usage(&self) -> Usage {
-        let shared = self.summary_bytes as usize + self.reads.bytes() + self.context.symbols.bytes();
+        let shared = self.summary_bytes as usize
+            + self.reads.bytes()
+            + self.fetched_bytes().saturating_sub(self.abandoned_bytes);
         let Size { rows, bytes } = self.queries_size + Size::of_bytes(shared);
         let work = self.work;
         let undefined = self.context.undefined;
         let view_rows = self.views_size.rows as u64;
-        Usage { rows: rows as u64, bytes: bytes as u64, work, undefined, view_rows }
+        Usage { rows: rows as u64, bytes: bytes as u64, work, undefined, view_rows, reads: self.reads.len() as u64 }
+    }
+
+    /// The memory to which a fetch adds.
+    fn fetched_bytes(&self) -> usize {
+        self.views.cache_bytes() + self.context.symbols.bytes()
+    }
+
+    fn check_turn(&self, commit: &Commit) -> Result<(), Interrupted> {
+        if self.work < commit.turn_end { Ok(()) } else { Err(Interrupted) }
+    }
+
+    fn apply_removals(&mut self) {
+        for query in std::mem::take(&mut self.removed) {
+            if let Some(&slot) = self.slot_of.get(&query) {
+                self.remove_query(slot);
+            }
+        }
     }
 
     fn assert_finished(&self) {
@@ -213,11 +271,8 @@ impl Tenant {
 
     fn advance(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
         let is_unlimited = commit.fuel == Meter::UNLIMITED;
-        for query in std::mem::take(&mut self.removed) {
-            if let Some(&slot) = self.slot_of.get(&query) {
-                self.remove_query(slot);
-            }
-        }
+        self.apply_removals();
+        commit.waiting.retain(|&slot| self.slots[slot as usize].is_some());
         if !commit.is_summarized {
             self.summarize(commit)?;
         }
@@ -229,24 +284,17 @@ impl Tenant {
         }
         if std::mem::take(&mut self.is_rebuilding) {
             commit.waiting = self.slot_of.values().rev().copied().collect();
-            for &slot in &commit.waiting {
-                let mut query = self.slots[slot as usize].take().expect("a query in its slot");
-                query.rebuild_cost = RebuildCost::Unknown;
-                self.restart(&mut query, slot);
-                self.slots[slot as usize] = Some(query);
-            }
         }
-        if is_unlimited && commit.routes.as_ref().is_some_and(|routes| routes.rows() > self.context.parallelism.rows())
-        {
+        let is_large = commit.routes.as_ref().is_some_and(|routes| routes.rows() > self.context.parallelism.rows());
+        if is_unlimited && is_large && !std::mem::replace(&mut commit.has_run_in_parallel, true) {
             self.run_in_parallel(commit);
         }
         self.run_waiting(commit)?;
         self.commit_views();
-        while let Some((id, registration)) = self.added.pop_first() {
-            let allowance = registration.rebuild_cost.allowance(self.budget, true);
-            let compiled = self.attempt(commit, id, allowance, |tenant, _, meter| {
-                Query::new(id, &registration, &mut tenant.views, &mut tenant.context.symbols, meter)
-            });
+        while !self.added.is_empty() {
+            self.check_turn(commit)?;
+            let (id, registration) = self.added.pop_first().expect("just seen");
+            let compiled = self.compile(commit, id, &registration);
             self.measure_views();
             match compiled {
                 Ok(Some(query)) => commit.waiting.push(self.insert_query(query)),
@@ -263,6 +311,17 @@ impl Tenant {
         // An emptied map keeps a node, which would outweigh a small tenant.
         self.added.clear();
         Ok(())
+    }
+
+    /// Rewrites a query's rules and compiles them. Each has the work of a run from scratch.
+    fn compile(&mut self, commit: &mut Commit, id: QueryId, new: &Registration) -> Result<Option<Query>, Interrupted> {
+        let allowance = new.rebuild_cost.allowance(self.budget, true);
+        let plan =
+            self.attempt(commit, id, allowance, |tenant, _, meter| new.rewrite(&tenant.views, tenant.budget, meter));
+        let Some(plan) = plan? else { return Ok(None) };
+        self.attempt(commit, id, allowance, |tenant, _, meter| {
+            Query::new(id, (&plan, new), &mut tenant.views, &mut tenant.context.symbols, meter)
+        })
     }
 
     /// Brings the summaries up to date, the oldest first. One that outgrows the budget fails the queries that read it.
@@ -303,12 +362,13 @@ impl Tenant {
 
     fn run_waiting(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
         while let Some(&slot) = commit.waiting.last() {
+            self.check_turn(commit)?;
             let mut query = self.slots[slot as usize].take().expect("a query in each waiting slot");
             if query.rebuild_cost.needs_trial_rebuild(self.budget) {
                 self.restart(&mut query, slot);
             }
             let from_scratch = matches!(query.uncounted, Uncounted::All);
-            let before = self.work;
+            let (before, fetched) = (self.work, self.fetched_bytes());
             let allowance = query.rebuild_cost.allowance(self.budget, from_scratch);
             let ran = self.attempt(commit, query.id, allowance, |tenant, commit, meter| {
                 meter.weighted(query.weight, |meter| tenant.run(&mut query, slot, commit, meter))
@@ -322,6 +382,8 @@ impl Tenant {
             if ran?.is_none() {
                 self.remove_query(slot);
                 self.sweep();
+                self.abandoned_bytes += self.fetched_bytes().saturating_sub(fetched);
+                self.views.drop_unread_keys(&self.reads);
             }
             commit.waiting.pop();
         }
@@ -414,12 +476,18 @@ impl Tenant {
         self.views.release(query.refs);
         self.queries_size = self.queries_size - query.size;
         self.answer_bytes -= query.answer_bytes;
+        self.has_freed = true;
         self.measure_views();
     }
 
     fn commit_views(&mut self) {
-        self.views.store.commit_in_parallel(self.context.parallelism);
+        self.views.store.commit_in_parallel(self.parallelism);
+        self.views.evict(&mut self.reads, &mut self.context.symbols, self.context.parallelism);
         self.measure_views();
+        if std::mem::take(&mut self.abandoned_bytes) > 0 {
+            self.has_freed = true;
+            self.sweep();
+        }
     }
 
     fn measure_views(&mut self) {
@@ -427,7 +495,13 @@ impl Tenant {
         self.summary_bytes = self.views.store.summary_bytes();
     }
 
+    /// Frees unused symbols, if that is worth it or they might take much of the room that is left.
     fn sweep(&mut self) {
+        let (symbols, has_freed) = (&self.context.symbols, std::mem::take(&mut self.has_freed));
+        let doubtful = if has_freed { symbols.bytes() } else { self.collector.growth(symbols) };
+        if doubtful > (self.headroom().bytes as usize).max(self.budget.bytes as usize / MIN_SWEPT_SHARE) / ROOM_SHARE {
+            self.collector.hasten();
+        }
         let queries = self.slots.iter().flatten().map(|query| &query.derived);
         let tables = queries.clone().flat_map(|derived| &derived.store.tables).chain(self.views.tables());
         let held = queries.flat_map(|derived| derived.code.symbols.iter().chain(derived.store.summary_symbols()));

@@ -6,7 +6,8 @@
 //! Calvin (Thomson et al., 2012).
 //!
 //! Each group may use an equal share of the tenant's unused memory. A query that outgrows that share is not failed. It
-//! is restarted, and runs alone afterwards, as do those that make symbols or whose keys no dry run can tell.
+//! is restarted, and runs alone afterwards, as do those that make symbols or whose keys no dry run can tell. So do the
+//! rest of a group that has done all the work that one query may, so that a turn can end.
 //!
 //! The groups, the shares and the order of the results depend on the tenant alone, never on the threads. So neither
 //! does a verdict.
@@ -140,12 +141,15 @@ impl Tenant {
         let share = self.share_of_headroom();
         let answer_share = (clamp_amount(self.budget.bytes) - self.answer_bytes) / GROUPS as i64;
         let groups = self.in_groups(&mut Vec::from_iter(members), |group, parallelism| {
-            let (mut headroom, mut answer_room) = (share, answer_share);
+            let (mut headroom, mut answer_room, mut work) = (share, answer_share, 0);
             let run = |member: &mut &mut Member| {
-                let ran = self.run_member(member, (routes, parallelism), (&mut headroom, &mut answer_room));
-                (member.slot, member.query.id, ran)
+                (work < self.budget.work).then(|| {
+                    let ran = self.run_member(member, (routes, parallelism), (&mut headroom, &mut answer_room));
+                    work += ran.work;
+                    (member.slot, member.query.id, ran)
+                })
             };
-            Vec::from_iter(group.iter_mut().map(run))
+            Vec::from_iter(group.iter_mut().map_while(run))
         });
         let (mut done, mut restarted, mut runs) = (BTreeSet::new(), Vec::new(), Vec::new());
         for (slot, id, Ran { result, reads, work, undefined, .. }) in groups.into_iter().flatten() {

@@ -4,19 +4,23 @@ use cutwater_datalog::{Plan, QueryId};
 use cutwater_rows::{Changes, ChangesBuilder};
 
 use crate::{
-    budget::{BYTES_PER_WORK, Limit, MAX_ROW_BYTES, Meter, Metered, RebuildCost, Size},
+    budget::{BYTES_PER_WORK, Budget, Limit, MAX_ROW_BYTES, Meter, Metered, RebuildCost, Size},
     eval::{
         Derived,
         store::{TableId, Uncounted},
     },
     parallel::{Parallelism, Partitions},
-    planner::{self, Inputs},
+    planner::{self, Inputs, rewrite::rewrite_within},
     symbols::Symbols,
     table::{
         OLD, Table,
         codec::{self, Pieces},
+        words::gather,
     },
-    tenant::views::{PathRefs, Views},
+    tenant::{
+        clamp_amount,
+        views::{PathRefs, Views},
+    },
 };
 
 /// How many words of a row are hashed or copied for a unit of work. Planning can make rows of thousands.
@@ -30,6 +34,15 @@ pub(crate) struct Registration {
     /// The view of each input.
     pub views: Box<[usize]>,
     pub rebuild_cost: RebuildCost,
+}
+
+impl Registration {
+    /// The plan to compile. It is dropped once that is done, so it may take the whole budget, whatever else is in use.
+    pub fn rewrite(&self, views: &Views, budget: Budget, meter: &mut Meter) -> Metered<Plan> {
+        let public = self.plan.inputs().zip(&self.views).filter(|&(_, &view)| views.is_shared(view));
+        meter.headroom.bytes = clamp_amount(budget.bytes);
+        rewrite_within(&self.plan, Some(public.map(|((input, _), _)| input).collect()), meter)
+    }
 }
 
 pub(crate) struct Query {
@@ -51,12 +64,12 @@ impl Query {
     /// Compiles a query, which has yet to run.
     pub fn new(
         id: QueryId,
-        registration: &Registration,
+        (plan, registration): (&Plan, &Registration),
         views: &mut Views,
         symbols: &mut Symbols,
         meter: &mut Meter,
     ) -> Metered<Query> {
-        let Registration { plan, views: of_inputs, rebuild_cost } = registration;
+        let Registration { views: of_inputs, rebuild_cost, .. } = registration;
         let mut refs = PathRefs::default();
         let inputs = Inputs::Query { views, of_inputs, refs: &mut refs };
         let derived = match planner::compile(plan, inputs, symbols, meter) {
@@ -112,6 +125,9 @@ impl Query {
             return Err(Limit::Row);
         }
         for sign in [-1, 1] {
+            if sign > 0 && self.gains_more_text_than(meter.headroom.bytes.max(0) as usize, symbols) {
+                return Err(Limit::Bytes);
+            }
             let mut partitions = Partitions::of_rows(table.touched().len(), parallelism);
             while !partitions.is_empty() {
                 let encode = |partition: &mut _| {
@@ -146,13 +162,22 @@ impl Query {
 
     /// Rows are measured before they are encoded, as one could take gigabytes. Unless some symbol is long, none need be.
     fn gains_too_long_a_row(&self, symbols: &Symbols) -> bool {
+        self.answer_table().kinds().len() * symbols.longest() >= MAX_ROW_BYTES
+            && self.gained_texts(symbols).any(|bytes| bytes >= MAX_ROW_BYTES)
+    }
+
+    /// The same for all rows together. A morsel ends between rows, so it bounds the rest of their encoding but not this.
+    fn gains_more_text_than(&self, room: usize, symbols: &Symbols) -> bool {
         let table = self.answer_table();
-        if table.kinds().len() * symbols.longest() < MAX_ROW_BYTES {
-            return false;
-        }
-        let offsets = table.symbol_offsets();
-        let bytes = |words: &[u32]| offsets.iter().map(|&at| symbols.text(words[at as usize]).len()).sum::<usize>();
-        table.touched().iter().any(|&row| table.change(row) > 0 && bytes(table.words(row)) >= MAX_ROW_BYTES)
+        table.touched().len() * table.kinds().len() * symbols.longest() > room
+            && self.gained_texts(symbols).sum::<usize>() > room
+    }
+
+    /// The bytes of the symbols of each row that the answer gains in this step.
+    fn gained_texts(&self, symbols: &Symbols) -> impl Iterator<Item = usize> {
+        let (table, offsets) = (self.answer_table(), self.answer_table().symbol_offsets());
+        let gained = table.changes().filter(|&(_, change)| change > 0);
+        gained.map(move |(row, _)| gather(table.words(row), &offsets).map(|word| symbols.text(word).len()).sum())
     }
 
     fn answer_table(&self) -> &Table {

@@ -41,6 +41,9 @@ pub(crate) struct ReadSet {
     subscriber_of: Vec<Vec<Option<SubscriberId>>>,
     /// The reads whose count has been zero during the present run. They stay until it ends, as many come back.
     emptied: Vec<(PathId, u32, SubscriberId)>,
+    /// The reads that may have been removed since these were last taken, and whether any were forgotten besides.
+    ended: Vec<(PathId, u32)>,
+    has_forgotten: bool,
     live: usize,
     dead_reads: usize,
     dead_subscribers: usize,
@@ -127,6 +130,7 @@ impl ReadSet {
         let mut by_path = Vec::<Vec<_>>::new();
         for (slot, reads) in runs {
             for ReadChange { path, hash, trigger, change } in reads {
+                self.ended.extend((change < 0).then_some((path, hash)));
                 entry(&mut by_path, path).push((hash, self.subscriber(slot, trigger), change));
             }
         }
@@ -146,13 +150,23 @@ impl ReadSet {
             if self.paths[path as usize].remove_if_unread(hash, subscriber) {
                 self.subscribers[subscriber as usize].reads -= 1;
                 self.live -= 1;
+                self.ended.push((path, hash));
             }
         }
+    }
+
+    /// The keys that may have lost their last reader since the last call. `None` if any key may have.
+    pub fn take_ended(&mut self) -> Option<Vec<(PathId, u32)>> {
+        let mut ended = std::mem::take(&mut self.ended);
+        ended.sort_unstable();
+        ended.dedup();
+        (!std::mem::take(&mut self.has_forgotten)).then_some(ended)
     }
 
     /// Forgets the reads of a query, whose run may have been stopped half way.
     pub fn forget(&mut self, slot: QuerySlot) {
         self.commit();
+        (self.ended, self.has_forgotten) = (Vec::new(), true);
         for id in std::mem::take(entry(&mut self.subscriber_of, slot)).into_iter().flatten() {
             let subscriber = &mut self.subscribers[id as usize];
             subscriber.is_live = false;

@@ -3,12 +3,12 @@
 //! Like the shared arrangements of differential dataflow (McSherry et al., 2020), these are built for the first query
 //! that needs them. Each is reached by a reference-counted *access path*, and is freed with the last reference.
 
-use std::{collections::BTreeMap, hash::BuildHasher};
+use std::{collections::BTreeMap, hash::BuildHasher, sync::Arc};
 
 use cutwater_rows::{Changes, Type};
 
 use crate::{
-    budget::{COUNT_WORK, Limit, Meter, Metered, Size},
+    budget::{BYTES_PER_WORK, COUNT_WORK, Limit, Meter, Metered, Size},
     eval::store::{Store, SummaryShape, TableId, Uncounted},
     parallel::Parallelism,
     symbols::Symbols,
@@ -17,7 +17,7 @@ use crate::{
         hash::{RowId, hash_from},
     },
     tenant::{
-        cache::{Interest, PublicCache},
+        cache::{Interest, PublicCache, Update},
         public::{Columns, PublicView},
         read_set::ReadSet,
     },
@@ -101,8 +101,8 @@ pub(crate) struct Views {
     paths: Vec<Option<AccessPath>>,
     /// By the number of their view.
     caches: BTreeMap<usize, PublicCache>,
-    /// Those that have not been taken.
-    pub interests: Vec<Interest>,
+    /// All the memory that the tenant may have.
+    pub budget: usize,
 }
 
 impl Views {
@@ -127,7 +127,7 @@ impl Views {
             at
         });
         let table = self.numbers[at].1;
-        self.caches.entry(view).and_modify(|cache| cache.table = Some(table));
+        self.caches.entry(view).and_modify(|cache| cache.set_table(table, self.store.tables[table as usize].width()));
         table
     }
 
@@ -140,26 +140,52 @@ impl Views {
         self.caches.contains_key(&view)
     }
 
-    /// Stages the changes of the caches up to a version of the public views. Only between steps.
-    pub fn advance(&mut self, version: u64, reads: &ReadSet, symbols: &mut Symbols) {
-        for (&view, cache) in &mut self.caches {
-            let changes = cache.advance(version, &paths_into(&self.paths, view), reads);
-            if let Some(table) = cache.table.filter(|_| !changes.is_empty()) {
-                add(&mut self.store.tables[table as usize], &[changes], (symbols, Parallelism::default()));
-            }
+    /// The numbers of the public views.
+    pub fn shared(&self) -> Vec<usize> {
+        self.caches.keys().copied().collect()
+    }
+
+    /// The cache of a public view, and the paths into it.
+    pub fn cache(&self, view: usize) -> (&PublicCache, Vec<(PathId, Columns)>) {
+        (&self.caches[&view], paths_into(&self.paths, view))
+    }
+
+    /// What the caches are charged, beside their symbols.
+    pub fn cache_bytes(&self) -> usize {
+        self.caches.values().map(PublicCache::bytes).sum()
+    }
+
+    /// Stages the changes of a cache up to a version of its view. Only between steps.
+    pub fn advance(&mut self, view: usize, (version, update): (u64, Update), context: (&mut Symbols, Parallelism)) {
+        let cache = self.caches.get_mut(&view).expect("a shared view");
+        let changes = cache.advance(version, update);
+        if let Some(table) = cache.table.filter(|_| changes.iter().any(|changes| !changes.is_empty())) {
+            add(&mut self.store.tables[table as usize], &changes, context);
         }
     }
 
-    /// Ends the interest in keys that are no longer read, once those are the majority. Only between steps.
-    pub fn drop_unread_keys(&mut self, reads: &ReadSet) {
-        for (&view, cache) in self.caches.iter_mut().filter(|(_, cache)| cache.keys.len() > 2 * reads.len()) {
-            let paths = paths_into(&self.paths, view);
-            let is_unread = |&key: &u32| paths.iter().all(|&(path, _)| !reads.has(path, key));
-            let mut unread = Vec::from_iter(cache.keys.extract_if(is_unread));
-            unread.sort_unstable();
-            cache.keys.shrink_to_fit();
-            self.interests.extend(unread.into_iter().map(|key| Interest { view, key, begins: false }));
+    /// Frees the cached rows that no read matches any more, in a step of its own that no query needs to see.
+    pub fn evict(&mut self, reads: &mut ReadSet, symbols: &mut Symbols, parallelism: Parallelism) {
+        let ended = reads.take_ended();
+        if ended.as_ref().is_some_and(Vec::is_empty) {
+            return;
         }
+        for (&view, cache) in &mut self.caches {
+            let changes = cache.evict(ended.as_deref(), &paths_into(&self.paths, view), reads);
+            let Some(table) = cache.table.filter(|_| !changes.is_empty()) else { continue };
+            add(&mut self.store.tables[table as usize], &[changes], (symbols, parallelism));
+            self.store.refresh_all(symbols, parallelism);
+            self.store.commit(parallelism);
+        }
+    }
+
+    /// Ends the interest in keys that are no longer read, once those are the majority. Only while no query runs.
+    pub fn drop_unread_keys(&mut self, reads: &ReadSet) {
+        self.caches.iter_mut().for_each(|(&view, cache)| cache.drop_unread_keys(&paths_into(&self.paths, view), reads));
+    }
+
+    pub fn take_interests(&mut self) -> Vec<Interest> {
+        self.caches.iter_mut().flat_map(|(&view, cache)| cache.take_interests(view)).collect()
     }
 
     /// Whether a path leads to a cache, so that a key has to be fetched before its first search.
@@ -172,16 +198,21 @@ impl Views {
     pub fn fetch(&mut self, path: PathId, hashes: &[u32], symbols: &mut Symbols, meter: &mut Meter) -> Metered {
         let (view, columns) = self.path(path).public.clone().expect("a path into a public view");
         let cache = self.caches.get_mut(&view).expect("a shared view");
-        let (changes, table) = (cache.fetch(&columns, hashes, meter)?, cache.table.expect("a view with a path"));
-        cache.keys.extend(hashes);
-        // Reported even for a key that was of interest before: while its index was dropped, no version has listed it.
-        self.interests.extend(hashes.iter().map(|&key| Interest { view, key, begins: true }));
-        if changes.is_empty() {
-            return Ok(());
+        let (public, table) = (cache.view.clone(), cache.table.expect("a view with a path"));
+        cache.fetched.extend(hashes);
+        for rows in public.find(cache.version, &columns, hashes) {
+            meter.spend(rows.iter().map(|row| COUNT_WORK + row.len() / BYTES_PER_WORK).sum())?;
+            let (before, changes) = (cache.bytes() + symbols.bytes(), cache.insert(rows));
+            if changes.is_empty() {
+                continue;
+            }
+            let rows = add_and_list(&mut self.store.tables[table as usize], changes, (symbols, Parallelism::default()));
+            let summaries = self.store.summaries.iter().filter(|summary| summary.shape.source == table).count();
+            let growth = self.store.extend_summaries(table, &rows, symbols).max(0) as usize;
+            meter.grow(Size::of_bytes(growth + cache.bytes() + symbols.bytes() - before))?;
+            meter.spend(rows.len() * summaries)?;
         }
-        let rows = add_and_list(&mut self.store.tables[table as usize], changes, (symbols, Parallelism::default()));
-        let growth = self.store.extend_summaries(table, &rows, symbols);
-        meter.grow(Size::of_bytes(growth.max(0) as usize))
+        Ok(())
     }
 
     /// The table of a summary, which is up to date. Only between steps.
@@ -235,6 +266,12 @@ impl Views {
                 self.store.remove_summary(table);
             }
         }
+        self.caches.iter_mut().for_each(|(&view, cache)| cache.release_indexes(&paths_into(&self.paths, view)));
+    }
+
+    /// Whether a query with these references reads a public view through an index.
+    pub fn is_indexed_by(&self, index: &Columns, refs: &PathRefs) -> bool {
+        refs.0.iter().filter_map(|&path| self.path(path).public.as_ref()).any(|(_, key)| Arc::ptr_eq(key, index))
     }
 
     /// Whether a query with these references reads a table.
@@ -243,16 +280,16 @@ impl Views {
     }
 
     /// If a table is a cache or a summary of one: its view, and that view's index by the words at these offsets.
-    fn public_key(&self, id: TableId, offsets: &[u32], meter: &mut Meter) -> Metered<Option<(usize, Columns)>> {
+    fn public_key(&mut self, id: TableId, offsets: &[u32], meter: &mut Meter) -> Metered<Option<(usize, Columns)>> {
         let shape = self.store.summaries.iter().find(|summary| summary.table == id).map(|summary| &summary.shape);
         let source = Some(shape.map_or(id, |shape| shape.source));
-        let Some((&view, cache)) = self.caches.iter().find(|(_, cache)| cache.table == source) else {
+        let Some((&view, cache)) = self.caches.iter_mut().find(|(_, cache)| cache.table == source) else {
             return Ok(None);
         };
         let table = &self.store.tables[id as usize];
         let starting_at = |&offset: &u32| (0..table.kinds().len()).find(|&at| table.offsets(at).start == offset);
         let columns = offsets.iter().filter_map(starting_at).map(|at| shape.map_or(at, |shape| shape.columns[at]));
-        Ok(Some((view, cache.view.index(cache.version, &columns.collect::<Vec<_>>(), meter)?)))
+        Ok(Some((view, cache.acquire_index(&columns.collect::<Vec<_>>(), self.budget, meter)?)))
     }
 
     fn add_path(&mut self, id: TableId, offsets: &[u32], purpose: Purpose, meter: &mut Meter) -> Metered<PathId> {
@@ -282,9 +319,9 @@ impl Views {
 }
 
 /// The paths along which a public view is read, each with its key.
-fn paths_into(paths: &[Option<AccessPath>], view: usize) -> Vec<(PathId, &Columns)> {
+fn paths_into(paths: &[Option<AccessPath>], view: usize) -> Vec<(PathId, Columns)> {
     let public = (0..).zip(paths).filter_map(|(id, path)| Some((id, path.as_ref()?.public.as_ref()?)));
-    public.filter(|(_, (of, _))| *of == view).map(|(id, (_, key))| (id, key)).collect()
+    public.filter(|(_, (of, _))| *of == view).map(|(id, (_, key))| (id, key.clone())).collect()
 }
 
 /// Counts changes in a view's table.

@@ -79,7 +79,7 @@ fn a_public_index_costs_each_tenant_the_same_whoever_has_built_it() {
     let first = ask();
     assert_eq!(ask(), first);
     scores.publish(2, [changes((1000..2000).map(|n| format!("+vm{n},{n}")))].iter());
-    scores.forget_before(1);
+    forget_before(&scores, 1);
     assert_eq!(ask(), first);
 }
 

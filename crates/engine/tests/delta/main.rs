@@ -11,6 +11,7 @@ mod plans;
 mod profiles;
 mod public;
 mod queries;
+mod sharing;
 mod subsumption;
 
 use cutwater_datalog::{Plan, QueryId, compile_query, plan::Column};
@@ -97,6 +98,11 @@ fn step_of(evaluator: &mut dyn Evaluator, transaction: &Transaction) -> Vec<Stri
 fn write<S: AsRef<str>>(tenant: &mut Tenant, view: usize, rows: impl IntoIterator<Item = S>) -> Vec<String> {
     tenant.change(view, &changes(rows));
     commit(tenant)
+}
+
+fn forget_before(public: &PublicView, version: u64) {
+    public.retain([version], 0);
+    public.compact();
 }
 
 const NOTHING: [&str; 0] = [];

@@ -43,8 +43,8 @@ fn a_tenant_is_interested_in_the_keys_that_it_reads_for_as_long_as_it_does() {
     add(&mut tenant, 0, "n: number", r#"answer(n) :- score("a", n)."#);
     commit(&mut tenant);
     let [interest] = tenant.take_interests()[..] else { panic!("one key is read") };
-    assert_eq!(scores.publish(1, [changes(["+a,1"])].iter()), [interest.key]);
-    assert_ne!(scores.publish(2, [changes(["+b,1"])].iter()), [interest.key]);
+    assert_eq!(scores.publish(1, [changes(["+a,1"])].iter()).keys.unwrap(), [interest.key]);
+    assert_ne!(scores.publish(2, [changes(["+b,1"])].iter()).keys.unwrap(), [interest.key]);
     tenant.remove(QueryId(0));
     commit(&mut tenant);
     assert_eq!(tenant.take_interests(), [Interest { begins: false, ..interest }]);
@@ -67,7 +67,7 @@ fn a_cache_answers_as_a_whole_copy_does_while_queries_come_and_go() {
         let [mut whole, mut partial] = [(); 2].map(|_| Tenant::new(Budget::default()));
         shared.iter().for_each(|&view| partial.share(view, &publics[view]));
         for (version, changes) in (1..).zip(steps) {
-            publics.iter().for_each(|public| public.forget_before(version - random.u64(..3).min(version)));
+            publics.iter().for_each(|public| forget_before(public, version - random.u64(..3).min(version)));
             partial.advance_public(version);
             for view in [LINK, SCORE] {
                 whole.change(view, &changes[view]);
@@ -84,4 +84,62 @@ fn a_cache_answers_as_a_whole_copy_does_while_queries_come_and_go() {
             assert_eq!(described(outcomes), commit(&mut whole), "version {version} of seed {seed}");
         }
     }
+}
+
+/// Readers stand at random versions, and only those and the last few stay readable.
+#[test]
+fn readers_that_lag_restore_each_version_from_its_flips() {
+    for seed in 0..20 {
+        let (random, public) = (&mut fastrand::Rng::with_seed(seed), PublicView::default());
+        let (mut rows, mut flips, mut answers) = (BTreeSet::new(), vec![Vec::new()], vec![String::new()]);
+        let mut readers =
+            Vec::from_iter(["shared(a, b)", "a = range(0, 9), shared(a, b)"].repeat(2).into_iter().map(|body| {
+                let mut tenant = Tenant::new(Budget::default());
+                tenant.share(SHARED, &public);
+                add(&mut tenant, 0, "a: number, b: number", &format!("answer(a, b) :- {body}."));
+                (0, tenant)
+            }));
+        for latest in 1..200 {
+            let delta = changes(Vec::from_iter((0..random.usize(..6)).map(|_| {
+                let row = format!("{},{}", random.u8(..9), random.u8(..4));
+                format!("{}{row}", if rows.insert(row.clone()) || !rows.remove(&row) { '+' } else { '-' })
+            })));
+            flips.push(public.publish(latest, [delta].iter()).flips);
+            answers.push(written(&changes(rows.iter().map(|row| format!("+{row}")))));
+            public.retain(readers.iter().map(|reader| reader.0), latest.saturating_sub(random.u64(..3)));
+            if random.bool() {
+                public.compact();
+            }
+            let (at, tenant) = &mut readers[random.usize(..4)];
+            let mut pin = public.pin(*at);
+            *at = latest.min(*at + random.u64(..8));
+            let replay = |after: u64, take: &mut dyn FnMut(&Changes)| {
+                flips[after as usize + 1..=*at as usize].iter().flatten().for_each(take);
+                Ok(())
+            };
+            pin.advance(*at, replay).unwrap();
+            // Otherwise it passes the version by, as a tenant does that no change concerns.
+            if random.u8(..4) > 0 {
+                tenant.advance_public(*at);
+                commit(tenant);
+                assert_eq!(written(&tenant.answer(QueryId(0))), answers[*at as usize], "version {at} of seed {seed}");
+            }
+        }
+        forget_before(&public, 199);
+        assert_eq!(public.held(), rows.len());
+    }
+}
+
+#[test]
+fn an_index_is_freed_with_its_last_reader() {
+    let (scores, mut tenant) = (PublicView::default(), Tenant::new(Budget::default()));
+    tenant.share(SCORE, &scores);
+    add(&mut tenant, 0, "n: number", r#"answer(n) :- score("a", n)."#);
+    commit(&mut tenant);
+    assert!(!scores.has_garbage());
+    tenant.remove(QueryId(0));
+    commit(&mut tenant);
+    assert!(scores.has_garbage());
+    scores.compact();
+    assert_eq!(scores.indexes(), 0);
 }

@@ -1,24 +1,34 @@
 //! The backlog: rows that have been ingested, and that some tenant has yet to apply.
 //!
-//! Each tenant has a queue for each view that has rows of it. A public view is stored once for all tenants, with a
-//! version for each cut that some tenant has yet to pass, and a change of it schedules only the tenants that read a
-//! changed key.
+//! Each tenant has a queue for each view that has rows of it. A public view is stored once for all tenants, and a change
+//! of it schedules only the tenants that read a changed key. It has one queue, of the cuts that some reader has yet to
+//! pass. Only the last few of those are versions in memory: a tenant that lags restores the others from the queue.
 //!
 //! A queue holds only whole cuts, and all of them up to its view's upper.
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
-use cutwater_engine::PublicView;
+use cutwater_engine::{Pin, PublicView};
 use cutwater_protocol::{Cut, Gaps};
+use cutwater_rows::Changes;
 use cutwater_runtime::{Disk, Io, Job};
 use cutwater_topology::{Limits, ViewId};
 use foldhash::HashMap;
 
 use super::interests::Interests;
-use crate::query::{spool::Spool, tenant::TenantId};
+use crate::query::{
+    spool::{Spool, SpoolReader},
+    tenant::TenantId,
+};
 
 /// Identifies the queue of one tenant's rows of one view.
 pub(crate) type QueueKey = (TenantId, ViewId);
+
+/// The owner of the queues of public views.
+const EVERYONE: TenantId = TenantId(u64::MAX);
+/// The changes of a public view's recent versions come to `Limits::spool_bytes` divided by this, as a short row takes
+/// many times its size there.
+const RECENT_SHARE: usize = 4;
 
 /// One of the streams that an evaluator reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,6 +47,7 @@ pub(crate) struct Backlog {
     pub(crate) gaps: BTreeMap<ViewId, Gaps>,
     pub(crate) public_views: BTreeMap<ViewId, PublicBacklog>,
     pub(crate) interests: Interests,
+    recent_bytes: usize,
     compaction: Option<Job<()>>,
 }
 
@@ -57,6 +68,7 @@ impl Backlog {
             gaps: BTreeMap::new(),
             public_views: BTreeMap::new(),
             interests: Interests::default(),
+            recent_bytes: limits.spool_bytes / RECENT_SHARE,
             compaction: None,
         }
     }
@@ -80,44 +92,59 @@ impl Backlog {
         views.fold((Some(self.registry), Upstream::Registry), Ord::min)
     }
 
-    /// Compacts the public views in the background: drops their versions before a cut that every tenant has reached.
-    pub(crate) fn compact(&mut self, io: &mut dyn Io, passed: Cut) {
+    /// Queues the rows that a public view has gained and lost at a cut.
+    pub(crate) fn publish(&mut self, view: ViewId, cut: Cut, flips: Vec<Changes>) {
+        let changed = &mut self.public_views.get_mut(&view).expect("a public view").changed;
+        for flips in flips {
+            *changed.entry(cut).or_default() += flips.size();
+            self.spool.push((EVERYONE, view), cut, flips);
+        }
+    }
+
+    /// What a task needs to read a public view at any cut from one through another.
+    pub(crate) fn replay(&self, view: ViewId, from: Cut, through: Cut) -> (Pin, SpoolReader) {
+        let pin = self.public_views[&view].rows.pin(from.0);
+        let flips = self.spool.reader((EVERYONE, view), Cut(pin.version()).next(), through);
+        (pin, flips)
+    }
+
+    /// The cut with which a public view's changes from `from` on come to about this size, if they do.
+    pub(crate) fn public_cut_at_size(&self, view: ViewId, from: Cut, bytes: usize) -> Option<Cut> {
+        self.spool.cut_at_size((EVERYONE, view), from, bytes)
+    }
+
+    /// Forgets the gaps up to a cut that every tenant has reached, and what no reader of each public view needs.
+    /// `needed` gives the cuts at which those stand. The versions are freed in the background.
+    pub(crate) fn compact(&mut self, io: &mut dyn Io, passed: Cut, needed: impl Fn(ViewId) -> Vec<Cut>) {
         self.gaps.retain(|_, gaps| {
             gaps.forget_through(passed);
             !gaps.is_empty()
         });
-        if self.compaction.as_mut().is_some_and(|job| job.finished().is_none()) {
-            return;
+        for (&view, public) in &mut self.public_views {
+            let recent = public.last_cut_beyond(self.recent_bytes).unwrap_or_default();
+            let oldest = Cut(public.rows.retain(needed(view).into_iter().map(|cut| cut.0), recent.0));
+            public.changed.extract_if(..=oldest, |_, _| true).for_each(drop);
+            self.spool.drop_through((EVERYONE, view), oldest);
         }
-        let mut views = Vec::new();
-        for PublicBacklog { rows, changed, .. } in self.public_views.values_mut() {
-            let forgotten = changed.extract_if(..=passed, |_, _| true).count();
-            if forgotten > 0 {
-                views.push(rows.clone());
-            }
-        }
-        self.compaction = None;
-        if !views.is_empty() {
-            self.compaction = Some(Job::start(io, move || {
-                for view in views {
-                    view.forget_before(passed.0);
-                }
-            }));
+        if self.compaction.as_mut().is_none_or(|job| job.finished().is_some()) {
+            let views = self.public_views.values().map(|public| &public.rows).filter(|rows| rows.has_garbage());
+            let views = Vec::from_iter(views.cloned());
+            self.compaction =
+                (!views.is_empty()).then(|| Job::start(io, move || views.iter().for_each(PublicView::compact)));
         }
     }
 }
 
 impl PublicBacklog {
-    /// Records a cut whose changes have this size.
-    pub(crate) fn record(&mut self, cut: Cut, size: usize) {
-        if size > 0 {
-            self.changed.insert(cut, size);
-        }
+    /// The last cut whose changes, with all later ones, come to more than this size.
+    fn last_cut_beyond(&self, mut bytes: usize) -> Option<Cut> {
+        let is_beyond = |&(_, &size): &(&Cut, &usize)| bytes.checked_sub(size).map(|left| bytes = left).is_none();
+        self.changed.iter().rev().find(is_beyond).map(|(&cut, _)| cut)
     }
 
     /// The cuts among these that changed it, each with the size of its changes.
-    pub(crate) fn changes(&self, cuts: RangeInclusive<Cut>) -> impl Iterator<Item = (Cut, usize)> {
-        let within = self.changed.range(*cuts.start()..).take_while(move |(cut, _)| cuts.contains(cut));
-        within.map(|(&cut, &size)| (cut, size))
+    pub(crate) fn changes(&self, cuts: RangeInclusive<Cut>) -> impl DoubleEndedIterator<Item = (Cut, usize)> {
+        let within = (!cuts.is_empty()).then(|| self.changed.range(cuts));
+        within.into_iter().flatten().map(|(&cut, &size)| (cut, size))
     }
 }

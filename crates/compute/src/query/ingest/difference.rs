@@ -46,7 +46,7 @@ impl Difference {
             (self.tally, self.counting) = (tally, None);
         }
         self.target = self.target.or(self.stream.cut().and(view_cut));
-        for delta in self.stream.release_round(limit) {
+        for delta in self.stream.release_round(limit, ROUND_BYTES) {
             if size(&delta) > ROUND_BYTES {
                 let mut tally = std::mem::take(&mut self.tally);
                 self.counting = Some(Job::start(io, move || {

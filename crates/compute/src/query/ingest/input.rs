@@ -39,13 +39,13 @@ impl InputStream {
         self.is_dirty || self.is_held && self.cut() < Some(limit)
     }
 
-    /// The deltas of one round, up to a cut. Only the last can be larger than `ROUND_BYTES`, or begin or end a gap.
-    pub(super) fn release_round(&mut self, limit: Cut) -> Vec<Delta> {
+    /// The deltas of one round, up to a cut. Only the last can be larger than `round_bytes`, or begin or end a gap.
+    pub(super) fn release_round(&mut self, limit: Cut, round_bytes: usize) -> Vec<Delta> {
         let (mut deltas, mut bytes) = (Vec::new(), 0);
         let is_in_gap = self.inlet.is_in_gap();
         while self.has_more(limit)
             && deltas.len() < ROUND_DELTAS
-            && bytes <= ROUND_BYTES
+            && bytes <= round_bytes
             && self.inlet.is_in_gap() == is_in_gap
         {
             self.due = Instant::START;

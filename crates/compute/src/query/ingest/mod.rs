@@ -15,6 +15,7 @@ mod view;
 
 use std::{collections::VecDeque, sync::Arc};
 
+use cutwater_engine::Published;
 use cutwater_log_client::registry;
 use cutwater_protocol::{Cut, Epoch, Lineage};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
@@ -28,7 +29,7 @@ pub(crate) use self::{
     partition::Partition,
 };
 use self::{
-    input::InputStream,
+    input::{InputStream, ROUND_BYTES},
     partition::Owner,
     view::{Reader, ViewStream, revision_is_gone},
 };
@@ -63,8 +64,8 @@ pub(crate) struct InputStreams {
 pub(crate) enum ViewUpdate {
     /// It has been partitioned by tenant.
     Partitioned(Vec<Partition>),
-    /// It is now a version of its public view, and has changed these keys, if they are known.
-    Published { size: usize, keys: Option<Vec<u32>> },
+    /// It is now a version of its public view.
+    Published(Published),
 }
 
 impl InputStreams {
@@ -161,7 +162,7 @@ impl InputStreams {
     /// Ingests one round's worth of each stream.
     pub(crate) fn ingest(&mut self, io: &mut dyn Io, tenants: &mut Tenants) -> Result<(), Fatal> {
         if !self.awaits_catalog {
-            self.held.extend(self.registry.release_round(NO_LIMIT));
+            self.held.extend(self.registry.release_round(NO_LIMIT, ROUND_BYTES));
             self.ingest_registry(io, tenants)?;
         }
         for view in &mut self.views {

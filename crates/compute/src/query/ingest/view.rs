@@ -26,8 +26,10 @@ use super::{
 };
 use crate::query::{revisions::Revisions, schedule::Tenants};
 
-/// A difference of more rows than this is prepared on another thread.
-const INLINE_ROWS: usize = ROUND_BYTES / 64;
+/// What a row of a difference counts for, when it is decided whether to prepare that on another thread.
+const ROW_BYTES: usize = 64;
+/// A round has less of a public view if its rows enter more indexes than this, which is for the tenants to say.
+const ROUND_INDEXES: usize = 4;
 
 /// Who reads the views, and where they come from.
 pub(super) struct Reader {
@@ -217,7 +219,8 @@ impl ViewStream {
             return Ok(());
         }
         let is_loading = self.stream.cut().is_none();
-        let deltas = self.stream.release_round(limit);
+        let round_bytes = self.round_bytes(tenants);
+        let deltas = self.stream.release_round(limit, round_bytes);
         if let Some(snapshot) = deltas.first().filter(|_| is_loading)
             && (snapshot.cut != self.since || self.stream.inlet.epoch() != Some(self.epoch))
         {
@@ -227,7 +230,7 @@ impl ViewStream {
         }
         let last = deltas.last().map(|delta| delta.cut);
         for delta in deltas {
-            self.deliver(io, delta, tenants);
+            self.deliver(io, delta, round_bytes, tenants);
         }
         if let Some(cut) = last {
             tenants.mark_view(self.view, cut, self.stream.inlet.is_in_gap());
@@ -239,6 +242,12 @@ impl ViewStream {
     fn limit(&self, tenants: &Tenants) -> Cut {
         let switch = self.difference.as_ref().and_then(|difference| difference.at);
         if self.carried.is_some() { self.since } else { switch.map_or(tenants.backlog.registry, Cut::previous) }
+    }
+
+    /// How much of it is prepared on the role's thread in one round.
+    fn round_bytes(&self, tenants: &Tenants) -> usize {
+        let indexes = tenants.backlog.public_views.get(&self.view).map_or(0, |public| public.rows.indexes());
+        ROUND_BYTES * ROUND_INDEXES / indexes.max(ROUND_INDEXES)
     }
 
     /// Backpressure from a full history. A snapshot is exempt: the floor waits for it, and only a rising floor frees
@@ -271,7 +280,7 @@ impl ViewStream {
         if self.from.is_empty() {
             self.carried = Some(difference.into_tally(io));
             tenants.mark_view(self.view, at, false);
-            self.deliver(io, Delta { cut: at, changes: Vec::new() }, tenants);
+            self.deliver(io, Delta { cut: at, changes: Vec::new() }, self.round_bytes(tenants), tenants);
             return Ok(());
         }
         let (inputs, earlier) =
@@ -282,10 +291,11 @@ impl ViewStream {
         self.look_ahead(io, reader, &tenants.revisions)
     }
 
-    fn deliver(&mut self, io: &mut dyn Io, mut delta: Delta, tenants: &mut Tenants) {
+    fn deliver(&mut self, io: &mut dyn Io, mut delta: Delta, round_bytes: usize, tenants: &mut Tenants) {
         let (cut, owner, carried) = (delta.cut, self.owner, self.carried.take());
         let public = tenants.backlog.public_views.get(&self.view).map(|public| public.rows.clone());
-        let is_large = size(&delta) > ROUND_BYTES || carried.as_ref().is_some_and(|tally| tally.len() > INLINE_ROWS);
+        let is_large =
+            size(&delta) > round_bytes || carried.as_ref().is_some_and(|it| it.len() * ROW_BYTES > round_bytes);
         let prepare = move || {
             if let Some(mut tally) = carried {
                 delta.changes.drain(..).for_each(|(_, changes)| tally.add_all(&changes));
@@ -313,7 +323,8 @@ fn labelled(from: &[Output]) -> Vec<(Output, usize)> {
 
 fn prepare(delta: Delta, owner: Owner, public: Option<PublicView>, is_large: bool) -> ViewUpdate {
     let Some(public) = public else { return ViewUpdate::Partitioned(partition_by_tenant(delta, owner)) };
-    let keys = public.publish(delta.cut.0, delta.changes.iter().map(|(_, changes)| changes));
+    let mut published = public.publish(delta.cut.0, delta.changes.iter().map(|(_, changes)| changes));
     // A large delta is published on another thread, while tenants may begin to read by columns that its keys leave out.
-    ViewUpdate::Published { size: size(&delta), keys: (!is_large).then_some(keys) }
+    published.keys.take_if(|_| is_large);
+    ViewUpdate::Published(published)
 }

@@ -19,7 +19,7 @@ use std::{
     sync::Arc,
 };
 
-use cutwater_engine::Parallelism;
+use cutwater_engine::{Parallelism, Published};
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{Cut, Gaps, QueryId};
 use cutwater_rows::{Changes, Sign};
@@ -115,14 +115,14 @@ impl Tenants {
     /// Requests a read, to be served once a tenant has reached a cut.
     pub(crate) fn request_read(&mut self, id: TenantId, cut: Cut, requester: Requester, request: ReadRequest) {
         if let Some(tenant) = self.schedule(id) {
-            tenant.pending_reads.insert((cut, requester), request);
+            tenant.reads_of(requester).insert((cut, requester), request);
         }
     }
 
     /// Cancels a read, unless it has been served.
     pub(crate) fn cancel_read(&mut self, id: TenantId, cut: Cut, requester: Requester) {
         if let Some(tenant) = self.schedule(id) {
-            tenant.pending_reads.remove(&(cut, requester));
+            tenant.reads_of(requester).remove(&(cut, requester));
             tenant.suspensions.reads.remove(&(cut, requester));
         }
     }
@@ -165,6 +165,11 @@ impl Tenants {
         self.pool.tenants().filter_map(|id| self.get(id)).map(|tenant| tenant.cut).min()
     }
 
+    /// Whether a tenant has yet to reach a cut, and waits for no thread.
+    pub(crate) fn is_working_towards(&self, id: TenantId, cut: Cut) -> bool {
+        self.get(id).is_some_and(|tenant| tenant.cut < cut) && !self.pool.is_queued(id)
+    }
+
     /// Ingests a view's next delta.
     pub(crate) fn ingest_view(&mut self, view: ViewId, cut: Cut, update: ViewUpdate) {
         match update {
@@ -179,8 +184,8 @@ impl Tenants {
                     }
                 }
             }
-            ViewUpdate::Published { size, keys } => {
-                self.backlog.public_views.get_mut(&view).expect("a public view").record(cut, size);
+            ViewUpdate::Published(Published { keys, flips }) => {
+                self.backlog.publish(view, cut, flips);
                 let readers = match keys {
                     Some(keys) => self.backlog.interests.readers(view, &keys),
                     None => self.tenants.iter().filter(|(_, tenant)| tenant.reads(view)).map(|(&id, _)| id).collect(),
@@ -188,8 +193,7 @@ impl Tenants {
                 for id in readers {
                     self.schedule(id)
                         .expect("a tenant loses its interests before it is removed")
-                        .public_cuts
-                        .insert(cut);
+                        .note_public_change(cut);
                 }
             }
         }
@@ -282,14 +286,14 @@ impl Tenants {
         self.history.compact()
     }
 
-    /// Gathers the statistics, and compacts the public views up to the slowest tenant. Once a second is enough.
+    /// Gathers the statistics, and compacts each public view by its readers. Once a second is enough.
     pub(crate) fn stats(&mut self, io: &mut dyn Io) -> Stats {
         let mut passed = self.backlog.registry;
         for tenant in self.tenants.values_mut() {
             let pending = tenant.catch_up(&self.backlog).pending;
             passed = passed.min(tenant.cut).min(pending.map_or(passed, Cut::previous));
         }
-        self.backlog.compact(io, passed);
+        self.backlog.compact(io, passed, |view| self.tenants.values().flat_map(|tenant| tenant.needs(view)).collect());
         let ingested = self.backlog.slowest().0.unwrap_or_default();
         self.revisions.forget_before(passed.min(ingested).min(self.history.floor));
         let sum = |count: fn(&Tenant) -> u64| self.tenants.values().map(count).sum::<u64>();
@@ -302,6 +306,7 @@ impl Tenants {
             ("queries", sum(|tenant| tenant.queries.len() as u64)),
             ("suspended_queries", sum(|tenant| tenant.suspensions.len() as u64)),
             ("view_rows", sum(|tenant| tenant.usage.view_rows)),
+            ("public_rows", self.backlog.public_views.values().map(|public| public.rows.held() as u64).sum()),
             ("derived_rows", sum(|tenant| tenant.usage.rows)),
             ("undefined_expressions_total", self.undefined + sum(|tenant| tenant.usage.undefined)),
         ];
@@ -316,6 +321,11 @@ impl Tenants {
             self.waiting.remove(&(stream, cut, id));
         }
         tenant.follow_quotas(&self.revisions, &self.backlog);
+        if tenant.owes_an_answer()
+            && let Some(task) = self.pool.withdraw(id)
+        {
+            return self.finish(task);
+        }
         match tenant.step(&self.backlog, &self.history, &mut self.events) {
             Step::Task(mut task) => {
                 let prefers_pool = self.round >= self.limits.evaluator_inline_tasks && self.pool.has_room();

@@ -11,10 +11,13 @@
 //! not keep others waiting. So a worker with a long-running task no longer counts among those, only towards
 //! `Limits::evaluator_threads`.
 //!
+//! A long task returns to the role after each *turn*, and is queued again. One that reads an answer to be saved does
+//! nothing else in that turn, and has workers of its own: the floor waits for it, so it must wait for no runaway.
+//!
 //! A tenant has at most one task here. The order changes no diff and no verdict of a quota.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     sync::{Arc, Mutex, MutexGuard, mpsc},
     time::Duration,
@@ -37,6 +40,8 @@ const WORKER_COST: u64 = cutwater_runtime::kib(16) as u64;
 const DEFERRABLE_COST: u64 = cutwater_runtime::mib(1) as u64;
 /// With this many tasks queued, the role's thread runs all light ones inline.
 const MAX_QUEUED: usize = 512;
+/// How many workers read answers to be saved, beyond `Limits::evaluator_threads`.
+const SAVERS: usize = 2;
 
 pub(crate) struct WorkerPool {
     /// The tasks of this poll, which no worker may take before the critical ones are known.
@@ -48,6 +53,9 @@ pub(crate) struct WorkerPool {
     tenants: BTreeSet<TenantId>,
     /// By their serials.
     workers: BTreeMap<u64, Worker>,
+    /// The tasks that read answers to be saved and wait for a worker, and the workers of the others.
+    saves: VecDeque<Task>,
+    savers: Vec<Job<()>>,
     next_serial: u64,
     /// The most workers: `cores` not counting those with long-running tasks, and `threads` in all.
     cores: usize,
@@ -64,7 +72,7 @@ struct Worker {
 }
 
 struct Finished {
-    worker: u64,
+    worker: Option<u64>,
     task: io::Result<Task>,
 }
 
@@ -73,6 +81,7 @@ struct Queue {
     /// By their finish tags: the virtual time of their arrival plus their cost.
     tasks: BTreeMap<Tag, Box<Task>>,
     costs: BTreeSet<(u64, Tag)>,
+    tags: BTreeMap<TenantId, Tag>,
     total_cost: u64,
     /// The tag of the last task that started in its order.
     virtual_time: u64,
@@ -85,7 +94,7 @@ type Tag = (u64, TenantId);
 impl WorkerPool {
     pub(crate) fn new(cores: usize, threads: usize) -> WorkerPool {
         let (sender, receiver) = mpsc::channel();
-        let (arrivals, queue, tenants, workers) = Default::default();
+        let (arrivals, queue, tenants, workers, saves, savers) = Default::default();
         WorkerPool {
             arrivals,
             queue,
@@ -93,6 +102,8 @@ impl WorkerPool {
             receiver,
             tenants,
             workers,
+            saves,
+            savers,
             next_serial: 0,
             cores,
             threads,
@@ -117,8 +128,27 @@ impl WorkerPool {
 
     pub(crate) fn push(&mut self, task: Task) {
         self.tenants.insert(task.tenant);
-        self.arrivals.push(task);
+        if task.saves() {
+            self.saves.push_back(task)
+        } else {
+            self.arrivals.push(task)
+        }
         self.needs_collection = true;
+    }
+
+    /// Whether a tenant's task waits for a worker.
+    pub(crate) fn is_queued(&self, tenant: TenantId) -> bool {
+        lock(&self.queue).tags.contains_key(&tenant)
+    }
+
+    /// If so, takes it back as a paused one.
+    pub(crate) fn withdraw(&mut self, tenant: TenantId) -> Option<Task> {
+        let mut queue = lock(&self.queue);
+        let tag = *queue.tags.get(&tenant)?;
+        self.tenants.remove(&tenant);
+        let mut task = queue.remove(tag)?;
+        task.is_paused = true;
+        Some(task)
     }
 
     /// The tasks that have finished.
@@ -126,8 +156,11 @@ impl WorkerPool {
         // In this order, no task is missed: a worker sends its result before it takes the next task, or exits.
         self.needs_collection = self.waiting() > 0;
         self.workers.retain(|_, worker| worker.job.finished().is_none());
+        self.savers.retain_mut(|saver| saver.finished().is_none());
         let collect = |Finished { worker, task }| {
-            self.workers.entry(worker).and_modify(|worker| worker.since = now);
+            if let Some(worker) = worker.and_then(|serial| self.workers.get_mut(&serial)) {
+                worker.since = now;
+            }
             task.inspect(|task| _ = self.tenants.remove(&task.tenant))
         };
         self.receiver.try_iter().map(collect).collect()
@@ -135,6 +168,10 @@ impl WorkerPool {
 
     /// Starts as many workers as the queue needs and the limits allow. Returns by when to collect.
     pub(crate) fn start(&mut self, io: &mut dyn Io, deferral: &mut Deferral) -> Instant {
+        while let Some(task) = self.saves.pop_front_if(|_| self.savers.len() < SAVERS) {
+            let sender = self.sender.clone();
+            self.savers.push(Job::start(io, move || run(task, None, &sender)));
+        }
         let (now, shared) = (io.now(), self.queue.clone());
         let mut queue = lock(&shared);
         self.arrivals.drain(..).for_each(|task| queue.push(task));
@@ -166,11 +203,7 @@ impl WorkerPool {
         let (worker, queue, sender) = (self.next_serial, self.queue.clone(), self.sender.clone());
         let work = move || {
             let others = std::iter::from_fn(|| if is_critical { None } else { lock(&queue).pop() });
-            for mut task in std::iter::once(first).chain(others) {
-                let task = task.run_in_pool().map(|()| task);
-                // The role may have stopped, and then wants no result.
-                _ = sender.send(Finished { worker, task });
-            }
+            std::iter::once(first).chain(others).for_each(|task| run(task, Some(worker), &sender));
         };
         let job = Job::start(io, work);
         self.workers.insert(worker, Worker { since: io.now(), is_critical, job });
@@ -184,6 +217,7 @@ impl Queue {
         let tag = (self.virtual_time + cost, task.tenant);
         self.tasks.insert(tag, Box::new(task));
         self.costs.insert((cost, tag));
+        self.tags.insert(tag.1, tag);
         self.total_cost += cost;
     }
 
@@ -203,9 +237,16 @@ impl Queue {
     fn remove(&mut self, tag: Tag) -> Option<Task> {
         let task = *self.tasks.remove(&tag)?;
         self.costs.remove(&(task.cost(), tag));
+        self.tags.remove(&task.tenant);
         self.total_cost -= task.cost();
         Some(task)
     }
+}
+
+fn run(mut task: Task, worker: Option<u64>, sender: &mpsc::Sender<Finished>) {
+    let task = task.run_in_pool().map(|()| task);
+    // The role may have stopped, and then wants no result.
+    _ = sender.send(Finished { worker, task });
 }
 
 fn lock(queue: &Mutex<Queue>) -> MutexGuard<'_, Queue> {

@@ -26,7 +26,7 @@ use crate::query::{
 
 /// A task takes the cuts of each view until they reach this size.
 const TASK_BYTES: usize = cutwater_runtime::mib(1);
-/// A task takes reads until the answers that it has to build reach this size.
+/// A task takes reads until the answers that it has to build reach this size, or its tenant's quota of memory.
 const READ_BYTES: usize = cutwater_runtime::mib(64);
 
 /// How far a tenant may advance, and whether it has anything to apply.
@@ -56,7 +56,7 @@ impl Tenant {
     pub(crate) fn catch_up(&mut self, backlog: &Backlog) -> Frontier {
         let own = [
             self.unstarted.keys().next().map(|&(cut, _)| cut),
-            self.public_cuts.first().copied(),
+            self.public_cuts.map(|(first, _)| first),
             self.next_switch(backlog),
         ];
         let pending = self.views.values().map(|state| state.pending).chain(own).flatten().min();
@@ -67,15 +67,24 @@ impl Tenant {
 
     /// Decides what to do next, and completes the reads that only waited for a cut.
     pub(crate) fn step(&mut self, backlog: &Backlog, history: &History, events: &mut Vec<TenantEvent>) -> Step {
+        if let Some(mut task) = self.paused.take() {
+            task.forget(&self.removed);
+            self.take_reads(true, history, &mut task.input, &mut task.output, events);
+            return Step::Task(task);
+        }
         if self.engine.is_none() {
             return Step::Idle;
         }
         let Frontier { pending, limit, slowest } = self.catch_up(backlog);
         let mut input = TaskInput { cut: self.cut, through: self.cut, ..TaskInput::default() };
         let mut output = TaskOutput::default();
-        self.take_reads(history, &mut input, &mut output, events);
+        self.take_reads(true, history, &mut input, &mut output, events);
+        if !input.reads.is_empty() {
+            return self.lend_engine(backlog, input, output);
+        }
+        self.take_reads(false, history, &mut input, &mut output, events);
         input.texts = self.uncompiled.iter().map(|(&(_, query), text)| (query, text.clone())).collect();
-        input.plan_budget = self.plan_budget;
+        input.plan_budget = (self.quotas.memory as usize).saturating_sub(self.plan_bytes);
         let has_other_work = input.reads.len() + input.sums.len() + input.texts.len() > 0;
         let wants_commit = has_other_work || !self.removed.is_empty() || pending.is_some_and(|it| it <= limit);
         let commits = wants_commit && self.staged_ahead <= Some(limit);
@@ -84,15 +93,20 @@ impl Tenant {
             self.take_cuts(backlog, &mut input);
         }
         if commits || self.take_ahead(backlog, &mut input) || has_other_work {
-            let engine = self.engine.take().expect("checked above");
-            return Step::Task(Box::new(Task::new(self.id, engine, backlog.interests.clone(), input, output)));
+            return self.lend_engine(backlog, input, output);
         }
-        let requested = self.pending_reads.keys().next().map(|&(cut, _)| cut);
+        let requested =
+            [&self.pending_reads, &self.saves].into_iter().filter_map(|reads| Some(reads.keys().next()?.0)).min();
         match self.staged_ahead.or(earliest(pending, requested)) {
             Some(cut) => Step::Wait(slowest, cut),
             None if self.rows == 0 && self.queries.is_empty() => Step::Remove,
             None => Step::Idle,
         }
+    }
+
+    fn lend_engine(&mut self, backlog: &Backlog, input: TaskInput, output: TaskOutput) -> Step {
+        let engine = self.engine.take().expect("no other task");
+        Step::Task(Box::new(Task::new(self.id, engine, backlog.interests.clone(), input, output)))
     }
 
     /// The last cut that may be applied, and the stream that sets it.
@@ -134,7 +148,10 @@ impl Tenant {
     /// The last of the cuts up to `limit` that fit in one task.
     fn batch_end(&self, backlog: &Backlog, limit: Cut) -> Cut {
         let end = |state: &ViewState| backlog.spool.cut_at_size(state.queue, state.pending?, TASK_BYTES);
-        self.views.values().filter_map(end).fold(limit, Cut::min)
+        let public_end = |(&view, state): (_, &ViewState)| {
+            backlog.public_cut_at_size(view, state.read_from(self.cut)?.next(), TASK_BYTES)
+        };
+        self.views.values().filter_map(end).chain(self.views.iter().filter_map(public_end)).fold(limit, Cut::min)
     }
 
     /// Gives a task the large views that have reached the next cut, to stage ahead. Returns whether there are any.
@@ -161,9 +178,11 @@ impl Tenant {
         for (&view, state) in &mut self.views {
             state.taken = backlog.upper(view).map(|upper| upper.min(input.through));
             if let Some(public) = backlog.public_views.get(&view) {
-                // Any of these cuts may matter, as the ones before it may change which keys are read.
+                let Some(from) = state.read_from(self.cut).filter(|&from| from <= input.through) else { continue };
                 input.public_views.push((view, public.rows.clone()));
-                for (cut, size) in public.changes(self.cut.next()..=input.through) {
+                input.replays.push(backlog.replay(view, from, input.through));
+                // Any of these cuts may matter, as the ones before it may change which keys are read.
+                for (cut, size) in public.changes(from.next()..=input.through) {
                     *input.public_cuts.entry(cut).or_default() += size;
                 }
             } else if let (Some(pending), Some(taken)) = (state.pending, state.taken)
@@ -174,19 +193,20 @@ impl Tenant {
         }
     }
 
-    /// Gives a task the reads whose cut has been reached, as many as fit.
+    /// Gives a task the reads whose cut has been reached, as many as fit: those of saves, or else those of watches.
     fn take_reads(
         &mut self,
+        of_saves: bool,
         history: &History,
         input: &mut TaskInput,
         output: &mut TaskOutput,
         events: &mut Vec<TenantEvent>,
     ) {
         let mut counted = BTreeSet::new();
-        while let Some(due) = self.pending_reads.first_entry().filter(|due| due.key().0 <= self.cut) {
-            if input.read_bytes >= READ_BYTES {
-                return;
-            }
+        let enough = input.read_bytes + READ_BYTES.min(self.quotas.memory.max(1) as usize);
+        while input.read_bytes < enough {
+            let reads = if of_saves { &mut self.saves } else { &mut self.pending_reads };
+            let Some(due) = reads.first_entry().filter(|due| due.key().0 <= self.cut) else { return };
             let ((requested, requester), request) = due.remove_entry();
             let (ids, not_before, less) = match &request {
                 ReadRequest::Progress => {

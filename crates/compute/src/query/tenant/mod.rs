@@ -2,7 +2,7 @@
 //!
 //! A tenant advances in a cycle. [`Tenant::step`] lends its engine to a [`Task`] with the next batch of cuts, the task
 //! runs on any thread, and [`Tenant::finish`] takes the engine back and publishes the results. A tenant has at most one
-//! task at a time.
+//! task at a time. A long one comes back *paused* after each turn, and is given the deletions and saves that are due.
 //!
 //! A deletion or a failure does not wait for its cut. Nobody may read the query any more, so its remaining diffs are
 //! not needed, and a replay skips it.
@@ -40,6 +40,9 @@ use super::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct TenantId(pub(crate) u64);
 
+/// Requests by the cut that each waits for.
+type Reads = BTreeMap<(Cut, Requester), ReadRequest>;
+
 pub(crate) struct Tenant {
     pub(crate) id: TenantId,
     pub(crate) name: Arc<str>,
@@ -48,6 +51,8 @@ pub(crate) struct Tenant {
     quotas_of: Option<RevisionId>,
     /// `None` during a task.
     engine: Option<Box<Engine>>,
+    /// A task that is between two turns.
+    paused: Option<Box<Task>>,
     /// As of the last task.
     pub(crate) usage: Usage,
     /// The answers are those at this cut, and the history is complete up to it.
@@ -60,11 +65,12 @@ pub(crate) struct Tenant {
     /// How many rows of views it owns, the backlog included.
     rows: i64,
     pub(crate) queries: BTreeMap<QueryId, Query>,
-    /// The reads that wait for their cut.
-    pub(crate) pending_reads: BTreeMap<(Cut, Requester), ReadRequest>,
+    /// The reads that wait for their cut: those of watches, and those of answers to be saved.
+    pending_reads: Reads,
+    saves: Reads,
     pub(crate) suspensions: Suspensions,
-    /// The cuts, yet to be applied, at which a public view may have changed something that it reads.
-    pub(crate) public_cuts: BTreeSet<Cut>,
+    /// The first and the last cut, yet to be applied, at which a public view may have changed something that it reads.
+    public_cuts: Option<(Cut, Cut)>,
     /// Whether it is in the scheduler's run queue.
     pub(crate) is_scheduled: bool,
     /// The stream and the cut for which the scheduler has it waiting.
@@ -72,10 +78,10 @@ pub(crate) struct Tenant {
     views: BTreeMap<ViewId, ViewState>,
     uncompiled: BTreeMap<(Cut, QueryId), QueryText>,
     unstarted: BTreeMap<(Cut, QueryId), Arc<CompiledQuery>>,
-    /// Its quota of memory, less the plans of its live queries. The engine counts a query only once it starts, and any
+    /// The size of the texts and plans of its live queries. The engine counts a query only once it starts, and any
     /// number may wait for that. Those that have started still count here, because after a restart they all wait at
     /// once.
-    plan_budget: usize,
+    plan_bytes: usize,
     /// The queries that the engine has yet to drop.
     removed: Vec<QueryId>,
 }
@@ -95,6 +101,13 @@ struct ViewState {
     readers: BTreeSet<(Cut, QueryId)>,
 }
 
+impl ViewState {
+    /// The first cut at which a tenant that has come to this one may read the view.
+    fn read_from(&self, cut: Cut) -> Option<Cut> {
+        self.readers.first().map(|&(start, _)| start.max(cut))
+    }
+}
+
 impl Tenant {
     pub(crate) fn new(id: TenantId, name: Arc<str>, quotas: Quotas, parallelism: Parallelism) -> Self {
         Tenant {
@@ -103,6 +116,7 @@ impl Tenant {
             quotas,
             quotas_of: None,
             engine: Some(Box::new(Engine::with_parallelism(budget(quotas), parallelism))),
+            paused: None,
             usage: Usage::default(),
             cut: Cut(0),
             staged_ahead: None,
@@ -111,14 +125,15 @@ impl Tenant {
             rows: 0,
             queries: BTreeMap::new(),
             pending_reads: BTreeMap::new(),
+            saves: BTreeMap::new(),
             suspensions: Suspensions::default(),
-            public_cuts: BTreeSet::new(),
+            public_cuts: None,
             is_scheduled: false,
             waits_for: None,
             views: BTreeMap::new(),
             uncompiled: BTreeMap::new(),
             unstarted: BTreeMap::new(),
-            plan_budget: quotas.memory as usize,
+            plan_bytes: 0,
             removed: Vec::new(),
         }
     }
@@ -132,7 +147,6 @@ impl Tenant {
         let Some(engine) = &mut self.engine else { return };
         let quotas = revisions.quotas(&self.name, self.cut.next());
         engine.set_budget(budget(quotas));
-        self.plan_budget = (self.plan_budget + quotas.memory as usize).saturating_sub(self.quotas.memory as usize);
         (self.quotas, self.quotas_of) = (quotas, Some(revisions.at(self.cut.next()).id));
     }
 
@@ -144,6 +158,28 @@ impl Tenant {
     /// Whether any of its queries reads a view.
     pub(crate) fn reads(&self, view: ViewId) -> bool {
         self.views.get(&view).is_some_and(|state| !state.readers.is_empty())
+    }
+
+    /// The cuts from which on it may have to read a public view: for its readers, and for queries that may turn out to be.
+    pub(crate) fn needs(&self, view: ViewId) -> impl Iterator<Item = Cut> {
+        let uncompiled = self.uncompiled.keys().next().map(|&(start, _)| start);
+        self.views.get(&view).and_then(|state| state.read_from(self.cut)).into_iter().chain(uncompiled)
+    }
+
+    /// A public view may have changed something that it reads.
+    pub(crate) fn note_public_change(&mut self, cut: Cut) {
+        let (first, last) = self.public_cuts.unwrap_or((cut, cut));
+        self.public_cuts = Some((first.min(cut), last.max(cut)));
+    }
+
+    /// Whether an answer is to be saved at a cut that it has reached.
+    pub(crate) fn owes_an_answer(&self) -> bool {
+        self.saves.first_key_value().is_some_and(|(&(cut, _), _)| cut <= self.cut)
+    }
+
+    /// The pending reads of a requester's kind.
+    pub(crate) fn reads_of(&mut self, requester: Requester) -> &mut Reads {
+        if matches!(requester, Requester::Save(..)) { &mut self.saves } else { &mut self.pending_reads }
     }
 
     /// Queues its partition of a view's next cut. Returns whether that is worth staging ahead.
@@ -171,7 +207,7 @@ impl Tenant {
         let Some(Query { registered, failure: earlier, plan_bytes, .. }) = self.queries.remove(&id) else {
             return false;
         };
-        self.plan_budget += plan_bytes;
+        self.plan_bytes -= plan_bytes;
         if let Some(reason) = failure {
             self.queries.insert(id, Query { failure: Some(reason.to_owned()), ..Query::default() });
         }

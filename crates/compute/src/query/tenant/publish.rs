@@ -18,27 +18,32 @@ use super::{
 use crate::query::{events::TenantEvent, history::History, ingest::Backlog};
 
 impl Tenant {
-    /// Takes the engine back, and publishes all results of a task atomically.
+    /// Takes the engine back, and publishes all results of a task atomically. Of a paused one, those are only its
+    /// failures and its reads.
     pub(crate) fn finish(
         &mut self,
-        task: Task,
+        mut task: Task,
         backlog: &mut Backlog,
         history: &mut History,
         events: &mut Vec<TenantEvent>,
     ) -> io::Result<()> {
+        for (query, failure) in std::mem::take(&mut task.output.failures) {
+            self.fail_query(query, failure, history, events);
+        }
+        events.extend(task.output.read_results.drain(..).map(TenantEvent::ReadCompleted));
+        for (id, answer) in task.output.answers.extract_if(.., |_, _| task.input.reads.is_empty()) {
+            if let Some(query) = self.queries.get_mut(&id) {
+                query.answer = Arc::downgrade(&answer);
+            }
+        }
+        if task.is_paused {
+            self.paused = Some(Box::new(task));
+            return Ok(());
+        }
         let Task { engine, input, output, .. } = task;
         self.advance_public_cuts(&output, backlog);
         self.usage = engine.usage();
         self.engine = Some(engine);
-        for (query, failure) in output.failures {
-            self.fail_query(query, failure, history, events);
-        }
-        events.extend(output.read_results.into_iter().map(TenantEvent::ReadCompleted));
-        for (id, answer) in &output.answers {
-            if let Some(query) = self.queries.get_mut(id) {
-                query.answer = Arc::downgrade(answer);
-            }
-        }
         self.record(output.diffs, history, events);
         if let Some(switch) = input.switch {
             self.finish_switch(output.reached, *switch, events);
@@ -108,11 +113,13 @@ impl Tenant {
         &TaskOutput { reached, ref views_with_new_keys, .. }: &TaskOutput,
         backlog: &Backlog,
     ) {
-        self.public_cuts.extract_if(..=reached, |_| true).for_each(drop);
-        let later = views_with_new_keys
-            .iter()
-            .flat_map(|view| backlog.public_views[view].changes(reached.next()..=Cut(u64::MAX)));
-        self.public_cuts.extend(later.map(|(cut, _)| cut));
+        let noted = self.public_cuts.take();
+        for (view, public) in &backlog.public_views {
+            let relevant = if views_with_new_keys.contains(view) { Some((reached, Cut(u64::MAX))) } else { noted };
+            let Some((first, last)) = relevant.filter(|_| self.views.contains_key(view)) else { continue };
+            let mut later = public.changes(first.max(reached.next())..=last).map(|(cut, _)| cut);
+            [later.next(), later.next_back()].into_iter().flatten().for_each(|cut| self.note_public_change(cut));
+        }
     }
 
     /// A query has been compiled, so the views that it waits for are known.
@@ -120,7 +127,7 @@ impl Tenant {
         let Some(query) = self.queries.get_mut(&id).filter(|query| query.failure.is_none()) else { return };
         let cut = query.registered;
         query.plan_bytes = compiled.plan_bytes;
-        self.plan_budget -= compiled.plan_bytes;
+        self.plan_bytes += compiled.plan_bytes;
         for &view in &compiled.views {
             self.view_state(view).readers.insert((cut, id));
             events.push(TenantEvent::OpenView(view, cut));

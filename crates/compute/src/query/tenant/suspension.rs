@@ -143,6 +143,16 @@ impl Switch {
         }
     }
 
+    /// The last answer of a query that it has taken out of the engine.
+    pub(super) fn last_answer(&self, query: QueryId) -> Option<&Arc<Changes>> {
+        self.suspended.get(&query)
+    }
+
+    /// A query has ended, and must not come back.
+    pub(super) fn forget(&mut self, query: QueryId) {
+        self.resumed.remove(&query);
+    }
+
     pub(super) fn resumes(&self, query: QueryId) -> bool {
         self.resumed.contains_key(&query)
     }

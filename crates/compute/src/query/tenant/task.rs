@@ -5,6 +5,9 @@
 //!
 //! A task compiles new queries, then serves reads at the tenant's cut, then applies cuts. Each cut is one commit, so
 //! the diffs are the same however the cuts are batched into tasks.
+//!
+//! One commit can run thousands of queries, each with the whole quota of work. So a task in the pool *pauses* between two
+//! of them after each turn. That gives its thread to others, and lets it hear of deletions and read answers to be saved.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -13,7 +16,7 @@ use std::{
 };
 
 use cutwater_datalog::Plan;
-use cutwater_engine::{Outcome, OverBudget, PublicView, Tenant as Engine};
+use cutwater_engine::{Outcome, OverBudget, Pin, PublicView, Tenant as Engine};
 use cutwater_protocol::{Cut, QueryId};
 use cutwater_rows::{Changes, Sign, Tally};
 use cutwater_topology::{Network, Quota, ViewId};
@@ -29,17 +32,25 @@ use crate::query::{
     spool::SpoolReader,
 };
 
-/// A task is light if it reads no more than this many bytes, for a tenant of no more than `LIGHT_ROWS`. A query that
-/// runs out of fuel starts again from scratch, which only a small tenant can afford.
+/// A task is light if it reads no more than this many bytes, for a tenant of no more than `LIGHT_ROWS` rows and
+/// keys and `LIGHT_MEMORY`. A query that runs out of fuel starts again from scratch, and to free what one had is not
+/// metered. Only a small tenant can afford either.
 const LIGHT_BYTES: usize = cutwater_runtime::kib(8);
 const LIGHT_ROWS: u64 = 50_000;
-/// How many queries a light task may add and remove, which is not metered.
+const LIGHT_MEMORY: u64 = cutwater_runtime::mib(64) as u64;
+/// How many queries a light task may add and remove, and the size of the plans that it adds. Neither is metered.
 const LIGHT_QUERIES: usize = 16;
+const LIGHT_PLAN_BYTES: usize = cutwater_runtime::kib(256);
 /// The work that a light task may do: a millisecond or two.
 const LIGHT_FUEL: u64 = 50_000;
 /// A task in the pool applies no further cut once it has done this much work, or made this many bytes of diffs.
 const POOL_WORK: u64 = 2_000_000;
 const DIFF_BYTES: usize = cutwater_runtime::mib(1);
+/// A turn ends with the query that takes its commit to this much work, or with this many texts compiled.
+const TURN_WORK: u64 = 20_000_000;
+const TURN_TEXTS: usize = 256;
+/// The cost of each further turn, as a number of bytes to read.
+const TURN_BYTES: usize = cutwater_runtime::kib(256);
 /// The fixed cost of a task, and that of compiling, starting or removing a query, each as a number of bytes to read.
 const OPERATION_BYTES: usize = 1 << 10;
 /// How many entries of the backlog the engine is given at a time: enough to share among threads.
@@ -55,6 +66,8 @@ pub(crate) struct Task {
     staged: Option<Cut>,
     /// The queries that start with that commit.
     starting: BTreeSet<QueryId>,
+    /// Whether a turn has ended before it was done.
+    pub(crate) is_paused: bool,
 }
 
 /// What a task is to do.
@@ -73,13 +86,15 @@ pub(crate) struct TaskInput {
     /// If given, they are applied as one too, and it is made with them.
     pub(crate) switch: Option<Box<Switch>>,
     pub(crate) texts: Vec<(QueryId, QueryText)>,
-    /// How many bytes their plans may take together.
+    /// How many bytes they and their plans may take together.
     pub(crate) plan_budget: usize,
     pub(crate) reads: Vec<AsOfRead>,
     /// The reads of a sum of diffs, each with its cut.
     pub(crate) sums: Vec<(Requester, Cut, Vec<SpoolReader>)>,
     pub(crate) removed: Vec<QueryId>,
     pub(crate) public_views: Vec<(ViewId, PublicView)>,
+    /// For each of those, a version from which on it can be read, and its later flips.
+    pub(crate) replays: Vec<(Pin, SpoolReader)>,
     /// The cuts that change any of those, each with the size of its changes.
     pub(crate) public_cuts: BTreeMap<Cut, usize>,
     pub(crate) changes: Vec<(ViewId, SpoolReader)>,
@@ -166,35 +181,71 @@ impl Task {
         input: TaskInput,
         output: TaskOutput,
     ) -> Self {
-        Task { tenant, engine, interests, input, output, staged: None, starting: BTreeSet::new() }
+        Task { tenant, engine, interests, input, output, staged: None, starting: BTreeSet::new(), is_paused: false }
     }
 
     /// Runs the task if it is light. Returns whether it has finished.
     pub(crate) fn try_inline(&mut self) -> io::Result<bool> {
-        let TaskInput { texts, starts, removed, .. } = &self.input;
-        let has_few_operations = texts.is_empty() && starts.len() + removed.len() <= LIGHT_QUERIES;
-        let is_small = self.own_bytes() + self.public_bytes() <= LIGHT_BYTES && self.rows() <= LIGHT_ROWS;
-        let is_light = has_few_operations && is_small && !self.input.is_one_commit();
-        if is_light { self.run(LIGHT_FUEL, LIGHT_FUEL / 2) } else { Ok(false) }
+        if self.is_light() { self.run(LIGHT_FUEL, LIGHT_FUEL / 2) } else { Ok(false) }
     }
 
-    /// Runs the task, or the rest of it, however long that takes.
+    /// Runs a turn of the task. If a paused one has been given answers to save, that is all of the turn.
     pub(crate) fn run_in_pool(&mut self) -> io::Result<()> {
-        self.run(u64::MAX, POOL_WORK).map(drop)
+        if self.is_paused && self.saves() {
+            return self.read_all();
+        }
+        self.is_paused = !self.run(u64::MAX, POOL_WORK)?;
+        Ok(())
+    }
+
+    /// Whether its next turn only reads answers to be saved.
+    pub(crate) fn saves(&self) -> bool {
+        self.input.reads.last().is_some_and(|read| matches!(read.requester, Requester::Save(..)))
+    }
+
+    /// Takes some queries that have ended out of what it has yet to do.
+    pub(super) fn forget(&mut self, ended: &[QueryId]) {
+        let queries = BTreeSet::from_iter(ended.iter().copied());
+        self.input.texts.retain(|(query, _)| !queries.contains(query));
+        self.input.starts.retain(|start| !queries.contains(&start.query));
+        for query in queries {
+            self.input.switch.iter_mut().for_each(|switch| switch.forget(query));
+            self.engine.remove(query);
+        }
+    }
+
+    /// Whether all that it does without a meter takes little time.
+    fn is_light(&self) -> bool {
+        let TaskInput { texts, starts, removed, public_views, replays, .. } = &self.input;
+        let has_few_operations = texts.is_empty() && starts.len() + removed.len() <= LIGHT_QUERIES;
+        let builds_no_large_index = |(_, rows): &(_, PublicView)| {
+            rows.held() as u64 <= LIGHT_ROWS || starts.is_empty() && rows.has_complete_indexes()
+        };
+        has_few_operations
+            && !(self.is_paused || self.input.is_one_commit())
+            && self.own_bytes() + self.public_bytes() <= LIGHT_BYTES
+            && starts.iter().map(|start| start.compiled.plan_bytes).sum::<usize>() <= LIGHT_PLAN_BYTES
+            && self.rows() <= LIGHT_ROWS
+            && self.engine.usage().bytes <= LIGHT_MEMORY
+            && replays.iter().all(|(pin, _)| pin.is_recent())
+            && public_views.iter().all(builds_no_large_index)
     }
 
     /// An estimate of its running time, as a number of bytes to read.
     pub(crate) fn cost(&self) -> u64 {
+        if self.is_paused {
+            return TURN_BYTES as u64;
+        }
         let TaskInput { texts, starts, removed, .. } = &self.input;
         let operations = 1 + texts.len() + starts.len() + removed.len();
         // The engine goes through the changes of public views or through the tenant's rows, whichever is less.
         (self.own_bytes() + OPERATION_BYTES * operations) as u64 + self.rows().min(self.public_bytes() as u64)
     }
 
-    /// How many rows the tenant has.
+    /// How many rows the tenant has, and keys that it has read.
     fn rows(&self) -> u64 {
         let usage = self.engine.usage();
-        usage.rows + usage.view_rows
+        usage.rows + usage.view_rows + usage.reads
     }
 
     /// How many bytes of the tenant's own rows the task goes through.
@@ -208,17 +259,16 @@ impl Task {
         self.input.public_cuts.values().sum()
     }
 
-    /// Returns false if a commit needed more than `fuel`. Applies no further cut after `enough` work.
+    /// Returns false if a commit needed more than `fuel`, or the turn is over. Applies no further cut after `enough` work.
     fn run(&mut self, fuel: u64, enough: u64) -> io::Result<bool> {
-        for (query, text) in std::mem::take(&mut self.input.texts) {
+        let texts = &mut self.input.texts;
+        for (query, text) in Vec::from_iter(texts.drain(..texts.len().min(TURN_TEXTS))) {
             match text.compile(&mut self.input.plan_budget) {
                 Ok(compiled) => self.output.compiled.push((query, compiled)),
                 Err(reason) => self.output.failures.push((query, reason)),
             }
         }
-        for read in std::mem::take(&mut self.input.reads) {
-            self.read(read)?;
-        }
+        self.read_all()?;
         for (requester, cut, diffs) in std::mem::take(&mut self.input.sums) {
             let mut parts = Vec::new();
             for (index, diffs) in diffs.into_iter().enumerate() {
@@ -228,12 +278,19 @@ impl Task {
             }
             self.output.read_results.push(ReadResult { requester, cut, parts });
         }
+        if !self.input.texts.is_empty() {
+            return Ok(false);
+        }
         if let Some(cut) = self.input.stages_ahead {
             self.stage_rows(cut)?;
         }
         let before = self.engine.usage().work;
         while let Some(cut) = self.stage()? {
-            let Some(outcomes) = self.engine.commit(fuel) else { return Ok(false) };
+            let Some(outcomes) = self.engine.commit_in_turns(fuel, TURN_WORK) else {
+                let failures = self.engine.take_failures().into_iter();
+                self.output.failures.extend(failures.map(|(query, reason)| (query, reason.into())));
+                return Ok(false);
+            };
             self.record(cut, outcomes);
             if self.engine.usage().work - before >= enough || self.output.diff_bytes >= DIFF_BYTES {
                 return Ok(true);
@@ -243,10 +300,15 @@ impl Task {
         Ok(true)
     }
 
+    fn read_all(&mut self) -> io::Result<()> {
+        std::mem::take(&mut self.input.reads).into_iter().try_for_each(|read| self.read(read))
+    }
+
     fn read(&mut self, AsOfRead { requester, cut, queries }: AsOfRead) -> io::Result<()> {
         let mut parts = Vec::new();
         for (index, (query, since, earlier)) in queries.into_iter().enumerate() {
-            let present = self.output.answers.entry(query).or_insert_with(|| Arc::new(self.engine.answer(query)));
+            let present = &self.output.answers.get(&query).cloned().unwrap_or_else(|| self.answer_before(query));
+            self.output.answers.insert(query, present.clone());
             if since.size() == 0 && earlier.is_empty() {
                 parts.push(SignedRows { query: index, sign: Sign::Insert, rows: present.clone() });
                 continue;
@@ -266,6 +328,23 @@ impl Task {
         }
         self.output.read_results.push(ReadResult { requester, cut, parts });
         Ok(())
+    }
+
+    /// A query's answer at the tenant's cut, whatever the task has done since.
+    fn answer_before(&self, query: QueryId) -> Arc<Changes> {
+        let switch = self.input.switch.as_ref().filter(|_| self.staged.is_some());
+        if let Some(answer) = switch.and_then(|switch| switch.last_answer(query)) {
+            return answer.clone();
+        }
+        let diffs = self.output.diffs.iter().filter(|diff| diff.query == query).flat_map(|diff| &diff.entries);
+        let mut later = diffs.chain(self.engine.unfinished_changes(query)).peekable();
+        if later.peek().is_none() {
+            return Arc::new(self.engine.answer(query));
+        }
+        let mut net = Tally::default();
+        net.add_all(&self.engine.answer(query));
+        later.for_each(|diff| net.subtract_all(diff));
+        Arc::new(rows_of_sign(&net, Sign::Insert))
     }
 
     /// The next cut that has anything for the engine.
@@ -302,6 +381,13 @@ impl Task {
             engine.share(view.0, &rows);
         }
         input.public_cuts.extract_if(..=cut, |_, _| true).for_each(drop);
+        for (pin, flips) in &mut input.replays {
+            pin.advance(cut.0, |after, take| {
+                flips.drain_through(Cut(after), |_| {})?;
+                flips.drain_through(cut, take)
+            })?;
+        }
+        engine.advance_public(cut.0);
         self.stage_rows(cut)?;
         let Task { engine, input, output, .. } = self;
         while let Some(QueryStart { query, compiled, .. }) = input.starts.pop_front_if(|start| start.cut <= cut) {
@@ -316,9 +402,8 @@ impl Task {
         Ok(self.staged)
     }
 
-    /// Stages the changes of the views up to a cut.
+    /// Stages the changes of the tenant's own views up to a cut.
     fn stage_rows(&mut self, cut: Cut) -> io::Result<()> {
-        self.engine.advance_public(cut.0);
         for (view, changes) in &mut self.input.changes {
             let mut lists = Vec::new();
             changes.drain_through(cut, |changes| {
@@ -407,7 +492,7 @@ impl QueryText {
     pub(super) fn compile(&self, room: &mut usize) -> Result<CompiledQuery, Failure> {
         let (plan, views) = (self.network.compile_query(&self.rules, self.is_operator))
             .map_err(|errors| Failure::Other(format!("the query does not compile: {errors}")))?;
-        let plan_bytes = plan.bytes();
+        let plan_bytes = plan.bytes() + self.rules.len();
         *room = room.checked_sub(plan_bytes).ok_or(Failure::Quota(Quota::Memory))?;
         Ok(CompiledQuery { plan, plan_bytes, views, is_restored: self.is_restored })
     }

@@ -103,8 +103,26 @@ impl Join<'_, '_> {
         self.count_all(&mut waiting)
     }
 
-    /// Counts a batch for each partition.
+    /// Counts a batch for each partition. If their rows might not fit, that is done a few at a time.
     pub fn count_all(&mut self, batches: &mut [Batch]) -> Metered {
+        let table = &self.store.tables[self.head as usize];
+        let (rows, width) = (batches.iter().map(|batch| batch.numbers.len()).sum::<usize>(), table.width());
+        if self.maintenance == Maintenance::Stateless || (rows * table.row_bytes()) as i64 <= self.meter.headroom.bytes
+        {
+            return self.count_in_bulk(batches);
+        }
+        for batch in batches {
+            for (at, &rank) in batch.numbers.iter().enumerate() {
+                if self.scratch.derived.push(batch.row(at, width).iter().copied(), rank) {
+                    self.count_here()?;
+                }
+            }
+            batch.clear();
+        }
+        self.count_here()
+    }
+
+    fn count_in_bulk(&mut self, batches: &mut [Batch]) -> Metered {
         let (head, change, parallelism) = (self.head as usize, self.pass.change, self.context.parallelism);
         let table = &mut self.store.tables[head];
         let (before, touched) = (size_of_table(table), table.touched().len());

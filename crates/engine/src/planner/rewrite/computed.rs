@@ -7,15 +7,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_datalog::plan::{Atom, Literal, Rule, Test, Variable};
 
-use super::{Rewriter, needed_of};
+use super::{Rewriter, needed_of, size};
+use crate::budget::Metered;
 
-impl Rewriter {
-    pub(super) fn split_computed_searches(&mut self, rule: &mut Rule) {
+impl Rewriter<'_> {
+    pub(super) fn split_computed_searches(&mut self, rule: &mut Rule) -> Metered {
+        self.meter.spend(size(rule))?;
         while let Some(at) = computed_search(&rule.body) {
             let front: Vec<_> = rule.body.drain(..at).collect();
-            let keyed = self.add_relation(rule, "keyed", &needed_of(&front, &rule.body, &rule.head), front);
+            let keyed = self.add_relation(rule, "keyed", &needed_of(&front, &rule.body, &rule.head), front)?;
             rule.body.insert(0, Literal::Present(keyed));
         }
+        Ok(())
     }
 }
 

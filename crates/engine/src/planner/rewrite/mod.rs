@@ -16,17 +16,23 @@ use cutwater_datalog::{
     plan::{Atom, Column, Literal, Relation, RelationId, Rule, Stratum, Term, Variable, declared_name},
 };
 
+use crate::budget::{Meter, Metered, Size};
+
 /// The same plan, with such rules split. For a query, `public` has the inputs that are public views.
 pub(crate) fn rewrite(plan: &Plan, public: Option<BTreeSet<RelationId>>) -> Plan {
-    let mut rewriter = Rewriter { relations: plan.relations.clone(), public, ..Rewriter::default() };
-    for stratum in &plan.strata {
-        rewriter.stratum(stratum);
-    }
-    Plan { relations: rewriter.relations, strata: rewriter.strata }
+    rewrite_within(plan, public, &mut Meter::unlimited()).expect("the meter is unlimited")
 }
 
-#[derive(Default)]
-struct Rewriter {
+/// The same, charged for its work and for the rules that it adds.
+pub(crate) fn rewrite_within(plan: &Plan, public: Option<BTreeSet<RelationId>>, meter: &mut Meter) -> Metered<Plan> {
+    let (relations, (strata, members, rules, projections)) = (plan.relations.clone(), Default::default());
+    let mut rewriter = Rewriter { meter, public, relations, strata, members, rules, projections };
+    plan.strata.iter().try_for_each(|stratum| rewriter.stratum(stratum))?;
+    Ok(Plan { relations: rewriter.relations, strata: rewriter.strata })
+}
+
+struct Rewriter<'a> {
+    meter: &'a mut Meter,
     public: Option<BTreeSet<RelationId>>,
     relations: Vec<Relation>,
     strata: Vec<Stratum>,
@@ -37,26 +43,34 @@ struct Rewriter {
     projections: HashMap<Atom, RelationId>,
 }
 
-impl Rewriter {
-    fn stratum(&mut self, stratum: &Stratum) {
+impl Rewriter<'_> {
+    fn stratum(&mut self, stratum: &Stratum) -> Metered {
         self.members = stratum.relations.iter().copied().collect();
         for mut rule in stratum.rules.iter().cloned() {
-            self.split_computed_searches(&mut rule);
-            self.add_rule(rule);
+            self.split_computed_searches(&mut rule)?;
+            self.add_rule(rule)?;
         }
         let (relations, rules) = (self.members.iter().copied().collect(), std::mem::take(&mut self.rules));
         self.strata.push(Stratum { relations, rules, recursive: stratum.recursive });
+        Ok(())
     }
 
     /// Adds a rule to the current stratum.
-    fn add_rule(&mut self, mut rule: Rule) {
-        self.project_intermediates(&mut rule);
-        self.project_wildcards(&mut rule);
+    fn add_rule(&mut self, mut rule: Rule) -> Metered {
+        self.project_intermediates(&mut rule)?;
+        self.project_wildcards(&mut rule)?;
         self.rules.push(rule);
+        Ok(())
     }
 
     /// Adds a relation with the values of some variables for which a part of a rule holds. Returns its atom.
-    fn add_relation(&mut self, rule: &Rule, purpose: &str, kept: &BTreeSet<Variable>, body: Vec<Literal>) -> Atom {
+    fn add_relation(
+        &mut self,
+        rule: &Rule,
+        purpose: &str,
+        kept: &BTreeSet<Variable>,
+        body: Vec<Literal>,
+    ) -> Metered<Atom> {
         let relation = RelationId(self.relations.len());
         let owner = declared_name(&self.relations[rule.head.relation.0].name);
         let columns = kept.iter().map(|variable| Column { name: String::new(), kind: rule.variables[variable.0] });
@@ -64,18 +78,25 @@ impl Rewriter {
 
         let head = Atom { relation, terms: kept.iter().copied().map(Term::Variable).collect() };
         let part = Rule { head: head.clone(), body, variables: rule.variables.clone(), origin: rule.origin.clone() };
+        self.meter.spend(size(rule) + rule.variables.len())?;
+        self.meter.grow(Size::of_bytes(part.bytes() + kept.len() * size_of::<Column>()))?;
         if part.body.iter().any(|literal| self.is_recursive(literal)) {
             self.members.insert(relation);
-            self.add_rule(part);
+            self.add_rule(part)?;
         } else {
             self.strata.push(Stratum { relations: vec![relation], rules: vec![part], recursive: false });
         }
-        head
+        Ok(head)
     }
 
     fn is_recursive(&self, literal: &Literal) -> bool {
         literal.atom().is_some_and(|atom| self.members.contains(&atom.relation))
     }
+}
+
+/// The work of going through a rule once.
+fn size(rule: &Rule) -> usize {
+    rule.head.terms.len() + rule.body.iter().map(Literal::size).sum::<usize>()
 }
 
 /// The variables of a part that was taken out of a rule, as far as the rest of the rule needs them.

@@ -14,8 +14,8 @@ use std::collections::BTreeSet;
 
 use cutwater_datalog::plan::{Atom, Literal, Rule, Term, Variable};
 
-use super::{Rewriter, needed_of};
-use crate::planner::order::is_optimized;
+use super::{Rewriter, needed_of, size};
+use crate::{budget::Metered, planner::order::is_optimized};
 
 /// An intermediate relation that could be factored out of a rule.
 struct Intermediate {
@@ -27,58 +27,63 @@ struct Intermediate {
     composes: bool,
 }
 
-impl Rewriter {
+impl Rewriter<'_> {
     /// Has each recursive atom with a `_` read a relation without that column. Other atoms read a summary of the `store`,
     /// which cannot follow a table from round to round.
-    pub(super) fn project_wildcards(&mut self, rule: &mut Rule) {
+    pub(super) fn project_wildcards(&mut self, rule: &mut Rule) -> Metered {
         if rule.body.iter().filter_map(Literal::atom).count() < 2 {
-            return;
+            return Ok(());
         }
         for at in 0..rule.body.len() {
             match &rule.body[at] {
                 literal @ Literal::Present(atom) if self.is_recursive(literal) && atom.terms.contains(&Term::Any) => {
-                    rule.body[at] = Literal::Present(self.projection(rule, atom));
+                    rule.body[at] = Literal::Present(self.projection(rule, atom)?);
                 }
                 _ => {}
             }
         }
+        Ok(())
     }
 
-    fn projection(&mut self, rule: &Rule, atom: &Atom) -> Atom {
+    fn projection(&mut self, rule: &Rule, atom: &Atom) -> Metered<Atom> {
         let (mut named, mut pattern) = (Vec::new(), atom.clone());
         for term in &mut pattern.terms {
             let Term::Variable(variable) = term else { continue };
             named.extend((!named.contains(variable)).then_some(*variable));
             variable.0 = named.iter().take_while(|&other| other != variable).count();
         }
-        let relation = self.projections.get(&pattern).copied().unwrap_or_else(|| {
+        let known = self.projections.get(&pattern).copied();
+        let add = || {
             let variables = named.iter().map(|variable| rule.variables[variable.0]).collect();
             let owner = Rule { head: atom.clone(), body: Vec::new(), variables, origin: None };
             let kept = pattern.variables().collect();
-            self.add_relation(&owner, "some", &kept, vec![Literal::Present(pattern.clone())]).relation
-        });
+            self.add_relation(&owner, "some", &kept, vec![Literal::Present(pattern.clone())]).map(|atom| atom.relation)
+        };
+        let relation = known.map_or_else(add, Ok)?;
         self.projections.insert(pattern, relation);
-        Atom { relation, terms: named.into_iter().map(Term::Variable).collect() }
+        Ok(Atom { relation, terms: named.into_iter().map(Term::Variable).collect() })
     }
 
     /// Factors intermediates out of a rule for as long as it has any: first those with fewer recursive atoms, which are
     /// smaller.
-    pub(super) fn project_intermediates(&mut self, rule: &mut Rule) {
+    pub(super) fn project_intermediates(&mut self, rule: &mut Rule) -> Metered {
         while is_optimized(rule) && rule.body.len() > 2 {
+            self.meter.spend(rule.variables.len() * size(rule))?;
             let intermediates = (0..rule.variables.len()).filter_map(|variable| intermediate(rule, Variable(variable)));
             let worthwhile = intermediates
                 .filter(|intermediate| self.extends_recursion(intermediate, rule) || self.finds_keys(intermediate));
             let recursive =
                 |intermediate: &Intermediate| intermediate.part.iter().filter(|it| self.is_recursive(it)).count();
             let Some(Intermediate { mut part, rest, kept, composes }) = worthwhile.min_by_key(recursive) else {
-                return;
+                break;
             };
             if composes || !part.iter().any(|literal| self.is_anchor(literal)) {
                 part.extend(rest.iter().filter_map(|literal| semijoin(literal, &kept)));
             }
-            let intermediate = self.add_relation(rule, "intermediate", &kept, part);
+            let intermediate = self.add_relation(rule, "intermediate", &kept, part)?;
             rule.body = [Literal::Present(intermediate)].into_iter().chain(rest).collect();
         }
+        Ok(())
     }
 
     fn extends_recursion(&self, Intermediate { part, kept, composes, .. }: &Intermediate, rule: &Rule) -> bool {
