@@ -40,7 +40,8 @@ pub struct Budget {
     /// The rows of all the relations of all its queries.
     pub rows: u64,
     /// The memory of its queries, of the summaries of its views, of the rows and indexes that it needs of public views,
-    /// and of its symbols. The encoded size of all its answers has the same limit.
+    /// and of the symbols that
+    /// are not in its own views. The encoded size of all its answers has the same limit.
     pub bytes: u64,
     /// The work of one query in one commit. A unit is about one lookup, or one row visited. Over many commits a query
     /// may grow until evaluating it from scratch takes four times as much.

@@ -53,6 +53,8 @@ pub(crate) enum TenantEvent {
     FetchAnswer(AckedAnswer),
     /// A query that starts at this cut reads this view.
     OpenView(ViewId, Cut),
+    /// The last query of the operator that read this view has ended.
+    CloseView(TenantId, ViewId),
     /// The cut of a [`ReadRequest::Progress`] has been reached.
     CutReached(WatchKey),
     /// Any other read has completed.

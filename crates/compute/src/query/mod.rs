@@ -82,12 +82,14 @@ impl QueryEvaluator {
         };
         spool::clear(&*io.disk())?;
         let cores = own_cores(io.cores(), &layout, me);
+        let mut tenants = Tenants::new(io, catalog.present().clone(), cores);
+        tenants.backlog.is_operators = shard == Shard::Operator;
         Ok(QueryEvaluator {
             reported: Default::default(),
             is_standby: layout.node(me).kind.is_standby(),
             deferral: Deferral::default(),
             lag: LagLimit::new(catalog.network().limits.tenant_lag),
-            tenants: Tenants::new(io, catalog.present().clone(), cores),
+            tenants,
             watches: Watches::default(),
             registry_client: RegistryClient::new(io, layout.clone()),
             reporter: Reporter::new(&catalog),
@@ -118,6 +120,7 @@ impl QueryEvaluator {
                 TenantEvent::SaveAnswers(unsaved) => registry_client.queue_saves(unsaved),
                 TenantEvent::FetchAnswer(answer) => registry_client.fetch(answer),
                 TenantEvent::OpenView(view, cut) => inputs.open(io, view, cut, tenants)?,
+                TenantEvent::CloseView(tenant, view) => inputs.close(io, (tenant, view), tenants),
                 TenantEvent::CutReached(key) => watches.complete_read(io.now(), key, None),
                 TenantEvent::ReadCompleted(result @ ReadResult { requester: Requester::Watch(key), .. }) => {
                     watches.complete_read(io.now(), key, Some(result));

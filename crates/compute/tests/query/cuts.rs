@@ -171,3 +171,18 @@ fn a_snapshot_waits_for_the_cut_that_was_asked_for() {
     harness.write(LINKS, "+ann:x").cut().expect(watch, &["accepted"]);
     harness.cut().expect(watch, &["snapshot 4 +0:x"]);
 }
+
+#[test]
+fn the_operator_lets_go_of_a_view_with_its_last_reader_and_can_read_it_again() {
+    let mut harness = Harness::new(30);
+    let [first, other] = ["secrets(_, x)", "tags(_, x)"].map(|body| harness.register("", body));
+    harness.write(SECRETS, "+a:1 +a:2").write(TAGS, "+a:t").cut().settle();
+    assert_eq!(harness.counter(OPERATOR, "view_rows"), 3);
+    harness.delete("", first).cut().write(SECRETS, "-a:1 +a:3").cut().settle();
+    assert_eq!(harness.counter(OPERATOR, "view_rows"), 1);
+
+    let again = harness.register("", "secrets(_, x)");
+    let watch = harness.cut().watch("", &[again, other], Start::Snapshot);
+    harness.expect(watch, &["accepted", "snapshot 5 +0:2 +0:3 +1:t"]);
+    harness.write(SECRETS, "-a:2").cut().expect(watch, &["diff 6 -0:2"]);
+}

@@ -23,17 +23,14 @@ pub(crate) struct SymbolCollector {
     table_bytes: usize,
     /// Whether the next sweep is due whatever those say.
     is_due: bool,
+    /// How many there have been.
+    pub sweeps: u64,
 }
 
 impl SymbolCollector {
     /// Makes the next sweep due.
     pub fn hasten(&mut self) {
         self.is_due = true;
-    }
-
-    /// By how many bytes the symbols have grown since the last sweep.
-    pub fn growth(&self, symbols: &Symbols) -> usize {
-        symbols.bytes().saturating_sub(self.symbol_bytes)
     }
 
     /// If it is due, frees each symbol that is neither in `tables`, whose size is `table_bytes`, nor `held` elsewhere.
@@ -50,15 +47,27 @@ impl SymbolCollector {
         {
             return;
         }
-        let mut in_use = vec![false; symbols.bound()];
+        let mut in_use = mark(tables, symbols);
         held.for_each(|&word| in_use[word as usize] = true);
-        for table in tables {
-            let offsets = table.symbol_offsets();
-            for id in table.ids() {
-                gather(table.words(id), &offsets).for_each(|word| in_use[word as usize] = true);
-            }
-        }
         symbols.retain(|word| in_use[word as usize]);
-        *self = SymbolCollector { symbol_bytes: symbols.bytes(), table_bytes, is_due: false };
+        *self = SymbolCollector { symbol_bytes: symbols.bytes(), table_bytes, is_due: false, sweeps: self.sweeps + 1 };
     }
+}
+
+/// The memory of the symbols that some tables hold.
+pub(crate) fn bytes_in<'a>(tables: impl Iterator<Item = &'a Table>, symbols: &Symbols) -> usize {
+    let words = (0..).zip(mark(tables, symbols)).filter(|&(_, is_held)| is_held);
+    words.map(|(word, _)| Symbols::bytes_of(symbols.text(word).len())).sum()
+}
+
+/// For each word, whether any of some tables holds it.
+fn mark<'a>(tables: impl Iterator<Item = &'a Table>, symbols: &Symbols) -> Vec<bool> {
+    let mut is_held = vec![false; symbols.bound()];
+    for table in tables {
+        let offsets = table.symbol_offsets();
+        for id in table.ids() {
+            gather(table.words(id), &offsets).for_each(|word| is_held[word as usize] = true);
+        }
+    }
+    is_held
 }

@@ -86,6 +86,15 @@ impl Table {
         self.indexes[index as usize] = Index::default();
     }
 
+    /// Takes the links of the last indexes out of the records, if those have been dropped and no step is under way.
+    pub fn shed_dropped_indexes(&mut self) {
+        let kept = self.indexes.iter().rposition(|index| !index.is(&[], None)).map_or(0, |last| last + 1);
+        if kept < self.indexes.len() && self.touched.is_empty() {
+            let stride = self.stride - 2 * self.indexes.drain(kept..).count() as u32;
+            self.rebuild(stride, Parallelism::default());
+        }
+    }
+
     pub fn interval(&self, index: IndexId) -> &IntervalIndex {
         self.indexes[index as usize].interval.as_ref().expect("an interval index")
     }

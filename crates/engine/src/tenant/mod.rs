@@ -38,7 +38,7 @@ use crate::{
         store::Uncounted,
     },
     parallel::Parallelism,
-    symbols::collector::SymbolCollector,
+    symbols::collector::{SymbolCollector, bytes_in},
     table::Table,
 };
 
@@ -76,8 +76,10 @@ pub struct Tenant {
     /// The commit that ran out of fuel, or whose turn has ended.
     unfinished: Option<Box<Commit>>,
     collector: SymbolCollector,
-    /// Whether a query has been removed since the last sweep was considered.
-    has_freed: bool,
+    /// The memory of the symbols that its own views have brought, which count against nothing, like their rows.
+    view_symbol_bytes: usize,
+    /// That of the others after the last sweep, unless a query has been removed since.
+    swept_bytes: usize,
     /// The sums, over the queries, of their sizes and of those of their encoded answers.
     queries_size: Size,
     answer_bytes: i64,
@@ -130,6 +132,7 @@ impl Tenant {
 
     /// Stages changes of a view, which has any number that the caller likes. Its rows are counted, as the inputs of
     /// an [`Evaluator`](crate::Evaluator) are. This takes time in proportion to the changes, and is not metered.
+    /// A query fails at once if an index that it needs would not fit.
     pub fn change(&mut self, view: usize, changes: &Changes) {
         self.change_all(view, std::slice::from_ref(changes));
     }
@@ -140,7 +143,18 @@ impl Tenant {
         let Some((_, first)) = lists.iter().flat_map(Changes::iter).next() else { return };
         let kind = |value| if matches!(value, Value::Number(_)) { Type::Number } else { Type::Symbol };
         let table = self.views.table(view, || first.values().map(kind).collect());
+        self.afford_indexes(table, lists);
+        let before = self.context.symbols.bytes();
         views::add(&mut self.views.store.tables[table as usize], lists, (&mut self.context.symbols, self.parallelism));
+        self.view_symbol_bytes += self.context.symbols.bytes() - before;
+    }
+
+    /// Forgets the rows of a view that no query reads. Their symbols go with the next commit.
+    pub fn clear(&mut self, view: usize) {
+        self.assert_finished();
+        self.apply_removals();
+        self.views.clear(view);
+        self.collector.hasten();
     }
 
     /// Declares a view public, so that the tenant caches only what its queries search for. Call it before adding any
@@ -214,9 +228,9 @@ impl Tenant {
         Some(commit.outcomes)
     }
 
-    /// The failures of an unfinished commit so far, which are then left out of its outcomes.
+    /// The failures of a commit that is being staged or is unfinished, which are then left out of its outcomes.
     pub fn take_failures(&mut self) -> Vec<(QueryId, OverBudget)> {
-        let outcomes = self.unfinished.iter_mut().map(|commit| &mut commit.outcomes);
+        let outcomes = self.unfinished.iter_mut().map(|commit| &mut commit.outcomes).chain([&mut self.failed]);
         let failure = |outcome: &Outcome| if let Outcome::Failed(reason) = outcome { Some(*reason) } else { None };
         let failed = outcomes.flat_map(|outcomes| outcomes.extract_if(.., |(_, outcome)| failure(outcome).is_some()));
         failed.filter_map(|(query, outcome)| Some((query, failure(&outcome)?))).collect()
@@ -250,7 +264,11 @@ impl Tenant {
 
     /// The memory to which a fetch adds.
     fn fetched_bytes(&self) -> usize {
-        self.views.cache_bytes() + self.context.symbols.bytes()
+        self.views.charged_bytes() + self.charged_symbol_bytes()
+    }
+
+    fn charged_symbol_bytes(&self) -> usize {
+        self.context.symbols.bytes() - self.view_symbol_bytes
     }
 
     fn check_turn(&self, commit: &Commit) -> Result<(), Interrupted> {
@@ -476,7 +494,7 @@ impl Tenant {
         self.views.release(query.refs);
         self.queries_size = self.queries_size - query.size;
         self.answer_bytes -= query.answer_bytes;
-        self.has_freed = true;
+        self.swept_bytes = 0;
         self.measure_views();
     }
 
@@ -485,7 +503,7 @@ impl Tenant {
         self.views.evict(&mut self.reads, &mut self.context.symbols, self.context.parallelism);
         self.measure_views();
         if std::mem::take(&mut self.abandoned_bytes) > 0 {
-            self.has_freed = true;
+            self.swept_bytes = 0;
             self.sweep();
         }
     }
@@ -497,8 +515,7 @@ impl Tenant {
 
     /// Frees unused symbols, if that is worth it or they might take much of the room that is left.
     fn sweep(&mut self) {
-        let (symbols, has_freed) = (&self.context.symbols, std::mem::take(&mut self.has_freed));
-        let doubtful = if has_freed { symbols.bytes() } else { self.collector.growth(symbols) };
+        let doubtful = self.charged_symbol_bytes().saturating_sub(self.swept_bytes);
         if doubtful > (self.headroom().bytes as usize).max(self.budget.bytes as usize / MIN_SWEPT_SHARE) / ROOM_SHARE {
             self.collector.hasten();
         }
@@ -507,7 +524,12 @@ impl Tenant {
         let held = queries.flat_map(|derived| derived.code.symbols.iter().chain(derived.store.summary_symbols()));
         let held = held.chain(self.views.store.summary_symbols());
         let table_bytes = (self.queries_size + self.views_size).bytes as usize;
+        let before = self.collector.sweeps;
         self.collector.sweep(&mut self.context.symbols, table_bytes, tables, held);
+        if self.collector.sweeps > before {
+            self.view_symbol_bytes = bytes_in(self.views.own_tables(), &self.context.symbols);
+            self.swept_bytes = self.charged_symbol_bytes();
+        }
     }
 }
 

@@ -1,20 +1,21 @@
-//! Takes a tenant to a later version of its public views, within its budget.
+//! Holds the growth of a tenant's views to its budget, as far as that is for its queries.
 //!
-//! A view can gain any number of rows under a key that is read, and each index that the tenant holds grows with it.
+//! A public view can gain any number of rows under a key that is read, and the indexes of any view grow with it.
 //! Both are charged before they are spent. If they do not fit, the queries that they are for fail.
 
 use std::collections::BTreeMap;
 
-use cutwater_rows::{Row, Value};
+use cutwater_rows::{Changes, Row, Value};
 use foldhash::HashSet;
 
 use super::{
     Outcome, Tenant,
-    cache::{Paths, PublicCache, Update},
+    cache::{Paths, Update},
     public::hash_key,
+    query::Query,
     read_set::QuerySlot,
 };
-use crate::{budget::OverBudget, symbols::Symbols};
+use crate::{budget::OverBudget, eval::store::TableId, symbols::Symbols};
 
 impl Tenant {
     /// Stages the changes of the public views up to a version, or to the latest if that is earlier. This takes time in
@@ -33,24 +34,50 @@ impl Tenant {
         }
     }
 
+    /// Makes sure that the indexes of a view's table fit once it has taken some changes. The last ones go first.
+    pub(super) fn afford_indexes(&mut self, table: TableId, lists: &[Changes]) {
+        if self.views.surcharge(table) > 0 {
+            self.apply_removals();
+            let growth = lists.iter().flat_map(Changes::iter).map(|(sign, _)| sign.count()).sum::<i64>();
+            while growth * self.views.surcharge(table) as i64 > self.headroom().bytes {
+                let path = self.views.last_index(table).expect("an index that is charged");
+                self.slots_where(|query| query.refs.contains(path))
+                    .into_iter()
+                    .for_each(|slot| self.fail_for_bytes(slot));
+            }
+        }
+        let table = &mut self.views.store.tables[table as usize];
+        // That copies the table, so it waits for changes that are worth it.
+        if lists.iter().map(Changes::size).sum::<usize>() > table.present() {
+            table.shed_dropped_indexes();
+        }
+    }
+
+    fn slots_where(&self, is_wanted: impl Fn(&Query) -> bool) -> Vec<QuerySlot> {
+        let slots = self.slot_of.values().copied();
+        slots.filter(|&slot| self.slots[slot as usize].as_deref().is_some_and(&is_wanted)).collect()
+    }
+
     /// The version that a cache comes to and its update, or else some queries that make that too large.
     fn afford(&self, view: usize, version: u64) -> Result<(u64, Update), Vec<QuerySlot>> {
         let ((cache, paths), room) = (self.views.cache(view), self.headroom().bytes as usize);
         let version = version.min(cache.view.latest()).max(cache.version);
         if let Some(index) = cache.outgrown_index(version, room) {
-            let reads_it = |&slot: &QuerySlot| {
-                self.slots[slot as usize].as_ref().is_some_and(|query| self.views.is_indexed_by(&index, &query.refs))
-            };
-            return Err(self.slot_of.values().copied().filter(reads_it).collect());
+            return Err(self.slots_where(|query| self.views.is_indexed_by(&index, &query.refs)));
         }
         let update = cache.update_to(version, &paths, &self.reads, self.views.budget);
-        let room = room + update.lost.iter().map(|row| cache.row_bytes + row.len()).sum::<usize>();
-        if self.fits(&update, cache, room) { Ok((version, update)) } else { Err(self.gaining_most(&update, &paths)) }
+        let row_bytes = cache.row_bytes + cache.table.map_or(0, |table| self.views.surcharge(table));
+        let room = room + update.lost.iter().map(|row| row_bytes + row.len()).sum::<usize>();
+        if self.fits(&update, row_bytes, room) {
+            Ok((version, update))
+        } else {
+            Err(self.gaining_most(&update, &paths))
+        }
     }
 
     /// Whether the rows that a cache gains take no more than `room` bytes, with their new symbols.
-    fn fits(&self, update: &Update, cache: &PublicCache, room: usize) -> bool {
-        let (mut bytes, mut new) = (update.gained.len() * cache.row_bytes, HashSet::default());
+    fn fits(&self, update: &Update, row_bytes: usize, room: usize) -> bool {
+        let (mut bytes, mut new) = (update.gained.len() * row_bytes, HashSet::default());
         // No value is encoded in less than a byte.
         if bytes + update.gained.iter().map(|row| row.len() * Symbols::bytes_of(1)).sum::<usize>() <= room {
             return true;

@@ -28,6 +28,10 @@ pub(crate) const MAX_INDEXES: usize = 30;
 /// An interval index counts for this many, as it takes that much more memory.
 const INTERVAL_INDEX_WEIGHT: usize = 3;
 
+/// How many indexes of a view's table count against nothing, like its rows, and what a row is charged for each further one.
+const FREE_INDEXES: usize = 8;
+const INDEX_BYTES: usize = 16;
+
 /// A path's place among [`Views::paths`].
 pub(crate) type PathId = u32;
 
@@ -93,6 +97,12 @@ pub(crate) fn hash_text(text: &[u8]) -> u64 {
 #[derive(Default)]
 pub(crate) struct PathRefs(Vec<PathId>);
 
+impl PathRefs {
+    pub fn contains(&self, path: PathId) -> bool {
+        self.0.contains(&path)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Views {
     pub store: Store,
@@ -101,6 +111,8 @@ pub(crate) struct Views {
     paths: Vec<Option<AccessPath>>,
     /// By the number of their view.
     caches: BTreeMap<usize, PublicCache>,
+    /// For each view's table that has more than the free indexes, what each of its rows is charged.
+    surcharges: BTreeMap<TableId, usize>,
     /// All the memory that the tenant may have.
     pub budget: usize,
 }
@@ -150,9 +162,34 @@ impl Views {
         (&self.caches[&view], paths_into(&self.paths, view))
     }
 
-    /// What the caches are charged, beside their symbols.
-    pub fn cache_bytes(&self) -> usize {
-        self.caches.values().map(PublicCache::bytes).sum()
+    /// What the caches and the indexes of the views are charged, beside their symbols.
+    pub fn charged_bytes(&self) -> usize {
+        let indexes = self.surcharges.iter().map(|(&table, bytes)| self.store.tables[table as usize].present() * bytes);
+        self.caches.values().map(PublicCache::bytes).chain(indexes).sum()
+    }
+
+    /// What each row of a view's table is charged for its indexes.
+    pub fn surcharge(&self, table: TableId) -> usize {
+        self.surcharges.get(&table).copied().unwrap_or(0)
+    }
+
+    /// The path of the last of a table's indexes.
+    pub fn last_index(&self, table: TableId) -> Option<PathId> {
+        self.paths().filter(|(_, path)| path.table == table).max_by_key(|(_, path)| path.index).map(|(id, _)| id)
+    }
+
+    /// The tables of the views that are the tenant's own.
+    pub fn own_tables(&self) -> impl Iterator<Item = &Table> {
+        let own = self.numbers.iter().filter(|(view, _)| !self.is_shared(*view));
+        own.map(|&(_, table)| &self.store.tables[table as usize])
+    }
+
+    /// Frees the rows of a view that no query reads. Only between steps.
+    pub fn clear(&mut self, view: usize) {
+        if let Some(&(_, table)) = self.numbers.iter().find(|(number, _)| *number == view) {
+            assert!(self.paths().all(|(_, path)| path.table != table), "a view that is read was cleared");
+            self.store.tables[table as usize].clear();
+        }
     }
 
     /// Stages the changes of a cache up to a version of its view. Only between steps.
@@ -209,6 +246,7 @@ impl Views {
             let rows = add_and_list(&mut self.store.tables[table as usize], changes, (symbols, Parallelism::default()));
             let summaries = self.store.summaries.iter().filter(|summary| summary.shape.source == table).count();
             let growth = self.store.extend_summaries(table, &rows, symbols).max(0) as usize;
+            let growth = growth + rows.len() * self.surcharges.get(&table).unwrap_or(&0);
             meter.grow(Size::of_bytes(growth + cache.bytes() + symbols.bytes() - before))?;
             meter.spend(rows.len() * summaries)?;
         }
@@ -261,6 +299,7 @@ impl Views {
             let Some(AccessPath { table, index, .. }) = slot.take_if(|path| path.refs == 0) else { continue };
             if let Some(index) = index {
                 self.store.tables[table as usize].drop_index(index);
+                self.set_surcharge(table, self.indexes_of(table));
             }
             if self.paths().all(|(_, path)| path.table != table) {
                 self.store.remove_summary(table);
@@ -292,20 +331,32 @@ impl Views {
         Ok(Some((view, cache.acquire_index(&columns.collect::<Vec<_>>(), self.budget, meter)?)))
     }
 
+    /// For how many indexes those of a table count.
+    fn indexes_of(&self, table: TableId) -> usize {
+        self.paths().filter(|(_, path)| path.table == table).map(|(_, path)| path.purpose.indexes()).sum()
+    }
+
+    /// A summary has none, as all its memory is charged.
+    fn set_surcharge(&mut self, table: TableId, indexes: usize) {
+        self.surcharges.remove(&table);
+        if indexes > FREE_INDEXES && self.numbers.iter().any(|&(_, own)| own == table) {
+            self.surcharges.insert(table, surcharge(indexes));
+        }
+    }
+
     fn add_path(&mut self, id: TableId, offsets: &[u32], purpose: Purpose, meter: &mut Meter) -> Metered<PathId> {
         let public = if purpose == Purpose::Read { self.public_key(id, offsets, meter)? } else { None };
-        let others = self.paths().filter(|(_, path)| path.table == id);
-        let indexes: usize = others.map(|(_, path)| path.purpose.indexes()).sum();
-        let table = &mut self.store.tables[id as usize];
-        let mut index = None;
+        let (indexes, rows, mut index) = (self.indexes_of(id), self.store.tables[id as usize].present(), None);
         if let Purpose::Index(ends) = purpose {
             if indexes + purpose.indexes() > MAX_INDEXES {
                 return Err(Limit::Indexes);
             }
-            meter.spend(table.present() * (COUNT_WORK * purpose.indexes() + indexes))?;
-            index = Some(table.index(offsets, ends));
+            meter.spend(rows * (COUNT_WORK * purpose.indexes() + indexes))?;
+            meter.grow(Size::of_bytes(rows * (surcharge(indexes + purpose.indexes()) - surcharge(indexes))))?;
+            self.set_surcharge(id, indexes + purpose.indexes());
+            index = Some(self.store.tables[id as usize].index(offsets, ends));
         }
-        let symbols = table.symbol_offsets();
+        let symbols = self.store.tables[id as usize].symbol_offsets();
         let is_symbol = offsets.iter().map(|offset| symbols.contains(offset)).collect();
 
         let free = self.paths.iter().position(Option::is_none).unwrap_or_else(|| {
@@ -316,6 +367,11 @@ impl Views {
             Some(AccessPath { table: id, offsets: offsets.into(), purpose, is_symbol, index, refs: 0, public });
         Ok(free as PathId)
     }
+}
+
+/// What a row of a view is charged for so many indexes.
+fn surcharge(indexes: usize) -> usize {
+    indexes.saturating_sub(FREE_INDEXES) * INDEX_BYTES
 }
 
 /// The paths along which a public view is read, each with its key.

@@ -110,3 +110,26 @@ fn the_symbols_of_a_runaway_are_freed_however_full_its_tenant_is() {
     add(&mut tenant, 2, "n: number", "answer(1).");
     assert_eq!(commit(&mut tenant), ["1: Bytes(1048576)", "2: +1"]);
 }
+
+#[test]
+fn the_texts_of_a_tenants_own_views_count_against_nothing() {
+    let mut tenant = tenant_with(SMALL, "n: number", "answer(a) :- step(a, _).");
+    write(&mut tenant, LINK, (0..2000).map(|n| format!("+a,x{n:01000}")));
+    assert_eq!(write(&mut tenant, STEP, (0..100).map(|_| "+1,1")), ["0: +1"]);
+}
+
+#[test]
+fn indexes_on_a_tenants_own_view_are_charged_but_for_eight() {
+    let search = |tenant: &mut Tenant, key: u64| {
+        let terms = Vec::from_iter((0..5).map(|column| if key >> column & 1 == 1 { "-1" } else { "_" }));
+        add(tenant, key, "n: number", &format!("answer(n) :- wide(n, {}).", terms.join(", ")));
+    };
+    let [mut grown, mut loaded] = [(); 2].map(|()| Tenant::new(SMALL));
+    (1..=11).for_each(|key| search(&mut grown, key));
+    commit(&mut grown);
+    (1..=11).for_each(|key| search(&mut loaded, key));
+    for tenant in [&mut grown, &mut loaded] {
+        assert_eq!(write(tenant, WIDE, wide_rows(0..40_000)), ["10: Bytes(1048576)", "11: Bytes(1048576)"]);
+        assert_eq!(write(tenant, WIDE, ["+7,-1,0,0,-1,0"]), ["1: +7", "8: +7", "9: +7"]);
+    }
+}

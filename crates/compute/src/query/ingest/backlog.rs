@@ -39,6 +39,8 @@ pub(crate) enum Upstream {
 
 pub(crate) struct Backlog {
     pub(crate) spool: Spool<QueueKey>,
+    /// Whether it is of the operator's evaluator, which follows only the views that are read.
+    pub(crate) is_operators: bool,
     /// The registry's upper: the last cut ingested.
     pub(crate) registry: Cut,
     /// The upper of each view that is followed; `None` until its snapshot.
@@ -63,6 +65,7 @@ impl Backlog {
     pub(crate) fn new(disk: Arc<dyn Disk>, limits: Limits) -> Self {
         Backlog {
             spool: Spool::new(disk, "backlog", limits),
+            is_operators: false,
             registry: Cut(0),
             views: HashMap::default(),
             gaps: BTreeMap::new(),
@@ -79,6 +82,13 @@ impl Backlog {
         if public {
             self.public_views.insert(view, PublicBacklog::default());
         }
+    }
+
+    /// Forgets a view whose rows were all in one queue.
+    pub(crate) fn remove_view(&mut self, queue @ (_, view): QueueKey) {
+        self.spool.remove(queue);
+        self.views.remove(&view);
+        self.gaps.remove(&view);
     }
 
     /// The last cut ingested of a view.

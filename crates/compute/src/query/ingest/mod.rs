@@ -145,6 +145,13 @@ impl InputStreams {
         Ok(())
     }
 
+    /// Ceases to follow a view, whose rows were all in one queue. It can be opened again.
+    pub(crate) fn close(&mut self, io: &mut dyn Io, queue @ (_, view): QueueKey, tenants: &mut Tenants) {
+        self.views.extract_if(.., |open| open.view == view).for_each(|open| open.close(io));
+        self.served.clear();
+        tenants.backlog.remove_view(queue);
+    }
+
     /// Takes an event on a link of `Service::Stream`.
     pub(crate) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event, tenants: &Tenants) -> Result<(), Fatal> {
         if self.registry.inlet.owns(link) {

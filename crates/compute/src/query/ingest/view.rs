@@ -104,6 +104,11 @@ impl ViewStream {
         Ok(opened)
     }
 
+    pub(super) fn close(mut self, io: &mut dyn Io) {
+        self.drop_difference(io);
+        self.stream.inlet.close(io);
+    }
+
     pub(super) fn is_public(&self) -> bool {
         matches!(self.owner, Owner::Everyone)
     }

@@ -90,6 +90,7 @@ impl Tenant {
         let commits = wants_commit && self.staged_ahead <= Some(limit);
         if commits {
             self.choose_cuts(pending, limit, history.floor.min(limit), backlog, &mut input);
+            self.close_unread_views(backlog, &mut input, events);
             self.take_cuts(backlog, &mut input);
         }
         if commits || self.take_ahead(backlog, &mut input) || has_other_work {
@@ -99,7 +100,7 @@ impl Tenant {
             [&self.pending_reads, &self.saves].into_iter().filter_map(|reads| Some(reads.keys().next()?.0)).min();
         match self.staged_ahead.or(earliest(pending, requested)) {
             Some(cut) => Step::Wait(slowest, cut),
-            None if self.rows == 0 && self.queries.is_empty() => Step::Remove,
+            None if self.views.values().all(|state| state.rows == 0) && self.queries.is_empty() => Step::Remove,
             None => Step::Idle,
         }
     }
@@ -165,6 +166,15 @@ impl Tenant {
             (input.stages_ahead, self.staged_ahead) = (Some(next), Some(next));
         }
         input.stages_ahead.is_some()
+    }
+
+    /// The operator follows a view only while one of its queries reads that, or it would come to hold every row there is.
+    /// The task that removes the last of them forgets the view's rows.
+    fn close_unread_views(&mut self, backlog: &Backlog, input: &mut TaskInput, events: &mut Vec<TenantEvent>) {
+        if backlog.is_operators && !self.removed.is_empty() {
+            input.closed.extend(self.views.extract_if(.., |_, state| state.readers.is_empty()).map(|(view, _)| view));
+            events.extend(input.closed.iter().map(|&view| TenantEvent::CloseView(self.id, view)));
+        }
     }
 
     /// Gives a task the queries to start and remove, and the cuts to apply.

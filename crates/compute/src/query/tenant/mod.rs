@@ -62,8 +62,6 @@ pub(crate) struct Tenant {
     staged_bytes: usize,
     /// The least size of the rows that are worth that.
     ahead_bytes: usize,
-    /// How many rows of views it owns, the backlog included.
-    rows: i64,
     pub(crate) queries: BTreeMap<QueryId, Query>,
     /// The reads that wait for their cut: those of watches, and those of answers to be saved.
     pending_reads: Reads,
@@ -89,6 +87,8 @@ pub(crate) struct Tenant {
 /// One tenant's progress through one view.
 struct ViewState {
     queue: QueueKey,
+    /// How many rows it owns, the backlog included.
+    rows: i64,
     /// The first cut in the queue that has not been applied.
     pending: Option<Cut>,
     /// The last cut that had enough rows to be worth staging ahead, until that is done.
@@ -122,7 +122,6 @@ impl Tenant {
             staged_ahead: None,
             staged_bytes: 0,
             ahead_bytes: parallelism.work,
-            rows: 0,
             queries: BTreeMap::new(),
             pending_reads: BTreeMap::new(),
             saves: BTreeMap::new(),
@@ -184,9 +183,9 @@ impl Tenant {
 
     /// Queues its partition of a view's next cut. Returns whether that is worth staging ahead.
     pub(crate) fn receive(&mut self, view: ViewId, cut: Cut, partition: Partition, backlog: &mut Backlog) -> bool {
-        self.rows += partition.growth;
         let is_large = partition.changes.iter().map(Changes::size).sum::<usize>() >= self.ahead_bytes;
         let state = self.view_state(view);
+        state.rows += partition.growth;
         state.pending.get_or_insert(cut);
         state.large = is_large.then_some(cut).or(state.large);
         for changes in partition.changes {
@@ -246,6 +245,7 @@ impl Tenant {
         let readers = BTreeSet::new();
         self.views.entry(view).or_insert(ViewState {
             queue,
+            rows: 0,
             pending: None,
             large: None,
             unstaged: Cut(0),

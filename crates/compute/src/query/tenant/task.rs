@@ -92,6 +92,8 @@ pub(crate) struct TaskInput {
     /// The reads of a sum of diffs, each with its cut.
     pub(crate) sums: Vec<(Requester, Cut, Vec<SpoolReader>)>,
     pub(crate) removed: Vec<QueryId>,
+    /// The views whose rows are to be forgotten.
+    pub(crate) closed: Vec<ViewId>,
     pub(crate) public_views: Vec<(ViewId, PublicView)>,
     /// For each of those, a version from which on it can be read, and its later flips.
     pub(crate) replays: Vec<(Pin, SpoolReader)>,
@@ -283,12 +285,12 @@ impl Task {
         }
         if let Some(cut) = self.input.stages_ahead {
             self.stage_rows(cut)?;
+            self.take_failures();
         }
         let before = self.engine.usage().work;
         while let Some(cut) = self.stage()? {
             let Some(outcomes) = self.engine.commit_in_turns(fuel, TURN_WORK) else {
-                let failures = self.engine.take_failures().into_iter();
-                self.output.failures.extend(failures.map(|(query, reason)| (query, reason.into())));
+                self.take_failures();
                 return Ok(false);
             };
             self.record(cut, outcomes);
@@ -298,6 +300,12 @@ impl Task {
         }
         self.output.reached = self.input.through;
         Ok(true)
+    }
+
+    /// A query that has failed has no answer in the engine, so it must end before the next read, commit or no commit.
+    fn take_failures(&mut self) {
+        let failures = self.engine.take_failures().into_iter();
+        self.output.failures.extend(failures.map(|(query, reason)| (query, reason.into())));
     }
 
     fn read_all(&mut self) -> io::Result<()> {
@@ -377,6 +385,7 @@ impl Task {
         for query in input.removed.drain(..) {
             engine.remove(query);
         }
+        input.closed.drain(..).for_each(|view| engine.clear(view.0));
         for (view, rows) in input.public_views.drain(..) {
             engine.share(view.0, &rows);
         }

@@ -1,0 +1,11 @@
+# The indexes on a tenant's own views were charged to nobody
+
+**How it showed.** It was found by reading, as a sibling of bug 70. Thirty indexes take about 400 bytes for each row of a view, whatever the quota.
+
+**The cause.** Only their number was limited.
+
+**The fix.** Beyond eight on one view, each is charged 16 bytes a row, before it is built and before the view grows. The last one's readers end if that does not fit, and the records shed its links.
+
+**The cost.** A query that needs more than its quota pays for now ends, also at the upgrade.
+
+**The test.** `indexes_on_a_tenants_own_view_are_charged_but_for_eight` in `crates/engine/tests/delta/sharing.rs`.
