@@ -426,7 +426,8 @@ fn runaways_that_are_deleted_while_they_wait_in_a_commit_do_not_run() {
 #[test]
 fn a_query_that_has_read_many_keys_is_not_deleted_on_the_shared_thread() {
     let mut harness = Harness::new(15);
-    let query = harness.register("ann", "i = range(0, 60000), y = to_string(i), notes(y, x)");
+    let query = harness.register("ann", "links(_, x), links(_, y), !notes(x, y)");
+    harness.write(LINKS, &String::from_iter((0..250).map(|row| format!("+ann:{row} "))));
     harness.cut().settle().world.set_latencies(SLOW_JOBS);
     assert_eq!(harness.delete("ann", query).cut().settle().counter(COPIES[0], "busy_tenants"), 1);
 }

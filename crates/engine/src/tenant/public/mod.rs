@@ -45,6 +45,8 @@ pub struct PublicView(Arc<Locks>);
 struct Locks {
     /// Held while versions are merged or restored, which takes many turns.
     history: Mutex<()>,
+    /// Held while waiting for `versions`. Otherwise a writer could take turn after turn before one that waits has woken.
+    turnstile: Mutex<()>,
     versions: RwLock<Versions>,
     readable: Mutex<Readable>,
 }
@@ -162,10 +164,14 @@ impl PublicView {
     }
 
     fn read(&self) -> RwLockReadGuard<'_, Versions> {
-        self.0.versions.read().expect("a panic ends the process")
+        self.0.versions.try_read().unwrap_or_else(|_| {
+            let _turnstile = self.0.turnstile.lock();
+            self.0.versions.read().expect("a panic ends the process")
+        })
     }
 
     fn write(&self) -> RwLockWriteGuard<'_, Versions> {
+        let _turnstile = self.0.turnstile.lock();
         self.0.versions.write().expect("a panic ends the process")
     }
 }
