@@ -13,6 +13,8 @@ load may need the work of all the cuts before it. So the limit is never final:
   A trial of unchanged inputs is dropped at the next change.
 - The multiple is a number that threads share, `Patience`. Loads run off the node's own thread, so it can be lowered meanwhile: to 1 when a revision is staged that replaces the
   version, and to 0 when nobody wants the result. The examiner does that when its asker hangs up.
+- Workers count work by cut. Once one is over its limit they drop its work, finish the cuts before it, and only then fail. The simulation found that to fail at once
+  puts the gap at an earlier cut, which in a replay has been served.
 
 **The margin.** The largest program of each workload at scale 1, evaluated with delta rules over the workload's load and then its storm. The limit with the default `memory` is
 4,295 million for a cut, before what the program holds is added, and 537 million with the smallest.

@@ -216,6 +216,7 @@ impl Evaluation for WorkerRunner {
         if let Some(exhausted) = exhausted {
             return self.halt(io, group, exhausted).map(|()| Instant::NEVER);
         }
+        self.worker.keep_within(self.memory);
         self.collect(group, Time::MAX)?;
         if let Some(exhausted) = self.worker.overruns(&self.plan, &self.work) {
             return self.halt(io, group, exhausted).map(|()| Instant::NEVER);

@@ -26,6 +26,8 @@ const LARGE_NUMBER_TAG: Word = 0b11;
 const MAX_ENTRIES: u32 = 1 << (Word::BITS - TAG_BITS);
 /// Unused entries are swept out once the dictionary has doubled, and has grown by at least this much.
 const SWEEP_BYTES: usize = 16 << 10;
+/// Or once it has grown by the memory that is left, divided by this.
+const HEADROOM_SHARE: usize = 4;
 /// They are also swept out once half of those in use have gone, and at least this many.
 const SWEEP_ENTRIES: usize = 512;
 
@@ -147,6 +149,13 @@ impl Dictionary {
         self.counts.truncate(self.entries.bound());
         self.counts.shrink_to(2 * self.counts.len());
         (self.most_in_use, self.bytes_after_sweep) = (self.in_use, self.entries.bytes());
+    }
+
+    /// Hears how much more memory the worker may take, and has a sweep follow before garbage takes most of that.
+    pub fn keep_within(&mut self, headroom: usize, upper: Time) {
+        if self.entries.bytes() > self.bytes_after_sweep + SWEEP_BYTES.max(headroom / HEADROOM_SHARE) {
+            self.sweep.get_or_insert(Sweep { upper, latest: self.latest });
+        }
     }
 
     /// About how much memory it takes.

@@ -148,6 +148,12 @@ impl Worker {
         (results, upper)
     }
 
+    /// Has the next pull collect garbage, if that might soon take it beyond so many bytes.
+    pub fn keep_within(&mut self, memory: u64) {
+        let headroom = memory.saturating_sub(self.bytes()) as usize;
+        self.context.borrow_mut().dictionary.keep_within(headroom, self.ports.upper());
+    }
+
     /// What takes most of its memory, if it needs more than so many bytes.
     pub fn outgrows(&self, plan: &Plan, memory: u64) -> Option<Exhausted> {
         let relations = self.context.borrow().meter.by_relation();

@@ -5,7 +5,8 @@
 //! produced a piece at a time, by those rules and from the tables that changed. It is committed only when all of that
 //! has been pulled.
 //!
-//! Memory is counted as a tenant's is: that of the tables with their indexes, and of the symbols. A step that outgrows it,
+//! Memory is counted as a tenant's is: that of the tables with their indexes, of the symbols, and of the outputs that are
+//! not stored, which a load holds. A step that outgrows it,
 //! or its [`WorkLimit`], is left half done, and the evaluator does nothing more.
 
 pub(crate) mod loader;
@@ -34,6 +35,9 @@ use crate::{
     table::{Table, codec::Pieces, words::gather},
 };
 
+/// Input is counted, and garbage left to wait, up to the memory that is left divided by this.
+const HEADROOM_SHARE: i64 = 4;
+
 /// Keeps the outputs of a program up to date. The order of their rows depends on the whole history of the inputs.
 pub struct DeltaRules {
     derived: Derived,
@@ -56,8 +60,10 @@ pub struct DeltaRules {
     /// The limit of memory, and how much of it is left.
     memory: i64,
     headroom: i64,
-    /// By relation: its name, and how many bytes of it the result of this step has had without storing them.
-    relations: Vec<(Box<str>, usize)>,
+    /// About how much garbage may have come of the input and the rules since the symbols were last made to be swept.
+    churn: i64,
+    /// The name of each relation.
+    relations: Vec<Box<str>>,
 }
 
 enum Phase {
@@ -86,6 +92,7 @@ impl DeltaRules {
         context.stopwatch = Stopwatch::new(derived.code.rules.len(), derived.store.tables.len());
         let mut scratch = Scratch::default();
         scratch.outputs.resize_with(plan.relations.len(), Default::default);
+        scratch.unstored.resize(plan.relations.len(), 0);
         scratch.pending.resize(derived.store.tables.len(), Vec::new());
         DeltaRules {
             derived,
@@ -104,7 +111,8 @@ impl DeltaRules {
             work_limit: WorkLimit::until(Patience::new(1)),
             memory: Meter::UNLIMITED,
             headroom: Meter::UNLIMITED,
-            relations: plan.relations.iter().map(|relation| (relation.name.as_str().into(), 0)).collect(),
+            churn: 0,
+            relations: plan.relations.iter().map(|relation| relation.name.as_str().into()).collect(),
         }
     }
 
@@ -126,19 +134,41 @@ impl DeltaRules {
         self.work
     }
 
-    /// Counts the next rows of the input, as far as they are of one relation.
+    /// Counts the next rows of the input, as far as they are of one relation and there is ample room for them.
     fn count(&mut self, input: RelationId, first: Changes) {
-        let mut lists: SmallVec<[_; 4]> = smallvec![first];
-        self.is_up_to_date = false;
+        if std::mem::take(&mut self.is_up_to_date) {
+            let rest =
+                self.input.iter().map_while(|part| if let Part::Rows(_, rows) = part { Some(rows) } else { None });
+            self.make_room(first.size() + rest.map(Changes::size).sum::<usize>());
+        }
+        // Nothing is freed before the step's end, so the step has failed.
+        if self.headroom < 0 {
+            return;
+        }
+        let (mut bytes, mut lists): (_, SmallVec<[_; 4]>) = (first.size() as i64, smallvec![first]);
         let is_same = |part: &mut Part| matches!(part, Part::Rows(other, _) if *other == input);
-        while let Some(Part::Rows(_, changes)) = self.input.pop_front_if(is_same) {
+        while bytes < self.headroom / HEADROOM_SHARE
+            && let Some(Part::Rows(_, changes)) = self.input.pop_front_if(is_same)
+        {
+            bytes += changes.size() as i64;
             lists.push(changes);
         }
+        self.churn += bytes;
         for loader in self.loaders.iter_mut().filter(|loader| loader.input == input) {
             let (store, context) = (&mut self.derived.store, &mut self.context);
             self.headroom += size_of_table(&store.tables[loader.table as usize]).bytes + context.symbols.bytes() as i64;
             loader.count(&lists, store, &mut self.scratch.pending, context);
             self.headroom -= size_of_table(&store.tables[loader.table as usize]).bytes + context.symbols.bytes() as i64;
+        }
+    }
+
+    /// Before a step with so many bytes of input: sweeps the symbols, if their garbage might be what it fails by.
+    fn make_room(&mut self, input_bytes: usize) {
+        let unstored = self.scratch.unstored.iter().sum::<i64>();
+        if self.churn > 0 && self.churn + input_bytes as i64 > (self.headroom - unstored) / HEADROOM_SHARE {
+            // A new collector takes all symbols for growth.
+            (self.collector, self.churn) = (SymbolCollector::default(), 0);
+            self.sweep();
         }
     }
 
@@ -154,7 +184,9 @@ impl DeltaRules {
         });
         // The input alone may have been too much.
         meter.grow(Size::default())?;
+        let symbol_bytes = context.symbols.bytes();
         let done = task(derived, Run { context, scratch, meter, reader: None, shared: None });
+        self.churn += (self.context.symbols.bytes() - symbol_bytes) as i64;
         self.work += (Meter::UNLIMITED - meter.work) as u64;
         self.headroom = meter.headroom.bytes;
         done
@@ -173,11 +205,13 @@ impl DeltaRules {
     /// Runs the next morsel of the deferred joins.
     fn derive(&mut self) -> Metered<Phase> {
         if self.scratch.deferred.is_empty() {
-            return Ok(self.encode_from(0));
+            // The step has been charged for the rows that it inserts in such outputs, and not for those that they had.
+            let unstored = self.scratch.unstored.iter().sum::<i64>();
+            let fits = unstored == 0 || self.stored_bytes() + unstored <= self.memory;
+            return if fits { Ok(self.encode_from(0)) } else { Err(Limit::Bytes) };
         }
         let output = RelationId(self.metered(Derived::resume)? as usize);
         for piece in self.scratch.outputs[output.0].full.drain(..) {
-            self.relations[output.0].1 += piece.size();
             self.result.push_back(Part::Rows(output, piece));
         }
         Ok(Phase::Deriving)
@@ -215,15 +249,23 @@ impl DeltaRules {
     }
 
     fn commit(&mut self) {
-        let DeltaRules { derived: Derived { code, store, .. }, context, scratch, collector, .. } = self;
-        scratch.pending.fill(Vec::new());
-        store.commit(context.parallelism);
+        self.scratch.pending.fill(Vec::new());
+        self.derived.store.commit(self.context.parallelism);
+        self.sweep();
+        self.earlier_work = Some(self.work);
+    }
+
+    /// Between steps: frees unused symbols if that is due.
+    fn sweep(&mut self) {
+        let DeltaRules { derived: Derived { code, store, .. }, context, collector, .. } = self;
         let held = code.symbols.iter().chain(store.summary_symbols());
         let stored = store.size().bytes;
         collector.sweep(&mut context.symbols, stored as usize, store.tables.iter(), held);
         self.headroom = self.memory - stored - context.symbols.bytes() as i64;
-        self.relations.iter_mut().for_each(|(_, unstored)| *unstored = 0);
-        self.earlier_work = Some(self.work);
+    }
+
+    fn stored_bytes(&self) -> i64 {
+        self.derived.store.size().bytes + self.context.symbols.bytes() as i64
     }
 }
 
@@ -277,11 +319,9 @@ impl Evaluator for DeltaRules {
                 rows.map(|id| gather(table.words(id), &offsets).map(|it| symbols.text(it).len()).sum::<usize>());
             table.bytes() + texts.sum::<usize>().min(symbols.bytes())
         };
-        let relations = self.relations.iter().zip(tables).zip(&self.scratch.outputs);
-        let derived = relations.map(|(((name, unstored), table), output)| {
-            (&**name, size(table) + unstored + output.full.iter().map(Changes::size).sum::<usize>())
-        });
-        let input = |loader: &InputLoader| (&*self.relations[loader.input.0].0, size(&tables[loader.table as usize]));
+        let relations = self.relations.iter().zip(tables).zip(&self.scratch.unstored);
+        let derived = relations.map(|((name, table), &unstored)| (&**name, size(table) + unstored.max(0) as usize));
+        let input = |loader: &InputLoader| (&*self.relations[loader.input.0], size(&tables[loader.table as usize]));
         Some(Exhausted::largest_of(self.loaders.iter().map(input).chain(derived)))
     }
 

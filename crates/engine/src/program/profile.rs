@@ -11,14 +11,14 @@ use crate::eval::{stopwatch::Account, store::TableId};
 impl DeltaRules {
     pub(super) fn make_profile(&self) -> Profile {
         let (code, store, stopwatch) = (&self.derived.code, &self.derived.store, &self.context.stopwatch);
-        let names = Vec::from_iter(self.table_relations().into_iter().map(|relation| &*self.relations[relation].0));
+        let names = Vec::from_iter(self.table_relations().into_iter().map(|relation| &*self.relations[relation]));
         let mut profile = Profile { symbol_bytes: self.context.symbols.bytes() as u64, ..Profile::default() };
         for (table, name) in (0..).zip(&names) {
             let (size, sum) = (store.size_of(table), relation(&mut profile, name));
             // Any other table has some of the same rows again, or is the middle of a join.
             let is_own = declared_name(name) == *name;
             sum.rows = sum.rows.max(if is_own { size.rows as u64 } else { 0 });
-            sum.bytes += size.bytes as u64;
+            sum.bytes += (size.bytes + self.scratch.unstored.get(table as usize).unwrap_or(&0)).max(0) as u64;
             sum.cost += stopwatch.total(Account::Table(table));
         }
         for (index, (rule, origin)) in code.rules.iter().zip(&code.origins).enumerate() {
@@ -36,7 +36,7 @@ impl DeltaRules {
             Some(Account::Table(table)) => table,
             None => return "",
         };
-        &self.relations[self.table_relations()[table as usize]].0
+        &self.relations[self.table_relations()[table as usize]]
     }
 
     /// For each table, the index of the relation whose rows it has or summarizes.

@@ -77,3 +77,40 @@ fn a_load_may_take_the_work_of_many_steps() {
     assert_eq!(fails_at(PORTS, [Vec::new(), rows.clone()]), Some((1, "odd".into())));
     assert_eq!(fails_at(PORTS, [rows]), None);
 }
+
+const PAIRS: &str = ".decl pair(a: number, b: number, c: number, d: number) .output pair
+    pair(a, b, c, d) :- edge(a, b), edge(c, d).";
+
+#[test]
+fn an_output_that_is_not_stored_fails_as_it_grows_where_a_load_would() {
+    let rows = edges('+', 600);
+    let (step, relation) = fails_at(PAIRS, rows.iter().map(|row| vec![row.clone()])).expect("it outgrows its memory");
+    assert_eq!((&*relation, fails_at(PAIRS, [rows[..step].to_vec()])), ("pair", None));
+    assert!(fails_at(PAIRS, [rows[..step + 2].to_vec()]).is_some());
+    assert_eq!(fails_at(PAIRS, (0..6).map(|turn| edges(['+', '-'][turn % 2], step - 5))), None);
+}
+
+/// A program that holds texts of 1,000 bytes.
+fn notes() -> (DeltaRules, cutwater_datalog::plan::RelationId) {
+    let text = ".decl note(text: symbol) .input note .decl out(n: number) .output out out(strlen(text)) :- note(text).";
+    let plan = compile(&[File::new("rules", text)]).unwrap();
+    (DeltaRules::new(&plan).with_memory(MEMORY), plan.inputs().next().unwrap().0)
+}
+
+#[test]
+fn symbols_that_are_garbage_fail_no_step() {
+    let (mut evaluator, note) = notes();
+    for row in 0..3000 {
+        let old = (row >= 850).then(|| format!("-{:x<1000}", row - 850));
+        evaluator.step(vec![vec![(note, changes(old.into_iter().chain([format!("+{row:x<1000}")])))]]);
+        assert_eq!(evaluator.exhausted(), None, "at row {row}");
+    }
+}
+
+#[test]
+fn no_more_of_an_input_is_taken_in_once_the_memory_is_full() {
+    let (mut evaluator, note) = notes();
+    let list = |list| (note, changes((0..50).map(|row| format!("+{:x<1000}", 50 * list + row))));
+    evaluator.step(vec![(0..200).map(list).collect()]);
+    assert!(evaluator.exhausted().is_some() && evaluator.profile().bytes() < MEMORY * 5 / 4);
+}

@@ -95,6 +95,9 @@ impl Join<'_, '_> {
     /// What a program inserts in such an output counts as its memory, as a start from scratch would hold it all. A
     /// query's answer is charged as a whole.
     fn charge_output(&mut self, bytes: usize) -> Metered {
+        if let Some(unstored) = self.scratch.unstored.get_mut(self.head as usize) {
+            *unstored += self.pass.change * bytes as i64;
+        }
         if self.reader.is_none() && self.pass.change > 0 { self.meter.grow(Size::of_bytes(bytes)) } else { Ok(()) }
     }
 

@@ -72,6 +72,8 @@ pub(crate) struct Scratch {
     pub pending: Vec<Vec<RowId>>,
     /// By table, the changes of the outputs that are not kept.
     pub outputs: Vec<Pieces>,
+    /// In a program, by table: the size of all the rows that such an output has.
+    pub unstored: Vec<i64>,
     /// The joins for those outputs that have yet to run.
     pub deferred: Vec<DeferredJoin>,
     /// The derivations that have yet to be counted.
