@@ -50,6 +50,8 @@ const LISTINGS: &str = "nodes.json";
 /// What `restore` writes ahead of a backup. No backup begins so, so one that is saved here is never taken for an order to restore it.
 const RESTORING_MARK: &[u8] = b"To be restored by the next `cutwater up`:\n";
 
+/// A shorter one could be guessed from any token (RFC 7518, 3.2).
+pub const MIN_SECRET_BYTES: usize = 32;
 /// A longer file is surely not meant as a secret, and would not fit in a node's configuration.
 const MAX_SECRET_BYTES: usize = 4096;
 /// How much randomness goes into a new secret.
@@ -375,7 +377,7 @@ pub fn read_optional_secret(path: &Path) -> Result<Option<Vec<u8>>> {
 
 fn no_secret_in(path: &Path) -> String {
     format!(
-        "{} must hold a secret of 1 to {MAX_SECRET_BYTES} bytes; make one with `openssl rand -hex 32`",
+        "{} must hold a secret of {MIN_SECRET_BYTES} to {MAX_SECRET_BYTES} bytes; make one with `openssl rand -hex 32`",
         path.display()
     )
 }

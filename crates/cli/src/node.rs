@@ -25,6 +25,7 @@ use cutwater_runtime::{
     process::{Config, Process, SmallProcesses, Waker},
 };
 use cutwater_topology::{Catalog, FORMAT, Layout, NodeKind, OLDEST_SPOKEN_FORMAT, Reconfigure, this_build};
+use rustix::io::Errno;
 use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
@@ -180,6 +181,9 @@ fn memory_for_rows() -> u64 {
     limits.min().map_or(u64::MAX, |bytes| (bytes >> 22) << 20)
 }
 
+/// The pause before a node that is out of open files tries again to read a catalog.
+const FILES_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
 /// A role that is given each catalog which `up` packs.
 struct Following {
     role: Box<dyn Reconfigure>,
@@ -204,7 +208,7 @@ fn read_catalogs(data: DataDir, labelled: Option<String>, waker: Waker) -> io::R
     let (sender, catalogs) = mpsc::channel();
     thread::Builder::new().name("catalog".into()).spawn(move || {
         while io::stdin().read(&mut [0; 256]).is_ok_and(|read| read > 0) {
-            let catalog = data.unpack();
+            let catalog = unpack_once_files_allow(&data);
             if let (Some(name), Ok(catalog)) = (&labelled, &catalog) {
                 Label::renew(&data, name, catalog);
             }
@@ -215,4 +219,15 @@ fn read_catalogs(data: DataDir, labelled: Option<String>, waker: Waker) -> io::R
         }
     })?;
     Ok(catalogs)
+}
+
+/// A node that is out of open files goes on by the catalog that it has, and keeps its connections, until one is free.
+fn unpack_once_files_allow(data: &DataDir) -> Result<Catalog> {
+    let lacks_files = |error: &io::Error| matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE));
+    loop {
+        match data.unpack() {
+            Err(error) if error.downcast_ref().is_some_and(lacks_files) => thread::sleep(FILES_RETRY_INTERVAL),
+            outcome => return outcome,
+        }
+    }
 }

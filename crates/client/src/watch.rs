@@ -14,7 +14,8 @@ use cutwater_api::{ErrorCode, StreamError};
 use reqwest::Response;
 
 use crate::{
-    Attempt, Client, Error, Event, EventKind, Positions, Problem, RETRY_INTERVAL, STREAM_IDLE_TIMEOUT, Trail, parse,
+    Attempt, Client, Error, Event, EventKind, Positions, Problem, RESPONSE_TIMEOUT, RETRY_INTERVAL,
+    STREAM_IDLE_TIMEOUT, Trail, parse,
 };
 
 /// The codes of an `error` event after which another stream may do better. A fixed token that has expired is then refused.
@@ -83,8 +84,10 @@ impl<'a> Watch<'a> {
                 Start::Acked => request.query(&[("after", "acked")]),
             }
         };
+        let waits = matches!(&self.start, Start::Snapshot(at_least) if !at_least.is_empty());
+        let within = if waits { RESPONSE_TIMEOUT } else { STREAM_IDLE_TIMEOUT };
         let (attempt, response) =
-            client.retry(&["watch"], STREAM_IDLE_TIMEOUT, &mut Trail::default(), request, async |_, head| Ok(head))?;
+            client.retry(&["watch"], within, &mut Trail::default(), request, async |_, head| Ok(head))?;
         Ok(Body { client, attempt, response, unread: Bytes::new() })
     }
 }

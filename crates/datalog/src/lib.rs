@@ -29,7 +29,7 @@ pub mod value;
 
 use check::Role;
 pub use diagnostic::{Diagnostic, Diagnostics, File};
-pub use limits::MAX_QUERY_BYTES;
+pub use limits::{MAX_COLUMNS, MAX_QUERY_BYTES};
 pub use plan::Plan;
 use problem::Report;
 pub use query_id::QueryId;

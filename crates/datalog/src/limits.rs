@@ -7,6 +7,8 @@ use crate::problem::{Problem, Span};
 
 /// The longest text of a query.
 pub const MAX_QUERY_BYTES: usize = 64 << 10;
+/// The most columns of any relation that is declared.
+pub const MAX_COLUMNS: usize = 1024;
 /// The longest name of a relation, column, type or variable.
 pub(crate) const MAX_NAME_BYTES: usize = 256;
 /// Errors beyond these are not reported.
@@ -44,7 +46,7 @@ pub(crate) const QUERY: Limits = Limits {
 pub(crate) const PROGRAM: Limits = Limits {
     bytes: 256 << 20,
     depth: 256,
-    columns: 1024,
+    columns: MAX_COLUMNS,
     literals: 1024,
     alternatives: 16_384,
     rules: 16 << 20,

@@ -17,13 +17,22 @@ use cutwater_topology::{Audience, Network, Output, ProgramId, Quota, QuotaExceed
 
 use crate::task::{Cluster, Wanted};
 
+/// How much memory a query's question gets for the rows of its views, beyond its tenant's quota. An evaluator shares
+/// those among queries, and an examiner has to load them for each question.
+const VIEW_BYTES: u64 = 64 << 20;
+/// About what a row of an input takes in the tables and indexes of one question, beyond a few copies of its bytes.
+const INPUT_ROW_BYTES: usize = 128;
+const INPUT_COPIES: usize = 3;
+
 /// The rules of a query or of a program, and where its inputs come from.
 pub(crate) struct Scope<'n> {
     pub rules: Rules,
     /// By the name of each input.
     inputs: BTreeMap<String, Vec<Wanted<'n>>>,
     budget: Budget,
-    /// Whether that is a tenant's quotas.
+    /// The most that its inputs may take beyond that.
+    input_bytes: u64,
+    /// Whether the budget is a tenant's quotas.
     is_query: bool,
     /// How much work the search for derivations may take.
     pub search_work: u64,
@@ -33,6 +42,8 @@ pub(crate) struct Scope<'n> {
 pub(crate) struct Evaluated {
     pub plan: Plan,
     pub tables: Tables,
+    /// How much memory is left for the search.
+    pub room: u64,
     /// By the name of each input of the plan: the relations of which it is the union, with their rows.
     pub origins: BTreeMap<String, Vec<(Output, Changes)>>,
 }
@@ -53,7 +64,7 @@ impl<'n> Scope<'n> {
         };
         let inputs = rules.relations().iter().filter(|relation| relation.input).map(input).collect();
         let budget = budget(network, tenant);
-        Ok(Scope { rules, inputs, budget, is_query: true, search_work: budget.work })
+        Ok(Scope { rules, inputs, budget, input_bytes: VIEW_BYTES, is_query: true, search_work: budget.work })
     }
 
     pub fn of_program(network: &'n Network, id: ProgramId) -> Self {
@@ -66,7 +77,23 @@ impl<'n> Scope<'n> {
         // An examiner is one process, so it has the memory of one worker: that of all may be more than its host has.
         let budget = Budget { rows: u64::MAX, bytes: program.memory, work: u64::MAX };
         let search_work = network.quotas.of(Shard::OPERATOR).work;
-        Scope { rules, inputs: program.inputs.iter().map(input).collect(), budget, is_query: false, search_work }
+        Scope {
+            rules,
+            inputs: program.inputs.iter().map(input).collect(),
+            budget,
+            input_bytes: u64::MAX,
+            is_query: false,
+            search_work,
+        }
+    }
+
+    /// The same, for the operator, who may ask about views of any size.
+    pub fn with_unlimited_inputs(self) -> Self {
+        Scope { input_bytes: u64::MAX, ..self }
+    }
+
+    pub fn memory(&self) -> u64 {
+        self.budget.bytes
     }
 
     /// `owner` names the scope in the error.
@@ -86,7 +113,9 @@ impl<'n> Scope<'n> {
         let on = |name: &str| Vec::from_iter(restrictions.iter().filter(|it| it.input == name));
         let wanted = |name: &str| Vec::from_iter(self.inputs[name].iter().map(|&all| narrow(all, &on(name))));
         tracing::debug!(?relations, "loading");
-        let loaded = cluster.load(Vec::from_iter(plan.inputs().flat_map(|(_, input)| wanted(&input.name)))).await;
+        let all = Vec::from_iter(plan.inputs().flat_map(|(_, input)| wanted(&input.name)));
+        let loaded = cluster.load_within(all, self.budget.bytes.saturating_add(self.input_bytes)).await;
+        let loaded = loaded.ok_or_else(|| self.failure(OverBudget::Bytes(self.budget.bytes)))?;
         tracing::debug!(bytes = loaded.values().map(Changes::size).sum::<usize>(), "evaluating");
         let (mut origins, mut inputs) = (BTreeMap::new(), Vec::new());
         for (id, Relation { name, .. }) in plan.inputs() {
@@ -95,19 +124,26 @@ impl<'n> Scope<'n> {
             inputs.push((id, union(from.iter().map(|(_, rows)| rows))));
             origins.insert(name.clone(), from);
         }
-        let mut tables = evaluate_ranked(&plan, &inputs, self.budget, cluster.patience.clone())
-            .map_err(|limit| self.failure(limit))?;
-        tracing::debug!(bytes = tables.values().map(|table| table.rows.size()).sum::<usize>(), "evaluated");
+        drop(loaded);
+        let size = |rows: &Changes| (INPUT_COPIES * rows.size() + INPUT_ROW_BYTES * rows.iter().count()) as u64;
+        let for_inputs = inputs.iter().map(|(_, rows)| size(rows)).sum::<u64>().min(self.input_bytes);
+        let held = inputs.iter().map(|(_, rows)| rows.size() as u64).sum();
+        let budget = Budget { bytes: self.budget.bytes.saturating_add(for_inputs).saturating_sub(held), ..self.budget };
+        let mut tables =
+            evaluate_ranked(&plan, &inputs, budget, cluster.patience.clone()).map_err(|limit| self.failure(limit))?;
+        let bytes = tables.values().map(|table| table.rows.size() + size_of_val(&table.ranks[..])).sum::<usize>();
+        tracing::debug!(bytes, "evaluated");
         tables.extend(inputs.into_iter().map(|(id, rows)| (id, RankedRows { rows, ranks: Vec::new() })));
-        Ok(Evaluated { plan, tables, origins })
+        Ok(Evaluated { plan, tables, room: budget.bytes.saturating_sub(bytes as u64), origins })
     }
 
     pub fn failure(&self, exceeded: OverBudget) -> Failure {
         let (quota, limit) = match exceeded {
             OverBudget::Rows(limit) if self.is_query => (Quota::Rows, limit),
-            OverBudget::Bytes(limit) if self.is_query => (Quota::Memory, limit),
+            OverBudget::Bytes(_) if self.is_query => (Quota::Memory, self.budget.bytes),
             OverBudget::Work(limit) => (Quota::Work, limit),
-            OverBudget::Bytes(limit) => {
+            OverBudget::Bytes(_) => {
+                let limit = self.budget.bytes;
                 return Failure::TooLarge(format!(
                     "evaluating this in one process takes more than the program's `memory` of {limit} bytes"
                 ));

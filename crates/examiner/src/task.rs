@@ -25,8 +25,8 @@ use crate::{preview::preview, show::show, why::why};
 
 /// What an examination waits for.
 pub(crate) enum Need {
-    /// These rows, at its cut.
-    Rows(Vec<(Publisher, Selection)>),
+    /// These rows, at its cut, unless they take more than so many bytes.
+    Rows(Vec<(Publisher, Selection)>, u64),
     /// The replies of the logs to these requests.
     Replies(Vec<log::Request>),
 }
@@ -35,6 +35,7 @@ pub(crate) enum Need {
 pub(crate) enum Supply {
     /// Under their selections' labels.
     Rows(Vec<(usize, Changes)>),
+    TooManyRows,
     /// In the order of the requests.
     Replies(Vec<log::Reply>),
 }
@@ -112,6 +113,15 @@ pub(crate) struct Cluster {
 impl Cluster {
     /// The rows of each, as inserts.
     pub async fn load<'t>(&self, wanted: impl IntoIterator<Item = Wanted<'t>>) -> BTreeMap<Wanted<'t>, Changes> {
+        self.load_within(wanted, u64::MAX).await.expect("there is no limit")
+    }
+
+    /// The same, or nothing once more than so many bytes of them have come.
+    pub async fn load_within<'t>(
+        &self,
+        wanted: impl IntoIterator<Item = Wanted<'t>>,
+        bytes: u64,
+    ) -> Option<BTreeMap<Wanted<'t>, Changes>> {
         let mut loaded = BTreeMap::from_iter(wanted.into_iter().map(|wanted| (wanted, Changes::default())));
         let selection = |(label, Wanted { output, having }): (usize, &Wanted)| {
             // A shard so small that it has hardly another symbol.
@@ -119,11 +129,12 @@ impl Cluster {
             (output.publisher, Selection { tenants, ..Selection::all(output.relation, label) })
         };
         if loaded.is_empty() {
-            return loaded;
+            return Some(loaded);
         }
-        let Supply::Rows(parts) = self.wait(Need::Rows(loaded.keys().enumerate().map(selection).collect())).await
-        else {
-            unreachable!("rows were asked for")
+        let parts = match self.wait(Need::Rows(loaded.keys().enumerate().map(selection).collect(), bytes)).await {
+            Supply::Rows(parts) => parts,
+            Supply::TooManyRows => return None,
+            Supply::Replies(_) => unreachable!("rows were asked for"),
         };
         let mut lists = vec![ChangesBuilder::default(); loaded.len()];
         parts.into_iter().for_each(|(label, part)| lists[label].append(&part));
@@ -135,7 +146,7 @@ impl Cluster {
                 None => list.finish(),
             };
         }
-        loaded
+        Some(loaded)
     }
 
     /// The logs' replies, none of which is `Unknown` or `Overloaded`.

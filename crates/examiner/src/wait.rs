@@ -24,7 +24,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) type CallTag = (Link, usize);
 
 pub(crate) enum Wait {
-    Rows { inlet: Box<Inlet>, deadline: Instant, stopped: Option<Fatal> },
+    Rows { inlet: Box<Inlet>, max_bytes: u64, deadline: Instant, stopped: Option<Fatal> },
     Replies(Vec<Option<log::Reply>>),
 }
 
@@ -37,12 +37,12 @@ impl Wait {
         need: Need,
     ) -> Wait {
         match need {
-            Need::Rows(wanted) => {
+            Need::Rows(wanted, max_bytes) => {
                 let mut inputs = Input::gather(layout, me, wanted);
                 // An examiner has no use for batches: it wants one cut, and soon.
                 inputs.iter_mut().for_each(|input| input.standby = false);
                 let inlet = Box::new(Inlet::resuming(inputs, Some((at.epoch, at.cut))));
-                Wait::Rows { inlet, deadline: io.now() + LOAD_TIMEOUT, stopped: None }
+                Wait::Rows { inlet, max_bytes, deadline: io.now() + LOAD_TIMEOUT, stopped: None }
             }
             Need::Replies(requests) => {
                 let replies = vec![None; requests.len()];
@@ -76,6 +76,9 @@ impl Wait {
                 unavailable("a stream was compacted while it was being read")
             }
             Wait::Rows { stopped: Some(_), .. } => unavailable("the logs were restored"),
+            Wait::Rows { inlet, max_bytes, .. } if inlet.held_bytes() as u64 > *max_bytes => {
+                Ok(Ok(Supply::TooManyRows))
+            }
             Wait::Rows { inlet, deadline, .. } => match inlet.release() {
                 Some(_)
                     if inlet.epoch() != Some(at.epoch) || inlet.lineage().conflicts_with(Some(at.cut), &at.lineage) =>

@@ -22,6 +22,8 @@ use crate::machine::Registry;
 const COMPACTED_COPIES: u64 = 2;
 /// The most that a byte of a request takes from what is available: those, and in the write-ahead log, the archive and the stream.
 const AMPLIFICATION: u64 = COMPACTED_COPIES + 3;
+/// The texts of a tenant's queries may take its quota `memory`, and at least this.
+const MIN_TEXT_BYTES: u64 = 4 << 20;
 
 /// Puts the tenant's quota into a request that is held to one. Quotas may change, and a replay must decide as the leader did.
 pub(crate) fn with_quota(request: Request, network: &Network) -> Request {
@@ -30,7 +32,13 @@ pub(crate) fn with_quota(request: Request, network: &Network) -> Request {
             Command::RegisterWithin { quota: network.quotas.of(&registration.tenant).queries, registration }
         }
         Request::Change(Command::RegisterAt { registration, version, .. }) => {
-            Command::RegisterAt { quota: network.quotas.of(&registration.tenant).queries, registration, version }
+            let quotas = network.quotas.of(&registration.tenant);
+            Command::RegisterAt {
+                registration,
+                version,
+                quota: quotas.queries,
+                memory: quotas.memory.max(MIN_TEXT_BYTES),
+            }
         }
         Request::BeginSaving { answer, size } => {
             let quota = network.quotas.of(&answer.tenant).saved_answers;

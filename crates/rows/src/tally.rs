@@ -81,6 +81,11 @@ impl Tally {
         self.index.is_empty()
     }
 
+    /// About how much memory it takes.
+    pub fn size(&self) -> usize {
+        self.bytes.len() + size_of_val(&self.slots[..]) + size_of::<u32>() * self.index.len()
+    }
+
     /// Each row with its count.
     pub fn iter(&self) -> impl Iterator<Item = (Row<'_>, i64)> {
         self.slots.iter().filter(|slot| slot.count != 0).map(|slot| (slot.row(&self.bytes), slot.count.into()))

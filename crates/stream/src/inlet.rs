@@ -213,6 +213,11 @@ impl Inlet {
         self.multiplexer.released()
     }
 
+    /// The size of the rows that have come and have not been released. Until the first release nothing else bounds that.
+    pub fn held_bytes(&self) -> usize {
+        self.multiplexer.held_bytes()
+    }
+
     /// Whether that cut is within a gap of any input. Such an input has no rows there, which says nothing about the sources.
     /// Both ends of a gap are released as cuts of their own.
     pub fn is_in_gap(&self) -> bool {

@@ -104,6 +104,13 @@ impl Multiplexer {
         self.buffers[input].upper
     }
 
+    /// The size of all the rows that have come and have not been released, when they are not compressed.
+    pub(crate) fn held_bytes(&self) -> usize {
+        let chunks = self.buffers.iter().flat_map(|buffer| buffer.chunks.iter().chain(&buffer.unfolded));
+        let folded = self.buffers.iter().flat_map(|buffer| buffer.folded.values());
+        chunks.map(|chunk| chunk.changes.size()).chain(folded.map(Tally::size)).sum()
+    }
+
     /// The last cut that has been released.
     pub(crate) fn released(&self) -> Option<Cut> {
         if let State::Flowing { upper } = self.state { Some(upper) } else { None }

@@ -15,7 +15,7 @@ pub struct Limits {
     // A gateway.
     /// Open connections, if it may open as many files. Three quarters of them may be streams.
     pub gateway_connections: usize,
-    /// A connection that has shown no good token after this long is closed.
+    /// A connection that has been without a good token for this long is closed.
     pub token_deadline: Duration,
     /// Bytes of large bodies, from their first byte until they are answered. Further ones wait in their sockets.
     pub gateway_body_bytes: usize,

@@ -226,6 +226,8 @@ impl Up {
         }
         let path = std::path::absolute(&path).context("--secret-file names no file")?;
         let accepted = self.accept_secret_file.as_deref().map_or(Ok(None), read_optional_secret)?;
-        Ok((Secrets { current: read_secret(&path)?, accepted }, path))
+        let secrets = Secrets { current: read_secret(&path)?, accepted };
+        preflight::secrets_are_long(&secrets, data)?;
+        Ok((secrets, path))
     }
 }

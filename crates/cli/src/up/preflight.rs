@@ -9,11 +9,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use cutwater_runtime::process::listening_address;
+use cutwater_runtime::{Secrets, process::listening_address};
 use cutwater_topology::{Catalog, Layout, Network, Node, NodeKind};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::data_dir::{ClusterRecord, DataDir};
+use crate::data_dir::{ClusterRecord, DataDir, MIN_SECRET_BYTES};
 
 /// How long the processes of an `up` that was just killed may take to let go of its lock and its ports.
 const PREDECESSOR_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -157,4 +157,22 @@ fn retry_briefly<T, E>(attempt: impl Fn() -> Result<T, E>) -> Result<T, E> {
             outcome => return outcome,
         }
     }
+}
+
+/// Refuses a secret that could be guessed, unless a cluster that has it already is changing it for a long one.
+pub(super) fn secrets_are_long(secrets: &Secrets, data: &DataDir) -> Result<()> {
+    let is_long = |secret: &[u8]| secret.len() >= MIN_SECRET_BYTES;
+    if secrets.all().all(is_long) {
+        return Ok(());
+    }
+    let problem = format!("a secret of fewer than {MIN_SECRET_BYTES} bytes can be guessed from any token");
+    ensure!(data.record()?.is_some(), "{problem}; make one with `openssl rand -hex 32`");
+    ensure!(
+        secrets.all().any(is_long),
+        "{problem}, so this cluster must change its own. Make one with `openssl rand -hex 32`. Then either stop all hosts \
+         and replace the file, or name the new one with --accept-secret-file and go on as in docs/operations.md, \
+         \"Change the secret\""
+    );
+    tracing::warn!("{problem}; finish changing it");
+    Ok(())
 }

@@ -150,3 +150,14 @@ fn bad_input_is_explained() {
     cluster.stop(Signal::TERM);
     refused(&mut cluster.command(&["status"]), "is the cluster up?");
 }
+
+#[test]
+fn a_watch_waits_for_its_positions_for_as_long_as_its_gateway_does() {
+    let cluster = Cluster::start();
+    let acme = cluster.client("tenant:acme", &["gateway-0"]);
+    acme.add_query("far", &rules("far")).unwrap();
+    let acme = acme.with_timeout(std::time::Duration::ZERO);
+    let never = cutwater_client::Start::Snapshot([("cloud".to_owned(), 1000)].into());
+    let error = acme.watch(&["far"], never).next_event().unwrap_err();
+    assert!(error.to_string().contains("`at_least` were not reached"), "{error}");
+}

@@ -144,6 +144,36 @@ fn a_gateway_that_has_missed_a_commit_explains_nothing_by_the_old_rules() {
 }
 
 #[test]
+fn a_gateway_that_has_missed_a_revision_does_not_call_a_request_wrong() {
+    const WAITED_FOR: [&str; 2] = ["query-operator-0", "query-operator-1"];
+    let cluster = start(&[], "");
+    let (acme, operator) = (cluster.client("tenant:acme", &GATEWAYS), cluster.client("operator", &GATEWAYS));
+    let before = write(&cluster, json!({"insert": {"edge": [["acme", 1, 2], ["acme", 2, 3], ["acme", 3, 4]]}}));
+    let first = cluster.client("tenant:acme", &GATEWAYS[..1]);
+    let mut watch = first.watch(&["hops"], Start::After(before));
+    cluster.signal(&WAITED_FOR, Signal::STOP);
+    cluster.edit("reach.dl", REACH, TWO_HOPS);
+    cluster.edit(
+        "network.toml",
+        "[sources.cloud]",
+        "[views.fresh]\nfrom = 'cloud.edge'\npublic = true\n[sources.cloud]",
+    );
+    let mut command =
+        cluster.command(&["apply", "network.toml"]).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    wait_for("the new programs", || (operator.status().unwrap()["staged"]["caught_up"] == 2).then_some(()));
+    cluster.signal_up(Signal::STOP);
+    cluster.signal(&WAITED_FOR, Signal::CONT);
+    next_diff(&mut watch);
+
+    let text = ".decl answer(a: number) .output answer answer(a) :- fresh(_, a, _).";
+    let meanwhile = cluster.client("tenant:acme", &GATEWAYS[1..]).with_timeout(Duration::ZERO).add_query("fresh", text);
+    cluster.signal_up(Signal::CONT);
+    assert!(matches!(meanwhile, Err(Error::Unavailable { .. })), "{meanwhile:?}");
+    acme.add_query("fresh", text).unwrap();
+    command.wait().unwrap();
+}
+
+#[test]
 fn a_long_derivation_is_cut_off_with_a_mark_and_goes_on_from_there() {
     const EDGES: usize = 700;
     let cluster = start(&[], "");
@@ -279,4 +309,33 @@ fn the_operator_lists_every_tenants_queries() {
     assert!(
         printed(&mut cluster.command(&["query", "list", "--all"])).contains("acme        hops  live   answer(a, b)")
     );
+}
+
+#[test]
+fn whatever_an_explanation_would_hold_is_charged_to_its_tenants_memory_first() {
+    let cluster = start(&[], "[quotas.small]\nmemory = '4MiB'");
+    let small = cluster.client("tenant:small", &GATEWAYS);
+    let edges = (0..2000).flat_map(|n| [json!(["small", 3 * n, 3 * n + 1]), json!(["small", 3 * n + 1, 3 * n + 2])]);
+    write(&cluster, json!({"insert": {"edge": edges.collect::<Value>()}}));
+    let list = |count, item: fn(usize) -> String| Vec::from_iter((0..count).map(item)).join(", ");
+    let long = format!("s0 = \"x\", {}, s = s18", list(18, |n| format!("s{} = cat(s{n}, s{n})", n + 1)));
+    let wide = format!(".decl wide({})", list(32, |n| format!("c{n}: symbol")));
+    let copy = |n| format!(".decl c{n}(a: number, b: number) c{n}(a, b) :- far(_, a, b). goal() :- c{n}(_, _). ");
+    let hungry = [
+        ("copies", String::from_iter((0..400).map(copy))),
+        ("step", format!("{wide} goal() :- {long}, !wide({}).", list(32, |_| "s".into()))),
+        (
+            "groups",
+            format!("goal() :- {long}, far(_, a, _), n = count : {{ far(_, a, b), b > strlen(s) + a }}, n + a = 5997."),
+        ),
+    ];
+    for (name, rules) in hungry {
+        small
+            .add_query(name, &format!(".decl answer(a: number) .output answer answer(1). .decl goal() {rules}"))
+            .unwrap();
+        let (status, _, detail) = refusal(small.why(name, &Why { relation: Some("goal".into()), ..row(json!([])) }));
+        assert!(status == 429 && detail.contains("`memory`"), "{name}: {detail}");
+    }
+    small.add_query("plain", &rules("far")).unwrap();
+    assert!(small.why("plain", &row(json!([0, 2]))).is_ok());
 }

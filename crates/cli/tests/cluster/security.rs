@@ -1,6 +1,6 @@
 //! Three hosts: what can be read of their traffic, and changing their secret.
 
-use std::{collections::BTreeSet, ops::Range, os::fd::OwnedFd};
+use std::{collections::BTreeSet, fs, ops::Range, os::fd::OwnedFd};
 
 use cutwater_api::ErrorCode;
 use cutwater_client::{Error, Start};
@@ -12,7 +12,7 @@ use rustix::{
 use serde_json::json;
 
 use crate::{
-    harness::{Cluster, wait_for},
+    harness::{Cluster, refused, wait_for},
     model::{Model, QUERIES, Subscriber, rules},
     three_hosts::{ADDRESSES, client, start_hosts, under_load, up},
 };
@@ -115,5 +115,23 @@ fn the_secret_is_changed_one_host_at_a_time_under_load_without_a_lost_write_or_a
     for address in ADDRESSES {
         assert_eq!(first_event(address, "old", old_cursor()).err(), Some(ErrorCode::BadToken));
         assert_eq!(first_event(address, "new", old_cursor()).err(), Some(ErrorCode::CursorGone));
+    }
+}
+
+#[test]
+fn a_short_secret_is_taken_only_from_a_cluster_that_is_changing_it() {
+    let mut cluster = Cluster::prepare();
+    fs::write(cluster.path("short"), "x".repeat(31) + "\n").unwrap();
+    fs::write(cluster.path("long"), "y".repeat(32)).unwrap();
+    let rounds = [["short", "long"], ["long", "short"]].map(|[a, b]| ["--secret-file", a, "--accept-secret-file", b]);
+    for flags in [&rounds[0][..2], &rounds[0], &rounds[1]] {
+        refused(cluster.up_command().args(flags), "fewer than 32 bytes");
+    }
+    cluster.up(&["--secret-file", "long"]);
+    assert!(cluster.stop(Signal::TERM));
+    refused(cluster.up_command().args(["--secret-file", "short"]), "Change the secret");
+    for flags in rounds {
+        cluster.up(&flags);
+        assert!(cluster.stop(Signal::TERM));
     }
 }

@@ -28,17 +28,21 @@ pub fn start_hosts_by(start: impl Fn(&mut Cluster, &str) + Sync) -> [Cluster; 3]
     thread::scope(|scope| {
         for (host, address) in hosts.iter_mut().zip(ADDRESSES) {
             host.port = port;
-            ["old", "new"].iter().for_each(|secret| fs::write(host.path(secret), secret).unwrap());
+            ["old", "new"].iter().for_each(|secret| fs::write(host.path(secret), secret_named(secret)).unwrap());
             scope.spawn(|| start(host, address));
         }
     });
     hosts
 }
 
-/// A client of these hosts' gateways, whose tokens are signed with this secret.
+fn secret_named(name: &str) -> String {
+    format!("the {name} secret, which is long enough to be one")
+}
+
+/// A client of these hosts' gateways, whose tokens are signed with the secret of this name.
 pub fn client(port: u16, addresses: &[&str], secret: &str, subject: &str) -> Client {
     let urls = addresses.iter().map(|address| format!("http://{address}:{port}").parse().unwrap()).collect();
-    let credential = Credential::Secret(secret.into(), subject.parse().unwrap());
+    let credential = Credential::Secret(secret_named(secret).into(), subject.parse().unwrap());
     Client::new(urls, credential, None).unwrap().with_timeout(TIMEOUT)
 }
 

@@ -7,10 +7,11 @@ use foldhash::fast::FixedState;
 
 use super::{
     RankedRows,
-    search::{OutOfWork, Work},
+    allowance::{Allowance, Charge, OverLimit},
+    search::BYTES_PER_WORK,
 };
 
-/// The work of entering a row in an index. It is no less than the bytes of an entry, so that work bounds memory too.
+/// The work of entering a row in an index.
 const ENTRY_WORK: usize = 8;
 /// A table of no more rows is scanned.
 const SCANNED_ROWS: usize = 4;
@@ -23,6 +24,7 @@ pub(super) struct IndexedRows<'a> {
     /// Decoded with the first search.
     rows: Option<Vec<Row<'a>>>,
     indexes: BTreeMap<Vec<usize>, Index>,
+    charges: Vec<Charge>,
     pub least_rank: u64,
 }
 
@@ -35,7 +37,7 @@ pub(super) struct Matches {
 impl<'a> IndexedRows<'a> {
     pub fn new(given: &'a RankedRows) -> Self {
         let least_rank = given.ranks.iter().copied().min().unwrap_or(0);
-        IndexedRows { given, rows: None, indexes: BTreeMap::new(), least_rank }
+        IndexedRows { given, rows: None, indexes: BTreeMap::new(), charges: Vec::new(), least_rank }
     }
 
     /// `columns` must rise, and `key` has a value for each.
@@ -43,14 +45,18 @@ impl<'a> IndexedRows<'a> {
         &mut self,
         columns: &[usize],
         key: impl Iterator<Item = Value<'v>>,
-        work: &mut Work,
-    ) -> Result<Matches, OutOfWork> {
+        allowance: &mut Allowance,
+    ) -> Result<Matches, OverLimit> {
+        if self.rows.is_none() {
+            self.charges.push(allowance.charge(size_of::<Row>() * self.given.rows.iter().count())?);
+        }
         let rows = self.rows.get_or_insert_with(|| self.given.rows.iter().map(|(_, row)| row).collect());
         if columns.is_empty() || rows.len() <= SCANNED_ROWS {
             return Ok(Matches { index: None, places: 0..rows.len() });
         }
         if !self.indexes.contains_key(columns) {
-            work.spend(ENTRY_WORK * rows.len())?;
+            allowance.spend(ENTRY_WORK * rows.len() + self.given.rows.size() / BYTES_PER_WORK)?;
+            self.charges.push(allowance.charge(size_of::<(u32, u32)>() * rows.len())?);
             let entry = |(row, number): (&Row, u32)| {
                 let values = row.values().enumerate().filter(|(column, _)| columns.contains(column));
                 (hash(values.map(|(_, value)| value)), number)
@@ -65,8 +71,8 @@ impl<'a> IndexedRows<'a> {
     }
 
     /// The number of the row that begins with these values.
-    pub fn find(&mut self, values: &[Value<'_>], work: &mut Work) -> Result<Option<usize>, OutOfWork> {
-        let mut matches = self.search(&Vec::from_iter(0..values.len()), values.iter().copied(), work)?;
+    pub fn find(&mut self, values: &[Value<'_>], allowance: &mut Allowance) -> Result<Option<usize>, OverLimit> {
+        let mut matches = self.search(&Vec::from_iter(0..values.len()), values.iter().copied(), allowance)?;
         Ok(matches.find(|&number| self.row(number).values().zip(values).all(|(a, b)| a == *b)))
     }
 

@@ -11,6 +11,7 @@
 //! A recursion may have derived a row from one that a better row then subsumed. Such a premise is used only where the
 //! ranks allow no other, and the step that explains it says so.
 
+mod allowance;
 mod index;
 mod search;
 mod slice;
@@ -18,10 +19,10 @@ mod step;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use allowance::{Allowance, OverLimit};
 use cutwater_rows::Changes;
-pub use search::OutOfWork;
 pub use slice::Restriction;
-pub use step::{Aggregation, Derivation, Pattern, Premise, Prover, Step};
+pub use step::{Aggregation, Derivation, Pattern, Premise, Prover, Step, escaped_bytes};
 
 use crate::{
     Diagnostics, File, Plan,

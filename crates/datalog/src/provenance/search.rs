@@ -7,7 +7,10 @@ use std::{collections::BTreeMap, ops::ControlFlow, rc::Rc};
 
 use cutwater_rows::{Row, Value};
 
-use super::index::{IndexedRows, Matches};
+use super::{
+    allowance::{Allowance, Charge, OverLimit},
+    index::{IndexedRows, Matches},
+};
 use crate::{
     check::{Aggregate, Atom, Expression, Form, Literal, Program},
     plan::{RelationId, Test, Variable},
@@ -16,41 +19,34 @@ use crate::{
 };
 
 /// How many bytes of text are handled for a unit of work, and what it takes to compile a pattern.
-const BYTES_PER_WORK: usize = 16;
+pub(super) const BYTES_PER_WORK: usize = 16;
 const PATTERN_WORK: usize = 20_000;
-/// The work of remembering a value. It is no less than its bytes, so that work bounds memory too.
+/// The work of remembering a value, and the memory beyond its text.
 const MEMO_WORK: usize = 64;
+const MEMO_BYTES: usize = 128;
 /// An aggregate waits for the conditions that leave fewer choices than this.
 const AGGREGATE_CHOICES: usize = 2;
 /// What a subsumed row adds to the height of an instance: more than any other can have.
 const SUBSUMED_HEIGHT: u64 = 1 << 48;
 
-/// The search has taken all the work that it was allowed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct OutOfWork;
-
-/// How much work is left. A unit is about one row visited.
-pub(super) struct Work(pub u64);
-
-impl Work {
-    pub fn spend(&mut self, work: usize) -> Result<(), OutOfWork> {
-        self.0 = self.0.saturating_sub(work as u64);
-        if self.0 == 0 { Err(OutOfWork) } else { Ok(()) }
-    }
-}
-
 /// A value that is borrowed from a row or a rule, or was computed.
 #[derive(Clone, Debug)]
 pub(super) enum Datum<'a> {
     Borrowed(Value<'a>),
-    Computed(Rc<[u8]>),
+    Computed(Rc<Text>),
+}
+
+#[derive(Debug)]
+pub(super) struct Text {
+    bytes: Box<[u8]>,
+    _charge: Charge,
 }
 
 impl Datum<'_> {
     pub fn value(&self) -> Value<'_> {
         match self {
             Datum::Borrowed(value) => *value,
-            Datum::Computed(text) => Value::Symbol(text),
+            Datum::Computed(text) => Value::Symbol(&text.bytes),
         }
     }
 }
@@ -121,25 +117,28 @@ pub(super) struct Recursion {
 pub(super) struct Outcome<'a> {
     pub result: Datum<'a>,
     /// The values of its witnesses, for each tie. Without witnesses there is one, which is empty.
-    witnesses: Vec<Vec<Datum<'a>>>,
+    witnesses: Vec<(Vec<Datum<'a>>, Option<Charge>)>,
 }
+
+/// An aggregate's outcome if it has one, and the memory of remembering it.
+type Memo<'a> = (Option<Rc<Outcome<'a>>>, Charge);
 
 /// Is shown each instance, and says whether to go on.
 pub(super) type Visitor<'v, 'a> = dyn FnMut(&mut Search<'a>, Instance<'a>) -> Searched + 'v;
-pub(super) type Searched = Result<ControlFlow<()>, OutOfWork>;
+pub(super) type Searched = Result<ControlFlow<()>, OverLimit>;
 const GO_ON: Searched = Ok(ControlFlow::Continue(()));
 
 pub(super) struct Search<'a> {
     pub program: &'a Program,
     /// By relation.
     pub extensions: Vec<Extension<'a>>,
-    pub work: Work,
+    pub allowance: Allowance,
     /// The search stops once it has tried so many more choices. Those within aggregates do not count.
     pub choices: usize,
     /// An instance of this height or more is of no use.
     pub ceiling: u64,
     /// By an aggregate's result variable, and its group as a row. It is for one clause.
-    pub outcomes: BTreeMap<(Variable, Vec<u8>), Option<Rc<Outcome<'a>>>>,
+    pub outcomes: BTreeMap<(Variable, Vec<u8>), Memo<'a>>,
     pub patterns: Patterns,
 }
 
@@ -170,13 +169,13 @@ impl<'a> Search<'a> {
             }
         };
         let mut attempt = |search: &mut Self, extend: &mut dyn FnMut(&mut Self, &mut Instance<'a>) -> _| {
-            search.work.spend(1 + (instance.bindings.len() + instance.open.len()) / 4)?;
+            search.allowance.spend(1 + (instance.bindings.len() + instance.open.len()) / 4)?;
             if recursion.is_some() {
                 let Some(left) = search.choices.checked_sub(1) else { return Ok(ControlFlow::Break(())) };
                 search.choices = left;
             }
             let mut extended = instance.clone();
-            let fits: Result<bool, OutOfWork> = extend(search, &mut extended);
+            let fits: Result<bool, OverLimit> = extend(search, &mut extended);
             let is_of_use = fits? && (recursion.is_none() || extended.height < search.ceiling);
             if is_of_use { search.solve(extended, recursion, visit) } else { GO_ON }
         };
@@ -190,7 +189,7 @@ impl<'a> Search<'a> {
             }),
             Choices::Ties(aggregate) => {
                 let Some(outcome) = self.aggregate(aggregate, &instance.bindings)? else { return GO_ON };
-                each(outcome.witnesses.iter(), |tie| {
+                each(outcome.witnesses.iter(), |(tie, _)| {
                     attempt(self, &mut |_, it| {
                         let mut witnesses = aggregate.witnesses.iter().zip(tie);
                         Ok(it.bind(aggregate.result, outcome.result.clone())
@@ -206,8 +205,8 @@ impl<'a> Search<'a> {
         &mut self,
         instance: &Instance<'a>,
         recursion: Option<Recursion>,
-    ) -> Result<Option<(usize, Choices<'a>)>, OutOfWork> {
-        self.work.spend(1 + instance.open.len())?;
+    ) -> Result<Option<(usize, Choices<'a>)>, OverLimit> {
+        self.allowance.spend(1 + instance.open.len())?;
         if let Some(at) = instance.open.iter().position(|condition| is_check(condition, instance)) {
             return Ok(Some((at, Choices::Check)));
         }
@@ -245,7 +244,7 @@ impl<'a> Search<'a> {
         Ok(best.map(|(_, at, choices)| (at, choices)))
     }
 
-    fn check(&mut self, condition: Condition<'a>, instance: &mut Instance<'a>) -> Result<bool, OutOfWork> {
+    fn check(&mut self, condition: Condition<'a>, instance: &mut Instance<'a>) -> Result<bool, OverLimit> {
         let bindings = &instance.bindings;
         Ok(match condition {
             Condition::Equals(expression, wanted) => {
@@ -268,22 +267,22 @@ impl<'a> Search<'a> {
         })
     }
 
-    fn holds(&mut self, test: Test, a: Value<'_>, b: Value<'_>) -> Result<bool, OutOfWork> {
+    fn holds(&mut self, test: Test, a: Value<'_>, b: Value<'_>) -> Result<bool, OverLimit> {
         let compiled = self.patterns.compiled();
         let states = match (test, a) {
             (Test::Matches | Test::NotMatches, Value::Symbol(pattern)) => self.patterns.states(pattern),
             _ => 1,
         };
         let compiling = PATTERN_WORK * (self.patterns.compiled() - compiled);
-        self.work.spend(compiling + (length(a) + states * (1 + length(b))) / BYTES_PER_WORK)?;
+        self.allowance.spend(compiling + (length(a) + states * (1 + length(b))) / BYTES_PER_WORK)?;
         Ok(test.holds(a, b, &mut self.patterns) == Some(true))
     }
 
-    fn is_absent(&mut self, atom: &'a Atom, bindings: &Bindings<'a>) -> Result<bool, OutOfWork> {
+    fn is_absent(&mut self, atom: &'a Atom, bindings: &Bindings<'a>) -> Result<bool, OverLimit> {
         let Some(key) = self.evaluate_all(atom.arguments.iter().flatten(), bindings)? else { return Ok(false) };
         let columns = Vec::from_iter((0..atom.arguments.len()).filter(|&column| atom.arguments[column].is_some()));
         let rows = &mut self.extensions[atom.relation.0].rows;
-        let mut matches = rows.search(&columns, key.iter().map(Datum::value), &mut self.work)?;
+        let mut matches = rows.search(&columns, key.iter().map(Datum::value), &mut self.allowance)?;
         let named = |number| rows.row(number).values().zip(&atom.arguments).filter(|(_, it)| it.is_some());
         Ok(!matches.any(|number| named(number).map(|(value, _)| value).eq(key.iter().map(Datum::value))))
     }
@@ -294,14 +293,14 @@ impl<'a> Search<'a> {
         atom: &'a Atom,
         instance: &Instance<'a>,
         recursion: Option<Recursion>,
-    ) -> Result<Matches, OutOfWork> {
+    ) -> Result<Matches, OverLimit> {
         let known = atom.arguments.iter().flatten().enumerate().filter(|(_, argument)| instance.knows(argument));
         let (columns, arguments): (Vec<_>, Vec<_>) = known.unzip();
         let Some(key) = self.evaluate_all(arguments, &instance.bindings)? else { return Ok(Matches::none()) };
         let is_recursive = self.rank_limit(atom, recursion).is_some();
         let Extension { rows, candidates, .. } = &mut self.extensions[atom.relation.0];
         let rows = candidates.as_mut().filter(|_| is_recursive).unwrap_or(rows);
-        rows.search(&columns, key.iter().map(Datum::value), &mut self.work)
+        rows.search(&columns, key.iter().map(Datum::value), &mut self.allowance)
     }
 
     /// Extends an instance with one of an atom's matches, if that fits and is of a low enough rank.
@@ -311,13 +310,13 @@ impl<'a> Search<'a> {
         number: usize,
         recursion: Option<Recursion>,
         instance: &mut Instance<'a>,
-    ) -> Result<bool, OutOfWork> {
+    ) -> Result<bool, OverLimit> {
         let limit = self.rank_limit(atom, recursion);
         let Extension { rows, candidates, depth } = &mut self.extensions[atom.relation.0];
         let candidates = candidates.as_ref().filter(|_| limit.is_some());
         let table = candidates.unwrap_or(rows);
         let (row, rank, least_rank) = (table.row(number), table.rank(number), table.least_rank);
-        self.work.spend(row.as_bytes().len() / BYTES_PER_WORK)?;
+        self.allowance.spend(row.as_bytes().len() / BYTES_PER_WORK)?;
         let mut columns = atom.arguments.iter().flatten().zip(row.values());
         if limit.is_some_and(|limit| rank >= limit)
             || !columns.all(|(it, value)| instance.equate(it, Datum::Borrowed(value)))
@@ -325,7 +324,7 @@ impl<'a> Search<'a> {
             return Ok(false);
         }
         let values = || Vec::from_iter(row.values().take(atom.arguments.len()));
-        let is_subsumed = candidates.is_some() && rows.find(&values(), &mut self.work)?.is_none();
+        let is_subsumed = candidates.is_some() && rows.find(&values(), &mut self.allowance)?.is_none();
         let height = 1 + *depth + (rank - least_rank) + if is_subsumed { SUBSUMED_HEIGHT } else { 0 };
         instance.height = instance.height.max(height);
         Ok(true)
@@ -341,10 +340,11 @@ impl<'a> Search<'a> {
         &mut self,
         aggregate: &'a Aggregate,
         bindings: &Bindings<'a>,
-    ) -> Result<Option<Rc<Outcome<'a>>>, OutOfWork> {
+    ) -> Result<Option<Rc<Outcome<'a>>>, OverLimit> {
         let group = aggregate.group.iter().flat_map(|variable| &bindings[variable.0]).map(Datum::value);
-        let key = (aggregate.result, Row::encode(group));
-        if let Some(known) = self.outcomes.get(&key) {
+        let (group, charge) = self.encode(group)?;
+        let key = (aggregate.result, group);
+        if let Some((known, _)) = self.outcomes.get(&key) {
             return Ok(known.clone());
         }
         let (mut sum, mut best, mut ties) = (0i128, None::<Datum>, BTreeMap::new());
@@ -359,19 +359,29 @@ impl<'a> Search<'a> {
             }
             if best.as_ref().is_some_and(|best| best.value() == target.value()) {
                 let tie = Vec::from_iter(aggregate.witnesses.iter().flat_map(|(own, _)| way[own.0].clone()));
-                let encoded = Row::encode(tie.iter().map(Datum::value));
-                search.work.spend(MEMO_WORK * tie.len() + encoded.len())?;
-                ties.insert(encoded, tie);
+                let (encoded, charge) = search.encode(tie.iter().map(Datum::value))?;
+                search.allowance.spend(MEMO_WORK * tie.len())?;
+                ties.insert(encoded, (tie, Some(charge)));
             }
             GO_ON
         })?;
         let outcome = match aggregate.summary.selects() {
             true => best.map(|result| Outcome { result, witnesses: ties.into_values().collect() }),
-            false => (i64::try_from(sum).ok())
-                .map(|sum| Outcome { result: Datum::Borrowed(Value::Number(sum)), witnesses: vec![Vec::new()] }),
+            false => (i64::try_from(sum).ok()).map(|sum| Outcome {
+                result: Datum::Borrowed(Value::Number(sum)),
+                witnesses: vec![(Vec::new(), None)],
+            }),
         };
-        self.work.spend(2 * MEMO_WORK + key.1.len())?;
-        Ok(self.outcomes.entry(key).or_insert(outcome.map(Rc::new)).clone())
+        self.allowance.spend(2 * MEMO_WORK)?;
+        Ok(self.outcomes.entry(key).or_insert((outcome.map(Rc::new), charge)).0.clone())
+    }
+
+    /// Some values as the key under which something is remembered, and the memory of both.
+    fn encode<'v>(&mut self, values: impl Iterator<Item = Value<'v>> + Clone) -> Result<(Vec<u8>, Charge), OverLimit> {
+        let bytes = values.clone().map(length).sum::<usize>();
+        self.allowance.spend(bytes / BYTES_PER_WORK)?;
+        let charge = self.allowance.charge(bytes + MEMO_BYTES * (2 + values.clone().count()))?;
+        Ok((Row::encode(values), charge))
     }
 
     /// Visits each way to satisfy an aggregate's body in which its target has a value.
@@ -387,7 +397,7 @@ impl<'a> Search<'a> {
         })
     }
 
-    fn steps(&mut self, bounds: &'a [Expression], bindings: &Bindings<'a>) -> Result<Option<Steps>, OutOfWork> {
+    fn steps(&mut self, bounds: &'a [Expression], bindings: &Bindings<'a>) -> Result<Option<Steps>, OverLimit> {
         let bounds = self.evaluate_all(bounds, bindings)?;
         Ok(bounds.map(|bounds| Steps::new(number(&bounds[0]), number(&bounds[1]), bounds.get(2).map(number))))
     }
@@ -397,26 +407,35 @@ impl<'a> Search<'a> {
         &mut self,
         expression: &'a Expression,
         bindings: &Bindings<'a>,
-    ) -> Result<Option<Datum<'a>>, OutOfWork> {
+    ) -> Result<Option<Datum<'a>>, OverLimit> {
         let (functor, arguments) = match &expression.form {
-            Form::Variable(variable) => return Ok(bindings[variable.0].clone()),
-            Form::Constant(constant) => return Ok(Some(Datum::Borrowed(constant.value()))),
+            Form::Variable(variable) => return bindings[variable.0].clone().map(|it| self.read(it)).transpose(),
+            Form::Constant(constant) => return self.read(Datum::Borrowed(constant.value())).map(Some),
             Form::Apply(functor, arguments) => (functor, arguments),
         };
         let Some(arguments) = self.evaluate_all(arguments, bindings)? else { return Ok(None) };
         let (values, mut scratch) = (Vec::from_iter(arguments.iter().map(Datum::value)), Vec::new());
-        self.work.spend(1 + values.iter().copied().map(length).sum::<usize>() / BYTES_PER_WORK)?;
-        Ok(functor.apply(&values, &mut scratch).map(|value| match value {
-            Value::Number(number) => Datum::Borrowed(Value::Number(number)),
-            Value::Symbol(text) => Datum::Computed(text.into()),
-        }))
+        self.allowance.spend(1)?;
+        let datum = match functor.apply(&values, &mut scratch) {
+            None => return Ok(None),
+            Some(Value::Number(number)) => Datum::Borrowed(Value::Number(number)),
+            Some(Value::Symbol(text)) => {
+                Datum::Computed(Rc::new(Text { _charge: self.allowance.charge(text.len())?, bytes: text.into() }))
+            }
+        };
+        Ok(Some(datum))
+    }
+
+    /// Pays for copying, comparing or hashing a value.
+    fn read(&mut self, datum: Datum<'a>) -> Result<Datum<'a>, OverLimit> {
+        self.allowance.spend(length(datum.value()) / BYTES_PER_WORK).map(|()| datum)
     }
 
     fn evaluate_all(
         &mut self,
         expressions: impl IntoIterator<Item = &'a Expression>,
         bindings: &Bindings<'a>,
-    ) -> Result<Option<Vec<Datum<'a>>>, OutOfWork> {
+    ) -> Result<Option<Vec<Datum<'a>>>, OverLimit> {
         expressions.into_iter().map(|expression| self.evaluate(expression, bindings)).collect()
     }
 }

@@ -21,6 +21,8 @@ use crate::{
 
 /// How many of the goals' values are tried. Each takes a few passes over the clauses.
 const TRIED_VALUES: usize = 16;
+/// A value is given up after so many passes, as a long chain of rules can take one for each.
+const PASSES: usize = 64;
 
 type Columns = BTreeSet<(RelationId, usize)>;
 
@@ -50,9 +52,13 @@ impl Rules {
             for (relation, row) in &goals {
                 (0..row.len()).filter(|&at| row[at] != *value).for_each(|at| _ = carried.remove(&(*relation, at)));
             }
-            let mut before = usize::MAX;
-            while std::mem::replace(&mut before, carried.len()) > carried.len() {
+            let is_settled = (0..PASSES).any(|_| {
+                let before = carried.len();
                 clauses.iter().for_each(|clause| drop_violations(clause, &mut carried));
+                carried.len() == before
+            });
+            if !is_settled {
+                continue;
             }
             let inputs = carried.into_iter().map(|(id, at)| (&program.relations[id.0], at)).filter(|it| it.0.input);
             restrictions.extend(inputs.map(|(input, column)| Restriction { input: &input.name, column, value }));

@@ -8,9 +8,10 @@ use std::{collections::BTreeMap, ops::ControlFlow, sync::LazyLock};
 use cutwater_rows::{Row, Value};
 
 use super::{
-    OutOfWork, RankedRows, Rules, Tables,
+    RankedRows, Rules, Tables,
+    allowance::{Allowance, Charge, OverLimit},
     index::IndexedRows,
-    search::{Bindings, Datum, Extension, Instance, Recursion, Search, Work},
+    search::{Bindings, Datum, Extension, Instance, Recursion, Search},
 };
 use crate::{
     Plan,
@@ -26,6 +27,9 @@ const FIRST_CHOICES: usize = 1 << 10;
 const CHOICES_GROWTH: usize = 8;
 /// How many of the rows that a `count` or a `sum` is over are listed.
 const LISTED_ROWS: usize = 20;
+/// How many copies of a step's symbols its caller may hold, and what a byte may become in one, as an escape of JSON.
+const COPIES: usize = 4;
+const ESCAPE_BYTES: usize = 6;
 
 static NO_ROWS: LazyLock<RankedRows> = LazyLock::new(RankedRows::default);
 
@@ -90,11 +94,13 @@ pub struct Prover<'a> {
     clauses: Vec<Vec<&'a Clause>>,
     given: Vec<IndexedRows<'a>>,
     lines: BTreeMap<Span, usize>,
+    /// For the symbols of the latest step.
+    charges: Vec<Charge>,
 }
 
 impl<'a> Prover<'a> {
-    /// `plan` is one of [`Rules::plan`], and `tables` its rows. All steps together may take so much `work`.
-    pub fn new(rules: &'a Rules, plan: &Plan, tables: &'a Tables, work: u64) -> Self {
+    /// `plan` is one of [`Rules::plan`], and `tables` its rows.
+    pub fn new(rules: &'a Rules, plan: &Plan, tables: &'a Tables, allowance: Allowance) -> Self {
         let program = &rules.program;
         let ids = |wanted: fn(&Relation) -> bool| {
             let numbered = plan.relations.iter().zip((0..).map(RelationId));
@@ -112,28 +118,30 @@ impl<'a> Prover<'a> {
         let search = Search {
             program,
             extensions: program.relations.iter().zip(depths(rules, &clauses)).map(extension).collect(),
-            work: Work(work),
+            allowance,
             choices: 0,
             ceiling: 0,
             outcomes: BTreeMap::new(),
             patterns: Default::default(),
         };
         let given = program.relations.iter().map(|relation| rows(inputs.get(&relation.name))).collect();
-        Prover { rules, search, clauses, given, lines: BTreeMap::new() }
+        Prover { rules, search, clauses, given, lines: BTreeMap::new(), charges: Vec::new() }
     }
 
     /// The last step by which a row is derived, if it is. The row must fit the relation's columns.
-    pub fn step(&mut self, relation: &str, row: &[Constant]) -> Result<Option<Step<'a>>, OutOfWork> {
+    pub fn step(&mut self, relation: &str, row: &[Constant]) -> Result<Option<Step<'a>>, OverLimit> {
         let Some(head) = self.rules.find(relation) else { return Ok(None) };
+        self.charges.clear();
+        self.search.outcomes.clear();
         let values = Vec::from_iter(row.iter().map(Constant::value));
-        let Search { extensions, work, .. } = &mut self.search;
+        let Search { extensions, allowance, .. } = &mut self.search;
         let Extension { rows, candidates, .. } = &mut extensions[head.0];
-        let is_subsumed = candidates.is_some() && rows.find(&values, work)?.is_none();
+        let is_subsumed = candidates.is_some() && rows.find(&values, allowance)?.is_none();
         let ranked = candidates.as_mut().unwrap_or(rows);
-        let Some(number) = ranked.find(&values, work)? else { return Ok(None) };
+        let Some(number) = ranked.find(&values, allowance)? else { return Ok(None) };
         let recursion = Recursion { head, rank: ranked.rank(number) };
         let row = ranked.row(number);
-        if self.given[head.0].find(&values, work)?.is_some() {
+        if self.given[head.0].find(&values, allowance)?.is_some() {
             return Ok(Some(Step::Given));
         }
         let (clause, bindings) = self.lowest_instance(row, recursion)?;
@@ -145,14 +153,14 @@ impl<'a> Prover<'a> {
         Ok(Some(Step::Derived(Derivation { file: &file.name, line, text, premises, is_subsumed })))
     }
 
-    fn lowest_instance(&mut self, row: Row<'a>, recursion: Recursion) -> Result<(&'a Clause, Bindings<'a>), OutOfWork> {
+    fn lowest_instance(&mut self, row: Row<'a>, recursion: Recursion) -> Result<(&'a Clause, Bindings<'a>), OverLimit> {
         let (mut open, mut choices) = (self.clauses[recursion.head.0].clone(), FIRST_CHOICES);
         self.search.ceiling = u64::MAX;
         loop {
             assert!(!open.is_empty(), "a row that the evaluator has derived has a derivation of lower ranks");
             let (mut lowest, mut unfinished) = (None, Vec::new());
             for clause in open {
-                self.search.work.spend(1 + clause.variables.len() + clause.body.len())?;
+                self.search.allowance.spend(1 + clause.variables.len() + clause.body.len())?;
                 let mut instance = Instance::new(&clause.body, vec![None; clause.variables.len()]);
                 let mut columns = clause.head.arguments.iter().flatten().zip(row.values());
                 if !columns.all(|(argument, value)| instance.equate(argument, Datum::Borrowed(value))) {
@@ -177,7 +185,7 @@ impl<'a> Prover<'a> {
     }
 
     /// The premises of a body that holds with these bindings.
-    fn premises(&mut self, body: &'a [Literal], bindings: &Bindings<'a>) -> Result<Vec<Premise<'a>>, OutOfWork> {
+    fn premises(&mut self, body: &'a [Literal], bindings: &Bindings<'a>) -> Result<Vec<Premise<'a>>, OverLimit> {
         let mut premises = Vec::new();
         for literal in body {
             premises.push(match literal {
@@ -196,7 +204,7 @@ impl<'a> Prover<'a> {
         Ok(premises.into_iter().map(|(_, premise)| premise).collect())
     }
 
-    fn sum_up(&mut self, aggregate: &'a Aggregate, bindings: &Bindings<'a>) -> Result<Aggregation<'a>, OutOfWork> {
+    fn sum_up(&mut self, aggregate: &'a Aggregate, bindings: &Bindings<'a>) -> Result<Aggregation<'a>, OverLimit> {
         let value = |variable: Variable| bindings[variable.0].as_ref().map(Datum::value);
         let (result, selects) = (value(aggregate.result).expect("a bound result"), aggregate.summary.selects());
         let mut ways = Vec::new();
@@ -221,26 +229,36 @@ impl<'a> Prover<'a> {
             }
         }
         let over = first.map(|atom| self.pattern(atom, bindings)).transpose()?;
-        Ok(Aggregation { text: self.text(aggregate.span), over, value: constant(result), premises, rows })
+        Ok(Aggregation { text: self.text(aggregate.span), over, value: self.copy(result)?, premises, rows })
     }
 
     /// An atom with the values that its arguments have.
-    fn pattern(&mut self, atom: &'a Atom, bindings: &Bindings<'a>) -> Result<Pattern<'a>, OutOfWork> {
+    fn pattern(&mut self, atom: &'a Atom, bindings: &Bindings<'a>) -> Result<Pattern<'a>, OverLimit> {
         let mut row = Vec::with_capacity(atom.arguments.len());
         for argument in &atom.arguments {
             let datum = argument.as_ref().map(|it| self.search.evaluate(it, bindings)).transpose()?.flatten();
-            // A copy is work, so that work bounds memory too.
-            if let Some(Value::Symbol(text)) = datum.as_ref().map(Datum::value) {
-                self.search.work.spend(text.len())?;
-            }
-            row.push(datum.map(|datum| constant(datum.value())));
+            row.push(datum.map(|datum| self.copy(datum.value())).transpose()?);
         }
         Ok((&self.rules.program.relations[atom.relation.0].name, row))
+    }
+
+    /// A value for the step.
+    fn copy(&mut self, value: Value<'_>) -> Result<Constant, OverLimit> {
+        if let Value::Symbol(text) = value {
+            self.charges.push(self.search.allowance.charge(COPIES * escaped_bytes(text))?);
+        }
+        Ok(constant(value))
     }
 
     fn text(&self, span: Span) -> &'a str {
         &self.rules.files[span.file as usize].text[span.bytes()]
     }
+}
+
+/// The most that a symbol takes as JSON.
+pub fn escaped_bytes(text: &[u8]) -> usize {
+    let is_plain = |byte: u8| byte >= b' ' && byte != b'"' && byte != b'\\';
+    text.iter().map(|&byte| if is_plain(byte) { 1 } else { ESCAPE_BYTES }).sum()
 }
 
 /// For each relation, the least number of steps that lie below any row of its stratum.

@@ -12,7 +12,7 @@ use cutwater_rows::{Changes, ChangesBuilder};
 
 use crate::{
     Budget, OverBudget, Parallelism, Patience, WorkLimit,
-    budget::{Meter, Metered, Size, Watchdog},
+    budget::{BYTES_PER_WORK, Meter, Metered, Size, Watchdog},
     eval::{
         Run,
         code::Maintenance,
@@ -20,14 +20,19 @@ use crate::{
         join::{Context, Scratch},
         store::Uncounted,
     },
-    planner::{self, Inputs, rewrite::rewrite},
+    planner::{self, Inputs, rewrite::rewrite_within},
     table::{NEW, codec},
 };
 
+/// How much of an input goes into a table before its growth is charged.
+const LOADED_BYTES: usize = 64 << 10;
+/// About what a value takes in an encoded row, beyond its text.
+const VALUE_BYTES: usize = 9;
+
 /// The rows of a plan's outputs and pruned relations, given those of its inputs. It keeps to the calling thread.
 ///
-/// The inputs count against neither the rows nor the bytes of the budget, as a tenant's views do not. Once the
-/// patience has ended, it is as if the work were spent.
+/// The tables of the inputs count against its bytes, but not its rows, and only further copies of an input are work.
+/// Once the patience has ended, it is as if the work were spent.
 pub fn evaluate_ranked(
     plan: &Plan,
     inputs: &[(RelationId, Changes)],
@@ -44,19 +49,34 @@ pub fn evaluate_ranked(
 fn evaluate(plan: &Plan, inputs: &[(RelationId, Changes)], meter: &mut Meter) -> Metered<Tables> {
     let mut context = Context { parallelism: Parallelism::default().with_at_most(1), ..Context::default() };
     let mut loaders = Vec::new();
-    let mut derived =
-        planner::compile(&rewrite(plan, None), Inputs::Program(&mut loaders), &mut context.symbols, meter)?;
+    let mut derived = planner::compile(
+        &rewrite_within(plan, None, meter)?,
+        Inputs::Program(&mut loaders),
+        &mut context.symbols,
+        meter,
+    )?;
     // Every row is to be kept in its table.
     for stratum in derived.code.strata.iter_mut().filter(|stratum| stratum.maintenance == Maintenance::Stateless) {
         stratum.maintenance = Maintenance::Counting;
     }
     let mut scratch = Scratch::default();
     scratch.pending.resize(derived.store.tables.len(), Vec::new());
-    for loader in &mut loaders {
-        let lists = Vec::from_iter(inputs.iter().filter(|(input, _)| *input == loader.input).map(|it| it.1.clone()));
-        loader.count(&lists, &mut derived.store, &mut scratch.pending, &mut context);
+    for (input, rows) in inputs {
+        for (copy, loader) in loaders.iter_mut().filter(|loader| loader.input == *input).enumerate() {
+            let (mut rest, table) = (rows.clone(), loader.table as usize);
+            while !rest.is_empty() {
+                let piece = rest.split_front(LOADED_BYTES);
+                meter.spend(if copy == 0 { 0 } else { piece.size() / BYTES_PER_WORK })?;
+                let before = derived.store.tables[table].bytes() + context.symbols.bytes();
+                loader.count(&[piece], &mut derived.store, &mut scratch.pending, &mut context);
+                let after = derived.store.tables[table].bytes() + context.symbols.bytes();
+                meter.grow(Size::of_bytes(after.saturating_sub(before)))?;
+            }
+            let before = derived.store.tables[table].bytes();
+            loader.finish(&mut derived.store);
+            meter.grow(Size::of_bytes(derived.store.tables[table].bytes().saturating_sub(before)))?;
+        }
     }
-    loaders.iter_mut().for_each(|loader| loader.finish(&mut derived.store));
     derived
         .run(Uncounted::All, Run { context: &mut context, scratch: &mut scratch, meter, reader: None, shared: None })?;
 
@@ -66,10 +86,12 @@ fn evaluate(plan: &Plan, inputs: &[(RelationId, Changes)], meter: &mut Meter) ->
         for &relation in stratum.relations.iter().filter(is_wanted) {
             let table = &derived.store.tables[relation.0];
             let (mut rows, mut ranks) = (ChangesBuilder::default(), Vec::new());
+            let symbol_offsets = table.symbol_offsets();
             for id in table.ids().filter(|&id| table.flags(id) & NEW != 0) {
-                let before = rows.size();
-                codec::encode(&mut rows, 1, table.kinds(), table.words(id), &context.symbols);
-                meter.grow(Size::of_bytes(rows.size() - before))?;
+                let words = table.words(id);
+                let texts = symbol_offsets.iter().map(|&at| context.symbols.text(words[at as usize]).len());
+                meter.grow(Size::of_bytes(texts.sum::<usize>() + VALUE_BYTES * (1 + table.kinds().len())))?;
+                codec::encode(&mut rows, 1, table.kinds(), words, &context.symbols);
                 ranks.extend(stratum.recursive.then(|| dred::rank(table, id) as u64));
             }
             tables.insert(relation, RankedRows { rows: rows.finish(), ranks });

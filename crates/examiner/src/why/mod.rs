@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cutwater_api::Explanation;
 use cutwater_datalog::{
     plan::Constant,
-    provenance::{OutOfWork, Prover, Step},
+    provenance::{Allowance, OverLimit, Prover, Step},
 };
 use cutwater_engine::OverBudget;
 use cutwater_protocol::{
@@ -37,6 +37,7 @@ pub(crate) async fn why(cluster: &Cluster, question: Why, is_operator: bool) -> 
     let (place, scope, sources) = match &program {
         None => {
             let scope = Scope::of_query(network, &tenant, &text)?;
+            let scope = if is_operator { scope.with_unlimited_inputs() } else { scope };
             let views = scope.rules.relations().iter().filter(|relation| relation.input);
             let views = views.filter_map(|view| network.readable_view(&view.name, true));
             let sources = BTreeSet::from_iter(views.flat_map(|view| network.views[&view].sources.clone()));
@@ -59,7 +60,8 @@ pub(crate) async fn why(cluster: &Cluster, question: Why, is_operator: bool) -> 
     };
     check_row(root, &row)?;
 
-    let mut explainer = Explainer { cluster, tree: Tree::new(network, limit), is_operator };
+    let memory = if is_operator { u64::MAX } else { scope.memory() };
+    let mut explainer = Explainer { cluster, tree: Tree::new(network, limit, memory), is_operator };
     explainer.tree.want(place, &root.name, row);
     explainer.explain(place, &scope).await?;
     // Only a continuation may begin with a row that the relation no longer has.
@@ -126,8 +128,9 @@ impl Explainer<'_> {
         scope: &Scope,
         evaluated: &Evaluated,
     ) -> Result<BTreeMap<String, Vec<Goal>>, Failure> {
-        let work = scope.search_work;
-        let mut prover = Prover::new(&scope.rules, &evaluated.plan, &evaluated.tables, work);
+        let (work, patience) = (scope.search_work, self.cluster.patience.clone());
+        let allowance = Allowance::new(work, evaluated.room, move || patience.times() > 0);
+        let mut prover = Prover::new(&scope.rules, &evaluated.plan, &evaluated.tables, allowance);
         let mut given = BTreeMap::<_, Vec<_>>::new();
         while let Some(goal) = self.tree.next_goal(place) {
             match prover.step(&goal.relation, &goal.row) {
@@ -135,8 +138,9 @@ impl Explainer<'_> {
                 Ok(Some(Step::Given)) => given.entry(goal.relation.clone()).or_default().push(goal),
                 Ok(None) if goal.is_root() => return Err(not_there(self.cluster, &goal.relation)),
                 Ok(None) => panic!("a premise, or a row of a program's stream, does not follow from the rules"),
-                Err(OutOfWork) if goal.is_root() => return Err(scope.failure(OverBudget::Work(work))),
-                Err(OutOfWork) => {}
+                Err(_) if !goal.is_root() => {}
+                Err(OverLimit::Work) => return Err(scope.failure(OverBudget::Work(work))),
+                Err(OverLimit::Memory) => return Err(scope.failure(OverBudget::Bytes(evaluated.room))),
             }
         }
         Ok(given)

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use cutwater_api::{Step, StepKind};
 use cutwater_datalog::{
     plan::Constant,
-    provenance::{Aggregation, Derivation, Premise},
+    provenance::{Aggregation, Derivation, Premise, escaped_bytes},
 };
 use cutwater_rows::Row;
 use cutwater_topology::{Network, ProgramId, SourceId};
@@ -16,10 +16,12 @@ use cutwater_topology::{Network, ProgramId, SourceId};
 use super::writers::{Fact, Positions};
 use crate::scope::to_json;
 
-/// No further row is explained once the nodes have about this many bytes.
-const MAX_BYTES: usize = 16 << 20;
-/// What a value counts for beyond its text.
+/// No further row is explained once the nodes have about this many bytes as JSON, or this share of the asker's memory.
+const MAX_BYTES: u64 = 16 << 20;
+const SHARE_OF_MEMORY: u64 = 4;
+/// What a value, and a node, count for beyond their texts.
 const VALUE_BYTES: usize = 16;
+const NODE_BYTES: usize = 48;
 
 /// Whose relation a row is in. Each reads only those before it: programs are numbered after those that they read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,12 +54,14 @@ pub(super) struct Tree<'n> {
     facts: BTreeMap<usize, Fact>,
     limit: usize,
     bytes: usize,
+    max_bytes: usize,
 }
 
 impl<'n> Tree<'n> {
-    pub fn new(network: &'n Network, limit: usize) -> Self {
+    pub fn new(network: &'n Network, limit: usize, memory: u64) -> Self {
+        let max_bytes = MAX_BYTES.min(memory / SHARE_OF_MEMORY) as usize;
         let (by_row, goals, replaced, facts) = Default::default();
-        Tree { network, nodes: Vec::new(), by_row, goals, replaced, facts, limit, bytes: 0 }
+        Tree { network, nodes: Vec::new(), by_row, goals, replaced, facts, limit, bytes: 0, max_bytes }
     }
 
     /// The node of a row that holds. If it is new, the row becomes a goal.
@@ -94,7 +98,7 @@ impl<'n> Tree<'n> {
     pub fn settle_derived(&mut self, place: Place, goal: Goal, derivation: Derivation) {
         let Derivation { file, line, text, premises, is_subsumed: subsumed } = derivation;
         let (premises, file) = (self.add_premises(place, premises), (place != Place::Query).then(|| file.to_owned()));
-        self.bytes += text.len();
+        self.bytes += escaped_bytes(text.as_bytes());
         self.nodes[goal.node].kind = StepKind::Rule { premises, file, line, text: text.to_owned(), subsumed };
     }
 
@@ -147,7 +151,7 @@ impl<'n> Tree<'n> {
     /// The row that was asked about gets its step in any case, so that going on from a mark always gets further.
     fn is_full(&self) -> bool {
         let count = self.nodes.len() - self.replaced.len();
-        count > 1 && (count >= self.limit || self.bytes >= MAX_BYTES)
+        count > 1 && (count >= self.limit || self.bytes >= self.max_bytes)
     }
 
     fn add_premises(&mut self, place: Place, premises: Vec<Premise>) -> Vec<usize> {
@@ -160,7 +164,7 @@ impl<'n> Tree<'n> {
                 let (relation, row) = over.unwrap_or_default();
                 let rows = rows.iter().map(|row| self.describe(row.iter().map(Some))).collect();
                 let (value, premises) = (to_json(value.value()), self.add_premises(place, premises));
-                self.bytes += text.len();
+                self.bytes += escaped_bytes(text.as_bytes()) + value_bytes(&value);
                 let kind = StepKind::Aggregate { text: text.to_owned(), value, premises, rows };
                 self.push(place, relation, row.iter().map(Option::as_ref), kind)
             }
@@ -187,13 +191,18 @@ impl<'n> Tree<'n> {
     ) -> usize {
         let program = if let Place::Program(id) = place { Some(self.network.programs[&id].name.clone()) } else { None };
         let row = self.describe(row);
+        self.bytes += NODE_BYTES + relation.len();
         self.nodes.push(Step { relation: relation.to_owned(), row, program, kind });
         self.nodes.len() - 1
     }
 
     fn describe<'v>(&mut self, row: impl Iterator<Item = Option<&'v Constant>>) -> cutwater_api::Row {
         let row = Vec::from_iter(row.map(|value| value.map(Constant::value).map(to_json).unwrap_or_default()));
-        self.bytes += row.iter().map(|value| VALUE_BYTES + value.as_str().map_or(0, str::len)).sum::<usize>();
+        self.bytes += row.iter().map(value_bytes).sum::<usize>();
         row
     }
+}
+
+fn value_bytes(value: &serde_json::Value) -> usize {
+    VALUE_BYTES + value.as_str().map_or(0, |text| escaped_bytes(text.as_bytes()))
 }

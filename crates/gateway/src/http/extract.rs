@@ -1,13 +1,13 @@
 //! Extractors: they authenticate and authorize a request, and parse its parameters. Each fails with a problem document.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{convert::Infallible, sync::Arc, time::SystemTime};
 
 use axum::{
     body::Bytes,
     extract::{FromRequest, FromRequestParts, Path, Query, Request},
     http::{header, request::Parts},
 };
-use cutwater_api::{ErrorCode, Grant, Subject, TokenError};
+use cutwater_api::{ErrorCode, Subject, TokenError};
 use cutwater_topology::Shard;
 use serde::de::DeserializeOwned;
 
@@ -28,10 +28,30 @@ pub(crate) fn connection(parts: &Parts) -> &Arc<Connection> {
     parts.extensions.get().expect("the listener gives every request its connection")
 }
 
+/// When a request's token expires. Whatever waits checks it again before it goes on, so nothing new is served or
+/// changed on an expired token. What is left of a response by then has until its connection is closed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Expiry(pub(crate) SystemTime);
+
+impl Expiry {
+    pub(crate) fn check(self) -> Result<(), Refusal> {
+        if SystemTime::now() < self.0 { Ok(()) } else { Err(TokenError::Expired.into()) }
+    }
+}
+
+/// It must follow the extractor that authenticates the request.
+impl<S: Send + Sync> FromRequestParts<S> for Expiry {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        Ok(connection(parts).expiry().expect("the request has been authenticated"))
+    }
+}
+
 /// The sender of a request with a valid token, admitted under its quotas on connections and requests.
 pub(crate) struct Caller {
     pub(crate) subject: Subject,
-    pub(crate) expires: SystemTime,
+    pub(crate) expiry: Expiry,
     pub(crate) account: Arc<Account>,
 }
 
@@ -39,6 +59,13 @@ impl FromRequestParts<Arc<AppState>> for Caller {
     type Rejection = HttpError;
 
     async fn from_request_parts(parts: &mut Parts, app: &Arc<AppState>) -> Result<Self, HttpError> {
+        Caller::admit(parts, app, |subject| subject).await
+    }
+}
+
+impl Caller {
+    /// `acting_as` says under which subject the token's own is admitted.
+    async fn admit(parts: &mut Parts, app: &AppState, acting_as: fn(Subject) -> Subject) -> Result<Self, HttpError> {
         let value = parts.headers.get(header::AUTHORIZATION).map_or(&[][..], |value| value.as_bytes());
         let (_, token) = (value.split_at_checked(SCHEME.len()))
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME))
@@ -53,17 +80,18 @@ impl FromRequestParts<Arc<AppState>> for Caller {
         if let Some(Identity(identity)) = parts.extensions.get() {
             identity.get_or_init(|| grant.clone());
         }
-        let Grant { subject, expires, .. } = grant;
-        let account = connection(parts).authenticate(&subject, &app.accounts)?;
+        let (subject, expiry) = (acting_as(grant.subject), Expiry(grant.expires));
+        let account = connection(parts).authenticate(&subject, expiry, &app.accounts)?;
         account.admit_request(parts.uri.path_and_query().map_or(0, |target| target.as_str().len())).await?;
-        Ok(Caller { subject, expires, account })
+        expiry.check()?;
+        Ok(Caller { subject, expiry, account })
     }
 }
 
-/// A caller that may own queries: a tenant, or the operator.
+/// A caller that may own queries: a tenant, or the operator, who then has a tenant's quotas.
 pub(crate) struct Owner {
     pub(crate) tenant: String,
-    pub(crate) expires: SystemTime,
+    pub(crate) expiry: Expiry,
     pub(crate) account: Arc<Account>,
 }
 
@@ -71,13 +99,12 @@ impl FromRequestParts<Arc<AppState>> for Owner {
     type Rejection = HttpError;
 
     async fn from_request_parts(parts: &mut Parts, app: &Arc<AppState>) -> Result<Self, HttpError> {
-        let Caller { subject, expires, account } = Caller::from_request_parts(parts, app).await?;
+        let as_tenant =
+            |subject| if subject == Subject::Operator { Subject::Tenant(Shard::OPERATOR.into()) } else { subject };
+        let Caller { subject, expiry, account } = Caller::admit(parts, app, as_tenant).await?;
         match &subject {
-            Subject::Tenant(name) => Ok(Owner { tenant: name.to_string(), expires, account }),
-            Subject::Operator => Ok(Owner { tenant: Shard::OPERATOR.into(), expires, account }),
-            Subject::Source(_) | Subject::Monitor => {
-                Err(Refusal::new(ErrorCode::Forbidden, "this needs a tenant's token, or the operator's").into())
-            }
+            Subject::Tenant(name) => Ok(Owner { tenant: name.to_string(), expiry, account }),
+            _ => Err(Refusal::new(ErrorCode::Forbidden, "this needs a tenant's token, or the operator's").into()),
         }
     }
 }
@@ -92,6 +119,7 @@ impl FromRequest<Arc<AppState>> for OwnerWithBody {
         let (mut parts, body) = request.into_parts();
         let owner = Owner::from_request_parts(&mut parts, app).await?;
         let body = owner.account.read_small_body(body).await?;
+        owner.expiry.check()?;
         Ok(OwnerWithBody(owner, body))
     }
 }

@@ -3,7 +3,16 @@
 //! A connection stays on one thread for life. A slow or silent client costs one connection, for a
 //! bounded time. The [`ConnectionLimiter`] bounds their number, and hyper what each of them buffers.
 
-use std::{io, net::SocketAddr, os::fd::AsRawFd, pin::pin, sync::Arc, time::Duration};
+use std::{
+    future::{poll_fn, ready},
+    io,
+    net::SocketAddr,
+    os::fd::AsRawFd,
+    pin::pin,
+    sync::Arc,
+    task::Poll,
+    time::{Duration, SystemTime},
+};
 
 use axum::Router;
 use futures_util::FutureExt;
@@ -22,11 +31,12 @@ use tokio::{
     io::{AsyncRead, AsyncWrite, copy, sink},
     net::{TcpListener, TcpSocket, TcpStream},
     runtime::Handle,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 
 use super::{
+    heads::{HEAD_BYTES, Withholding, refuse_if_too_long},
     limits::{Connection, ConnectionLimiter},
     metrics::Metrics,
     redirects::RedirectState,
@@ -39,8 +49,8 @@ const BACKLOG: u32 = 65_535;
 const HEAD_TIMEOUT: Duration = Duration::from_secs(75);
 /// How long the rest of a request is read and dropped, before its connection is closed (a lingering close).
 const LINGER: Duration = Duration::from_secs(5);
-/// What hyper may buffer, each way. So it is also the longest head of a request, whose target may have 64 KiB.
-const BUFFER_BYTES: usize = 80 << 10;
+/// What hyper may buffer, each way.
+const BUFFER_BYTES: usize = HEAD_BYTES;
 /// Neither TLS nor the kernel takes more for a client while it has this much unsent. What is on its way is extra.
 const UNSENT_BYTES: usize = 16 << 10;
 /// The pause after a failure to accept, as when the whole machine is out of files or memory.
@@ -107,7 +117,7 @@ impl Listener {
         connections.div_ceil(CONNECTIONS_PER_THREAD).max(MIN_THREADS_PER_HOST / self.gateways_on_host.max(2))
     }
 
-    /// Serves a connection to its end, or closes it if it has shown no valid token by the deadline.
+    /// Serves a connection to its end, or until it has been without a valid token for too long.
     async fn serve(
         self: Arc<Self>,
         socket: std::net::TcpStream,
@@ -116,22 +126,35 @@ impl Listener {
     ) -> io::Result<()> {
         socket.set_nodelay(true)?;
         let mut socket = TcpStream::from_std(socket)?;
-        let mut serving = pin!(async {
+        let serving = async {
             let ending = match self.tls.as_ref().map(|current| current.borrow().clone()) {
                 // Boxed, so that a plain connection's task is not as large as one with TLS.
                 Some(tls) => Box::pin(serve_https(&mut socket, tls, &connection, router)).await?,
                 None => serve_http(&mut socket, &connection, router).await,
             };
-            if ending == Ending::Reset { socket.set_zero_linger() } else { Ok(()) }
+            io::Result::Ok(ending)
+        };
+        let ending = self.within_token_deadline(&connection, serving).await.unwrap_or_else(|| {
+            self.metrics.count_refusal("token_deadline");
+            Ok(if connection.expiry().is_some() { Ending::Reset } else { Ending::Close })
         });
-        match timeout(self.token_deadline, &mut serving).await {
-            Ok(outcome) => outcome,
-            Err(_) if connection.is_authenticated() => serving.await,
-            Err(elapsed) => {
-                self.metrics.count_refusal("token_deadline");
-                Err(elapsed.into())
+        if ending? == Ending::Reset { socket.set_zero_linger() } else { Ok(()) }
+    }
+
+    /// The deadline counts from the connection's start, and then from the expiry of its latest token.
+    async fn within_token_deadline<T>(&self, connection: &Connection, serving: impl Future<Output = T>) -> Option<T> {
+        let (mut serving, mut deadline, mut known) = (pin!(serving), pin!(sleep(self.token_deadline)), None);
+        poll_fn(|context| {
+            if let Poll::Ready(outcome) = serving.as_mut().poll(context) {
+                return Poll::Ready(Some(outcome));
             }
-        }
+            if let Some(expiry) = connection.expiry().filter(|&expiry| known.replace(expiry) != Some(expiry)) {
+                let left = expiry.0.duration_since(SystemTime::now()).unwrap_or_default();
+                deadline.as_mut().reset(Instant::now() + left + self.token_deadline);
+            }
+            deadline.as_mut().poll(context).map(|()| None)
+        })
+        .await
     }
 }
 
@@ -154,14 +177,17 @@ async fn serve_https(
 }
 
 async fn serve_http(
-    mut socket: impl AsyncRead + AsyncWrite + Unpin,
+    socket: impl AsyncRead + AsyncWrite + Unpin,
     connection: &Arc<Connection>,
     router: Router,
 ) -> Ending {
-    let router = TowerToHyperService::new(router);
+    let (mut socket, router) = (Withholding::new(socket), TowerToHyperService::new(router));
     let answer = |mut request: Request<Incoming>| {
         request.extensions_mut().insert(connection.clone());
-        router.call(request)
+        match refuse_if_too_long(&request) {
+            None => router.call(request).left_future(),
+            Some(refusal) => ready(Ok(refusal)).right_future(),
+        }
     };
     let served = http1::Builder::new()
         .timer(TokioTimer::new())
@@ -172,6 +198,10 @@ async fn serve_http(
     match served {
         // Closing on unread bytes resets the connection, and a client that is still sending would never see its refusal.
         Ok(()) => drop(timeout(LINGER, copy(&mut socket, &mut sink())).await),
+        Err(error) if error.is_parse() => {
+            let refuse = async { socket.refuse().await.and(copy(&mut socket, &mut sink()).await) };
+            drop(timeout(LINGER, refuse).await);
+        }
         Err(error) if error.is_user() => return Ending::Reset,
         Err(_) => {}
     }
@@ -180,29 +210,31 @@ async fn serve_http(
 
 #[cfg(test)]
 mod tests {
-    use std::{
-        future::ready,
-        sync::atomic::{AtomicUsize, Ordering::Relaxed},
-    };
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-    use axum::{body::Body, routing::get};
+    use axum::{Extension, body::Body, routing::get};
+    use cutwater_api::Subject;
     use futures_util::{StreamExt, stream};
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+    use crate::http::{extract::Expiry, limits::Accounts};
 
     /// A connection with a small buffer, to a server that answers `GET /` with such a body.
     async fn connect(body: impl Fn() -> Body + Clone + Send + Sync + 'static) -> TcpStream {
+        connect_to(Router::new().route("/", get(move || ready(body()))), HEAD_TIMEOUT).await
+    }
+
+    async fn connect_to(router: Router, token_deadline: Duration) -> TcpStream {
         let listener = bind(([127, 0, 0, 1], 0).into()).unwrap();
         let client = TcpSocket::new_v4().unwrap();
         client.set_recv_buffer_size(8 << 10).unwrap();
         let client = client.connect(listener.local_addr().unwrap()).await.unwrap();
-        let threads = vec![(Handle::current(), Router::new().route("/", get(move || ready(body()))))];
+        let threads = vec![(Handle::current(), router)];
         let metrics = Arc::new(Metrics::new());
-        let limiter = ConnectionLimiter::new(32, metrics.clone());
+        let limiter = ConnectionLimiter::new(Accounts::new(&Default::default(), 32).into(), metrics.clone());
         tokio::spawn(
-            Listener { tls: None, token_deadline: HEAD_TIMEOUT, metrics, gateways_on_host: 1 }
-                .accept(listener, threads, limiter),
+            Listener { tls: None, token_deadline, metrics, gateways_on_host: 1 }.accept(listener, threads, limiter),
         );
         client
     }
@@ -227,5 +259,39 @@ mod tests {
         let mut client = connect(broken).await;
         client.write_all(b"GET / HTTP/1.0\r\n\r\n").await.unwrap();
         assert_eq!(client.read_to_end(&mut Vec::new()).await.unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    }
+
+    #[tokio::test]
+    async fn a_reader_that_has_stopped_loses_its_connection_once_its_token_has_expired() {
+        let (held, mut released) = tokio::sync::mpsc::channel::<()>(1);
+        let held = Arc::new(std::sync::Mutex::new(Some(held)));
+        let endless = move |Extension(connection): Extension<Arc<Connection>>| {
+            let (accounts, held) = (Accounts::new(&Default::default(), 32), held.lock().unwrap().take());
+            connection.authenticate(&Subject::Operator, Expiry(SystemTime::now()), &accounts).unwrap();
+            let parts = stream::repeat(&[b' '; 1024][..]).inspect(move |_| assert!(held.is_some()));
+            ready(Body::from_stream(parts.map(io::Result::Ok)))
+        };
+        let mut client = connect_to(Router::new().route("/", get(endless)), Duration::from_secs(1)).await;
+        client.write_all(b"GET / HTTP/1.0\r\n\r\n").await.unwrap();
+        assert_eq!(timeout(HEAD_TIMEOUT / 2, released.recv()).await, Ok(None));
+        assert_eq!(client.read_to_end(&mut Vec::new()).await.unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    }
+
+    #[tokio::test]
+    async fn a_head_that_is_malformed_or_too_long_gets_a_problem_document_that_a_page_may_read() {
+        let long = |bytes| "x".repeat(bytes);
+        for (head, status) in [
+            (format!("GET /{} HTTP/1.1", long(70_000)), 414),
+            (format!("GET / HTTP/1.1\r\nLong: {}", long(90_000)), 431),
+            (format!("GET / HTTP/1.1\r\nLong: {}", long(900_000)), 431),
+            ("GET / HTTP/1.1\r\nNo field".to_owned(), 400),
+        ] {
+            let (mut client, mut response) = (connect(Body::empty).await, String::new());
+            client.write_all(format!("{head}\r\n\r\n").as_bytes()).await.unwrap();
+            client.read_to_string(&mut response).await.unwrap();
+            let (head, body) = response.split_once("\r\n\r\n").unwrap();
+            assert!(head.starts_with(&format!("HTTP/1.1 {status} ")) && head.contains("allow-origin: *"), "{head}");
+            assert_eq!(serde_json::from_str::<cutwater_api::Problem>(body).unwrap().status, status);
+        }
     }
 }

@@ -16,6 +16,7 @@ mod decode;
 mod encode;
 mod extract;
 mod fair_queue;
+mod heads;
 mod limits;
 mod listener;
 mod metrics;
@@ -38,7 +39,7 @@ use std::{
 use cutwater_api::Verifier;
 use cutwater_runtime::{
     Fatal, NodeId, Secrets,
-    process::{Process, listening_address, open_file_limit},
+    process::{Process, listening_address},
 };
 use cutwater_topology::{Catalog, Layout, Network, Node, NodeKind, Reconfigure};
 use tokio::sync::watch;
@@ -118,9 +119,9 @@ pub fn serve(
     let metrics = Arc::new(Metrics::new());
     let tls = options.tls.clone().map(|tls| tls.watch(&metrics)).transpose().map_err(Fatal::config)?;
     let verifier = Verifier::new(options.secrets.all()).map_err(Fatal::config)?;
-    let max_connections = limits::max_connections(&network.limits, open_file_limit(), &layout);
     let gateway = Gateway::new(process, catalog, me, &options.secrets)?;
-    let accounts = Arc::new(Accounts::new(&network, max_connections));
+    let accounts = Arc::new(Accounts::new(&network, network.limits.gateway_connections));
+    accounts.reserve_files(gateway.catalog());
     let mut driver = RoleDriver::new(gateway, accounts.clone());
     let start_oidc = |provider| OidcVerifier::start(provider, &options.dir, &metrics).map(Arc::new);
     let oidc = options.identity_provider.clone().map(start_oidc).transpose()?;
@@ -150,8 +151,9 @@ pub fn serve(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let socket = runtime.block_on(async { listener::bind(address) });
     let socket = socket.map_err(|error| Fatal::config(format!("cannot listen on {address}: {error}")))?;
+    let max_connections = accounts.max_connections();
     tracing::info!(%address, tls = tls.is_some(), threads = threads.len(), max_connections, "serving HTTP");
-    let limiter = ConnectionLimiter::new(max_connections, metrics.clone());
+    let limiter = ConnectionLimiter::new(accounts, metrics.clone());
     let is_sibling = |node: &&Node| node.kind == NodeKind::Gateway && node.host == layout.node(me).host;
     let gateways_on_host = layout.nodes.values().filter(is_sibling).count();
     let accepting = Listener { tls, token_deadline: network.limits.token_deadline, metrics, gateways_on_host }

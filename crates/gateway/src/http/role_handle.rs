@@ -98,6 +98,7 @@ impl Reconfigure for RoleDriver {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
         self.gateway.reconfigure(io, catalog)?;
         self.accounts.set_quotas(&catalog.network().quotas);
+        self.accounts.reserve_files(catalog);
         self.catalog.send_replace(catalog.clone());
         Ok(())
     }

@@ -37,7 +37,7 @@ pub(super) enum Purpose {
     Acknowledge,
     /// The tip, once an acknowledgement is durable. That counts if the gateway's history is still the present one.
     Confirm,
-    /// The tip and then the catalog, which settle the cut of an examination and its revision.
+    /// The tip and then the catalog's version, which settle the cut of an examination and its revision.
     Examine,
 }
 
@@ -60,6 +60,7 @@ pub(super) fn interpret(purpose: Purpose, reply: log::Reply) -> Reply {
         log::Reply::Status(status) => Reply::Status(status),
         log::Reply::Tip(tip) => Reply::Tip(tip),
         log::Reply::Catalog(catalog) => Reply::CatalogVersion(catalog.tag.version),
+        log::Reply::CatalogVersion(version) => Reply::CatalogVersion(version),
         log::Reply::Conflict if purpose == Purpose::Catalog => Reply::CatalogIsStale,
         log::Reply::Exported(exported) => Reply::Exported(exported),
         refused => Reply::Refused(refusal(purpose, refused)),
@@ -89,7 +90,7 @@ pub(super) fn refusal(purpose: Purpose, reply: log::Reply) -> Refusal {
             ErrorCode::NotReached,
             format!("the positions in `follows` were not reached within {FOLLOWS_TIMEOUT:?}"),
         ),
-        log::Reply::QuotaExceeded(exceeded) => exceeded.into(),
+        log::Reply::QuotaExceeded(exceeded) => Refusal { code: ErrorCode::TooManyQueries, ..exceeded.into() },
         log::Reply::NoSuchView => {
             Refusal::new(ErrorCode::Unavailable, "a new revision has changed the views; send the request again")
         }

@@ -1,13 +1,18 @@
 //! Questions for the examiners: settles which cut each is about, and passes its document on a part at a time.
 //!
 //! ```text
-//!   Confirming ──▶ AskingForCatalog ──▶ Resolved ──▶ Asking ──▶ Reading
-//!                                           ▲──────────┘ to another examiner, if this one is lost or silent
+//!   queued ──▶ Confirming ──▶ AskingForCatalog ──▶ Resolved ──▶ Asking ──▶ Reading
+//!                                                      ▲──────────┘ to another examiner, if this one is lost or silent
 //! ```
 //!
+//! A question costs the logs nothing, and takes no link, until its turn has come: a tenant has one under way at a time.
 //! An asker's questions go first to one examiner, whichever gateway they come to, so that its limits there count.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use cutwater_api::ErrorCode;
 use cutwater_protocol::{
@@ -19,11 +24,18 @@ use cutwater_runtime::{Event, Fatal, Instant, Io, Link, Service, decode};
 use cutwater_topology::{Layout, Shard, SourceId};
 
 use super::{
-    Reply, RequestId, Shared,
+    Reply, RequestId, Shared, calls,
     calls::{Purpose, TIMEOUT, unknown_query},
 };
 use crate::{Cursor, Refusal};
 
+/// How many questions of tenants are under way at a time, and how many more of the operator's. Each takes a link.
+const UNDER_WAY_FOR_TENANTS: usize = 16;
+const UNDER_WAY_FOR_OPERATOR: usize = 4;
+pub(crate) const EXAMINER_LINKS: usize = UNDER_WAY_FOR_TENANTS + UNDER_WAY_FOR_OPERATOR;
+/// How many questions of one asker may be queued, and of all askers together.
+const QUEUED_PER_ASKER: usize = 64;
+const QUEUED: usize = 1024;
 /// An examiner that says nothing for this long is left.
 const SILENCE: Duration = Duration::from_secs(4);
 /// How often a question is sent at most, and the pause before it is sent again.
@@ -44,6 +56,9 @@ pub struct Examine {
 pub(super) struct Examinations {
     layout: Arc<Layout>,
     by_request: BTreeMap<RequestId, Entry>,
+    queue: VecDeque<(RequestId, Examine)>,
+    /// Whether anything has been queued or has ended since the last poll.
+    has_changed: bool,
 }
 
 struct Entry {
@@ -62,6 +77,8 @@ enum Stage {
     Confirming,
     /// It asks the registry for the catalog's version, now that this cut has been taken.
     AskingForCatalog(Cut),
+    /// Its client has gone meanwhile. It keeps its turn until the registry has answered.
+    Abandoned,
     /// It waits for the gateway to have this cut and to know its revision, or for its next attempt.
     Resolved(Cut),
     Asking(Cut, Link),
@@ -77,27 +94,59 @@ impl Entry {
 
 impl Examinations {
     pub fn new(layout: Arc<Layout>) -> Self {
-        Examinations { layout, by_request: BTreeMap::new() }
+        Examinations { layout, by_request: BTreeMap::new(), queue: VecDeque::new(), has_changed: false }
     }
 
-    pub fn open(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId, request: Examine) {
-        shared.call(io, request_id, Purpose::Examine, log::Request::Tip);
-        let entry = Entry { request, stage: Stage::Confirming, deadline: Instant::NEVER, attempts: 0, catalog: 0 };
-        self.by_request.insert(request_id, entry);
+    pub fn open(&mut self, request_id: RequestId, request: Examine) -> Result<(), Refusal> {
+        if self.queue.iter().filter(|(_, queued)| queued.asker == request.asker).count() >= QUEUED_PER_ASKER {
+            return Err(refusal(Failure::TooMany, false));
+        }
+        if self.queue.len() >= QUEUED && request.asker != Shard::OPERATOR {
+            return Err(unavailable("too many questions are waiting at this gateway"));
+        }
+        self.queue.push_back((request_id, request));
+        self.has_changed = true;
+        Ok(())
+    }
+
+    /// Starts the questions whose turn has come.
+    fn start_queued(&mut self, io: &mut dyn Io, shared: &mut Shared) {
+        while let Some(at) = self.queue.iter().position(|(_, request)| self.has_room_for(&request.asker)) {
+            let (request_id, request) = self.queue.remove(at).expect("just found");
+            shared.call(io, request_id, Purpose::Examine, log::Request::Tip);
+            let entry = Entry { request, stage: Stage::Confirming, deadline: Instant::NEVER, attempts: 0, catalog: 0 };
+            self.by_request.insert(request_id, entry);
+        }
+    }
+
+    fn has_room_for(&self, asker: &str) -> bool {
+        let count = |asker: &str| self.by_request.values().filter(|entry| entry.request.asker == asker).count();
+        match count(asker) {
+            own if asker == Shard::OPERATOR => own < UNDER_WAY_FOR_OPERATOR,
+            own => own == 0 && self.by_request.len() - count(Shard::OPERATOR) < UNDER_WAY_FOR_TENANTS,
+        }
     }
 
     pub fn on_log_reply(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId, reply: log::Reply) {
         let Some(entry) = self.by_request.get_mut(&request_id) else { return };
-        if let (Stage::AskingForCatalog(cut), log::Reply::Catalog(catalog)) = (entry.stage, &reply) {
-            (entry.stage, entry.catalog) = (Stage::Resolved(cut), catalog.tag.version);
-            entry.deadline = io.now() + TIMEOUT;
-            return;
+        match entry.stage {
+            Stage::Abandoned => return self.end(io, request_id),
+            Stage::AskingForCatalog(cut) => {
+                return match calls::interpret(Purpose::Examine, reply) {
+                    Reply::CatalogVersion(version) => {
+                        (entry.stage, entry.catalog, entry.deadline) =
+                            (Stage::Resolved(cut), version, io.now() + TIMEOUT);
+                    }
+                    refused => self.refuse(io, shared, request_id, refused.into_refusal()),
+                };
+            }
+            _ => {}
         }
         let resolve = |tip: log::Tip| entry.request.cursor.map_or(Ok(tip.cut), |it| shared.cuts.resolve(&tip, it));
         match shared.confirm(reply).and_then(resolve) {
             Ok(cut) => {
                 entry.stage = Stage::AskingForCatalog(cut);
-                shared.call(io, request_id, Purpose::Examine, log::Request::Catalog);
+                shared.ask_for_catalog_version(io, request_id, Purpose::Examine);
             }
             Err(refusal) => self.refuse(io, shared, request_id, refusal),
         }
@@ -111,7 +160,19 @@ impl Examinations {
         }
     }
 
+    /// Its client has gone.
     pub fn remove(&mut self, io: &mut dyn Io, request_id: RequestId) {
+        match self.by_request.get_mut(&request_id) {
+            Some(Entry { stage: stage @ (Stage::Confirming | Stage::AskingForCatalog(_)), .. }) => {
+                *stage = Stage::Abandoned
+            }
+            Some(_) => self.end(io, request_id),
+            None => self.queue.retain(|(queued, _)| *queued != request_id),
+        }
+    }
+
+    fn end(&mut self, io: &mut dyn Io, request_id: RequestId) {
+        self.has_changed = true;
         if let Some(link) = self.by_request.remove(&request_id).and_then(|entry| entry.link()) {
             io.close(link);
         }
@@ -131,7 +192,7 @@ impl Examinations {
                 (entry.stage, entry.deadline) = (Stage::Reading(link), Instant::NEVER);
                 shared.replies.push((request_id, Reply::Part { bytes, is_last }));
                 if is_last {
-                    self.remove(io, request_id);
+                    self.end(io, request_id);
                 }
             }
             examine::Reply::Failed(failure) => {
@@ -148,11 +209,14 @@ impl Examinations {
             refused.extend(entry.advance(io, shared, &self.layout).err().map(|refusal| (request_id, refusal)));
         }
         refused.into_iter().for_each(|(request_id, refusal)| self.refuse(io, shared, request_id, refusal));
+        if std::mem::take(&mut self.has_changed) {
+            self.start_queued(io, shared);
+        }
         self.by_request.values().map(|entry| entry.deadline).fold(Instant::NEVER, Instant::min)
     }
 
     fn refuse(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId, refusal: Refusal) {
-        self.remove(io, request_id);
+        self.end(io, request_id);
         shared.replies.push((request_id, Reply::Refused(refusal)));
     }
 }

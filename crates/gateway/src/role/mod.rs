@@ -30,7 +30,6 @@ use cutwater_protocol::{
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets, Service};
 use cutwater_topology::{Catalog, FORMAT_7, Publisher, Reconfigure, SourceId};
 
-pub(crate) use self::cuts::format_time;
 use self::{
     calls::{CallTag, Purpose, TIMEOUT},
     cuts::Cuts,
@@ -45,6 +44,7 @@ pub use self::{
     request::{Reply, Request, RequestId, Watch, WatchStart},
     shedding::RedirectPolicy,
 };
+pub(crate) use self::{cuts::format_time, examinations::EXAMINER_LINKS};
 use crate::{Cursor, Refusal};
 
 /// Turns its clients' requests into calls to logs and subscriptions at evaluators.
@@ -175,7 +175,7 @@ impl Gateway {
             }
             Request::Register(registration, None) => shared.change(io, request_id, Command::Register(registration)),
             Request::Register(registration, Some(version)) => {
-                shared.change(io, request_id, Command::RegisterAt { registration, version, quota: 0 });
+                shared.change(io, request_id, Command::RegisterAt { registration, version, quota: 0, memory: 0 });
             }
             Request::Delete { tenant, name, version: None } => {
                 shared.change(io, request_id, Command::Delete { tenant, name })
@@ -194,11 +194,11 @@ impl Gateway {
             Request::Scan { from, bytes } => {
                 shared.call(io, request_id, Purpose::Registry, log::Request::Scan { from, bytes });
             }
-            Request::Examine(request) => self.examinations.open(io, shared, request_id, request),
+            Request::Examine(request) => self.examinations.open(request_id, request)?,
             Request::Profile(node) => self.profiles.ask(io, request_id, node),
             Request::Status => shared.call(io, request_id, Purpose::Registry, log::Request::Status),
             Request::Tip => shared.call(io, request_id, Purpose::Catalog, log::Request::Tip),
-            Request::CatalogVersion => shared.call(io, request_id, Purpose::Catalog, log::Request::Catalog),
+            Request::CatalogVersion => shared.ask_for_catalog_version(io, request_id, Purpose::Catalog),
             Request::SetCatalog(change) => {
                 shared.call(io, request_id, Purpose::Catalog, log::Request::Change(Command::SetCatalog(change)));
             }
@@ -349,6 +349,13 @@ impl Role for Gateway {
 impl Shared {
     fn call(&mut self, io: &mut dyn Io, request_id: RequestId, purpose: Purpose, request: log::Request) {
         self.logs.submit(io, CallTag { request_id, purpose }, request, TIMEOUT);
+    }
+
+    /// Before format 7 the whole catalog comes with it.
+    fn ask_for_catalog_version(&mut self, io: &mut dyn Io, request_id: RequestId, purpose: Purpose) {
+        let request =
+            if self.catalog.format >= FORMAT_7 { log::Request::CatalogVersion } else { log::Request::Catalog };
+        self.call(io, request_id, purpose, request);
     }
 
     fn change(&mut self, io: &mut dyn Io, request_id: RequestId, command: Command) {

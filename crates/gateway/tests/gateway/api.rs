@@ -284,3 +284,53 @@ fn a_gateway_with_tls_serves_no_plain_http_and_says_which_file_it_cannot_use() {
     let missing = Tls { certificate: "missing.pem".into(), key: "key.pem".into() };
     assert!(missing.check().unwrap_err().to_string().contains("missing.pem"));
 }
+
+/// Makes a request with a token that is about to expire. It is held up by something that `release` ends after that.
+fn outlive_token(subject: &str, line: &str, release: impl FnOnce() + Send) -> reqwest::blocking::Response {
+    let token = token(subject, Duration::from_secs(3));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            eventually(|| CLUSTER.request(Some(&token), "GET /v1/gateways").send().unwrap().status() == 401);
+            release();
+        });
+        CLUSTER.request(Some(&token), line).send().unwrap()
+    })
+}
+
+#[test]
+fn an_answer_that_is_reached_after_its_token_has_expired_is_not_served() {
+    assert_eq!(call("tenant:late", "PUT /v1/queries/q", ITEMS).0, 201);
+    let write =
+        || call("source:north", "POST /v1/sources/north/batches", json!({"transactions": vec![json!({}); 10_000]}));
+    let next = write().1["position"].as_u64().unwrap() + 10_000;
+    let line = format!("GET /v1/queries/q/answer?at_least=north:{next}");
+    assert_eq!(outlive_token("tenant:late", &line, || drop(write())).status(), 401);
+}
+
+#[test]
+fn a_log_that_is_read_slowly_gives_nothing_that_was_written_after_its_token_expired() {
+    let filler = json!({"insert": items(&"x".repeat(500_000), 0..1)});
+    let first = Vec::from_iter((0..40).map(|_| write(filler.clone())))[0];
+    let line = format!("GET /v1/sources/north/transactions?after={first}&limit=1000000");
+    let mut response = outlive_token("operator", &line, || _ = write(json!({"insert": items("afterwards", 0..1)})));
+    let mut read = Vec::new();
+    assert!(response.read_to_end(&mut read).is_err() || response.status() == 401);
+    assert!(!String::from_utf8_lossy(&read).contains("afterwards"));
+}
+
+#[test]
+fn a_producer_whose_name_is_empty_is_refused_and_a_future_rollout_is_unknown() {
+    assert_eq!(refusal("source:north", WRITE, r#"{"producer": "", "seq": 1}"#), "400 bad_body");
+    assert_eq!(refusal("operator", "GET /v1/rollouts/1000", ""), "404 unknown_revision");
+}
+
+#[test]
+fn the_texts_of_a_tenants_queries_are_held_to_its_memory() {
+    let text = format!("{ITEMS}//{}", "x".repeat(60_000));
+    let put = |number: usize| call("tenant:verbose", &format!("PUT /v1/queries/q{number}"), &text);
+    let fitting = (4 << 20) / text.len();
+    assert!((0..fitting).all(|number| put(number).0 == 201));
+    let (status, problem) = put(fitting);
+    assert_eq!((status, &problem["limit"], put(0).0), (429, &json!("memory"), 200));
+    assert_eq!([call("tenant:verbose", "DELETE /v1/queries/q0", "").0, put(fitting).0], [204, 201]);
+}

@@ -23,7 +23,8 @@ fn plan() -> (Arc<Network>, Layout) {
         sources.south.schema = 'schema.dl'
         views.items = { from = ['north.item'], tenant_column = 'tenant' }
         views.secrets.from = ['south.item']
-        quotas.frugal.saved_answers = '1KiB'";
+        quotas.frugal.saved_answers = '1KiB'
+        quotas.verbose.memory = '4MiB'";
     let definition = Definition::new(network, [("schema.dl", ".decl item(tenant: symbol, n: number)")]);
     let network = Network::check(&definition).unwrap();
     let layout = Layout::plan(&network, &Placement { gateways: Some(1), ..Placement::default() }).unwrap();

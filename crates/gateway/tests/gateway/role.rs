@@ -3,9 +3,13 @@
 use std::time::Duration;
 
 use cutwater_api::ErrorCode;
-use cutwater_gateway::{Cursor, Reply, Request, RequestId, WatchStart};
+use cutwater_gateway::{Cursor, Examine, Reply, Request, RequestId, WatchStart};
 use cutwater_log::trust_disk;
-use cutwater_protocol::{Position, watch::PieceKind};
+use cutwater_protocol::{
+    Position,
+    examine::{Question, Why},
+    watch::PieceKind,
+};
 use cutwater_runtime::{NodeId, simulated::World};
 use cutwater_topology::{NodeKind, Publisher};
 
@@ -383,4 +387,23 @@ fn a_watch_that_is_cancelled_gets_nothing_more_and_its_tenants_others_go_on() {
     cluster.insert("ann", 0..3);
     assert_eq!(cluster.event(buffered), Ok((PieceKind::Diff, 3)));
     assert_eq!(cluster.untaken(cancelled), 0);
+}
+
+#[test]
+fn a_tenants_questions_are_limited_before_any_log_is_asked() {
+    let mut cluster = Cluster::start();
+    let why = |tenant: &str| {
+        let why =
+            Why { tenant: tenant.into(), query: "q".into(), program: None, relation: None, row: Vec::new(), limit: 1 };
+        Request::Examine(Examine { asker: tenant.into(), question: Question::Why(why), cursor: None })
+    };
+    let logs = cluster.layout.copies(Publisher::Registry);
+    logs.iter().for_each(|&log| cluster.world.pause(log));
+    let requests = Vec::from_iter((0..100).map(|_| cluster.submit(why("mal"))));
+    let another = cluster.submit(why("ann"));
+    assert_eq!(code(cluster.next(requests[99])), ErrorCode::TooManyRequests);
+    logs.iter().for_each(|&log| cluster.world.resume(log));
+    assert_eq!(code(cluster.next(another)), ErrorCode::UnknownQuery);
+    assert!(!cluster.has_reply(requests[5]));
+    assert!(requests[..64].iter().all(|&request| code(cluster.next(request)) == ErrorCode::UnknownQuery));
 }

@@ -26,7 +26,12 @@ pub(super) fn commands() -> Vec<Command> {
     let registration =
         Registration { tenant: tenant.clone(), name: name.clone(), text: "rules".into(), views: Vec::new() };
     vec![
-        Command::RegisterAt { registration, version: QueryVersion { requests: 0, query: None }, quota: 300 },
+        Command::RegisterAt {
+            registration,
+            version: QueryVersion { requests: 0, query: None },
+            quota: 300,
+            memory: 4000,
+        },
         Command::DeleteAt { tenant, name, version: QueryVersion { requests: 1, query: Some(QueryId(1)) } },
     ]
 }

@@ -46,6 +46,7 @@ pub(crate) struct State {
 }
 
 #[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "there is one for each log")]
 pub(crate) enum StateMachine {
     Source(source::Source),
     Registry(Registry),

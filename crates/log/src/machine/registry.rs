@@ -53,6 +53,9 @@ pub(crate) struct Registry {
     pub(crate) catalog: CatalogState,
     #[serde(skip)]
     pub(super) versions: Versions,
+    /// The bytes of each tenant's texts, once they have been added up.
+    #[serde(skip)]
+    texts: Option<Usage>,
 }
 
 /// What formats 3 and 4 had of it.
@@ -89,8 +92,8 @@ impl Registry {
         let reply = match command {
             Command::RegisterWithin { registration, quota } => self.register(next, registration, quota, effects),
             Command::Delete { tenant, name } => self.delete(&tenant, name, effects),
-            Command::RegisterAt { registration, version, quota } => {
-                self.register_at(next, registration, version, quota, effects)
+            Command::RegisterAt { registration, version, quota, memory } => {
+                self.register_at(next, registration, version, (quota, memory), effects)
             }
             Command::DeleteAt { tenant, name, version } => self.delete_at(&tenant, name, version, effects),
             Command::Acknowledge { tenant, names, epoch, cut, registry } => {
@@ -188,19 +191,30 @@ impl Registry {
         Some(&self.queries[self.names.get(tenant)?.get(name)?])
     }
 
+    fn texts(&mut self) -> &Usage {
+        self.texts.get_or_insert_with(|| {
+            let mut texts = Usage::default();
+            self.queries.values().for_each(|query| texts.add(&query.tenant, query.text.len() as u64));
+            texts
+        })
+    }
+
     fn register_at(
         &mut self,
         id: QueryId,
         registration: Registration,
         version: QueryVersion,
-        quota: u64,
+        (quota, memory): (u64, u64),
         effects: &mut Effects,
     ) -> Reply {
-        let Registration { tenant, name, .. } = &registration;
+        let Registration { tenant, name, text, .. } = &registration;
         if !self.has(tenant, name) && !self.versions.is_current(tenant, name, version) {
             return Reply::Stale;
         }
         self.versions.advance(tenant, name);
+        if !self.has(tenant, name) && self.texts().of(tenant) + text.len() as u64 > memory {
+            return Reply::QuotaExceeded(QuotaExceeded { quota: Quota::Memory, limit: memory });
+        }
         self.register(id, registration, quota, effects)
     }
 
@@ -220,6 +234,9 @@ impl Registry {
         let query = Registered { tenant, name, text, known, answer: Saving::NotBegun };
         query.emit_all(effects, Sign::Insert);
         self.query_bytes += query.bytes();
+        if let Some(texts) = &mut self.texts {
+            texts.add(&query.tenant, query.text.len() as u64);
+        }
         self.queries.insert(id, query);
         Reply::Created(id)
     }
@@ -283,6 +300,9 @@ impl Registry {
         let query = self.queries.remove(&id).expect("a query that has a name");
         query.emit_all(effects, Sign::Delete);
         self.query_bytes -= query.bytes();
+        if let Some(texts) = &mut self.texts {
+            texts.subtract(tenant, query.text.len() as u64);
+        }
         Reply::Done
     }
 

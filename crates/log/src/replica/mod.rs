@@ -393,11 +393,15 @@ impl Replica {
         }
         while let Some((reply_to, request)) = self.requests.next_read(self.head().end.index) {
             let reply = match (request, self.machine()) {
-                (Request::Read { .. } | Request::List { .. } | Request::Scan { .. } | Request::Fetch { .. }, _)
-                    if io.unsent(reply_to.link) >= UNSENT_BYTES =>
-                {
-                    Reply::Overloaded(Overload::InFlight)
-                }
+                (
+                    Request::Read { .. }
+                    | Request::List { .. }
+                    | Request::Scan { .. }
+                    | Request::Fetch { .. }
+                    | Request::Lookup { .. }
+                    | Request::Catalog,
+                    _,
+                ) if io.unsent(reply_to.link) >= UNSENT_BYTES => Reply::Overloaded(Overload::InFlight),
                 (Request::Read { from, limit, bytes, .. }, _) => {
                     self.positions.read(self.group.store(), from, limit, bytes)?
                 }
@@ -419,6 +423,9 @@ impl Replica {
                 }
                 (Request::Catalog, Some(StateMachine::Registry(registry))) => {
                     Reply::Catalog(registry.catalog.stored.clone())
+                }
+                (Request::CatalogVersion, Some(StateMachine::Registry(registry))) => {
+                    Reply::CatalogVersion(registry.catalog.stored.tag.version)
                 }
                 (Request::Tip, Some(StateMachine::Cuts(cuts))) => cuts.tip(),
                 (Request::Export(export), _) => self.export(io, export)?,

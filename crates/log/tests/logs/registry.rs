@@ -346,7 +346,9 @@ fn at_present(cluster: &mut Cluster, request: Request) -> Request {
         panic!("no version")
     };
     Request::Change(match request {
-        Request::Change(Command::Register(registration)) => Command::RegisterAt { registration, version, quota: 0 },
+        Request::Change(Command::Register(registration)) => {
+            Command::RegisterAt { registration, version, quota: 0, memory: 0 }
+        }
         Request::Change(Command::Delete { tenant, name }) => Command::DeleteAt { tenant, name, version },
         other => panic!("{other:?} has no version"),
     })

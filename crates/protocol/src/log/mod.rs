@@ -115,6 +115,8 @@ pub enum Request {
         /// Which.
         name: String,
     },
+    /// From format 7: as [`Request::Catalog`], but asks for no more than [`Reply::CatalogVersion`].
+    CatalogVersion,
 }
 
 /// A tenant, and the name of one of its queries.
@@ -134,6 +136,7 @@ impl Request {
             | Request::List { .. }
             | Request::Scan { .. }
             | Request::Catalog
+            | Request::CatalogVersion
             | Request::Fetch { .. } => Publisher::Registry,
             Request::Status | Request::Tip => Publisher::Cuts,
             Request::Export(export) => export.log,
@@ -345,6 +348,8 @@ pub enum Command {
         version: QueryVersion,
         /// How many its tenant may have. The leader sets it.
         quota: u64,
+        /// How many bytes their texts may have together. The leader sets it too.
+        memory: u64,
     },
     /// From format 7: as [`Command::Delete`], but [`Reply::NoSuchQuery`] if the version's query is gone, whatever has its
     /// name now. In place of deleting a query at a version that has passed, [`Reply::Stale`].
@@ -431,6 +436,8 @@ pub enum Reply {
     Version(QueryVersion),
     /// Nothing changed: another request for the name has been answered since its version was read.
     Stale,
+    /// The version of the catalog.
+    CatalogVersion(u64),
 }
 
 /// The latest cut, and its history. The leader that answers has taken it itself, so no undone history has it.

@@ -16,6 +16,7 @@ use futures_util::{StreamExt, stream};
 use crate::Refusal;
 use crate::http::{
     AppState,
+    extract::Expiry,
     limits::{Account, Window},
 };
 
@@ -44,19 +45,20 @@ pub(crate) trait PagedResponse: Sized + Send + 'static {
     async fn respond(
         self,
         app: Arc<AppState>,
-        account: Arc<Account>,
+        (account, expiry): (Arc<Account>, Expiry),
         content_type: &'static str,
     ) -> Result<Response, Refusal> {
-        let mut pager = Pager { response: self, app, window: account.read_window(), account, step: Step::NeedsPage };
-        let first = pager.next_frame().await?;
+        let pager =
+            Pager { response: self, app, window: account.page_window()?, account, expiry, step: Step::NeedsPage };
+        let (first, pager) = pager.next_frame().await?;
         let body = if pager.step == Step::Done {
             Body::from(first)
         } else {
-            let next = |mut pager: Pager<Self>| async move {
+            let next = |pager: Pager<Self>| async move {
                 if pager.step == Step::Done {
                     return Ok(None);
                 }
-                pager.next_frame().await.map(|frame| Some((frame, pager)))
+                pager.next_frame().await.map(Some)
             };
             Body::from_stream(stream::iter([Ok(first)]).chain(stream::try_unfold(pager, next)))
         };
@@ -68,22 +70,24 @@ struct Pager<P> {
     response: P,
     app: Arc<AppState>,
     account: Arc<Account>,
+    expiry: Expiry,
     window: Window,
     step: Step,
 }
 
 impl<P: PagedResponse> Pager<P> {
     /// Fetches a page if the last is used up, and makes a frame, which may be empty.
-    async fn next_frame(&mut self) -> Result<Bytes, Refusal> {
+    async fn next_frame(mut self) -> Result<(Bytes, Self), Refusal> {
         if self.step == Step::NeedsPage {
-            let _permit = self.account.page_permit().await;
-            self.response.fetch(&self.app, self.window.bytes.min(PAGE_BYTES)).await?;
+            let (account, bytes) = (self.account.clone(), self.window.bytes.min(PAGE_BYTES));
+            self = account.fetch(async move { self.response.fetch(&self.app, bytes).await.map(|()| self) }).await?;
+            self.expiry.check()?;
         }
         let mut text = Vec::new();
         self.step = self.response.render(&mut text, self.window.frame_bytes());
         if self.step == Step::Stale {
             return Err(Refusal::new(ErrorCode::Unavailable, "this gateway has yet to get a new revision; try again"));
         }
-        Ok(text.into())
+        Ok((self.window.frame(text), self))
     }
 }

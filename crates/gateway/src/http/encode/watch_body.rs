@@ -30,7 +30,7 @@ use crate::{
 
 /// An idle stream gets a comment this often: well within the 5 s that clients are promised.
 const KEEP_ALIVE: Duration = Duration::from_secs(4);
-/// Credit is returned once it comes to this, which is less than half of any window.
+/// Credit is returned once it comes to this, or to a frame, and so is less than half of the window.
 const CREDIT_BYTES: usize = 8 << 10;
 
 /// Receives the replies of an open watch, and returns credit for them. Dropping it cancels the watch.
@@ -80,10 +80,10 @@ impl WatchReceiver {
             text.shrink_to_fit();
             self.partial = Some(piece);
         }
-        if self.consumed >= CREDIT_BYTES {
+        if self.consumed >= CREDIT_BYTES.min(self.window.frame_bytes()) {
             self.request.credit(std::mem::take(&mut self.consumed));
         }
-        text.into()
+        self.window.frame(text)
     }
 }
 

@@ -7,13 +7,16 @@ use std::sync::{
     atomic::{AtomicU64, Ordering},
 };
 
+use bytes::Bytes;
 use cutwater_api::{ErrorCode, Subject};
-use cutwater_topology::{Network, Quota, QuotaExceeded, QuotaTable, Quotas, Shard};
+use cutwater_runtime::process::open_file_limit;
+use cutwater_topology::{Catalog, Network, Quota, QuotaExceeded, QuotaTable, Quotas};
 use foldhash::HashMap;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use futures_util::FutureExt;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
-    Capacity,
+    Capacity, max_connections,
     rate::{REQUEST_BYTES, RateLimiter},
 };
 use crate::Refusal;
@@ -21,11 +24,14 @@ use crate::Refusal;
 /// A large window keeps a lone reader of a large event busy. A small one bounds what thousands that are not read hold.
 const LARGE_WINDOW_BYTES: usize = 1 << 20;
 const SMALL_WINDOW_BYTES: usize = 64 << 10;
+const TINY_WINDOW_BYTES: usize = 4 << 10;
 /// How many of a subject's streams have a large window, and how many of its other responses.
 const LARGE_STREAM_WINDOWS: usize = 8;
 const LARGE_READ_WINDOWS: usize = 2;
 /// How many pages of a subject's listings or logs are fetched at a time. A page costs far more than the request for it.
 const PAGE_FETCHES: usize = 4;
+/// How much of a tenant's bodies is held at a time. Its rate does not bound that, as they may wait for minutes.
+pub(super) const SMALL_BODIES_BYTES: usize = 8 << 20;
 
 /// The accounts of the subjects that have made requests lately.
 pub(crate) struct Accounts {
@@ -43,13 +49,30 @@ impl Accounts {
         Accounts { source_body_bytes, quotas, capacity, by_subject: Mutex::default() }
     }
 
+    /// How many connections the gateway takes.
+    pub(crate) fn max_connections(&self) -> usize {
+        self.capacity.connections.load(Ordering::Relaxed)
+    }
+
+    /// Keeps files for the nodes of this catalog from now on. Whatever has been admitted stays.
+    pub(crate) fn reserve_files(&self, catalog: &Catalog) {
+        let most = max_connections(&catalog.network().limits, open_file_limit(), &catalog.layout);
+        self.capacity.connections.store(most, Ordering::Relaxed);
+    }
+
     /// Holds every subject to other quotas from now on. Whatever has been admitted stays.
     pub(crate) fn set_quotas(&self, table: &QuotaTable) {
         let accounts = self.by_subject.lock().expect("a panic ends the process");
         self.quotas.lock().expect("a panic ends the process").clone_from(table);
         for (subject, account) in accounts.iter() {
             let quotas = self.quotas_of(subject);
-            for counter in [&account.connections, &account.streams, &account.watched_queries] {
+            for counter in [
+                &account.connections,
+                &account.streams,
+                &account.watched_queries,
+                &account.stream_windows.small,
+                &account.read_windows.small,
+            ] {
                 counter.limit.store(quotas.get(counter.quota), Ordering::Relaxed);
             }
             account.requests.set_rate(quotas.requests);
@@ -71,7 +94,8 @@ impl Accounts {
         let quotas = self.quotas.lock().expect("a panic ends the process");
         match subject {
             Subject::Tenant(name) => quotas.of(name),
-            Subject::Operator | Subject::Monitor => quotas.of(Shard::OPERATOR),
+            // No network may keep the operator from changing it, or from seeing what it does.
+            Subject::Operator | Subject::Monitor => Quotas::default(),
             other => quotas.of(&other.to_string()),
         }
     }
@@ -85,10 +109,11 @@ impl Accounts {
             streams: QuotaCounter::new(quotas, Quota::Streams),
             watched_queries: QuotaCounter::new(quotas, Quota::WatchedQueries),
             requests: RateLimiter::new(quotas.requests),
+            small_bodies: Semaphore::new(SMALL_BODIES_BYTES).into(),
             large_bodies: Semaphore::new(self.source_body_bytes),
-            large_stream_windows: Semaphore::new(LARGE_STREAM_WINDOWS).into(),
-            large_read_windows: Semaphore::new(LARGE_READ_WINDOWS).into(),
-            page_fetches: Semaphore::new(PAGE_FETCHES),
+            stream_windows: Windows::new(LARGE_STREAM_WINDOWS, quotas),
+            read_windows: Windows::new(LARGE_READ_WINDOWS, quotas),
+            page_fetches: Semaphore::new(PAGE_FETCHES).into(),
             blocking_threads: Semaphore::new(1).into(),
         }
     }
@@ -102,12 +127,13 @@ pub(crate) struct Account {
     streams: QuotaCounter,
     watched_queries: QuotaCounter,
     requests: RateLimiter,
-    /// A permit for each byte.
+    /// A permit for each byte, in both.
+    pub(super) small_bodies: Arc<Semaphore>,
     pub(super) large_bodies: Semaphore,
-    large_stream_windows: Arc<Semaphore>,
+    stream_windows: Windows,
     /// Apart from those of streams, so that streams by the thousand do not slow a lone reader of an answer.
-    large_read_windows: Arc<Semaphore>,
-    page_fetches: Semaphore,
+    read_windows: Windows,
+    page_fetches: Arc<Semaphore>,
     blocking_threads: Arc<Semaphore>,
 }
 
@@ -131,7 +157,7 @@ impl Account {
 
     /// Counts a stream and its queries, for as long as its window is kept.
     pub(crate) fn admit_stream(&self, queries: usize) -> Result<Window, Refusal> {
-        let full = |_| {
+        let full = || {
             Refusal::at_limit(
                 ErrorCode::Unavailable,
                 "gateway_streams",
@@ -141,19 +167,32 @@ impl Account {
         let permits = vec![
             self.streams.take(1)?,
             self.watched_queries.take(queries)?,
-            self.capacity.streams.clone().try_acquire_owned().map_err(full)?,
+            self.capacity.admit_stream().ok_or_else(full)?,
         ];
-        Ok(Window::new(&self.large_stream_windows, permits))
+        Ok(self.stream_windows.take(permits).unwrap_or_else(|(_, tiny)| tiny))
     }
 
-    /// The window for an answer, a log or a listing. The quota on connections bounds their number.
+    /// The window for an answer. The quota on connections bounds their number.
     pub(crate) fn read_window(&self) -> Window {
-        Window::new(&self.large_read_windows, Vec::new())
+        self.read_windows.take(Vec::new()).unwrap_or_else(|(_, tiny)| tiny)
+    }
+
+    /// The window for a response whose parts would not fit a tiny one: a log, a listing or an explanation.
+    pub(crate) fn page_window(&self) -> Result<Window, Refusal> {
+        let refusal = |(exceeded, _)| Refusal { code: ErrorCode::TooManyRequests, ..Refusal::from(exceeded) };
+        self.read_windows.take(Vec::new()).map_err(refusal)
+    }
+
+    /// Fetches a page, or the like, from a log. A log answers though the client has hung up, so the permit is held by a
+    /// task that goes on too.
+    pub(crate) async fn fetch<T: Send + 'static>(&self, fetch: impl Future<Output = T> + Send + 'static) -> T {
+        let permit = self.page_permit().await;
+        tokio::spawn(fetch.inspect(|_| drop(permit))).await.expect("a panic ends the process")
     }
 
     /// Waits until one more page may be fetched, which it may for as long as the permit is kept.
-    pub(crate) async fn page_permit(&self) -> SemaphorePermit<'_> {
-        self.page_fetches.acquire().await.expect("it is never closed")
+    async fn page_permit(&self) -> OwnedSemaphorePermit {
+        self.page_fetches.clone().acquire_owned().await.expect("it is never closed")
     }
 
     /// Does slow work off the HTTP threads. A subject has one job in the queue, so its thousands delay another's by only one.
@@ -194,25 +233,52 @@ impl QuotaCounter {
     }
 }
 
+/// The windows of one kind of a subject's responses. A few are large, the next come out of its `memory`, and the rest are tiny.
+struct Windows {
+    large: Arc<Semaphore>,
+    small: QuotaCounter,
+}
+
+impl Windows {
+    fn new(large: usize, quotas: Quotas) -> Self {
+        Windows { large: Semaphore::new(large).into(), small: QuotaCounter::new(quotas, Quota::Memory) }
+    }
+
+    fn take(&self, permits: Vec<OwnedSemaphorePermit>) -> Result<Window, (QuotaExceeded, Window)> {
+        let large = self.large.clone().try_acquire_owned().map(|permit| (LARGE_WINDOW_BYTES, permit));
+        match large.or_else(|_| self.small.take(SMALL_WINDOW_BYTES).map(|permit| (SMALL_WINDOW_BYTES, permit))) {
+            Ok((bytes, permit)) => Ok(Window { bytes, permits: permits.into_iter().chain([permit]).collect() }),
+            Err(exceeded) => Err((exceeded, Window { bytes: TINY_WINDOW_BYTES, permits: permits.into() })),
+        }
+    }
+}
+
 /// How much of a response is fetched ahead of its reader, and the permits that the response holds.
 ///
-/// A reader that stops thus costs its window and its connection's write buffer, however long its rows are.
+/// A reader that stops thus costs its window and the frames in its connection's write buffer, however long its rows are.
 pub(crate) struct Window {
     pub(crate) bytes: usize,
-    _permits: Vec<OwnedSemaphorePermit>,
+    permits: Arc<[OwnedSemaphorePermit]>,
 }
 
 impl Window {
-    fn new(large_windows: &Arc<Semaphore>, mut permits: Vec<OwnedSemaphorePermit>) -> Self {
-        let large = large_windows.clone().try_acquire_owned().ok();
-        let bytes = if large.is_some() { LARGE_WINDOW_BYTES } else { SMALL_WINDOW_BYTES };
-        permits.extend(large);
-        Window { bytes, _permits: permits }
-    }
-
     /// About how much text is made at a time.
     pub(crate) fn frame_bytes(&self) -> usize {
         self.bytes / 4
+    }
+
+    /// A frame that keeps the permits until it has been sent, which may be long after its response has been made.
+    pub(crate) fn frame(&self, text: impl AsRef<[u8]> + Send + 'static) -> Bytes {
+        Bytes::from_owner(Counted(text, self.permits.clone()))
+    }
+}
+
+/// Some bytes, and what counts them until they are dropped.
+pub(super) struct Counted<B, P>(pub(super) B, pub(super) P);
+
+impl<B: AsRef<[u8]>, P> AsRef<[u8]> for Counted<B, P> {
+    fn as_ref(&self) -> &[u8] {
+        self.0.as_ref()
     }
 }
 
@@ -220,7 +286,7 @@ impl Window {
 mod tests {
     use std::time::Duration;
 
-    use futures_util::{FutureExt, future::join_all};
+    use futures_util::future::join_all;
     use tokio::time::{Instant, advance, sleep};
 
     use super::*;
@@ -288,6 +354,22 @@ mod tests {
         assert_eq!(ann.admit_stream(1).unwrap().bytes, LARGE_WINDOW_BYTES);
     }
 
+    #[test]
+    fn a_tenants_windows_come_out_of_its_memory_until_their_last_frames_have_been_sent() {
+        let (accounts, mut table) = (accounts(), QuotaTable::default());
+        table.default.memory = 10 * SMALL_WINDOW_BYTES as u64;
+        accounts.set_quotas(&table);
+        let mal = account(&accounts, "tenant:mal");
+        let streams = Vec::from_iter((0..100).map(|_| mal.admit_stream(1).unwrap()));
+        assert_eq!(streams.iter().filter(|window| window.bytes > TINY_WINDOW_BYTES).count(), LARGE_STREAM_WINDOWS + 10);
+
+        let mut unsent = Vec::from_iter((0..LARGE_READ_WINDOWS + 10).map(|_| mal.page_window().unwrap().frame("text")));
+        assert_eq!(mal.page_window().err().unwrap().limit, Some("memory"));
+        assert_eq!(mal.read_window().bytes, TINY_WINDOW_BYTES);
+        unsent.pop();
+        assert!(mal.page_window().is_ok());
+    }
+
     #[tokio::test]
     async fn a_tenant_fetches_a_few_pages_at_a_time_however_long_they_take() {
         let accounts = accounts();
@@ -296,6 +378,24 @@ mod tests {
         assert!(mal.page_permit().now_or_never().is_none() && ann.page_permit().now_or_never().is_some());
         pages.pop();
         assert!(mal.page_permit().now_or_never().is_some());
+    }
+
+    #[tokio::test]
+    async fn a_page_counts_until_it_has_come_though_its_client_has_hung_up() {
+        let mal = account(&accounts(), "tenant:mal");
+        assert!((0..PAGE_FETCHES).all(|_| mal.fetch(std::future::pending::<()>()).now_or_never().is_none()));
+        assert!(mal.page_permit().now_or_never().is_none());
+    }
+
+    #[tokio::test]
+    async fn no_quota_keeps_the_operator_or_the_monitor_out() {
+        let (accounts, mut table) = (accounts(), QuotaTable::default());
+        (table.default.requests, table.default.connections) = (0, 0);
+        accounts.set_quotas(&table);
+        for (subject, is_admitted) in [("operator", true), ("monitor", true), ("tenant:ann", false)] {
+            let account = account(&accounts, subject);
+            assert_eq!([account.admit_connection().is_ok(), account.admit_request(0).await.is_ok()], [is_admitted; 2]);
+        }
     }
 
     #[tokio::test(start_paused = true)]

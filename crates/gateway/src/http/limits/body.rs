@@ -1,6 +1,6 @@
 //! Reading a request's body, within limits on its size, its time and the memory of all bodies together.
 //!
-//! Nearly all bodies are small, and reserve nothing. A large one, which only a source may send, is left in its socket until
+//! Nearly all bodies are small, and reserve nothing that is shared. A large one, which only a source may send, is left in its socket until
 //! both its source and the gateway have room for it.
 
 use std::time::Duration;
@@ -9,9 +9,12 @@ use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use cutwater_api::ErrorCode;
 use http_body_util::BodyExt;
-use tokio::{sync::SemaphorePermit, time::timeout};
+use tokio::{
+    sync::SemaphorePermit,
+    time::{error::Elapsed, timeout},
+};
 
-use super::Account;
+use super::{Account, account::Counted};
 use crate::Refusal;
 
 /// A body up to this size needs no reservation.
@@ -22,17 +25,24 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 /// The room that a large body takes, until this is dropped.
 pub(crate) type Reservation<'a> = Option<[SemaphorePermit<'a>; 2]>;
 
+fn too_slow(_: Elapsed) -> Refusal {
+    Refusal::at_limit(ErrorCode::BodyTooSlow, "body_timeout", format!("a body must arrive within {TIMEOUT:?}"))
+}
+
 impl Account {
-    /// Reads the body of anyone but a source. It reserves nothing, which a slow sender would keep from the sources.
+    /// Reads the body of anyone but a source. It is left in its socket until the subject has room for it, and
+    /// takes that room until it is dropped. It takes none of the gateway's, which a slow sender would keep from the sources.
     pub(crate) async fn read_small_body(&self, body: Body) -> Result<Bytes, Refusal> {
-        Ok(self.read_body(body, SMALL_BYTES).await?.0)
+        let read = async {
+            let most = body.size_hint().upper().unwrap_or(u64::MAX).min(SMALL_BYTES as u64);
+            let room = self.small_bodies.clone().acquire_many_owned(most as u32).await.expect("it is never closed");
+            Ok(Bytes::from_owner(Counted(self.collect(body, SMALL_BYTES).await?.0, room)))
+        };
+        timeout(TIMEOUT, read).await.map_err(too_slow)?
     }
 
     /// Reads a body of at most `limit` bytes.
     pub(crate) async fn read_body(&self, body: Body, limit: usize) -> Result<(Bytes, Reservation<'_>), Refusal> {
-        let too_slow = |_| {
-            Refusal::at_limit(ErrorCode::BodyTooSlow, "body_timeout", format!("a body must arrive within {TIMEOUT:?}"))
-        };
         timeout(TIMEOUT, self.collect(body, limit)).await.map_err(too_slow)?
     }
 
@@ -55,7 +65,6 @@ impl Account {
                 frame.map_err(|error| Refusal::new(ErrorCode::BadBody, format!("the body broke off: {error}")))?;
             let Ok(bytes) = frame.into_data() else { continue };
             let length = check(collected.len() + bytes.len())?;
-            // As it comes, so that the rate also bounds what a tenant's unfinished bodies hold.
             self.throttle(bytes.len()).await?;
             if declared.unwrap_or(length) > SMALL_BYTES && reservation.is_none() {
                 // Boxed, or every request would carry the room for this wait.
@@ -84,7 +93,7 @@ mod tests {
     use futures_util::{FutureExt, stream};
 
     use super::*;
-    use crate::http::limits::Accounts;
+    use crate::http::limits::{Accounts, account::SMALL_BODIES_BYTES};
 
     fn sources() -> [Arc<Account>; 2] {
         let accounts = Accounts::new(&Default::default(), 100);
@@ -122,5 +131,20 @@ mod tests {
         assert!(read(&south, 1, source_body_bytes).await.is_ok());
         drop(held);
         assert!(large.await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_so_much_of_a_tenants_bodies_is_held_however_slowly_they_come() {
+        let accounts = Accounts::new(&Default::default(), 100);
+        let [mal, ann] = ["tenant:mal", "tenant:ann"].map(|subject| accounts.get(&subject.parse().unwrap()));
+        let read = async |account: &Account| account.read_small_body(vec![b' '; SMALL_BYTES].into()).await;
+        let mut held = Vec::new();
+        for _ in 0..SMALL_BODIES_BYTES / SMALL_BYTES {
+            held.push(read(&mal).await.unwrap());
+        }
+        assert_eq!(read(&mal).await.err().map(|refusal| refusal.code), Some(ErrorCode::BodyTooSlow));
+        assert!(read(&ann).await.is_ok());
+        held.pop();
+        assert!(read(&mal).await.is_ok());
     }
 }

@@ -1,7 +1,7 @@
 //! The caps on connections: one for the gateway, and one for each subject.
 //!
 //! A full gateway refuses new connections and keeps those that it has. A connection counts against the subject of its latest
-//! valid token, as a proxy may carry several subjects' requests on it. The listener closes one that shows none in time.
+//! valid token, as a proxy may carry several subjects' requests on it. The listener closes one that has had none for a while.
 
 use std::{
     net::IpAddr,
@@ -11,12 +11,12 @@ use std::{
 
 use cutwater_api::Subject;
 use prometheus::IntGauge;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::{Account, Accounts};
 use crate::{
     Refusal,
-    http::{metrics::Metrics, redirects::RedirectState},
+    http::{extract::Expiry, metrics::Metrics, redirects::RedirectState},
 };
 
 /// The log is told no more often than this that the gateway is full.
@@ -24,15 +24,15 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Keeps a gateway's connections within its capacity.
 pub(crate) struct ConnectionLimiter {
-    free: Arc<Semaphore>,
+    accounts: Arc<Accounts>,
     metrics: Arc<Metrics>,
     warned: Option<Instant>,
 }
 
 impl ConnectionLimiter {
-    pub(crate) fn new(max_connections: usize, metrics: Arc<Metrics>) -> Self {
-        metrics.max_connections.set(max_connections as i64);
-        ConnectionLimiter { free: Semaphore::new(max_connections).into(), metrics, warned: None }
+    pub(crate) fn new(accounts: Arc<Accounts>, metrics: Arc<Metrics>) -> Self {
+        metrics.max_connections.set(accounts.max_connections() as i64);
+        ConnectionLimiter { accounts, metrics, warned: None }
     }
 
     /// How many connections are open.
@@ -42,7 +42,9 @@ impl ConnectionLimiter {
 
     /// Counts one more connection until it is dropped, unless the gateway is full.
     pub(crate) fn admit(&mut self, peer: IpAddr, redirects: RedirectState) -> Option<Connection> {
-        let Ok(_permit) = self.free.clone().try_acquire_owned() else {
+        let most = self.accounts.max_connections();
+        self.metrics.max_connections.set(most as i64);
+        if self.open() >= most {
             self.metrics.count_refusal("gateway_connections");
             if self.warned.is_none_or(|warned| warned.elapsed() >= WARNING_INTERVAL) {
                 self.warned = Some(Instant::now());
@@ -52,9 +54,9 @@ impl ConnectionLimiter {
                 );
             }
             return None;
-        };
+        }
         self.metrics.connections.inc();
-        Some(Connection { peer, redirects, owner: Mutex::default(), open: self.metrics.connections.clone(), _permit })
+        Some(Connection { peer, redirects, owner: Mutex::default(), open: self.metrics.connections.clone() })
     }
 }
 
@@ -62,29 +64,42 @@ impl ConnectionLimiter {
 pub(crate) struct Connection {
     pub(crate) peer: IpAddr,
     pub(crate) redirects: RedirectState,
-    /// The account that it counts against. Only the connection's own task takes the lock.
-    owner: Mutex<Option<(Arc<Account>, OwnedSemaphorePermit)>>,
+    /// Only the connection's own task takes the lock.
+    owner: Mutex<Option<Owner>>,
     open: IntGauge,
+}
+
+/// The account that a connection counts against, by its latest valid token.
+struct Owner {
+    account: Arc<Account>,
+    expiry: Expiry,
     _permit: OwnedSemaphorePermit,
 }
 
 impl Connection {
     /// Counts it against a subject that has shown a valid token. If it does already, nothing shared is looked up.
-    pub(crate) fn authenticate(&self, subject: &Subject, accounts: &Accounts) -> Result<Arc<Account>, Refusal> {
+    pub(crate) fn authenticate(
+        &self,
+        subject: &Subject,
+        expiry: Expiry,
+        accounts: &Accounts,
+    ) -> Result<Arc<Account>, Refusal> {
         let mut owner = self.owner();
-        if let Some((account, _)) = owner.as_ref().filter(|(account, _)| account.subject == *subject) {
-            return Ok(account.clone());
+        if let Some(owner) = owner.as_mut().filter(|owner| owner.account.subject == *subject) {
+            owner.expiry = expiry;
+            return Ok(owner.account.clone());
         }
         let account = accounts.get(subject);
-        *owner = Some((account.clone(), account.admit_connection()?));
+        *owner = Some(Owner { account: account.clone(), expiry, _permit: account.admit_connection()? });
         Ok(account)
     }
 
-    pub(crate) fn is_authenticated(&self) -> bool {
-        self.owner().is_some()
+    /// That of its latest valid token.
+    pub(crate) fn expiry(&self) -> Option<Expiry> {
+        self.owner().as_ref().map(|owner| owner.expiry)
     }
 
-    fn owner(&self) -> MutexGuard<'_, Option<(Arc<Account>, OwnedSemaphorePermit)>> {
+    fn owner(&self) -> MutexGuard<'_, Option<Owner>> {
         self.owner.lock().expect("a panic ends the process")
     }
 }

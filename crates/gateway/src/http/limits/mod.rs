@@ -14,15 +14,19 @@ mod body;
 mod connection;
 mod rate;
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
 
 use cutwater_topology::{Layout, Limits, NodeKind};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub(super) use self::{
     account::{Account, Accounts, Window},
     connection::{Connection, ConnectionLimiter},
 };
+use crate::role::EXAMINER_LINKS;
 
 /// A gateway may have three links to a node (requests, cuts and reports), and each takes two files while it is dialed.
 const FILES_PER_PEER: usize = 6;
@@ -34,14 +38,17 @@ const MIN_CONNECTIONS: usize = 32;
 const BLOCKING_THREADS: usize = 4;
 
 /// How many connections a gateway takes: its limit, or what is left of `open_files` once its own needs are met.
-pub(super) fn max_connections(limits: &Limits, open_files: usize, layout: &Layout) -> usize {
+fn max_connections(limits: &Limits, open_files: usize, layout: &Layout) -> usize {
     let peers = layout.nodes.values().filter(|node| matches!(node.kind, NodeKind::Log { .. } | NodeKind::Query { .. }));
-    let files = open_files.saturating_sub(OWN_FILES + FILES_PER_PEER * peers.count());
+    let files = open_files.saturating_sub(OWN_FILES + EXAMINER_LINKS + FILES_PER_PEER * peers.count());
     files.max(MIN_CONNECTIONS).min(limits.gateway_connections)
 }
 
 /// The capacity that all subjects of a gateway share.
 struct Capacity {
+    /// It follows the layout, as more nodes take more files.
+    connections: AtomicUsize,
+    /// It only counts.
     streams: Arc<Semaphore>,
     /// A permit for each byte.
     large_bodies: Semaphore,
@@ -51,10 +58,17 @@ struct Capacity {
 impl Capacity {
     fn new(limits: &Limits, max_connections: usize) -> Capacity {
         Capacity {
-            // Streams last, so they must leave some connections to writers.
-            streams: Semaphore::new(max_connections / 4 * 3).into(),
+            connections: max_connections.into(),
+            streams: Semaphore::new(Semaphore::MAX_PERMITS).into(),
             large_bodies: Semaphore::new(limits.gateway_body_bytes),
             blocking_threads: Semaphore::new(BLOCKING_THREADS).into(),
         }
+    }
+
+    /// Streams last, so they must leave some connections to writers.
+    fn admit_stream(&self) -> Option<OwnedSemaphorePermit> {
+        let permit = self.streams.clone().try_acquire_owned().ok();
+        let open = Semaphore::MAX_PERMITS - self.streams.available_permits();
+        permit.filter(|_| open <= self.connections.load(Ordering::Relaxed) / 4 * 3)
     }
 }

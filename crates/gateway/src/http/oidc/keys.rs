@@ -14,7 +14,7 @@ use jsonwebtoken::{
     Algorithm, AlgorithmFamily, DecodingKey, Validation,
     dangerous::insecure_decode,
     errors::ErrorKind,
-    jwk::{Jwk, KeyAlgorithm, PublicKeyUse},
+    jwk::{Jwk, KeyAlgorithm, KeyOperations, PublicKeyUse},
 };
 use serde::Deserialize;
 use serde_json::Value;
@@ -49,6 +49,13 @@ pub(super) enum Rejection {
     Subject(String),
     #[error("the token has expired")]
     Expired,
+}
+
+impl Rejection {
+    /// Whether later keys might accept the token. A provider may put a new key under an old `kid`.
+    pub(super) fn depends_on_keys(&self) -> bool {
+        matches!(self, Rejection::UnknownKey | Rejection::Signature | Rejection::Algorithm)
+    }
 }
 
 /// A provider's signing keys, and the tokens that they have verified. New keys start with an empty cache.
@@ -137,7 +144,8 @@ impl Key {
         let jwk: Jwk = serde_json::from_value(jwk).ok()?;
         let public = DecodingKey::from_jwk(&jwk).ok().filter(|key| key.family() != AlgorithmFamily::Hmac)?;
         let signs = jwk.common.public_key_use.is_none_or(|purpose| purpose == PublicKeyUse::Signature);
-        signs.then_some(Key { id: jwk.common.key_id, algorithm: jwk.common.key_algorithm, public })
+        let verifies = jwk.common.key_operations.is_none_or(|operations| operations.contains(&KeyOperations::Verify));
+        (signs && verifies).then_some(Key { id: jwk.common.key_id, algorithm: jwk.common.key_algorithm, public })
     }
 
     fn decode(&self, provider: &IdentityProvider, token: &[u8], algorithm: Algorithm) -> Result<Value, Rejection> {
@@ -187,6 +195,7 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+    use crate::http::{metrics::Metrics, oidc::OidcVerifier};
 
     fn provider(subject_prefix: &str) -> IdentityProvider {
         IdentityProvider {
@@ -289,6 +298,29 @@ mod tests {
         // The header {"alg":"none"}.
         let unsigned = format!("eyJhbGciOiJub25lIn0.{}.", signed.split('.').nth(1).unwrap());
         assert_eq!(check(&key_set(&[&public]), &unsigned), Err(Rejection::Invalid));
+    }
+
+    #[test]
+    fn a_key_that_lists_its_operations_must_have_verify_among_them() {
+        let (private, mut public) = key_pair("a");
+        let signed = token(&private, Algorithm::ES256, Some("a"), json!({}));
+        for (operations, expected) in [(json!(["encrypt"]), Some(Rejection::UnknownKey)), (json!(["verify"]), None)] {
+            public["key_ops"] = operations;
+            assert_eq!(check(&key_set(&[&public]), &signed).err(), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_new_key_under_an_old_id_works_from_its_first_token_on() {
+        let dir = tempfile::tempdir().unwrap();
+        let jwks = dir.path().join("published.json");
+        let provider = IdentityProvider { jwks: Some(jwks.display().to_string()), ..provider("") };
+        let verifier = OidcVerifier::start(provider, dir.path(), &Metrics::new()).unwrap();
+        for (private, public) in ["a", "a"].map(key_pair) {
+            std::fs::write(&jwks, json!({"keys": [public]}).to_string()).unwrap();
+            let signed = token(&private, Algorithm::ES256, Some("a"), json!({"exp": u32::MAX}));
+            verifier.verify(signed.as_bytes()).await.unwrap();
+        }
     }
 
     #[test]

@@ -1,10 +1,10 @@
 //! Tokens from an identity provider: JWTs that are verified with its public keys (OpenID Connect Discovery 1.0, RFC 7517).
 //!
-//! A background thread fetches the keys at the start, every few minutes, and when a token names one that is not known. So the
+//! A background thread fetches the keys at the start, every few minutes, and when a token fits none that is known. So the
 //! provider may rotate them. A failed fetch changes nothing, and the last keys are also kept on disk: a provider that is down
 //! stops no token whose key is known, even at a gateway that restarts meanwhile.
 //!
-//! A request waits for the provider only if its token has the right issuer and an unknown key. However many of those come,
+//! A request waits for the provider only if its token has the right issuer and fits no known key. However many of those come,
 //! the provider is asked once in [`MIN_FETCH_INTERVAL`] at most.
 
 mod fetch;
@@ -94,7 +94,7 @@ impl OidcVerifier {
     /// What a token says, if it is valid.
     pub(crate) async fn verify(&self, token: &[u8]) -> Result<Grant, Refusal> {
         let mut verified = self.verify_with_known_keys(token);
-        if verified == Err(Rejection::UnknownKey) {
+        if verified.as_ref().is_err_and(Rejection::depends_on_keys) {
             let is_current = self.refresh().await;
             verified = self.verify_with_known_keys(token);
             if verified == Err(Rejection::UnknownKey) && !is_current {

@@ -17,7 +17,7 @@ use crate::{
     http::{
         AppState,
         encode::{PagedResponse, Step},
-        extract::Operator,
+        extract::{Expiry, Operator},
         problem::HttpError,
     },
 };
@@ -40,6 +40,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) async fn take_backup(
     State(app): State<Arc<AppState>>,
     Operator(account): Operator,
+    expiry: Expiry,
 ) -> Result<Response, HttpError> {
     let catalog = app.catalog();
     let sources = catalog.network().sources.len();
@@ -50,7 +51,7 @@ pub(super) async fn take_backup(
     record::put_value(&mut unsent, &catalog.format);
     record::put_value(&mut unsent, &header);
     let backup = Backup { at, format: catalog.format, logs: logs.into(), offset: 0, unsent };
-    Ok(backup.respond(app, account, "application/octet-stream").await?)
+    Ok(backup.respond(app, (account, expiry), "application/octet-stream").await?)
 }
 
 /// The first of the latest cuts that has all that the logs had when they were first asked.

@@ -9,7 +9,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use cutwater_api::{ErrorCode, Explanation, RelationRows, Subject, TenantQuery, Why};
-use cutwater_datalog::plan::Constant;
+use cutwater_datalog::{MAX_COLUMNS, plan::Constant};
 use cutwater_protocol::{
     examine,
     examine::Question,
@@ -26,7 +26,8 @@ use crate::{
     http::{
         AppState,
         encode::{PagedResponse, Step, put_json},
-        extract::{Operator, OwnerWithBody, PathParameter, QueryString, query_name},
+        extract::{Expiry, Operator, OwnerWithBody, PathParameter, QueryString, query_name},
+        limits::{Account, Window},
         problem::HttpError,
         role_handle::PendingRequest,
     },
@@ -71,9 +72,12 @@ pub(super) async fn explain_row(
         return Err(bad_body(format!("`limit` must be from 1 to {MAX_NODES}")).into());
     }
     let (tenant, query) = (tenant.unwrap_or_else(|| asker.clone()), query_name(&name?.0)?);
+    if row.len() > MAX_COLUMNS {
+        return Err(Refusal::new(ErrorCode::BadRow, "no relation has so many columns").into());
+    }
     let row = row.iter().map(constant).collect::<Result<_, _>>()?;
     let question = Question::Why(examine::Why { tenant, query, program, relation, row, limit });
-    Ok(examine(&app, asker, question, cursor).await?)
+    Ok(examine(&app, (asker, &owner.account, owner.expiry), question, cursor).await?)
 }
 
 fn constant(value: &serde_json::Value) -> Result<Constant, Refusal> {
@@ -102,23 +106,25 @@ pub(super) struct CutParameter {
 )]
 pub(super) async fn read_relation(
     State(app): State<Arc<AppState>>,
-    _: Operator,
+    Operator(account): Operator,
+    expiry: Expiry,
     PathParameter((node, relation)): PathParameter<(String, String)>,
     QueryString(CutParameter { cursor }): QueryString<CutParameter>,
 ) -> Result<Response, HttpError> {
-    Ok(examine(&app, Shard::OPERATOR.to_owned(), Question::Show { node, relation }, cursor).await?)
+    Ok(examine(&app, (Shard::OPERATOR.to_owned(), &account, expiry), Question::Show { node, relation }, cursor).await?)
 }
 
 /// An examiner's document, as a response. A refusal after the first part aborts the connection.
 pub(super) async fn examine(
     app: &AppState,
-    asker: String,
+    (asker, account, expiry): (String, &Account, Expiry),
     question: Question,
     cursor: Option<String>,
 ) -> Result<Response, Refusal> {
     let cursor = cursor.map(|cursor| cursor.parse()).transpose()?;
     let (request, replies) = app.role.stream(&asker.clone(), Request::Examine(Examine { asker, question, cursor }));
-    let (first, rest) = Document { request, replies }.next_part().await?;
+    let (first, rest) = Document { request, replies, window: account.page_window()? }.next_part().await?;
+    expiry.check()?;
     let body = if rest.is_none() {
         Body::from(first)
     } else {
@@ -136,12 +142,13 @@ pub(super) async fn examine(
 struct Document {
     request: PendingRequest,
     replies: UnboundedReceiver<Reply>,
+    window: Window,
 }
 
 impl Document {
     async fn next_part(mut self) -> Result<(Bytes, Option<Document>), Refusal> {
         match self.replies.recv().await.unwrap_or(Reply::Interrupted) {
-            Reply::Part { bytes, is_last } => Ok((bytes, (!is_last).then_some(self))),
+            Reply::Part { bytes, is_last } => Ok((self.window.frame(bytes), (!is_last).then_some(self))),
             other => Err(other.into_refusal()),
         }
     }
@@ -155,9 +162,10 @@ impl Document {
 pub(super) async fn list_all_queries(
     State(app): State<Arc<AppState>>,
     Operator(account): Operator,
+    expiry: Expiry,
 ) -> Result<Response, HttpError> {
     let listing = Listing { page: Vec::new(), next: Some(QueryName::default()), has_begun: false };
-    Ok(listing.respond(app, account, "application/json").await?)
+    Ok(listing.respond(app, (account, expiry), "application/json").await?)
 }
 
 struct Listing {

@@ -13,6 +13,7 @@ use cutwater_topology::{Audience, Network, Shard};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use super::revisions::confirm_refusal;
 use crate::{
     Refusal, Reply, Request,
     http::{
@@ -115,9 +116,15 @@ pub(super) async fn register_query(
     OwnerWithBody(owner, body): OwnerWithBody,
 ) -> Result<StatusCode, HttpError> {
     let name = query_name(&name?.0)?;
-    let (network, tenant, query) = (app.network(), owner.tenant.clone(), name.clone());
-    let check = move || Request::register(&network, tenant, query, text(&body)?);
-    let request = owner.account.run_blocking(check).await?;
+    let seen = app.catalog();
+    let (network, tenant, query) = (seen.network().clone(), owner.tenant.clone(), name.clone());
+    // Rendering the errors is slow too.
+    let check = move || Ok::<_, HttpError>(Request::register(&network, tenant, query, text(&body)?)?);
+    let request = match owner.account.run_blocking(check).await {
+        Ok(request) => request,
+        Err(error) => return Err(confirm_refusal((&app, &owner.account), &seen, error).await),
+    };
+    owner.expiry.check()?;
     match change(&app, &owner.tenant, &name, condition?.0, request).await? {
         Reply::Registered { created: true } => {
             tracing::info!(tenant = owner.tenant, query = name, "a query is registered");
@@ -167,10 +174,10 @@ pub(super) async fn delete_query(
 )]
 pub(super) async fn list_queries(
     State(app): State<Arc<AppState>>,
-    Owner { tenant, account, .. }: Owner,
+    Owner { tenant, account, expiry }: Owner,
 ) -> Result<Response, HttpError> {
     let listing = Listing { tenant, page: VecDeque::new(), more: true, after: None, written: None };
-    Ok(listing.respond(app, account, "application/json").await?)
+    Ok(listing.respond(app, (account, expiry), "application/json").await?)
 }
 
 struct Listing {

@@ -8,7 +8,7 @@ use axum::{Json, body::Body, extract::State, response::Response};
 use cutwater_api::{Apply, ErrorCode, NetworkText, Networks, Preview, Rollout, RolloutState};
 use cutwater_protocol::{catalog::CatalogChange, examine::Question, log};
 use cutwater_topology::{
-    Catalog, Definition, Network, NodeKind, Outcome, Revision, RevisionId, Shard, StageError, StageOptions,
+    Catalog, Definition, Network, NodeKind, Outcome, Publisher, Revision, RevisionId, Shard, StageError, StageOptions,
 };
 
 use super::{
@@ -19,7 +19,8 @@ use crate::{
     Refusal, Reply, Request,
     http::{
         AppState,
-        extract::{Operator, PathParameter},
+        extract::{Expiry, Operator, PathParameter},
+        limits::Account,
         problem::HttpError,
     },
 };
@@ -30,6 +31,10 @@ const BODY_BYTES: usize = 16 << 20;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long the registry's catalog may take to get to this gateway.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(5);
+/// What a rollout takes of a disk: each of its four steps logs the whole catalog, and a log stores a byte up to five times.
+const ROLLOUT_COPIES: u64 = 4 * 5;
+/// A rollout of a catalog up to this size takes no more than the cuts of a moment, which always go on.
+const SMALL_CATALOG_BYTES: usize = 16 << 10;
 /// How often a change of the catalog is made again because another has come first.
 pub(super) const ATTEMPTS: usize = 10;
 
@@ -44,9 +49,11 @@ pub(super) const ATTEMPTS: usize = 10;
 pub(super) async fn apply(
     State(app): State<Arc<AppState>>,
     Operator(account): Operator,
+    expiry: Expiry,
     body: Body,
 ) -> Result<Json<Rollout>, HttpError> {
     let (body, _reservation) = account.read_body(body, BODY_BYTES).await?;
+    expiry.check()?;
     let parse = move || {
         let Apply { text, break_queries, timeout_ms } = serde_json::from_slice(&body).map_err(bad_body)?;
         let network = check(&text)?;
@@ -69,6 +76,7 @@ pub(super) async fn apply(
             Ok((CatalogChange::guarded(&next, &next), next))
         };
         let (change, next) = account.run_blocking(stage).await.map_err(refusal)?;
+        check_room(change.catalog.bytes.len(), registry_room(&next, &status::fetch(&app).await?))?;
         match app.role.call(Request::SetCatalog(change)).await {
             Reply::Done => return Ok(Json(describe(&app, &next, RevisionId(next.version)).await?)),
             Reply::CatalogIsStale => {}
@@ -76,6 +84,22 @@ pub(super) async fn apply(
         }
     }
     Err(keeps_changing().into())
+}
+
+/// The least that is available on a disk of the registry, of those that have reported.
+fn registry_room(catalog: &Catalog, status: &log::Status) -> u64 {
+    let replicas = catalog.layout.copies(Publisher::Registry);
+    let counters = replicas.iter().filter_map(|&replica| status.of(replica)).flat_map(|it| &it.report.counters);
+    counters.filter(|(name, _)| name == "log_disk_available_bytes").map(|&(_, bytes)| bytes).min().unwrap_or(u64::MAX)
+}
+
+/// No step of a rollout waits for the low watermark, as it may be what frees the disks. So all must fit before the first.
+fn check_room(catalog_bytes: usize, available: u64) -> Result<(), Refusal> {
+    if catalog_bytes <= SMALL_CATALOG_BYTES || ROLLOUT_COPIES * catalog_bytes as u64 <= available {
+        return Ok(());
+    }
+    let detail = "a log server lacks the disk space for a network of this size; add room, and send the request again";
+    Err(Refusal::at_limit(ErrorCode::Unavailable, "log_low_watermark", detail))
 }
 
 pub(super) fn keeps_changing() -> Refusal {
@@ -93,6 +117,7 @@ pub(super) fn keeps_changing() -> Refusal {
 pub(super) async fn preview(
     State(app): State<Arc<AppState>>,
     Operator(account): Operator,
+    expiry: Expiry,
     body: Body,
 ) -> Result<Response, HttpError> {
     let (body, _reservation) = account.read_body(body, BODY_BYTES).await?;
@@ -102,7 +127,7 @@ pub(super) async fn preview(
         catalog.successor(catalog.network(), &network).map_err(refusal)?;
         Ok::<_, HttpError>(Question::Preview(Box::new(Definition::clone(&network.definition))))
     };
-    Ok(examine(&app, Shard::OPERATOR.to_owned(), account.run_blocking(parse).await?, None).await?)
+    Ok(examine(&app, (Shard::OPERATOR.to_owned(), &account, expiry), account.run_blocking(parse).await?, None).await?)
 }
 
 fn bad_body(error: serde_json::Error) -> Refusal {
@@ -125,7 +150,7 @@ pub(super) async fn read_rollout(
     _: Operator,
     PathParameter(id): PathParameter<u64>,
 ) -> Result<Json<Rollout>, HttpError> {
-    Ok(Json(describe(&app, &*catalog_from(&app, id).await?, RevisionId(id)).await?))
+    Ok(Json(describe(&app, &*latest_if_later(&app, id).await?, RevisionId(id)).await?))
 }
 
 /// Read the text of the network that is in force, and of the one before
@@ -151,6 +176,27 @@ pub(super) async fn latest_catalog(app: &AppState) -> Result<Arc<Catalog>, Refus
         Reply::CatalogVersion(version) => catalog_from(app, version).await,
         other => Err(other.into_refusal()),
     }
+}
+
+/// Makes sure that a refusal by the network of the catalog `seen` would be one by the latest too. A gateway may have
+/// missed a revision, and a client does not send a request again that it has been told is wrong.
+pub(super) async fn confirm_refusal(
+    (app, account): (&Arc<AppState>, &Account),
+    seen: &Catalog,
+    refusal: impl Into<HttpError>,
+) -> HttpError {
+    let app = app.clone();
+    match account.fetch(async move { latest_catalog(&app).await }).await {
+        Ok(latest) if latest.present().id == seen.present().id => refusal.into(),
+        Ok(_) => Refusal::new(ErrorCode::Unavailable, "a new revision has come; send the request again").into(),
+        Err(unconfirmed) => unconfirmed.into(),
+    }
+}
+
+/// The gateway's catalog if it has at least this version, and else the latest, which may not either.
+async fn latest_if_later(app: &AppState, version: u64) -> Result<Arc<Catalog>, Refusal> {
+    let own = app.catalog();
+    if own.version >= version { Ok(own) } else { latest_catalog(app).await }
 }
 
 /// The gateway's catalog, once that has at least this version.
@@ -201,5 +247,20 @@ fn building(catalog: &Catalog, revision: &Revision, status: &log::Status) -> Rol
         revision: revision.number,
         programs: new().map(|(_, program)| program.name.clone()).collect(),
         caught_up: new().filter(|(id, _)| caught_up.contains(id)).count(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_network_is_staged_only_if_all_its_steps_fit_the_disks() {
+        let outcomes =
+            [(1 << 10, 0), (1 << 20, 100 << 20), (1 << 20, 10 << 20)].map(|(size, room)| check_room(size, room));
+        assert_eq!(
+            outcomes.map(|outcome| outcome.err().and_then(|it| it.limit)),
+            [None, None, Some("log_low_watermark")]
+        );
     }
 }

@@ -17,14 +17,14 @@ use cutwater_topology::{FORMAT_7, SourceId};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::status::describe_relations;
+use super::{revisions::confirm_refusal, status::describe_relations};
 use crate::{
     Refusal, Reply, Request,
     http::{
         AppState, decode,
         decode::BodyKind,
         encode::{LogEncoder, PagedResponse, Step},
-        extract::{Caller, PathParameter, QueryString},
+        extract::{Caller, Expiry, PathParameter, QueryString},
         limits::Account,
         problem::HttpError,
         redirects::RedirectCheck,
@@ -52,13 +52,13 @@ const DEFAULT_LIMIT: usize = 1000;
 )]
 pub(super) async fn write_transaction(
     State(app): State<Arc<AppState>>,
-    Caller { subject, account, .. }: Caller,
+    Caller { subject, account, expiry }: Caller,
     PathParameter(name): PathParameter,
     redirect: RedirectCheck,
     body: Body,
 ) -> Result<Response, HttpError> {
-    let source = own_source(&app, &subject, &name)?;
-    write(&app, source, BodyKind::Transaction, redirect, &account, body).await
+    let source = own_source((&app, &account), &subject, &name).await?;
+    write(&app, source, BodyKind::Transaction, redirect, (&account, expiry), body).await
 }
 
 /// Write a batch of transactions
@@ -76,13 +76,13 @@ pub(super) async fn write_transaction(
 )]
 pub(super) async fn write_batch(
     State(app): State<Arc<AppState>>,
-    Caller { subject, account, .. }: Caller,
+    Caller { subject, account, expiry }: Caller,
     PathParameter(name): PathParameter,
     redirect: RedirectCheck,
     body: Body,
 ) -> Result<Response, HttpError> {
-    let source = own_source(&app, &subject, &name)?;
-    write(&app, source, BodyKind::Batch, redirect, &account, body).await
+    let source = own_source((&app, &account), &subject, &name).await?;
+    write(&app, source, BodyKind::Batch, redirect, (&account, expiry), body).await
 }
 
 async fn write(
@@ -90,26 +90,33 @@ async fn write(
     source: SourceId,
     body_kind: BodyKind,
     redirect: RedirectCheck,
-    account: &Arc<Account>,
+    (account, expiry): (&Arc<Account>, Expiry),
     body: Body,
 ) -> Result<Response, HttpError> {
     let (body, _reservation) = account.read_body(body, BODY_BYTES).await?;
-    let network = app.network();
+    expiry.check()?;
+    let seen = app.catalog();
+    let network = seen.network().clone();
     if network.sources[source.0].is_removed {
         let why = format!("the source `{}` has been removed, and takes no writes", network.sources[source.0].name);
-        return Err(Refusal::new(ErrorCode::UnknownSource, why).into());
+        return Err(confirm_refusal((app, account), &seen, Refusal::new(ErrorCode::UnknownSource, why)).await);
     }
     if let Some(redirect) = redirect.target(app, source, body_kind.endpoint()) {
         return Ok(redirect.into_response());
     }
     let batch = if body.len() <= INLINE_BYTES {
-        let batch = decode::parse(&network, source, body_kind, &body)?;
+        let batch = decode::parse(&network, source, body_kind, &body);
         // A small body is part of the connection's buffer, which can be used again only once it is let go.
         drop(body);
         batch
     } else {
-        account.run_blocking(move || decode::parse(&network, source, body_kind, &body)).await?
+        account.run_blocking(move || decode::parse(&network, source, body_kind, &body)).await
     };
+    let batch = match batch {
+        Ok(batch) => batch,
+        Err(refusal) => return Err(confirm_refusal((app, account), &seen, refusal).await),
+    };
+    check_producer_is_named(app, source, &batch).await?;
     let needs_check = batch.is_consecutive() && app.catalog().format < FORMAT_7;
     let batch = if needs_check { check_consecutive(app, source, batch).await? } else { batch };
     let count = batch.count() as u64;
@@ -121,6 +128,18 @@ async fn write(
         BodyKind::Transaction => Json(Written { position }).into_response(),
         BodyKind::Batch => Json(BatchWritten { first: position + 1 - count, position }).into_response(),
     })
+}
+
+/// Only a producer that has written under the empty name may go on with it, as it may hold its source.
+async fn check_producer_is_named(app: &AppState, source: SourceId, batch: &Batch) -> Result<(), Refusal> {
+    if batch.header().idempotency_key.as_ref().is_none_or(|key| !key.producer.is_empty()) {
+        return Ok(());
+    }
+    match app.role.call(Request::LatestWrite { source, producer: String::new() }).await {
+        Reply::LatestWrite(Some(_)) => Ok(()),
+        Reply::LatestWrite(None) => Err(Refusal::new(ErrorCode::BadBody, "a producer's name may not be empty")),
+        other => Err(other.into_refusal()),
+    }
 }
 
 /// Checks the precondition in the place of a log whose format cannot hold it. Another writer may come between this and the
@@ -150,10 +169,10 @@ async fn check_consecutive(app: &AppState, source: SourceId, batch: Batch) -> Re
 )]
 pub(super) async fn read_producer(
     State(app): State<Arc<AppState>>,
-    Caller { subject, .. }: Caller,
+    Caller { subject, account, .. }: Caller,
     PathParameter((name, producer)): PathParameter<(String, String)>,
 ) -> Result<Json<ProducerState>, HttpError> {
-    let source = own_source(&app, &reader(subject, &name), &name)?;
+    let source = own_source((&app, &account), &reader(subject, &name), &name).await?;
     match app.role.call(Request::LatestWrite { source, producer: producer.clone() }).await {
         Reply::LatestWrite(Some(LatestWrite { seq, position: Position(position), checkpoint, continued })) => {
             Ok(Json(ProducerState { seq, position, checkpoint, continued }))
@@ -173,10 +192,10 @@ pub(super) async fn read_producer(
 )]
 pub(super) async fn list_relations(
     State(app): State<Arc<AppState>>,
-    Caller { subject, .. }: Caller,
+    Caller { subject, account, .. }: Caller,
     PathParameter(name): PathParameter,
 ) -> Result<Json<Vec<Relation>>, HttpError> {
-    let source = own_source(&app, &reader(subject, &name), &name)?;
+    let source = own_source((&app, &account), &reader(subject, &name), &name).await?;
     Ok(Json(describe_relations(&app.network().sources[source.0])))
 }
 
@@ -202,16 +221,16 @@ pub(super) struct LogParameters {
 )]
 pub(super) async fn read_log(
     State(app): State<Arc<AppState>>,
-    Caller { subject, account, .. }: Caller,
+    Caller { subject, account, expiry }: Caller,
     PathParameter(name): PathParameter,
     QueryString(LogParameters { after, limit }): QueryString<LogParameters>,
 ) -> Result<Response, HttpError> {
     let subject = reader(subject, &name);
-    let source = own_source(&app, &subject, &name)?;
+    let source = own_source((&app, &account), &subject, &name).await?;
     let (after, limit) = (Position(after.unwrap_or(0)), limit.unwrap_or(DEFAULT_LIMIT));
     let encoder = LogEncoder::new(app.catalog(), source, after);
     let log = Log { source, from: PageToken::after(after), limit, encoder };
-    Ok(log.respond(app, account, "application/x-ndjson").await?)
+    Ok(log.respond(app, (account, expiry), "application/x-ndjson").await?)
 }
 
 /// The operator reads a source as the source itself does.
@@ -219,16 +238,24 @@ fn reader(subject: Subject, source: &str) -> Subject {
     if subject == Subject::Operator { Subject::Source(source.into()) } else { subject }
 }
 
-fn own_source(app: &AppState, subject: &Subject, name: &str) -> Result<SourceId, Refusal> {
+async fn own_source(
+    (app, account): (&Arc<AppState>, &Account),
+    subject: &Subject,
+    name: &str,
+) -> Result<SourceId, HttpError> {
     if !matches!(subject, Subject::Source(own) if **own == *name) {
         return Err(Refusal::new(
             ErrorCode::Forbidden,
             format!("this needs a token for `source:{name}`, not `{subject}`"),
-        ));
+        )
+        .into());
     }
-    app.network()
-        .source_named(name)
-        .ok_or_else(|| Refusal::new(ErrorCode::UnknownSource, format!("there is no source `{name}`")))
+    let seen = app.catalog();
+    let Some(source) = seen.network().source_named(name) else {
+        let unknown = Refusal::new(ErrorCode::UnknownSource, format!("there is no source `{name}`"));
+        return Err(confirm_refusal((app, account), &seen, unknown).await);
+    };
+    Ok(source)
 }
 
 struct Log {

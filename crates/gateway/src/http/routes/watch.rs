@@ -14,12 +14,14 @@ use cutwater_topology::{Network, SourceId};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
+use super::revisions::confirm_refusal;
 use crate::{
     Refusal, Watch, WatchStart,
     http::{
         AppState,
         encode::{AnswerBody, EventBody},
         extract::{Owner, PathParameter, QueryString, query_name, query_names},
+        limits::Account,
         problem::HttpError,
     },
 };
@@ -52,15 +54,17 @@ enum Stale {
 )]
 pub(super) async fn read_answer(
     State(app): State<Arc<AppState>>,
-    Owner { tenant, account, .. }: Owner,
+    Owner { tenant, account, expiry }: Owner,
     PathParameter(name): PathParameter,
     QueryString(parameters): QueryString<AnswerParameters>,
 ) -> Result<Response, HttpError> {
-    let begin = WatchStart::Answer { at_least: at_least(&app.network(), parameters.at_least.as_deref())? };
+    let begin =
+        WatchStart::Answer { at_least: confirmed_at_least(&app, &account, parameters.at_least.as_deref()).await? };
     let window = account.read_window();
     let (queries, stale_ok) = (vec![query_name(&name)?], parameters.stale.is_some());
     let watch = Watch { tenant, queries, begin, stale_ok, progress: Duration::MAX, window: window.bytes };
     let body = AnswerBody::open(&app, watch, window).await?;
+    expiry.check()?;
     Ok(([(header::CONTENT_TYPE, "application/json")], Body::new(body)).into_response())
 }
 
@@ -99,7 +103,7 @@ pub(super) struct WatchParameters {
 )]
 pub(super) async fn watch_queries(
     State(app): State<Arc<AppState>>,
-    Owner { tenant, expires, account }: Owner,
+    Owner { tenant, expiry, account }: Owner,
     QueryString(parameters): QueryString<WatchParameters>,
     headers: HeaderMap,
 ) -> Result<Response, HttpError> {
@@ -110,7 +114,7 @@ pub(super) async fn watch_queries(
             Refusal::new(ErrorCode::BadRequest, format!("`progress_ms` must be {MIN_PROGRESS_MS} or more")).into()
         );
     }
-    let at_least = at_least(&app.network(), parameters.at_least.as_deref())?;
+    let at_least = confirmed_at_least(&app, &account, parameters.at_least.as_deref()).await?;
     // A browser that reconnects repeats the address, and adds the header: so the header is the later of the two.
     let last_event = headers.get("last-event-id").filter(|id| !id.is_empty());
     let last_event = last_event.map(|id| String::from_utf8_lossy(id.as_bytes()));
@@ -123,9 +127,21 @@ pub(super) async fn watch_queries(
     let (window, progress) = (account.admit_stream(queries.len())?, Duration::from_millis(progress_ms));
     let stale_ok = parameters.stale.is_some();
     let watch = Watch { tenant, queries, begin, stale_ok, progress, window: window.bytes };
-    let body = EventBody::open(app, watch, window, expires).await?;
+    let body = EventBody::open(app, watch, window, expiry.0).await?;
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store")];
     Ok((headers, Body::new(body)).into_response())
+}
+
+async fn confirmed_at_least(
+    app: &Arc<AppState>,
+    account: &Account,
+    list: Option<&str>,
+) -> Result<Vec<(SourceId, Position)>, HttpError> {
+    let seen = app.catalog();
+    match at_least(seen.network(), list) {
+        Ok(positions) => Ok(positions),
+        Err(refusal) => Err(confirm_refusal((app, account), &seen, refusal).await),
+    }
 }
 
 /// The highest position that is listed for each source. A watch keeps this, so it must not grow with the list.
