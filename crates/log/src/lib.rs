@@ -11,6 +11,7 @@
 //! | `machine` | the state machines: a source's rows, the registry's queries, the cut log's cuts |
 //! | `replica` | one log at one server: its requests, its state, its stream |
 //! | `cutter` | when to take a cut, when to raise the floor, and when to refuse writes |
+//! | `restore_check` | whether some logs were put back from a copy, and others not |
 //! | `admission` | whether the disks have space for a request |
 //! | `backup` | how the logs of a new cluster are made from a backup |
 //! | `salvage` | what to do about files that the disk fails to read |
@@ -27,6 +28,7 @@ mod golden;
 mod head_notifier;
 mod machine;
 mod replica;
+mod restore_check;
 mod salvage;
 mod server;
 mod startup;

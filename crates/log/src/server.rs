@@ -5,6 +5,7 @@
 //! happens on the loop.
 
 mod clients;
+mod histories;
 mod peers;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -24,6 +25,7 @@ use crate::{
     head_notifier::HeadNotifier,
     machine::StateMachine,
     replica::Replica,
+    restore_check::RestoreCheck,
     salvage::Doubts,
     startup,
     storage::{Wal, survey},
@@ -76,6 +78,11 @@ pub struct LogServer {
     supervisors: Supervisors,
     outlet: Outlet,
     cut_dispatcher: CutDispatcher,
+    restore_check: RestoreCheck,
+    /// The logs of which each peer that has a link has said that its replica is verified.
+    vouched: BTreeMap<NodeId, Vec<Publisher>>,
+    /// Since when the cut log has had a leader, and no cut has come.
+    cuts_overdue_since: Option<Instant>,
     cutter: Option<Cutter>,
     reporter: Reporter,
     /// Each client's link, with its nonce.
@@ -115,6 +122,9 @@ impl LogServer {
             head_notifier: HeadNotifier::new(&layout),
             outlet,
             cutter: has_cut_log.then(|| Cutter::new(io, &catalog, &settings)),
+            restore_check: RestoreCheck::new(io, &catalog),
+            vouched: BTreeMap::new(),
+            cuts_overdue_since: None,
             reporter: Reporter::new(&catalog),
             cut_dispatcher: CutDispatcher::new(layout.clone(), me),
             disk: DiskAdmission::new(&catalog.network().limits),
@@ -175,6 +185,7 @@ impl LogServer {
         if was_taking_over && !self.is_taking_over() {
             self.reporter.expedite();
         }
+        self.tick_histories(io.now())?;
         let could_lead = server_is_caught_up && !disk_is_slow && !self.is_recovering();
         let suspects = self.slow_peers.tick(io.now(), could_lead, &mut self.peers);
         self.avoid_slow_replicas();
@@ -223,7 +234,7 @@ impl LogServer {
         let mut leadership_moved = false;
         for replica in &mut self.replicas {
             let served = replica.serving_term();
-            replica.submit(io);
+            replica.submit(io, self.catalog.format)?;
             replica.group.drive(&mut self.wal, &mut self.peers)?;
             leadership_moved |= replica.serving_term() != served;
             if let Some(term) = replica.serving_term().filter(|&term| Some(term) != served) {
@@ -367,7 +378,10 @@ impl Role for LogServer {
         match (link.service, link.dialed, &mut self.cutter) {
             (Service::Replication, ..) => self.handle_peer(io, link, event)?,
             (Service::Log, false, _) => self.handle_client(io, link, event)?,
-            (Service::Log, true, Some(cutter)) => cutter.handle(io, link, event)?,
+            (Service::Log, true, cutter) => {
+                cutter.as_mut().map_or(Ok(()), |cutter| cutter.handle(io, link, event.clone()))?;
+                self.restore_check.handle(io, link, event)?;
+            }
             (Service::Stream, false, _) if self.peers.is_confirmed() => self.outlet.handle(io, link, event)?,
             (Service::Stream, true, _) => self.cut_dispatcher.handle(io, link, event),
             (Service::Report, false, Some(cutter)) => {
@@ -403,6 +417,8 @@ impl Role for LogServer {
             deadline = deadline.min(self.cut_dispatcher.poll(io, &mut self.replicas)?);
         }
         let has_new_cut = self.cut_dispatcher.progress() != known;
+        let (replicas, cuts) = (&mut self.replicas, &mut self.cut_dispatcher);
+        deadline = deadline.min(self.restore_check.poll(io, replicas, cuts, &self.outlet, ticked)?);
         self.replicate(io)?;
         if self.apply(io, has_new_cut)? {
             deadline = Instant::START;

@@ -48,6 +48,9 @@ pub(crate) struct History {
     pub(crate) forced_epochs: usize,
     pub(crate) faults: usize,
     pub(crate) restores: usize,
+    pub(crate) partial_restores: usize,
+    /// The epoch that a restore of some logs has ended. No more of its cuts are recorded.
+    pub(crate) ended_epoch: Option<Epoch>,
     /// A cut of a cluster at rest, and the programs that its status named as failed.
     pub(crate) standing: Option<(Cut, BTreeSet<usize>)>,
 }
@@ -162,6 +165,14 @@ impl History {
         self.restores += 1;
     }
 
+    /// The same for a restore of some logs. The writes stay if the sources' logs were not among them.
+    pub(crate) fn end_epoch(&mut self, checkpoint: Checkpoint, keeps_writes: bool) {
+        let writes = if keeps_writes { self.writes.len() } else { checkpoint.writes };
+        self.roll_back(Checkpoint { writes, ..checkpoint });
+        self.ended_epoch = self.epoch.map(|(epoch, _)| epoch);
+        self.partial_restores += 1;
+    }
+
     /// Whether a cut is of an epoch that the operator has ended, so that its cursor and acknowledgements are void.
     pub(crate) fn is_void(&self, cut: Cut) -> bool {
         self.forced_epochs > 0 && self.epoch.is_some_and(|(_, first)| cut < first)
@@ -179,6 +190,7 @@ impl History {
             ("faults", self.faults),
             ("disks trusted", self.forced_epochs),
             ("restores", self.restores),
+            ("restores of some logs", self.partial_restores),
             ("writes", self.acknowledged_writes()),
             ("batches of several", self.batches().filter(|batch| batch.len() > 1).count()),
             ("continued writes", self.writes.iter().filter(|write| write.transaction.continued).count()),

@@ -13,7 +13,7 @@ use cutwater_runtime::{
     NodeId,
     simulated::{Latencies, World},
 };
-use cutwater_topology::{NodeKind, Placement, Shard, SourceId};
+use cutwater_topology::{NodeKind, Placement, Publisher, Shard, SourceId};
 use fastrand::Rng;
 
 use crate::{
@@ -25,7 +25,7 @@ use crate::{
     operator::{Operator, settle},
     promises,
     random_network::RandomNetwork,
-    restore::restore_the_logs,
+    restore::{restore_some_logs, restore_the_logs},
     subscriber::Subscriber,
     supervisors::{keep_hosts_behind, supervise},
     transport::retry,
@@ -166,6 +166,12 @@ async fn run_scenario(cluster: &Cluster, mut rng: Rng, disturb: impl AsyncFnOnce
         let writer = writer(&mut rng, source, Some("restored"));
         let subscriber = Subscriber::new(cluster, rng.fork(), TENANTS[1], 2);
         restore_the_logs(&mut rng, writer, subscriber).await;
+    }
+    let has_only_sources = |node| matches!(cluster.logs_at(node), [Publisher::Source(_), ..]);
+    if !cluster.spec.has_hosts && cluster.nodes().into_iter().any(has_only_sources) {
+        let writer = writer(&mut rng, source, Some("partly restored"));
+        let subscriber = Subscriber::new(cluster, rng.fork(), TENANTS[2], 2);
+        restore_some_logs(&mut rng, writer, subscriber).await;
     }
 }
 

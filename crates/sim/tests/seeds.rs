@@ -7,7 +7,8 @@ const SEEDS: u64 = 60;
 
 #[test]
 fn even_seeds_keep_every_promise() {
-    (0..SEEDS).for_each(|half| _ = run(2 * half));
+    let restores: u64 = (0..SEEDS).map(|half| run(2 * half).counts["restores of some logs"]).sum();
+    assert!(restores > 0);
 }
 
 #[test]

@@ -13,6 +13,9 @@
 //! A copy that is always a little late is left too, once it has been late several times in a row. The follower returns
 //! to its preferred copy when that keeps up and answers in time, but waits twice as long whenever it has had to leave
 //! again.
+//!
+//! A log's replica that was cut off when a disk was trusted goes on offering the epoch that is over. A reader that began there would
+//! have to stop for the new one, and would begin there again. So it first *surveys* the replicas, and passes over an earlier epoch.
 
 use std::time::Duration;
 
@@ -105,6 +108,16 @@ pub(crate) struct Follower {
     failovers: u32,
     retry_at: Instant,
     disconnects: u32,
+    survey: Survey,
+    /// The latest epoch that the survey has found.
+    surveyed_epoch: Option<Epoch>,
+}
+
+/// Of three replicas at most one is left behind, so two answers are enough.
+enum Survey {
+    Due,
+    Waiting { until: Instant, answers: usize },
+    Over,
 }
 
 struct CopyLink {
@@ -151,7 +164,20 @@ impl Follower {
             failovers: 0,
             retry_at: Instant::START,
             disconnects: 0,
+            survey: Survey::Over,
+            surveyed_epoch: None,
         }
+    }
+
+    /// The same, for a reader that does not know its epoch yet.
+    pub(crate) fn surveying(input: Input) -> Self {
+        let is_of_replicas = !matches!(input.publisher, Publisher::Program(_)) && input.copies.len() > 2;
+        Follower { survey: if is_of_replicas { Survey::Due } else { Survey::Over }, ..Follower::new(input) }
+    }
+
+    /// Whether another copy has offered a later epoch than this.
+    pub(crate) fn has_seen_later_than(&self, epoch: Epoch) -> bool {
+        self.surveyed_epoch > Some(epoch)
     }
 
     pub(crate) fn publisher(&self) -> Publisher {
@@ -215,6 +241,11 @@ impl Follower {
     /// A copy has answered a probe.
     pub(crate) fn on_extent(&mut self, now: Instant, copy: usize, extent: Option<Extent>, frontier: Frontier) {
         let probed = self.copies[copy].probed.take();
+        if let Survey::Waiting { answers, .. } = &mut self.survey {
+            *answers += 1;
+            self.surveyed_epoch = self.surveyed_epoch.max(extent.map(|extent| extent.epoch));
+            return;
+        }
         let Some(Extent { epoch, since, upper }) = extent.filter(|_| copy != self.current) else { return };
         let is_sending = self.is_recent(self.last_frame, now);
         if is_sending && frontier.is_some_and(|frontier| frontier < (epoch, since)) {
@@ -260,6 +291,9 @@ impl Follower {
 
     /// Subscribes after `frontier` if there is no subscription, or a better one to be had. Returns whether it did.
     pub(crate) fn resubscribe(&mut self, io: &mut dyn Io, frontier: Frontier) -> bool {
+        if self.is_surveying(io) {
+            return false;
+        }
         let now = io.now();
         let outcome = |candidate: &Candidate| candidate.lead.check(now, |&upper| usize::from(frontier < Some(upper)));
         if let Some(candidate) = self.candidate.take_if(|candidate| outcome(candidate) != Outcome::Pending) {
@@ -298,6 +332,9 @@ impl Follower {
     /// Returns credit if more is `wanted`, probes the other copies if that is due, and says when to be polled again.
     pub(crate) fn poll(&mut self, io: &mut dyn Io, frontier: Frontier, wanted: bool) -> Instant {
         let now = io.now();
+        if let Survey::Waiting { until, .. } = self.survey {
+            return until;
+        }
         if !self.subscribed {
             return self.retry_at;
         }
@@ -322,6 +359,23 @@ impl Follower {
         self.end_of_silence().min(self.candidate.as_ref().map_or(Instant::NEVER, |candidate| candidate.lead.deadline))
     }
 
+    /// Begins the survey, or ends it if that is due.
+    fn is_surveying(&mut self, io: &mut dyn Io) -> bool {
+        match self.survey {
+            Survey::Due => {
+                (0..self.copies.len()).for_each(|copy| self.probe(io, copy));
+                self.survey = Survey::Waiting { until: io.now() + NORMAL_TIMEOUT.silence + self.slack, answers: 0 };
+            }
+            Survey::Waiting { until, answers } => {
+                if answers >= 2 || io.now() >= until || self.copies.iter().all(|copy| copy.probed.is_none()) {
+                    self.survey = Survey::Over;
+                }
+            }
+            Survey::Over => {}
+        }
+        !matches!(self.survey, Survey::Over)
+    }
+
     fn end_of_silence(&self) -> Instant {
         let since = self.last_frame.max(self.probed);
         since + self.timeout(since).silence + self.slack
@@ -342,11 +396,15 @@ impl Follower {
         self.late_rounds = if std::mem::take(&mut self.is_late) { self.late_rounds + 1 } else { 0 };
         for copy in 0..self.copies.len() {
             if copy != self.current && self.copies[copy].probed.is_none() {
-                self.copies[copy].probed = Some(self.probed);
-                let link = self.link(io, copy);
-                io.send(link, &Request::Probe(self.publisher));
+                self.probe(io, copy);
             }
         }
+    }
+
+    fn probe(&mut self, io: &mut dyn Io, copy: usize) {
+        self.copies[copy].probed = Some(io.now());
+        let link = self.link(io, copy);
+        io.send(link, &Request::Probe(self.publisher));
     }
 
     fn failovers_at(&self, frontier: Frontier) -> u32 {

@@ -128,7 +128,7 @@ impl Inlet {
         Inlet {
             lineage: Lineage::default(),
             lineages: vec![Lineage::default(); inputs.len()],
-            followers: inputs.into_iter().map(Follower::new).collect(),
+            followers: inputs.into_iter().map(Follower::surveying).collect(),
             multiplexer,
             resume,
             epoch: None,
@@ -160,8 +160,15 @@ impl Inlet {
     /// each of those inputs up to there. The lineage has at least that cut's branch.
     pub fn after(inputs: Vec<Input>, (epoch, cut): (Epoch, Cut), lineage: &Lineage, earlier: &[&Inlet]) -> Self {
         let (multiplexer, lineages) = (Multiplexer::after(inputs.len(), cut), vec![lineage.clone(); inputs.len()]);
-        let mut inlet =
-            Inlet { multiplexer, epoch: Some(epoch), lineage: lineage.clone(), lineages, ..Inlet::new(inputs) };
+        let followers = inputs.iter().cloned().map(Follower::new).collect();
+        let mut inlet = Inlet {
+            followers,
+            multiplexer,
+            epoch: Some(epoch),
+            lineage: lineage.clone(),
+            lineages,
+            ..Inlet::new(inputs)
+        };
         for in_gap in earlier.iter().flat_map(|inlet| &inlet.followers).filter(|follower| follower.gaps.contains(cut)) {
             let same = inlet.followers.iter_mut().find(|follower| follower.has_stream_of(in_gap));
             same.into_iter().for_each(|follower| follower.gaps.set(cut, true));
@@ -366,6 +373,7 @@ impl Inlet {
         match self.epoch {
             Some(known) if epoch > known => Err(Fatal::NewEpoch),
             Some(known) => Ok(epoch == known),
+            None if self.followers.iter().any(|follower| follower.has_seen_later_than(epoch)) => Ok(false),
             None => {
                 if let Some((_, start)) = self.resume.filter(|&(resumed, _)| resumed == epoch) {
                     self.multiplexer.resume_at(start);
@@ -401,7 +409,7 @@ mod tests {
     use cutwater_runtime::simulated::World;
 
     use super::*;
-    use crate::{follower::tests::IdleRole, frame::Chunk};
+    use crate::{Extent, follower::tests::IdleRole, frame::Chunk};
 
     const EPOCH: Epoch = Epoch { began: 1, nonce: 1 };
 
@@ -485,6 +493,36 @@ mod tests {
         for began in [0, 2] {
             assert!(inlet.check_against(Epoch { began, nonce: 2 }, &other).is_ok());
         }
+    }
+
+    #[test]
+    fn a_reader_does_not_begin_at_a_replica_that_is_left_in_an_earlier_epoch() {
+        let later = Epoch { began: 2, nonce: 2 };
+        let mut world = World::new(0);
+        let [a, b, c, reader] = ["a", "b", "c", "reader"].map(|name| world.add(name, |_| Ok(IdleRole)));
+        world.with(reader, |_: &mut IdleRole, io| {
+            let (copies, names) = (vec![a, b, c], vec![String::new(); 3]);
+            let (publisher, selections, slack) = (Publisher::Cuts, Vec::new(), Duration::ZERO);
+            let mut inlet = Inlet::new(vec![Input { publisher, copies, names, selections, slack, standby: false }]);
+            let epoch_at = |link: Link| if link.peer == a { EPOCH } else { later };
+            let mut receive = |inlet: &mut Inlet, link: Option<Link>, frame: fn(Epoch) -> Frame| {
+                if let Some(link) = link {
+                    let frame = postcard::to_allocvec(&frame(epoch_at(link))).unwrap();
+                    inlet.handle(io, link, Event::Received(frame.into())).unwrap();
+                }
+                inlet.poll(io);
+            };
+            let extent = |epoch| Frame::Extent(Some(Extent { epoch, since: Cut(1), upper: Cut(1) }));
+            receive(&mut inlet, None, extent);
+            for link in Vec::from_iter(inlet.followers[0].links().take(2)) {
+                receive(&mut inlet, Some(link), extent);
+            }
+            while inlet.epoch().is_none() {
+                let link = inlet.followers[0].subscription().expect("a subscription");
+                receive(&mut inlet, Some(link), |epoch| Frame::Begin { epoch, since: Cut(1) });
+            }
+            assert_eq!(inlet.epoch(), Some(later));
+        });
     }
 
     #[test]

@@ -199,7 +199,7 @@ impl Outlet {
                     }
                 }
             }
-            if readers.values().any(|reader| reader.in_batches) {
+            if stream.content().is_some() && readers.values().any(|reader| reader.in_batches) {
                 deadline = deadline.min(batch.due);
             }
             let below = |reader: &Reader, cut| reader.frontier.is_none_or(|(_, frontier)| frontier < cut);

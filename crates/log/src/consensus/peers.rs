@@ -51,6 +51,15 @@ pub(crate) enum Envelope {
     Moved(AddressBook),
     /// In a frame of its own, and only to a server whose hello had one.
     Standing(Standing),
+    /// Since format 7, on a new link: the shared logs of which the sender's replica is [verified](crate::restore_check).
+    Verified(Vec<Publisher>),
+    /// Since format 7, to the cut log's servers at each tick: the sender leads a source in this generation, and a producer has
+    /// held it at this head since an earlier one.
+    Held {
+        log: Publisher,
+        head: Head,
+        generation: u64,
+    },
 }
 
 /// From one replica of a log to another.

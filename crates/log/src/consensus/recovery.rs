@@ -32,7 +32,7 @@ const GENERATION_BITS: u32 = 40;
 /// For how many ticks a replica that is told to trust its disk still waits for the second answer.
 const TRUSTING_TICKS: u32 = 30;
 
-/// How many times a disk had been trusted by force when a term began.
+/// How many times a disk had been trusted by force, or a restore of only some logs noticed, when a term began.
 pub(crate) fn generation(term: u64) -> u64 {
     term >> GENERATION_BITS
 }

@@ -8,7 +8,7 @@
 //! knew. Only committed entries are ever observed. One cut is proposed at a time, so a slow disk makes cuts fewer and
 //! not later.
 //!
-//! A log whose disk was trusted by force shows up with a new generation of terms, and may have used positions again. No
+//! A log whose disk was trusted by force, or that has noticed a restore, shows up with a new generation of terms, and may have used positions again. No
 //! cut is then taken until every log's leader has confirmed its head, and the next begins a new epoch.
 
 mod ages;
@@ -23,6 +23,7 @@ mod rollout;
 mod upgrade;
 
 use std::{
+    collections::BTreeMap,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -34,7 +35,7 @@ use cutwater_protocol::{
     report::{Progress, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
-use cutwater_topology::{Catalog, Publisher};
+use cutwater_topology::{Catalog, Publisher, SourceId};
 
 use self::{
     contention::Contention, floor::Floor, gaps::GapKeeper, health::Health, hosts::Seen, moves::Mover, pace::Pace,
@@ -72,9 +73,28 @@ pub(crate) struct Cutter {
 /// How far a source or the registry is known to have come.
 #[derive(Clone, Copy, Default)]
 struct Observed {
+    /// The latest that it is known to be in. That is the generation of `furthest`, unless the source is held.
+    generation: u64,
     furthest: Head,
     /// When its leader last confirmed that no replica is further.
     confirmed: Option<Instant>,
+}
+
+impl Observed {
+    fn observe(&mut self, generation: u64, head: Head) {
+        (self.generation, self.furthest) = (generation, head).max((self.generation, self.furthest));
+    }
+
+    /// Whether the log has left the generation that the cuts have had it in.
+    fn needs_epoch(&self, cuts: &Cuts, slot: usize) -> bool {
+        self.generation > cuts.generation(slot) && cuts.head(slot) > Head::default()
+    }
+
+    /// Whether the next cut is to take its head. A log that was put back from a copy may have a later term and an earlier position.
+    fn has_moved(&self, cuts: &Cuts, slot: usize) -> bool {
+        self.needs_epoch(cuts, slot)
+            || cuts.is_continued_by(slot, self.furthest) && self.furthest.position >= cuts.head(slot).position
+    }
 }
 
 impl Cutter {
@@ -117,8 +137,12 @@ impl Cutter {
 
     /// A replica of a source or of the registry has applied this much.
     pub(crate) fn observe(&mut self, log: Publisher, head: Head) {
-        let furthest = &mut self.observed_at(slot(log)).furthest;
-        *furthest = head.max(*furthest);
+        self.observed_at(slot(log)).observe(generation(head.end.term), head);
+    }
+
+    /// A source is in a later generation than the head at which it is held.
+    pub(crate) fn observe_held(&mut self, log: Publisher, head: Head, generation: u64) {
+        self.observed_at(slot(log)).observe(generation, head);
     }
 
     /// A log's leader knows that no replica is further than what has been observed.
@@ -220,7 +244,7 @@ impl Cutter {
         if !leads || replica.head().end < self.proposed || !replica.group.takes_proposals() {
             return deadline;
         }
-        let moved = self.observed.iter().enumerate().any(|(slot, observed)| observed.furthest > cuts.head(slot));
+        let moved = self.observed.iter().enumerate().any(|(slot, observed)| observed.has_moved(cuts, slot));
         // Reads wait for a leader's first cut.
         let due = self.pace.due(moved || self.gaps.has_verdict() || cuts.entry.term != replica.group.term());
         if io.now() < due {
@@ -259,18 +283,21 @@ impl Cutter {
         let Some(floor) = &self.floor else {
             return Some(CutEntry { begins: Begins::Epoch(io.random()), time, ..CutEntry::default() });
         };
-        let observed = self.observed.iter().map(|observed| observed.furthest).enumerate();
-        let heads: Vec<_> = observed.filter(|&(slot, head)| head > cuts.head(slot)).collect();
-        let is_new_generation = |&(slot, head): &(usize, Head)| !cuts.is_continued_by(slot, head);
-        if generation(term) > generation(cuts.entry.term) || heads.iter().any(is_new_generation) {
-            // A log that no cut has anything of, as that of a staged source, may never have had a leader.
-            let mut logs = self.observed.iter().enumerate().filter(|&(slot, _)| cuts.head(slot) > Head::default());
+        let observed = || self.observed.iter().enumerate();
+        let moved = observed().filter(|(slot, log)| log.has_moved(cuts, *slot));
+        let heads = moved.map(|(slot, log)| (slot, log.furthest)).collect();
+        if generation(term) > generation(cuts.entry.term) || observed().any(|(slot, log)| log.needs_epoch(cuts, slot)) {
+            // A log that no cut has anything of, as that of a staged source, may never have had a leader. Nor has one that the
+            // catalog has lost by a restore.
+            let is_run = |slot: usize| slot == 0 || self.rollout.catalog.source_name(SourceId(slot - 1)).is_some();
+            let mut logs = observed().filter(|&(slot, _)| cuts.head(slot) > Head::default() && is_run(slot));
             let confirmed = logs.all(|(_, log)| log.confirmed.is_some_and(|at| now - at < CONFIRMATION_LASTS));
-            return confirmed.then(|| CutEntry {
-                begins: Begins::Epoch(io.random()),
-                time,
-                heads,
-                ..CutEntry::default()
+            let held = observed().filter(|(_, log)| log.generation > generation(log.furthest.end.term));
+            let held = BTreeMap::from_iter(held.map(|(slot, log)| (slot, log.generation)));
+            return confirmed.then(|| {
+                let nonce = io.random();
+                let begins = if held.is_empty() { Begins::Epoch(nonce) } else { Begins::EpochWhileHeld(nonce, held) };
+                CutEntry { begins, time, heads, ..CutEntry::default() }
             });
         }
         let floor = floor.to_publish(now, &self.health, cuts.floor);

@@ -8,7 +8,7 @@ use cutwater_protocol::{
     },
 };
 
-use crate::machine::CutEntry;
+use crate::machine::{Begins, CutEntry};
 
 pub(super) fn batches() -> Vec<Batch> {
     let consecutive = |seq| {
@@ -37,5 +37,5 @@ pub(super) fn commands() -> Vec<Command> {
 }
 
 pub(super) fn cuts() -> Vec<CutEntry> {
-    Vec::new()
+    vec![CutEntry { begins: Begins::EpochWhileHeld(u64::MAX - 3, [(1, 300)].into()), ..CutEntry::default() }]
 }

@@ -44,6 +44,8 @@ pub(crate) enum Begins {
     Failure(ProgramId, Failure),
     /// A program's being evaluated again. Its gap ends at this cut.
     Recovery(ProgramId),
+    /// Since format 7: an epoch, and the generations of the sources that are held at a head of an earlier one, by slot.
+    EpochWhileHeld(u64, BTreeMap<usize, u64>),
 }
 
 /// A program's own gaps, while one of them ends above the floor.
@@ -69,6 +71,9 @@ pub(crate) struct Cuts {
     pub(crate) lagging: bool,
     pub(crate) lineage: Lineage,
     pub(crate) failed: BTreeMap<ProgramId, ProgramGaps>,
+    /// The sources that were held as the epoch began; see [`Begins::EpochWhileHeld`].
+    #[serde(skip)]
+    pub(crate) held_generations: BTreeMap<usize, u64>,
 }
 
 impl Cuts {
@@ -77,25 +82,25 @@ impl Cuts {
         self.heads.get(slot).copied().unwrap_or_default()
     }
 
+    /// The generation that the log in a slot has in this epoch.
+    pub(crate) fn generation(&self, slot: usize) -> u64 {
+        generation(self.head(slot).end.term).max(self.held_generations.get(&slot).copied().unwrap_or(0))
+    }
+
     /// Whether a later head of a log has all that cuts have had of it. One of a later generation may have lost some.
     pub(crate) fn is_continued_by(&self, slot: usize, head: Head) -> bool {
         let known = self.head(slot);
-        head > known && (known == Head::default() || generation(head.end.term) == generation(known.end.term))
+        head > known && (known == Head::default() || generation(head.end.term) == self.generation(slot))
     }
 
     pub(super) fn apply(&mut self, entry: CutEntry, end: EntryId, effects: &mut Effects) -> Reply {
         self.emit_time(effects, Sign::Delete);
         self.cut = if self.epoch.is_some() { self.cut.next() } else { Cut(0) };
-        let begins_epoch = matches!(entry.begins, Begins::Epoch(_));
+        let begins_epoch = matches!(entry.begins, Begins::Epoch(_) | Begins::EpochWhileHeld(..));
         match entry.begins {
             Begins::Nothing => {}
-            Begins::Epoch(nonce) => {
-                let began = self.epoch.map_or(0, |before| before.began + 1).max(entry.time);
-                self.epoch = Some(Epoch { began, nonce });
-                self.lineage = Lineage::default();
-                self.floor = self.cut;
-                self.failed.clear();
-            }
+            Begins::Epoch(nonce) => self.begin_epoch(nonce, entry.time, BTreeMap::new()),
+            Begins::EpochWhileHeld(nonce, generations) => self.begin_epoch(nonce, entry.time, generations),
             Begins::Branch(id) => self.lineage.push(self.cut, id),
             Begins::Failure(program, failure) => {
                 let (mut gaps, cut) = (self.gaps(program), failure.cut);
@@ -127,6 +132,15 @@ impl Cuts {
         self.lagging = entry.lagging;
         self.emit_time(effects, Sign::Insert);
         Reply::Done
+    }
+
+    fn begin_epoch(&mut self, nonce: u64, time: u64, held_generations: BTreeMap<usize, u64>) {
+        let began = self.epoch.map_or(0, |before| before.began + 1).max(time);
+        self.epoch = Some(Epoch { began, nonce });
+        self.lineage = Lineage::default();
+        self.floor = self.cut;
+        self.failed.clear();
+        self.held_generations = held_generations;
     }
 
     /// The reply to [`Request::Tip`](cutwater_protocol::log::Request::Tip).

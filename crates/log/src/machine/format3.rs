@@ -48,7 +48,7 @@ pub(super) struct Cuts {
 impl From<Cuts> for super::Cuts {
     fn from(Cuts { epoch, cut, entry, time, heads, floor, lagging }: Cuts) -> Self {
         let (lineage, failed) = (Lineage::default(), BTreeMap::new());
-        super::Cuts { epoch, cut, entry, time, heads, floor, lagging, lineage, failed }
+        super::Cuts { epoch, cut, entry, time, heads, floor, lagging, lineage, failed, ..Default::default() }
     }
 }
 

@@ -3,6 +3,8 @@
 //! A field that is new in format 7 is `#[serde(skip)]` where it lives, and is copied to and from here. So one set of types
 //! writes all three formats. Only an entry of format 7 may give such a field another value than its default.
 
+use std::collections::BTreeMap;
+
 use cutwater_topology::FORMAT_7;
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +14,8 @@ use super::{State, StateMachine, versions::Versions};
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Additions {
     query_versions: Versions,
+    /// The cut log's.
+    held_generations: BTreeMap<usize, u64>,
 }
 
 impl Additions {
@@ -20,12 +24,18 @@ impl Additions {
         if let StateMachine::Registry(registry) = &state.machine {
             additions.query_versions = registry.versions.clone();
         }
+        if let StateMachine::Cuts(cuts) = &state.machine {
+            additions.held_generations = cuts.held_generations.clone();
+        }
         additions
     }
 
     fn put_into(self, state: &mut State) {
         if let StateMachine::Registry(registry) = &mut state.machine {
             registry.versions = self.query_versions;
+        }
+        if let StateMachine::Cuts(cuts) = &mut state.machine {
+            cuts.held_generations = self.held_generations;
         }
     }
 }

@@ -13,6 +13,7 @@
 mod applier;
 mod boundaries;
 mod compaction;
+mod continuity;
 mod exports;
 mod positions;
 mod requests;
@@ -20,6 +21,7 @@ mod requests;
 use std::io;
 
 pub(crate) use boundaries::CutBoundaries;
+pub(crate) use continuity::{Evidence, Verdict};
 use cutwater_log_client::CutVector;
 use cutwater_protocol::{
     Cut, Epoch,
@@ -28,13 +30,14 @@ use cutwater_protocol::{
 };
 use cutwater_runtime::{Fatal, Io, Job};
 use cutwater_stream::Outlet;
-use cutwater_topology::{Publisher, SourceId};
+use cutwater_topology::{FORMAT_7, Publisher, SourceId};
 pub(crate) use requests::ReplyTo;
 
 use self::{
     applier::{Applier, Outcome, Publication, Task},
     boundaries::{CutBoundary, ResumePoint},
     compaction::Compaction,
+    continuity::Continuity,
     exports::Exports,
     positions::PositionIndex,
     requests::Requests,
@@ -72,6 +75,9 @@ pub(crate) struct Replica {
     /// How many rows the source had then.
     rows: u64,
     requests: Requests,
+    continuity: Continuity,
+    /// Whether the cut log waits for this log to have a leader that has applied all, before it begins an epoch.
+    is_awaited: bool,
     /// The commit index as of when there was last nothing to do; `None` if there may be something.
     idle_at: Option<u64>,
     compaction: Option<Compaction>,
@@ -101,6 +107,8 @@ impl Replica {
             holders: Vec::new(),
             rows: 0,
             requests: Requests::default(),
+            continuity: if log == Publisher::Cuts { Continuity::Verified } else { Continuity::Unverified },
+            is_awaited: false,
             idle_at: None,
             compaction: None,
             compaction_checked_at: 0,
@@ -129,6 +137,20 @@ impl Replica {
     /// Whether it leads, and has applied all that earlier leaders committed.
     pub(crate) fn is_established(&self) -> bool {
         self.group.leads() == Some(self.head().end.term)
+    }
+
+    /// The generation in which it leads, if a producer has held the source since an earlier one.
+    pub(crate) fn held_generation(&self) -> Option<u64> {
+        let present = generation(self.group.term());
+        (self.is_established() && present > generation(self.last_stable.end.term)).then_some(present)
+    }
+
+    /// Says whether the cut log is waiting to begin an epoch.
+    pub(crate) fn set_epoch_is_due(&mut self, is_due: bool) {
+        self.is_awaited = is_due && !self.is_established() && !self.group.is_following();
+        if self.is_awaited {
+            self.idle_at = None;
+        }
     }
 
     pub(crate) fn is_replaying(&self) -> bool {
@@ -176,8 +198,14 @@ impl Replica {
     }
 
     /// Proposes the requests that are ready.
-    pub(crate) fn submit(&mut self, io: &mut dyn Io) {
-        self.requests.submit(io, &mut self.group);
+    pub(crate) fn submit(&mut self, io: &mut dyn Io, format: u32) -> io::Result<()> {
+        if self.serving_term() != self.group.leads() {
+            self.check_latest_cut()?;
+        }
+        // Before format 7, no epoch begins for a source that is held until a write has released it.
+        let takes_writes = self.takes_writes() || format < FORMAT_7 && self.held_generation().is_some();
+        self.requests.submit(io, &mut self.group, takes_writes);
+        Ok(())
     }
 
     /// Applies, answers and publishes what it can; a replay only if it `may_replay`. Call it after the group has
@@ -200,7 +228,9 @@ impl Replica {
         }
         if let Some(boundaries) = &self.boundaries {
             // A stream of an undone history is discarded, and so begins afresh.
-            outlet.follow(self.log, boundaries.epoch, &boundaries.lineage)?;
+            if !outlet.follow(self.log, boundaries.epoch, &boundaries.lineage)? {
+                self.on_cuts_undone(boundaries.epoch);
+            }
         }
         let Some((task, weight)) = self.plan(outlet)? else {
             self.on_idle(outlet)?;
@@ -293,10 +323,9 @@ impl Replica {
         let applied = self.head().end;
 
         // Where the stream goes on, and the cuts after that. Each counts only if this log has the entry that it names.
-        let resume_point = self
-            .boundaries
-            .as_ref()
-            .map_or(Ok(None), |boundaries| boundaries.resume_point(published, applier.published_index))?;
+        let sound =
+            self.boundaries.as_ref().filter(|boundaries| self.continuity != Continuity::CutsUndone(boundaries.epoch));
+        let resume_point = sound.map_or(Ok(None), |it| it.resume_point(published, applier.published_index))?;
         let resume_point =
             resume_point.filter(|resume_point| self.group.commit_if_present(resume_point.boundary.head.end));
         let resume_index = resume_point.map_or(0, |resume_point| resume_point.boundary.head.end.index);
@@ -312,7 +341,7 @@ impl Replica {
         let is_new_generation = generation(self.group.term()) > generation(self.last_stable.end.term);
         // Nor does one come for the entries of a source that is held, until the entry that releases it has been applied.
         let is_held = !self.holders.is_empty() && self.last_stable.end.index <= resume_index;
-        let through = if is_new_generation || is_held || applier.effects.weight() < EFFECTS_BYTES {
+        let through = if is_new_generation || self.is_awaited || is_held || applier.effects.weight() < EFFECTS_BYTES {
             self.group.committed()
         } else {
             later_cuts.first().map_or(resume_index, |next| next.head.end.index)

@@ -120,13 +120,14 @@ impl Requests {
         }
     }
 
-    /// Gives the group what is ready for it, or if it no longer leads in that term, refuses all of that.
-    pub(super) fn submit(&mut self, io: &mut dyn Io, group: &mut Group) {
+    /// Gives the group what is ready for it, or if it no longer leads in that term, refuses all of that. Writes wait
+    /// unless it `takes_writes`.
+    pub(super) fn submit(&mut self, io: &mut dyn Io, group: &mut Group, takes_writes: bool) {
         if self.term != group.leads() {
             self.term = group.leads();
             self.step_down(io);
         }
-        while !self.queued.is_empty() && group.takes_proposals() {
+        while takes_writes && !self.queued.is_empty() && group.takes_proposals() {
             if !self.propose(group) {
                 break;
             }

@@ -27,6 +27,7 @@ impl LogServer {
 
     fn on_disconnect(&mut self, peer: NodeId) {
         self.gossip.remove(&peer);
+        self.vouched.remove(&peer);
         self.slow_peers.on_link_change(peer, false);
         self.avoid_slow_replicas();
         for replica in &mut self.replicas {
@@ -65,6 +66,7 @@ impl LogServer {
         }
         for peer in self.peers.take_admitted() {
             self.told_leads_cuts = None;
+            self.vouch(peer);
             self.slow_peers.on_link_change(peer, true);
             for replica in &mut self.replicas {
                 replica.group.on_connect(peer, &mut self.peers)?;
@@ -96,6 +98,10 @@ impl LogServer {
                 self.forget_moved_peers();
             }
             Envelope::Standing(_) => return Err(Fatal::protocol("a standing that shares its frame")),
+            Envelope::Verified(logs) => drop(self.vouched.insert(peer, logs)),
+            Envelope::Held { log, head, generation } => {
+                self.cutter.iter_mut().for_each(|cutter| cutter.observe_held(log, head, generation));
+            }
             Envelope::Ping => self.peers.send(peer, &Envelope::Pong),
             Envelope::Pong => self.slow_peers.on_pong(io.now(), peer),
         }

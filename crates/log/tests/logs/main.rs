@@ -19,6 +19,7 @@ mod parking;
 mod random;
 mod recovery;
 mod registry;
+mod restores;
 mod slowness;
 mod stories;
 mod writes;

@@ -101,6 +101,21 @@ impl Group {
         self.expire_snapshot_in_flight();
     }
 
+    pub(crate) fn has_committed_in_its_term(&self) -> bool {
+        self.raft.commit_to_current_term()
+    }
+
+    /// Moves on to the next generation, in which an election follows.
+    pub(crate) fn begin_generation(&mut self) {
+        self.enter_term(next_generation(self.raft.term));
+    }
+
+    /// Moves on to a later term, as if a message had told of it. The terms between are no failed elections.
+    pub(crate) fn enter_term(&mut self, term: u64) {
+        self.enter_term_as_voted(term);
+        self.stable_term = term;
+    }
+
     /// The timer after which a replica campaigns, and by which a leader sends its heartbeats.
     fn tick_election_clock(&mut self, disk_is_slow: bool, peers: &mut Peers) {
         // The terms that a new generation skips are no failed elections.
@@ -130,7 +145,7 @@ impl Group {
         }
     }
 
-    fn is_following(&self) -> bool {
+    pub(crate) fn is_following(&self) -> bool {
         self.raft.state == StateRole::Follower && self.raft.leader_id != INVALID_ID
     }
 

@@ -1,0 +1,143 @@
+//! Notices that some logs were put back from a copy while others were not.
+//!
+//! The three replicas of a log cannot tell that they have all gone back, and would use its terms, indexes and positions again.
+//! Only the cut log can show it. So after a start, a source or the registry takes no write until it has been *verified*: it has
+//! every entry that the cuts name, up to a cut that the cut log's leader has confirmed as its latest. The other way round, a log
+//! shows that the cut log has gone back if it has published a cut that was undone, or been compacted beyond the floor.
+//!
+//! Either way the log begins a new generation, as after `trust-disk`, and the cut log answers that with a new epoch.
+//! `replica/continuity.rs` has the verdicts. This module gets what they need from the cut log, in rounds.
+
+use std::{io, time::Duration};
+
+use cutwater_log_client::Client;
+use cutwater_protocol::{
+    Cut, Epoch,
+    log::{Reply, Request, Tip},
+};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link};
+use cutwater_stream::Outlet;
+use cutwater_topology::Catalog;
+
+use crate::{
+    cut_dispatcher::CutDispatcher,
+    replica::{Evidence, Replica, Verdict},
+};
+
+const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+/// For how long the replicas are compared with one reply, and how long it is until a question is asked again.
+const ROUND: Duration = Duration::from_millis(500);
+
+pub(crate) struct RestoreCheck {
+    client: Client<()>,
+    /// The version of the catalog that this server started by, until the registry is known to have it. If the registry has gone
+    /// back, so will the host, and a write to a source or a relation of the later catalog could never appear.
+    unconfirmed_catalog: Option<u64>,
+    round: Option<Round>,
+    next_round: Instant,
+}
+
+struct Round {
+    /// The latest epoch that this server had heard of before it asked.
+    epoch: Option<Epoch>,
+    /// The index of each replica's snapshot by then.
+    bases: Vec<u64>,
+    /// The cut log's reply, and when the round is over.
+    tip: Option<(Tip, Instant)>,
+    /// The floor at that cut or later. The cut log's stream may tell of it late, so it is asked for if a verdict hangs on it.
+    floor: Option<Cut>,
+    is_asking: bool,
+}
+
+impl RestoreCheck {
+    pub(crate) fn new(io: &mut dyn Io, catalog: &Catalog) -> Self {
+        RestoreCheck {
+            client: Client::new(io, catalog.layout.clone()),
+            unconfirmed_catalog: Some(catalog.version).filter(|&version| version > 0),
+            round: None,
+            next_round: Instant::START,
+        }
+    }
+
+    /// Whether the registry is known to have the catalog that this server started by, or a later one.
+    pub(crate) fn has_confirmed_catalog(&self) -> bool {
+        self.unconfirmed_catalog.is_none()
+    }
+
+    /// Takes an event on a link of `Service::Log` that this node dialed.
+    pub(crate) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        self.client.handle(io, link, event)
+    }
+
+    /// Goes on with a round, or begins one if a replica is in doubt or the cuts have stopped. The replicas are judged at each
+    /// reply, and whenever `is_due`.
+    pub(crate) fn poll(
+        &mut self,
+        io: &mut dyn Io,
+        replicas: &mut [Replica],
+        cuts: &mut CutDispatcher,
+        outlet: &Outlet,
+        mut is_due: bool,
+    ) -> io::Result<Instant> {
+        self.client.poll(io);
+        while let Some(((), reply)) = self.client.take_reply() {
+            self.on_reply(io, reply, replicas, cuts);
+            is_due = true;
+        }
+        if is_due {
+            self.judge(io, replicas, cuts)?;
+        }
+        let is_wanted = || replicas.iter().any(Replica::awaits_verdict) || cuts.is_silent(io.now());
+        if self.round.is_none() && io.now() >= self.next_round && is_wanted() {
+            let published = replicas.iter().filter_map(|replica| outlet.stream(replica.log).extent());
+            let epoch = published.map(|extent| extent.epoch).chain(cuts.progress().map(|known| known.epoch)).max();
+            let bases = replicas.iter().map(|replica| replica.group.store().base().index).collect();
+            self.round = Some(Round { epoch, bases, tip: None, floor: None, is_asking: true });
+            let request = if self.unconfirmed_catalog.is_some() { Request::Catalog } else { Request::Tip };
+            self.client.submit(io, (), request, REPLY_TIMEOUT);
+        }
+        Ok(self.client.poll(io))
+    }
+
+    fn on_reply(&mut self, io: &mut dyn Io, reply: Reply, replicas: &mut [Replica], cuts: &mut CutDispatcher) {
+        let round = self.round.as_mut().expect("a round lasts until its reply");
+        match (reply, &round.tip) {
+            (Reply::Catalog(stored), _) => {
+                self.unconfirmed_catalog.take_if(|version| stored.tag.version >= *version);
+                self.client.submit(io, (), Request::Tip, REPLY_TIMEOUT);
+            }
+            (Reply::Tip(tip), _) => {
+                if round.epoch > Some(tip.epoch) {
+                    replicas.iter_mut().for_each(|replica| replica.on_cuts_undone(tip.epoch));
+                    if cuts.progress().is_some_and(|known| known.epoch > tip.epoch) {
+                        cuts.restart(io);
+                    }
+                }
+                (round.tip, round.is_asking) = (Some((tip, io.now() + ROUND)), false);
+            }
+            (Reply::Status(status), Some((tip, _))) if status.epoch == tip.epoch && status.cut >= tip.cut => {
+                (round.floor, round.is_asking) = (Some(status.floor), false);
+            }
+            _ => (self.round, self.next_round) = (None, io.now() + ROUND),
+        }
+    }
+
+    fn judge(&mut self, io: &mut dyn Io, replicas: &mut [Replica], cuts: &CutDispatcher) -> io::Result<()> {
+        let Some(Round { bases, tip: Some((tip, end)), floor, is_asking: is_asking @ false, .. }) = &mut self.round
+        else {
+            return Ok(());
+        };
+        if cuts.has_reached(tip) {
+            for (replica, &base) in replicas.iter_mut().zip(&*bases).filter(|(replica, _)| replica.awaits_verdict()) {
+                let evidence = Evidence { tip, base, floor: *floor, has_catalog: self.unconfirmed_catalog.is_none() };
+                *is_asking |= replica.judge(evidence)? == Verdict::NeedsFloor;
+            }
+        }
+        if *is_asking {
+            self.client.submit(io, (), Request::Status, REPLY_TIMEOUT);
+        } else if io.now() >= *end {
+            self.round = None;
+        }
+        Ok(())
+    }
+}

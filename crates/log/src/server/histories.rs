@@ -1,0 +1,56 @@
+//! What a log server does so that its logs and the cut log stay of one history, or begin an epoch together.
+
+use std::{io, time::Duration};
+
+use cutwater_runtime::{Instant, NodeId};
+use cutwater_topology::{FORMAT_7, Publisher};
+
+use super::LogServer;
+use crate::{consensus::Envelope, replica::Replica};
+
+/// A leader of the cut log from which no cut has come for this long is waiting to begin an epoch.
+const EPOCH_IS_DUE_AFTER: Duration = Duration::from_secs(2);
+
+impl LogServer {
+    /// Call it ahead of the gossip, which confirms the heads.
+    pub(super) fn tick_histories(&mut self, now: Instant) -> io::Result<()> {
+        if self.replicas.iter().any(Replica::is_unverified)
+            && let Some(named) = self.replicas[0].heads_named()?
+        {
+            let has_catalog = self.restore_check.has_confirmed_catalog();
+            let mut logs =
+                self.replicas[1..].iter_mut().filter(|replica| has_catalog || replica.log == Publisher::Registry);
+            logs.try_for_each(|replica| replica.compare_with(&named))?;
+        }
+        let leads_cuts = self.replicas[0].log == Publisher::Cuts && self.replicas[0].serving_term().is_some();
+        let has_leader = leads_cuts || self.gossip.values().any(|gossip| gossip.leads_cuts);
+        let is_overdue = has_leader && self.cut_dispatcher.is_silent(now);
+        self.cuts_overdue_since = is_overdue.then(|| self.cuts_overdue_since.unwrap_or(now));
+        let epoch_is_due = self.cuts_overdue_since.is_some_and(|since| now - since >= EPOCH_IS_DUE_AFTER);
+        for replica in self.replicas.iter_mut().filter(|replica| replica.log != Publisher::Cuts) {
+            replica.set_epoch_is_due(epoch_is_due);
+            replica.check_latest_cut()?;
+            if !replica.is_verified() && self.vouched.values().any(|logs| logs.contains(&replica.log)) {
+                replica.on_vouched_for();
+            }
+            if let Some(generation) = replica.held_generation().filter(|_| self.catalog.format >= FORMAT_7) {
+                let (log, head) = (replica.log, replica.last_stable);
+                self.cutter.iter_mut().for_each(|cutter| cutter.observe_held(log, head, generation));
+                for server in self.catalog.layout.copies(Publisher::Cuts).into_iter().filter(|&it| it != self.me) {
+                    self.peers.send(server, &Envelope::Held { log, head, generation });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells a peer that may have restarted which logs have not gone back, so that it can lead them while the cut log is down.
+    pub(super) fn vouch(&mut self, peer: NodeId) {
+        self.vouched.remove(&peer);
+        let shared = self.replicas.iter().filter(|replica| replica.group.members.contains(peer));
+        let verified = Vec::from_iter(shared.filter(|replica| replica.is_verified()).map(|replica| replica.log));
+        if self.catalog.format >= FORMAT_7 {
+            self.peers.send(peer, &Envelope::Verified(verified));
+        }
+    }
+}

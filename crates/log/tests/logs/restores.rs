@@ -1,0 +1,205 @@
+//! Some logs are put back from copies, and others are not.
+
+use std::time::Duration;
+
+use cutwater_log::{Settings, trust_disk};
+use cutwater_protocol::{
+    Epoch, Position,
+    log::{Reply, Request, Transaction},
+};
+use cutwater_runtime::{Disk, NodeId, simulated::Image};
+use cutwater_topology::{Publisher, SourceId};
+
+use crate::{
+    checker::MARKS,
+    client::TestClient,
+    cluster::{Cluster, SECOND, SOURCE, idempotency_key},
+};
+
+/// The only source that has no server in common with the cut log and the registry.
+const APART: SourceId = SourceId(3);
+const OF_CUTS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+const OF_SOURCE: [NodeId; 3] = [NodeId(3), NodeId(4), NodeId(5)];
+
+fn cluster(seed: u64, retention: Duration) -> Cluster {
+    let mut cluster = Cluster::of(seed, 6, 4, Settings { retention, ..Settings::default() });
+    cluster.write(APART);
+    cluster.settle();
+    cluster
+}
+
+fn copy(cluster: &Cluster, servers: [NodeId; 3]) -> [(NodeId, Image); 3] {
+    servers.map(|server| (server, cluster.world.disk(server).image()))
+}
+
+/// Also restarts the client, whose checker would take what is undone for broken promises.
+fn put_back(cluster: &mut Cluster, copies: [(NodeId, Image); 3]) -> Epoch {
+    let epoch = cluster.status().epoch;
+    cluster.world.kill(cluster.client);
+    copies.iter().for_each(|&(server, _)| cluster.world.kill(server));
+    copies.into_iter().for_each(|(server, copy)| cluster.restart_on(server, Some(copy)));
+    cluster.world.start(cluster.client);
+    epoch
+}
+
+fn remove(disk: &dyn Disk, prefixes: &[&str]) {
+    let names = disk.list().unwrap().into_iter().filter(|name| prefixes.iter().any(|it| name.starts_with(it)));
+    names.for_each(|name| disk.remove(&name).unwrap());
+}
+
+/// Waits for a later epoch than this, in which every replica has exactly so many writes.
+fn assert_new_epoch(cluster: &mut Cluster, before: Epoch, writes: usize) {
+    cluster.until(|client| client.cut_follower.epoch() > Some(before));
+    cluster.settle();
+    let mut readers = cluster.client().readers.iter().filter(|reader| reader.log == Publisher::Source(APART));
+    assert!(readers.all(|reader| reader.rows.of(MARKS).len() == writes));
+}
+
+fn write_part(cluster: &mut Cluster, seq: u64, continued: bool) -> Reply {
+    let part = Transaction { idempotency_key: idempotency_key("parts", seq), continued, ..cluster.transaction() };
+    cluster.ask(Request::Write { source: APART, batch: part.into() })
+}
+
+#[test]
+fn a_source_that_is_put_back_takes_no_write_until_a_new_epoch_has_begun() {
+    for elections in 0..3 {
+        let mut cluster = cluster(elections, 600 * SECOND);
+        let copies = copy(&cluster, OF_SOURCE);
+        for _ in 0..elections {
+            OF_SOURCE.into_iter().for_each(|server| cluster.world.restart(server));
+            cluster.settle();
+        }
+        (0..3).for_each(|_| _ = cluster.write(APART));
+        cluster.settle();
+        let epoch = put_back(&mut cluster, copies);
+        // Until then the cuts of the old epoch have another write at that position.
+        let transaction = cluster.transaction();
+        let sent = cluster.send(Request::Write { source: APART, batch: transaction.into() });
+        assert_eq!(cluster.reply(sent), Reply::Written(Position(2)));
+        assert!(cluster.status().epoch > epoch);
+        assert_new_epoch(&mut cluster, epoch, 2);
+    }
+}
+
+#[test]
+fn a_source_or_the_registry_that_loses_its_files_beside_the_cut_log_begins_an_epoch() {
+    for (log, position) in [("source-s0.", 1), ("registry.", 2)] {
+        let mut cluster = Cluster::small();
+        cluster.write(SOURCE);
+        // By then the write-ahead log has none of it.
+        cluster.world.run_for(10 * SECOND);
+        let copies = copy(&cluster, OF_CUTS);
+        let epoch = put_back(&mut cluster, copies);
+        for server in OF_CUTS {
+            cluster.world.kill(server);
+            remove(cluster.world.disk(server), &[log, &format!("stream-{log}")]);
+        }
+        OF_CUTS.into_iter().for_each(|server| cluster.world.start(server));
+        assert_eq!(cluster.write(SOURCE), Position(position));
+        cluster.until(|client| client.cut_follower.epoch() > Some(epoch));
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_source_that_is_put_back_to_when_it_was_held_begins_an_epoch_too() {
+    let mut cluster = cluster(1, 600 * SECOND);
+    write_part(&mut cluster, 1, true);
+    cluster.world.run_for(SECOND);
+    let copies = copy(&cluster, OF_SOURCE);
+    write_part(&mut cluster, 2, false);
+    cluster.settle();
+    let epoch = put_back(&mut cluster, copies);
+    assert_new_epoch(&mut cluster, epoch, 1);
+    assert_eq!(write_part(&mut cluster, 2, false), Reply::Written(Position(3)));
+    assert_new_epoch(&mut cluster, epoch, 3);
+}
+
+#[test]
+fn a_cut_log_that_is_put_back_begins_an_epoch_with_every_write() {
+    for (retention, loses_streams) in [(600 * SECOND, false), (SECOND, false), (SECOND, true)] {
+        let mut cluster = cluster(1, retention);
+        let copies = copy(&cluster, OF_CUTS);
+        for _ in 0..10 {
+            cluster.write(APART);
+            cluster.world.run_for(SECOND);
+        }
+        let epoch = put_back(&mut cluster, copies);
+        for server in OF_SOURCE.into_iter().filter(|_| loses_streams) {
+            cluster.world.kill(server);
+            remove(cluster.world.disk(server), &["stream-"]);
+            cluster.world.start(server);
+        }
+        // Until the epoch a source may serve undone cuts, which these readers, unlike a node, do not tell by their branch.
+        let readers = cluster.with_client(|client| std::mem::take(&mut client.readers));
+        assert_eq!(cluster.write(APART), Position(12));
+        cluster.until(|client| client.cut_follower.epoch() > Some(epoch));
+        cluster.with_client(|client| client.readers = readers);
+        cluster.with_client(TestClient::read_afresh);
+        assert_new_epoch(&mut cluster, epoch, 12);
+    }
+}
+
+#[test]
+fn a_cut_log_that_is_put_back_to_an_earlier_epoch_begins_a_later_one() {
+    let mut cluster = Cluster::of(1, 6, 4, Settings::default());
+    let (copies, first) = (copy(&cluster, OF_CUTS), cluster.status().epoch);
+    trust_disk(cluster.world.disk(OF_CUTS[0])).unwrap();
+    assert_new_epoch(&mut cluster, first, 0);
+    cluster.write(APART);
+    cluster.settle();
+    let second = put_back(&mut cluster, copies);
+    assert_new_epoch(&mut cluster, second, 1);
+}
+
+#[test]
+fn restarts_begin_no_epoch_and_one_at_a_time_they_need_no_cut_log() {
+    let mut cluster = cluster(1, SECOND);
+    let epoch = cluster.status().epoch;
+    for servers in [OF_SOURCE, OF_CUTS] {
+        servers.into_iter().for_each(|server| cluster.world.restart(server));
+        cluster.write(APART);
+        cluster.settle();
+    }
+    OF_CUTS.into_iter().for_each(|server| cluster.world.kill(server));
+    for server in OF_SOURCE {
+        cluster.world.restart(server);
+        cluster.world.run_for(5 * SECOND);
+        cluster.write(APART);
+    }
+    OF_CUTS.into_iter().for_each(|server| cluster.world.start(server));
+    cluster.settle();
+    assert_eq!(cluster.status().epoch, epoch);
+}
+
+#[test]
+fn a_source_that_is_held_as_a_disk_is_trusted_begins_no_second_epoch_at_its_release() {
+    let mut cluster = cluster(1, 600 * SECOND);
+    let first = cluster.status().epoch;
+    write_part(&mut cluster, 1, true);
+    [OF_CUTS[0], OF_SOURCE[0]].into_iter().for_each(|server| trust_disk(cluster.world.disk(server)).unwrap());
+    cluster.until(|client| client.cut_follower.epoch() > Some(first));
+    cluster.world.run_for(10 * SECOND);
+    let second = cluster.status().epoch;
+    write_part(&mut cluster, 2, false);
+    cluster.settle();
+    assert_eq!(cluster.status().epoch, second);
+}
+
+#[test]
+fn an_epoch_begins_though_a_source_has_a_backlog_and_a_new_leader() {
+    let mut cluster = cluster(1, 600 * SECOND);
+    let epoch = cluster.status().epoch;
+    cluster.world.kill(OF_CUTS[0]);
+    cluster.world.restart(OF_CUTS[1]);
+    for _ in 0..20 {
+        let sent = cluster.send_write(APART, 1 << 20);
+        cluster.world.run_for(SECOND / 4);
+        cluster.with_client(|client| client.replies.remove(&sent));
+    }
+    let leader = cluster.leader(Publisher::Source(APART)).unwrap();
+    cluster.world.restart(leader);
+    cluster.world.run_for(5 * SECOND);
+    trust_disk(cluster.world.disk(OF_CUTS[1])).unwrap();
+    cluster.until(|client| client.cut_follower.epoch() > Some(epoch));
+}
