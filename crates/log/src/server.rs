@@ -8,7 +8,11 @@ mod clients;
 mod histories;
 mod peers;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{log::envelope::Notice, report::Report};
@@ -80,7 +84,7 @@ pub struct LogServer {
     cut_dispatcher: CutDispatcher,
     restore_check: RestoreCheck,
     /// The logs of which each peer that has a link has said that its replica is verified.
-    vouched: BTreeMap<NodeId, Vec<Publisher>>,
+    vouched: BTreeMap<NodeId, BTreeSet<Publisher>>,
     /// Since when the cut log has had a leader, and no cut has come.
     cuts_overdue_since: Option<Instant>,
     cutter: Option<Cutter>,

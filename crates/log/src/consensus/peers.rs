@@ -51,8 +51,8 @@ pub(crate) enum Envelope {
     Moved(AddressBook),
     /// In a frame of its own, and only to a server whose hello had one.
     Standing(Standing),
-    /// Since format 7, on a new link: the shared logs of which the sender's replica is [verified](crate::restore_check).
-    Verified(Vec<Publisher>),
+    /// Since format 7, ahead of the answer to a `RecoveryRequest`: the sender's replica of this log is [verified](crate::restore_check).
+    Verified(Publisher),
     /// Since format 7, to the cut log's servers at each tick: the sender leads a source in this generation, and a producer has
     /// held it at this head since an earlier one.
     Held {

@@ -44,13 +44,10 @@ impl LogServer {
         Ok(())
     }
 
-    /// Tells a peer that may have restarted which logs have not gone back, so that it can lead them while the cut log is down.
-    pub(super) fn vouch(&mut self, peer: NodeId) {
-        self.vouched.remove(&peer);
-        let shared = self.replicas.iter().filter(|replica| replica.group.members.contains(peer));
-        let verified = Vec::from_iter(shared.filter(|replica| replica.is_verified()).map(|replica| replica.log));
-        if self.catalog.format >= FORMAT_7 {
-            self.peers.send(peer, &Envelope::Verified(verified));
+    /// Tells a replica that is recovering that its log has not gone back, so that it can lead while the cut log is down.
+    pub(super) fn vouch(&mut self, peer: NodeId, at: usize) {
+        if self.replicas[at].is_verified() && self.catalog.format >= FORMAT_7 {
+            self.peers.send(peer, &Envelope::Verified(self.replicas[at].log));
         }
     }
 }

@@ -6,7 +6,7 @@ use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
 
 use super::LogServer;
 use crate::{
-    consensus::{Envelope, LogHead, PeerEvent},
+    consensus::{Envelope, LogHead, PeerEvent, PeerMessage},
     replica::Replica,
 };
 
@@ -66,7 +66,7 @@ impl LogServer {
         }
         for peer in self.peers.take_admitted() {
             self.told_leads_cuts = None;
-            self.vouch(peer);
+            self.vouched.remove(&peer);
             self.slow_peers.on_link_change(peer, true);
             for replica in &mut self.replicas {
                 replica.group.on_connect(peer, &mut self.peers)?;
@@ -79,6 +79,9 @@ impl LogServer {
         match envelope {
             Envelope::Log(log, message) => {
                 let Some(replica) = self.find(log) else { return Ok(()) };
+                if let PeerMessage::RecoveryRequest = message {
+                    self.vouch(peer, replica);
+                }
                 self.replicas[replica].group.on_message(io, peer, message, &self.wal, &mut self.peers)?;
             }
             Envelope::HeadAdvanced(log, head) => {
@@ -98,7 +101,7 @@ impl LogServer {
                 self.forget_moved_peers();
             }
             Envelope::Standing(_) => return Err(Fatal::protocol("a standing that shares its frame")),
-            Envelope::Verified(logs) => drop(self.vouched.insert(peer, logs)),
+            Envelope::Verified(log) => drop(self.vouched.entry(peer).or_default().insert(log)),
             Envelope::Held { log, head, generation } => {
                 self.cutter.iter_mut().for_each(|cutter| cutter.observe_held(log, head, generation));
             }
