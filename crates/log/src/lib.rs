@@ -27,6 +27,7 @@ mod gateways;
 mod golden;
 mod head_notifier;
 mod machine;
+mod relation_record;
 mod replica;
 mod restore_check;
 mod salvage;

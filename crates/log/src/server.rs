@@ -28,6 +28,7 @@ use crate::{
     gateways::GatewayList,
     head_notifier::HeadNotifier,
     machine::StateMachine,
+    relation_record::RelationRecord,
     replica::Replica,
     restore_check::RestoreCheck,
     salvage::Doubts,
@@ -83,6 +84,7 @@ pub struct LogServer {
     outlet: Outlet,
     cut_dispatcher: CutDispatcher,
     restore_check: RestoreCheck,
+    relation_record: RelationRecord,
     /// The logs of which each peer that has a link has said that its replica is verified.
     vouched: BTreeMap<NodeId, BTreeSet<Publisher>>,
     /// Since when the cut log has had a leader, and no cut has come.
@@ -127,6 +129,7 @@ impl LogServer {
             outlet,
             cutter: has_cut_log.then(|| Cutter::new(io, &catalog, &settings)),
             restore_check: RestoreCheck::new(io, &catalog),
+            relation_record: RelationRecord::recover(io, &catalog)?,
             vouched: BTreeMap::new(),
             cuts_overdue_since: None,
             reporter: Reporter::new(&catalog),
@@ -190,6 +193,7 @@ impl LogServer {
             self.reporter.expedite();
         }
         self.tick_histories(io.now())?;
+        self.relation_record.tick(io, &self.catalog, &self.replicas)?;
         let could_lead = server_is_caught_up && !disk_is_slow && !self.is_recovering();
         let suspects = self.slow_peers.tick(io.now(), could_lead, &mut self.peers);
         self.avoid_slow_replicas();
@@ -384,6 +388,7 @@ impl Role for LogServer {
             (Service::Log, false, _) => self.handle_client(io, link, event)?,
             (Service::Log, true, cutter) => {
                 cutter.as_mut().map_or(Ok(()), |cutter| cutter.handle(io, link, event.clone()))?;
+                self.relation_record.handle(io, link, event.clone())?;
                 self.restore_check.handle(io, link, event)?;
             }
             (Service::Stream, false, _) if self.peers.is_confirmed() => self.outlet.handle(io, link, event)?,

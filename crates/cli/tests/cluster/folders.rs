@@ -2,6 +2,8 @@
 
 use std::{fs, path::Path};
 
+use cutwater_protocol::catalog::StoredCatalog;
+use cutwater_topology::Catalog;
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -80,6 +82,35 @@ fn log_folders_from_before_a_source_was_added_start_again() {
     });
     model.write(&[], &[(2, 3)]);
     model.subscribe().catch_up();
+}
+
+#[test]
+fn a_relation_that_a_restored_registry_has_lost_gives_its_rows_to_no_other() {
+    let mut cluster = Cluster::prepare();
+    cluster.up(&["--log-servers", "6"]);
+    add_a_source(&cluster);
+    let folders = SERVERS.map(|server| (cluster.path(&format!("data/nodes/{server}")), cluster.path(server)));
+    cluster.stop(Signal::TERM);
+    folders.iter().for_each(|(folder, saved)| copy(folder, saved));
+    cluster.up(&[]);
+    append(&cluster, "board.dl", "\n.decl undone(text: symbol)");
+    apply(&cluster);
+    write(&cluster.client("source:board", &GATEWAYS), "board", json!({"insert": {"undone": [["a"]]}})).unwrap();
+    cluster.stop(Signal::TERM);
+    for (folder, saved) in &folders {
+        fs::remove_dir_all(folder).unwrap();
+        copy(saved, folder);
+    }
+    cluster.up(&[]);
+    wait_for("the relation to be put back", || {
+        let stored: StoredCatalog = postcard::from_bytes(&fs::read(cluster.path("data/catalog")).ok()?).ok()?;
+        let catalog = Catalog::decode(&stored.bytes, None).ok()?;
+        let board = catalog.network().source_named("board")?;
+        (catalog.present().number == 2 && catalog.relation_name(board, 1) == Some("undone")).then_some(())
+    });
+    cluster.edit("board.dl", "undone", "later");
+    apply(&cluster);
+    assert_eq!(printed(&mut cluster.command(&["show", "board.later"])), "");
 }
 
 #[test]

@@ -124,6 +124,11 @@ impl Source {
         Some(LatestWrite { seq, position, checkpoint: self.checkpoints.texts.get(&producer).cloned(), continued })
     }
 
+    pub(crate) fn has_rows_in(&self, relation: usize) -> bool {
+        self.relations.get(&relation).is_some_and(|set| set.rows() > 0)
+            || self.keyed_relations.get(&relation).is_some_and(|keyed| keyed.rows() > 0)
+    }
+
     pub(super) fn rows(&self) -> u64 {
         self.relations.values().map(RowSet::rows).chain(self.keyed_relations.values().map(KeyedRows::rows)).sum()
     }

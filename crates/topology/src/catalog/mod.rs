@@ -29,6 +29,7 @@ use cutwater_runtime::{Build, Fatal, Io, NodeId, Role};
 use serde::{Deserialize, Serialize};
 
 pub use self::hosts::{HostChange, HostError};
+pub use self::numbering::KnownRelations;
 use self::numbering::{NextIds, SourceTable};
 use crate::{
     Cut, Definition, Epoch, FORMAT, Layout, Network, Node, NodeKind, PlacementError, Program, ProgramId, SourceId,

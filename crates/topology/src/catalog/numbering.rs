@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cutwater_datalog::plan::{Column, Relation};
 use serde::{Deserialize, Serialize};
 
-use super::StageError;
+use super::{Catalog, StageError};
 use crate::{Layout, Network, Output, Program, ProgramId, Publisher, Source, SourceId, View, ViewId};
 
 /// The least ids that have never been used.
@@ -38,11 +38,56 @@ struct KnownSource {
     relations: Vec<Option<KnownRelation>>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct KnownRelation {
     name: String,
     columns: Vec<Column>,
     key: Option<Vec<usize>>,
+}
+
+/// What each index of a source's rows means, by some catalog. A restore can take the catalog back, and leave the rows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KnownRelations(Vec<Option<KnownRelation>>);
+
+impl KnownRelations {
+    /// Its stored form: JSON, as in the catalog.
+    pub fn encode(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("any relations can be encoded")
+    }
+
+    /// Reads the stored form.
+    pub fn decode(bytes: &[u8]) -> Option<KnownRelations> {
+        serde_json::from_slice(bytes).ok()
+    }
+
+    /// The index and the name of each of its relations that the `other` lacks at that index.
+    pub fn not_in<'a>(&'a self, other: &'a KnownRelations) -> impl Iterator<Item = (usize, &'a str)> {
+        let differing = self.0.iter().enumerate().filter(|&(index, own)| other.0.get(index) != Some(own));
+        differing.filter_map(|(index, own)| Some((index, &*own.as_ref()?.name)))
+    }
+}
+
+impl Catalog {
+    /// The relations that a source has had.
+    pub fn known_relations(&self, source: SourceId) -> KnownRelations {
+        KnownRelations(self.past.sources.0[source.0].relations.clone())
+    }
+
+    /// The next version, in which some of a source's `earlier` relations have their indexes again, as if they had been removed.
+    /// `None` if one of those indexes or names has been given to another.
+    pub fn with_relations(&self, source: SourceId, earlier: &KnownRelations, indexes: &[usize]) -> Option<Catalog> {
+        let mut next = self.next();
+        let known = &mut next.past.sources.0[source.0].relations;
+        for &index in indexes {
+            let relation = earlier.0[index].clone()?;
+            known.resize(known.len().max(index + 1), None);
+            if known[index].is_some() || known.iter().flatten().any(|other| other.name == relation.name) {
+                return None;
+            }
+            known[index] = Some(relation);
+        }
+        Some(next)
+    }
 }
 
 impl SourceTable {
