@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
-use cutwater_log::{Settings, trust_disk};
+use cutwater_log::{LogServer, Settings, trust_disk};
 use cutwater_protocol::{
     Epoch, Position,
     log::{Reply, Request, Transaction},
 };
-use cutwater_runtime::{Disk, NodeId, simulated::Image};
+use cutwater_runtime::{
+    Disk, NodeId,
+    simulated::{Image, World},
+};
 use cutwater_topology::{Publisher, SourceId};
 
 use crate::{
@@ -153,7 +156,7 @@ fn a_cut_log_that_is_put_back_to_an_earlier_epoch_begins_a_later_one() {
 }
 
 #[test]
-fn restarts_begin_no_epoch_and_one_at_a_time_they_need_no_cut_log() {
+fn restarts_begin_no_epoch_and_one_replica_that_restarts_needs_no_cut_log() {
     let mut cluster = cluster(1, SECOND);
     let epoch = cluster.status().epoch;
     for servers in [OF_SOURCE, OF_CUTS] {
@@ -162,11 +165,12 @@ fn restarts_begin_no_epoch_and_one_at_a_time_they_need_no_cut_log() {
         cluster.settle();
     }
     OF_CUTS.into_iter().for_each(|server| cluster.world.kill(server));
-    for server in OF_SOURCE {
-        cluster.world.restart(server);
-        cluster.world.run_for(5 * SECOND);
-        cluster.write(APART);
-    }
+    // Only this one shares no other log with those that are down.
+    let server = OF_SOURCE[2];
+    cluster.world.restart(server);
+    let leads = |world: &World| world.try_role::<LogServer>(server).is_some_and(|it| !it.leading().is_empty());
+    cluster.world.run_until(leads);
+    cluster.write(APART);
     OF_CUTS.into_iter().for_each(|server| cluster.world.start(server));
     cluster.settle();
     assert_eq!(cluster.status().epoch, epoch);
