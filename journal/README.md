@@ -142,10 +142,15 @@ Each says how the bug showed, what caused it, how it was fixed and at what cost,
 - [Bug 4: a backup saved as `DIR/backup` erased the logs](bug-4-backup-in-the-data-folder-erases-the-logs.md)
 - [Bug 5: the name of a new data folder was not durable](bug-5-new-data-folder-is-not-durable.md)
 - [Bug 6: a drain turned one lost disk into lost writes](bug-6-drain-and-one-lost-disk.md)
+- [Bug 7: the folder of an earlier cluster overwrote the logs](bug-7-folder-of-an-earlier-cluster-overwrites-the-logs.md)
+- [Bug 8: a forgotten machine of an earlier cluster took the present one over](bug-8-leftover-host-takes-over-the-cluster.md)
 - [Bug 9: `up` took another host's folder](bug-9-swapped-folders.md)
+- [Bug 10: a replaced host that returned split the log](bug-10-replaced-host-returns-and-splits-the-log.md)
 - [Bug 11: The log servers' folders alone lost writes](bug-11-log-folders-alone.md)
 - [Bug 12: Deleting a damaged catalog stopped the cluster for good](bug-12-lost-catalog.md)
 - [Bug 13: Logs from before a source was added never started again](bug-13-logs-from-before-a-source.md)
+- [Bug 14: Putting back only the sources' logs gave wrong answers](bug-14-restored-source-logs.md)
+- [Bug 15: Putting back only the cut log stopped every query](bug-15-restored-cut-log.md)
 - [Bug 16: a late `DELETE` or `PUT` undid a later request](bug-16-late-request-undoes-a-later-one.md)
 - [Bug 17: a relation with the name of a test was never read](bug-17-relation-named-as-a-test.md)
 - [Bug 18: `show` read a removed source in place of a program](bug-18-show-reads-a-removed-source.md)
@@ -171,8 +176,41 @@ Each says how the bug showed, what caused it, how it was fixed and at what cost,
 - [Bug 40: lasting errors of Postgres were retried for ever](bug-40-lasting-errors-of-postgres.md)
 - [Bug 41: a standby feed stopped `VACUUM` and `CREATE INDEX CONCURRENTLY`](bug-41-standby-stops-vacuum.md)
 - [Bug 42: an idle client never found gateways that had moved](bug-42-idle-client-never-finds-moved-gateways.md)
+- [43. One row hangs a program for good](bug-43-a-row-hangs-a-program.md)
+- [44. With workers, one hot key or `range` is a crash loop](bug-44-workers-ignore-memory-within-a-step.md)
+- [45. With workers, a `range` runs on pairs of rows that never held together](bug-45-range-between-rows-that-never-held.md)
+- [46. An evaluator waits for ever for a program that has been collected](bug-46-evaluator-waits-for-a-collected-program.md)
+- [47. A failed program never tries again, if the rows that mend it were released early](bug-47-no-trial-after-early-rows.md)
+- [Bug 48: evaluators kept every change of every public view while a tenant lagged](bug-48-public-versions-fill-the-evaluators.md)
 - [Bug 49: while the floor was held, every cut stayed in memory](bug-49-every-cut-in-memory.md)
 - [Bug 50: frequent restarts kept the floor from rising](bug-50-restarts-keep-the-floor-down.md)
+- [Bug 51: a joined log host could not be replaced while the logs waited for it](bug-51-joined-log-host-cannot-be-replaced.md)
+- [Bug 53: No cut was taken after `trust-disk`, if a source had a backlog](bug-53-no-cuts-after-trust-disk.md)
+- [Bug 54: The readers of a cut-off replica crashed again and again](bug-54-readers-of-a-cut-off-replica.md)
 - [Bug 60: starts that failed filled the disk for good](bug-60-failed-starts-fill-the-disk.md)
+- [Bug 62: a low `[quotas.default]` locked the operator out](bug-62-default-quota-locks-the-operator-out.md)
+- [Bug 63: a full gateway ran out of files, and exited](bug-63-full-gateway-runs-out-of-files.md)
+- [Bug 65: a supervisor that had refused a catalog never asked that replica again](bug-65-refused-catalog-deafens-the-supervisor.md)
+- [68. Workers abort 2^32 cuts after they have loaded](bug-68-workers-abort-after-four-billion-cuts.md)
+- [Bug 69: a short query took an evaluator to gigabytes](bug-69-wide-answer-overshoots-the-quota.md)
+- [Bug 70: the indexes of a public view were charged to nobody](bug-70-public-indexes-are-charged-to-nobody.md)
+- [Bug 71: a tenant kept every row of a public view that it had looked up](bug-71-public-rows-pile-up-in-a-tenant.md)
+- [Bug 72: one tenant's work froze the evaluator's own thread](bug-72-unmetered-work-on-the-shared-thread.md)
+- [Bug 73: each `why` had the registry's leader send the whole catalog](bug-73-each-why-fetches-the-catalog.md)
+- [Bug 74: one `why` took the examiner to gigabytes](bug-74-one-why-takes-gigabytes.md)
+- [Bug 75: an expired token went on reading, and kept its streams](bug-75-expired-token-goes-on-reading.md)
+- [Bug 76: a secret of two characters was accepted](bug-76-short-secret-is-accepted.md)
+- [Bug 77: a key for encryption verified tokens, and a new key under an old id did not](bug-77-identity-providers-keys.md)
+- [Bug 78: other tenants' runaways expired an acknowledged cursor](bug-78-runaways-expire-a-cursor.md)
+- [80. A restart fails a program that reports 2% of its `memory`](bug-80-restart-fails-a-healthy-program.md)
+- [82. Garbage fails a program at 60% of its memory](bug-82-garbage-fails-a-program.md)
+- [Bug 88: A held source began a second epoch at its release](bug-88-second-epoch-at-a-release.md)
+- [Bug 89: symbols that no query needed ended a tenant's small queries](bug-89-symbols-end-small-queries.md)
+- [Bug 90: the operator's evaluator kept every view that was ever queried](bug-90-operator-keeps-every-view.md)
+- [Bug 93: a gateway that had missed a revision answered `400` to sound requests](bug-93-stale-gateway-answers-400.md)
+- [94. A program's input is not held to its `memory`](bug-94-input-is-not-held-to-memory.md)
+- [Bug 95: a quota `memory` of 8 EiB failed every query](bug-95-huge-memory-quota.md)
 - [Bug 97: `drain`, run again, returned before the log server had any data](bug-97-drain-run-again-returns-early.md)
 - [Bug 101: a drain could leave two replicas of a log in one zone](bug-101-two-replicas-in-one-zone.md)
+- [Bug 109: a `414` had no CORS header and no problem document](bug-109-bare-refusal-of-a-long-target.md)
+- [Bug 110: small edges of the interface](bug-110-small-edges-of-the-interface.md)

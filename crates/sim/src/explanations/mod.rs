@@ -49,7 +49,8 @@ type Counts = BTreeMap<&'static str, usize>;
 
 #[test]
 fn every_step_holds_in_random_networks_and_none_rests_on_itself() {
-    let seeds = std::env::var("EXPLANATION_SEEDS").map_or(64, |seeds| seeds.parse().expect("a number"));
+    // How many rows a seed explains is a matter of timing, so it takes this many for their sum to be steady.
+    let seeds = std::env::var("EXPLANATION_SEEDS").map_or(128, |seeds| seeds.parse().expect("a number"));
     let mut counts = Counts::new();
     let run = |seeds: Range<u64>, counts: &mut Counts| {
         for seed in seeds {
@@ -61,10 +62,10 @@ fn every_step_holds_in_random_networks_and_none_rests_on_itself() {
     run(0..seeds, &mut counts);
     if IS_CRAMPED {
         // Fewer questions are answered within a run.
-        assert!(counts["rows"] >= 1850, "{counts:?}");
-        run(seeds..seeds + 8, &mut counts);
+        assert!(counts["rows"] >= 3700, "{counts:?}");
+        run(seeds..seeds + 16, &mut counts);
     }
-    assert!(counts["rows"] >= 2000, "{counts:?}");
+    assert!(counts["rows"] >= 4000, "{counts:?}");
     let kinds = ["rule", "view", "fact", "absent", "aggregate", "truncated", "not there", "gone", "relations"];
     assert!(kinds.iter().all(|kind| counts.contains_key(kind)), "{counts:?}");
 }
