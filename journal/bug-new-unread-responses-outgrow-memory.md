@@ -6,8 +6,8 @@
 response also gave its window back once it had been made, so each of thousands could leave a large frame unsent.
 
 **Fix.** Windows of 64 KiB come out of the tenant's `memory`. Beyond that a stream or an answer gets one of 4 KiB, with frames to match, and a listing or an
-explanation gets `429`. A frame holds its window until it has been sent.
+explanation gets `429`. A frame holds its window until it has been sent. The refusal of a query has no window, so it lists 16 KiB of errors at most.
 
 **Cost.** A tenant with little memory and hundreds of streams gets large events more slowly. The default quota has room for all its connections, as before.
 
-**Test.** `a_tenants_windows_come_out_of_its_memory…` in `gateway/src/http/limits/account.rs`.
+**Tests.** `the_refusal_of_a_query_is_short…` in `gateway/tests/gateway/api.rs`, and `a_tenants_windows_come_out_of_its_memory…` in `gateway/src/http/limits/account.rs`.

@@ -15,6 +15,7 @@ use crate::Refusal;
 pub(crate) const MEDIA_TYPE: &str = "application/problem+json";
 /// A detail may quote what a client sent, and is cut off at this length.
 const DETAIL_BYTES: usize = 1000;
+const QUERY_ERRORS_BYTES: usize = 16 << 10;
 
 /// A request that failed, as a handler returns it.
 #[derive(Debug)]
@@ -83,6 +84,17 @@ impl From<Diagnostics> for HttpError {
 }
 
 impl HttpError {
+    /// The errors of a query: the first, and as many more as fit. A refusal has no window, and may stay unread.
+    pub(crate) fn bad_query(diagnostics: Diagnostics) -> Self {
+        let (mut error, mut bytes) = (HttpError::from(diagnostics), 0);
+        error.errors.get_or_insert_default().retain(|error| {
+            let is_first = bytes == 0;
+            bytes += serde_json::to_vec(error).expect("every document can be encoded").len();
+            is_first || bytes <= QUERY_ERRORS_BYTES
+        });
+        error
+    }
+
     /// The errors of a network.
     pub(crate) fn bad_network(diagnostics: Diagnostics) -> Self {
         let HttpError { refusal, errors } = diagnostics.into();

@@ -334,3 +334,10 @@ fn the_texts_of_a_tenants_queries_are_held_to_its_memory() {
     assert_eq!((status, &problem["limit"], put(0).0), (429, &json!("memory"), 200));
     assert_eq!([call("tenant:verbose", "DELETE /v1/queries/q0", "").0, put(fitting).0], [204, 201]);
 }
+
+#[test]
+fn the_refusal_of_a_query_is_short_however_many_errors_it_has() {
+    let rules = String::from_iter((0..100).map(|number| format!("answer(n) :- {}{number}(n). ", "x".repeat(200))));
+    let (status, problem) = call("tenant:sloppy", "PUT /v1/queries/q", format!("{ITEMS} {rules}"));
+    assert!(status == 400 && problem["errors"][1].is_object() && problem.to_string().len() < 20_000);
+}

@@ -2,7 +2,12 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use axum::{Json, extract::State, http::StatusCode, response::Response};
+use axum::{
+    Json,
+    extract::State,
+    http::{StatusCode, header},
+    response::{IntoResponse, Response},
+};
 use cutwater_api::{
     Acknowledgement, ErrorCode, NameVersion, Query,
     status::{Column, View},
@@ -119,7 +124,9 @@ pub(super) async fn register_query(
     let seen = app.catalog();
     let (network, tenant, query) = (seen.network().clone(), owner.tenant.clone(), name.clone());
     // Rendering the errors is slow too.
-    let check = move || Ok::<_, HttpError>(Request::register(&network, tenant, query, text(&body)?)?);
+    let check = move || {
+        text(&body).and_then(|text| Request::register(&network, tenant, query, text)).map_err(HttpError::bad_query)
+    };
     let request = match owner.account.run_blocking(check).await {
         Ok(request) => request,
         Err(error) => return Err(confirm_refusal((&app, &owner.account), &seen, error).await),
@@ -270,8 +277,10 @@ pub(super) fn describe_columns(columns: &[plan::Column]) -> Vec<Column> {
     get, path = "/v1/views", tag = "queries",
     responses((status = OK, description = "The views, in the order of their names", body = Vec<View>)),
 )]
-pub(super) async fn list_views(State(app): State<Arc<AppState>>, owner: Owner) -> Json<Vec<View>> {
+pub(super) async fn list_views(State(app): State<Arc<AppState>>, owner: Owner) -> Result<Response, HttpError> {
+    let (window, mut text) = (owner.account.page_window()?, Vec::new());
     let network = app.network();
     let readable = network.views.values().filter(|view| view.audience.admits(owner.tenant == Shard::OPERATOR));
-    Json(readable.map(|view| describe_view(&network, view)).collect())
+    put_json(&mut text, &Vec::from_iter(readable.map(|view| describe_view(&network, view))));
+    Ok(([(header::CONTENT_TYPE, "application/json")], window.frame(text)).into_response())
 }
