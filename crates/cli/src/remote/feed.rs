@@ -55,6 +55,9 @@ struct Kafka {
     /// Properties of librdkafka, as for TLS and SASL: a NAME=VALUE on each line
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
+    /// Let subscribers see part of a Kafka transaction, instead of waiting for as long as transactions overlap
+    #[arg(long)]
+    split_transactions: bool,
     #[command(flatten)]
     common: Common,
 }
@@ -118,7 +121,7 @@ impl Kafka {
     fn run(self) -> Result<()> {
         use cutwater_feed::kafka;
 
-        let Kafka { brokers, mut topics, config, common } = self;
+        let Kafka { brokers, mut topics, config, split_transactions, common } = self;
         let properties = config.as_deref().map(kafka::read_properties).transpose()?.unwrap_or_default();
         let client = common.start()?;
         if topics.is_empty() {
@@ -126,7 +129,8 @@ impl Kafka {
         }
         let topics = topics.into_iter().map(split_pair).collect();
         let Common { source, nulls, skip_bad_rows, resnapshot, .. } = common;
-        let options = kafka::Options { brokers, properties, topics, nulls, skip_bad_rows, resnapshot };
+        let options =
+            kafka::Options { brokers, properties, topics, nulls, skip_bad_rows, resnapshot, split_transactions };
         match kafka::run(client, &source, &options)? {}
     }
 

@@ -1,13 +1,19 @@
 //! The feed's checkpoint: the next offset of each partition, and enough to tell that they are offsets of the same topics.
 //!
-//! As in `{"cluster": "MkU3…", "topics": {"cloud.vms": {"relation": "vm", "offsets": [907, 1203]}}}`.
+//! As in `{"cluster": "MkU3…", "topics": {"cloud.vms": {"relation": "vm", "id": "x9Tq…", "offsets": [907, 1203]}}}`.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{RESNAPSHOT, topic::Topic};
+use super::{
+    RESNAPSHOT,
+    boundary::{Offsets, Partition},
+    continuity::Witness,
+    describe::Description,
+    topic::Topic,
+};
 
 /// The longest checkpoint that a cluster keeps.
 const CHECKPOINT_BYTES: usize = 4096;
@@ -21,64 +27,93 @@ pub(super) struct Checkpoint {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct TopicOffsets {
+pub(super) struct TopicOffsets {
     relation: String,
-    offsets: Vec<i64>,
+    /// Version 0.2.0 kept neither this nor a witness.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) id: Option<String>,
+    /// The latest record that was read.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) witness: Option<Witness>,
+    pub(super) offsets: Vec<i64>,
 }
 
 impl Checkpoint {
     /// With no partitions yet.
     pub(super) fn new(cluster: Option<String>, topics: &BTreeMap<String, Topic>) -> Checkpoint {
-        let unread = |topic: &Topic| TopicOffsets { relation: topic.relation.name.clone(), offsets: Vec::new() };
+        let unread = |topic: &Topic| TopicOffsets {
+            relation: topic.relation.name.clone(),
+            id: None,
+            witness: None,
+            offsets: Vec::new(),
+        };
         Checkpoint { cluster, topics: topics.iter().map(|(name, topic)| (name.clone(), unread(topic))).collect() }
     }
 
-    /// Takes the offsets of a stored checkpoint, which must be of the same cluster, topics and relations.
-    pub(super) fn resume(&mut self, text: &str) -> Result<()> {
+    /// Reads a stored checkpoint, which must be of the same cluster, topics and relations.
+    pub(super) fn resumed(&self, text: &str) -> Result<Checkpoint> {
         let stored: Checkpoint = (serde_json::from_str(text).ok()).with_context(|| {
             format!("this source was fed from elsewhere, up to {text:?}; to replace that, {RESNAPSHOT}")
         })?;
         ensure!(stored.cluster == self.cluster, "this source was fed from another Kafka cluster; {RESNAPSHOT}");
         let (old, new) = (stored.mapping(), self.mapping());
         ensure!(old == new, "this source was fed from {old}, and not from {new}; {RESNAPSHOT}");
-        *self = stored;
-        Ok(())
+        Ok(stored)
     }
 
+    /// Where room is short, topics that have an id do without a witness.
     pub(super) fn to_json(&self) -> String {
-        serde_json::to_string(self).expect("only strings are keys")
+        let json = |checkpoint: &Checkpoint| serde_json::to_string(checkpoint).expect("only strings are keys");
+        let whole = json(self);
+        if whole.len() <= CHECKPOINT_BYTES {
+            return whole;
+        }
+        let mut short = self.clone();
+        short.topics.values_mut().filter(|topic| topic.id.is_some()).for_each(|topic| topic.witness = None);
+        json(&short)
     }
 
-    pub(super) fn offsets(&self) -> impl Iterator<Item = (&str, &[i64])> {
-        self.topics.iter().map(|(name, topic)| (&**name, &*topic.offsets))
+    pub(super) fn topic(&self, name: &str) -> &TopicOffsets {
+        &self.topics[name]
     }
 
-    pub(super) fn offsets_mut(&mut self) -> impl Iterator<Item = (&str, &mut Vec<i64>)> {
-        self.topics.iter_mut().map(|(name, topic)| (&**name, &mut topic.offsets))
+    pub(super) fn offsets(&self) -> Offsets {
+        let partitions = self.topics.iter().flat_map(|(name, topic)| {
+            (0..).zip(&topic.offsets).map(|(number, &offset)| (Partition { topic: name.clone(), number }, offset))
+        });
+        partitions.collect()
     }
 
     /// An offset never goes back.
-    pub(super) fn advance(&mut self, topic: &str, partition: i32, offset: i64) {
-        let next = &mut self.topic(topic)[partition as usize];
+    pub(super) fn advance(&mut self, partition: &Partition, offset: i64) {
+        let next = &mut self.topic_mut(&partition.topic).offsets[partition.number as usize];
         *next = offset.max(*next);
     }
 
-    /// Gives a topic at least so many partitions, and says whether it had fewer.
-    pub(super) fn grow(&mut self, topic: &str, partitions: usize) -> Result<bool> {
-        if partitions <= self.topic(topic).len() {
-            return Ok(false);
-        }
-        let mut grown = self.clone();
-        grown.topic(topic).resize(partitions, 0);
-        grown.offsets_mut().for_each(|(_, offsets)| offsets.fill(LARGE_OFFSET));
-        let fits = grown.to_json().len() <= CHECKPOINT_BYTES;
-        ensure!(fits, "with topic `{topic}`, there are more partitions than a checkpoint holds, which is about 300");
-        self.topic(topic).resize(partitions, 0);
-        Ok(true)
+    pub(super) fn set_witness(&mut self, topic: &str, witness: Witness) {
+        self.topic_mut(topic).witness = Some(witness);
     }
 
-    fn topic(&mut self, name: &str) -> &mut Vec<i64> {
-        &mut self.topics.get_mut(name).expect("only the topics of the checkpoint are read").offsets
+    /// Takes what the brokers say of a topic that is known to be the same. New partitions are read from offset 0.
+    pub(super) fn update(&mut self, name: &str, Description { id, partitions }: Description) -> Result<()> {
+        let topic = self.topic_mut(name);
+        if partitions <= topic.offsets.len() && id == topic.id {
+            return Ok(());
+        }
+        topic.offsets.resize(partitions.max(topic.offsets.len()), 0);
+        topic.id = id;
+        let mut largest = self.clone();
+        for topic in largest.topics.values_mut().filter(|topic| !topic.offsets.is_empty()) {
+            topic.offsets.fill(LARGE_OFFSET);
+            topic.witness = Some(Witness::largest(LARGE_OFFSET));
+        }
+        let fits = largest.to_json().len() <= CHECKPOINT_BYTES;
+        ensure!(fits, "with topic `{name}`, there are more partitions than a checkpoint holds, which is about 300");
+        Ok(())
+    }
+
+    fn topic_mut(&mut self, name: &str) -> &mut TopicOffsets {
+        self.topics.get_mut(name).expect("only the topics of the checkpoint are read")
     }
 
     /// As the command line has it.

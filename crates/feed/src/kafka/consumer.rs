@@ -4,6 +4,7 @@
 //! waited out, and any other stops the feed.
 
 use std::{
+    collections::BTreeSet,
     fs,
     ops::Range,
     path::Path,
@@ -18,12 +19,18 @@ use rdkafka::{
     consumer::{BaseConsumer, Consumer, ConsumerContext},
     error::{KafkaError, RDKafkaErrorCode as Code},
     message::BorrowedMessage,
+    topic_partition_list::TopicPartitionListElem,
 };
 
-use super::{Options, RESNAPSHOT};
+use super::{
+    Options, RESNAPSHOT,
+    boundary::{Offsets, Partition},
+    describe::{Description, describe},
+};
 
-pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const UNPOISONED: &str = "nothing panics while it logs";
 /// The operator may change these. The group is never joined, and nothing is committed to it.
 const DEFAULTS: [(&str, &str); 4] = [
@@ -42,11 +49,18 @@ const FIXED: [(&str, &str); 6] = [
     ("check.crcs", "true"),
 ];
 
+/// What the brokers have not told, but may if they are asked again.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot look up {0}")]
+pub(super) struct Unanswered(String);
+
 /// A Kafka cluster.
 pub(super) struct Brokers {
     config: ClientConfig,
     /// It fetches no records, so that a request for metadata never waits behind a long poll.
     metadata: BaseConsumer<Log>,
+    /// Nor does this. For it a partition ends at its high watermark, and for the other before its first open transaction.
+    uncommitted: BaseConsumer<Log>,
 }
 
 /// Reads some partitions.
@@ -54,8 +68,8 @@ pub(super) struct Reader(BaseConsumer<Log>);
 
 pub(super) enum Polled<'a> {
     Record(BorrowedMessage<'a>),
-    /// A partition of this number has no more for now.
-    End(usize),
+    /// Some partition has no more for now.
+    End,
     Nothing,
 }
 
@@ -74,7 +88,9 @@ impl Brokers {
             KafkaError::ClientConfig(_, reason, ..) => anyhow::Error::msg(reason),
             error => error.into(),
         })?;
-        Ok(Brokers { config, metadata })
+        let uncommitted =
+            config.clone().set("isolation.level", "read_uncommitted").create_with_context(Log::default())?;
+        Ok(Brokers { config, metadata, uncommitted })
     }
 
     /// Fails unless a broker answers. Not every kind of broker has an id.
@@ -86,31 +102,66 @@ impl Brokers {
         Ok(self.metadata.client().fetch_cluster_id(REQUEST_TIMEOUT))
     }
 
-    pub(super) fn partitions(&self, topic: &str, timeout: Duration) -> Result<usize> {
-        let answer = self.metadata.fetch_metadata(Some(topic), timeout);
-        self.log_errors();
-        let answer = answer.with_context(|| format!("cannot look up topic `{topic}`"))?;
-        let found = answer.topics().first().with_context(|| format!("there is no topic `{topic}`"))?;
-        match found.error() {
-            Some(code) => bail!("cannot read topic `{topic}`: {}", Code::from(code)),
-            None => Ok(found.partitions().len()),
-        }
+    pub(super) fn describe(&self, topic: &str) -> Result<Description> {
+        let answer = describe(self.metadata.client(), topic, REQUEST_TIMEOUT);
+        answer.inspect_err(|_| self.log_errors()).with_context(|| Unanswered(format!("topic `{topic}`")))
     }
 
-    /// The offsets that each partition has.
+    /// The offsets that a partition has, up to its first open transaction.
+    pub(super) fn kept(&self, partition: &Partition) -> Result<Range<i64>> {
+        let answer = self.metadata.fetch_watermarks(&partition.topic, partition.number, REQUEST_TIMEOUT);
+        let answer = answer.inspect_err(|_| refresh(&self.metadata, &partition.topic));
+        answer.map(|(low, high)| low..high).with_context(|| Unanswered(format!("the offsets of {partition}")))
+    }
+
+    /// The same for each partition of a topic.
     pub(super) fn watermarks(&self, topic: &str, partitions: usize) -> Result<Vec<Range<i64>>> {
-        let fetch = |partition| self.metadata.fetch_watermarks(topic, partition, REQUEST_TIMEOUT);
-        let all: Result<_, _> = (0..partitions as i32).map(|it| fetch(it).map(|(low, high)| low..high)).collect();
-        all.with_context(|| format!("cannot look up the offsets of topic `{topic}`"))
+        (0..partitions as i32).map(|number| self.kept(&Partition { topic: topic.into(), number })).collect()
     }
 
-    /// Reads these topics, given the next offset of each partition.
-    pub(super) fn read<'a>(&self, topics: impl Iterator<Item = (&'a str, &'a [i64])>) -> Result<Reader> {
-        let mut assignment = TopicPartitionList::new();
-        for (topic, offsets) in topics {
-            for (partition, &offset) in (0..).zip(offsets) {
-                assignment.add_partition_offset(topic, partition, Offset::Offset(offset))?;
+    /// Where these partitions end, with the records of open transactions.
+    pub(super) fn high_watermarks(&self, partitions: impl Iterator<Item = Partition>) -> Result<Offsets> {
+        let (mut ends, mut topics) = (TopicPartitionList::new(), BTreeSet::new());
+        for Partition { topic, number } in partitions {
+            ends.add_partition_offset(&topic, number, Offset::End)?;
+            topics.insert(topic);
+        }
+        let answer = self.uncommitted.offsets_for_times(ends, REQUEST_TIMEOUT).inspect_err(|_| self.log_errors());
+        let answer = answer.inspect_err(|_| topics.iter().for_each(|topic| refresh(&self.uncommitted, topic)));
+        let ends = answer.with_context(|| Unanswered("where the topics end".into()))?;
+        let offset = |end: &TopicPartitionListElem<'_>| match (end.error(), end.offset()) {
+            (Ok(()), Offset::Offset(offset)) => Ok((partition_of(end), offset)),
+            _ => {
+                refresh(&self.uncommitted, end.topic());
+                bail!(Unanswered(format!("the end of {}", partition_of(end))))
             }
+        };
+        ends.elements().iter().map(offset).collect()
+    }
+
+    /// Looks at the first committed record from this offset on, if there is one yet.
+    pub(super) fn first_record<T>(
+        &self,
+        partition: &Partition,
+        offset: i64,
+        look: impl FnOnce(&BorrowedMessage<'_>) -> T,
+    ) -> Result<Option<T>> {
+        let (reader, began) = (self.read(&Offsets::from([(partition.clone(), offset)]))?, Instant::now());
+        while let Some(left) = REQUEST_TIMEOUT.checked_sub(began.elapsed()) {
+            match reader.poll(left)? {
+                Polled::Record(record) => return Ok(Some(look(&record))),
+                Polled::End => return Ok(None),
+                Polled::Nothing => {}
+            }
+        }
+        bail!(Unanswered(format!("{partition}, offset {offset}")))
+    }
+
+    /// Reads these partitions, given the next offset of each.
+    pub(super) fn read(&self, offsets: &Offsets) -> Result<Reader> {
+        let mut assignment = TopicPartitionList::new();
+        for (Partition { topic, number }, &offset) in offsets {
+            assignment.add_partition_offset(topic, *number, Offset::Offset(offset))?;
         }
         let consumer: BaseConsumer<Log> = self.config.create_with_context(Log::default())?;
         consumer.assign(&assignment)?;
@@ -118,8 +169,10 @@ impl Brokers {
     }
 
     /// The library logs why a connection failed only as its errors are polled.
-    fn log_errors(&self) {
-        while self.metadata.poll(Duration::from_millis(1)).is_some() {}
+    pub(super) fn log_errors(&self) {
+        for consumer in [&self.metadata, &self.uncommitted] {
+            while consumer.poll(Duration::from_millis(1)).is_some() {}
+        }
     }
 }
 
@@ -127,7 +180,7 @@ impl Reader {
     pub(super) fn poll(&self, timeout: Duration) -> Result<Polled<'_>> {
         match self.0.poll(timeout) {
             Some(Ok(record)) => Ok(Polled::Record(record)),
-            Some(Err(KafkaError::PartitionEOF(partition))) => Ok(Polled::End(partition as usize)),
+            Some(Err(KafkaError::PartitionEOF(_))) => Ok(Polled::End),
             Some(Err(KafkaError::MessageConsumption(code))) if is_transient(code) => Ok(Polled::Nothing),
             Some(Err(KafkaError::MessageConsumption(Code::AutoOffsetReset | Code::LogTruncation))) => {
                 let reason = self.0.context().latest_error();
@@ -141,10 +194,10 @@ impl Reader {
     }
 
     /// Gives the offset after all that has been polled or passed over, for each partition that has moved.
-    pub(super) fn for_each_position(&self, mut note: impl FnMut(&str, i32, i64)) -> Result<()> {
+    pub(super) fn for_each_position(&self, mut note: impl FnMut(&Partition, i64)) -> Result<()> {
         for position in self.0.position()?.elements() {
             if let Offset::Offset(offset) = position.offset() {
-                note(position.topic(), position.partition(), offset);
+                note(&partition_of(&position), offset);
             }
         }
         Ok(())
@@ -199,6 +252,15 @@ pub fn read_properties(path: &Path) -> Result<Vec<(String, String)>> {
     };
     let lines = (1..).zip(text.lines().map(str::trim));
     lines.filter(|(_, line)| !line.is_empty() && !line.starts_with('#')).map(property).collect()
+}
+
+/// The library does not always learn of a new partition or leader from a request that has failed for want of it.
+fn refresh(consumer: &BaseConsumer<Log>, topic: &str) {
+    _ = consumer.fetch_metadata(Some(topic), REFRESH_TIMEOUT);
+}
+
+fn partition_of(element: &TopicPartitionListElem<'_>) -> Partition {
+    Partition { topic: element.topic().into(), number: element.partition() }
 }
 
 fn is_transient(code: Code) -> bool {

@@ -3,40 +3,47 @@
 //! As in Kafka Connect's exactly-once sinks, the offsets are stored atomically with the rows, as the checkpoint, and never
 //! in a consumer group. So at every cut, the relations hold exactly the committed records below the checkpoint's offsets.
 //!
-//! The snapshot, which is all that the topics hold at first, is one commit of the [`Sink`], so subscribers do not see old
-//! history replayed. Every later commit fits one write: partitions interleave differently each time that they are read, so
-//! a feed could not repeat a commit of which the source had a part.
+//! A commit ends only at a [boundary], so that no cut has part of a Kafka transaction, and nothing is given to the [`Sink`]
+//! before the topics' [continuity] has been checked. The snapshot, which is all that the topics hold at first, is one
+//! commit, so subscribers do not see old history replayed.
+//!
+//! Partitions interleave differently each time that they are read, so a feed cannot repeat a commit of which the source has
+//! a part. Its first commit then reaches to where the topics end when it starts, which is beyond any such part.
 
+mod boundary;
 mod checkpoint;
 mod consumer;
+mod continuity;
+mod describe;
 mod topic;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     convert::Infallible,
+    thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, ensure};
 use cutwater_client::Client;
 use rdkafka::{Message, message::BorrowedMessage};
 
 pub use self::consumer::read_properties;
 use self::{
+    boundary::{Batch, Boundaries, Offsets, Partition, Record, offset_in},
     checkpoint::Checkpoint,
-    consumer::{Brokers, Polled, REQUEST_TIMEOUT, Reader},
+    consumer::{Brokers, Polled, Reader, Unanswered, WARNING_INTERVAL},
+    continuity::{Unproven, Witness},
     topic::{Change, Topic},
 };
 use crate::{Sink, SinkError};
 
-/// A commit is closed at this size, so that with one more row it is still less than the sink sends in one write.
+/// So much is read before the feed tries to commit, which is well below what the sink sends in one write.
 const COMMIT_BYTES: usize = 1 << 20;
-/// How long a poll waits while there is nothing to commit.
+/// How long a poll waits while there is nothing to do, and the pause before the brokers are asked again.
 const IDLE_POLL: Duration = Duration::from_millis(200);
-/// How often the brokers are asked for new partitions.
-const DISCOVERY_INTERVAL: Duration = Duration::from_secs(3);
-/// Reading waits meanwhile, so one broker that hangs must not hold it up for long.
-const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often the topics are looked up while nothing is read.
+const CHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// What an operator can always do about a feed that has stopped.
 const RESNAPSHOT: &str = "run the feed once with --resnapshot";
 
@@ -54,19 +61,26 @@ pub struct Options {
     pub skip_bad_rows: bool,
     /// Whether to begin with a snapshot, whatever the checkpoint.
     pub resnapshot: bool,
+    /// Whether a cut may have part of a Kafka transaction. If not, the feed waits for as long as transactions overlap.
+    pub split_transactions: bool,
 }
 
 /// Feeds the source until there is an error that only the operator can mend. A lost connection is none.
 pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infallible> {
     let relations = Vec::from_iter(options.topics.iter().map(|(relation, _)| &**relation));
+    let mut resnapshot = options.resnapshot;
     loop {
         let mut sink = Sink::open_for_feed(client, source, &relations)?;
-        let Err(error) = Feed::start(&mut sink, options).and_then(Feed::stream);
+        let Err(error) = Feed::start(&mut sink, options, resnapshot).and_then(Feed::stream);
         if sink.is_held() {
-            tracing::warn!("the source has part of a snapshot, and stays as it was until this feed goes on");
+            tracing::warn!("the source has part of a change, and stays as it was until this feed goes on");
         }
+        // The operator has allowed one snapshot to lose expired records. A restore may have undone that one.
+        resnapshot = if error.is::<Unproven>() { sink.checkpoint().is_none() } else { options.resnapshot };
         client = sink.close()?;
-        let Some(SinkError::Rewound) = error.downcast_ref() else { return Err(error) };
+        if !error.is::<Unproven>() && !matches!(error.downcast_ref(), Some(SinkError::Rewound)) {
+            return Err(error);
+        }
         tracing::warn!("beginning again: {error}");
     }
 }
@@ -77,158 +91,252 @@ struct Feed<'a> {
     /// By their names.
     topics: BTreeMap<String, Topic>,
     skip_bad_rows: bool,
+    /// What has been read, and not yet given to the sink.
+    boundaries: Boundaries<Content>,
     /// How far the sink has been given the topics, committed or not.
-    read: Checkpoint,
-    /// About the size of what it has been given since the last commit.
-    uncommitted_bytes: usize,
+    given: Checkpoint,
+    /// When the topics were last looked up.
+    checked: Instant,
+    /// When the feed last had nothing to wait for, or said what it waits for.
+    reported: Instant,
+}
+
+/// What is kept of a record.
+struct Content {
+    /// `None` for a record that is left out. An error stops the feed when it gets there.
+    change: Result<Option<Change>>,
+    witness: Witness,
 }
 
 impl<'a> Feed<'a> {
-    /// Finds out where the last feed left off, or else takes a snapshot.
-    fn start(sink: &'a mut Sink, options: &Options) -> Result<Self> {
+    /// Finds out where the last feed left off, or else begins a snapshot.
+    fn start(sink: &'a mut Sink, options: &Options, resnapshot: bool) -> Result<Self> {
         let topics = Topic::map_all(sink, options)?;
         let brokers = Brokers::connect(options)?;
-        let mut read = Checkpoint::new(brokers.cluster_id()?, &topics);
-        let resumed = sink.checkpoint().filter(|_| !options.resnapshot).map(|text| read.resume(text)).transpose()?;
-        let mut feed = Feed { sink, brokers, topics, skip_bad_rows: options.skip_bad_rows, read, uncommitted_bytes: 0 };
-        feed.discover_partitions(|brokers, topic| brokers.partitions(topic, REQUEST_TIMEOUT))?;
-        match resumed {
-            Some(()) => feed.check_offsets()?,
-            None => feed.snapshot()?,
+        let mut given = Checkpoint::new(brokers.cluster_id()?, &topics);
+        let resumed = match sink.checkpoint().filter(|_| !resnapshot) {
+            Some(text) => resume(&brokers, &topics, given.resumed(text)?, sink.is_held())?,
+            None => None,
+        };
+        let is_snapshot = resumed.is_none();
+        if let Some(resumed) = resumed {
+            given = resumed;
+        } else {
+            topics.keys().try_for_each(|name| given.update(name, brokers.describe(name)?))?;
+            sink.restart();
+            topics.values().for_each(|topic| sink.clear(&topic.relation));
         }
-        Ok(feed)
-    }
-
-    /// Fails if records have expired unread, or a topic has become shorter. Not every broker would refuse such a fetch.
-    fn check_offsets(&self) -> Result<()> {
-        for (topic, offsets) in self.read.offsets() {
-            for (partition, (offset, kept)) in
-                offsets.iter().zip(self.brokers.watermarks(topic, offsets.len())?).enumerate()
-            {
-                let place = format!("topic `{topic}`, partition {partition}");
-                let is_kept = (kept.start..=kept.end).contains(offset);
-                ensure!(
-                    is_kept,
-                    "{place}: the feed left off at offset {offset}, but Kafka has {kept:?}; to take that, {RESNAPSHOT}"
-                );
-            }
-        }
-        Ok(())
-    }
-
-    /// Says whether there are new ones. They are read from offset 0.
-    fn discover_partitions(&mut self, count: impl Fn(&Brokers, &str) -> Result<usize>) -> Result<bool> {
-        let mut has_grown = false;
-        for topic in self.topics.keys() {
-            has_grown |= self.read.grow(topic, count(&self.brokers, topic)?)?;
-        }
-        Ok(has_grown)
-    }
-
-    /// Replaces the relations by what the topics hold. The topics take turns, as the end of a partition does not name its topic.
-    fn snapshot(&mut self) -> Result<()> {
-        let mut ends = Vec::new();
-        for (topic, offsets) in self.read.offsets_mut() {
-            let watermarks = self.brokers.watermarks(topic, offsets.len())?;
-            *offsets = watermarks.iter().map(|range| range.start).collect();
-            ends.push((topic.to_owned(), watermarks));
-        }
-        self.sink.restart();
-        self.topics.values().for_each(|topic| self.sink.clear(&topic.relation));
-        for (topic, watermarks) in ends {
-            let reader = self.brokers.read(self.read.offsets().filter(|(name, _)| *name == topic))?;
-            let mut unfinished = BTreeSet::from_iter((0..watermarks.len()).filter(|&it| !watermarks[it].is_empty()));
-            while !unfinished.is_empty() {
-                match reader.poll(IDLE_POLL)? {
-                    Polled::Record(record) => {
-                        self.apply(&record)?;
-                        let partition = record.partition() as usize;
-                        if record.offset() + 1 >= watermarks[partition].end {
-                            unfinished.remove(&partition);
-                        }
-                    }
-                    Polled::End(partition) => _ = unfinished.remove(&partition),
-                    Polled::Nothing => {}
+        let mut needed = Offsets::new();
+        for name in topics.keys().filter(|_| is_snapshot || sink.is_held()) {
+            for (number, kept) in (0..).zip(brokers.watermarks(name, given.topic(name).offsets.len())?) {
+                let partition = Partition { topic: name.clone(), number };
+                if is_snapshot {
+                    given.advance(&partition, kept.start);
                 }
+                needed.insert(partition, kept.end);
             }
-            self.catch_up_with(&reader)?;
         }
-        self.commit()?;
-        tracing::info!(position = self.sink.flush()?, "the snapshot is written");
-        Ok(())
+        let boundaries = Boundaries::new(given.offsets(), needed, options.split_transactions);
+        let (skip_bad_rows, now) = (options.skip_bad_rows, Instant::now());
+        Ok(Feed { sink, brokers, topics, skip_bad_rows, boundaries, given, checked: now, reported: now })
     }
 
     fn stream(mut self) -> Result<Infallible> {
+        // A snapshot of empty topics reads nothing, and so would seal no batch.
+        self.commit_at_boundary()?;
         loop {
-            let reader = self.brokers.read(self.read.offsets())?;
-            let outcome = self.read_until_partitions_are_added(&reader);
-            // All that precedes a bad record is kept, so the next feed begins at that record.
-            self.commit()?;
-            outcome?;
-        }
-    }
-
-    /// Commits whenever no more has come. The sink joins commits while it waits for the cluster.
-    fn read_until_partitions_are_added(&mut self, reader: &Reader) -> Result<()> {
-        let mut discovered = Instant::now();
-        loop {
-            match reader.poll(if self.uncommitted_bytes == 0 { IDLE_POLL } else { Duration::ZERO })? {
-                Polled::Record(record) => {
-                    self.apply(&record)?;
-                    if self.uncommitted_bytes < COMMIT_BYTES {
-                        continue;
-                    }
-                }
-                Polled::End(_) | Polled::Nothing => self.catch_up_with(reader)?,
-            }
-            self.commit()?;
-            if discovered.elapsed() >= DISCOVERY_INTERVAL {
-                // The reader reports whatever keeps the brokers from answering.
-                if self.discover_partitions(|brokers, topic| {
-                    Ok(brokers.partitions(topic, DISCOVERY_TIMEOUT).unwrap_or(0))
-                })? {
-                    return Ok(());
-                }
-                discovered = Instant::now();
+            let mut offsets = self.given.offsets();
+            offsets.extend(self.boundaries.read().clone());
+            let reader = self.brokers.read(&offsets)?;
+            while self.given.offsets().len() == offsets.len() {
+                self.step(&reader)?;
             }
         }
     }
 
-    fn apply(&mut self, record: &BorrowedMessage<'_>) -> Result<()> {
-        let (name, partition, offset) = (record.topic(), record.partition(), record.offset());
-        let (topic, place) = (&self.topics[name], || format!("topic `{name}`, partition {partition}, offset {offset}"));
-        let change = match topic.convert(record.key(), record.payload()) {
-            Ok(change) => Some(change),
-            Err(error) if self.skip_bad_rows => {
-                tracing::warn!("leaving out {}: {error:#}", place());
-                topic.convert(record.key(), None).ok()
+    fn step(&mut self, reader: &Reader) -> Result<()> {
+        self.read(reader)?;
+        match self.look_up() {
+            Err(error) if error.is::<Unanswered>() => {
+                self.report(|_| format!("waiting for Kafka: {error:#}"));
+                thread::sleep(IDLE_POLL);
             }
-            Err(error) => bail!("{}: {error:#}. To go on, leave the record out with --skip-bad-rows", place()),
-        };
-        self.uncommitted_bytes += change.as_ref().map_or(1, Change::bytes);
-        match change {
-            Some(Change::Upsert(row)) => self.sink.insert(&topic.relation, row)?,
-            Some(Change::Delete(key)) => self.sink.delete(&topic.relation, &key)?,
-            None => {}
+            Err(error) => return Err(error),
+            Ok(()) if self.boundaries.is_settled(&self.given.offsets()) => self.reported = Instant::now(),
+            Ok(()) => self.report(Feed::why_it_waits),
         }
-        self.read.advance(name, partition, offset + 1);
+        if let Some(batch) = self.boundaries.release() {
+            self.apply(batch)?;
+        }
+        // It fails if the sink has, though there is nothing to write.
+        self.sink.durable_checkpoint()?;
         Ok(())
     }
 
-    /// Moves the offsets past aborted records and transaction markers, or their expiry would look like a loss.
-    fn catch_up_with(&mut self, reader: &Reader) -> Result<()> {
-        reader.for_each_position(|topic, partition, offset| self.read.advance(topic, partition, offset))
+    /// Reads until no more has come, or there is enough for a commit.
+    fn read(&mut self, reader: &Reader) -> Result<()> {
+        let (mut timeout, mut bytes) = (if self.boundaries.wants_seal() { Duration::ZERO } else { IDLE_POLL }, 0);
+        while bytes < COMMIT_BYTES && !self.boundaries.is_full() {
+            match reader.poll(timeout)? {
+                Polled::Record(record) => bytes += self.receive(&record),
+                Polled::End => {}
+                Polled::Nothing => break,
+            }
+            timeout = Duration::ZERO;
+        }
+        // That moves the offsets past aborted records and transaction markers.
+        reader.for_each_position(|partition, offset| self.boundaries.pass_over(partition, offset))
     }
 
-    /// Writes nothing if nothing has been read, but still fails if the sink has.
-    fn commit(&mut self) -> Result<()> {
-        let checkpoint = self.read.to_json();
-        self.uncommitted_bytes = 0;
-        if self.sink.checkpoint() == Some(&checkpoint) {
-            self.sink.durable_checkpoint()?;
-        } else {
+    /// Gives about the size of the record's change.
+    fn receive(&mut self, record: &BorrowedMessage<'_>) -> usize {
+        let (partition, offset) =
+            (Partition { topic: record.topic().into(), number: record.partition() }, record.offset());
+        let topic = &self.topics[&partition.topic];
+        let change = match topic.convert(record.key(), record.payload()) {
+            Ok(change) => Ok(Some(change)),
+            Err(error) if self.skip_bad_rows => {
+                tracing::warn!("leaving out {partition}, offset {offset}: {error:#}");
+                Ok(topic.convert(record.key(), None).ok())
+            }
+            Err(error) => Err(anyhow!(
+                "{partition}, offset {offset}: {error:#}. To go on, leave the record out with --skip-bad-rows"
+            )),
+        };
+        let bytes = change.as_ref().ok().and_then(Option::as_ref).map_or(1, Change::bytes);
+        let content = Content { change, witness: Witness::of(record) };
+        self.boundaries.receive(Record { partition, offset, content }, bytes);
+        bytes
+    }
+
+    /// Asks the brokers what is needed to go on. Nothing is read meanwhile, so their answers are later than every record.
+    fn look_up(&mut self) -> Result<()> {
+        if self.checked.elapsed() >= CHECK_INTERVAL {
+            self.brokers.log_errors();
+            self.check_topics()?;
+            self.pass_over_removed_records()?;
+            self.checked = Instant::now();
+        }
+        while self.boundaries.wants_seal() {
+            let horizon = self.brokers.high_watermarks(self.given.offsets().into_keys());
+            self.check_topics()?;
+            // A partition that has just been found may have the rest of a transaction.
+            let horizon = horizon?;
+            if horizon.len() == self.given.offsets().len() {
+                self.boundaries.seal(horizon);
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails unless the topics are the same as before, and finds their new partitions.
+    fn check_topics(&mut self) -> Result<()> {
+        for name in self.topics.keys() {
+            let description = self.brokers.describe(name)?;
+            let next = self.boundaries.pending().find(|record| record.partition.topic == *name);
+            let next = next.map(|record| record.content.witness);
+            continuity::check(&self.brokers, name, self.given.topic(name), &description, next)?;
+            self.given.update(name, description)?;
+        }
+        Ok(())
+    }
+
+    /// A reader's position stays before the last records of a partition if they have been compacted away.
+    fn pass_over_removed_records(&mut self) -> Result<()> {
+        for partition in Vec::from_iter(self.boundaries.awaited().cloned()) {
+            let (offset, end) = (offset_in(self.boundaries.read(), &partition), self.brokers.kept(&partition)?.end);
+            if offset < end {
+                let next = self.brokers.first_record(&partition, offset, |record| record.offset())?;
+                self.boundaries.pass_over(&partition, next.unwrap_or(end));
+                if next.is_some() {
+                    // The reader is merely behind.
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, Batch { records, ends }: Batch<Content>) -> Result<()> {
+        for Record { partition, offset, content } in records {
+            let relation = &self.topics[&partition.topic].relation;
+            match content.change {
+                Ok(Some(Change::Upsert(row))) => self.sink.insert(relation, row)?,
+                Ok(Some(Change::Delete(key))) => self.sink.delete(relation, &key)?,
+                Ok(None) => {}
+                // What precedes a bad record is kept if it is whole, so the next feed begins at that record.
+                Err(error) => return self.commit_at_boundary().and(Err(error)),
+            }
+            self.given.advance(&partition, offset + 1);
+            self.given.set_witness(&partition.topic, content.witness);
+        }
+        ends.iter().for_each(|(partition, &offset)| self.given.advance(partition, offset));
+        self.commit_at_boundary()
+    }
+
+    /// The sink joins commits while it waits for the cluster.
+    fn commit_at_boundary(&mut self) -> Result<()> {
+        if !self.boundaries.is_boundary(&self.given.offsets()) {
+            return Ok(());
+        }
+        self.reported = Instant::now();
+        let (checkpoint, is_snapshot) = (self.given.to_json(), self.sink.checkpoint().is_none());
+        if self.sink.checkpoint() != Some(&checkpoint) {
             self.sink.commit(Some(checkpoint))?;
         }
+        if is_snapshot {
+            tracing::info!(position = self.sink.flush()?, "the snapshot is written");
+        }
         Ok(())
     }
+
+    fn report(&mut self, why: impl FnOnce(&Self) -> String) {
+        if self.reported.elapsed() >= WARNING_INTERVAL {
+            tracing::warn!("{}", why(self));
+            self.reported = Instant::now();
+        }
+    }
+
+    fn why_it_waits(&self) -> String {
+        let place = self.boundaries.awaited().next().map_or("a partition".into(), Partition::to_string);
+        format!(
+            "the source stays as it is until the feed has read to a point at which no Kafka transaction was open: {place} \
+             has more to read, or an open transaction. If transactions always overlap, and subscribers may see part of \
+             one, run the feed with --split-transactions"
+        )
+    }
+}
+
+/// Gives the checkpoint to go on from, or `None` if there must be a snapshot, and that would lose no record.
+fn resume(
+    brokers: &Brokers,
+    topics: &BTreeMap<String, Topic>,
+    mut stored: Checkpoint,
+    is_held: bool,
+) -> Result<Option<Checkpoint>> {
+    let (mut doubt, mut has_expired) = (None, false);
+    for name in topics.keys() {
+        let (description, known) = (brokers.describe(name)?, stored.topic(name));
+        match continuity::check(brokers, name, known, &description, None) {
+            Err(error) => doubt = Some(error.downcast::<Unproven>()?),
+            // A witness does not vouch for the parts that were written after it.
+            Ok(()) if is_held && (known.id.is_none() || description.id.is_none()) => {
+                doubt = Some(Unproven(name.clone()))
+            }
+            Ok(()) => {}
+        }
+        stored.update(name, description)?;
+        let kept = continuity::check_offsets(brokers, name, &stored.topic(name).offsets)?;
+        has_expired |= kept.iter().any(|kept| kept.start > 0);
+        if let Some(witness) = stored.topic(name).witness.filter(|_| doubt.is_none()) {
+            continuity::check_history(brokers, name, witness, &kept)?;
+        }
+    }
+    let Some(doubt) = doubt else { return Ok(Some(stored)) };
+    ensure!(
+        !has_expired,
+        "{doubt}, and a snapshot would lack the records that have expired; to take one, {RESNAPSHOT}"
+    );
+    tracing::warn!("taking a snapshot: {doubt}");
+    Ok(None)
 }

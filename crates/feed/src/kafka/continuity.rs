@@ -1,0 +1,118 @@
+//! Shows that a topic is still the one that the checkpoint's offsets are of, and was not made anew under its name.
+//!
+//! A topic's id shows that. Where the brokers give none, a *witness* does: a record that the feed has read, and that must
+//! still be at its offset. Either is checked after records are read and before they are written, so it vouches for them.
+
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use rdkafka::{Message, message::BorrowedMessage};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    RESNAPSHOT,
+    boundary::Partition,
+    checkpoint::TopicOffsets,
+    consumer::{Brokers, Unanswered},
+    describe::Description,
+};
+
+/// Nothing shows that a topic is another one, but nor does anything show that it is the same.
+#[derive(Debug, thiserror::Error)]
+#[error("nothing shows that topic `{0}` is the one that this source was fed from")]
+pub(super) struct Unproven(pub(super) String);
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Witness {
+    partition: i32,
+    offset: i64,
+    /// Of its timestamp, key and value.
+    checksum: u32,
+}
+
+impl Witness {
+    pub(super) fn of(record: &BorrowedMessage<'_>) -> Witness {
+        let timestamp = record.timestamp().to_millis().unwrap_or(0).to_le_bytes();
+        let parts = [&timestamp, record.key().unwrap_or_default(), record.payload().unwrap_or_default()];
+        let checksum = parts.into_iter().fold(0, crc32c::crc32c_append);
+        Witness { partition: record.partition(), offset: record.offset(), checksum }
+    }
+
+    /// One that takes as much room in a checkpoint as any.
+    pub(super) fn largest(offset: i64) -> Witness {
+        Witness { partition: 999, offset, checksum: u32::MAX }
+    }
+
+    fn is_kept(&self, kept: &[Range<i64>]) -> bool {
+        kept.get(self.partition as usize).is_some_and(|kept| kept.contains(&self.offset))
+    }
+
+    /// The record that is at its offset now, or else the next.
+    fn look_up(&self, brokers: &Brokers, topic: &str) -> Result<Option<Witness>> {
+        let partition = Partition { topic: topic.into(), number: self.partition };
+        brokers.first_record(&partition, self.offset, Witness::of)
+    }
+}
+
+/// Checks a topic that is now so described. `next` is the first record that has been read of it beyond the checkpoint.
+pub(super) fn check(
+    brokers: &Brokers,
+    name: &str,
+    known: &TopicOffsets,
+    &Description { ref id, partitions }: &Description,
+    next: Option<Witness>,
+) -> Result<()> {
+    if let (Some(known), Some(id)) = (&known.id, id) {
+        ensure!(known == id, "topic `{name}` was deleted and made anew; to take what it has now, {RESNAPSHOT}");
+        return Ok(());
+    }
+    ensure!(
+        partitions >= known.offsets.len(),
+        "topic `{name}` has lost partitions; to take what it has now, {RESNAPSHOT}"
+    );
+    let kept = check_offsets(brokers, name, &known.offsets)?;
+    let witness = known.witness.filter(|witness| witness.is_kept(&kept));
+    if witness.is_none() {
+        // All is still well if there is no record that the feed would skip.
+        for (number, (kept, &offset)) in (0..).zip(kept.iter().zip(&known.offsets)).filter(|(_, it)| it.0.start < *it.1)
+        {
+            let partition = Partition { topic: name.into(), number };
+            let first = brokers.first_record(&partition, kept.start, |record| record.offset())?;
+            ensure!(first.is_none_or(|first| first >= offset), Unproven(name.into()));
+        }
+    }
+    if let Some(witness) = witness.or(next) {
+        ensure!(witness.is_kept(&kept) && witness.look_up(brokers, name)? == Some(witness), Unproven(name.into()));
+    }
+    Ok(())
+}
+
+/// A topic keeps its id when Kafka is put back from a copy. Its witness's offset then has another record, once it has grown again.
+pub(super) fn check_history(brokers: &Brokers, name: &str, witness: Witness, kept: &[Range<i64>]) -> Result<()> {
+    if !witness.is_kept(kept) {
+        return Ok(());
+    }
+    let found = match witness.look_up(brokers, name) {
+        Err(error) if error.is::<Unanswered>() => return Err(error),
+        // Damage to a record that the feed has passed is no sign of another history.
+        found => found.unwrap_or(None),
+    };
+    let is_replaced = found.is_some_and(|found| found.offset == witness.offset && found != witness);
+    ensure!(!is_replaced, "topic `{name}` has lost records that the feed had read; to take that, {RESNAPSHOT}");
+    Ok(())
+}
+
+/// Fails if records have expired unread, or a topic has become shorter. Not every broker would refuse such a fetch.
+/// Gives the offsets that each partition has.
+pub(super) fn check_offsets(brokers: &Brokers, topic: &str, offsets: &[i64]) -> Result<Vec<Range<i64>>> {
+    let watermarks = brokers.watermarks(topic, offsets.len())?;
+    for (partition, (offset, kept)) in offsets.iter().zip(&watermarks).enumerate() {
+        let place = format!("topic `{topic}`, partition {partition}");
+        let is_kept = (kept.start..=kept.end).contains(offset);
+        ensure!(
+            is_kept,
+            "{place}: the feed left off at offset {offset}, but Kafka has {kept:?}; to take that, {RESNAPSHOT}"
+        );
+    }
+    Ok(watermarks)
+}
