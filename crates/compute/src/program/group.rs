@@ -288,6 +288,16 @@ impl Group {
         }
     }
 
+    /// Hears that this worker has halted, and waits for the others to. The group is lost if one has entered a gap instead.
+    pub(super) fn awaits_halts(&mut self) {
+        let has_left = |Session { evaluations, .. }: &Session| {
+            let is_beyond = evaluations.keys().next_back() > Some(&self.current);
+            evaluations.get(&self.current).is_some_and(|it| it.halt.is_none() && (is_beyond || it.input_gap.is_some()))
+        };
+        let has_any_left = self.sessions().any(has_left);
+        self.is_lost |= has_any_left;
+    }
+
     /// For each worker, where it has halted, if it has.
     pub(super) fn halts(&self) -> impl Iterator<Item = Option<&Halt>> {
         self.statements().map(|said| said?.halt.as_ref())
@@ -364,5 +374,75 @@ impl Session {
 impl Statements {
     fn new(start: Start, kept: Option<Cut>) -> Statements {
         Statements { start, kept, lineage: Lineage::default(), halt: None, input_gap: None }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use cutwater_engine::Parallelism;
+    use cutwater_protocol::Epoch;
+    use cutwater_rows::{ChangesBuilder, Partition, Sign, Value};
+    use cutwater_runtime::{Role, record, simulated::World};
+    use cutwater_stream::{Arrival, Delta};
+    use cutwater_topology::{Definition, Network, Program, ProgramId};
+
+    use super::*;
+    use crate::program::{
+        evaluation::{Evaluation, Steps},
+        worker::WorkerRunner,
+    };
+
+    struct Idle;
+
+    impl Role for Idle {
+        fn handle(&mut self, _: &mut dyn Io, _: Link, _: Event) -> Result<(), Fatal> {
+            Ok(())
+        }
+
+        fn poll(&mut self, _: &mut dyn Io) -> Result<Instant, Fatal> {
+            Ok(Instant::NEVER)
+        }
+    }
+
+    /// The first of two workers, with a cut that it has no memory for.
+    fn worker_without_memory() -> WorkerRunner {
+        let network = "sources.s.schema = 's.dl'\nprograms.p = { rules = 'p.dl', inputs.a = 's.a' }";
+        let rules = ".decl a, b(x: symbol) .input a .output b b(x) :- a(x).";
+        let network = Network::check(&Definition::new(network, [("s.dl", ".decl a(x: symbol)"), ("p.dl", rules)]));
+        let program = Program { memory: 1, ..network.unwrap().programs[&ProgramId(0)].clone() };
+        let (parallelism, shards) = (Parallelism::default(), Arc::new(1.into()));
+        let steps = Steps { bytes: 1024, parallelism, tenant_columns: [None, None].into(), shards };
+        let mut runner = WorkerRunner::new(&program, Partition { index: 0, of: 2 }, steps);
+        let mut rows = ChangesBuilder::default();
+        (0..100).for_each(|number| rows.push_values(Sign::Insert, [Value::Symbol(format!("{number:50}").as_bytes())]));
+        runner.push(Arrival::Cut(Delta { cut: Cut(1), changes: vec![(program.inputs[0].0.0, rows.finish().into())] }));
+        runner
+    }
+
+    #[test]
+    fn a_worker_that_has_halted_does_not_wait_for_one_that_has_entered_a_gap() {
+        let start = Start { epoch: Epoch { began: 1, nonce: 1 }, earliest: Cut(1), wanted: Cut(1) };
+        let trial = Message::Start(EvaluationId { gap_end: None, trials: 1 }, start, None);
+        for leaving in [trial, Message::InputGap(Cut(2))] {
+            let mut world = World::new(0);
+            let [me, peer] = ["first", "second"].map(|name| world.add(name, |_| Ok(Idle)));
+            world.with(me, |_: &mut Idle, io| {
+                let (mut group, mut runner) = (Group::new(&[me, peer], me), worker_without_memory());
+                group.form(io);
+                group.own = Some(Statements::new(start, None));
+                let link = group.sessions().next().unwrap().link;
+                let mut hear = |message: Message| {
+                    let mut bytes = Vec::new();
+                    record::put_value(&mut bytes, &message);
+                    group.handle(io, link, Event::Received(Bytes::from(bytes).slice(record::HEADER_BYTES..))).unwrap();
+                    (0..10).for_each(|_| _ = runner.run(io, &mut group).unwrap());
+                    (group.halts().flatten().count(), group.is_lost())
+                };
+                assert_eq!(hear(Message::Start(EvaluationId::default(), start, None)), (1, false));
+                assert_eq!(hear(leaving), (1, true));
+            });
+        }
     }
 }

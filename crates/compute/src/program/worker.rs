@@ -152,6 +152,7 @@ impl WorkerRunner {
     /// Halts, and once all workers have, catches up with the furthest.
     fn halt(&mut self, io: &mut dyn Io, group: &mut Group, exhausted: Exhausted) -> Result<(), Fatal> {
         group.halt(io, Halt { cut: self.cut_at(self.upper), exhausted });
+        group.awaits_halts();
         let halts: Option<Vec<_>> = group.halts().collect();
         let Some(furthest) = halts.into_iter().flatten().max_by_key(|halt| halt.cut) else { return Ok(()) };
         let limit = self.time_of(furthest.cut);
