@@ -14,3 +14,11 @@ stream until it has met another. An old folder from before format 7 is refilled,
 it from that.
 
 **The tests.** `log/tests/logs/identity.rs`, the fault `ForeignDisk` of the simulation, and `cli/tests/cluster/identity.rs`.
+
+**A later attack on the fix found** four faults, three of them waits without end. `log/tests/logs/identity.rs` and `files.rs` have a test for each.
+
+- If all hosts were upgraded together and one came back empty, the logs stopped for good. The empty host takes format 7, so it waited for the founding. That waited for format 7, which
+  needs the registry, which waited for the empty host. An empty server now waits for the founding only beside mates that are empty too.
+- If the empty host was the founder, it gave the cluster an id while format 6 was in force, after which no earlier build could come back. The founding now waits until every log server has format 7.
+- If all folders of the cut log were empty and a source's were not, the servers waited in silence, and nothing could end that. They now say why, and `trust-disk` has one take the sources' cluster.
+- A server that had met no other did not tell two that [could not read a file](bug-3-unreadable-file-stops-every-start.md), each of another log, that it could refill them. They now name their cluster as they ask.

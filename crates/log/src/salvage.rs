@@ -19,6 +19,7 @@ use cutwater_topology::{Catalog, Publisher, Reconfigure};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    consensus::cluster_of,
     startup,
     storage::survey::{self, BadFile},
 };
@@ -28,7 +29,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How often it says what it waits for.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 
-/// The logs of which a server knows that it may lack entries. It answers any message on a link of `Service::Doubts` with them.
+/// The logs of which a server knows that it may lack entries. On a link of `Service::Doubts` it is told the asker's
+/// cluster, and answers with them unless its own logs may be of another.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Doubts(pub(crate) BTreeSet<Publisher>);
 
@@ -83,7 +85,9 @@ impl Salvage {
 impl Role for Salvage {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         match (link.service, link.dialed, event) {
-            (Service::Doubts, false, Event::Received(_)) => io.send(link, &self.doubts),
+            (Service::Doubts, false, Event::Received(asker)) if cluster_of(&*io.disk())? == decode(&asker)? => {
+                io.send(link, &self.doubts)
+            }
             (Service::Doubts, true, event) => {
                 io.close(link);
                 self.awaited.entry(link.peer).and_modify(|asked| *asked = None);
@@ -116,7 +120,7 @@ impl Role for Salvage {
         }
         for (&server, asked) in self.awaited.iter_mut().filter(|(_, asked)| asked.is_none()) {
             let link = *asked.insert(io.connect(server, Service::Doubts));
-            io.send(link, &());
+            io.send(link, &cluster_of(&*disk)?);
         }
         if io.now() >= self.next_complaint {
             self.next_complaint = io.now() + COMPLAINT_INTERVAL;

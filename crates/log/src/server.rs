@@ -401,7 +401,10 @@ impl Role for LogServer {
                 }
             }
             (Service::Report, true, _) => self.reporter.handle(link, &event),
-            (Service::Doubts, ..) if matches!(event, Event::Received(_)) && self.peers.is_confirmed() => {
+            (Service::Doubts, ..)
+                if let Event::Received(asker) = &event
+                    && (self.peers.is_confirmed() || self.peers.cluster() == decode(asker)?) =>
+            {
                 let doubts = self.doubts(io)?;
                 io.send(link, &doubts);
             }

@@ -26,7 +26,7 @@ use crate::{
     operator::Operator,
     random_network::{RandomNetwork, View},
     restarts::{ask, rows, watch},
-    scenario::{fail_on_timeout, recover, run_and_check},
+    scenario::{fail_on_timeout, random_duration, recover, run_and_check},
     supervisors::{supervise, supervisor_of},
     transport::{Exchange, is_inconclusive},
     writer::encode,
@@ -125,6 +125,37 @@ fn the_logs_go_on_and_no_replica_moves_if_another_is_paused_as_it_is_about_to() 
             cluster.wait(Duration::MAX, || (cluster.history().acknowledged_writes() > written).then_some(())).await;
             assert_eq!(cluster.replicas(Publisher::Registry), replicas);
             cluster.world().resume(replicas[paused]);
+        });
+    }
+}
+
+#[test]
+fn a_leaver_that_restarts_does_not_move_before_the_others_have_taken_over() {
+    tell(4, async |cluster, rng| {
+        let replicas @ [leaving, ahead, behind] = cluster.replicas(Publisher::Registry);
+        record(cluster, rng, &HostChange::Drain(cluster.node(leaving).host)).await;
+        cluster.wait(Duration::MAX, || (!cluster.catalog().leaving.is_empty()).then_some(())).await;
+        cluster.world().block(ahead, behind);
+        for _ in 0..3 {
+            cluster.sleep(2 * SECOND).await;
+            assert_eq!(cluster.replicas(Publisher::Registry), replicas);
+            cluster.world().restart(leaving);
+        }
+        cluster.world().heal();
+    });
+}
+
+#[test]
+fn a_drain_ends_whichever_replicas_lose_power_during_the_handover() {
+    for victims in [&[1][..], &[0, 2], &[1, 2], &[0, 1, 2]] {
+        tell(4, async |cluster, rng| {
+            let replicas = cluster.replicas(Publisher::Registry);
+            record(cluster, rng, &HostChange::Drain(cluster.node(replicas[0]).host)).await;
+            cluster.wait(Duration::MAX, || (!cluster.catalog().leaving.is_empty()).then_some(())).await;
+            cluster.sleep(random_duration(rng, SECOND / 2)).await;
+            victims.iter().for_each(|&victim| cluster.world().cut_power(replicas[victim]));
+            victims.iter().for_each(|&victim| cluster.start(replicas[victim]));
+            settle(cluster).await;
         });
     }
 }

@@ -4,7 +4,7 @@
 //! logs of two clusters must never meet, though their network, hosts and secret be the same. Each folder draws a random id at
 //! its first start. The cluster is *founded* once the cut log's first server has heard from all log servers, and none belongs to
 //! a cluster yet: its [`ClusterId`] is then made of all their ids. A cluster of an earlier format is founded likewise, as soon as
-//! format 7 is in force.
+//! all have format 7.
 //!
 //! | a folder | joins a cluster |
 //! |---|---|
@@ -58,20 +58,31 @@ pub(super) struct Heard<'a> {
 }
 
 impl Heard<'_> {
-    /// The cut log's servers that have a cluster.
-    fn joined(&self) -> impl Iterator<Item = &Identity> {
-        self.cut_servers.iter().flatten().copied().filter(|it| it.cluster.is_some())
-    }
-
-    /// One of two such that have the same.
+    /// One of two servers of the cut log that have the same cluster.
     fn majority(&self) -> Option<&Identity> {
-        self.joined().find(|one| self.joined().filter(|other| other.cluster == one.cluster).count() > 1)
+        let named = || joined(&self.cut_servers);
+        named().find(|one| named().filter(|other| other.cluster == one.cluster).count() > 1)
     }
+}
+
+/// Those that have a cluster.
+fn joined<'a>(servers: &[Option<&'a Identity>]) -> impl Iterator<Item = &'a Identity> {
+    servers.iter().flatten().copied().filter(|it| it.cluster.is_some())
+}
+
+/// One of those, if all have the same.
+fn only_cluster<'a>(servers: &[Option<&'a Identity>]) -> Option<&'a Identity> {
+    joined(servers).next().filter(|one| joined(servers).all(|other| other.cluster == one.cluster))
 }
 
 /// The cluster that a log server's folder belongs to, if that is known, and whether the folder has any entries.
 pub fn identify(disk: &dyn Disk) -> io::Result<(Option<ClusterId>, bool)> {
-    Ok((find_id(disk, CLUSTER)?.map(ClusterId), has_entries(disk)?))
+    Ok((cluster_of(disk)?, has_entries(disk)?))
+}
+
+/// The first of those, for which no file is read.
+pub(crate) fn cluster_of(disk: &dyn Disk) -> io::Result<Option<ClusterId>> {
+    Ok(find_id(disk, CLUSTER)?.map(ClusterId))
 }
 
 impl Identity {
@@ -84,7 +95,7 @@ impl Identity {
             disk.rename(&name(JOINING, cluster), &name(CLUSTER, cluster))?;
         }
         put_id(disk, FOLDER, folder)?;
-        let cluster = find_id(disk, CLUSTER)?.map(ClusterId);
+        let cluster = cluster_of(disk)?;
         let founders = cluster.and_then(|_| small_file::read(disk, FOUNDERS).ok()?).unwrap_or_default();
         Ok(Identity { folder: FolderId(folder), cluster, founders, is_blank: false })
     }
@@ -116,8 +127,8 @@ impl Identity {
     pub(super) fn settle(&mut self, disk: &dyn Disk, heard: &Heard, is_trusted: bool) -> Result<(), Fatal> {
         let others = &heard.cut_servers;
         let rest_are_blank = others.iter().all(|it| it.is_some_and(|it| it.is_blank || it.cluster.is_some()));
-        let only = heard.joined().next().filter(|one| heard.joined().all(|other| other.cluster == one.cluster));
-        let chosen = heard.majority().or(only.filter(|_| rest_are_blank || is_trusted));
+        let only = only_cluster(others).filter(|_| rest_are_blank || is_trusted);
+        let chosen = heard.majority().or(only).or(only_cluster(&heard.all).filter(|_| is_trusted));
         let fellow = heard.all.iter().flatten().copied().find(|other| other.founders.contains(&self.folder));
         if self.cluster.is_none()
             && let Some(Identity { cluster: Some(cluster), founders, .. }) =

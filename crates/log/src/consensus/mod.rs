@@ -30,8 +30,8 @@ mod tenure;
 mod transfer;
 
 pub(crate) use group::{Conditions, ConfirmedRead, Group, TICK};
-pub(crate) use identity::Identity;
 pub use identity::identify;
+pub(crate) use identity::{Identity, cluster_of};
 pub(crate) use members::Members;
 pub(crate) use peers::{Envelope, Folder, Gossip, LogHead, PeerEvent, PeerMessage, Peers};
 pub(crate) use recovery::generation;

@@ -398,12 +398,12 @@ fn decode_envelopes(mut frame: &[u8]) -> Result<Vec<Envelope>, Fatal> {
 mod tests {
     use std::time::Duration;
 
-    use cutwater_runtime::{Role, simulated::World};
+    use cutwater_runtime::{Incarnation, Role, simulated::World};
     use cutwater_topology::Node;
 
     use super::*;
 
-    /// Keeps the envelopes that it receives. It never dials, so that the test can.
+    /// Keeps the envelopes that it receives. It never dials, so that the test can, with the hello of a build before format 7.
     struct Server(Peers, Vec<Envelope>);
 
     impl Role for Server {
@@ -411,7 +411,12 @@ mod tests {
             if !link.dialed
                 && let PeerEvent::Received(envelopes) = self.0.handle(io, link, event)?
             {
-                self.1.extend(envelopes);
+                for envelope in envelopes {
+                    match envelope {
+                        Envelope::Moved(moved) => self.0.on_moved(io, link.peer, moved)?,
+                        other => self.1.push(other),
+                    }
+                }
             }
             Ok(())
         }
@@ -421,10 +426,8 @@ mod tests {
         }
     }
 
-    #[test]
-    fn nothing_is_received_on_an_earlier_link_once_a_later_one_has_said_hello() {
-        let mut world = World::new(1);
-        let [dialer, listener] = [0, 1].map(|me| {
+    fn three_servers(world: &mut World) -> [NodeId; 3] {
+        [0, 1, 2].map(|me| {
             let node = Node {
                 name: String::new(),
                 host: String::new(),
@@ -433,23 +436,60 @@ mod tests {
                 incarnation: Default::default(),
                 kind: NodeKind::Log { logs: vec![Publisher::Cuts] },
             };
-            let layout = Layout { nodes: Layout::number(vec![node; 2]), ..Layout::default() };
+            let layout = Layout { nodes: Layout::number(vec![node; 3]), ..Layout::default() };
             world.add("log", move |io| {
                 let folder = Folder { identity: Identity::recover(io)?, has_entries: false, is_trusted: false };
                 Ok(Server(Peers::new(io, &layout, NodeId(me), folder)?, Vec::new()))
             })
-        });
-        let [earlier, later] = [(); 2].map(|()| {
-            let link = world.with(dialer, |_: &mut Server, io| io.connect(listener, Service::Replication));
-            world.with(dialer, |_: &mut Server, io| io.send(link, &Address::default()));
-            world.run_for(Duration::from_secs(1));
-            link
-        });
-        world.with(dialer, |_: &mut Server, io| {
-            io.send(earlier, &Envelope::Log(Publisher::Cuts, PeerMessage::RecoveryRequest));
-            io.send(later, &Envelope::Log(Publisher::Registry, PeerMessage::RecoveryRequest));
-        });
+        })
+    }
+
+    fn send(world: &mut World, from: NodeId, link: Link, message: &impl Serialize) {
+        world.with(from, |_: &mut Server, io| io.send(link, message));
         world.run_for(Duration::from_secs(1));
+    }
+
+    fn greet(world: &mut World, dialer: NodeId, listener: NodeId, hello: &Address) -> Link {
+        let link = world.with(dialer, |_: &mut Server, io| io.connect(listener, Service::Replication));
+        send(world, dialer, link, hello);
+        link
+    }
+
+    fn after_a_move() -> Address {
+        Address { incarnation: Incarnation(1), ..Address::default() }
+    }
+
+    #[test]
+    fn nothing_is_received_on_an_earlier_link_once_a_later_one_has_said_hello() {
+        let world = &mut World::new(1);
+        let [dialer, _, listener] = three_servers(world);
+        let [earlier, later] = [(); 2].map(|()| greet(world, dialer, listener, &Address::default()));
+        send(world, dialer, earlier, &Envelope::Log(Publisher::Cuts, PeerMessage::RecoveryRequest));
+        send(world, dialer, later, &Envelope::Log(Publisher::Registry, PeerMessage::RecoveryRequest));
         assert!(matches!(world.role::<Server>(listener).1[..], [Envelope::Log(Publisher::Registry, _)]));
+    }
+
+    #[test]
+    fn a_server_without_a_tenure_is_shut_out_once_a_peer_tells_of_its_move() {
+        let world = &mut World::new(1);
+        let [old, teller, listener] = three_servers(world);
+        let [from_old, from_teller] = [old, teller].map(|dialer| greet(world, dialer, listener, &Address::default()));
+        send(world, old, from_old, &Envelope::Ping);
+        send(world, teller, from_teller, &Envelope::Moved(AddressBook::from_iter([(old, after_a_move())])));
+        send(world, old, from_old, &Envelope::Pong);
+        assert!(matches!(world.role::<Server>(listener).1[..], [Envelope::Ping]));
+    }
+
+    #[test]
+    fn a_newcomer_is_witnessed_only_once_the_third_replica_has_told_of_its_move() {
+        let world = &mut World::new(1);
+        let [newcomer, third, listener] = three_servers(world);
+        let is_witnessed = |world: &World| world.role::<Server>(listener).0.is_witnessed(newcomer, third);
+        greet(world, newcomer, listener, &after_a_move());
+        let link = greet(world, third, listener, &Address::default());
+        send(world, third, link, &Envelope::Moved(AddressBook::default()));
+        assert!(!is_witnessed(world));
+        send(world, third, link, &Envelope::Moved(AddressBook::from_iter([(newcomer, after_a_move())])));
+        assert!(is_witnessed(world));
     }
 }

@@ -115,3 +115,20 @@ impl Recovery {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_target_is_known_only_while_both_others_have_given_an_answer_that_is_witnessed() {
+        let (mut recovery, [near, far]) = (Recovery::new(false), [1, 2].map(|index| EntryId { term: 1, index }));
+        recovery.on_answer(1, near, true);
+        recovery.on_answer(2, far, false);
+        assert_eq!(recovery.target(), None);
+        recovery.on_answer(2, far, true);
+        assert_eq!(recovery.target(), Some(far));
+        recovery.forget_answer(1);
+        assert_eq!(recovery.target(), None);
+    }
+}

@@ -12,7 +12,7 @@ use cutwater_runtime::{
     Io, NodeId,
     simulated::{Image, World},
 };
-use cutwater_topology::{Catalog, Layout, Network, Node, NodeKind, ProgramId, Publisher, Source, SourceId};
+use cutwater_topology::{Catalog, FORMAT, Layout, Network, Node, NodeKind, ProgramId, Publisher, Source, SourceId};
 
 use crate::{checker::MARKS, client::TestClient};
 
@@ -199,7 +199,13 @@ impl Cluster {
 
     /// Starts a server on a second machine of the same name, which all others dial from now on. The first runs on.
     pub fn start_twin(&mut self, server: NodeId, disk: Image) -> NodeId {
-        let (catalog, settings) = (Catalog::first(self.network.clone(), self.layout.clone()), self.settings);
+        self.start_twin_in(FORMAT, server, disk)
+    }
+
+    /// The same, with a catalog that has this format.
+    pub fn start_twin_in(&mut self, format: u32, server: NodeId, disk: Image) -> NodeId {
+        let (mut catalog, settings) = (Catalog::first(self.network.clone(), self.layout.clone()), self.settings);
+        Arc::make_mut(&mut catalog).format = format;
         let boot = move |io: &mut dyn Io| LogServer::new(io, catalog.clone(), server, settings);
         let twin = self.world.add_at(World::twin(server), "twin", boot);
         self.servers[server.0] = twin;

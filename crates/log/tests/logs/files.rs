@@ -70,6 +70,17 @@ fn a_bad_sector_at_one_replica_does_not_hold_up_a_restart_of_all() {
 }
 
 #[test]
+fn bad_sectors_in_different_logs_at_two_replicas_do_not_hold_up_a_restart_of_all() {
+    let mut cluster = with_archives();
+    SERVERS.into_iter().for_each(|server| cluster.world.kill(server));
+    spoil_archive(&mut cluster, SERVERS[0]);
+    let archive = files(&cluster, SERVERS[1], "registry", ".entries").remove(0);
+    cluster.world.disk(SERVERS[1]).spoil_sector(&archive, 0);
+    SERVERS.into_iter().for_each(|server| cluster.world.start(server));
+    assert_eq!(cluster.write(SOURCE), Position(4));
+}
+
+#[test]
 fn an_error_that_strikes_every_replica_and_passes_loses_nothing() {
     for tenths_between in [0, 5, 11, 13, 16, 20] {
         let mut cluster = with_archives();

@@ -1,9 +1,9 @@
 //! Disks of another cluster, and machines that are replaced under their name.
 
-use cutwater_log::{LogServer, Settings, identify};
+use cutwater_log::{LogServer, Settings, identify, trust_disk};
 use cutwater_protocol::Position;
 use cutwater_runtime::{Disk, NodeId, simulated::Image};
-use cutwater_topology::SourceId;
+use cutwater_topology::{FORMAT_7, SourceId};
 
 use crate::{
     cluster::{Cluster, SECOND, SOURCE, read_after, transactions},
@@ -94,6 +94,40 @@ fn folders_from_before_there_were_ids_found_their_cluster_and_keep_their_logs() 
     cluster.settle();
     assert!(cluster.servers.iter().all(|&server| identify(cluster.world.disk(server)).unwrap().0.is_some()));
     assert_eq!(cluster.world.fatal_errors(), []);
+}
+
+/// A host with an empty folder takes the latest format until the registry, which waits for it, gives it a catalog.
+#[test]
+fn an_empty_disk_is_refilled_during_the_upgrade_and_founds_no_cluster_by_itself() {
+    for empty in (0..3).map(NodeId) {
+        let mut cluster = Cluster::small();
+        cluster.write(SOURCE);
+        cluster.servers.iter().for_each(|&server| cluster.world.kill(server));
+        let twins = [0, 1, 2].map(NodeId).map(|server| match server == empty {
+            true => cluster.start_twin_in(FORMAT_7, server, Image::new()),
+            false => cluster.start_twin_in(FORMAT_7 - 1, server, unidentified(cluster.world.disk(server).image())),
+        });
+        twins.iter().for_each(|&dialer| twins.iter().for_each(|&twin| cluster.world.point(dialer, twin)));
+        cluster.settle();
+        assert_eq!(cluster.write(SOURCE), Position(2));
+        // An earlier build could not come back to a cluster that has an id.
+        assert_eq!(twins.map(|twin| identify(cluster.world.disk(twin)).unwrap().0), [None; 3]);
+    }
+}
+
+#[test]
+fn a_cut_log_that_has_lost_every_disk_joins_the_sources_only_if_one_is_trusted() {
+    let (mut cluster, source) = (Cluster::of(1, 6, 4, Settings::default()), SourceId(3));
+    cluster.write(source);
+    cluster.settle();
+    let lost = [0, 1, 2].map(NodeId);
+    lost.into_iter().for_each(|server| cluster.restart_on(server, None));
+    cluster.world.run_for(LINKS_CLOSE);
+    assert_eq!(lost.map(|server| identify(cluster.world.disk(server)).unwrap().0), [None; 3]);
+    cluster.with_client(|client| client.checker.forget_acknowledgements());
+    trust_disk(cluster.world.disk(lost[1])).unwrap();
+    cluster.world.run_until(|world| lost.iter().all(|&server| Cluster::has_recovered(world, server)));
+    assert_eq!(cluster.write(source), Position(2));
 }
 
 /// Cuts a server off, and replaces its machine by one that is empty or has a copy of its disk.

@@ -262,14 +262,14 @@ impl Group {
         if let Some((recovery, peer)) = self.recovery.as_mut().zip(self.members.id(node)) {
             recovery.forget_answer(peer);
         }
-        if self.leaver() == self.members.id(node) {
-            self.handover = None;
-        }
     }
 
     /// A server has moved. This is rule 3 of the [fence](super::fence).
     pub(crate) fn on_moved(&mut self, node: NodeId) {
         self.on_shut_out(node);
+        if self.leaver() == self.members.id(node) {
+            self.handover = None;
+        }
     }
 
     /// Handles a message from another replica.

@@ -36,6 +36,8 @@ pub(crate) struct Standing {
     known: Tenures,
     /// For a server that cannot be admitted before it has found those that have moved.
     moved: AddressBook,
+    /// Whether its catalog has format 7. A host with an empty folder only supposes so.
+    has_format_7: bool,
     /// Whether it hears another process in the peer's seat.
     has_other: bool,
 }
@@ -60,6 +62,10 @@ impl Greeted {
 
     fn identity(&self) -> Option<&Identity> {
         self.standing.as_ref().map(|standing| &standing.identity)
+    }
+
+    fn has_format_7(&self) -> bool {
+        self.standing.as_ref().is_some_and(|standing| standing.has_format_7)
     }
 
     fn is_with(&self, own: &Identity) -> bool {
@@ -117,7 +123,7 @@ impl Peers {
     /// This server's, but for what it says of a peer's seat.
     fn standing(&self) -> Standing {
         let (identity, known, moved) = (self.identity.clone(), self.tenures.clone(), self.fence.moved().clone());
-        Standing { identity, tenure: self.tenure, known, moved, has_other: false }
+        Standing { identity, tenure: self.tenure, known, moved, has_format_7: self.has_format_7, has_other: false }
     }
 
     /// Says hello on a link that this server has dialed. That may be read after its death, and so must claim no seat.
@@ -136,7 +142,8 @@ impl Peers {
             Vec::from_iter(self.peers.values().filter(|peer| is_wanted(peer)).map(|peer| peer.greeted()?.identity()))
         };
         let heard = Heard { cut_servers: of(|it| it.holds_cuts), mates: of(|it| it.is_mate), all: of(|_| true) };
-        if self.is_founder && self.has_format_7 {
+        let has_format_7 = |peer: &Peer| peer.greeted().is_some_and(Greeted::has_format_7);
+        if self.is_founder && self.has_format_7 && self.peers.values().all(has_format_7) {
             self.identity.found(&*io.disk(), &heard)?;
         }
         self.identity.settle(&*io.disk(), &heard, self.is_trusted)?;
@@ -189,7 +196,9 @@ impl Peers {
             return Err(retire(io));
         }
         let needed = if self.is_trusted { 1 } else { mates().count() };
-        let awaits_founding = self.identity.is_blank && self.has_format_7;
+        // Logs that have begun without an id go on so, as format 7 may take their registry to come into force.
+        let is_new = |it: &&Greeted| it.has_format_7() && it.identity().is_some_and(|it| it.is_blank);
+        let awaits_founding = self.identity.is_blank && self.has_format_7 && heard.iter().all(is_new);
         if heard.len() >= needed && !awaits_founding && !standings().any(|standing| standing.has_other) {
             self.tenure = Tenure::after(io, latest);
             self.identity.is_blank = false;
@@ -244,6 +253,12 @@ fn warn_of(pending: &Greeted, own: &Identity) {
         tracing::warn!(
             "this log server has {own}, and that at {host}:{port} has {theirs}, so they do not work together. Start the host \
              that is wrong on its own folder or, if both other replicas of its logs are right, on an empty one"
+        );
+    } else if let Some(theirs) = pending.identity().filter(|it| own.is_blank && it.cluster.is_some()) {
+        tracing::warn!(
+            "this log server's folder is empty, and that at {host}:{port} has {theirs}. It joins once the cut log's servers are \
+             up and name that cluster. If that folder is left from an earlier cluster, start its host on an empty one. If all \
+             the cut log's folders are lost, restore a backup, or run `cutwater trust-disk` on one of their hosts"
         );
     }
 }
