@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_all_of_the_input_is_written_though_nobody_reads_the_positions` in `tests/test_loading.py`.
+
+A later attack on the fix found that where a position cannot be printed for another reason, such as a full disk, the error did not say that later transactions may be written too. It does now.

@@ -9,3 +9,5 @@
 **Cost.** Room for the copies in `TMPDIR`, and the time to make them.
 
 **Test.** `test_a_file_is_written_as_it_was_checked` and `test_standard_input_is_read_from_where_it_stands` in `tests/test_loading.py`.
+
+A later attack on the fix found that transactions in JSON, and a query's rules, were still read from the first byte of `/dev/stdin`. All inputs are now opened by one function, and the second test has that case.

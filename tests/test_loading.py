@@ -125,6 +125,12 @@ def test_standard_input_is_read_from_where_it_stands(cluster):
         cluster.run("write", "eu", "--relation", "tag", "-f", "-", stdin=export, check=True)
     assert rows(cluster, "tag") == {("row",)}
 
+    (cluster.folder / "export").write_text('{"insert": {"tag": [["skipped"]]}}\n{"insert": {"tag": [["next"]]}}\n')
+    with open(cluster.folder / "export", "rb", buffering=0) as export:
+        export.readline()
+        cluster.run("write", "eu", "-f", "/dev/stdin", stdin=export, check=True)
+    assert rows(cluster, "tag") == {("row",), ("next",)}
+
 
 def test_what_is_named_twice_is_not_dropped(cluster):
     for twice in ('{"insert": {"tag": [["a"]], "tag": [["b"]]}}', '{"follows": {"eu": 1, "eu": 0}}'):
@@ -168,3 +174,26 @@ def test_of_two_replacements_that_share_a_relation_the_later_stands_back(cluster
     assert next(cluster.diffs) == {("+", "a", 1), ("+", "x")}
     cluster.run(*replace("b.placed.csv"), check=True)
     assert next(cluster.diffs) == {("-", "a", 1), ("+", "b", 2)}
+
+
+def test_a_small_replacement_holds_nothing_and_is_fenced_by_one_that_overtakes_it(cluster):
+    for name, text in {"placed.csv": "a,1\n", "tag.csv": "x\n", "b.placed.csv": "b,2\n"}.items():
+        (cluster.folder / name).write_text(text)
+    source, has_sent_rows, may_go_on = cluster.client("source:eu"), threading.Event(), threading.Event()
+
+    def respond(method, path, headers, body):
+        """Keeps the rows back."""
+        if b'"clear"' in body:
+            has_sent_rows.set()
+            may_go_on.wait()
+        return httpx.request(method, cluster.gateways[0] + path, headers=headers, content=body, timeout=None)
+
+    with serving(respond) as url:
+        command = [BINARY, "write", "eu", "--replace", "-f", "placed.csv", "-f", "tag.csv", "--url", url]
+        with subprocess.Popen([*command, "--token", cluster.token("source:eu")], cwd=cluster.folder) as first:
+            has_sent_rows.wait()
+            is_held = source.latest_write("eu", "replace:placed,tag").continued
+            second = cluster.run("write", "eu", "--replace", "-f", "b.placed.csv")
+            may_go_on.set()
+    assert (is_held, first.returncode, second.returncode) == (False, 1, 0)
+    assert (rows(cluster, "placed"), rows(cluster, "tag")) == ({("b", 2)}, set())

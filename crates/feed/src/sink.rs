@@ -22,7 +22,7 @@ use cutwater_client::{Client, Error, ErrorCode, Row};
 use crate::{PRODUCER, Relation, changeset::Changeset, hold};
 
 /// A write is closed at this size. Even if JSON must escape every byte, two such fit a request.
-const WRITE_BYTES: usize = 4 << 20;
+pub(crate) const WRITE_BYTES: usize = 4 << 20;
 /// The caller blocks while so many writes wait behind the one in flight.
 const QUEUED_WRITES: usize = 2;
 /// How often a new sink tries to take the producer over. A write of its dead predecessor may still be on its way.

@@ -6,7 +6,6 @@ use std::{
     fs::File,
     io,
     io::Seek,
-    os::fd::AsFd,
     path::{Path, PathBuf},
 };
 
@@ -14,6 +13,8 @@ use anyhow::{Context, Result, ensure};
 use cutwater_client::{Client, Row};
 use cutwater_feed::{Relation, Sink, begin_replacement, file, file::Format};
 use indicatif::{ProgressBar, ProgressStyle};
+
+use super::open;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Files of rows")]
@@ -52,7 +53,7 @@ impl Load {
 
         let mut sink = if self.replace {
             let replaced = Vec::from_iter(inputs.iter().map(|input| &input.relation));
-            begin_replacement(connect()?, &client, source, &replaced)?
+            begin_replacement(connect()?, &client, source, &replaced, bytes_of(&inputs)?)?
         } else {
             Sink::open(client, source, &format!("load-{:016x}", getrandom::u64()?))?
         };
@@ -90,9 +91,7 @@ impl Load {
 
 /// A copy of an input that nobody else can change, so that what is written is what was checked.
 fn spool(path: &Path) -> Result<File> {
-    // To open standard input anew would begin at its first byte, and not where its descriptor stands.
-    let is_stdin = ["-", "/dev/stdin", "/dev/fd/0"].iter().any(|name| path == *name);
-    let mut file = if is_stdin { File::from(io::stdin().as_fd().try_clone_to_owned()?) } else { File::open(path)? };
+    let mut file = open(path)?;
     let stamp = |file: &File| file.metadata().map(|it| it.is_file().then(|| (it.len(), it.modified().ok())));
     let before = stamp(&file)?;
     let mut copy = tempfile::tempfile().context("there is no room for a copy; set TMPDIR")?;
@@ -103,15 +102,18 @@ fn spool(path: &Path) -> Result<File> {
 
 /// Gives `take` every row. On a terminal it shows how far it has come.
 fn read_all(inputs: &[Input], doing: &'static str, mut take: impl FnMut(&Relation, Row) -> Result<()>) -> Result<()> {
-    let bytes = inputs.iter().map(|input| Ok(input.file.metadata()?.len())).sum::<io::Result<u64>>()?;
     let style = ProgressStyle::with_template("{msg} {wide_bar} {bytes} of {total_bytes}, {eta} left")?;
-    let bar = ProgressBar::new(bytes).with_style(style).with_message(doing);
+    let bar = ProgressBar::new(bytes_of(inputs)?).with_style(style).with_message(doing);
     for Input { path, file, format, relation } in inputs {
         (&*file).rewind()?;
         let outcome = file::read(bar.wrap_read(file), *format, relation, |row| take(relation, row));
         outcome.with_context(|| path.display().to_string())?;
     }
     Ok(())
+}
+
+fn bytes_of(inputs: &[Input]) -> io::Result<u64> {
+    inputs.iter().map(|input| Ok(input.file.metadata()?.len())).sum()
 }
 
 fn extension(path: &Path) -> &str {

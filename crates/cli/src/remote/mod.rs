@@ -23,6 +23,7 @@ mod write;
 use std::{
     fs, io,
     io::{IsTerminal, Read, Write},
+    os::fd::AsFd,
     path::Path,
 };
 
@@ -48,11 +49,17 @@ pub use self::{
 
 /// A file, or else what is piped in. `missing` says what to do if there is neither.
 fn input(file: Option<&Path>, missing: &'static str) -> Result<Box<dyn Read + Send>> {
-    if let Some(path) = file.filter(|path| *path != "-") {
-        return Ok(Box::new(fs::File::open(path).with_context(|| format!("cannot read {}", path.display()))?));
+    if let Some(path) = file {
+        return Ok(Box::new(open(path).with_context(|| format!("cannot read {}", path.display()))?));
     }
-    ensure!(file.is_some() || !io::stdin().is_terminal(), missing);
+    ensure!(!io::stdin().is_terminal(), missing);
     Ok(Box::new(io::stdin()))
+}
+
+/// To open standard input anew would begin at its first byte, so that is read from where its descriptor stands.
+fn open(path: &Path) -> io::Result<fs::File> {
+    let is_stdin = ["-", "/dev/stdin", "/dev/fd/0", "/proc/self/fd/0"].iter().any(|name| path == *name);
+    if is_stdin { Ok(io::stdin().as_fd().try_clone_to_owned()?.into()) } else { fs::File::open(path) }
 }
 
 pub fn print_json(document: &impl Serialize) -> Result<()> {

@@ -102,7 +102,8 @@ impl WriteRows {
                 )),
                 _ => error.context(format!("stopped at transaction {number}")),
             });
-            self.print(position?)?;
+            self.print(position?)
+                .with_context(|| format!("stopped after transaction {number}, and some later ones may be written"))?;
         }
         reader.join().map_err(|_| anyhow!("the input was not read to its end"))
     }
