@@ -11,3 +11,5 @@ For a client that sends no version, the gateway reads one first. A request that 
 **Cost.** Format 7: two entries, one read, and at most 20 KiB for each tenant in the registry. Each `PUT` and `DELETE` takes one more round trip. Of two plain requests for one name at once, one may get `503`. Until format 7 is in force nothing is protected.
 
 **Test.** `an_attempt_that_comes_late_undoes_no_request_that_was_answered_since` in `log/tests/logs/registry.rs`; `test_a_late_attempt_…` in `tests/test_doubt.py`, and its twin in `clients/typescript/test/doubt.test.ts`. The simulation and the hunt now use a name again after an unanswered request.
+
+A later attack on the fix found no way round it. With plain HTTP, 9,000 registrations at once all got `201`, and as many deletions `204`. Equal requests for one name at once got what 0.2.0 gave them. Only a `PUT` and a `DELETE` that race get the `503`. The gateway could repeat such a request itself, but it cannot know that its client still waits.

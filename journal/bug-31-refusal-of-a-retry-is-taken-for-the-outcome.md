@@ -9,3 +9,5 @@
 **Cost.** An empty transaction in the log, in that rare case. A new error, `InDoubt`.
 
 **Test.** `test_the_refusal_of_a_retry_…` and `test_nor_is_it_for_the_command` in `tests/test_doubt.py`; `clients/typescript/test/doubt.test.ts`.
+
+A later attack on the fix found that Rust forgot its doubt between two calls. A numbered `write` that ended in `Unavailable` and was repeated, as its documentation advises, could be `Refused` though it was in the log. The client now remembers the greatest such `seq` of each producer, and the answer is `InDoubt` (`client/tests/doubt.rs`).

@@ -9,3 +9,5 @@
 **Cost.** `close` can fail. A Node program that sends and never waits keeps running through an outage, and Rust's `send` blocks through one once its buffer is full.
 
 **Test.** `test_what_is_queued_is_tried_through_an_outage_…` in `tests/test_doubt.py`, and its twin in `clients/typescript/test/doubt.test.ts`.
+
+A later attack on the fix found two more ways. In Python and TypeScript, a `write` that ended in `Unavailable` and was refused afterwards went unreported: `flush` and `close` succeeded without it. They now raise that refusal, once (`test_the_refusal_of_a_write_that_was_given_up_…`, and its twin). And Rust's `send` blocked for good on a full buffer once a fixed token had expired. It now gives `Aborted`. `client/tests/doubt.rs` has that, and Rust's half of the first fix.

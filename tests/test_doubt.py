@@ -170,6 +170,19 @@ def test_what_is_queued_is_tried_through_an_outage_and_closing_says_what_it_give
         wait_for(client.producer("infra").send(insert={"listens": [("too short",)]}).done)
 
 
+@pytest.mark.parametrize("by", ["flush", "close"])
+def test_the_refusal_of_a_write_that_was_given_up_is_not_passed_over(proxy, by):
+    client = proxy.client("source:infra", timeout=0)
+    producer, proxy.otherwise = client.producer("infra"), drop
+    with pytest.raises(Unavailable) as outage:
+        producer.write(insert={"listens": [("too short",)]})
+    proxy.otherwise = forward
+    wait_for(outage.value.receipt.done)
+    with pytest.raises(Refused):
+        producer.flush() if by == "flush" else client.close()
+    client.close()
+
+
 @pytest.mark.parametrize("by", ["client", "command"])
 def test_a_late_attempt_neither_deletes_a_new_query_nor_brings_back_a_deleted_one(proxy, by):
     client = proxy.client("tenant:acme")

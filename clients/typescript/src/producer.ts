@@ -57,7 +57,7 @@ export class Producer {
   readonly #isOnlyWriter: boolean;
   readonly #gateways: Gateways;
   readonly #source: string;
-  /** The client's. It has `#close` while something is queued, or nobody has heard of the failure. */
+  /** The client's. It has `#close` while something is queued, or nobody has heard of a failure. */
   readonly #unfinished: Set<() => Promise<void>>;
   #seq: number;
   #freeBytes: number;
@@ -132,19 +132,28 @@ export class Producer {
     } catch (error) {
       if (entry.seq > 0 && entry.outcome !== error) {
         this.#unheard.set(entry.seq, entry);
+        if (entry.outcome instanceof Refused) this.#unfinished.add(this.#close);
         if (error instanceof Unavailable) error.receipt = this.#receipt(entry);
       }
       throw error;
     }
   }
 
-  /** Waits until all that was sent so far is written. Rejects with the failure that has stopped the producer, if any. */
+  /**
+   * Waits until all that was sent so far is written.
+   *
+   * Rejects with the failure that has stopped the producer, or the refusal of a `write` that ended without its outcome.
+   */
   async flush(): Promise<void> {
     while (this.#deciding) await this.#deciding;
     await this.#waitForAll(performance.now());
-    if (!this.#failure) return;
-    this.#unfinished.delete(this.#close);
-    throw this.#failure;
+    if (this.#failure) {
+      this.#unfinished.delete(this.#close);
+      throw this.#failure;
+    }
+    const refused = this.#unheardRefusal();
+    if (refused) await this.#position(refused, performance.now());
+    this.#noteIfFinished();
   }
 
   /** Flushes it, or gives up what is left and says why. */
@@ -224,7 +233,16 @@ export class Producer {
       throw error;
     } finally {
       if (entry.outcome !== undefined) this.#unheard.delete(entry.seq);
+      this.#noteIfFinished();
     }
+  }
+
+  #unheardRefusal(): Entry | undefined {
+    return Array.from(this.#unheard.values()).find(({ outcome }) => outcome instanceof Refused);
+  }
+
+  #noteIfFinished(): void {
+    if (this.#queue.length === 0 && !this.#failure && !this.#unheardRefusal()) this.#unfinished.delete(this.#close);
   }
 
   async #waitForAll(began: number): Promise<void> {
@@ -316,7 +334,8 @@ export class Producer {
     if (this.#failure) {
       const aborted = new Aborted(this.#failure);
       for (const entry of this.#queue.splice(0)) settle(entry, aborted);
-    } else if (this.#queue.length === 0) this.#unfinished.delete(this.#close);
+    }
+    this.#noteIfFinished();
     this.#admit();
   }
 }

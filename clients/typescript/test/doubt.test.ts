@@ -101,6 +101,20 @@ test("what is queued is tried through an outage, and closing says what it gives 
   await assert.rejects(other.close(), Refused);
 });
 
+test("the refusal of a write that was given up is not passed over", async (t) => {
+  const [cluster, network] = [await Cluster.start(t), faulty()];
+  for (const by of ["flush", "close"]) {
+    const client = cluster.client("source:shop", { fetch: network.fetch, timeoutMs: 0 });
+    const producer = client.producer("shop");
+    network.otherwise = drop;
+    await assert.rejects(producer.write({ insert: { item: [["too few columns"]] } }), Unavailable);
+    network.otherwise = pass;
+    await producer.write({ insert: item(1) });
+    await assert.rejects(by === "flush" ? producer.flush() : client.close(), Refused);
+    await client.close();
+  }
+});
+
 test("a late attempt neither deletes a new query nor brings back a deleted one", async (t) => {
   const [cluster, network] = [await Cluster.start(t), faulty()];
   const tenant = cluster.client("tenant:acme", { fetch: network.fetch });

@@ -75,7 +75,7 @@ pub(crate) struct Delivery<'a> {
     /// How many transactions an attempt may have, while the cause of a refusal is sought.
     most: usize,
     /// The attempts with that `seq`.
-    trail: Trail,
+    pub(crate) trail: Trail,
     /// A fence that is in doubt itself, and the refusal that it will make final.
     fence: Option<(Encoded, Box<Problem>)>,
 }

@@ -12,7 +12,8 @@ mod revisions;
 mod watch;
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
     io,
     sync::Arc,
     thread,
@@ -128,6 +129,8 @@ pub struct Client {
     runtime: Runtime,
     producer: String,
     seq: Cell<u64>,
+    /// By source and producer, the greatest `seq` that a caller chose and whose write has ended in doubt.
+    doubted: RefCell<BTreeMap<(String, String), u64>>,
 }
 
 impl Client {
@@ -159,6 +162,7 @@ impl Client {
             stale_ok: false,
             producer: format!("client-{random:016x}"),
             seq: Cell::new(0),
+            doubted: RefCell::default(),
         })
     }
 
@@ -177,8 +181,15 @@ impl Client {
     /// Each call is a new transaction, and one that ends in [`Error::Unavailable`] may be written all the same. To be able
     /// to try again, [`number`](Client::number) it first, or use a [`Producer`].
     pub fn write(&self, source: &str, transaction: Transaction) -> Result<u64, Error> {
+        let key = transaction.producer.clone().map(|producer| (source.to_owned(), producer)).zip(transaction.seq);
         let batch = [&Encoded::from(transaction)];
-        Ok(Delivery::new(self, source, &batch).attempt(&batch)?.last)
+        let (mut delivery, mut doubted) = (Delivery::new(self, source, &batch), self.doubted.borrow_mut());
+        delivery.trail.in_doubt += usize::from(key.as_ref().is_some_and(|(key, seq)| doubted.get(key) >= Some(seq)));
+        let outcome = delivery.attempt(&batch);
+        if let Some((key, seq)) = key.filter(|_| delivery.trail.in_doubt > 0) {
+            doubted.entry(key).and_modify(|greatest| *greatest = seq.max(*greatest)).or_insert(seq);
+        }
+        Ok(outcome?.last)
     }
 
     /// Gives a transaction this client's `producer` and next `seq`, unless it has its own. Until the client writes another,

@@ -14,7 +14,7 @@ use std::{
 };
 
 use crate::{
-    Client, Error, ErrorCode, RETRY_INTERVAL, Transaction,
+    Client, Credential, Error, ErrorCode, RETRY_INTERVAL, Transaction,
     delivery::{Delivered, Delivery, Encoded},
 };
 
@@ -83,12 +83,15 @@ impl Producer {
     }
 
     /// Queues a transaction. It blocks only while the buffer is full, which it stays for as long as an outage lasts.
+    /// Once a [`Credential::Token`] has expired there will never be room, and what is sent is [`Error::Aborted`].
     ///
     /// One that has its own `producer` and `seq` is sent by itself, so that its caller can send the same request again.
     pub fn send(&self, transaction: Transaction) -> Receipt {
         let receipt = Receipt { outcome: Arc::default(), news: self.shared.news.clone() };
         let pending = Pending { transaction: transaction.into(), receipt: receipt.clone() };
-        let is_full = |queue: &mut Queue| queue.bytes > 0 && queue.bytes + pending.weight() > self.buffer_bytes;
+        let is_full = |queue: &mut Queue| {
+            !queue.has_failed && queue.bytes > 0 && queue.bytes + pending.weight() > self.buffer_bytes
+        };
         let mut queue = self.shared.has_room.wait_while(self.shared.lock(), is_full).expect(UNPOISONED);
         if queue.has_failed {
             receipt.complete(Err(Error::Aborted));
@@ -208,6 +211,10 @@ impl Sender {
     fn outage_if_passing(&self, error: Error) -> Error {
         match error {
             Error::Refused(why) if why.code == ErrorCode::TokenExpired || why.status == 429 => {
+                if why.code == ErrorCode::TokenExpired && matches!(self.client.credential, Credential::Token(_)) {
+                    self.shared.lock().has_failed = true;
+                    self.shared.has_room.notify_all();
+                }
                 self.client.gateways.attempt().unavailable(why.detail)
             }
             other => other,

@@ -143,17 +143,24 @@ class Producer:
             if queued.seq and error is not queued.outcome:
                 with self._changed:
                     self._unheard[queued.seq] = queued
+                    if self._unheard_refusal():
+                        self._unfinished.add(self)
                 if isinstance(error, Unavailable):
                     error.receipt = Receipt(self, queued)
             raise
 
     def flush(self) -> None:
-        """Waits until all that was sent so far is written. Raises the failure that has stopped the producer, if any."""
+        """Waits until all that was sent so far is written.
+
+        Raises the failure that has stopped the producer, or the refusal of a `write` that ended without its outcome.
+        """
         with self._changed:
             self._wait_for_all(time.monotonic())
             if self._failure:
                 self._unfinished.discard(self)
                 raise self._failure
+            if refused := self._unheard_refusal():
+                self._position(refused, time.monotonic())
 
     def _close(self) -> Exception | None:
         """Flushes it, or gives up what is left and says why."""
@@ -212,6 +219,7 @@ class Producer:
         with self._changed:
             self._wait(lambda: transaction.outcome is not None, began)
             self._unheard.pop(transaction.seq, None)
+            self._note_if_finished()
             if isinstance(transaction.outcome, Error):
                 if self._failure and self._failure in (transaction.outcome, transaction.outcome.__cause__):
                     self._unfinished.discard(self)
@@ -220,7 +228,7 @@ class Producer:
         return transaction.outcome
 
     def _wait_for_all(self, began: float) -> None:
-        """This and the three below need the lock."""
+        """This and the five below need the lock."""
         seq = self.seq
         self._wait(lambda: not self._queue or self._queue[0].seq > seq, began)
 
@@ -248,9 +256,15 @@ class Producer:
                 self._failure = self._failure or outcome
         while self._failure and self._queue:
             self._queue.popleft().outcome = Aborted(self._failure)
-        if not self._queue and not self._failure:
-            self._unfinished.discard(self)
+        self._note_if_finished()
         self._changed.notify_all()
+
+    def _unheard_refusal(self) -> Transaction | None:
+        return next((each for each in self._unheard.values() if isinstance(each.outcome, Refused)), None)
+
+    def _note_if_finished(self) -> None:
+        if not self._queue and not self._failure and not self._unheard_refusal():
+            self._unfinished.discard(self)
 
     def _run(self) -> None:
         """The sender's thread. It ends when nothing is queued, or when an outage keeps the program from ending."""
