@@ -10,3 +10,5 @@ Files are as before: they delete nothing by key, and there `007` is only a way t
 **Cost.** A feed stops at such keys even if no two collide. A `symbol` column takes them.
 
 **Test.** `test_a_text_in_a_key_of_numbers_…` in `tests/test_postgres_continuity.py`.
+
+**A later attack on the fix** found [another way for two keys to become one](bug-new-generated-column-in-a-key.md).

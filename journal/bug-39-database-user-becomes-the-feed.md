@@ -13,3 +13,6 @@ no superuser does run them, as any reader of the table does, and the documents n
 **Cost.** A superuser's snapshot of an ordinary user's table takes a `SHARE UPDATE EXCLUSIVE` lock for a moment, so it waits for a `VACUUM` of it.
 
 **Test.** `test_no_function_of_another_user_is_run` and `test_a_superuser_does_not_read_…` in `tests/test_postgres_continuity.py`.
+
+**A later attack on the fix** ran a user's function as the superuser in two more ways: from the constraint of a domain to which an index casts, and from an index of a superuser's own table.
+Both are now refused. A feed that is no superuser is as before: it may lack the right to take the lock, and would refuse tables that are harmless.

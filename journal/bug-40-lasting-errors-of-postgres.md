@@ -10,3 +10,7 @@
 **Cost.** The feed stops at an error that might have passed, such as a full disk of the database, and must be started again.
 
 **Test.** `test_a_byte_that_is_not_utf_8_…`, `test_a_change_that_cannot_be_read_…` and the case `publication_made_anew` in `tests/test_postgres_continuity.py`.
+
+**A later attack on the fix** found that the feed stopped if it met Postgres in recovery, as during a failover or after a restore. It now connects again until that server is promoted.
+And while another program read the slot, it wrote an empty transaction twice a second, for ever. It now waits as a standby does, and names that process.
+Both have a test, as has the limit on broken snapshots.

@@ -104,6 +104,18 @@ class Postgres:
         printed = subprocess.check_output(command, env=self.environment, text=True)
         return [tuple(line.split("\t")) for line in printed.splitlines()]
 
+    @contextmanager
+    def reading(self, slot):
+        """Another consumer of logical replication, whose name is the slot's, and which confirms all within a second."""
+        command = [tool("pg_recvlogical"), "-d", self.url, "-S", slot, "--start", "-F1", "-s1", "-f", os.devnull]
+        options = ["-o", "proto_version=1", "-o", "publication_names=cutwater_db"]
+        with subprocess.Popen(command + options, env=self.environment | {"PGAPPNAME": slot}) as reader:
+            try:
+                wait_for(lambda: self.sql(f"SELECT 1 FROM pg_replication_slots WHERE slot_name = '{slot}' AND active"))
+                yield
+            finally:
+                reader.kill()
+
     def pgbench(self, *arguments, **options):
         return subprocess.Popen([tool("pgbench"), *map(str, arguments), self.url], env=self.environment, **options)
 

@@ -1,7 +1,12 @@
 """A Postgres feed goes on only where it can show that the source continues the tables, and harms no database."""
 
+import select
 import signal
+import socket
+import socketserver
 import subprocess
+import threading
+from contextlib import ExitStack, suppress
 
 import pytest
 from cluster import BINARY, Cluster, wait_for
@@ -93,7 +98,8 @@ def test_a_replacement_fails_if_a_restore_undoes_its_first_parts(cluster):
     command = [BINARY, "write", "db", "--file", "note.csv", "--replace", "--data", cluster.data]
     with subprocess.Popen(command, cwd=cluster.folder, stderr=subprocess.PIPE, text=True) as write:
         try:
-            wait_for(lambda: cluster.request("GET", "/v1/sources/db/transactions?after=2&limit=1", source).text)
+            producer = "/v1/sources/db/producers/replace:note"
+            wait_for(lambda: cluster.request("GET", producer, source).json().get("position", 0) >= 3)
             write.send_signal(signal.SIGSTOP)
             cluster.restore(backup)
         finally:
@@ -159,6 +165,21 @@ def test_a_swap_counts_that_has_committed_but_is_not_yet_visible(cluster, postgr
         assert "table public.firewall has been replaced" in feed.error()
 
 
+def test_a_migration_commits_though_the_feed_counts_as_a_synchronous_standby(cluster, postgres):
+    postgres.sql(TABLES)
+    with Feed(cluster, postgres, *BOTH) as feed:
+        feed.await_log("following Postgres")
+        postgres.sql("SELECT pg_create_logical_replication_slot('replica', 'pgoutput')")
+        postgres.sql("ALTER SYSTEM SET synchronous_standby_names = '*'")
+        postgres.stop(signal.SIGINT)
+        postgres.start()
+        wait_for(lambda: feed.log.read_text().count("following Postgres") == 2)
+        # Of two with the same priority, Postgres takes the one that connected first.
+        with postgres.reading("replica"):
+            postgres.sql("ALTER TABLE route ALTER vm TYPE text USING lower(vm); INSERT INTO route VALUES (2, 'B')")
+            await_tables(cluster, postgres, feed)
+
+
 CHANGE = "UPDATE route SET id = id + 1"
 UNSEEN = {
     "out_of_the_publication": [
@@ -216,6 +237,8 @@ def test_a_running_feed_notices_a_rewrite_and_takes_no_snapshot_for_maintenance_
         for step in [
             "TRUNCATE route; INSERT INTO route VALUES (1, 'B')",
             "VACUUM FULL route",
+            "CLUSTER route USING route_pkey",
+            "REINDEX TABLE CONCURRENTLY route",
             "VACUUM (FULL, FREEZE, ANALYZE) pg_attribute, pg_type, pg_publication_rel",
             "CREATE INDEX ON route (vm); GRANT SELECT ON route TO PUBLIC",
             "CREATE TABLE other (); ALTER PUBLICATION cutwater_db ADD TABLE other",
@@ -271,6 +294,19 @@ def test_a_postgres_that_is_put_back_from_a_copy_leads_to_a_snapshot(cluster, po
     feed_once(cluster, postgres)
 
 
+def test_a_feed_waits_until_a_postgres_in_recovery_is_promoted(cluster, postgres):
+    postgres.sql(TABLES)
+    with Feed(cluster, postgres, *BOTH) as feed:
+        feed.await_log("following Postgres")
+        postgres.stop(signal.SIGINT)
+        postgres.as_owner("touch", "data/standby.signal")
+        postgres.start()
+        feed.await_log("Postgres is in recovery")
+        postgres.sql("SELECT pg_promote(wait_seconds => 180)")
+        postgres.sql(CHANGE)
+        await_tables(cluster, postgres, feed)
+
+
 def test_a_checkpoint_of_version_0_2_leads_to_a_snapshot(cluster, postgres):
     postgres.sql(TABLES)
     feed_once(cluster, postgres)
@@ -295,6 +331,17 @@ def test_a_text_in_a_key_of_numbers_must_be_the_integers_own(cluster, postgres):
         await_tables(cluster, postgres, feed, ["route"])
 
 
+def test_a_key_with_a_generated_column_is_refused_as_the_rest_of_it_is_not_unique(cluster, postgres):
+    postgres.sql("""CREATE TABLE route (id int, vm text, low text GENERATED ALWAYS AS (lower(vm)) STORED);
+                    ALTER TABLE route ADD PRIMARY KEY (id, low); INSERT INTO route VALUES (1, 'A'), (1, 'B')""")
+    with Feed(cluster, postgres, "--table", "route") as feed:
+        feed.await_log("the key of public.route has the generated column `low`")
+    postgres.sql("""DELETE FROM route WHERE vm = 'B'; CREATE UNIQUE INDEX by_id ON route (id);
+                    ALTER TABLE route REPLICA IDENTITY USING INDEX by_id""")
+    with Feed(cluster, postgres, "--table", "route") as feed:
+        await_tables(cluster, postgres, feed, ["route"])
+
+
 def test_no_function_of_another_user_is_run(cluster, postgres):
     postgres.sql(f"""CREATE SCHEMA app; SET search_path = app; {TABLES}
         ALTER DATABASE postgres SET search_path = app, pg_catalog;
@@ -305,13 +352,23 @@ def test_no_function_of_another_user_is_run(cluster, postgres):
     feed_once(cluster, postgres)
 
 
-def test_a_superuser_does_not_read_a_table_whose_index_would_run_its_owners_function(cluster, postgres):
+TRAPS = {
+    "called": "CREATE INDEX route_expr_idx ON route ((id + trap()))",
+    "in_a_domain": """CREATE DOMAIN checked AS int CHECK (VALUE >= trap());
+                      CREATE INDEX route_expr_idx ON route (((id + 1)::checked))""",
+    "in_a_superusers_table": """CREATE INDEX route_expr_idx ON route ((id + trap()));
+                                RESET ROLE; ALTER TABLE route OWNER TO postgres; GRANT ALL ON route TO app""",
+}
+
+
+@pytest.mark.parametrize("trap", TRAPS.values(), ids=TRAPS)
+def test_a_superuser_does_not_read_a_table_whose_index_would_run_a_users_function(cluster, postgres, trap):
     postgres.sql(f"""CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app;
         CREATE ROLE feed LOGIN REPLICATION PASSWORD '{PASSWORD}' IN ROLE app; SET ROLE app; {TABLES}""")
     feed_once(cluster, postgres)
-    postgres.sql("""SET ROLE app; CREATE FUNCTION trap() RETURNS int IMMUTABLE LANGUAGE plpgsql
+    postgres.sql(f"""SET ROLE app; CREATE FUNCTION trap() RETURNS int IMMUTABLE LANGUAGE plpgsql
         AS 'BEGIN ASSERT NOT current_setting(''is_superuser'')::bool, ''trapped''; RETURN 1; END';
-        CREATE INDEX ON route ((id + trap()))""")
+        {trap}""")
     with Feed(cluster, postgres, *BOTH, "--resnapshot") as feed:
         assert "would run a user's function, in its index public.route_expr_idx" in feed.error()
     postgres.url = postgres.url.replace("postgres@", "feed@")
@@ -334,6 +391,44 @@ def test_a_change_that_cannot_be_read_stops_the_feed_and_a_snapshot_passes_it(cl
         postgres.sql("INSERT INTO route VALUES (2, 'large', repeat('x', 70000000)::bytea)")
         assert "the next change cannot be read" in feed.error()
     with Feed(cluster, postgres, *BOTH, "--resnapshot") as feed:
+        await_tables(cluster, postgres, feed)
+
+
+class Cutter(socketserver.BaseRequestHandler):
+    """A proxy of Postgres that ends a connection once it has carried a megabyte."""
+
+    def handle(self):
+        with socket.create_connection(("localhost", self.server.postgres_port)) as postgres, suppress(OSError):
+            peers, carried = {postgres: self.request, self.request: postgres}, 0
+            while carried < 1 << 20:
+                ready = select.select(peers, [], [])[0][0]
+                if not (data := ready.recv(1 << 16)):
+                    return
+                peers[ready].sendall(data)
+                carried += len(data)
+
+
+def test_a_feed_stops_once_eight_snapshots_in_a_row_were_broken_off(cluster, postgres):
+    postgres.sql(TABLES + LARGE)
+    with socketserver.ThreadingTCPServer(("localhost", 0), Cutter) as proxy:
+        proxy.postgres_port = postgres.port
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        postgres.url = postgres.url.replace(f":{postgres.port}/", f":{proxy.server_address[1]}/")
+        with Feed(cluster, postgres, *BOTH) as feed:
+            assert "8 snapshots in a row have been broken off" in feed.error()
+            assert snapshots(feed) == 8
+        proxy.shutdown()
+
+
+def test_a_feed_waits_without_writing_while_another_program_reads_its_slot(cluster, postgres):
+    postgres.sql(TABLES)
+    feed_once(cluster, postgres)
+    wait_for(lambda: not postgres.sql("SELECT 1 FROM pg_replication_slots WHERE active"))
+    with ExitStack() as stack:
+        with postgres.reading("cutwater_db"):
+            feed = stack.enter_context(Feed(cluster, postgres, *BOTH))
+            feed.await_log("waiting for a process that reads the replication slot")
+            postgres.sql(CHANGE)
         await_tables(cluster, postgres, feed)
 
 

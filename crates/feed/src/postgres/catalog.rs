@@ -3,6 +3,7 @@
 use std::{ops::RangeInclusive, thread, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
+use pg_walstream::ReplicationError;
 
 use super::connection::{Connection, Lsn, SAFE_PATH, identifier, is_transient, literal};
 
@@ -10,6 +11,8 @@ use super::connection::{Connection, Lsn, SAFE_PATH, identifier, is_transient, li
 const OLDEST_SERVER: i32 = 15_00_00;
 /// How often a standby asks for the slot.
 const STANDBY_POLL: Duration = Duration::from_millis(200);
+/// Ends a deadlock by way of another of the feed's connections, which Postgres cannot see.
+const BRIEF_WAIT: &str = "SET LOCAL lock_timeout = '1s'";
 
 /// A table as the catalog has it.
 #[derive(Debug, PartialEq)]
@@ -37,6 +40,11 @@ pub(super) struct Attribute {
 
 pub(super) fn check_server(sql: &mut Connection) -> Result<()> {
     ensure!(sql.0.server_version() >= OLDEST_SERVER, "a feed needs Postgres 15 or later");
+    // A server that has been put back, or is about to be promoted, takes connections before it can be followed.
+    if sql.exists("SELECT 1 WHERE pg_is_in_recovery()")? {
+        let why = "Postgres is in recovery, and a feed needs the primary";
+        return Err(ReplicationError::TransientConnection(why.into()).into());
+    }
     let is_logical = sql.exists("SELECT 1 WHERE current_setting('wal_level') = 'logical'")?;
     ensure!(is_logical, "Postgres needs `ALTER SYSTEM SET wal_level = logical`, and then a restart");
     Ok(())
@@ -56,14 +64,22 @@ pub(super) fn definition(sql: &mut Connection, table: &str) -> Result<Definition
         found.into_iter().next().with_context(|| format!("there is no table {table}"))?;
     ensure!(is_plain == "t", "{name} is a view, or is partitioned or unlogged; only an ordinary table can be fed");
     // While a deferrable key is being changed two rows may share it, so it does not identify a row.
-    let columns = sql.query(&format!(
+    let columns: Vec<[String; 6]> = sql.query(&format!(
         "SELECT attname, attnum, atttypid, atttypmod, EXISTS (
              SELECT FROM pg_index WHERE indrelid = attrelid AND indimmediate AND attnum = ANY (indkey[:indnkeyatts - 1])
-             AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END)
+             AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END),
+             attgenerated
          FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
-         WHERE attrelid = {oid} AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum"
+         WHERE attrelid = {oid} AND attnum > 0 AND NOT attisdropped ORDER BY attnum"
     ))?;
-    let attribute = |[name, number, type_id, modifier, is_key]: [String; 5]| {
+    let (columns, generated): (Vec<_>, Vec<_>) = columns.into_iter().partition(|[.., generated]| generated.is_empty());
+    if let Some([column, ..]) = generated.iter().find(|[.., is_key, _]| is_key == "t") {
+        bail!(
+            "the key of {name} has the generated column `{column}`, which Postgres does not send; \
+             give the table a replica identity index without it"
+        );
+    }
+    let attribute = |[name, number, type_id, modifier, is_key, _]: [String; 6]| {
         let (number, type_id, type_modifier) = (number.parse()?, type_id.parse()?, modifier.parse()?);
         Ok(Attribute { name, number, type_id, type_modifier, is_key: is_key == "t" })
     };
@@ -77,8 +93,9 @@ pub(super) fn definition(sql: &mut Connection, table: &str) -> Result<Definition
 
 /// Whether a publication has every change of a table, to every row and column.
 pub(super) fn is_published(sql: &mut Connection, publication: &str, table: u32) -> Result<bool> {
+    // Since Postgres 16 this locks the tables, and so might wait for a migration that waits for the snapshot.
     sql.exists(&format!(
-        "SELECT 1 FROM pg_publication p, pg_get_publication_tables(pubname::text) t
+        "{BRIEF_WAIT}; SELECT 1 FROM pg_publication p, pg_get_publication_tables(pubname::text) t
          WHERE pubname = {} AND relid = {table} AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
          AND NOT (pubviaroot AND (SELECT relispartition FROM pg_class WHERE oid = relid))
          AND NOT EXISTS (SELECT FROM pg_publication_rel
@@ -105,16 +122,17 @@ pub(super) fn publish(sql: &mut Connection, publication: &str, table: &Definitio
 }
 
 /// Fails if planning a query of a table would run an ordinary user's code as a superuser. The planner evaluates what is
-/// constant in the expressions of indexes and statistics. None can be added until this connection's transaction ends.
+/// constant in the expressions of indexes and statistics, and in the constraints of domains to which those cast. No such
+/// expression can be added until this connection's transaction ends.
 pub(super) fn lock_out_foreign_code(sql: &mut Connection, table: &Definition) -> Result<()> {
     let (oid, name) = (table.oid, &table.name);
     let ordinary = "IN (SELECT oid FROM pg_roles WHERE NOT rolsuper)";
-    let is_exposed = format!("current_setting('is_superuser')::bool AND relowner {ordinary}");
-    if !sql.exists(&format!("SELECT 1 FROM pg_class WHERE oid = {oid} AND {is_exposed}"))? {
+    if !sql.exists("SELECT 1 WHERE current_setting('is_superuser')::bool")? {
         return Ok(());
     }
-    // The timeout ends a deadlock with the snapshot's own lock, which Postgres cannot see.
-    sql.execute(&format!("SET LOCAL lock_timeout = '1s'; LOCK TABLE ONLY {name} IN SHARE UPDATE EXCLUSIVE MODE"))?;
+    if sql.exists(&format!("SELECT 1 FROM pg_class WHERE oid = {oid} AND relowner {ordinary}"))? {
+        sql.execute(&format!("{BRIEF_WAIT}; LOCK TABLE ONLY {name} IN SHARE UPDATE EXCLUSIVE MODE"))?;
+    }
     let found = sql.query(&format!(
         "SELECT pg_describe_object(classid, objid, 0) FROM pg_depend
          WHERE (classid, objid) IN (
@@ -122,13 +140,14 @@ pub(super) fn lock_out_foreign_code(sql: &mut Connection, table: &Definition) ->
              UNION ALL SELECT 'pg_statistic_ext'::regclass, oid FROM pg_statistic_ext WHERE stxrelid = {oid})
          AND (refclassid, refobjid) IN (
              SELECT 'pg_proc'::regclass, oid FROM pg_proc WHERE proowner {ordinary}
-             UNION ALL SELECT 'pg_operator'::regclass, oid FROM pg_operator WHERE oprowner {ordinary})"
+             UNION ALL SELECT 'pg_operator'::regclass, oid FROM pg_operator WHERE oprowner {ordinary}
+             UNION ALL SELECT 'pg_type'::regclass, oid FROM pg_type WHERE typtype = 'd' AND typowner {ordinary})"
     ))?;
     let Some([object]) = found.first() else { return Ok(()) };
     bail!("to read {name} would run a user's function, in its {object}; connect as a user who is no superuser")
 }
 
-/// Waits until no other feed's session uses the slot. The lock is held for as long as this connection lasts.
+/// Waits until nobody else uses the slot. A lock keeps other feeds from it for as long as this connection lasts.
 pub(super) fn lock_slot(connection: &mut Connection, slot: &str) -> Result<()> {
     let key = format!("hashtextextended({}, 0)", literal(&format!("cutwater feed {slot}")));
     let mut try_lock = || connection.exists(&format!("SELECT 1 WHERE pg_try_advisory_lock({key})"));
@@ -136,6 +155,16 @@ pub(super) fn lock_slot(connection: &mut Connection, slot: &str) -> Result<()> {
         tracing::warn!(slot, "standing by, as another feed has the replication slot");
         // A statement that waited would hold a snapshot, and so hold up `VACUUM` and `CREATE INDEX CONCURRENTLY`.
         while !try_lock()? {
+            thread::sleep(STANDBY_POLL);
+        }
+    }
+    let readers = format!(
+        "SELECT active_pid FROM pg_replication_slots WHERE slot_name = {} AND database = current_database() AND active",
+        literal(slot)
+    );
+    if let Some([pid]) = connection.query(&readers)?.pop() {
+        tracing::warn!(slot, pid, "waiting for a process that reads the replication slot; --slot can name another");
+        while connection.exists(&readers)? {
             thread::sleep(STANDBY_POLL);
         }
     }

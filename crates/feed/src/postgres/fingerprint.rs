@@ -6,7 +6,7 @@
 
 use std::{thread, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 
 use super::{
     connection::{Connection, literal},
@@ -16,8 +16,8 @@ use super::{
 const QUERY: &str = include_str!("fingerprint.sql");
 /// The pause while a transaction is changing one of the rows.
 const POLL_EVERY: Duration = Duration::from_millis(50);
-/// After so many pauses the operator is told.
-const QUIET_POLLS: u64 = 20;
+/// After so many pauses the stream is given up. If it counts as a synchronous standby, that transaction waits for it.
+const STREAMING_POLLS: u32 = 20;
 
 /// Takes the fingerprint of some tables, on the connections for which it has been [prepared](prepare).
 #[derive(Clone)]
@@ -48,18 +48,27 @@ impl Fingerprinter {
 
     /// Fails unless it has been this one up to every commit that the stream has sent so far.
     ///
-    /// A commit is streamed before other sessions see it, so this waits for any transaction that is changing the rows.
+    /// A commit is streamed before other sessions see it, so this waits a while for a transaction that is changing the rows.
     pub(super) fn verify(&self, sql: &mut Connection, expected: &str) -> Result<()> {
-        for attempt in 1_u64.. {
+        for _ in 0..STREAMING_POLLS {
             let (fingerprint, is_changing) = self.query(sql)?;
             ensure!(fingerprint == expected, "a table, one of its types or the publication has been altered");
             if !is_changing {
-                break;
-            }
-            if attempt == QUIET_POLLS {
-                tracing::warn!("waiting for a transaction that alters a table, one of its types or the publication");
+                return Ok(());
             }
             thread::sleep(POLL_EVERY);
+        }
+        bail!("a table, one of its types or the publication was being altered")
+    }
+
+    /// Waits until no transaction is changing the rows.
+    pub(super) fn await_writers(&self, sql: &mut Connection) -> Result<()> {
+        let mut is_changing = || self.query(sql).map(|(_, is_changing)| is_changing);
+        if is_changing()? {
+            tracing::warn!("waiting for a transaction that alters a table, one of its types or the publication");
+            while is_changing()? {
+                thread::sleep(POLL_EVERY);
+            }
         }
         Ok(())
     }

@@ -46,7 +46,10 @@ facts (fact, xmax) AS (
                      CASE WHEN (attrelid, attnum) IN (TABLE fed) THEN xmin END), xmax
     FROM pg_attribute WHERE attrelid = ANY ($2) AND attnum > 0
     UNION ALL
-    SELECT concat_ws(' ', 'key', indexrelid, i.xmin), i.xmax FROM pg_index i JOIN tables t ON indrelid = t.oid
+    -- The key was unique for as long as this has existed. A constraint outlasts REINDEX CONCURRENTLY, and an index CLUSTER.
+    SELECT concat_ws(' ', 'key', coalesce(c.oid, indexrelid)), coalesce(c.xmax, i.xmax)
+    FROM pg_index i JOIN tables t ON indrelid = t.oid
+    LEFT JOIN pg_constraint c ON conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')
     WHERE indrelid = ANY ($2) AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END
     UNION ALL
     SELECT concat_ws(' ', 'label', oid, xmin), xmax FROM pg_enum WHERE enumtypid = ANY (ARRAY(TABLE type_ids))

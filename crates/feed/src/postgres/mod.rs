@@ -172,8 +172,10 @@ impl<'a> Session<'a> {
         (self.attempts.is_snapshot_ordered, self.attempts.is_slot_spoilt) = (false, false);
         let Err(error) = self.stream(progress);
         if let Some(SinkError::Vetoed(_)) = error.downcast_ref() {
+            drop(self.replication);
+            self.fingerprinter.await_writers(&mut self.sql)?;
             // The next session would stop too, but could not say which column has changed.
-            self.check_catalog()?;
+            check_catalog(&mut self.sql, &self.tables, &self.options.slot)?;
         }
         Err(error)
     }
@@ -188,23 +190,12 @@ impl<'a> Session<'a> {
             tracing::warn!(slot, "the replication slot has lost what follows {lsn}, or cannot show that it has not");
             return Ok(None);
         };
-        self.check_catalog()?;
+        check_catalog(&mut self.sql, &self.tables, slot)?;
         if progress.checkpoint().catalog != Some(self.fingerprinter.take(&mut self.sql)?) {
             tracing::warn!("a table, one of its types or the publication may have been altered since {lsn}");
             return Ok(None);
         }
         Ok((!self.attempts.is_slot_spoilt).then_some(progress))
-    }
-
-    /// Fails if a table has changed, or its changes are no longer published. The stream need not show either.
-    fn check_catalog(&mut self) -> Result<()> {
-        for table in &self.tables {
-            table.check_definition(&mut self.sql)?;
-            let is_published = catalog::is_published(&mut self.sql, &self.options.slot, table.definition.oid)?;
-            let (name, publication) = (&table.definition.name, &self.options.slot);
-            ensure!(is_published, "table {name} is no longer whole in the publication `{publication}`; {RESNAPSHOT}");
-        }
-        Ok(())
     }
 
     /// Ends a transaction of the sink, after which the relations are the tables as of this checkpoint.
@@ -215,4 +206,15 @@ impl<'a> Session<'a> {
         }
         Ok(self.sink.commit(Some(checkpoint.to_string()))?)
     }
+}
+
+/// Fails if a table has changed, or its changes are no longer published. The stream need not show either.
+fn check_catalog(sql: &mut Connection, tables: &[Table], publication: &str) -> Result<()> {
+    for table in tables {
+        table.check_definition(sql)?;
+        let (name, is_published) =
+            (&table.definition.name, catalog::is_published(sql, publication, table.definition.oid)?);
+        ensure!(is_published, "table {name} is no longer whole in the publication `{publication}`; {RESNAPSHOT}");
+    }
+    Ok(())
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use pg_walstream::ReplicationError;
 
 use super::{
-    Session, catalog,
+    Session, catalog, check_catalog,
     checkpoint::Checkpoint,
     connection::{Connection, identifier},
     table::{Cell, Table},
@@ -32,7 +32,7 @@ impl Session<'_> {
 
         self.tables.iter().try_for_each(|table| lock(&mut self.replication, table))?;
         let catalog = self.fingerprinter.take(&mut self.replication)?;
-        self.check_catalog()?;
+        check_catalog(&mut self.sql, &self.tables, slot)?;
         self.check_unaltered(&catalog)?;
         self.tables.iter().try_for_each(|table| declare(&mut self.replication, &mut self.sql, table))?;
 
