@@ -9,3 +9,6 @@
 **The cost.** A preview evaluates more queries, and loads their views.
 
 **The test.** `the_queries_that_would_not_change_count_towards_the_quota` in `cli/tests/cluster/previews.rs`.
+
+**A later attack on the fix** found that a revision which only lowers a quota was previewed as breaking nothing, and the query was ended by its next row. A tenant whose quota
+is lowered is now also loaded afresh under it, which doubles its trial (`a_query_that_is_beyond_a_lowered_quota_is_broken`).

@@ -152,3 +152,29 @@ fn the_queries_that_would_not_change_count_towards_the_quota() {
     printed(&mut cluster.command(&["apply", "network.toml"]));
     assert!(tenant.answer("far", &written).is_err() && tenant.answer("large", &written).is_ok());
 }
+
+#[test]
+fn a_query_that_is_beyond_a_lowered_quota_is_broken() {
+    let mut cluster = Cluster::prepare();
+    let views = "[views.edge]\nfrom = 'cloud.edge'\ntenant_column = 'tenant'";
+    append(&cluster, "network.toml", &format!("{VIEWS}{views}\n[quotas.acme]\nrows = 1000"));
+    cluster.up(&[]);
+    let (tenant, source) = (cluster.client("tenant:acme", &GATEWAYS), cluster.client("source:cloud", &GATEWAYS));
+    let large = ".decl answer(a: number, n: number) .output answer
+        answer(a, range(0, 300)) :- edge(_, a, _), everyone(_, a, _).";
+    tenant.add_query("large", large).unwrap();
+    let answer_with = |from: i64| {
+        let edge = serde_json::from_value(json!({"insert": {"edge": [["acme", from, 9]]}})).unwrap();
+        tenant.answer("large", &[("cloud".to_owned(), source.write("cloud", edge).unwrap())].into())
+    };
+    answer_with(1).unwrap();
+
+    cluster.edit("network.toml", "rows = 1000", "rows = 900");
+    let (previewed, said) = preview(&cluster, &["apply", "network.toml"]);
+    assert_eq!((&previewed["broken"][0], &previewed["queries"]), (&Value::Null, &json!([])), "{said}");
+    cluster.edit("network.toml", "rows = 900", "rows = 100");
+    let (previewed, said) = preview(&cluster, &["apply", "network.toml"]);
+    assert_eq!(previewed["broken"][0]["query"], "large", "{said}");
+    printed(&mut cluster.command(&["apply", "network.toml"]));
+    assert!(answer_with(2).is_err());
+}

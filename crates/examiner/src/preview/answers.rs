@@ -1,9 +1,10 @@
-//! From the views' differences to those of the answers. A tenant is evaluated only if its rows of some query's views differ.
-//! All of its queries are then, as they share its quotas.
+//! From the views' differences to those of the answers. A tenant is evaluated only if its rows of some query's views differ, or
+//! one of its quotas is lowered. All of its queries are then, as they share its quotas.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_api::{AnswerPreview, Change, Preview};
+use cutwater_datalog::QueryId;
 use cutwater_engine::{Outcome, PublicView, Tenant};
 use cutwater_protocol::log::RegisteredQuery;
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Tally, Value};
@@ -81,7 +82,8 @@ pub(super) async fn compare(
         query.known.views.iter().any(|view| !views.differences[view].of(&query.tenant).is_empty())
     };
     let tenants = queries.chunk_by(|a, b| a.tenant == b.tenant);
-    let affected = Vec::from_iter(tenants.filter(|own| own.iter().any(differs)).flatten());
+    let is_affected = |own: &&[RegisteredQuery]| own.iter().any(differs) || is_lowered(present, next, &own[0].tenant);
+    let affected = Vec::from_iter(tenants.filter(is_affected).flatten());
     for id in views_of(affected.iter().copied()) {
         let view = &present.views[&id];
         relations.load(cluster, &view.from).await;
@@ -104,6 +106,11 @@ pub(super) async fn compare(
     }
 }
 
+fn is_lowered(present: &Network, next: &Network, tenant: &str) -> bool {
+    let (before, after) = (budget(present, tenant), budget(next, tenant));
+    after.rows < before.rows || after.bytes < before.bytes || after.work < before.work
+}
+
 fn views_of<'q>(queries: impl IntoIterator<Item = &'q RegisteredQuery>) -> BTreeSet<ViewId> {
     queries.into_iter().flat_map(|query| query.known.views.iter().copied()).collect()
 }
@@ -112,27 +119,39 @@ impl Views {
     /// What the revision's cut would do to some queries of one tenant, each by its place among them.
     fn outcomes(&self, present: &Network, next: &Network, queries: &[&RegisteredQuery]) -> Vec<(usize, Outcome)> {
         let (name, read) = (&queries[0].tenant, views_of(queries.iter().copied()));
-        let mut tenant = Tenant::with_parallelism(budget(present, name), one_thread());
-        self.public.iter().filter(|(id, _)| read.contains(id)).for_each(|(id, rows)| tenant.share(id.0, rows));
         // An evaluator takes them by their ids, which decides the one that is ended for a quota.
         let places = BTreeMap::from_iter(queries.iter().enumerate().map(|(place, query)| (query.known.id, place)));
-        for (&id, &place) in &places {
-            // One that no longer compiles is ended by its evaluator, whatever is applied.
-            if let Ok((plan, views)) = present.compile_query(&queries[place].text, name == Shard::OPERATOR) {
-                tenant.restore(id, &plan, &Vec::from_iter(views.iter().map(|view| view.0)));
+        let load = |budget, ended: &BTreeSet<QueryId>| {
+            let mut tenant = Tenant::with_parallelism(budget, one_thread());
+            self.public.iter().filter(|(id, _)| read.contains(id)).for_each(|(id, rows)| tenant.share(id.0, rows));
+            for (&id, &place) in places.iter().filter(|(id, _)| !ended.contains(id)) {
+                // One that no longer compiles is ended by its evaluator, whatever is applied.
+                if let Ok((plan, views)) = present.compile_query(&queries[place].text, name == Shard::OPERATOR) {
+                    tenant.restore(id, &plan, &Vec::from_iter(views.iter().map(|view| view.0)));
+                }
             }
-        }
-        let commit = |tenant: &mut Tenant, version, changes: &BTreeMap<ViewId, Shares>| {
+            tenant
+        };
+        let commit = |tenant: &mut Tenant, version, changes: &[&BTreeMap<ViewId, Shares>]| {
             for id in read.iter().filter(|id| !self.public.contains_key(id)) {
-                tenant.change_all(id.0, changes[id].of(name));
+                changes.iter().for_each(|changes| tenant.change_all(id.0, changes[id].of(name)));
             }
             tenant.advance_public(version);
             tenant.commit(u64::MAX).expect("the fuel is unlimited")
         };
-        let mut outcomes = commit(&mut tenant, BEFORE, &self.rows);
-        outcomes.retain(|(_, outcome)| matches!(outcome, Outcome::Failed(_)));
+        let has_failed = |(_, outcome): &(QueryId, Outcome)| matches!(outcome, Outcome::Failed(_));
+        let mut tenant = load(budget(present, name), &BTreeSet::new());
+        let mut outcomes = commit(&mut tenant, BEFORE, &[&self.rows]);
+        outcomes.retain(has_failed);
         tenant.set_budget(budget(next, name));
-        outcomes.extend(commit(&mut tenant, AFTER, &self.differences));
+        outcomes.extend(commit(&mut tenant, AFTER, &[&self.differences]));
+        drop(tenant);
+        // One that is beyond a lowered quota outlasts that cut, but is ended when it next grows or is loaded.
+        if is_lowered(present, next, name) {
+            let ended = outcomes.iter().filter(|it| has_failed(it)).map(|&(id, _)| id).collect();
+            let loaded = commit(&mut load(budget(next, name), &ended), AFTER, &[&self.rows, &self.differences]);
+            outcomes.extend(loaded.into_iter().filter(has_failed));
+        }
         let mut outcomes = Vec::from_iter(outcomes.into_iter().map(|(query, outcome)| (places[&query], outcome)));
         outcomes.sort_by_key(|&(place, _)| place);
         outcomes
