@@ -18,3 +18,7 @@ So the mistake is refused wherever rules come in: by `check`, `eval`, `test`, `a
 **The cost.** Those refusals. A query's text is parsed once more when it is registered.
 
 **The test.** `new_rules_may_not_use_a_name_that_is_both_a_test_and_a_relation` and `stored_rules_with_such_a_name_keep_their_meaning_or_are_refused` in `cli/tests/cluster/names.rs`.
+
+**A later attack on the fix** found that only a folder of 0.2.0 was refused. Its backup was restored with another answer, a host could join it with an empty folder, and during an upgrade
+its gateway could take such rules for copies of both versions. `up` now refuses them wherever the catalog's format is below 7, and a program's copy does not start on them
+(`rules_that_version_0_2_reads_otherwise…` in `cli/src/up/upgrade.rs`).

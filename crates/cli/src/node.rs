@@ -24,7 +24,9 @@ use cutwater_runtime::{
     Build, Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets,
     process::{Config, Process, SmallProcesses, Waker},
 };
-use cutwater_topology::{Catalog, FORMAT, Layout, NodeKind, OLDEST_SPOKEN_FORMAT, Reconfigure, this_build};
+use cutwater_topology::{
+    Catalog, FORMAT, FORMAT_7, Layout, NodeKind, OLDEST_SPOKEN_FORMAT, ProgramId, Reconfigure, this_build,
+};
 use rustix::io::Errno;
 use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
@@ -140,7 +142,8 @@ impl RunNode {
                 Err(Fatal::BadFile(_)) => Box::new(Salvage::new(&mut process, catalog, me)?),
                 server => Box::new(server?),
             },
-            NodeKind::Program { .. } => {
+            NodeKind::Program { program, .. } => {
+                check_meaning(&catalog, program)?;
                 process.pin_among(programs_beside(layout, me));
                 Box::new(ProgramNode::new(&mut process, catalog, me)?.with_at_most(memory_for_rows()))
             }
@@ -165,6 +168,14 @@ impl RunNode {
         mem::forget((role, process));
         Err(stop.into())
     }
+}
+
+/// During an upgrade, a gateway of version 0.2.0 may take rules to which this version gives another meaning. Two copies would
+/// then differ, so this one does not start.
+fn check_meaning(catalog: &Catalog, program: ProgramId) -> Result<()> {
+    let first = catalog.all_revisions().find(|revision| revision.network.programs.contains_key(&program));
+    let checked = first.filter(|_| catalog.format < FORMAT_7).map(|it| it.network.definition.check_as_in_0_2());
+    checked.unwrap_or(Ok(())).context("version 0.2.0 has taken rules that it reads otherwise; `apply` others")
 }
 
 fn programs_beside(layout: &Layout, me: NodeId) -> SmallProcesses {

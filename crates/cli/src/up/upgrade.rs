@@ -44,14 +44,16 @@ pub fn check_format(format: u32, Build { version, formats }: &Build) -> Result<(
     }
 }
 
-/// Refuses the folder of a version that gave its rules another meaning. The answers would change with no diff.
+/// Refuses rules to which version 0.2.0 has given another meaning: in this folder, on the other hosts, or before a backup.
+/// The answers would change with no diff.
 pub fn check_meaning(record: Option<&ClusterRecord>, catalog: &Catalog) -> Result<()> {
     let is_of_0_2 = record.is_some_and(|record| (OLDEST_FORMAT + 1..FORMAT_7).contains(&record.format));
-    for revision in catalog.all_revisions().filter(|_| is_of_0_2) {
+    for revision in catalog.all_revisions().filter(|_| is_of_0_2 || catalog.format < FORMAT_7) {
         if let Err(errors) = revision.network.definition.check_as_in_0_2() {
             bail!(
-                "the cluster has run these atoms as the test, and this version would read the relation. Start version 0.2.0 \
-                 again, `apply` rules in which the relation has another name, wait for the retention, and then upgrade\n\n{errors}"
+                "version 0.2.0 runs these atoms as the test, and this one would read the relation. Start version 0.2.0 again, \
+                 or restore the backup with it, `apply` rules in which the relation has another name, wait for the retention, \
+                 and then upgrade. If the folder is of 0.1.0, leave out --max-format\n\n{errors}"
             );
         }
     }
@@ -64,6 +66,20 @@ mod tests {
     use cutwater_topology::{Definition, Layout, Network, Placement};
 
     use super::*;
+
+    /// A host that joins has no record, nor has one that is restored.
+    #[test]
+    fn rules_that_version_0_2_reads_otherwise_are_refused_on_an_empty_folder_too() {
+        let rules =
+            ".decl cidr_contains(a: symbol, b: symbol) .decl r(a: symbol) .output r r(a) :- cidr_contains(a, a).";
+        let text = "[sources.s]\nschema = 's.dl'\n[programs.p]\nrules = 'p.dl'";
+        let network =
+            Network::check(&Definition::new(text, [("s.dl", ".decl r(x: number)"), ("p.dl", rules)])).unwrap();
+        let layout = Layout::plan(&network, &Placement::default()).unwrap();
+        let catalog = Catalog::first(network, layout);
+        assert!(check_meaning(None, &catalog.with_format(FORMAT_7 - 1)).is_err());
+        assert!(check_meaning(None, &catalog.with_format(FORMAT_7)).is_ok());
+    }
 
     #[test]
     fn another_build_takes_the_digest_and_the_format_from_the_folder() {
