@@ -131,9 +131,8 @@ impl Run {
         let unused = RandomNetwork::new(&mut rng);
         let cluster = Cluster::of(World::new(seed), network, unused, &Placement::default(), retention);
         let run = Run { cluster, model: RefCell::new(model), counts: RefCell::new(std::mem::take(counts)) };
-        // A failed writeback is the logs' matter, and takes all three away for longer than questions can be spared.
-        let is_left_out = |fault| matches!(fault, Fault::DeposedLeader | Fault::FailedWriteback);
-        let faults = Vec::from_iter(Fault::ALL.into_iter().filter(|&fault| seed % 2 == 1 && !is_left_out(fault)));
+        let faults =
+            Vec::from_iter(Fault::ALL.into_iter().filter(|&fault| seed % 2 == 1 && fault != Fault::DeposedLeader));
         let cluster = &run.cluster;
         cluster.block_on(async {
             run.register(&mut rng).await;
