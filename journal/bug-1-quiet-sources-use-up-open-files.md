@@ -11,3 +11,6 @@ starts. An archive goes on in its last segment. `up` now counts 24 files for eac
 **The cost.** Up to a sixteenth of a snapshot's size more on disk. A start that joins segments syncs the file that it adds to. `up` refuses some low limits that it used to take.
 
 **The test.** `a_quiet_log_gains_no_files_as_the_floor_rises` and `…_as_its_servers_restart` in `log/tests/logs/files.rs`, and `recovery_joins_small_segments_and_keeps_their_deltas` in `stream/src/stream.rs`.
+
+**A later attack on the fix** found that only a stream's segments were joined. A folder of 0.2.0 that many restarts had given too many archives would still not start.
+Recovery now joins small ones of those too, durably, once a log has twelve (`recovery_joins_many_small_segments…` in `log/src/storage/archive.rs`). Each join takes two syncs.

@@ -12,3 +12,9 @@ If two replicas have lasting errors in one log, they wait and name the files, an
 **The cost.** A new service between log servers, `Doubts`. Version 0.2.0 does not answer it, so during an upgrade such a server waits as it did before. Files that were set aside stay until the operator removes them.
 
 **The test.** `a_replica_that_cannot_read_a_file_is_refilled_and_keeps_the_file`, `an_error_that_strikes_every_replica_and_passes_loses_nothing` and the two beside them, in `log/tests/logs/files.rs`.
+
+**A later attack on the fix** found three flaws, each of which has a test in `files.rs`:
+
+- A server's word counted for ever. If it lost its disk before the third replica answered, a file whose error would have passed was set aside, and writes were lost. All must now vouch in one round.
+- A bad sector in a draft or a cache, such as `cut-ages`, counted as one in every log, and at two servers stopped them all. Those files are passed over.
+- The copy of a file's readable part could fill the disk for good. It now has the name of the draft that the next start replaces.

@@ -9,3 +9,6 @@
 **The cost.** None.
 
 **The test.** `starts_that_fail_leave_one_file_between_them` in `log/tests/logs/files.rs`.
+
+**A later attack on the fix** found that a disk which 0.2.0 had already filled stayed full. `up` and each start now first remove the write-ahead files that only repeat the one
+before them (`a_start_on_a_full_disk_removes_the_copies_of_a_checkpoint`).

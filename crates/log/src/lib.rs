@@ -40,4 +40,4 @@ pub use backup::{Backup, Summary};
 pub use consensus::identify;
 pub use salvage::Salvage;
 pub use server::{LogServer, Settings};
-pub use startup::{has_run, registry_catalog, trust_disk};
+pub use startup::{has_run, make_room, registry_catalog, trust_disk};

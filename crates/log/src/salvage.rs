@@ -2,8 +2,9 @@
 //!
 //! To go on without those files is to go on from an old disk, which is safe only while the other two replicas have all their
 //! data. But unlike a bad checksum, an error in reading may pass, and may strike all three at once, as when their volume is
-//! away. So nothing is changed until each server that shares an affected log has said that it has no [`Doubts`] about that log.
-//! The files are then set aside, and the server starts and is refilled. If they can be read before that, it starts with them.
+//! away. So nothing is changed until all servers that share an affected log say, in one round of asking, that they have no
+//! [`Doubts`] about it. The files are then set aside, and the server starts and is refilled. If they can be read before that, it
+//! starts with them.
 //!
 //! A server has doubts about a log from the moment that it finds such a file until it has caught up. So two replicas never
 //! give up their data on each other's word. They wait for the error to pass, or for the operator to trust a disk.
@@ -52,8 +53,10 @@ pub struct Salvage {
     me: NodeId,
     bad_files: Vec<BadFile>,
     doubts: Doubts,
-    /// The servers that have yet to be without doubts, each with the link on which it has been asked.
-    awaited: BTreeMap<NodeId, Option<Link>>,
+    /// The servers that share an affected log, each with the link on which it has yet to answer.
+    mates: BTreeMap<NodeId, Option<Link>>,
+    /// Those that have not vouched since the last retry. An earlier word does not count, as a disk may have been lost since.
+    awaited: BTreeSet<NodeId>,
     next_retry: Instant,
     next_complaint: Instant,
 }
@@ -64,19 +67,20 @@ impl Salvage {
         let (bad_files, refilling) = (survey::survey(&*io.disk())?, survey::refilling(&*io.disk())?);
         let doubts = Doubts::of_files(&catalog, me, bad_files.iter().map(|file| &file.name).chain(&refilling));
         let servers = doubts.0.iter().flat_map(|&log| catalog.layout.copies(log)).filter(|&server| server != me);
-        let awaited = servers.map(|server| (server, None)).collect();
+        let awaited = BTreeSet::from_iter(servers);
+        let mates = awaited.iter().map(|&server| (server, None)).collect();
         let (next_retry, next_complaint) = (io.now(), io.now() + RETRY_INTERVAL);
-        Ok(Salvage { catalog, me, bad_files, doubts, awaited, next_retry, next_complaint })
+        Ok(Salvage { catalog, me, bad_files, doubts, mates, awaited, next_retry, next_complaint })
     }
 
     fn complain(&self) {
-        let names = Vec::from_iter(self.awaited.keys().map(|&server| self.catalog.layout.node(server).name.as_str()));
+        let names = Vec::from_iter(self.awaited.iter().map(|&server| self.catalog.layout.node(server).name.as_str()));
+        let me = &self.catalog.layout.node(self.me).name;
         for file in &self.bad_files {
             tracing::error!(
-                "{file}. It is left as it is until it can be read, or until {} can refill {}. If neither will happen, run \
-                 `cutwater trust-disk` on this host, which loses the writes that no readable file has",
+                "{file}. It is left as it is until it can be read, or until {} can refill {me}. If neither will happen, run \
+                 `cutwater trust-disk {me}` on this host, which loses the writes that no readable file has",
                 names.join(" and "),
-                self.catalog.layout.node(self.me).name,
             );
         }
     }
@@ -90,7 +94,7 @@ impl Role for Salvage {
             }
             (Service::Doubts, true, event) => {
                 io.close(link);
-                self.awaited.entry(link.peer).and_modify(|asked| *asked = None);
+                self.mates.entry(link.peer).and_modify(|asked| *asked = None);
                 if let Event::Received(message) = event
                     && decode::<Doubts>(&message)?.0.is_disjoint(&self.doubts.0)
                 {
@@ -118,7 +122,7 @@ impl Role for Salvage {
             }
             return Err(Fatal::Salvaged("the files that cannot be read have been set aside"));
         }
-        for (&server, asked) in self.awaited.iter_mut().filter(|(_, asked)| asked.is_none()) {
+        for (&server, asked) in self.mates.iter_mut().filter(|(_, asked)| asked.is_none()) {
             let link = *asked.insert(io.connect(server, Service::Doubts));
             io.send(link, &cluster_of(&*disk)?);
         }
@@ -126,6 +130,7 @@ impl Role for Salvage {
             self.next_complaint = io.now() + COMPLAINT_INTERVAL;
             self.complain();
         }
+        self.awaited.extend(self.mates.keys());
         Ok(self.next_retry)
     }
 }

@@ -36,6 +36,12 @@ pub fn has_run(disk: &dyn Disk) -> io::Result<bool> {
     Ok(disk.list()?.iter().any(|name| Wal::owns(name)))
 }
 
+/// Frees what the failed starts of version 0.2.0 have left in a folder, as a start would. Its server must not be running.
+pub fn make_room(disk: &dyn Disk) -> io::Result<()> {
+    let has_many = disk.list()?.iter().filter(|name| Wal::owns(name)).count() > 2;
+    if has_many && survey::survey(disk)?.is_empty() { Wal::remove_repeats(disk) } else { Ok(()) }
+}
+
 pub(crate) fn is_trusted(disk: &dyn Disk) -> io::Result<bool> {
     Ok(disk.list()?.iter().any(|name| name == TRUST_FILE))
 }
@@ -51,6 +57,7 @@ pub(crate) fn recover(
     if let Some(file) = survey::survey(&*disk)?.first() {
         return Err(Fatal::BadFile(file.to_string()));
     }
+    Wal::remove_repeats(&*disk)?;
     let trusted = is_trusted(&*disk)?;
     let (mut found, mut tombstoned) = (BTreeMap::new(), BTreeMap::new());
     for (log, members) in logs_of(catalog, me)? {

@@ -123,7 +123,13 @@ impl<Header> Segments<Header> {
         Ok(())
     }
 
-    /// Moves the blocks of a file from before a restart to the end of the last segment, and removes the file. There must
+    /// Whether it has so `many` segments, and both the last and the file of these blocks are `small`.
+    pub fn should_join(&self, blocks: &[Block<Header>], many: usize, small: u64) -> bool {
+        let is_small = |last: Option<&Block<Header>>| last.is_some_and(|last| last.end() < small);
+        self.segments.len() >= many && is_small(self.blocks.back()) && is_small(blocks.last())
+    }
+
+    /// Moves the blocks of a file from before a restart durably to the end of the last segment, and removes the file. There must
     /// be a last segment, and it is synced first, so that nothing which was truncated from it comes back among them.
     pub fn recover_into_last(&mut self, name: &str, blocks: Vec<Block<Header>>) -> io::Result<()> {
         let file = self.blocks.back().expect("a segment to add to").file.clone();
@@ -134,6 +140,7 @@ impl<Header> Segments<Header> {
             self.segments.back_mut().expect("a segment to add to").blocks += 1;
             self.blocks.push_back(moved);
         }
+        file.sync()?;
         self.disk.remove(name)
     }
 
@@ -141,11 +148,6 @@ impl<Header> Segments<Header> {
     pub fn reopen(&mut self) {
         self.open = self.blocks.back().map(|last| last.file.clone());
         self.close_if_full();
-    }
-
-    /// How many files it has.
-    pub fn files(&self) -> usize {
-        self.segments.len()
     }
 
     /// The blocks, in order.

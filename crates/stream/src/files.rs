@@ -192,8 +192,7 @@ impl StreamFiles {
             let is_needed = blocks.last().is_some_and(|last| last.header.through > start.after);
             let blocks = if has_its_name && is_needed { blocks } else { Vec::new() };
             // Each start begins a segment, and version 0.2.0 began one at each step of the floor.
-            let is_small = |last: Option<&Block>| last.is_some_and(|last| last.end() < least_bytes);
-            if deltas.files() >= FEW_SEGMENTS && is_small(deltas.blocks().back()) && is_small(blocks.last()) {
+            if deltas.should_join(&blocks, FEW_SEGMENTS, least_bytes) {
                 deltas.recover_into_last(&name, blocks)?;
             } else {
                 deltas.recover(name, blocks)?;

@@ -112,6 +112,7 @@ impl Up {
         let (here, elsewhere): (Vec<&Node>, Vec<&Node>) = layout.nodes.values().partition(|node| node.host == host);
         preflight::raise_open_file_limit(&layout)?;
         preflight::ports_are_free(&here)?;
+        preflight::make_room(&data, &here);
         let (secrets, secret_file) = self.secrets(&data, elsewhere.is_empty())?;
         let has_joined = joining.is_some() || data.record()?.is_some_and(|record| record.unplanned.is_some());
         data.save_record(&ClusterRecord {

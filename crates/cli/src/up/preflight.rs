@@ -9,7 +9,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use cutwater_runtime::{Secrets, process::listening_address};
+use cutwater_runtime::{
+    Secrets,
+    process::{FileDisk, listening_address},
+};
 use cutwater_topology::{Catalog, Layout, Network, Node, NodeKind};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -147,6 +150,16 @@ pub fn ports_are_free(nodes: &[&Node]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// If failed starts have filled the disk, `up` could not write its own files. A folder that fails is left to its server.
+pub fn make_room(data: &DataDir, nodes: &[&Node]) {
+    let servers = nodes.iter().filter(|node| matches!(node.kind, NodeKind::Log { .. }));
+    for folder in servers.map(|node| data.node_dir(&node.name)).filter(|folder| folder.is_dir()) {
+        if let Err(error) = FileDisk::open(&folder).and_then(|disk| cutwater_log::make_room(&disk)) {
+            tracing::warn!("cannot make room in {}: {error}", folder.display());
+        }
+    }
 }
 
 fn retry_briefly<T, E>(attempt: impl Fn() -> Result<T, E>) -> Result<T, E> {

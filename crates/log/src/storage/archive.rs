@@ -6,13 +6,16 @@
 use std::{io, sync::Arc};
 
 use cutwater_protocol::EntryId;
-use cutwater_runtime::{File, segment, segment::Segments};
+use cutwater_runtime::{File, IS_CRAMPED, segment, segment::Segments};
 
 use super::{EntryRange, LogFiles, malformed, unreadable, valid_blocks};
 
 pub(super) const KIND: &str = "entries";
 /// Each checkpoint writes a record, however little there is. Those are one block in memory, up to this size.
 const JOINED_BYTES: usize = cutwater_runtime::kib(32);
+/// Once an archive has this many segments, recovery joins those that are below this size.
+const MANY_SEGMENTS: usize = if IS_CRAMPED { 1 } else { 12 };
+const SMALL_SEGMENT_BYTES: u64 = cutwater_runtime::mib(4) as u64;
 
 /// A range of entries that has been written. Its header is the id of the last.
 pub(crate) type Block = segment::Block<EntryId>;
@@ -47,7 +50,8 @@ impl Archive {
                 let (block, payload) = scanned?;
                 let range = EntryRange::decode(&payload).map_err(|why| unreadable(&name, why))?;
                 let range = range.between(base.index, u64::MAX);
-                if range.entries.is_empty() {
+                // It is in the snapshot, or a start that failed has already moved it to the segment before.
+                if range.end().index <= end.index {
                     continue;
                 }
                 if range.after != end {
@@ -62,8 +66,13 @@ impl Archive {
                 };
                 blocks.extend(apart);
             }
-            unsynced.extend((!blocks.is_empty()).then_some(file));
-            segments.recover(name, blocks)?;
+            // Each is an open file, and version 0.2.0 began one at each start.
+            if segments.should_join(&blocks, MANY_SEGMENTS, SMALL_SEGMENT_BYTES) {
+                segments.recover_into_last(&name, blocks)?;
+            } else {
+                unsynced.extend((!blocks.is_empty()).then_some(file));
+                segments.recover(name, blocks)?;
+            }
         }
         // Or a quiet log would gain a file at each start. The first checkpoint syncs it before anything is added.
         segments.reopen();
@@ -102,5 +111,43 @@ impl Archive {
     /// The files to sync before the write-ahead log may forget what they hold.
     pub(super) fn take_unsynced(&mut self) -> Vec<Arc<dyn File>> {
         std::mem::take(&mut self.unsynced)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_runtime::{Disk, simulated::SimulatedDisk};
+
+    use super::{super::Entry, *};
+
+    #[test]
+    fn recovery_joins_many_small_segments_and_loses_no_entry_wherever_the_power_fails() {
+        for operations in 0..100 {
+            let disk = Arc::new(SimulatedDisk::new(operations));
+            let files = LogFiles { disk: disk.clone(), log: "log".to_owned() };
+            let recover = |found: &mut u64| {
+                Archive::recover(files.clone(), EntryId::default(), |range| *found += range.entries.len() as u64)
+            };
+            let (mut archive, mut end) = (recover(&mut 0).unwrap(), EntryId::default());
+            for _ in 0..30 {
+                // Too large to be one block in memory, so they are moved one at a time.
+                for _ in 0..2 {
+                    let entries = vec![Entry { term: 1, data: vec![0; JOINED_BYTES].into() }];
+                    let range = EntryRange { after: end, entries };
+                    archive.append(&range).unwrap();
+                    end = range.end();
+                }
+                archive.segments.close();
+            }
+            archive.take_unsynced().iter().for_each(|file| file.sync().unwrap());
+            disk.sync_names().unwrap();
+            disk.lose_power_after(operations);
+            drop(recover(&mut 0));
+            disk.lose_power();
+            let mut found = 0;
+            recover(&mut found).unwrap();
+            assert_eq!(found, end.index, "after {operations} operations");
+            assert!(disk.list().unwrap().len() <= MANY_SEGMENTS + 1);
+        }
     }
 }

@@ -7,7 +7,7 @@ use std::io;
 
 use cutwater_runtime::{Disk, File};
 
-use super::{Wal, archive};
+use super::{Wal, archive, wal};
 
 /// What the names of streams' files begin with. Those are derived, and rebuilt when in doubt.
 pub(crate) const STREAM: &str = "stream-";
@@ -16,7 +16,8 @@ const REFILLING: &str = "refilling.";
 const SET_ASIDE: &str = "unreadable.";
 /// And that of one which was not known to be of this cluster.
 pub(crate) const UNIDENTIFIED: &str = "unidentified-";
-const PREFIX_DRAFT: &str = "prefix.draft";
+/// The files that count as missing if they cannot be read, and are written anew.
+const DISPENSABLE: [&str; 5] = ["cut-ages", "founders", "label", "pages", "tenures"];
 const READ_BYTES: u64 = 1 << 20;
 const SECTOR_BYTES: u64 = 512;
 
@@ -31,17 +32,14 @@ pub(crate) struct BadFile {
 /// Evicts and reads every file that recovery relies on, and returns those that the disk fails to read.
 pub(crate) fn survey(disk: &dyn Disk) -> io::Result<Vec<BadFile>> {
     let mut bad_files = Vec::new();
-    for name in disk.list()? {
-        if name.ends_with(".draft")
-            || [STREAM, REFILLING, SET_ASIDE, UNIDENTIFIED].iter().any(|start| name.starts_with(start))
-        {
-            continue;
-        }
+    for name in disk.list()?.into_iter().filter(|name| is_relied_on(name)) {
         let named = |error: io::Error| io::Error::new(error.kind(), format!("{name}: {error}"));
         let read = match disk.open(&name) {
             Ok(file) => file.evict().map(|()| read_through(&*file)).map_err(named)?,
-            // Such as `lost+found`.
-            Err(error) if error.kind() == io::ErrorKind::IsADirectory => Ok(()),
+            // Such as `lost+found`, or another user's file. Recovery would not open it either.
+            Err(error) if matches!(error.kind(), io::ErrorKind::IsADirectory | io::ErrorKind::PermissionDenied) => {
+                Ok(())
+            }
             Err(error) => Err(error),
         };
         match read {
@@ -50,6 +48,12 @@ pub(crate) fn survey(disk: &dyn Disk) -> io::Result<Vec<BadFile>> {
         }
     }
     Ok(bad_files)
+}
+
+fn is_relied_on(name: &str) -> bool {
+    let is_draft = [".draft", ".new"].iter().any(|end| name.ends_with(end));
+    let is_ignored = [STREAM, REFILLING, SET_ASIDE, UNIDENTIFIED].iter().any(|start| name.starts_with(start));
+    !(is_draft || is_ignored || DISPENSABLE.contains(&name))
 }
 
 fn read_through(file: &dyn File) -> io::Result<()> {
@@ -68,7 +72,8 @@ impl BadFile {
         let has_entries = Wal::owns(&self.name) || self.name.ends_with(archive::KIND);
         let file = disk.open(&self.name).ok().filter(|_| has_entries);
         if let Some(file) = &file {
-            let prefix = disk.create(PREFIX_DRAFT)?;
+            // If this fills the disk, the next start has that room again.
+            let prefix = disk.create(wal::DRAFT)?;
             for step in [READ_BYTES, SECTOR_BYTES] {
                 while prefix.size() < file.size()
                     && let Ok(bytes) = file.read(prefix.size(), step.min(file.size() - prefix.size()) as usize)
@@ -80,7 +85,7 @@ impl BadFile {
         }
         disk.rename(&self.name, &format!("{REFILLING}{}.{nonce:016x}", self.name))?;
         disk.sync_names()?;
-        file.map_or(Ok(()), |_| disk.rename(PREFIX_DRAFT, &self.name))
+        file.map_or(Ok(()), |_| disk.rename(wal::DRAFT, &self.name))
     }
 }
 

@@ -17,7 +17,7 @@ use super::{EntryRange, LogFiles, Vote, unreadable, valid_blocks};
 const NAME: &str = "all";
 const KIND: &str = "ahead";
 /// The file of a start's checkpoint, until it is durable. So however many starts fail, they leave one file.
-const DRAFT: &str = "all.draft";
+pub(super) const DRAFT: &str = "all.draft";
 /// A range is divided into records that end with the entry that takes them to this size.
 const RECORD_BYTES: usize = cutwater_runtime::mib(1);
 /// Most batches are smaller than this, and their buffer need not grow.
@@ -61,6 +61,20 @@ impl Wal {
     /// Whether a file of this name is part of a write-ahead log.
     pub(crate) fn owns(name: &str) -> bool {
         name.split('.').next() == Some(NAME) && name.ends_with(KIND)
+    }
+
+    /// Removes each file that only repeats the start of the one before it, and so adds nothing to a replay. Every start of
+    /// version 0.2.0 that failed left one, until there was no room for another.
+    pub(crate) fn remove_repeats(disk: &dyn Disk) -> io::Result<()> {
+        let mut kept: Option<Arc<dyn File>> = None;
+        for name in disk.list()?.into_iter().filter(|name| Wal::owns(name)) {
+            let file = disk.open(&name)?;
+            match &kept {
+                Some(kept) if starts_with(&**kept, &*file)? => disk.remove(&name)?,
+                _ => kept = Some(file),
+            }
+        }
+        Ok(())
     }
 
     /// Calls `replay` with every valid record on the disk, and starts a new file after them.
@@ -211,6 +225,16 @@ impl Wal {
             file.sync().map(|()| lsn)
         }));
     }
+}
+
+fn starts_with(file: &dyn File, start: &dyn File) -> io::Result<bool> {
+    for offset in (0..start.size()).step_by(RECORD_BYTES) {
+        let length = RECORD_BYTES.min((start.size() - offset) as usize);
+        if start.size() > file.size() || file.read(offset, length)? != start.read(offset, length)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Makes the archives durable, and then removes the files before the one with this number.

@@ -4,7 +4,10 @@ use cutwater_log::{LogServer, trust_disk};
 use cutwater_protocol::Position;
 use cutwater_runtime::{Disk, NodeId};
 
-use crate::cluster::{Cluster, SECOND, SOURCE};
+use crate::{
+    cluster::{Cluster, SECOND, SOURCE},
+    identity::foreign_disk,
+};
 
 const SERVERS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 
@@ -96,6 +99,55 @@ fn an_error_that_strikes_every_replica_and_passes_loses_nothing() {
 }
 
 #[test]
+fn a_replica_that_has_since_lost_its_disk_no_longer_vouches_for_a_log() {
+    let [unreadable, lost, lagging] = SERVERS;
+    for other_disk in [None, Some(foreign_disk(lost))] {
+        let mut cluster = with_archives();
+        cluster.world.isolate(&[lagging]);
+        assert_eq!(cluster.write(SOURCE), Position(4));
+        cluster.world.run_for(10 * SECOND);
+        spoil_archive(&mut cluster, unreadable);
+        cluster.world.run_for(10 * SECOND);
+        cluster.restart_on(lost, other_disk);
+        cluster.world.heal();
+        cluster.world.run_for(30 * SECOND);
+        cluster.world.disk(unreadable).mend_sectors();
+        cluster.restart_on(lost, None);
+        assert_eq!(cluster.write(SOURCE), Position(5));
+    }
+}
+
+#[test]
+fn no_server_waits_for_a_file_that_it_can_do_without() {
+    for name in ["cut-ages", "tenures", "source-names.new"] {
+        let mut cluster = with_archives();
+        for server in SERVERS {
+            cluster.world.kill(server);
+            cluster.world.disk(server).open(name).unwrap().append(b"torn").unwrap();
+            cluster.world.disk(server).spoil_sector(name, 0);
+            cluster.world.start(server);
+        }
+        assert_eq!(cluster.write(SOURCE), Position(4));
+    }
+}
+
+#[test]
+fn a_salvage_that_fills_the_disk_leaves_room_once_the_error_has_passed() {
+    let (mut cluster, server) = (Cluster::small(), SERVERS[0]);
+    let request_id = cluster.send_write(SOURCE, 1_000_000);
+    cluster.reply(request_id);
+    cluster.world.run_for(10 * SECOND);
+    cluster.world.kill(server);
+    let (disk, archive) = (cluster.world.disk(server), files(&cluster, server, "source-", ".entries").remove(0));
+    disk.spoil_sector(&archive, disk.open(&archive).unwrap().size() as usize - 1);
+    disk.limit_free_bytes(Some(500_000));
+    cluster.world.start(server);
+    cluster.world.run_for(10 * SECOND);
+    cluster.world.disk(server).mend_sectors();
+    cluster.world.run_until(|world| Cluster::has_recovered(world, server));
+}
+
+#[test]
 fn two_replicas_that_cannot_read_a_log_wait_until_a_disk_is_trusted() {
     let mut cluster = with_archives();
     SERVERS[..2].iter().for_each(|&server| spoil_archive(&mut cluster, server));
@@ -117,6 +169,27 @@ fn starts_that_fail_leave_one_file_between_them() {
     assert_eq!(files(&cluster, server, "all.", "").len(), before + 1);
     cluster.world.disk(server).repair();
     cluster.settle();
+}
+
+/// Each start of version 0.2.0 that failed left the same checkpoint, and the last as much of it as there was room for.
+#[test]
+fn a_start_on_a_full_disk_removes_the_copies_of_a_checkpoint() {
+    let mut cluster = with_archives();
+    cluster.write(SOURCE);
+    for server in SERVERS {
+        cluster.world.kill(server);
+        let (disk, before) = (cluster.world.disk(server), files(&cluster, server, "all.", ".ahead"));
+        let last = disk.open(before.last().unwrap()).unwrap();
+        let bytes = last.read(0, last.size() as usize).unwrap();
+        for (number, length) in (1000..).zip([bytes.len(), bytes.len(), bytes.len() / 2, 0]) {
+            disk.open(&format!("all.{number:020}.ahead")).unwrap().append(&bytes[..length]).unwrap();
+        }
+        disk.limit_free_bytes(Some(0));
+        cluster.world.start(server);
+        assert!(files(&cluster, server, "all.", ".ahead").len() <= before.len());
+        cluster.world.disk(server).repair();
+    }
+    assert_eq!(cluster.write(SOURCE), Position(5));
 }
 
 /// A source with a large snapshot has few files at each server, however often this is done.

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// The disk of a server in another cluster, whose log is longer and has a later term.
-fn foreign_disk(server: NodeId) -> Image {
+pub fn foreign_disk(server: NodeId) -> Image {
     let mut other = Cluster::of(2, 3, 1, Settings::default());
     for _ in 0..4 {
         other.servers.clone().into_iter().for_each(|server| other.world.restart(server));
