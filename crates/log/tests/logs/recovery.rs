@@ -149,6 +149,35 @@ fn a_deposed_leader_gains_no_majority_from_a_disk_that_has_forgotten_the_term() 
     cluster.settle();
 }
 
+/// Here the replica reaches both others at once, as it must to take a tenure. The successor dies at any step from then on.
+#[test]
+fn a_replica_learns_the_term_that_it_has_forgotten_from_an_answer_alone() {
+    for steps in 0..24 {
+        let mut cluster = Cluster::small();
+        let [deposed, others @ ..] = cluster.leader_first(LOG);
+        let backups: Vec<_> = cluster.servers.iter().map(|&server| cluster.world.disk(server).image()).collect();
+        cluster.world.pause(deposed);
+        separate(&mut cluster, &[deposed], &others);
+        cluster.world.run_for(LINKS_CLOSE);
+        cluster.write(SOURCE);
+
+        let successor = cluster.leader_first(LOG)[0];
+        let forgetful = others[usize::from(others[0] == successor)];
+        [forgetful, cluster.client].into_iter().for_each(|machine| cluster.world.kill(machine));
+        cluster.world.heal();
+        separate(&mut cluster, &[deposed], &[successor]);
+        cluster.world.resume(deposed);
+        cluster.restart_on(forgetful, Some(backups[forgetful.0].clone()));
+        for _ in 0..steps {
+            while cluster.world.step(std::time::Duration::MAX) != Some(forgetful) {}
+        }
+        cluster.world.kill(successor);
+        cluster.world.start(cluster.client);
+        let request_id = cluster.send_write(SOURCE, 0);
+        assert_ne!(cluster.reply(request_id), Reply::Written(Position(1)), "after {steps} steps");
+    }
+}
+
 #[test]
 fn a_recovering_replica_lets_its_leaders_lease_run_out() {
     let mut cluster = Cluster::small();
