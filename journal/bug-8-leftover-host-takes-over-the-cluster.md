@@ -10,3 +10,7 @@ A host takes only catalogs of the cluster that its logs name; without logs, of t
 **The cost.** An id follows each `Follow`, and the catalog in `DIR/catalog`. Earlier builds read neither. There is one new notice, only for supervisors that have sent an id.
 
 **The tests.** The three stories of catalogs in `sim/src/impostors/tests.rs`.
+
+**A later attack on the fix found** a way round it. `up --join`, started again, saved a gateway's catalog over the folder's, and a gateway names no cluster. So a folder of another cluster with the
+same digest lost its catalog, and a folder of the right one lost its id. The host now leaves that to the registry's replicas, unless two of them have moved while it was down: then it has only the digest
+to go by. The test is in `cli/src/up/joining.rs`.

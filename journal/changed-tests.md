@@ -55,3 +55,17 @@ A second reviewer, who wrote none of them, read these. None was run again for th
 | 94dbc0a: a producer that a backup lacks | Stricter: the checker crashed there, and now requires a 404. |
 | 94dbc0a: a drained host may be refused for its format | The old form was wrong. The excuse is a little wider than it need be, as it holds from the start of the drain, when the host still has nodes. That a silent node holds the format back has a test and a planted bug of its own. |
 | e7262d2: more calms with a failed program | It only adds. |
+
+## Two-step moves, cluster ids and tenures (93cb680, a98b5ff, d64064d, aa1aea3)
+
+A reviewer who wrote none of these read their changes to existing tests. Each planted bug that is named here was planted again and caught.
+
+| change | verdict |
+|---|---|
+| The planted bugs `answering-a-newcomer-without-a-witness` and `keeping-moves-to-oneself` were dropped | **Weaker, and mended.** Tenures hide both rules, which still hold beside a build before format 7, so no test of the code needed them. Both are back, with tests in `consensus/peers.rs` whose peers greet as such a build does. |
+| `old_disk.story` no longer comes to the guards of recovery | As strict, for the two guards that it had: `recovering-on-one-report` and `voting-while-recovering` are caught by the test that kills the leader at each step. The story's steps and outcomes are the same. |
+| `a_deposed_leader_gains_no_majority…`, which was not changed | **Weaker, and mended.** It too has a replica hear one mate and then the other. With guard 3 of recovery broken, every test of the logs passed. `a_replica_learns_the_term…` now fails, and `recovering-without-the-term` is planted. |
+| `keeping-the-answer-of-a-moved-replica`, `forgetting-a-move-with-the-power` and `keeping-a-catalog-at-its-supervisor` were aimed anew | As strict. So are the three new ones, of ids and tenures. |
+| `counting-a-report-of-an-earlier-incarnation` names a unit test | Sound: that test had never met the bug, and catches it. The story that it named has gained an assertion, and lost none. |
+| `the_registry_goes_on_if_power_fails…` waits for the mark, and not for 2.5 s | As strict. The old time came before the mark, after which nothing would have moved. It still asserts that the replica has yet to move, and catches its planted bug. |
+| The seeds and the hunt lose disks during drains | Stricter: only exemptions went. But the hunt could put a copy from before a move on the new host, whose [label](bug-9-swapped-folders.md) is rightly refused. It now takes the label off such a copy, so the fault stays. |

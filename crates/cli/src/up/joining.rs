@@ -1,7 +1,8 @@
 //! `cutwater up --join`: gets the catalog from a gateway of a running cluster, in place of a network file and flags.
 //!
 //! Only a host with an empty folder asks to join, so a restart does not undo a drain. One with a folder asks only for the latest
-//! catalog, and can do without: it needs that only if all the registry's replicas have moved while it was down.
+//! catalog, and can do without. It takes that only if most of the registry's replicas have moved while it was down: a gateway does not
+//! name its cluster, as they do, and the folder may be another cluster's.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,8 +11,8 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use cutwater_api::{Join, Membership};
 use cutwater_client::Client;
 use cutwater_protocol::catalog::{CatalogTag, StoredCatalog};
-use cutwater_runtime::Build;
-use cutwater_topology::{Catalog, Host};
+use cutwater_runtime::{Build, NodeId};
+use cutwater_topology::{Catalog, Host, Publisher};
 
 use super::{following::Known, preflight, upgrade};
 use crate::data_dir::DataDir;
@@ -68,7 +69,7 @@ pub fn join(
     Ok((Known { first, catalog, tag: data.catalog()?.tag }, retention))
 }
 
-/// Saves the cluster's catalog, if it is later than the `known` one, and gives the later. It must be of the folder's `cluster`.
+/// Saves and gives the cluster's catalog, unless the `known` one will do. It must be of the folder's `cluster`.
 fn adopt(
     data: &DataDir,
     membership: &Membership,
@@ -88,7 +89,7 @@ fn adopt(
         "{} belongs to another cluster: choose another --data",
         data.0.display()
     );
-    if let Some(known) = known.filter(|known| !catalog.continues(known)) {
+    if let Some(known) = known.filter(|known| !catalog.continues(known) || finds_registry(known, &catalog)) {
         return Ok((known, retention));
     }
     if catalog.version > 0 {
@@ -99,4 +100,34 @@ fn adopt(
         })?;
     }
     Ok((Arc::new(catalog), retention))
+}
+
+/// Whether most of the registry's replicas are still where an earlier catalog has them.
+fn finds_registry(earlier: &Catalog, latest: &Catalog) -> bool {
+    let has_moved = |&replica: &NodeId| earlier.layout.node(replica).address() != latest.layout.node(replica).address();
+    earlier.layout.copies(Publisher::Registry).into_iter().filter(has_moved).count() < 2
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_topology::{Definition, Layout, Network, Placement};
+
+    use super::*;
+
+    #[test]
+    fn a_folder_keeps_its_catalog_while_that_leads_to_most_of_the_registry() {
+        let definition = Definition::new("[sources.s]\nschema = 's.dl'", [("s.dl", ".decl r(x: number)")]);
+        let (network, hosts) = (Network::check(&definition).unwrap(), ["a", "b", "c"].map(|it| it.parse().unwrap()));
+        let layout = Layout::plan(&network, &Placement { hosts: hosts.into(), ..Placement::default() }).unwrap();
+        let known = Catalog::first(network, layout);
+        let moves = Vec::from_iter(known.layout.copies(Publisher::Registry).into_iter().map(|replica| (replica, 0)));
+        for (moved, version) in [(0, 0), (1, 0), (2, 1), (3, 1)] {
+            let catalog = BASE64_STANDARD.encode(known.move_nodes(&moves[..moved]).unwrap().encode());
+            let (membership, folder) =
+                (Membership { catalog, retention_ms: 1, tls: false }, tempfile::tempdir().unwrap());
+            let data = DataDir(folder.path().to_owned());
+            let (taken, _) = adopt(&data, &membership, Some(known.clone()), Some(known.cluster), false).unwrap();
+            assert_eq!([taken.version, data.catalog().unwrap().tag.version], [version; 2], "{moved} have moved");
+        }
+    }
 }
