@@ -69,3 +69,12 @@ A reviewer who wrote none of these read their changes to existing tests. Each pl
 | `counting-a-report-of-an-earlier-incarnation` names a unit test | Sound: that test had never met the bug, and catches it. The story that it named has gained an assertion, and lost none. |
 | `the_registry_goes_on_if_power_fails…` waits for the mark, and not for 2.5 s | As strict. The old time came before the mark, after which nothing would have moved. It still asserts that the replica has yet to move, and catches its planted bug. |
 | The seeds and the hunt lose disks during drains | Stricter: only exemptions went. But the hunt could put a copy from before a move on the new host, whose [label](bug-9-swapped-folders.md) is rightly refused. It now takes the label off such a copy, so the fault stays. |
+
+## Replacements, and the explanations' floor (2ceac62, e729832)
+
+A reviewer who wrote neither change read and ran both.
+
+| change | verdict |
+|---|---|
+| `test_files_are_loaded_or_replace…` kills the command once its `seq` is above 2, and not 1 | As strict. A replacement of that size now begins with one more empty transaction, so either form waits for the first part of the rows. The old one would now kill it before it had written any. |
+| `every_step_holds_in_random_networks…` has 128 seeds and needs 4,000 rows, for 64 and 2,000 | As strict. It checks every step of the same 64 seeds and of 64 more, and needs as many rows for each seed. The cramped run's numbers are doubled likewise. The old floor was wrong, as unrelated commits gave from 1,828 to 2,204. One build gave 2,087 rows for 64 seeds and 4,644 for 128; a cramped one gave 4,186 for its floor of 3,700, and then 4,886. So the floor now catches a fall of about a seventh in the rows explained, and the old one could not tell a smaller fall from noise. |
