@@ -247,7 +247,7 @@ impl DataDir {
     pub fn unpack(&self) -> Result<Catalog> {
         let path = self.0.join(PACKED);
         let unpacked = fs::read(&path).ok().and_then(|bytes| PackedCatalog(bytes).unpack());
-        unpacked.with_context(|| format!("{} is gone or damaged: start `up` again", path.display()))
+        unpacked.with_context(|| format!("{} is gone or damaged", path.display()))
     }
 
     pub fn listings(&self) -> Result<Vec<Listing>> {

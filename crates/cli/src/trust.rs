@@ -4,7 +4,7 @@ use std::{io, io::Write, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use cutwater_runtime::process::FileDisk;
-use cutwater_topology::NodeKind;
+use cutwater_topology::{Catalog, NodeKind};
 
 use crate::data_dir::DataDir;
 
@@ -12,7 +12,7 @@ use crate::data_dir::DataDir;
 ///
 /// Prefer to bring the lost host back, even with an empty disk, which loses nothing. If the trusted disk is older than
 /// it should be, acknowledged writes are lost. In any case all derived data is rebuilt, and every cursor and
-/// acknowledgement becomes void.
+/// acknowledgement becomes void. If both of the servers that are left have restarted, run this for each.
 #[derive(clap::Args)]
 pub struct TrustDisk {
     /// The log server, such as log-1
@@ -30,12 +30,16 @@ impl TrustDisk {
         let data = DataDir(self.data);
         let name = self.node;
         let record = data.started()?;
-        let here = record.layout.nodes.values().filter(|node| node.host == record.host);
+        // Log servers may have moved since the first layout.
+        let stored = data.catalog()?;
+        let latest = if stored.tag.version == 0 { None } else { Some(Catalog::decode(&stored.bytes, None)?.layout) };
+        let here = latest.as_deref().unwrap_or(&record.layout).nodes.values().filter(|node| node.host == record.host);
         let servers: Vec<_> =
             here.filter(|node| matches!(node.kind, NodeKind::Log { .. })).map(|node| &*node.name).collect();
         ensure!(servers.contains(&&*name), "{name} is none of this host's log servers: [{}]", servers.join(", "));
         let trusted = FileDisk::open(&data.node_dir(&name)).and_then(|folder| cutwater_log::trust_disk(&folder));
         trusted.with_context(|| format!("cannot write in the folder of {name}"))?;
+        eprintln!("if the other server that is left has restarted too, run this for it as well, on its host");
         Ok(writeln!(io::stdout(), "{name} will trust its disk, once")?)
     }
 }

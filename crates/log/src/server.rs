@@ -109,7 +109,7 @@ impl LogServer {
         let (layout, mut outlet) = (catalog.layout.clone(), Outlet::default());
         check_not_retired(io)?;
         let (identity, is_trusted) = (Identity::recover(io)?, startup::is_trusted(&*io.disk())?);
-        let (replicas, wal) = startup::recover(io, &catalog, me, &mut outlet)?;
+        let (replicas, wal) = startup::recover(io, &catalog, me, is_trusted, &mut outlet)?;
         let has_entries = replicas.iter().any(|replica| replica.group.store().end().index > 0);
         let mut peers = Peers::new(io, &layout, me, Folder { identity, has_entries, is_trusted })?;
         peers.set_format(catalog.format);

@@ -51,6 +51,7 @@ pub(crate) fn recover(
     io: &mut dyn Io,
     catalog: &Catalog,
     me: NodeId,
+    trusted: bool,
     outlet: &mut Outlet,
 ) -> Result<(Vec<Replica>, Wal), Fatal> {
     let disk = io.disk();
@@ -58,7 +59,6 @@ pub(crate) fn recover(
         return Err(Fatal::BadFile(file.to_string()));
     }
     Wal::remove_repeats(&*disk)?;
-    let trusted = is_trusted(&*disk)?;
     let (mut found, mut tombstoned) = (BTreeMap::new(), BTreeMap::new());
     for (log, members) in logs_of(catalog, me)? {
         let files = LogFiles { disk: disk.clone(), log: name(catalog, log) };

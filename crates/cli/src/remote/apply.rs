@@ -1,12 +1,13 @@
 //! `cutwater apply` and `cutwater rollback`: change the network of a running cluster, and wait until that is in force.
 //!
-//! The cluster carries the change out by itself. If the command is interrupted, running it again waits for the same one.
+//! The cluster carries the change out by itself. If `apply` is interrupted, running it again waits for the same one. A
+//! second `rollback` would instead undo the first, once that is in force.
 
 use std::{path::PathBuf, thread, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use cutwater_api::{Apply as Request, NetworkText, RolloutState, Subject};
-use cutwater_client::Client;
+use cutwater_client::{Client, Error};
 use cutwater_topology::Network;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
@@ -29,6 +30,8 @@ pub struct Apply {
 }
 
 /// Apply the network before the present one, as a new revision
+///
+/// A second rollback undoes the first. If this is interrupted, see `status` before you repeat it.
 #[derive(clap::Args)]
 pub struct Rollback {
     #[command(flatten)]
@@ -55,25 +58,37 @@ impl Apply {
         let definition = Network::load_new(&self.network)?.definition;
         let files = definition.files().map(|(path, text)| (path.to_owned(), text.to_owned())).collect();
         let text = NetworkText { network: definition.text().to_owned(), files };
-        self.terms.apply(&self.terms.access.client(Subject::Operator)?, text)
+        self.terms.apply(&self.terms.access.client(Subject::Operator)?, text, "run this again to wait for it")
     }
 }
 
 impl Rollback {
     pub fn run(self) -> Result<()> {
         let client = self.terms.access.client(Subject::Operator)?;
-        let previous = client.networks()?.previous.context("the cluster has had only one network")?;
-        self.terms.apply(&client, previous)
+        let networks = client.networks()?;
+        let previous = networks.previous.context("the cluster has had only one network")?;
+        let advice = format!(
+            "see `cutwater status`, and repeat the rollback only if revision {} is still in force and none is staged, or it \
+             undoes this one",
+            networks.revision
+        );
+        self.terms.apply(&client, previous, &advice)
     }
 }
 
 impl Terms {
-    fn apply(&self, client: &Client, text: NetworkText) -> Result<()> {
+    /// `advice` is what to do if the cluster is lost meanwhile.
+    fn apply(&self, client: &Client, text: NetworkText, advice: &str) -> Result<()> {
         if self.preview {
             return preview::print(&client.preview(&text)?);
         }
         let timeout_ms = self.timeout.map(|timeout| timeout.as_millis() as u64);
-        let mut rollout = client.apply(&Request { text, break_queries: self.break_queries, timeout_ms })?;
+        let mut rollout = match client.apply(&Request { text, break_queries: self.break_queries, timeout_ms }) {
+            Err(error @ Error::Unavailable { .. }) => {
+                Err(error).context(format!("the change may have begun; {advice}"))?
+            }
+            staged => staged?,
+        };
         let mut progress = None;
         loop {
             match rollout.state {
@@ -91,7 +106,7 @@ impl Terms {
                 }
             }
             thread::sleep(POLL_INTERVAL);
-            rollout = client.rollout(rollout.id).context("the change goes on; run this again to wait for it")?;
+            rollout = client.rollout(rollout.id).with_context(|| format!("the change goes on; {advice}"))?;
         }
     }
 }

@@ -45,7 +45,7 @@ const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(3);
 /// The nodes that a catalog adds start this far apart, so that hundreds do not all load their snapshots at once.
 const START_INTERVAL: Duration = Duration::from_millis(20);
-/// A catalog that could not be saved is tried again after this long.
+/// A catalog or a `nodes.json` that could not be saved is tried again after this long.
 const SAVE_RETRY: Duration = Duration::from_secs(1);
 
 /// The processes of one host. Dropping it ends them.
@@ -129,9 +129,11 @@ impl Supervisor {
 
     /// Restarts the nodes that die and follows the catalog, until SIGINT or SIGTERM.
     pub fn run(mut self) -> Result<()> {
+        let mut is_published = true;
         loop {
             let due = self.nodes.values().filter(|node| node.process.is_none()).map(|node| node.start);
-            let due = due.chain(self.next_catalog.as_ref().map(|_| Instant::now() + SAVE_RETRY)).min();
+            let is_unsaved = self.next_catalog.is_some() || !is_published;
+            let due = due.chain(is_unsaved.then(|| Instant::now() + SAVE_RETRY)).min();
             let first = self
                 .wakeups
                 .1
@@ -151,9 +153,10 @@ impl Supervisor {
             for node in self.nodes.values_mut() {
                 changed |= node.check_process(&self.data)?;
             }
-            if changed {
+            if changed || !is_published {
                 // A full disk must not keep a node down: it may be the one that can free some.
-                self.publish().unwrap_or_else(|error| tracing::error!("{error:#}"));
+                is_published = self.publish().inspect_err(|error| tracing::error!("{error:#}")).is_ok();
+                self.mend_packed().unwrap_or_else(|error| tracing::error!("{error:#}"));
                 self.send_config();
             }
         }
@@ -217,6 +220,16 @@ impl Supervisor {
                 fs::remove_dir_all(self.data.node_dir(&listing.name)).ok();
             }
         }
+    }
+
+    /// Packs the catalog again if a node that has died is about to read it, and it is gone or damaged.
+    fn mend_packed(&self) -> Result<()> {
+        let is_restarting =
+            |node: &Supervised| node.deaths_in_a_row > 0 && node.process.is_some() && !node.is_configured;
+        if self.nodes.values().any(is_restarting) && self.data.unpack().is_err() {
+            self.data.save_packed(&self.catalog)?;
+        }
+        Ok(())
     }
 
     fn publish(&self) -> Result<()> {

@@ -198,6 +198,20 @@ fn an_apply_that_is_killed_goes_on_and_can_be_joined_but_not_overtaken() {
 }
 
 #[test]
+fn a_rollback_that_loses_the_cluster_does_not_say_to_run_it_again() {
+    let mut cluster = Cluster::start();
+    cluster.edit("reach.dl", REACH, TWO_HOPS);
+    apply(&cluster);
+    let operator = cluster.client("operator", &GATEWAYS);
+    cluster.signal(&["query-operator-0", "query-operator-1"], Signal::STOP);
+    let rollback = cluster.command(&["rollback"]).stderr(Stdio::piped()).spawn().unwrap();
+    wait_for("the staging", || (operator.status().unwrap()["staged"]["revision"] == 3).then_some(()));
+    cluster.stop(Signal::KILL);
+    let said = String::from_utf8(rollback.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("only if revision 2 is still in force") && !said.contains("run this again"), "{said}");
+}
+
+#[test]
 fn quotas_change_at_every_gateway_and_for_clients_that_are_connected() {
     let cluster = Cluster::start();
     let tenant = cluster.client("tenant:acme", &GATEWAYS[1..]);

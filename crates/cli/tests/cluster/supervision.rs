@@ -28,6 +28,28 @@ fn no_node_outlives_up_not_even_a_paused_one() {
 }
 
 #[test]
+fn a_node_comes_back_though_the_packed_catalog_is_damaged() {
+    let cluster = Cluster::start();
+    fs::write(cluster.path("data/cluster.bin"), "damaged").unwrap();
+    cluster.restart(&["gateway-0"]);
+    cluster.client("operator", &["gateway-0"]).status().unwrap();
+}
+
+#[test]
+fn the_list_of_nodes_is_written_once_it_can_be() {
+    let mut cluster = Cluster::prepare();
+    let mut up = cluster.up_command();
+    cluster.run(up.stderr(fs::File::create(cluster.path("said")).unwrap()));
+    let (dead, obstacle) = (cluster.node("gateway-0").pid, cluster.path("data/.nodes.json.draft"));
+    fs::create_dir(&obstacle).unwrap();
+    cluster.signal(&["gateway-0"], Signal::KILL);
+    let has_failed = || fs::read_to_string(cluster.path("said")).unwrap().contains("nodes.json");
+    wait_for("a write that fails", || has_failed().then_some(()));
+    fs::remove_dir(obstacle).unwrap();
+    wait_for("the new process", || cluster.node("gateway-0").pid.filter(|&pid| Some(pid) != dead));
+}
+
+#[test]
 fn the_nodes_are_those_of_the_plan_and_the_secret_is_private() {
     let cluster = Cluster::start();
     let plan = printed(&mut cluster.command(&["plan", "network.toml", "--port", &cluster.port.to_string()]));

@@ -1,0 +1,11 @@
+# Bug 106: `nodes.json` stayed stale after one failed write
+
+**How it showed.** A node was restarted while the file could not be written. It named the dead process for good.
+
+**The cause.** The supervisor wrote it only when a process changed.
+
+**The fix.** It tries again each second until the write succeeds.
+
+**The cost.** None.
+
+**The test.** `the_list_of_nodes_is_written_once_it_can_be` in `cli/tests/cluster/supervision.rs`.
