@@ -19,6 +19,9 @@ transactions, and does not give a record's producer. Headers that name a transac
 So under transactions that always overlap, a feed either splits one or stands still. This one stands still and says why, unless it has `--split-transactions`.
 It also waits where a boundary exists but cannot be seen: without producers' ids, the records of an open transaction look like those of a committed one whose marker is late.
 
+A later attack on the fix went through aborts, late markers, compaction, restarts and held sources, and found no history that the rule splits. But the rule needs all the partitions,
+and [one broker could hide a new one](bug-new-kafka-broker-with-stale-metadata.md).
+
 **Cost.** Availability. In 4 s on the `FakeBroker`, with transactions of two records and a busy machine, the source got 560 of 580 records from one producer that never paused,
 but only 18 of 622 from three such producers. The rest wait for a pause, and hold the source once they are 4 MiB. One partition without a leader now stops all. Each write takes one more
 round trip to each leader, and a backlog of over 16 MiB arrives as one change. Up to 32 MiB of records are kept in memory. A bad record among transactions also keeps back those since the last boundary.

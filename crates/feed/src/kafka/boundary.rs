@@ -10,7 +10,10 @@
 //! Offsets are therefore a boundary if they have reached the horizon of each record below them that may not be plain.
 //! Records share a horizon in batches: one is sealed and waits to be judged, while the next is read.
 
-use std::{collections::BTreeMap, fmt, mem};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt, mem,
+};
 
 /// Once so much has been read behind a sealed batch, that batch is no longer waited for, and counts as not plain.
 const BATCH_BYTES: usize = 16 << 20;
@@ -52,6 +55,8 @@ pub(super) struct Boundaries<T> {
     gaps: Offsets,
     unsealed: Vec<Record<T>>,
     unsealed_bytes: usize,
+    /// The topics that have a gap among it.
+    unsealed_gaps: BTreeSet<String>,
     has_moved_since_seal: bool,
     sealed: Option<Sealed<T>>,
     /// What a boundary must reach, given all that has been released.
@@ -67,6 +72,7 @@ impl<T> Boundaries<T> {
             gaps: Offsets::new(),
             unsealed: Vec::new(),
             unsealed_bytes: 0,
+            unsealed_gaps: BTreeSet::new(),
             has_moved_since_seal: false,
             sealed: None,
             needed,
@@ -80,6 +86,11 @@ impl<T> Boundaries<T> {
     /// The records that have not been released.
     pub(super) fn pending(&self) -> impl Iterator<Item = &Record<T>> {
         self.sealed.iter().flat_map(|sealed| &sealed.batch.records).chain(&self.unsealed)
+    }
+
+    /// Whether a topic has a gap among what has been read since the latest seal.
+    pub(super) fn has_unsealed_gap(&self, topic: &str) -> bool {
+        self.unsealed_gaps.contains(topic)
     }
 
     /// Whether reading must wait for a seal.
@@ -100,6 +111,7 @@ impl<T> Boundaries<T> {
         if offset > offset_in(&self.read, partition) {
             self.read.insert(partition.clone(), offset);
             self.gaps.insert(partition.clone(), offset);
+            self.unsealed_gaps.insert(partition.topic.clone());
             self.has_moved_since_seal = true;
         }
     }
@@ -119,6 +131,7 @@ impl<T> Boundaries<T> {
             }
         }
         (self.unsealed_bytes, self.has_moved_since_seal) = (0, false);
+        self.unsealed_gaps.clear();
         self.sealed = Some(Sealed { batch, firsts, horizon });
     }
 

@@ -12,6 +12,7 @@ use super::{
     boundary::{Offsets, Partition},
     continuity::Witness,
     describe::Description,
+    tombstones::Lease,
     topic::Topic,
 };
 
@@ -35,7 +36,19 @@ pub(super) struct TopicOffsets {
     /// The latest record that was read.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) witness: Option<Witness>,
+    /// That of each other partition, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    earlier: Vec<Witness>,
+    /// Only a compacted topic whose relation has a key needs one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) lease: Option<Lease>,
     pub(super) offsets: Vec<i64>,
+}
+
+impl TopicOffsets {
+    pub(super) fn witnesses(&self) -> impl Iterator<Item = Witness> {
+        self.earlier.iter().copied().chain(self.witness)
+    }
 }
 
 impl Checkpoint {
@@ -45,6 +58,8 @@ impl Checkpoint {
             relation: topic.relation.name.clone(),
             id: None,
             witness: None,
+            earlier: Vec::new(),
+            lease: None,
             offsets: Vec::new(),
         };
         Checkpoint { cluster, topics: topics.iter().map(|(name, topic)| (name.clone(), unread(topic))).collect() }
@@ -61,16 +76,26 @@ impl Checkpoint {
         Ok(stored)
     }
 
-    /// Where room is short, topics that have an id do without a witness.
+    /// Where room is short, it leaves out what it can do without.
     pub(super) fn to_json(&self) -> String {
-        let json = |checkpoint: &Checkpoint| serde_json::to_string(checkpoint).expect("only strings are keys");
-        let whole = json(self);
-        if whole.len() <= CHECKPOINT_BYTES {
-            return whole;
-        }
         let mut short = self.clone();
-        short.topics.values_mut().filter(|topic| topic.id.is_some()).for_each(|topic| topic.witness = None);
-        json(&short)
+        loop {
+            let text = serde_json::to_string(&short).expect("only strings are keys");
+            if text.len() <= CHECKPOINT_BYTES || short.shorten().is_none() {
+                return text;
+            }
+        }
+    }
+
+    /// The oldest witnesses go first, then the last of topics that have an id, and then leases, which will count as lapsed.
+    fn shorten(&mut self) -> Option<()> {
+        let most = self.topics.values_mut().map(|topic| &mut topic.earlier).max_by_key(|earlier| earlier.len())?;
+        if !most.is_empty() {
+            most.drain(..most.len().div_ceil(8));
+        } else if self.topics.values_mut().filter(|it| it.id.is_some()).find_map(|it| it.witness.take()).is_none() {
+            self.topics.values_mut().find_map(|topic| topic.lease.take())?;
+        }
+        Some(())
     }
 
     pub(super) fn topic(&self, name: &str) -> &TopicOffsets {
@@ -91,7 +116,15 @@ impl Checkpoint {
     }
 
     pub(super) fn set_witness(&mut self, topic: &str, witness: Witness) {
-        self.topic_mut(topic).witness = Some(witness);
+        let topic = self.topic_mut(topic);
+        if let Some(last) = topic.witness.replace(witness).filter(|last| last.partition != witness.partition) {
+            topic.earlier.retain(|earlier| earlier.partition != witness.partition);
+            topic.earlier.push(last);
+        }
+    }
+
+    pub(super) fn set_lease(&mut self, topic: &str, lease: Option<Lease>) {
+        self.topic_mut(topic).lease = lease;
     }
 
     /// Takes what the brokers say of a topic that is known to be the same. New partitions are read from offset 0.
@@ -119,5 +152,31 @@ impl Checkpoint {
     /// As the command line has it.
     fn mapping(&self) -> String {
         Vec::from_iter(self.topics.iter().map(|(name, topic)| format!("{}={name}", topic.relation))).join(" ")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn witnesses_and_leases_take_no_room_from_offsets() {
+        for (partitions, witnesses) in [(100, 100..=100), (200, 30..=99), (305, 0..=0)] {
+            let topics = json!({"topics": {"vms": {"relation": "vm", "offsets": []}}});
+            let mut checkpoint: Checkpoint = serde_json::from_value(topics).unwrap();
+            checkpoint.set_lease("vms", Some(Lease::from_now(u64::MAX)));
+            checkpoint.update("vms", Description { id: Some("x".repeat(22)), partitions }).unwrap();
+            let offset = if partitions > 300 { LARGE_OFFSET } else { 99_999_999 };
+            for partition in checkpoint.offsets().into_keys() {
+                checkpoint.advance(&partition, offset);
+                let witness = json!([partition.number, offset - 1, u32::MAX]);
+                checkpoint.set_witness("vms", serde_json::from_value(witness).unwrap());
+            }
+            let text = checkpoint.to_json();
+            let kept = checkpoint.resumed(&text).unwrap().topic("vms").witnesses().count();
+            assert!(text.len() <= CHECKPOINT_BYTES && witnesses.contains(&kept), "{partitions} partitions: {text}");
+        }
     }
 }

@@ -4,7 +4,7 @@
 //! waited out, and any other stops the feed.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs,
     ops::Range,
     path::Path,
@@ -25,7 +25,7 @@ use rdkafka::{
 use super::{
     Options, RESNAPSHOT,
     boundary::{Offsets, Partition},
-    describe::{Description, describe},
+    describe::{Description, configuration, describe},
 };
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -102,9 +102,22 @@ impl Brokers {
         Ok(self.metadata.client().fetch_cluster_id(REQUEST_TIMEOUT))
     }
 
+    /// Any broker may be behind, but not on a partition that it has taken or served a record of. So all must agree.
     pub(super) fn describe(&self, topic: &str) -> Result<Description> {
-        let answer = describe(self.metadata.client(), topic, REQUEST_TIMEOUT);
-        answer.inspect_err(|_| self.log_errors()).with_context(|| Unanswered(format!("topic `{topic}`")))
+        let ask = || {
+            let metadata = self.metadata.fetch_metadata(Some(topic), REQUEST_TIMEOUT)?;
+            let brokers = Vec::from_iter(metadata.brokers().iter().map(|broker| broker.id()));
+            let mut answers = describe(self.metadata.client(), &brokers, topic, REQUEST_TIMEOUT)?;
+            answers.dedup();
+            ensure!(answers.len() == 1, "the brokers do not agree on its id and partitions");
+            Ok(answers.remove(0))
+        };
+        ask().inspect_err(|_| self.log_errors()).with_context(|| Unanswered(format!("topic `{topic}`")))
+    }
+
+    pub(super) fn configuration(&self, topic: &str) -> Result<BTreeMap<String, String>> {
+        let answer = configuration(self.metadata.client(), topic, REQUEST_TIMEOUT);
+        answer.with_context(|| Unanswered(format!("the configuration of topic `{topic}`")))
     }
 
     /// The offsets that a partition has, up to its first open transaction.

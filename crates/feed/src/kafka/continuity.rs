@@ -22,12 +22,20 @@ use super::{
 #[error("nothing shows that topic `{0}` is the one that this source was fed from")]
 pub(super) struct Unproven(pub(super) String);
 
+/// A checkpoint has it as an array, to save room.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(into = "(i32, i64, u32)")]
 pub(super) struct Witness {
-    partition: i32,
+    pub(super) partition: i32,
     offset: i64,
     /// Of its timestamp, key and value.
     checksum: u32,
+}
+
+impl From<Witness> for (i32, i64, u32) {
+    fn from(Witness { partition, offset, checksum }: Witness) -> Self {
+        (partition, offset, checksum)
+    }
 }
 
 impl Witness {
@@ -87,11 +95,13 @@ pub(super) fn check(
     Ok(())
 }
 
-/// A topic keeps its id when Kafka is put back from a copy. Its witness's offset then has another record, once it has grown again.
-pub(super) fn check_history(brokers: &Brokers, name: &str, witness: Witness, kept: &[Range<i64>]) -> Result<()> {
-    if !witness.is_kept(kept) {
-        return Ok(());
-    }
+/// A topic keeps its id when Kafka is put back from a copy. A partition that has lost records, and has grown again, then has
+/// another record at its witness's offset.
+pub(super) fn check_history(brokers: &Brokers, name: &str, known: &TopicOffsets, kept: &[Range<i64>]) -> Result<()> {
+    known.witnesses().filter(|it| it.is_kept(kept)).try_for_each(|witness| check_witness(brokers, name, witness))
+}
+
+fn check_witness(brokers: &Brokers, name: &str, witness: Witness) -> Result<()> {
     let found = match witness.look_up(brokers, name) {
         Err(error) if error.is::<Unanswered>() => return Err(error),
         // Damage to a record that the feed has passed is no sign of another history.

@@ -4,8 +4,8 @@
 //! in a consumer group. So at every cut, the relations hold exactly the committed records below the checkpoint's offsets.
 //!
 //! A commit ends only at a [boundary], so that no cut has part of a Kafka transaction, and nothing is given to the [`Sink`]
-//! before the topics' [continuity] has been checked. The snapshot, which is all that the topics hold at first, is one
-//! commit, so subscribers do not see old history replayed.
+//! before the topics' [continuity] and [tombstones] have been checked. The snapshot, which is all that the topics hold at first,
+//! is one commit, so subscribers do not see old history replayed.
 //!
 //! Partitions interleave differently each time that they are read, so a feed cannot repeat a commit of which the source has
 //! a part. Its first commit then reaches to where the topics end when it starts, which is beyond any such part.
@@ -15,6 +15,7 @@ mod checkpoint;
 mod consumer;
 mod continuity;
 mod describe;
+mod tombstones;
 mod topic;
 
 use std::{
@@ -34,6 +35,7 @@ use self::{
     checkpoint::Checkpoint,
     consumer::{Brokers, Polled, Reader, Unanswered, WARNING_INTERVAL},
     continuity::{Unproven, Witness},
+    tombstones::{Lapsed, Lease, Renewal},
     topic::{Change, Topic},
 };
 use crate::{Sink, SinkError};
@@ -44,6 +46,8 @@ const COMMIT_BYTES: usize = 1 << 20;
 const IDLE_POLL: Duration = Duration::from_millis(200);
 /// How often the topics are looked up while nothing is read.
 const CHECK_INTERVAL: Duration = Duration::from_secs(3);
+/// After so long without that, Kafka may have been put back and have grown again, as while no feed runs.
+const LONG_ABSENCE: Duration = Duration::from_secs(6);
 /// What an operator can always do about a feed that has stopped.
 const RESNAPSHOT: &str = "run the feed once with --resnapshot";
 
@@ -68,20 +72,27 @@ pub struct Options {
 /// Feeds the source until there is an error that only the operator can mend. A lost connection is none.
 pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infallible> {
     let relations = Vec::from_iter(options.topics.iter().map(|(relation, _)| &**relation));
-    let mut resnapshot = options.resnapshot;
+    let (mut resnapshot, mut lapsed) = (options.resnapshot, None);
     loop {
         let mut sink = Sink::open_for_feed(client, source, &relations)?;
-        let Err(error) = Feed::start(&mut sink, options, resnapshot).and_then(Feed::stream);
+        let Err(error) = Feed::start(&mut sink, options, resnapshot, lapsed.take()).and_then(Feed::stream);
         if sink.is_held() {
             tracing::warn!("the source has part of a change, and stays as it was until this feed goes on");
         }
+        let is_snapshot = sink.checkpoint().is_none();
+        let is_doubt = error.is::<Unproven>() || (error.is::<Lapsed>() && !is_snapshot);
         // The operator has allowed one snapshot to lose expired records. A restore may have undone that one.
-        resnapshot = if error.is::<Unproven>() { sink.checkpoint().is_none() } else { options.resnapshot };
+        resnapshot = if is_doubt { is_snapshot } else { options.resnapshot };
         client = sink.close()?;
-        if !error.is::<Unproven>() && !matches!(error.downcast_ref(), Some(SinkError::Rewound)) {
+        ensure!(
+            is_doubt || !error.is::<Lapsed>(),
+            "{error}; make that longer than a snapshot takes, and then {RESNAPSHOT}"
+        );
+        if !is_doubt && !matches!(error.downcast_ref(), Some(SinkError::Rewound)) {
             return Err(error);
         }
         tracing::warn!("beginning again: {error}");
+        lapsed = error.downcast().ok();
     }
 }
 
@@ -95,6 +106,8 @@ struct Feed<'a> {
     boundaries: Boundaries<Content>,
     /// How far the sink has been given the topics, committed or not.
     given: Checkpoint,
+    /// By the names of their topics.
+    renewals: BTreeMap<String, Renewal>,
     /// When the topics were last looked up.
     checked: Instant,
     /// When the feed last had nothing to wait for, or said what it waits for.
@@ -110,12 +123,12 @@ struct Content {
 
 impl<'a> Feed<'a> {
     /// Finds out where the last feed left off, or else begins a snapshot.
-    fn start(sink: &'a mut Sink, options: &Options, resnapshot: bool) -> Result<Self> {
+    fn start(sink: &'a mut Sink, options: &Options, resnapshot: bool, lapsed: Option<Lapsed>) -> Result<Self> {
         let topics = Topic::map_all(sink, options)?;
         let brokers = Brokers::connect(options)?;
         let mut given = Checkpoint::new(brokers.cluster_id()?, &topics);
         let resumed = match sink.checkpoint().filter(|_| !resnapshot) {
-            Some(text) => resume(&brokers, &topics, given.resumed(text)?, sink.is_held())?,
+            Some(text) => resume(&brokers, &topics, given.resumed(text)?, sink.is_held(), lapsed)?,
             None => None,
         };
         let is_snapshot = resumed.is_none();
@@ -125,6 +138,11 @@ impl<'a> Feed<'a> {
             topics.keys().try_for_each(|name| given.update(name, brokers.describe(name)?))?;
             sink.restart();
             topics.values().for_each(|topic| sink.clear(&topic.relation));
+        }
+        for (name, topic) in &topics {
+            let retention = retention(&brokers, name, topic)?;
+            let limited = Lease::limited(given.topic(name).lease, retention);
+            given.set_lease(name, if is_snapshot { retention.map(Lease::from_now) } else { limited });
         }
         let mut needed = Offsets::new();
         for name in topics.keys().filter(|_| is_snapshot || sink.is_held()) {
@@ -137,8 +155,8 @@ impl<'a> Feed<'a> {
             }
         }
         let boundaries = Boundaries::new(given.offsets(), needed, options.split_transactions);
-        let (skip_bad_rows, now) = (options.skip_bad_rows, Instant::now());
-        Ok(Feed { sink, brokers, topics, skip_bad_rows, boundaries, given, checked: now, reported: now })
+        let (skip_bad_rows, renewals, now) = (options.skip_bad_rows, BTreeMap::new(), Instant::now());
+        Ok(Feed { sink, brokers, topics, skip_bad_rows, boundaries, given, renewals, checked: now, reported: now })
     }
 
     fn stream(mut self) -> Result<Infallible> {
@@ -215,11 +233,17 @@ impl<'a> Feed<'a> {
             self.brokers.log_errors();
             self.check_topics()?;
             self.pass_over_removed_records()?;
+            self.renew_leases()?;
+            if self.checked.elapsed() >= LONG_ABSENCE {
+                // The reason may be a topic that has just been made anew.
+                self.check_histories().or_else(|error| self.check_topics().and(Err(error)))?;
+            }
             self.checked = Instant::now();
         }
         while self.boundaries.wants_seal() {
             let horizon = self.brokers.high_watermarks(self.given.offsets().into_keys());
             self.check_topics()?;
+            self.check_leases()?;
             // A partition that has just been found may have the rest of a transaction.
             let horizon = horizon?;
             if horizon.len() == self.given.offsets().len() {
@@ -241,9 +265,43 @@ impl<'a> Feed<'a> {
         Ok(())
     }
 
+    fn check_histories(&self) -> Result<()> {
+        self.topics.keys().try_for_each(|name| {
+            let known = self.given.topic(name);
+            let kept = self.brokers.watermarks(name, known.offsets.len())?;
+            continuity::check_history(&self.brokers, name, known, &kept)
+        })
+    }
+
+    /// Fails if a gap that has just been read may have been a tombstone.
+    fn check_leases(&self) -> Result<()> {
+        for name in self.topics.keys().filter(|name| self.boundaries.has_unsealed_gap(name)) {
+            ensure!(!self.given.topic(name).lease.is_some_and(Lease::has_lapsed), Lapsed(name.clone()));
+        }
+        Ok(())
+    }
+
+    fn renew_leases(&mut self) -> Result<()> {
+        for (name, topic) in &self.topics {
+            let (retention, known) = (retention(&self.brokers, name, topic)?, self.given.topic(name));
+            let (mut lease, offsets) = (known.lease, self.given.offsets());
+            if lease.is_some_and(Lease::is_due) && !self.renewals.contains_key(name) {
+                let lease = retention.map(Lease::from_now);
+                let ends = self.brokers.high_watermarks(offsets.keys().filter(|it| it.topic == *name).cloned())?;
+                self.renewals.insert(name.clone(), Renewal { lease, ends });
+            }
+            if self.renewals.get(name).is_some_and(|renewal| renewal.awaited(&offsets).next().is_none()) {
+                lease = self.renewals.remove(name).and_then(|renewal| renewal.lease);
+            }
+            self.given.set_lease(name, Lease::limited(lease, retention));
+        }
+        self.commit_at_boundary()
+    }
+
     /// A reader's position stays before the last records of a partition if they have been compacted away.
     fn pass_over_removed_records(&mut self) -> Result<()> {
-        for partition in Vec::from_iter(self.boundaries.awaited().cloned()) {
+        let renewing = self.renewals.values().flat_map(|renewal| renewal.awaited(self.boundaries.read()));
+        for partition in Vec::from_iter(self.boundaries.awaited().chain(renewing).cloned()) {
             let (offset, end) = (offset_in(self.boundaries.read(), &partition), self.brokers.kept(&partition)?.end);
             if offset < end {
                 let next = self.brokers.first_record(&partition, offset, |record| record.offset())?;
@@ -279,10 +337,10 @@ impl<'a> Feed<'a> {
         if !self.boundaries.is_boundary(&self.given.offsets()) {
             return Ok(());
         }
-        self.reported = Instant::now();
         let (checkpoint, is_snapshot) = (self.given.to_json(), self.sink.checkpoint().is_none());
         if self.sink.checkpoint() != Some(&checkpoint) {
             self.sink.commit(Some(checkpoint))?;
+            self.reported = Instant::now();
         }
         if is_snapshot {
             tracing::info!(position = self.sink.flush()?, "the snapshot is written");
@@ -307,29 +365,35 @@ impl<'a> Feed<'a> {
     }
 }
 
+/// For how long the topic keeps tombstones, if it removes them and they could delete a row.
+fn retention(brokers: &Brokers, name: &str, topic: &Topic) -> Result<Option<u64>> {
+    Ok(if topic.relation.has_key() { tombstones::retention(&brokers.configuration(name)?) } else { None })
+}
+
 /// Gives the checkpoint to go on from, or `None` if there must be a snapshot, and that would lose no record.
 fn resume(
     brokers: &Brokers,
     topics: &BTreeMap<String, Topic>,
     mut stored: Checkpoint,
     is_held: bool,
+    lapsed: Option<Lapsed>,
 ) -> Result<Option<Checkpoint>> {
-    let (mut doubt, mut has_expired) = (None, false);
+    let (mut doubt, mut has_expired) = (lapsed.map(anyhow::Error::from), false);
     for name in topics.keys() {
         let (description, known) = (brokers.describe(name)?, stored.topic(name));
         match continuity::check(brokers, name, known, &description, None) {
-            Err(error) => doubt = Some(error.downcast::<Unproven>()?),
+            Err(error) => doubt = Some(error.downcast::<Unproven>()?.into()),
             // A witness does not vouch for the parts that were written after it.
             Ok(()) if is_held && (known.id.is_none() || description.id.is_none()) => {
-                doubt = Some(Unproven(name.clone()))
+                doubt = Some(Unproven(name.clone()).into())
             }
             Ok(()) => {}
         }
         stored.update(name, description)?;
         let kept = continuity::check_offsets(brokers, name, &stored.topic(name).offsets)?;
         has_expired |= kept.iter().any(|kept| kept.start > 0);
-        if let Some(witness) = stored.topic(name).witness.filter(|_| doubt.is_none()) {
-            continuity::check_history(brokers, name, witness, &kept)?;
+        if doubt.is_none() {
+            continuity::check_history(brokers, name, stored.topic(name), &kept)?;
         }
     }
     let Some(doubt) = doubt else { return Ok(Some(stored)) };
