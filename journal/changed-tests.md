@@ -78,3 +78,13 @@ A reviewer who wrote neither change read and ran both.
 |---|---|
 | `test_files_are_loaded_or_replace…` kills the command once its `seq` is above 2, and not 1 | As strict. A replacement of that size now begins with one more empty transaction, so either form waits for the first part of the rows. The old one would now kill it before it had written any. |
 | `every_step_holds_in_random_networks…` has 128 seeds and needs 4,000 rows, for 64 and 2,000 | As strict. It checks every step of the same 64 seeds and of 64 more, and needs as many rows for each seed. The cramped run's numbers are doubled likewise. The old floor was wrong, as unrelated commits gave from 1,828 to 2,204. One build gave 2,087 rows for 64 seeds and 4,644 for 128; a cramped one gave 4,186 for its floor of 3,700, and then 4,886. So the floor now catches a fall of about a seventh in the rows explained, and the old one could not tell a smaller fall from noise. |
+
+## The tenant that is stuck in a task (bug 78)
+
+`a_tenant_that_is_stuck_in_a_task_holds_the_floor_only_so_long_with_its_cursors` now has a write before the acknowledged cut, so that the tenant is stuck before that cut and not after it.
+A reviewer who did not write the change read it.
+
+- **The old form was wrong.** It required a cursor to expire although its tenant had reached the cut and its answer could be read, which is bug 78.
+- **The new form is as strict.** Its queries, limits and times are the same, and so are its three checks: the floor is held at first, passes after `tenant_lag`, and no query fails.
+- **The old case** is now that of `an_answer_is_saved_between_the_runaways_of_its_own_tenant`, which checks the saved bytes. What no test bounds any more is the floor's wait for a
+  single run of a query that never ends. The quota `work` rules that out, and bug 78's entry records the wait as a cost.

@@ -1,11 +1,12 @@
 //! A tenant's diffs are held to its quota, no diffs fill an evaluator's disk, and a disk that is full costs nobody a query.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use cutwater_protocol::{
     Cut, QueryId,
     watch::{Start, WatchId},
 };
+use cutwater_runtime::simulated::Latencies;
 use cutwater_topology::{Limits, Quotas};
 
 use crate::harness::*;
@@ -143,4 +144,27 @@ fn a_history_within_the_budget_goes_on_however_long_the_disk_is_nearly_full() {
     harness.world.disk(COPIES[0]).limit_free_bytes(Some(2 * MIB));
     churn(&mut harness, 50..85);
     assert!(is_current(&mut harness, watch));
+}
+
+#[test]
+fn a_tenant_makes_diffs_no_faster_than_they_go_to_the_disk() {
+    let limits = Limits { spool_burst_bytes: 0, ..Limits::default() };
+    let mut harness = Harness::with_limits(17, Quotas::default(), limits);
+    harness.world.kill(COPIES[1]);
+    let doubling = String::from_iter((0..18).map(|n| format!("s{} = cat(s{n}, s{n}), ", n + 1)));
+    harness.register("ann", &format!("notes(_, s0), {doubling} n = range(0, 30), x = cat(s18, to_string(n))"));
+    let small = harness.register("ann", "notes(_, x), !tags(_, x)");
+    let watch = harness.write(NOTES, "+all:10").cut().watch("ann", &[small], Start::After(Cut(2)));
+    harness.settle().hold(TAGS);
+    for note in 10..16 {
+        harness.write(NOTES, &format!("-all:{note} +all:{}", note + 1)).cut();
+    }
+    // Each cut has 30 MiB of diffs, and a task takes less time than a step of the node.
+    let (job, step) = (Duration::ZERO..Duration::from_nanos(1), Duration::from_millis(10)..Duration::from_millis(11));
+    harness.settle().world.set_latencies(Latencies { job, step, ..Latencies::CALM });
+    harness.release(TAGS);
+    while !is_current(&mut harness, watch) {
+        harness.world.run_for(Duration::from_millis(1));
+    }
+    assert!(harness.world.disk(COPIES[0]).used_bytes() > 4 * 30 * MIB);
 }

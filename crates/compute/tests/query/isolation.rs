@@ -433,6 +433,26 @@ fn a_query_that_has_read_many_keys_is_not_deleted_on_the_shared_thread() {
 }
 
 #[test]
+fn a_watch_of_very_many_queries_has_one_event_at_a_time_between_those_of_other_tenants() {
+    let mut harness = Harness::new(17);
+    let mut queries = Vec::from_iter((0..1100).map(|_| harness.register("ann", "links(_, x)")));
+    queries.push(harness.register("ann", "notes(_, x)"));
+    let calm = harness.register("bob", "notes(_, x)");
+    harness.cut();
+    (0..100).for_each(|row| _ = harness.write(NOTES, &format!("+all:{row}")).cut());
+    let step = Duration::from_secs(1)..Duration::from_millis(1001);
+    harness.settle().world.set_latencies(Latencies { step, ..Latencies::CALM });
+    let [wide, narrow] = [("ann", &queries[..]), ("bob", &[calm])].map(|(tenant, queries)| {
+        let subscription = harness.subscription(tenant, queries, Start::After(Cut(2)));
+        harness.subscribe(COPIES[0], Subscription { credit: 1 << 20, ..subscription })
+    });
+    let early = harness.settle().settle().settle().lines(wide).len();
+    assert_eq!((harness.lines(narrow).len(), early < 10), (101, true));
+    harness.world.set_latencies(Latencies::CALM);
+    assert_eq!(early + harness.settle().lines(wide).len(), 101);
+}
+
+#[test]
 fn a_quota_of_memory_may_be_the_greatest_number() {
     let mut harness = Harness::with_quotas(16, Quotas { memory: u64::MAX, ..Quotas::default() });
     let query = harness.register("ann", "links(_, x)");

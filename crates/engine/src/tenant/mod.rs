@@ -87,6 +87,7 @@ pub struct Tenant {
     views_size: Size,
     summary_bytes: i64,
     /// What failed queries have fetched in this step. It cannot be freed before the step ends, and counts against nobody.
+    /// So the step ends early once this exceeds the budget.
     abandoned_bytes: usize,
     work: u64,
     /// Whether the next commit evaluates every query from scratch.
@@ -404,8 +405,24 @@ impl Tenant {
                 self.views.drop_unread_keys(&self.reads);
             }
             commit.waiting.pop();
+            if self.abandoned_bytes as u64 > self.budget.bytes {
+                self.end_step_early(&commit.waiting);
+            }
         }
         Ok(())
+    }
+
+    /// Frees what failed queries have fetched. The views then no longer tell what has changed, so the queries that have
+    /// yet to run start from scratch.
+    fn end_step_early(&mut self, waiting: &[QuerySlot]) {
+        for &slot in waiting {
+            let is_incremental = |query: &mut Box<Query>| query.uncounted == Uncounted::Changes;
+            if let Some(mut query) = self.slots[slot as usize].take_if(is_incremental) {
+                self.restart(&mut query, slot);
+                self.slots[slot as usize] = Some(query);
+            }
+        }
+        self.commit_views();
     }
 
     /// Makes a query's next run start from scratch. Its rows no longer count, so that the budget allows deriving them

@@ -89,6 +89,23 @@ fn so_does_one_whose_key_gains_that_many_rows() {
 }
 
 #[test]
+fn what_failing_queries_have_fetched_does_not_add_up_within_a_step() {
+    let (mut tenant, _) = reader_of(SHARED, (0..400_000).map(|n| format!("+{},{n}", n / 40_000)));
+    let copy = |key| format!("answer(b) :- step(a, _), shared(a + {key}, b), b < 0.");
+    let modest = "answer(a) :- step(a, _), !shared(a - 1, _).";
+    (0..=10).for_each(|id| add(&mut tenant, id, "n: number", &if id % 10 == 0 { modest.into() } else { copy(id) }));
+    assert_eq!(write(&mut tenant, STEP, ["+20,0"]), ["0: +20", "10: +20"]);
+
+    tenant.change(STEP, &changes(["-20,0", "+0,0"]));
+    while tenant.take_failures().iter().all(|(query, _)| query.0 != 9) {
+        assert!(tenant.commit_in_turns(u64::MAX, 1).is_none());
+        assert!(tenant.usage().view_rows < 70_000, "{:?}", tenant.usage());
+    }
+    assert_eq!(commit(&mut tenant), ["0: +0 -20", "10: +0 -20"]);
+    assert_eq!(write(&mut tenant, STEP, ["+30,0"]), ["0: +30", "10: +30"]);
+}
+
+#[test]
 fn rewriting_is_metered() {
     let chain = Vec::from_iter((0..53).map(|n| format!("answer(x{n}, x{})", n + 1))).join(", ");
     let mut tenant = Tenant::new(Budget { work: 50_000, ..Budget::default() });

@@ -9,6 +9,9 @@
 //!
 //! Light tasks run inline on the role's thread. A long round sends its first ones to the worker pool, as far as that
 //! has room.
+//!
+//! A task can make diffs faster than the disk takes them. So a tenant that has made many is *throttled*: it gets no
+//! further task until the history has spilled what it should.
 
 mod lag;
 mod pool;
@@ -36,6 +39,7 @@ use super::{
     history::History,
     ingest::{Backlog, Origin, Upstream, ViewUpdate},
     revisions::Revisions,
+    spool::SPILL_BYTES,
     tenant::{Query, QueryText, Step, Task, Tenant, TenantId},
 };
 use crate::deferral::Deferral;
@@ -58,6 +62,7 @@ pub(crate) struct Tenants {
     round: usize,
     /// The tenants that wait for a stream to reach a cut.
     waiting: BTreeSet<(Upstream, Cut, TenantId)>,
+    throttled: BTreeSet<TenantId>,
     pool: WorkerPool,
     /// The count of undefined expressions of tenants that have been removed.
     undefined: u64,
@@ -86,6 +91,7 @@ impl Tenants {
             run_queue: VecDeque::new(),
             round: 0,
             waiting: BTreeSet::new(),
+            throttled: BTreeSet::new(),
             undefined: 0,
         }
     }
@@ -271,7 +277,11 @@ impl Tenants {
 
     /// Moves to the disk some of what does not fit in memory. Returns whether there is more to do at once.
     pub(crate) fn spill(&mut self) -> io::Result<bool> {
-        Ok(self.backlog.spool.spill()? | self.history.spill()?)
+        let has_more_diffs = self.history.spill()?;
+        if !has_more_diffs {
+            std::mem::take(&mut self.throttled).into_iter().for_each(|id| _ = self.schedule(id));
+        }
+        Ok(self.backlog.spool.spill()? | has_more_diffs)
     }
 
     /// Lets the spools age, and holds each tenant's history to its quota. This is due once a second.
@@ -320,6 +330,9 @@ impl Tenants {
         if let Some((stream, cut)) = tenant.waits_for.take() {
             self.waiting.remove(&(stream, cut, id));
         }
+        if self.throttled.contains(&id) {
+            return Ok(());
+        }
         tenant.follow_quotas(&self.revisions, &self.backlog);
         if tenant.owes_an_answer()
             && let Some(task) = self.pool.withdraw(id)
@@ -352,7 +365,11 @@ impl Tenants {
     fn finish(&mut self, task: Task) -> io::Result<()> {
         let id = task.tenant;
         let tenant = self.tenants.get_mut(&id).expect("a tenant is not removed during its task");
+        let before = self.history.diffs.resident();
         tenant.finish(task, &mut self.backlog, &mut self.history, &mut self.events)?;
+        if self.history.diffs.resident() > before + SPILL_BYTES && self.history.diffs.should_spill() {
+            self.throttled.insert(id);
+        }
         self.schedule(id);
         Ok(())
     }

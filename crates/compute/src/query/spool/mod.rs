@@ -38,7 +38,7 @@ const OVERHEAD_BYTES: usize = 192;
 /// A block ends with the entry that takes it to this size. It is small, as a block is read whole for any entry of it.
 const BLOCK_BYTES: usize = cutwater_runtime::kib(8);
 /// How much is written at once, and how many times at most before the node attends to anything else.
-const SPILL_BYTES: usize = cutwater_runtime::mib(1);
+pub(crate) const SPILL_BYTES: usize = cutwater_runtime::mib(1);
 const MAX_WRITES: usize = 8;
 const SEGMENT_BYTES: u64 = cutwater_runtime::mib(16) as u64;
 const SUFFIX: &str = ".spool";

@@ -35,6 +35,9 @@ const UNSENT_BYTES: usize = cutwater_runtime::kib(512);
 const DRAIN: Duration = Duration::from_millis(2);
 /// How many watches of a link, and how many subscriptions, are examined before the node attends to anything else.
 const STEPS_PER_POLL: usize = 256;
+/// To examine one takes time in proportion to its queries. So the same holds for this many of those: among the
+/// subscriptions, and among one tenant's watches of a link.
+const QUERIES_PER_POLL: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Watches {
@@ -57,6 +60,9 @@ pub(crate) struct Watches {
 struct GatewayLink {
     link: Link,
     order: VecDeque<TenantId>,
+    /// How many queries have been examined for each tenant in this poll, and those who wait for the next one.
+    examined: HashMap<TenantId, usize>,
+    postponed: Vec<TenantId>,
     queues: HashMap<TenantId, VecDeque<WatchId>>,
 }
 
@@ -180,13 +186,17 @@ impl Watches {
         lineage: &Lineage,
         tenants: &mut Tenants,
     ) -> io::Result<Instant> {
-        let read = tenants.backlog.registry;
+        let (read, mut examined) = (tenants.backlog.registry, 0);
         for _ in 0..STEPS_PER_POLL {
+            if examined >= QUERIES_PER_POLL {
+                break;
+            }
             let Some((_, key)) = self.pending_by_cut.first().copied().filter(|&(cut, _)| cut <= read) else {
                 return Ok(Instant::NEVER);
             };
             self.pending_by_cut.pop_first();
             let (_, subscription) = self.pending.remove(&key).expect("both indexes have each pending subscription");
+            examined += subscription.queries.len();
             let admission = match subscription.epoch.cmp(&origin.epoch) {
                 std::cmp::Ordering::Less => Admission::Reject(EndReason::Gone),
                 // This evaluator or the gateway is about to hear of the restore, and stop.
@@ -215,13 +225,17 @@ impl Watches {
     }
 
     fn serve(&mut self, io: &mut dyn Io, link: Link, tenants: &mut Tenants) -> io::Result<Instant> {
+        self.gateways.get_mut(&link.serial).expect("an open link").begin_poll();
         for _ in 0..STEPS_PER_POLL {
             let gateway = self.gateways.get_mut(&link.serial).expect("an open link");
             if !gateway.order.is_empty() && io.unsent(link) >= UNSENT_BYTES {
                 io.flush();
                 return Ok(if io.unsent(link) >= UNSENT_BYTES { io.now() + DRAIN } else { Instant::START });
             }
-            let Some(id) = gateway.pop() else { return Ok(Instant::NEVER) };
+            let queries = |id| self.watches.get(&WatchKey { link: link.serial, id }).map_or(0, |it| it.queries.len());
+            let Some(id) = gateway.pop(queries) else {
+                return Ok(if gateway.postponed.is_empty() { Instant::NEVER } else { Instant::START });
+            };
             self.step(io, link, id, tenants)?;
         }
         Ok(Instant::START)
@@ -326,7 +340,13 @@ impl Watches {
 
 impl GatewayLink {
     fn new(link: Link) -> Self {
-        GatewayLink { link, order: VecDeque::new(), queues: HashMap::default() }
+        let (order, examined, postponed, queues) = Default::default();
+        GatewayLink { link, order, examined, postponed, queues }
+    }
+
+    fn begin_poll(&mut self) {
+        self.examined.clear();
+        self.order.extend(self.postponed.drain(..));
     }
 
     fn push(&mut self, tenant: TenantId, id: WatchId) {
@@ -337,10 +357,14 @@ impl GatewayLink {
         queue.push_back(id);
     }
 
-    fn pop(&mut self) -> Option<WatchId> {
+    /// The next watch to examine. `queries` tells how many a watch has.
+    fn pop(&mut self, queries: impl Fn(WatchId) -> usize) -> Option<WatchId> {
+        let has_had_enough = |tenant: &mut TenantId| self.examined.get(tenant) >= Some(&QUERIES_PER_POLL);
+        self.postponed.extend(std::iter::from_fn(|| self.order.pop_front_if(has_had_enough)));
         let tenant = self.order.pop_front()?;
         let queue = self.queues.get_mut(&tenant).expect("a queue for each tenant in the order");
         let id = queue.pop_front();
+        *self.examined.entry(tenant).or_default() += id.map_or(0, queries);
         if queue.is_empty() {
             self.queues.remove(&tenant);
         } else {

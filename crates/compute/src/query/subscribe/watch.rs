@@ -20,7 +20,6 @@ use cutwater_rows::{Changes, Sign};
 use cutwater_runtime::Instant;
 
 use crate::query::{
-    earliest,
     events::{ReadRequest, ReadResult, Requester, SignedRows, WatchKey},
     schedule::Tenants,
     spool::SpoolEntryId,
@@ -47,6 +46,8 @@ pub(crate) struct Watch {
     pub(crate) holds_since: Option<Instant>,
     /// The subscriber has the answers at this cut.
     cut: Cut,
+    /// For each query, the cut of its next diff, if that is after `cut`. To find one may take a read of the disk.
+    next_diffs: Box<[Cut]>,
     not_before: Cut,
     progress: Duration,
     min_piece_bytes: usize,
@@ -142,6 +143,7 @@ impl Watch {
             read_cut: None,
             holds_since: None,
             cut: Cut(0),
+            next_diffs: vec![Cut(0); queries.len()].into(),
             not_before: subscription.not_before,
             progress: subscription.progress,
             min_piece_bytes: subscription.min_piece_bytes,
@@ -294,11 +296,11 @@ impl Watch {
         Instant::START + Duration::from_nanos(due.next_multiple_of(step).try_into().unwrap_or(u64::MAX))
     }
 
-    fn next_event(&self, tenants: &Tenants) -> io::Result<Option<NextEvent>> {
-        let mut next = None;
-        for &query in self.queries.iter() {
-            next = earliest(next, tenants.history.diffs.next_cut(query, self.cut.next())?);
+    fn next_event(&mut self, tenants: &Tenants) -> io::Result<Option<NextEvent>> {
+        for (&query, next) in self.queries.iter().zip(&mut self.next_diffs).filter(|(_, next)| **next <= self.cut) {
+            *next = tenants.history.diffs.next_cut(query, self.cut.next())?.unwrap_or_default();
         }
+        let next = self.next_diffs.iter().copied().filter(|&next| next > self.cut).min();
         let gaps = self.gaps(tenants);
         Ok(match gaps.first_within(self.cut.next()).filter(|&gap| next.is_none_or(|diff| diff >= gap)) {
             Some(gap) => gaps.first_outside(gap).map(NextEvent::Merged),
@@ -310,7 +312,8 @@ impl Watch {
     fn read_diff(&mut self, mut at: DiffOffset, mut room: usize, tenants: &Tenants) -> io::Result<Piece> {
         let (cut, mut runs) = (at.id.cut, Vec::new());
         while let Some(&id) = self.queries.get(at.query) {
-            let Some(entry) = tenants.history.diffs.next(id, at.id)?.filter(|entry| entry.id.cut == cut) else {
+            let entry = if self.next_diffs[at.query] == cut { tenants.history.diffs.next(id, at.id)? } else { None };
+            let Some(entry) = entry.filter(|entry| entry.id.cut == cut) else {
                 at = DiffOffset::start(at.query + 1, cut);
                 continue;
             };
