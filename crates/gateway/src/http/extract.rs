@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use super::{
     AppState,
     audit::Identity,
+    heads::head_bytes,
     limits::{Account, Connection},
     problem::HttpError,
 };
@@ -82,6 +83,7 @@ impl Caller {
         }
         let (subject, expiry) = (acting_as(grant.subject), Expiry(grant.expires));
         let account = connection(parts).authenticate(&subject, expiry, &app.accounts)?;
+        connection(parts).count_buffer(head_bytes(&parts.uri, &parts.headers))?;
         account.admit_request(parts.uri.path_and_query().map_or(0, |target| target.as_str().len())).await?;
         expiry.check()?;
         Ok(Caller { subject, expiry, account })
@@ -119,6 +121,7 @@ impl FromRequest<Arc<AppState>> for OwnerWithBody {
         let (mut parts, body) = request.into_parts();
         let owner = Owner::from_request_parts(&mut parts, app).await?;
         let body = owner.account.read_small_body(body).await?;
+        connection(&parts).count_buffer(body.len())?;
         owner.expiry.check()?;
         Ok(OwnerWithBody(owner, body))
     }

@@ -12,7 +12,7 @@ use std::{
 
 use axum::response::{IntoResponse, Response};
 use cutwater_api::{ErrorCode, Problem};
-use hyper::{Request, StatusCode, header};
+use hyper::{HeaderMap, Request, StatusCode, Uri, header};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use super::problem::MEDIA_TYPE;
@@ -27,10 +27,15 @@ const HEADERS: [(header::HeaderName, &str); 3] =
 
 /// The refusal of a head that is too long. hyper lets one pass if it has come in few reads.
 pub(super) fn refuse_if_too_long<B>(request: &Request<B>) -> Option<Response> {
-    let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
-    let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len() + ": \r\n".len());
     let status = StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE;
-    (target + headers.sum::<usize>() > HEAD_BYTES).then(|| (status, HEADERS, document(status)).into_response())
+    let is_too_long = head_bytes(request.uri(), request.headers()) > HEAD_BYTES;
+    is_too_long.then(|| (status, HEADERS, document(status)).into_response())
+}
+
+/// About how long the head of a request is.
+pub(super) fn head_bytes(uri: &Uri, headers: &HeaderMap) -> usize {
+    let headers = headers.iter().map(|(name, value)| name.as_str().len() + value.len() + ": \r\n".len());
+    uri.path_and_query().map_or(0, |target| target.as_str().len()) + headers.sum::<usize>()
 }
 
 fn document(status: StatusCode) -> String {

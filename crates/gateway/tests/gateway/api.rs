@@ -336,6 +336,19 @@ fn the_texts_of_a_tenants_queries_are_held_to_its_memory() {
 }
 
 #[test]
+fn connections_that_have_read_long_requests_are_held_to_their_tenants_memory() {
+    assert_eq!(call("tenant:heady", "PUT /v1/queries/q", ITEMS).0, 201);
+    let token = token("tenant:heady", Duration::from_secs(600));
+    let watch = |padding: usize| {
+        CLUSTER.request(Some(&token), "GET /v1/watch?queries=q").header("Padding", "x".repeat(padding)).send().unwrap()
+    };
+    let open = Vec::from_iter((0..68).map(|_| watch(20_000)));
+    assert!(open.iter().all(|response| response.status() == 200));
+    assert_eq!([watch(20_000).status(), watch(1).status()], [429, 200]);
+    assert_eq!(refusal("tenant:heady", "POST /v1/acks", &" ".repeat(20_000)), "429 too_many_connections");
+}
+
+#[test]
 fn the_refusal_of_a_query_is_short_however_many_errors_it_has() {
     let rules = String::from_iter((0..100).map(|number| format!("answer(n) :- {}{number}(n). ", "x".repeat(200))));
     let (status, problem) = call("tenant:sloppy", "PUT /v1/queries/q", format!("{ITEMS} {rules}"));

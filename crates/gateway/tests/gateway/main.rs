@@ -24,6 +24,7 @@ fn plan() -> (Arc<Network>, Layout) {
         views.items = { from = ['north.item'], tenant_column = 'tenant' }
         views.secrets.from = ['south.item']
         quotas.frugal.saved_answers = '1KiB'
+        quotas.heady.memory = '256KiB'
         quotas.verbose.memory = '4MiB'";
     let definition = Definition::new(network, [("schema.dl", ".decl item(tenant: symbol, n: number)")]);
     let network = Network::check(&definition).unwrap();

@@ -28,6 +28,8 @@ const TINY_WINDOW_BYTES: usize = 4 << 10;
 /// How many of a subject's streams have a large window, and how many of its other responses.
 const LARGE_STREAM_WINDOWS: usize = 8;
 const LARGE_READ_WINDOWS: usize = 2;
+/// How many of its connections may have grown their buffers before each counts like a small window.
+const FREE_GROWN_BUFFERS: usize = 64;
 /// How many pages of a subject's listings or logs are fetched at a time. A page costs far more than the request for it.
 const PAGE_FETCHES: usize = 4;
 /// How much of a tenant's bodies is held at a time. Its rate does not bound that, as they may wait for minutes.
@@ -72,6 +74,7 @@ impl Accounts {
                 &account.watched_queries,
                 &account.stream_windows.small,
                 &account.read_windows.small,
+                &account.grown_buffers.small,
             ] {
                 counter.limit.store(quotas.get(counter.quota), Ordering::Relaxed);
             }
@@ -113,6 +116,7 @@ impl Accounts {
             large_bodies: Semaphore::new(self.source_body_bytes),
             stream_windows: Windows::new(LARGE_STREAM_WINDOWS, quotas),
             read_windows: Windows::new(LARGE_READ_WINDOWS, quotas),
+            grown_buffers: Windows::new(FREE_GROWN_BUFFERS, quotas),
             page_fetches: Semaphore::new(PAGE_FETCHES).into(),
             blocking_threads: Semaphore::new(1).into(),
         }
@@ -133,6 +137,7 @@ pub(crate) struct Account {
     stream_windows: Windows,
     /// Apart from those of streams, so that streams by the thousand do not slow a lone reader of an answer.
     read_windows: Windows,
+    grown_buffers: Windows,
     page_fetches: Arc<Semaphore>,
     blocking_threads: Arc<Semaphore>,
 }
@@ -140,6 +145,12 @@ pub(crate) struct Account {
 impl Account {
     pub(super) fn admit_connection(&self) -> Result<OwnedSemaphorePermit, QuotaExceeded> {
         self.connections.take(1)
+    }
+
+    /// Counts a connection that has read a long request. The refusal closes it, which frees its buffer.
+    pub(super) fn admit_grown_buffer(&self) -> Result<Window, Refusal> {
+        let refusal = |(exceeded, _)| Refusal { code: ErrorCode::TooManyConnections, ..Refusal::from(exceeded) };
+        self.grown_buffers.take(Vec::new()).map_err(refusal)
     }
 
     /// Waits until the subject's rate allows a request whose target has this length.

@@ -13,7 +13,7 @@ use cutwater_api::Subject;
 use prometheus::IntGauge;
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::{Account, Accounts};
+use super::{Account, Accounts, Window};
 use crate::{
     Refusal,
     http::{extract::Expiry, metrics::Metrics, redirects::RedirectState},
@@ -21,6 +21,8 @@ use crate::{
 
 /// The log is told no more often than this that the gateway is full.
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+/// A connection's buffer grows with the longest head or body that it has read, and never shrinks. This much is free.
+const FREE_BUFFER_BYTES: usize = 16 << 10;
 
 /// Keeps a gateway's connections within its capacity.
 pub(crate) struct ConnectionLimiter {
@@ -74,6 +76,7 @@ struct Owner {
     account: Arc<Account>,
     expiry: Expiry,
     _permit: OwnedSemaphorePermit,
+    grown_buffer: Option<Window>,
 }
 
 impl Connection {
@@ -90,8 +93,20 @@ impl Connection {
             return Ok(owner.account.clone());
         }
         let account = accounts.get(subject);
-        *owner = Some(Owner { account: account.clone(), expiry, _permit: account.admit_connection()? });
+        *owner =
+            Some(Owner { account: account.clone(), expiry, _permit: account.admit_connection()?, grown_buffer: None });
         Ok(account)
+    }
+
+    /// It has read a head or a body of this length. If its buffer has grown for that, a tenant pays until it is closed.
+    pub(crate) fn count_buffer(&self, bytes: usize) -> Result<(), Refusal> {
+        if bytes > FREE_BUFFER_BYTES
+            && let Some(Owner { account, grown_buffer: grown @ None, .. }) = &mut *self.owner()
+            && matches!(account.subject, Subject::Tenant(_))
+        {
+            *grown = Some(account.admit_grown_buffer()?);
+        }
+        Ok(())
     }
 
     /// That of its latest valid token.
