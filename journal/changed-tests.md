@@ -70,6 +70,9 @@ A reviewer who wrote none of these read their changes to existing tests. Each pl
 | `the_registry_goes_on_if_power_fails…` waits for the mark, and not for 2.5 s | As strict. The old time came before the mark, after which nothing would have moved. It still asserts that the replica has yet to move, and catches its planted bug. |
 | The seeds and the hunt lose disks during drains | Stricter: only exemptions went. But the hunt could put a copy from before a move on the new host, whose [label](bug-9-swapped-folders.md) is rightly refused. It now takes the label off such a copy, so the fault stays. |
 
+A run of `changes.py` for this review failed by a fault of the hunt. Since d5ec7fb a reader registered its queries past the rule that lets a spy be refused a view that is not published to it.
+That rule applies again, as it did before.
+
 ## Replacements, and the explanations' floor (2ceac62, e729832)
 
 A reviewer who wrote neither change read and ran both.

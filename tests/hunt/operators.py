@@ -165,10 +165,9 @@ class RevisedReader(Reader):
         else:
             super().complain(check, detail)
 
-    def expect(self, statuses, method, path, body=None, **options):
-        status, reply = super().expect([*statuses, *[400, 404, 409, 410] * (self.habit == "spy")], method, path, body, **options)
+    def judge(self, statuses, method, path, status, reply):
+        super().judge([*statuses, *[400, 404, 409, 410] * (self.habit == "spy")], method, path, status, reply)
         self.is_refused = status >= 400
-        return status, reply
 
     def be_spy(self):
         """Reads the view whose audience changes, and clings to its query and its cursors for a while after they are refused.
