@@ -31,3 +31,9 @@ greatest number as its `bytes`, which an earlier build shows as a failure for me
 **Tests.** In `crates/sim/src/stalls.rs`: `a_loop_that_takes_no_memory_is_named_and_ends_with_its_row_or_its_rule`, `a_program_that_grew_within_its_limit_of_work_is_rebuilt_without_a_gap`
 and `a_cut_that_is_only_long_is_evaluated_in_the_end_without_another_write`. In the engine: `a_step_that_takes_time_and_no_memory_is_ended` and `work_that_takes_little_memory_is_ended`.
 For the examiner: `tests/bugs/043_preview_that_never_ends_blocks_the_examiner.py`. Half of the simulation's runaways are now loops that take no memory.
+
+**A later attack on the fix** found work that workers did not count. With 512 MiB, an endless `range` has its gap within seconds. But a `match` in it, a `cat` within
+another expression, or a loop that counts up by one had none in 45 s; by its rate, that loop needed 40 minutes, and five hours with the default memory.
+Both evaluators now count patterns and texts by one rule (`engine/src/cost.rs`). A turn in a loop counts for the wait of its round, and a map yields within a costly input.
+The cost: with workers, a cut of some hundred thousand rounds may now meet the limit. The tests are `patterns_and_texts_within_an_expression_are_work`,
+`the_rounds_of_a_long_loop_are_work` and `a_map_yields_within_a_large_input_that_is_costly`.

@@ -11,3 +11,10 @@ could not have ended the pairs of a key that derive nothing.
 **Cost.** A large cut takes more steps, each of about 50,000 rows for an operator. The graph of operators and its messages are the same, so workers of both builds can be in one copy.
 
 **Test.** `no_step_goes_far_beyond_the_memory_for_one_key_or_one_range`, in `engine/src/dataflow/tests.rs`. The cross-check now has operators yield after a few rows.
+
+**A later attack on the fix** found two more ways for one `range` to take any amount of memory, both by a long symbol, which is one word in the dataflow.
+An output encoded its text for each row, and a `min` or `max` copied it for each group: 400 rows took 400 MiB of a worker with 16. An output is now charged
+for its texts as its rows arrive, and a worker that outgrows its memory neither sends that step's messages nor encodes its result. The groups share one copy.
+The cost: the texts of a worker's outputs count against `memory`, as those of an output that is not stored do without workers. The tests are in `engine/tests/peaks.rs`.
+
+It also ran a copy whose three workers were of both builds, through a rolling upgrade under writes, and compared its answers with a plain evaluation. They agreed.

@@ -91,3 +91,14 @@ A reviewer who did not write the change read it.
 - **The new form is as strict.** Its queries, limits and times are the same, and so are its three checks: the floor is held at first, passes after `tenant_lag`, and no query fails.
 - **The old case** is now that of `an_answer_is_saved_between_the_runaways_of_its_own_tenant`, which checks the saved bytes. What no test bounds any more is the floor's wait for a
   single run of a query that never ends. The quota `work` rules that out, and bug 78's entry records the wait as a cost.
+
+## The limit of work, in 694eb0a
+
+A reviewer who wrote none of these read them.
+
+| change | verdict |
+|---|---|
+| `fails_at`, in `engine/tests/delta/memory.rs`, also sets a limit of work | It was weaker: it gave the step and the relation but not the reason, so a test of memory would have passed if work had ended the runaway. Those tests have no limit of work again, and the tests of work assert their reason. |
+| The test `Dataflow` varies the size of its turns | Stricter. The order of turns is drawn as before, a third of the workers keep the usual size, and the others yield within a key or a range. |
+| The simulation gives programs that may run away a small limit of work | As strict. No checker changed, and an honest cut that met the limit would break promise 9. The runaway that fills its memory still does, as each byte that it holds allows 16 units. |
+| Half of the simulation's runaways take no memory | As strict for each run, and it draws no random number, so a seed keeps its network. But it takes twice the seeds to meet as many runaways of memory. |

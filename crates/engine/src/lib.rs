@@ -13,6 +13,7 @@
 //! A program that has several [`Worker`]s runs the same plans on differential dataflow.
 
 mod budget;
+mod cost;
 mod dataflow;
 mod eval;
 mod parallel;

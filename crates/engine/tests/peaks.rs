@@ -2,8 +2,9 @@
 //!
 //! These tests have a process to themselves, as they look at its greatest resident size.
 
-use cutwater_datalog::{QueryId, compile_query};
-use cutwater_engine::{Budget, Outcome, OverBudget, Tenant};
+use cutwater_datalog::{File, QueryId, compile, compile_query};
+use cutwater_engine::{Budget, Outcome, OverBudget, Tenant, Worker};
+use cutwater_rows::Partition;
 
 const BYTES: u64 = 16 << 20;
 /// For all tests at once.
@@ -13,6 +14,10 @@ fn fails_early(text: &str) {
     let mut tenant = Tenant::new(Budget { bytes: BYTES, ..Budget::default() });
     tenant.add(QueryId(0), &compile_query(text, &|_| None).unwrap_or_else(|errors| panic!("{errors}")), &[]);
     assert!(tenant.commit(u64::MAX).unwrap() == [(QueryId(0), Outcome::Failed(OverBudget::Bytes(BYTES)))]);
+    assert_low_peak();
+}
+
+fn assert_low_peak() {
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
     let kib: u64 = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap().parse().unwrap();
     assert!(kib >> 10 < MAX_RESIDENT_MIB, "{} MiB", kib >> 10);
@@ -54,5 +59,34 @@ fn rows_that_enter_hundreds_of_indexes_are_counted_a_few_at_a_time() {
         list(9, |n| format!("x{n}: number")),
         list(9, |_| "n".into()),
         String::from_iter((1..400).map(search))
+    ));
+}
+
+/// Whether a lone worker outgrows its memory by these rules, in which `long` has a symbol of 1 MiB.
+fn outgrows_a_worker(rules: &str) -> bool {
+    let doubling = list(20, |n| format!("s{} = cat(s{n}, s{n})", n + 1));
+    let text = format!(r#".decl long(s: symbol) long(s20) :- s0 = "x", {doubling}. {rules}"#);
+    let plan = compile(&[File::new("rules", &text)]).unwrap_or_else(|errors| panic!("{errors}"));
+    let mut worker = Worker::new(&plan, &[], Partition::WHOLE);
+    worker.advance_to(1);
+    while worker.outgrows(&plan, BYTES).is_none() && worker.pull().1 == 0 {
+        worker.step();
+    }
+    worker.pull_before(0);
+    assert_low_peak();
+    worker.outgrows(&plan, BYTES).is_some()
+}
+
+#[test]
+fn a_worker_measures_the_texts_of_an_output_before_it_encodes_them() {
+    assert!(outgrows_a_worker(".decl o(n: number, s: symbol) .output o o(n, s) :- long(s), n = range(0, 400)."));
+}
+
+#[test]
+fn a_worker_keeps_one_copy_of_a_symbol_for_all_groups_of_an_aggregate() {
+    assert!(!outgrows_a_worker(
+        ".decl member(n: number, s: symbol) .decl o(n: number, length: number) .output o
+        member(n, s) :- long(s), n = range(0, 400).
+        o(n, strlen(least)) :- member(n, _), least = min s : { member(n, s) }."
     ));
 }

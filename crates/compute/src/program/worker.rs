@@ -129,8 +129,7 @@ impl WorkerRunner {
 
     /// Takes the results that are complete and before `limit`: the first, those that have rows, and the last.
     fn collect(&mut self, group: &Group, limit: Time) -> Result<(), Fatal> {
-        let (mut results, upper) = self.worker.pull();
-        let upper = upper.min(limit);
+        let (mut results, upper) = self.worker.pull_before(limit);
         let lower = std::mem::replace(&mut self.upper, upper);
         if lower == upper {
             return Ok(());
@@ -211,12 +210,13 @@ impl Evaluation for WorkerRunner {
             }
             self.feed();
             self.worker.step();
-            self.worker.send(|partition, message| group.send(io, partition, message));
             exhausted = self.worker.outgrows(&self.plan, self.memory);
         }
         if let Some(exhausted) = exhausted {
             return self.halt(io, group, exhausted).map(|()| Instant::NEVER);
         }
+        // Not before: with the messages of a step that was too much, another worker could complete its cut.
+        self.worker.send(|partition, message| group.send(io, partition, message));
         self.worker.keep_within(self.memory);
         self.collect(group, Time::MAX)?;
         if let Some(exhausted) = self.worker.overruns(&self.plan, &self.work) {

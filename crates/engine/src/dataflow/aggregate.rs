@@ -3,7 +3,10 @@
 //! What is aggregated is in an earlier stratum, so these stages are never in a loop. Their input has the group as its
 //! key and the number or symbol to be summed up as its value. Their output has the summary there.
 
-use std::collections::{BTreeMap, btree_map};
+use std::{
+    collections::{BTreeMap, btree_map},
+    rc::Rc,
+};
 
 use cutwater_rows::Value;
 
@@ -40,9 +43,12 @@ pub fn summarise<'s, H: Half>(
         Summary::Count | Summary::Sum => {
             staged(rows, "Totals", gauge, Totals { summary, groups: Table::default(), context })
         }
-        Summary::Min | Summary::Max => {
-            staged(rows, "Extremes", gauge, Extremes { summary, members: BTreeMap::new(), context })
-        }
+        Summary::Min | Summary::Max => staged(
+            rows,
+            "Extremes",
+            gauge,
+            Extremes { summary, members: BTreeMap::new(), texts: Texts::default(), context },
+        ),
     }
 }
 
@@ -110,6 +116,7 @@ struct Extremes<H> {
     summary: Summary,
     /// The values of all groups, in order, each with its word and its count.
     members: BTreeMap<(H, Rank), (Word, Diff)>,
+    texts: Texts,
     context: SharedContext,
 }
 
@@ -118,15 +125,26 @@ struct Extremes<H> {
 enum Rank {
     Lowest,
     Number(i64),
-    Symbol(Box<[u8]>),
+    Symbol(Rc<[u8]>),
     Highest,
 }
 
-impl Rank {
-    fn of(word: Word, dictionary: &Dictionary) -> Rank {
+/// One copy of each symbol that is a member, however many groups have it.
+#[derive(Default)]
+struct Texts(Table<Word, Rc<[u8]>>);
+
+impl Texts {
+    fn rank(&mut self, word: Word, dictionary: &Dictionary) -> Rank {
         match dictionary.value(word) {
             Value::Number(number) => Rank::Number(number),
-            Value::Symbol(text) => Rank::Symbol(text.into()),
+            Value::Symbol(text) => Rank::Symbol(self.0.entry(word).or_insert_with(|| text.into()).clone()),
+        }
+    }
+
+    /// Forgets a word unless a member has it, since it may then come to stand for another text.
+    fn release(&mut self, word: Word) {
+        if self.0.get(&word).is_some_and(|text| Rc::strong_count(text) == 1) {
+            self.0.remove(&word);
         }
     }
 }
@@ -146,11 +164,12 @@ impl<H: Half> Stage<Time, H> for Extremes<H> {
             let old = self.extreme(group);
             for ((_, value), diff) in updates.iter().filter(|(_, diff)| *diff != 0) {
                 let word = value.words()[0];
-                match self.members.entry((group.clone(), Rank::of(word, dictionary))) {
+                match self.members.entry((group.clone(), self.texts.rank(word, dictionary))) {
                     btree_map::Entry::Vacant(member) => _ = member.insert((word, *diff)),
                     btree_map::Entry::Occupied(member) if member.get().1 + diff == 0 => _ = member.remove(),
                     btree_map::Entry::Occupied(mut member) => member.get_mut().1 += diff,
                 }
+                self.texts.release(word);
             }
             let new = self.extreme(group);
             if old != new {
@@ -161,7 +180,9 @@ impl<H: Half> Stage<Time, H> for Extremes<H> {
         }
     }
 
-    fn settle(&mut self, _: &[Time]) {}
+    fn settle(&mut self, _: &[Time]) {
+        shrink(&mut self.texts.0);
+    }
 
     fn size(&self) -> (usize, usize) {
         (self.members.len(), size_of::<((H, Rank), (Word, Diff))>() * 3 / 2)

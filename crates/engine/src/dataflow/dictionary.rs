@@ -117,6 +117,12 @@ impl Dictionary {
         }
     }
 
+    /// The length of a word's text, if it is a symbol in use.
+    #[inline]
+    pub fn text_bytes(&self, word: Word) -> usize {
+        if word & TAG_MASK == SYMBOL_TAG { self.entries.text(word >> TAG_BITS).len() } else { 0 }
+    }
+
     /// The [`Value::partition_hash`] of a word in use.
     #[inline]
     pub fn hash(&mut self, word: Word) -> u64 {

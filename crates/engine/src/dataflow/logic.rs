@@ -18,7 +18,7 @@ use super::{
     meter::Meter,
     tuple::{Diff, Half, Layout, Time, Tuple},
 };
-use crate::budget::BYTES_PER_WORK;
+use crate::cost;
 
 /// The work of computing a value, beyond that of its text.
 const EXPRESSION_WORK: u64 = 4;
@@ -130,10 +130,6 @@ impl Computed<'_> {
         }
     }
 
-    fn work(&self) -> u64 {
-        EXPRESSION_WORK + if let Value::Symbol(text) = self.value() { (text.len() / BYTES_PER_WORK) as u64 } else { 0 }
-    }
-
     fn detached(value: Value<'_>) -> Computed<'static> {
         match value {
             Value::Number(number) => Computed::Held(Value::Number(number)),
@@ -176,20 +172,22 @@ impl Context {
                 &Step::Same(a, b) => registers[a] == registers[b],
                 &Step::Differ(a, b) => registers[a] != registers[b],
                 Step::Test(test, a, b) => {
-                    let (a, b) = (compute(a, registers, &self.dictionary)?, compute(b, registers, &self.dictionary)?);
-                    *work += a.work() + b.work();
+                    let a = compute(a, registers, &self.dictionary, work)?;
+                    let b = compute(b, registers, &self.dictionary, work)?;
+                    *work +=
+                        2 * EXPRESSION_WORK + cost::of_test(*test, a.value(), b.value(), &mut self.patterns) as u64;
                     test.holds(a.value(), b.value(), &mut self.patterns)?
                 }
                 Step::Let(register, expression) => {
-                    let computed = Computed::detached(compute(expression, registers, &self.dictionary)?.value());
-                    *work += computed.work();
+                    let computed = Computed::detached(compute(expression, registers, &self.dictionary, work)?.value());
+                    *work += EXPRESSION_WORK + cost::of_texts(&[computed.value()]) as u64;
                     registers[*register] = self.dictionary.word(computed.value(), diff);
                     true
                 }
-                Step::Each(range) => return Some(Reached::Range(index, self.numbers(range, registers)?)),
+                Step::Each(range) => return Some(Reached::Range(index, self.numbers(range, registers, work)?)),
                 Step::Within(range) => {
-                    let number = self.number(&Expression::Variable(range.variable), registers)?;
-                    self.numbers(range, registers)?.contains(number)
+                    let number = self.number(&Expression::Variable(range.variable), registers, work)?;
+                    self.numbers(range, registers, work)?.contains(number)
                 }
             };
             if !goes_on {
@@ -199,30 +197,39 @@ impl Context {
         Some(Reached::End)
     }
 
-    fn numbers(&self, range: &Range, registers: &[Word]) -> Option<Steps> {
+    fn numbers(&self, range: &Range, registers: &[Word], work: &mut u64) -> Option<Steps> {
         let step = match &range.step {
-            Some(step) => Some(self.number(step, registers)?),
+            Some(step) => Some(self.number(step, registers, work)?),
             None => None,
         };
-        Some(Steps::new(self.number(&range.from, registers)?, self.number(&range.to, registers)?, step))
+        Some(Steps::new(self.number(&range.from, registers, work)?, self.number(&range.to, registers, work)?, step))
     }
 
-    fn number(&self, expression: &Expression, registers: &[Word]) -> Option<i64> {
-        Some(number(compute(expression, registers, &self.dictionary)?.value()))
+    fn number(&self, expression: &Expression, registers: &[Word], work: &mut u64) -> Option<i64> {
+        Some(number(compute(expression, registers, &self.dictionary, work)?.value()))
     }
 }
 
-fn compute<'a>(expression: &'a Expression, registers: &[Word], dictionary: &'a Dictionary) -> Option<Computed<'a>> {
+/// Adds the work for the texts that its functors are given.
+fn compute<'a>(
+    expression: &'a Expression,
+    registers: &[Word],
+    dictionary: &'a Dictionary,
+    work: &mut u64,
+) -> Option<Computed<'a>> {
     let (functor, arguments) = match expression {
         Expression::Variable(register) => return Some(Computed::Held(dictionary.value(registers[register.0]))),
         Expression::Constant(constant) => return Some(Computed::Held(constant.value())),
         Expression::Apply(functor, arguments) => (functor, arguments),
     };
-    let argument = |index: usize| compute(&arguments[index], registers, dictionary);
-    let apply = |values: &[Value<'_>]| functor.apply(values, &mut Vec::new()).map(Computed::detached);
-    match arguments.len() {
+    let mut argument = |index: usize| compute(&arguments[index], registers, dictionary, work);
+    let apply =
+        |values: &[Value<'_>]| (functor.apply(values, &mut Vec::new()).map(Computed::detached), cost::of_texts(values));
+    let (computed, text_work) = match arguments.len() {
         1 => apply(&[argument(0)?.value()]),
         2 => apply(&[argument(0)?.value(), argument(1)?.value()]),
         _ => apply(&[argument(0)?.value(), argument(1)?.value(), argument(2)?.value()]),
-    }
+    };
+    *work += text_work as u64;
+    computed
 }

@@ -152,8 +152,14 @@ impl Gauge {
 
     /// Says how much the operator holds now, as numbers of rows, each with what a row takes but for the heap.
     pub fn set<const N: usize>(&mut self, held: [(usize, usize); N]) {
+        self.set_with_texts(held, 0);
+    }
+
+    /// The same, with so many bytes more.
+    pub fn set_with_texts<const N: usize>(&mut self, held: [(usize, usize); N], text_bytes: usize) {
         let rows = held.iter().map(|&(rows, _)| rows as isize).sum();
-        let bytes = held.iter().map(|&(rows, size)| (rows * (size + self.heap_bytes)) as isize).sum();
+        let bytes = held.iter().map(|&(rows, size)| (rows * (size + self.heap_bytes)) as isize).sum::<isize>();
+        let bytes = bytes + text_bytes as isize;
         let before = std::mem::replace(&mut self.held, Held { rows, bytes });
         if before != self.held {
             self.meter.0.borrow_mut().add(self.relation, rows - before.rows, bytes - before.bytes);

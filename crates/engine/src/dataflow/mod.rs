@@ -141,7 +141,13 @@ impl Worker {
 
     /// Takes the results that are complete and have rows. Also gives the first time that is not complete.
     pub fn pull(&mut self) -> (BTreeMap<Time, Transaction>, Time) {
-        let (upper, Context { dictionary, meter, .. }) = (self.ports.upper(), &mut *self.context.borrow_mut());
+        self.pull_before(Time::MAX)
+    }
+
+    /// The same, as if no time from `limit` on were complete. Their results, which may be what it has no memory for, are not encoded.
+    pub fn pull_before(&mut self, limit: Time) -> (BTreeMap<Time, Transaction>, Time) {
+        let upper = self.ports.upper().min(limit);
+        let Context { dictionary, meter, .. } = &mut *self.context.borrow_mut();
         meter.complete(upper);
         let results = self.ports.take(upper, dictionary);
         dictionary.sweep(upper);

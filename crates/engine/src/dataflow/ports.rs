@@ -1,4 +1,7 @@
 //! The edges of a dataflow, where encoded rows become tuples and tuples become encoded rows again.
+//!
+//! A tuple has one word for a symbol, and an encoded row has all its text. So an output is charged for those texts before it makes
+//! them: for those that wait, or for those of all its rows if they are more, as a load would hold them all.
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
@@ -12,6 +15,7 @@ use timely::{
 
 use super::{
     dictionary::Dictionary,
+    logic::SharedContext,
     meter::Gauge,
     tuple::{Diff, Half, Layout, Messages, Rows, Time, Tuple, Update},
 };
@@ -75,29 +79,52 @@ pub struct Output<H> {
 }
 
 struct Arrived<H> {
-    updates: BTreeMap<Time, Vec<(Tuple<H>, Diff)>>,
+    updates: BTreeMap<Time, Waiting<H>>,
+    /// The texts of all the rows that the output has, with those updates. A deletion may arrive before its insertion.
+    text_bytes: i64,
     /// Nothing more will come before this time.
     upper: Time,
     gauge: Gauge,
 }
 
-impl<H> Arrived<H> {
+/// The updates of one time.
+struct Waiting<H> {
+    updates: Vec<(Tuple<H>, Diff)>,
+    inserted_text_bytes: i64,
+}
+
+impl<H: Half> Arrived<H> {
+    fn add(&mut self, ((first, second), time, diff): Update<Time, H>, dictionary: &Dictionary) {
+        let words = first.words().iter().chain(second.words());
+        let text_bytes = diff * words.map(|&word| dictionary.text_bytes(word) as i64).sum::<i64>();
+        let waiting = self.updates.entry(time).or_insert(Waiting { updates: Vec::new(), inserted_text_bytes: 0 });
+        waiting.updates.push(((first, second), diff));
+        waiting.inserted_text_bytes += text_bytes.max(0);
+        self.text_bytes += text_bytes;
+    }
+
     fn measure(&mut self) {
-        self.gauge.set([(self.updates.values().map(Vec::len).sum(), size_of::<(Tuple<H>, Diff)>())]);
+        let rows = self.updates.values().map(|waiting| waiting.updates.len()).sum();
+        let text_bytes = self.text_bytes.max(self.updates.values().map(|waiting| waiting.inserted_text_bytes).sum());
+        self.gauge.set_with_texts([(rows, size_of::<(Tuple<H>, Diff)>())], text_bytes as usize);
     }
 }
 
 impl<H: Half> Output<H> {
     /// The output that gathers these rows, which must be a set.
-    pub fn new(relation: RelationId, layout: Layout, rows: Rows<Time, H>, gauge: Gauge) -> Self {
-        let arrived = Rc::new(RefCell::new(Arrived { updates: BTreeMap::new(), upper: 0, gauge }));
+    pub fn new(
+        relation: RelationId,
+        layout: Layout,
+        rows: Rows<Time, H>,
+        gauge: Gauge,
+        context: SharedContext,
+    ) -> Self {
+        let arrived = Rc::new(RefCell::new(Arrived { updates: BTreeMap::new(), text_bytes: 0, upper: 0, gauge }));
         let output = Output { relation, layout, arrived: arrived.clone() };
         rows.inner.sink(Pipeline, "Output", move |(input, frontier)| {
             let mut arrived = arrived.borrow_mut();
-            let updates = &mut arrived.updates;
-            input.for_each(|_, data| {
-                data.drain(..).for_each(|(row, time, diff)| updates.entry(time).or_default().push((row, diff)));
-            });
+            let dictionary = &context.borrow().dictionary;
+            input.for_each(|_, updates| updates.drain(..).for_each(|update| arrived.add(update, dictionary)));
             arrived.upper = frontier.frontier().first().copied().unwrap_or(Time::MAX);
             arrived.measure();
         });
@@ -112,7 +139,7 @@ impl<H: Half> Output<H> {
     /// Takes the net changes of each time before `upper`, in lists that are not empty.
     pub fn take(&self, upper: Time, dictionary: &Dictionary, mut give: impl FnMut(Time, Changes)) {
         let (split, mut changes) = (self.layout.split::<H>(), ChangesBuilder::default());
-        for (time, mut updates) in self.arrived.borrow_mut().updates.extract_if(..upper, |_, _| true) {
+        for (time, Waiting { mut updates, .. }) in self.arrived.borrow_mut().updates.extract_if(..upper, |_, _| true) {
             consolidate(&mut updates);
             for (index, ((first, second), diff)) in updates.iter().enumerate() {
                 assert_eq!(diff.abs(), 1, "an output is a set");

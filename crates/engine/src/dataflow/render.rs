@@ -83,7 +83,7 @@ pub fn render<H: Half>(
     }
     let output = |&(relation, id): &(_, NodeId)| {
         let gauge = context.borrow().meter.assign::<H>(scope.worker(), &circuit[id]);
-        Output::new(relation, circuit[id].layout, outer.rows[&id].clone(), gauge)
+        Output::new(relation, circuit[id].layout, outer.rows[&id].clone(), gauge, context.clone())
     };
     (inputs, circuit.outputs.iter().map(output).collect())
 }

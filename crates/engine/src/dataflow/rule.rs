@@ -34,6 +34,11 @@ pub const TURN_WORK: u64 = 1 << 19;
 /// The work of taking a row in, and that of making one, which other operators then sort and index.
 const TAKE_WORK: u64 = 2;
 const MAKE_WORK: u64 = 8;
+/// The work of a turn in a loop, beyond that of its rows: the workers wait for one another in each round. An earlier round than
+/// this counts only as its number, since nothing but a long loop can make that matter.
+const ROUND_WORK: u32 = 4096;
+/// A map yields only after the work of so many turns, or it would fall behind the join that feeds it, and hold what that makes.
+const MAP_TURNS: u64 = 256;
 
 /// The registers of a row that has come to the first range, and its diff.
 type Waiting = (Box<[Word]>, Diff);
@@ -52,6 +57,8 @@ pub struct Rule<T: Timed, H> {
     work: u64,
     charged: u64,
     transaction: Time,
+    /// The latest round that it has worked on in this turn.
+    round: u32,
     turn_work: u64,
     /// The rows that wait: until their time is complete, and from then on.
     waiting: BTreeMap<T, Vec<Waiting>>,
@@ -82,6 +89,7 @@ impl<T: Timed, H: Half> Rule<T, H> {
             work: 0,
             charged: 0,
             transaction: 0,
+            round: 0,
             turn_work: context.borrow().turn_work,
             waiting: BTreeMap::new(),
             complete: VecDeque::new(),
@@ -113,6 +121,7 @@ impl<T: Timed, H: Half> Rule<T, H> {
             self.charge();
             self.transaction = time.transaction();
         }
+        self.round = self.round.max(time.round());
         self.work += work;
     }
 
@@ -170,6 +179,7 @@ impl<T: Timed, H: Half> Rule<T, H> {
         // Neither of its two tasks may starve the other, which may be of an earlier transaction.
         self.refuel();
         while self.has_fuel() && self.enumerate() {}
+        self.work += u64::from(std::mem::take(&mut self.round).min(ROUND_WORK));
         self.refuel();
 
         self.results.take().iter_mut().for_each(|message| send(&self.capabilities, message));
@@ -250,16 +260,20 @@ impl<T: Timed, H: Half> Backlog<T, H> {
         frontier: &[T],
         send: impl FnMut(&CapabilitySet<T>, &mut Vec<Update<T, H>>),
     ) {
-        // A map makes no more rows than it is given, so only the symbols that it makes can be too much for a turn.
-        let context = rule.context.clone();
+        // A map makes no more rows than it is given, so only its symbols and costly expressions can be too much for a turn.
+        let (context, overrun) = (rule.context.clone(), rule.overrun());
         let most = context.borrow().dictionary.size() + rule.turn_work as usize;
         while context.borrow().dictionary.size() <= most
+            && rule.work < MAP_TURNS * rule.turn_work
             && let Some((_, updates)) = self.messages.front_mut()
         {
             let Some(((first, second), time, diff)) = updates.next() else {
                 self.messages.pop_front();
                 continue;
             };
+            if overrun.is_some_and(|overrun| time.transaction() >= overrun) {
+                continue;
+            }
             rule.load(0, &first);
             rule.load(self.split, &second);
             rule.apply(time, diff);

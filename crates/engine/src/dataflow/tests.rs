@@ -299,3 +299,55 @@ fn a_transaction_without_an_end_fails_only_once_those_before_it_are_complete() {
         assert_eq!((program.print(&results[&0]).split(' ').count(), upper), (102, 1));
     }
 }
+
+/// Whether a lone worker evaluates some rows with this much work. Its operators yield after a thousandth of that.
+fn is_within_work(base: u64, rules: &str, rows: &str) -> bool {
+    let program = Program::new(rules);
+    let limit = WorkLimit { base, patience: crate::Patience::new(1) };
+    let mut worker = Worker::with_turns_of(base / 1000, &program.plan, &[], Partition::WHOLE);
+    rows.split(' ').map(|change| program.parse(change)).for_each(|(id, rows)| worker.push(id, &rows));
+    worker.advance_to(1);
+    while worker.pull().1 == 0 {
+        worker.step();
+        if worker.overruns(&program.plan, &limit).is_some() {
+            return false;
+        }
+    }
+    true
+}
+
+#[test]
+fn patterns_and_texts_within_an_expression_are_work() {
+    let rules = |test: &str| {
+        format!(
+            ".decl text(s: symbol) .input text .decl o(x: number) .output o o(x) :- text(s), x = range(0, 5000), {test}."
+        )
+    };
+    let long = format!("+text({})", "a".repeat(10_000));
+    assert!(is_within_work(200_000, &rules("x < 0"), &long));
+    assert!(!is_within_work(200_000, &rules("strlen(cat(s, to_string(x))) = 3"), &long));
+    assert!(!is_within_work(200_000, &rules(r#"match(cat("b", to_string(x)), s)"#), "+text(a)"));
+}
+
+/// A round takes as long as thousands of rows do, so a loop that counts would need hours to fill its memory.
+#[test]
+fn the_rounds_of_a_long_loop_are_work() {
+    let rules = format!("{EDGES} path(0, 0). path(0, b + 1) :- path(0, b), edge(0, n), b < n.");
+    assert!(is_within_work(100_000, &rules, "+edge(0,100)"));
+    assert!(!is_within_work(100_000, &rules, "+edge(0,10000)"));
+}
+
+#[test]
+fn a_map_yields_within_a_large_input_that_is_costly() {
+    let program = Program::new(&format!(r#"{EDGES} path(a, b) :- edge(a, b), !match(to_string(b), "")."#));
+    let mut worker = Worker::with_turns_of(100, &program.plan, &[], Partition::WHOLE);
+    (0..1000).map(|n| program.parse(&format!("+edge(0,{n})"))).for_each(|(id, rows)| worker.push(id, &rows));
+    worker.advance_to(1);
+    let limit = WorkLimit { base: 1 << 16, patience: crate::Patience::new(1) };
+    while worker.overruns(&program.plan, &limit).is_none() {
+        assert_eq!(worker.pull().1, 0);
+        worker.step();
+    }
+    let (work, _) = worker.context.borrow().meter.work()[&0];
+    assert!(work < 1 << 20, "{work}");
+}

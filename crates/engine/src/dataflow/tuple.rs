@@ -26,6 +26,9 @@ pub trait Timed: Timestamp + Lattice {
     /// The transaction that it belongs to.
     fn transaction(&self) -> Time;
 
+    /// Its round of an iteration, or 0 outside a loop.
+    fn round(&self) -> u32;
+
     /// The first time of a transaction.
     fn start_of(transaction: Time) -> Self;
 }
@@ -33,6 +36,10 @@ pub trait Timed: Timestamp + Lattice {
 impl Timed for Time {
     fn transaction(&self) -> Time {
         *self
+    }
+
+    fn round(&self) -> u32 {
+        0
     }
 
     fn start_of(transaction: Time) -> Self {
@@ -43,6 +50,10 @@ impl Timed for Time {
 impl Timed for Round {
     fn transaction(&self) -> Time {
         self.outer
+    }
+
+    fn round(&self) -> u32 {
+        self.inner
     }
 
     fn start_of(transaction: Time) -> Self {

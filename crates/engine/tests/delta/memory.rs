@@ -10,15 +10,25 @@ const WORK: u64 = 1 << 20;
 
 /// Gives the input `edge` each of these lists of changes in turn. Returns the step that was too much, and its relation.
 fn fails_at(rules: &str, steps: impl IntoIterator<Item = Vec<String>>) -> Option<(usize, String)> {
+    fails_with_work(u64::MAX, rules, steps)
+}
+
+/// The same with a limit of work, which must be what it fails by.
+fn overruns_at(rules: &str, steps: impl IntoIterator<Item = Vec<String>>) -> Option<(usize, String)> {
+    fails_with_work(WORK, rules, steps)
+}
+
+fn fails_with_work(base: u64, rules: &str, steps: impl IntoIterator<Item = Vec<String>>) -> Option<(usize, String)> {
     let text = format!(".decl edge(a: number, b: number) .input edge\n{rules}");
     let plan = compile(&[File::new("rules", &text)]).unwrap_or_else(|errors| panic!("{errors}"));
     let (edge, _) = plan.inputs().next().unwrap();
     let mut evaluator = DeltaRules::new(&plan)
         .with_memory(MEMORY)
-        .with_work(WorkLimit { base: WORK, patience: Patience::new(Patience::LOAD) });
+        .with_work(WorkLimit { base, patience: Patience::new(Patience::LOAD) });
     steps.into_iter().enumerate().find_map(|(step, rows)| {
         let results = evaluator.step(vec![vec![(edge, changes(rows))]]);
         assert_eq!(results.is_empty(), evaluator.exhausted().is_some());
+        assert_eq!(evaluator.exhausted()?.is_of_work(), base == WORK);
         Some((step, evaluator.exhausted()?.relation))
     })
 }
@@ -64,18 +74,18 @@ const PORTS: &str = ".decl odd(a: number) .output odd odd(a) :- edge(a, n), x = 
 
 #[test]
 fn a_step_that_takes_time_and_no_memory_is_ended() {
-    assert_eq!(fails_at(PORTS, [edges('+', 9), vec![format!("+0,{}", i64::MAX)]]), Some((1, "odd".into())));
+    assert_eq!(overruns_at(PORTS, [edges('+', 9), vec![format!("+0,{}", i64::MAX)]]), Some((1, "odd".into())));
     let lengths = ".decl path(a: number, b: number, n: number) .output path
         path(a, b, 1) :- edge(a, b). path(a, c, n + m) :- path(a, b, n), path(b, c, m).";
-    assert_eq!(fails_at(lengths, [edges('+', 1), vec!["+1,0".into()]]), Some((1, "path".into())));
+    assert_eq!(overruns_at(lengths, [edges('+', 1), vec!["+1,0".into()]]), Some((1, "path".into())));
 }
 
 #[test]
 fn a_load_may_take_the_work_of_many_steps() {
     let rows = Vec::from_iter((0..20).map(|row| format!("+{row},100000")));
-    assert_eq!(fails_at(PORTS, [Vec::new()].into_iter().chain(rows.iter().map(|row| vec![row.clone()]))), None);
-    assert_eq!(fails_at(PORTS, [Vec::new(), rows.clone()]), Some((1, "odd".into())));
-    assert_eq!(fails_at(PORTS, [rows]), None);
+    assert_eq!(overruns_at(PORTS, [Vec::new()].into_iter().chain(rows.iter().map(|row| vec![row.clone()]))), None);
+    assert_eq!(overruns_at(PORTS, [Vec::new(), rows.clone()]), Some((1, "odd".into())));
+    assert_eq!(overruns_at(PORTS, [rows]), None);
 }
 
 const PAIRS: &str = ".decl pair(a: number, b: number, c: number, d: number) .output pair

@@ -12,7 +12,8 @@ use cutwater_rows::{Type, Value};
 
 use super::{Context, Join, Scratch, pass::BOTH};
 use crate::{
-    budget::{BYTES_PER_WORK, Limit, Metered, Size},
+    budget::{Limit, Metered, Size},
+    cost,
     eval::{
         aggregate,
         code::{Bounds, Operand, Register, Search, Span},
@@ -23,12 +24,6 @@ use crate::{
     },
 };
 
-/// The work of compiling a pattern of `match`, at worst.
-const PATTERN_WORK: usize = 20_000;
-/// How many states of its automaton are followed for a unit of work.
-const STATES_PER_WORK: usize = 12;
-/// The work of parsing a block and an address.
-const CIDR_WORK: usize = 8;
 /// The work of making a symbol.
 const INTERN_WORK: usize = 4;
 
@@ -58,16 +53,7 @@ impl Join<'_, '_> {
         let Context { symbols, patterns, undefined, .. } = self.context;
         let symbols = self.shared.map_or(&*symbols, |shared| shared.symbols);
         let [a, b] = [a.register, b].map(|at| codec::value(a.kind, &self.scratch.registers[at as usize..], symbols));
-        let work = match (test, a) {
-            (Test::Matches | Test::NotMatches, Value::Symbol(pattern)) => {
-                let compiled = patterns.compiled();
-                let steps = patterns.states(pattern) * (1 + length(b));
-                PATTERN_WORK * (patterns.compiled() - compiled) + (length(a) + steps) / STATES_PER_WORK
-            }
-            (Test::CidrContains | Test::NotCidrContains, _) => CIDR_WORK + (length(a) + length(b)) / BYTES_PER_WORK,
-            _ => (length(a) + length(b)) / BYTES_PER_WORK,
-        };
-        self.meter.spend(work)?;
+        self.meter.spend(cost::of_test(test, a, b, patterns))?;
         let holds = test.holds(a, b, patterns);
         *undefined += u64::from(holds.is_none() && self.pass.change > 0);
         Ok(holds == Some(true))
@@ -83,7 +69,7 @@ impl Join<'_, '_> {
         let (Scratch { registers, text, .. }, symbols) = (&mut *self.scratch, &mut self.context.symbols);
         let value = |operand: Operand| codec::value(operand.kind, &registers[operand.register as usize..], symbols);
         let values = arguments.map(|operand| operand.map_or(Value::Number(0), value));
-        self.meter.spend(INTERN_WORK + values.iter().map(|&value| length(value)).sum::<usize>() / BYTES_PER_WORK)?;
+        self.meter.spend(INTERN_WORK + cost::of_texts(&values))?;
         let value = match functor.apply(&values[..arguments.iter().flatten().count()], text) {
             None if functor == Functor::Cat && self.reader.is_some() => return Err(Limit::Symbol),
             None => None,
@@ -122,8 +108,4 @@ impl Join<'_, '_> {
 #[inline]
 pub(super) fn store(registers: &mut [u32], register: Register, value: i64) {
     registers[register as usize..][..width(Type::Number)].copy_from_slice(&split_words(value));
-}
-
-fn length(value: Value) -> usize {
-    if let Value::Symbol(text) = value { text.len() } else { 0 }
 }
