@@ -102,3 +102,15 @@ A reviewer who wrote none of these read them.
 | The test `Dataflow` varies the size of its turns | Stricter. The order of turns is drawn as before, a third of the workers keep the usual size, and the others yield within a key or a range. |
 | The simulation gives programs that may run away a small limit of work | As strict. No checker changed, and an honest cut that met the limit would break promise 9. The runaway that fills its memory still does, as each byte that it holds allows 16 units. |
 | Half of the simulation's runaways take no memory | As strict for each run, and it draws no random number, so a seed keeps its network. But it takes twice the seeds to meet as many runaways of memory. |
+
+## The explanations' faults, and `rules.py` (efaf4e1, 865a0f9)
+
+A reviewer who wrote neither read these.
+
+| change | verdict |
+|---|---|
+| The explanations' runs left out the fault `FailedWriteback` | Needless once they had twice the seeds, so it is back. Every answer holds under it, and they explain 4,782 rows of the 4,000 that they must, or when cramped 4,169 of 3,700. |
+| `rules.py` counted a program that failed, where it used to report a stall | As strict in CI, by `--within-budget`. **Otherwise weaker, and mended:** such a program fails the run again, unless `--programs-may-fail` is given. |
+
+The reviewer also changed `the_registry_goes_on_if_power_fails…`, which never ended when cramped. It stopped the other supervisors for good before some workers had moved,
+so the catalog that the replica's move builds on reached nobody. They now hear each catalog but the one with that move. It still catches its planted bug.

@@ -223,12 +223,21 @@ fn the_registry_goes_on_if_power_fails_when_only_the_host_that_a_replica_leaves_
         let replicas = cluster.replicas(Publisher::Registry);
         let leaving = cluster.catalog().layout.node(replicas[0]).host.clone();
         record(cluster, rng, &HostChange::Drain(leaving.clone())).await;
-        // A log server moves once the others have heard that it is leaving, to a host that has been heard within three seconds.
-        let all_know = || cluster.catalogs().iter().all(|catalog| !catalog.leaving.is_empty()).then_some(());
-        cluster.wait(Duration::MAX, all_know).await;
-        assert_eq!(cluster.catalog().layout.node(replicas[0]).host, leaving, "the replica has moved too soon");
-        let others = (0..cluster.hosts.len()).filter(|&host| host != index_of(&leaving));
-        others.for_each(|host| cluster.world().kill(supervisor_of(host)));
+        let others = Vec::from_iter((0..cluster.hosts.len()).filter(|&it| it != index_of(&leaving)).map(supervisor_of));
+        let has_moved = || cluster.catalog().layout.node(replicas[0]).host != leaving;
+        // A log server moves once the others have the latest catalog, in which it is leaving, to a host that has been heard within
+        // three seconds. If other nodes move first, they have to hear of that too.
+        while !has_moved() {
+            others.iter().for_each(|&supervisor| cluster.world().start(supervisor));
+            let all_know = || {
+                cluster.catalogs().iter().all(|it| !it.leaving.is_empty() && it.version == cluster.catalog().version)
+            };
+            cluster.wait(Duration::MAX, || all_know().then_some(())).await;
+            assert!(!has_moved(), "the replica has moved too soon");
+            others.iter().for_each(|&supervisor| cluster.world().kill(supervisor));
+            let known = cluster.catalog().version;
+            cluster.wait(Duration::MAX, || (cluster.catalog().version > known).then_some(())).await;
+        }
         cluster.wait(Duration::MAX, || (!cluster.nodes().contains(&replicas[0])).then_some(())).await;
         cluster.machines().into_iter().for_each(|machine| cluster.world().cut_power(machine));
         cluster.machines().into_iter().for_each(|machine| cluster.start(machine));
