@@ -223,8 +223,8 @@ impl Table {
         let (slices, indexes) = (RecordSlice::split(&mut self.records, layout, &ids, sizes), &self.indexes);
         let filled = parallel_map(parallelism, slices.into_iter().enumerate(), |(partition, mut slice)| {
             let (hashed, effects) = fill(partition, &mut slice);
-            let chained = (0..).zip(indexes).filter(|(_, index)| !index.key.is_empty());
-            (hashed, (effects, Vec::from_iter(chained.map(|(id, index)| slice.chains(id, &index.key))).into_iter()))
+            let chained = indexes.iter().filter(|index| !index.key.is_empty());
+            (hashed, (effects, Vec::from_iter(chained.map(|index| slice.chains(index.pair, &index.key))).into_iter()))
         });
         let (hashed, (effects, mut chains)): (Vec<_>, (Vec<_>, Vec<_>)) = filled.into_iter().unzip();
         effects.into_iter().for_each(|effects| effects.apply(self, lists));

@@ -26,9 +26,9 @@ pub(super) struct Chain {
 }
 
 impl RecordSlice<'_> {
-    /// Links its new rows for the index with this key.
-    pub fn chains(&mut self, index: IndexId, key: &[u32]) -> Vec<Chain> {
-        let (links, mut by_key, mut chains) = (self.layout.links(index), Slots::<u64>::default(), Vec::<Chain>::new());
+    /// Links its new rows for the index with this pair of links and this key.
+    pub fn chains(&mut self, pair: u32, key: &[u32]) -> Vec<Chain> {
+        let (links, mut by_key, mut chains) = (self.layout.links(pair), Slots::<u64>::default(), Vec::<Chain>::new());
         for &id in self.ids {
             let hash = hash(gather(self.words(id), key));
             let has_key = |chain: u32| same_key(key, self.words(id), self.words(chains[chain as usize].last));

@@ -27,6 +27,8 @@ pub(super) struct Index {
     pub key: Box<[u32]>,
     /// The first row of each chain.
     pub heads: IdTable,
+    /// Which pair of links in a record is its own.
+    pub pair: u32,
     interval: Option<Box<IntervalIndex>>,
 }
 
@@ -67,12 +69,12 @@ impl Table {
         };
         if let Some(dropped) = self.indexes.iter().position(|index| index.is(&[], None)) {
             self.indexes[dropped] = index;
-            self.rebuild(self.stride, Parallelism::default());
+            self.reassign_links();
             return dropped as IndexId;
         }
         self.indexes.reserve_exact(1);
         self.indexes.push(index);
-        self.rebuild(self.stride + 2, Parallelism::default());
+        self.reassign_links();
         self.indexes.len() as IndexId - 1
     }
 
@@ -86,13 +88,27 @@ impl Table {
         self.indexes[index as usize] = Index::default();
     }
 
-    /// Takes the links of the last indexes out of the records, if those have been dropped and no step is under way.
+    /// How many dropped indexes still have links in the records.
+    pub fn dropped_indexes(&self) -> usize {
+        let live = self.indexes.iter().filter(|index| !index.is(&[], None)).count();
+        (self.stride as usize - self.layout().links(live as u32)) / 2
+    }
+
+    /// Takes those links out, unless a step is under way.
     pub fn shed_dropped_indexes(&mut self) {
-        let kept = self.indexes.iter().rposition(|index| !index.is(&[], None)).map_or(0, |last| last + 1);
-        if kept < self.indexes.len() && self.touched.is_empty() {
-            let stride = self.stride - 2 * self.indexes.drain(kept..).count() as u32;
-            self.rebuild(stride, Parallelism::default());
+        if self.dropped_indexes() > 0 && self.touched.is_empty() {
+            while self.indexes.pop_if(|index| index.is(&[], None)).is_some() {}
+            self.reassign_links();
         }
+    }
+
+    /// Rebuilds the table with a pair of links for each index that has not been dropped.
+    fn reassign_links(&mut self) {
+        let mut pairs = 0;
+        for index in self.indexes.iter_mut().filter(|index| !index.is(&[], None)) {
+            (index.pair, pairs) = (pairs, pairs + 1);
+        }
+        self.rebuild(self.layout().links(pairs) as u32, Parallelism::default());
     }
 
     pub fn interval(&self, index: IndexId) -> &IntervalIndex {
@@ -200,6 +216,23 @@ impl Table {
     /// Where a row's previous and next rows in a chain are recorded.
     #[inline]
     fn links(&self, index: IndexId, id: RowId) -> usize {
-        self.start(id) + self.layout().links(index)
+        self.start(id) + self.layout().links(self.indexes[index as usize].pair)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_rows::Type;
+
+    use super::*;
+
+    #[test]
+    fn a_dropped_index_leaves_nothing_in_the_records_though_a_later_one_stays() {
+        let [mut plain, mut holed] = [(); 2].map(|()| Table::new([Type::Symbol; 3].into(), 0));
+        plain.index(&[2], None);
+        let [first, second, _] = [0, 1, 2].map(|offset| holed.index(&[offset], None));
+        [first, second].into_iter().for_each(|index| holed.drop_index(index));
+        holed.shed_dropped_indexes();
+        assert_eq!(holed.stride, plain.stride);
     }
 }

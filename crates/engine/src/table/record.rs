@@ -1,6 +1,6 @@
 //! One record, borrowed apart from its table, so that threads can change different rows at once.
 
-use super::{FLAG_BITS, IndexId, NEW, STATE_WORDS, TOUCHED};
+use super::{FLAG_BITS, NEW, STATE_WORDS, TOUCHED};
 use crate::table::{
     hash::RowId,
     words::{join_words, split_words},
@@ -24,8 +24,8 @@ impl Layout {
 
     /// Where a record has its previous and next rows in a chain.
     #[inline]
-    pub fn links(self, index: IndexId) -> usize {
-        STATE_WORDS + self.width + self.payload + 2 * index as usize
+    pub fn links(self, pair: u32) -> usize {
+        STATE_WORDS + self.width + self.payload + 2 * pair as usize
     }
 }
 

@@ -17,6 +17,9 @@ use super::{
 };
 use crate::{budget::OverBudget, eval::store::TableId, symbols::Symbols};
 
+/// How many dropped indexes may keep their links in a view's table while it grows. Nobody is charged for those.
+const MAX_DROPPED: usize = 4;
+
 impl Tenant {
     /// Stages the changes of the public views up to a version, or to the latest if that is earlier. This takes time in
     /// proportion to those changes or to the tenant's size, whichever is less, and its work is not metered.
@@ -47,8 +50,8 @@ impl Tenant {
             }
         }
         let table = &mut self.views.store.tables[table as usize];
-        // That copies the table, so it waits for changes that are worth it.
-        if lists.iter().map(Changes::size).sum::<usize>() > table.present() {
+        // That copies the table, so it waits for changes that are worth it, unless too many are left.
+        if lists.iter().map(Changes::size).sum::<usize>() > table.present() || table.dropped_indexes() > MAX_DROPPED {
             table.shed_dropped_indexes();
         }
     }
