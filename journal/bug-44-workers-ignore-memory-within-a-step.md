@@ -17,4 +17,7 @@ An output encoded its text for each row, and a `min` or `max` copied it for each
 for its texts as its rows arrive, and a worker that outgrows its memory neither sends that step's messages nor encodes its result. The groups share one copy.
 The cost: the texts of a worker's outputs count against `memory`, as those of an output that is not stored do without workers. The tests are in `engine/tests/peaks.rs`.
 
+The exchange had the same fault: a symbol of 64 KiB filled a packet, so each row went with a copy. A packet's longest value no longer counts towards its size.
+**Left:** rows that have two such symbols are still copied each, in one step and without a charge. The exchange would have to yield, as the join does.
+
 It also ran a copy whose three workers were of both builds, through a rolling upgrade under writes, and compared its answers with a plain evaluation. They agreed.

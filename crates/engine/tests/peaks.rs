@@ -2,8 +2,8 @@
 //!
 //! These tests have a process to themselves, as they look at its greatest resident size.
 
-use cutwater_datalog::{File, QueryId, compile, compile_query};
-use cutwater_engine::{Budget, Outcome, OverBudget, Tenant, Worker};
+use cutwater_datalog::{File, Plan, QueryId, compile, compile_query};
+use cutwater_engine::{Budget, Dataflow, Evaluator, Outcome, OverBudget, Tenant, Worker};
 use cutwater_rows::Partition;
 
 const BYTES: u64 = 16 << 20;
@@ -62,11 +62,16 @@ fn rows_that_enter_hundreds_of_indexes_are_counted_a_few_at_a_time() {
     ));
 }
 
-/// Whether a lone worker outgrows its memory by these rules, in which `long` has a symbol of 1 MiB.
-fn outgrows_a_worker(rules: &str) -> bool {
+/// These rules, in which `long` has a symbol of 1 MiB.
+fn with_long_symbol(rules: &str) -> Plan {
     let doubling = list(20, |n| format!("s{} = cat(s{n}, s{n})", n + 1));
     let text = format!(r#".decl long(s: symbol) long(s20) :- s0 = "x", {doubling}. {rules}"#);
-    let plan = compile(&[File::new("rules", &text)]).unwrap_or_else(|errors| panic!("{errors}"));
+    compile(&[File::new("rules", &text)]).unwrap_or_else(|errors| panic!("{errors}"))
+}
+
+/// The relation by which a lone worker outgrows its memory, if it does.
+fn outgrows_a_worker(rules: &str) -> Option<String> {
+    let plan = with_long_symbol(rules);
     let mut worker = Worker::new(&plan, &[], Partition::WHOLE);
     worker.advance_to(1);
     while worker.outgrows(&plan, BYTES).is_none() && worker.pull().1 == 0 {
@@ -74,19 +79,26 @@ fn outgrows_a_worker(rules: &str) -> bool {
     }
     worker.pull_before(0);
     assert_low_peak();
-    worker.outgrows(&plan, BYTES).is_some()
+    worker.outgrows(&plan, BYTES).map(|exhausted| exhausted.relation)
 }
 
 #[test]
 fn a_worker_measures_the_texts_of_an_output_before_it_encodes_them() {
-    assert!(outgrows_a_worker(".decl o(n: number, s: symbol) .output o o(n, s) :- long(s), n = range(0, 400)."));
+    let rules = ".decl o(n: number, s: symbol) .output o o(n, s) :- long(s), n = range(0, 400).";
+    assert_eq!(outgrows_a_worker(rules).as_deref(), Some("o"));
 }
+
+const GROUPS: &str = ".decl member(n: number, s: symbol) .decl o(n: number, length: number) .output o
+    member(n, s) :- long(s), n = range(0, 400).
+    o(n, strlen(least)) :- member(n, _), least = min s : { member(n, s) }.";
 
 #[test]
 fn a_worker_keeps_one_copy_of_a_symbol_for_all_groups_of_an_aggregate() {
-    assert!(!outgrows_a_worker(
-        ".decl member(n: number, s: symbol) .decl o(n: number, length: number) .output o
-        member(n, s) :- long(s), n = range(0, 400).
-        o(n, strlen(least)) :- member(n, _), least = min s : { member(n, s) }."
-    ));
+    assert_eq!(outgrows_a_worker(GROUPS), None);
+}
+
+#[test]
+fn rows_that_share_a_long_symbol_go_to_another_worker_with_one_copy_of_it() {
+    Dataflow::new(&with_long_symbol(GROUPS), &[], 2, 0).step(vec![Vec::new()]);
+    assert_low_peak();
 }

@@ -24,7 +24,8 @@ use super::{
     tuple::{Diff, Half, Layout, Rows, Timed, Update},
 };
 
-/// A packet is sent once its words and values come to this size.
+/// A packet is sent once its words and values come to this size. Its longest value does not count, or each row that has it
+/// would go with a copy of its own.
 const PACKET_BYTES: usize = 64 << 10;
 
 /// Some updates, on their way to one worker.
@@ -43,6 +44,7 @@ struct Packet<T> {
 struct PacketBuilder<T> {
     entries: Vec<u8>,
     lengths: Vec<u32>,
+    longest: usize,
     words: Vec<u8>,
     runs: Vec<(T, Diff, u32)>,
     /// The packet's number for each of the worker's entries that it has.
@@ -52,7 +54,14 @@ struct PacketBuilder<T> {
 impl<T: Timed> PacketBuilder<T> {
     fn new() -> Self {
         let numbers = Table::default();
-        PacketBuilder { entries: Vec::new(), lengths: Vec::new(), words: Vec::new(), runs: Vec::new(), numbers }
+        PacketBuilder {
+            entries: Vec::new(),
+            lengths: Vec::new(),
+            longest: 0,
+            words: Vec::new(),
+            runs: Vec::new(),
+            numbers,
+        }
     }
 
     #[inline]
@@ -63,6 +72,7 @@ impl<T: Timed> PacketBuilder<T> {
                     let bytes = dictionary.bytes(entry);
                     self.entries.extend_from_slice(bytes);
                     self.lengths.push(bytes.len() as u32);
+                    self.longest = self.longest.max(bytes.len());
                     self.lengths.len() as u32 - 1
                 });
                 with_entry(word, *number)
@@ -76,7 +86,7 @@ impl<T: Timed> PacketBuilder<T> {
     }
 
     fn is_full(&self) -> bool {
-        self.words.len() + self.entries.len() + size_of_val(&self.runs[..]) >= PACKET_BYTES
+        self.words.len() + self.entries.len() - self.longest + size_of_val(&self.runs[..]) >= PACKET_BYTES
     }
 
     fn finish(&mut self, to: u32) -> Packet<T> {

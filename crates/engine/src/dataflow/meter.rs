@@ -135,6 +135,11 @@ impl Meter {
 }
 
 impl Gauge {
+    /// The same unused gauge, for another relation.
+    pub fn for_relation(self, relation: RelationId) -> Gauge {
+        Gauge { relation, ..self }
+    }
+
     /// Counts work that the operator has done for a transaction.
     pub fn spend(&self, transaction: Time, work: u64) {
         if work > 0 {

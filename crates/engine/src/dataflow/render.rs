@@ -82,7 +82,7 @@ pub fn render<H: Half>(
         outer.rows.insert(id, rows);
     }
     let output = |&(relation, id): &(_, NodeId)| {
-        let gauge = context.borrow().meter.assign::<H>(scope.worker(), &circuit[id]);
+        let gauge = context.borrow().meter.assign::<H>(scope.worker(), &circuit[id]).for_relation(relation);
         Output::new(relation, circuit[id].layout, outer.rows[&id].clone(), gauge, context.clone())
     };
     (inputs, circuit.outputs.iter().map(output).collect())
