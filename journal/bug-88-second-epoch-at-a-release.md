@@ -14,3 +14,8 @@ Format 7 has the message `Held`, the entry `EpochWhileHeld` and a field in the c
 
 ## The test
 `a_source_that_is_held_as_a_disk_is_trusted_begins_no_second_epoch_at_its_release`, in `crates/log/tests/logs/restores.rs`.
+
+## A later attack on the fix
+It found that a source which was put back to before such an epoch acknowledged writes that no cut ever took. It had every entry that the cuts named, but was in an
+earlier generation than the epoch recorded. From a still earlier copy it refused writes for good. The cut log's leader now tells such a source its generation, by the
+message `Generation` of format 7, and the source's leader moves on to it. The test is `a_source_that_is_put_back_to_before_an_epoch_that_it_was_held_in_goes_on`.

@@ -16,3 +16,11 @@ One more small file in the folder, which is synced when a source's relations cha
 
 ## The test
 `a_relation_that_a_restored_registry_has_lost_gives_its_rows_to_no_other`, in `crates/cli/tests/cluster/folders.rs`.
+
+## A later attack on the fix
+- **A whole source was lost, and the same network applied again.** Relations that had come in two revisions got other indexes in one, so three log servers stopped, with all
+  their sources. The catalog is now given a lost source's relations, in a new field, and the source begins with them if it is added. So it cannot come back with other columns.
+  The test is `a_source_that_a_restored_registry_has_lost_comes_back_with_its_relations_in_their_places`.
+- **Before such a server stopped,** it published the old rows and acknowledged writes, at each restart. It now does neither.
+- **Its advice did not work** while the write-ahead log had the rows. It now names the file that discards those too.
+  The test of both is `rows_whose_index_another_relation_has_taken_stop_their_source_until_it_is_begun_anew`, in `crates/log/tests/logs/restores.rs`.

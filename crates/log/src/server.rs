@@ -193,7 +193,7 @@ impl LogServer {
             self.reporter.expedite();
         }
         self.tick_histories(io.now())?;
-        self.relation_record.tick(io, &self.catalog, &self.replicas)?;
+        self.check_relations(io)?;
         let could_lead = server_is_caught_up && !disk_is_slow && !self.is_recovering();
         let suspects = self.slow_peers.tick(io.now(), could_lead, &mut self.peers);
         self.avoid_slow_replicas();
@@ -213,6 +213,10 @@ impl LogServer {
         let is_news = self.told_leads_cuts.replace(gossip.leads_cuts) != Some(gossip.leads_cuts);
         self.peers.gossip(gossip, is_news);
         Ok(())
+    }
+
+    fn check_relations(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
+        self.relation_record.tick(io, &self.catalog, self.restore_check.has_confirmed_catalog(), &mut self.replicas)
     }
 
     fn check_disk(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
@@ -377,7 +381,7 @@ impl Reconfigure for LogServer {
         self.reporter.reconfigure(catalog);
         self.catalog = catalog.clone();
         self.name_leavers(false);
-        Ok(())
+        self.check_relations(io)
     }
 }
 

@@ -34,6 +34,6 @@ pub use identity::identify;
 pub(crate) use identity::{Identity, cluster_of};
 pub(crate) use members::Members;
 pub(crate) use peers::{Envelope, Folder, Gossip, LogHead, PeerEvent, PeerMessage, Peers};
-pub(crate) use recovery::generation;
+pub(crate) use recovery::{first_term, generation};
 pub(crate) use slow_peers::SlowPeers;
 pub(crate) use tenure::check_not_retired;

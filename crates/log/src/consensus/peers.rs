@@ -16,7 +16,7 @@ mod admission;
 use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
-use cutwater_protocol::EntryId;
+use cutwater_protocol::{EntryId, Epoch};
 use cutwater_runtime::{Address, AddressBook, Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service};
 use cutwater_topology::{FORMAT_7, Layout, NodeKind, Publisher};
 use serde::{Deserialize, Serialize};
@@ -58,6 +58,12 @@ pub(crate) enum Envelope {
     Held {
         log: Publisher,
         head: Head,
+        generation: u64,
+    },
+    /// Since format 7, from the cut log's leader at each tick: this epoch has a source in a later generation than its head shows.
+    Generation {
+        log: Publisher,
+        epoch: Epoch,
         generation: u64,
     },
 }

@@ -39,7 +39,12 @@ pub(crate) fn generation(term: u64) -> u64 {
 
 /// The first term of the generation after that of this one.
 pub(super) fn next_generation(term: u64) -> u64 {
-    (generation(term) + 1) << GENERATION_BITS
+    first_term(generation(term) + 1)
+}
+
+/// The term with which a generation begins.
+pub(crate) fn first_term(generation: u64) -> u64 {
+    generation << GENERATION_BITS
 }
 
 /// A replica that has yet to catch up.

@@ -8,7 +8,7 @@ use cutwater_topology::Publisher;
 
 use super::{BACKLOG_ENTRIES, CutBoundaries, Replica, boundaries::CutBoundary};
 use crate::{
-    consensus::generation,
+    consensus::{first_term, generation},
     machine::{CutEntry, Head, StateMachine, decode_entry},
 };
 
@@ -57,7 +57,14 @@ impl Replica {
     }
 
     pub(super) fn takes_writes(&self) -> bool {
-        matches!(self.continuity, Continuity::Verified | Continuity::Presumed)
+        matches!(self.continuity, Continuity::Verified | Continuity::Presumed) && !self.may_be_misread
+    }
+
+    /// Says whether it may have rows under an index that the catalog gives to another relation. It then neither publishes nor takes writes.
+    pub(crate) fn set_may_be_misread(&mut self, may_be_misread: bool) {
+        if std::mem::replace(&mut self.may_be_misread, may_be_misread) != may_be_misread {
+            self.idle_at = None;
+        }
     }
 
     pub(crate) fn is_unverified(&self) -> bool {
@@ -109,6 +116,14 @@ impl Replica {
         }
     }
 
+    /// An epoch has this log in a generation that no cut shows. Cuts take no head of an earlier one, so a leader moves on to it.
+    pub(crate) fn on_generation(&mut self, epoch: Epoch, recorded: u64) {
+        self.recorded_generation = Some((epoch, recorded));
+        if self.group.leads().is_some_and(|term| generation(term) < recorded) {
+            self.group.enter_term(first_term(recorded));
+        }
+    }
+
     /// A cut may name an entry that the cut log's leader had heard of before a restore, and had yet to put in one.
     pub(crate) fn check_latest_cut(&mut self) -> io::Result<()> {
         if self.log != Publisher::Cuts
@@ -149,9 +164,14 @@ impl Replica {
         let Some(named) = boundaries.head_at(through)? else { return Ok(Verdict::Undecided) };
         let lacking = if self.lacks(named)? { Some(named) } else { self.first_lacking(boundaries, through)? };
         let at_floor = floor.map(|floor| boundaries.head_at(floor)).transpose()?;
-        // A generation that no cut names yet is about to begin an epoch.
+        let recorded = self.recorded_generation.filter(|&(epoch, _)| epoch == tip.epoch).map_or(0, |(_, it)| it);
+        // A generation that the cut log has yet to record is about to begin an epoch.
         let restored = |named: Head| {
-            if generation(term) > generation(named.end.term) { Verdict::Undecided } else { Verdict::Restored }
+            if generation(term) > generation(named.end.term).max(recorded) {
+                Verdict::Undecided
+            } else {
+                Verdict::Restored
+            }
         };
         Ok(match lacking {
             Some(Head { end, .. }) if leads && end.term > term => Verdict::Outdated { term: end.term },

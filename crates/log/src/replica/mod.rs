@@ -76,6 +76,9 @@ pub(crate) struct Replica {
     rows: u64,
     requests: Requests,
     continuity: Continuity,
+    /// The generation that it was held in as an epoch began, once the cut log's leader has told of that.
+    recorded_generation: Option<(Epoch, u64)>,
+    may_be_misread: bool,
     /// Whether the cut log waits for this log to have a leader that has applied all, before it begins an epoch.
     is_awaited: bool,
     /// The commit index as of when there was last nothing to do; `None` if there may be something.
@@ -108,6 +111,8 @@ impl Replica {
             rows: 0,
             requests: Requests::default(),
             continuity: if log == Publisher::Cuts { Continuity::Verified } else { Continuity::Unverified },
+            recorded_generation: None,
+            may_be_misread: false,
             is_awaited: false,
             idle_at: None,
             compaction: None,
@@ -323,8 +328,8 @@ impl Replica {
         let applied = self.head().end;
 
         // Where the stream goes on, and the cuts after that. Each counts only if this log has the entry that it names.
-        let sound =
-            self.boundaries.as_ref().filter(|boundaries| self.continuity != Continuity::CutsUndone(boundaries.epoch));
+        let sound = self.boundaries.as_ref().filter(|it| self.continuity != Continuity::CutsUndone(it.epoch));
+        let sound = sound.filter(|_| !self.may_be_misread);
         let resume_point = sound.map_or(Ok(None), |it| it.resume_point(published, applier.published_index))?;
         let resume_point =
             resume_point.filter(|resume_point| self.group.commit_if_present(resume_point.boundary.head.end));
@@ -341,7 +346,8 @@ impl Replica {
         let is_new_generation = generation(self.group.term()) > generation(self.last_stable.end.term);
         // Nor does one come for the entries of a source that is held, until the entry that releases it has been applied.
         let is_held = !self.holders.is_empty() && self.last_stable.end.index <= resume_index;
-        let through = if is_new_generation || self.is_awaited || is_held || applier.effects.weight() < EFFECTS_BYTES {
+        let is_unlimited = is_new_generation || self.is_awaited || is_held || self.may_be_misread;
+        let through = if is_unlimited || applier.effects.weight() < EFFECTS_BYTES {
             self.group.committed()
         } else {
             later_cuts.first().map_or(resume_index, |next| next.head.end.index)

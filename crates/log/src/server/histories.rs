@@ -2,11 +2,17 @@
 
 use std::{io, time::Duration};
 
+use cutwater_log_client::cut_follower::slot;
+use cutwater_protocol::Epoch;
 use cutwater_runtime::{Instant, NodeId};
-use cutwater_topology::{FORMAT_7, Publisher};
+use cutwater_topology::{FORMAT_7, Publisher, SourceId};
 
 use super::LogServer;
-use crate::{consensus::Envelope, replica::Replica};
+use crate::{
+    consensus::{Envelope, generation},
+    machine::StateMachine,
+    replica::Replica,
+};
 
 /// A leader of the cut log from which no cut has come for this long is waiting to begin an epoch.
 const EPOCH_IS_DUE_AFTER: Duration = Duration::from_secs(2);
@@ -23,6 +29,9 @@ impl LogServer {
             logs.try_for_each(|replica| replica.compare_with(&named))?;
         }
         let leads_cuts = self.replicas[0].log == Publisher::Cuts && self.replicas[0].serving_term().is_some();
+        if leads_cuts {
+            self.tell_generations();
+        }
         let has_leader = leads_cuts || self.gossip.values().any(|gossip| gossip.leads_cuts);
         let is_overdue = has_leader && self.cut_dispatcher.is_silent(now);
         self.cuts_overdue_since = is_overdue.then(|| self.cuts_overdue_since.unwrap_or(now));
@@ -42,6 +51,29 @@ impl LogServer {
             }
         }
         Ok(())
+    }
+
+    /// No cut shows the generation of a source that was held as the epoch began. Its replicas are told, as they may have gone back.
+    fn tell_generations(&mut self) {
+        let Some(StateMachine::Cuts(cuts)) = self.replicas[0].machine() else { return };
+        let Some(epoch) = cuts.epoch else { return };
+        let sources = (0..).map(SourceId).take_while(|&source| self.catalog.source_name(source).is_some());
+        let unshown = sources.map(Publisher::Source).filter_map(|log| {
+            let recorded = cuts.generation(slot(log));
+            (recorded > generation(cuts.head(slot(log)).end.term)).then_some((log, recorded))
+        });
+        for (log, generation) in Vec::from_iter(unshown) {
+            self.on_generation(log, epoch, generation);
+            for server in self.catalog.layout.copies(log).into_iter().filter(|&it| it != self.me) {
+                self.peers.send(server, &Envelope::Generation { log, epoch, generation });
+            }
+        }
+    }
+
+    pub(super) fn on_generation(&mut self, log: Publisher, epoch: Epoch, generation: u64) {
+        if let Some(at) = self.find(log) {
+            self.replicas[at].on_generation(epoch, generation);
+        }
     }
 
     /// Tells a replica that is recovering that its log has not gone back, so that it can lead while the cut log is down.

@@ -105,6 +105,7 @@ impl LogServer {
             Envelope::Held { log, head, generation } => {
                 self.cutter.iter_mut().for_each(|cutter| cutter.observe_held(log, head, generation));
             }
+            Envelope::Generation { log, epoch, generation } => self.on_generation(log, epoch, generation),
             Envelope::Ping => self.peers.send(peer, &Envelope::Pong),
             Envelope::Pong => self.slow_peers.on_pong(io.now(), peer),
         }

@@ -76,7 +76,8 @@ impl LogFiles {
         self.disk.remove(&self.tombstone())
     }
 
-    fn tombstone(&self) -> String {
+    /// The name of the tombstone.
+    pub(crate) fn tombstone(&self) -> String {
         format!("{}.condemned", self.log)
     }
 }

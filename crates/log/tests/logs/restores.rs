@@ -11,12 +11,12 @@ use cutwater_runtime::{
     Disk, NodeId,
     simulated::{Image, World},
 };
-use cutwater_topology::{Publisher, SourceId};
+use cutwater_topology::{Definition, Network, Publisher, SourceId};
 
 use crate::{
     checker::MARKS,
     client::TestClient,
-    cluster::{Cluster, SECOND, SOURCE, idempotency_key},
+    cluster::{Cluster, LOG, SECOND, SOURCE, idempotency_key, network},
 };
 
 /// The only source that has no server in common with the cut log and the registry.
@@ -119,6 +119,26 @@ fn a_source_that_is_put_back_to_when_it_was_held_begins_an_epoch_too() {
 }
 
 #[test]
+fn a_source_that_is_put_back_to_before_an_epoch_that_it_was_held_in_goes_on() {
+    for lacks_a_cut in [false, true] {
+        let mut cluster = cluster(1, 600 * SECOND);
+        let earlier = copy(&cluster, OF_SOURCE);
+        cluster.write(APART);
+        write_part(&mut cluster, 1, true);
+        cluster.world.run_for(SECOND);
+        let (held, first) = (copy(&cluster, OF_SOURCE), cluster.status().epoch);
+        trust_disk(cluster.world.disk(OF_SOURCE[0])).unwrap();
+        cluster.until(|client| client.cut_follower.epoch() > Some(first));
+        cluster.world.run_for(SECOND);
+        put_back(&mut cluster, if lacks_a_cut { earlier } else { held });
+        let writes = if lacks_a_cut { 2 } else { 4 };
+        assert_eq!(write_part(&mut cluster, 2, false), Reply::Written(Position(writes as u64)));
+        cluster.with_client(TestClient::read_afresh);
+        assert_new_epoch(&mut cluster, first, writes);
+    }
+}
+
+#[test]
 fn a_cut_log_that_is_put_back_begins_an_epoch_with_every_write() {
     for (retention, loses_streams) in [(600 * SECOND, false), (SECOND, false), (SECOND, true)] {
         let mut cluster = cluster(1, retention);
@@ -153,6 +173,34 @@ fn a_cut_log_that_is_put_back_to_an_earlier_epoch_begins_a_later_one() {
     cluster.settle();
     let second = put_back(&mut cluster, copies);
     assert_new_epoch(&mut cluster, second, 1);
+}
+
+#[test]
+fn rows_whose_index_another_relation_has_taken_stop_their_source_until_it_is_begun_anew() {
+    let with_schema = |schema| {
+        let definition = Definition::new("[sources.s0]\nschema = 's.dl'", [("s.dl", schema)]);
+        let sources = Network::check(&definition).unwrap().sources;
+        Cluster::running(Network { sources, ..network(1) }, 1, 3, Settings::default(), |_| None)
+    };
+    let (mut earlier, mut cluster) = (with_schema(".decl earlier(x: number)"), with_schema(".decl later(x: number)"));
+    earlier.write(SOURCE);
+    earlier.settle();
+    let (published, copies) = (earlier.status().cut, copy(&earlier, OF_CUTS));
+    put_back(&mut cluster, copies);
+    let sent = cluster.send_write(SOURCE, 0);
+    cluster.world.run_for(5 * SECOND);
+    assert!(cluster.world.fatal_errors().iter().any(|(_, error)| error.contains("source-s0.condemned")));
+    assert!(!matches!(cluster.client().replies.get(&sent), Some(Reply::Written(_))));
+    assert!(cluster.client().readers.iter().all(|reader| reader.log != LOG || reader.cut <= Some(published)));
+
+    cluster.world.kill(cluster.client);
+    for server in OF_CUTS {
+        cluster.world.kill(server);
+        remove(cluster.world.disk(server), &["source-s0.", "stream-source-s0."]);
+        cluster.world.disk(server).open("source-s0.condemned").unwrap();
+    }
+    OF_CUTS.into_iter().chain([cluster.client]).for_each(|node| cluster.world.start(node));
+    assert_eq!(cluster.write(SOURCE), Position(1));
 }
 
 #[test]

@@ -92,6 +92,9 @@ struct Past {
     /// For each host that is draining, the nodes that have left it since.
     #[serde(default)]
     drained: BTreeMap<String, BTreeSet<NodeId>>,
+    /// The relations of the sources that a restore has taken out of the catalog, and whose logs are left.
+    #[serde(default)]
+    lost_sources: BTreeMap<String, KnownRelations>,
 }
 
 /// One numbered network.
@@ -192,6 +195,7 @@ impl Catalog {
             outcomes: VecDeque::new(),
             is_restored: false,
             drained: BTreeMap::new(),
+            lost_sources: BTreeMap::new(),
         };
         let cluster = packed::digest(&network, &layout);
         let first = Revision { id: RevisionId::FIRST, number: 1, network, staged_at: None, in_force_at: None };
@@ -419,7 +423,7 @@ impl Catalog {
 
 impl Past {
     fn number(&mut self, present: &Network, network: &Network) -> Result<Network, StageError> {
-        self.sources.extend(network)?;
+        self.sources.extend(network, &mut self.lost_sources)?;
         Ok(numbering::continue_from(present, network, &self.sources, &mut self.next))
     }
 }

@@ -88,12 +88,22 @@ impl Catalog {
         }
         Some(next)
     }
+
+    /// The next version, in which a source that it lacks will have these `relations` if it is added. `None` if that is no news.
+    pub fn with_lost_source(&self, name: &str, relations: KnownRelations) -> Option<Catalog> {
+        let known = self.past.lost_sources.get(name).map_or(0, |known| known.0.iter().flatten().count());
+        (self.past.sources.find(name).is_none() && relations.0.iter().flatten().count() > known).then(|| {
+            let mut next = self.next();
+            next.past.lost_sources.insert(name.to_owned(), relations);
+            next
+        })
+    }
 }
 
 impl SourceTable {
     pub(super) fn of(network: &Network) -> SourceTable {
         let mut table = SourceTable::default();
-        table.extend(network).expect("nothing conflicts with an empty table");
+        table.extend(network, &mut BTreeMap::new()).expect("nothing conflicts with an empty table");
         table
     }
 
@@ -105,11 +115,16 @@ impl SourceTable {
         Some(&self.0.get(source.0)?.relations.get(relation)?.as_ref()?.name)
     }
 
-    /// Adds the sources and relations that are new in a network.
-    pub(super) fn extend(&mut self, network: &Network) -> Result<(), StageError> {
+    /// Adds the sources and relations that are new in a network. A source that was `lost` begins with the relations that it had.
+    pub(super) fn extend(
+        &mut self,
+        network: &Network,
+        lost: &mut BTreeMap<String, KnownRelations>,
+    ) -> Result<(), StageError> {
         for source in &network.sources {
             let id = self.find(&source.name).unwrap_or_else(|| {
-                self.0.push(KnownSource { name: source.name.clone(), relations: Vec::new() });
+                let KnownRelations(relations) = lost.remove(&source.name).unwrap_or_default();
+                self.0.push(KnownSource { name: source.name.clone(), relations });
                 self.0.len() - 1
             });
             let known = &mut self.0[id].relations;
