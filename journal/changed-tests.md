@@ -114,3 +114,9 @@ A reviewer who wrote neither read these.
 
 The reviewer also changed `the_registry_goes_on_if_power_fails…`, which never ended when cramped. It stopped the other supervisors for good before some workers had moved,
 so the catalog that the replica's move builds on reached nobody. They now hear each catalog but the one with that move. It still catches its planted bug.
+
+## The record of an unknown log, in `formats.rs`
+
+`sound_data_that_cannot_be_read_stops_its_server_and_is_left_as_it_is` had a write-ahead record of an unknown source, and now has one of a program. A reviewer who did not make the
+change found the old form obsolete: to stop at such a source is [bug 12](bug-12-lost-catalog.md). The new one is as strict. It reaches the same refusal, and has the same checks of
+the message and of the files. That an unknown source's records survive is checked by `crates/log/tests/logs/parking.rs`.

@@ -38,7 +38,7 @@ pub enum Fatal {
     /// A program's copy has evaluated cuts that are now within a gap, or the other way round.
     #[error("this copy's stream has other gaps than have been decided")]
     OtherGaps,
-    /// An operator has trusted another replica's disk of this log.
+    /// An operator has trusted another replica's disk of this log, or a restore has undone this one's history.
     #[error("{0} went on from another disk: this one will be cleared")]
     DiskSuperseded(String),
     /// An operator has trusted this node's disk.

@@ -137,8 +137,11 @@ fn a_source_that_a_restored_registry_has_lost_comes_back_with_its_relations_in_t
     wait_for("the relations to be put back", || {
         catalog_of(&cluster).filter(|it| it.present().number == 1 && it.version > 0)
     });
+    let model = Model::new(&cluster);
+    model.write(&[], &[(1, 2)]);
+    model.subscribe().catch_up();
     apply(&cluster);
-    assert_eq!(write_a_note(&cluster), 2);
+    assert_ne!(printed(&mut cluster.command(&["show", "board.note"])), "");
     assert_eq!(printed(&mut cluster.command(&["show", "board.first"])), "");
 }
 

@@ -21,14 +21,22 @@
 //! An operator may tell a replica to make do with one answer, as with an unclean leader election in Kafka. Committed
 //! entries can then be lost and their indexes used again, so the replica moves on to a new *generation* of terms, which
 //! the cut log answers with a new epoch.
+//!
+//! All three replicas may have gone back together. They would then use terms again for other entries, and Raft could not tell a disk of
+//! the history that was undone from theirs. So after a [`ColdStart`] the terms go on from the time of day.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::SystemTime,
+};
 
 use cutwater_protocol::EntryId;
 use raft::prelude::{Message, MessageType};
 
 /// A generation has two to the power of this many terms.
 const GENERATION_BITS: u32 = 40;
+/// No log holds elections at this rate, so its terms never catch up with the clock.
+const MILLISECONDS_PER_TERM: u128 = 100;
 /// For how many ticks a replica that is told to trust its disk still waits for the second answer.
 const TRUSTING_TICKS: u32 = 30;
 
@@ -45,6 +53,27 @@ pub(super) fn next_generation(term: u64) -> u64 {
 /// The term with which a generation begins.
 pub(crate) fn first_term(generation: u64) -> u64 {
     generation << GENERATION_BITS
+}
+
+/// Notices that all three replicas have restarted, at one that has known no leader since it did.
+///
+/// An election takes two replicas that have both had the third's answer. The later of those answers has the term that this gives.
+#[derive(Default)]
+pub(super) struct ColdStart {
+    /// The peers that have asked to recover.
+    restarted: BTreeSet<u64>,
+}
+
+impl ColdStart {
+    /// Takes a peer's request. Once both have asked, it gives the least term of this generation that no history from before `now` has.
+    pub(super) fn on_request(&mut self, peer: u64, term: u64, now: SystemTime) -> Option<u64> {
+        self.restarted.insert(peer);
+        let by_clock =
+            now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() / MILLISECONDS_PER_TERM;
+        // A clock that is far ahead leaves half of the generation.
+        let offset = by_clock.min(1 << (GENERATION_BITS - 1)) as u64;
+        (self.restarted.len() == 2).then(|| first_term(generation(term)) + offset)
+    }
 }
 
 /// A replica that has yet to catch up.

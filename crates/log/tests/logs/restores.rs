@@ -5,7 +5,7 @@ use std::time::Duration;
 use cutwater_log::{LogServer, Settings, trust_disk};
 use cutwater_protocol::{
     Epoch, Position,
-    log::{Reply, Request, Transaction},
+    log::{Reply, Request, Transaction, pages::PageToken},
 };
 use cutwater_runtime::{
     Disk, NodeId,
@@ -16,7 +16,7 @@ use cutwater_topology::{Definition, Network, Publisher, SourceId};
 use crate::{
     checker::MARKS,
     client::TestClient,
-    cluster::{Cluster, LOG, SECOND, SOURCE, idempotency_key, network},
+    cluster::{Cluster, LOG, SECOND, SOURCE, idempotency_key, network, transactions},
 };
 
 /// The only source that has no server in common with the cut log and the registry.
@@ -56,6 +56,11 @@ fn assert_new_epoch(cluster: &mut Cluster, before: Epoch, writes: usize) {
     cluster.settle();
     let mut readers = cluster.client().readers.iter().filter(|reader| reader.log == Publisher::Source(APART));
     assert!(readers.all(|reader| reader.rows.of(MARKS).len() == writes));
+}
+
+fn read_all(cluster: &mut Cluster) -> Vec<Transaction> {
+    let from = PageToken::after(Position(0));
+    transactions(cluster.ask(Request::Read { source: APART, from, limit: 100, bytes: usize::MAX }))
 }
 
 fn write_part(cluster: &mut Cluster, seq: u64, continued: bool) -> Reply {
@@ -173,6 +178,34 @@ fn a_cut_log_that_is_put_back_to_an_earlier_epoch_begins_a_later_one() {
     cluster.settle();
     let second = put_back(&mut cluster, copies);
     assert_new_epoch(&mut cluster, second, 1);
+}
+
+#[test]
+fn one_folder_of_a_history_that_a_restore_has_undone_is_refilled() {
+    for (servers, undone_writes) in [OF_SOURCE, OF_CUTS].into_iter().flat_map(|it| [(it, 1), (it, 2), (it, 5)]) {
+        let mut cluster = cluster(1, 600 * SECOND);
+        let first = [OF_CUTS, OF_SOURCE].map(|servers| copy(&cluster, servers));
+        let mut branch_off = |writes| {
+            cluster.world.kill(cluster.client);
+            first.iter().flatten().for_each(|&(server, _)| cluster.world.kill(server));
+            first.iter().flatten().for_each(|(server, copy)| cluster.restart_on(*server, Some(copy.clone())));
+            cluster.world.start(cluster.client);
+            (0..writes).for_each(|_| _ = cluster.write(APART));
+            // By then they are archived, and so known to be committed at the next start.
+            cluster.world.run_for(10 * SECOND);
+            (copy(&cluster, servers), read_all(&mut cluster))
+        };
+        let (([undone, ..], _), ([_, second, third], kept)) = (branch_off(undone_writes), branch_off(2));
+        put_back(&mut cluster, [undone, second, third]);
+        // Until it is refilled it serves undone cuts, which this client, unlike a node, does not tell by their branch.
+        cluster.world.kill(cluster.client);
+        cluster.world.run_for(10 * SECOND);
+        cluster.world.start(cluster.client);
+        assert_eq!(read_all(&mut cluster), kept);
+        // The checker compares the streams of all three replicas.
+        assert_eq!(cluster.write(APART), Position(4));
+        cluster.settle();
+    }
 }
 
 #[test]

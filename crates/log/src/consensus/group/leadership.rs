@@ -90,6 +90,7 @@ impl Group {
         if self.is_recovering() {
             self.broadcast(peers, &PeerMessage::RecoveryRequest);
         }
+        self.cold_start.take_if(|_| self.raft.leader_id != INVALID_ID);
         self.tick_election_clock(disk_is_slow, peers);
         if self.leads().is_some()
             && let Some(id) = self.preference.tick()

@@ -29,7 +29,13 @@ mod handover;
 mod leadership;
 mod snapshots;
 
-use std::{cell::Cell, collections::VecDeque, io, sync::Arc, time::Duration};
+use std::{
+    cell::Cell,
+    collections::VecDeque,
+    io,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use bytes::Bytes;
 use cutwater_protocol::EntryId;
@@ -47,7 +53,7 @@ use super::{
     Envelope, Members, PeerMessage, Peers, generation,
     preference::Preference,
     raft_store::RaftStore,
-    recovery::Recovery,
+    recovery::{ColdStart, Recovery},
     transfer::{Transfer, offered_index},
 };
 use crate::storage::{Entry, EntryRange, LogStore, Lsn, Vote, Wal};
@@ -71,6 +77,8 @@ pub(crate) struct Group {
     pub(crate) members: Members,
     raft: Raft<RaftStore>,
     recovery: Option<Recovery>,
+    /// `None` once it has noticed one, or has known a leader.
+    cold_start: Option<ColdStart>,
     /// Whether the replica could serve at once if it were elected.
     is_electable: bool,
     /// The log's last entry as of each write that is not yet durable.
@@ -154,6 +162,7 @@ impl Group {
             avoided: None,
             handover: None,
             ticks_kept_up: 0,
+            cold_start: Some(ColdStart::default()),
             stable_term: 0,
             ticks_skipped: 0,
             peer_is_ready: 0,
@@ -290,6 +299,7 @@ impl Group {
                 }
             }
             PeerMessage::RecoveryRequest => {
+                self.check_cold_start(from, io.wall_clock());
                 let end = EntryId { term: self.raft.raft_log.last_term(), index: self.raft.raft_log.last_index() };
                 let third = self.members.node(Members::third(self.raft.id, from));
                 let is_witnessed = peers.is_witnessed(node, third);
@@ -299,7 +309,7 @@ impl Group {
                 if self.recovery.as_mut().is_some_and(|recovery| recovery.on_answer(from, end, is_witnessed))
                     && term >= self.raft.term
                 {
-                    self.enter_term_as_voted(term);
+                    self.enter_term(term);
                 }
             }
             PeerMessage::ReadyToVote => self.peer_is_ready = self.raft.election_timeout(),
@@ -366,6 +376,8 @@ impl Group {
             MessageType::MsgTimeoutNow if !self.is_electable => return Ok(()),
             MessageType::MsgAppend if current => {
                 self.check_generation(message.term, message.index)?;
+                let entries = message.entries.iter().map(|entry| EntryId { term: entry.term, index: entry.index });
+                self.check_history(entries.chain([EntryId { term: message.log_term, index: message.index }]))?;
                 self.leader_commit = message.commit;
             }
             MessageType::MsgSnapshot if current => {
@@ -373,6 +385,7 @@ impl Group {
                 let term = message.get_snapshot().get_metadata().term;
                 let is_present = self.raft.raft_log.match_term(index, term);
                 self.check_generation(message.term, if is_present { index } else { index - 1 })?;
+                self.check_history([EntryId { term, index }].into_iter())?;
                 if !is_present && index >= self.committed() {
                     return Ok(self.accept_offer(io, message, peers)?);
                 }
@@ -387,10 +400,37 @@ impl Group {
     /// has gone on without this replica, and its log belongs to an epoch that is over.
     fn check_generation(&self, leader_term: u64, after: u64) -> Result<(), Fatal> {
         if generation(leader_term) > generation(self.raft.raft_log.last_term()) && after < self.committed() {
-            self.store().files.write_tombstone()?;
-            return Err(Fatal::DiskSuperseded(format!("{:?}", self.log)));
+            return self.supersede();
         }
         Ok(())
+    }
+
+    /// Terms never fall along a log. If a leader has a later one among the entries that are committed here, the others were put
+    /// back from a copy, and this disk is of the history that was undone.
+    fn check_history(&self, mut leaders_entries: impl Iterator<Item = EntryId>) -> Result<(), Fatal> {
+        let committed = self.committed();
+        let is_later = |term| self.raft.raft_log.term(committed).is_ok_and(|own| own > 0 && term > own);
+        if leaders_entries.any(|entry| entry.index <= committed && is_later(entry.term)) {
+            return self.supersede();
+        }
+        Ok(())
+    }
+
+    /// Stops the server, whose next start discards this log.
+    fn supersede(&self) -> Result<(), Fatal> {
+        self.store().files.write_tombstone()?;
+        Err(Fatal::DiskSuperseded(format!("{:?}", self.log)))
+    }
+
+    /// A peer has asked to recover.
+    fn check_cold_start(&mut self, peer: u64, now: SystemTime) {
+        let cold_start = self.cold_start.as_mut().filter(|_| self.raft.leader_id == INVALID_ID);
+        if let Some(term) = cold_start.and_then(|it| it.on_request(peer, self.raft.term, now)) {
+            self.cold_start = None;
+            if term > self.raft.term {
+                self.enter_term(term);
+            }
+        }
     }
 
     /// Enters a term in which this replica may have voted before it restarted. This is guard 3 of
