@@ -2,6 +2,8 @@
 
 use std::{fs, path::Path};
 
+use cutwater_api::ErrorCode;
+use cutwater_client::Start;
 use cutwater_protocol::catalog::StoredCatalog;
 use cutwater_topology::Catalog;
 use rustix::process::Signal;
@@ -9,8 +11,8 @@ use serde_json::json;
 
 use crate::{
     harness::{Cluster, printed, refused, wait_for},
-    model::{GATEWAYS, Model},
-    revisions::{NOTES, append, apply, write},
+    model::{GATEWAYS, Model, QUERIES},
+    revisions::{NOTES, append, apply, code, write},
     three_hosts::{ADDRESSES, start_hosts},
 };
 
@@ -84,8 +86,9 @@ fn log_folders_from_before_a_source_was_added_start_again() {
     model.subscribe().catch_up();
 }
 
-/// Makes a `change`, and then puts back the folders of the cut log and the registry from before it.
+/// Makes a `change`, puts back the folders of the cut log and the registry from before it, and waits for the epoch that follows.
 fn undo_in_the_registry(cluster: &mut Cluster, change: impl FnOnce(&Cluster)) {
+    let cursor = Model::new(cluster).subscribe().events[0].cursor.clone();
     let folders = SERVERS.map(|server| (cluster.path(&format!("data/nodes/{server}")), cluster.path(server)));
     cluster.stop(Signal::TERM);
     folders.iter().for_each(|(folder, saved)| copy(folder, saved));
@@ -97,6 +100,12 @@ fn undo_in_the_registry(cluster: &mut Cluster, change: impl FnOnce(&Cluster)) {
         copy(saved, folder);
     }
     cluster.up(&[]);
+    for gateway in GATEWAYS {
+        let tenant = cluster.client("tenant:acme", &[gateway]);
+        let mut watch = tenant.watch(&QUERIES, Start::After(cursor.clone()));
+        let end = wait_for("the cursor to be void", || watch.next_event().err());
+        assert_eq!(code::<()>(Err(end)), ErrorCode::CursorGone);
+    }
 }
 
 fn catalog_of(cluster: &Cluster) -> Option<Catalog> {
@@ -137,9 +146,6 @@ fn a_source_that_a_restored_registry_has_lost_comes_back_with_its_relations_in_t
     wait_for("the relations to be put back", || {
         catalog_of(&cluster).filter(|it| it.present().number == 1 && it.version > 0)
     });
-    let model = Model::new(&cluster);
-    model.write(&[], &[(1, 2)]);
-    model.subscribe().catch_up();
     apply(&cluster);
     assert_ne!(printed(&mut cluster.command(&["show", "board.note"])), "");
     assert_eq!(printed(&mut cluster.command(&["show", "board.first"])), "");
