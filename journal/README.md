@@ -10,6 +10,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Every timed run on one machine, up to 0eeeddd](benchmark-runs.md)
 - [Batches and storms, timed in turn with 0eeeddd](in-turn-with-0eeeddd.md)
 - [Load and the storms, in turn with 0eeeddd again](in-turn-again.md)
+- [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
 - [Many machines](many-machines.md)
 - [The checks, their runs and the gaps that they found, up to 0eeeddd](checks-and-their-runs.md)
 - [An independent check of batches, encrypted links and keys](an-independent-check.md)
@@ -163,6 +164,8 @@ Each says how the bug showed, what caused it, how it was fixed and at what cost,
 - [Bug 25: going on without a table showed the half transaction that was held](bug-25-half-a-transaction-without-a-table.md)
 - [Bug 26: a Postgres that was put back was taken for the same history](bug-26-postgres-put-back.md)
 - [Bug 27: two text keys became one in a number column](bug-27-two-keys-become-one.md)
+- [Bug 28: a cut held half of a Kafka transaction](bug-28-half-a-kafka-transaction.md)
+- [Bug 29: a Kafka topic that was made anew was not noticed](bug-29-kafka-topic-made-anew.md)
 - [Bug 30: the clients guessed a retry from equal content](bug-30-clients-guess-a-retry.md)
 - [Bug 31: the refusal of a retry was taken for the outcome](bug-31-refusal-of-a-retry-is-taken-for-the-outcome.md)
 - [Bug 32: `close` dropped what was sent during an outage](bug-32-close-drops-what-was-sent.md)
@@ -185,12 +188,14 @@ Each says how the bug showed, what caused it, how it was fixed and at what cost,
 - [Bug 49: while the floor was held, every cut stayed in memory](bug-49-every-cut-in-memory.md)
 - [Bug 50: frequent restarts kept the floor from rising](bug-50-restarts-keep-the-floor-down.md)
 - [Bug 51: a joined log host could not be replaced while the logs waited for it](bug-51-joined-log-host-cannot-be-replaced.md)
+- [Bug 52: `trust-disk` missed a log server that had moved](bug-52-trust-disk-misses-a-moved-log-server.md)
 - [Bug 53: No cut was taken after `trust-disk`, if a source had a backlog](bug-53-no-cuts-after-trust-disk.md)
 - [Bug 54: The readers of a cut-off replica crashed again and again](bug-54-readers-of-a-cut-off-replica.md)
 - [Bug 60: starts that failed filled the disk for good](bug-60-failed-starts-fill-the-disk.md)
 - [Bug 62: a low `[quotas.default]` locked the operator out](bug-62-default-quota-locks-the-operator-out.md)
 - [Bug 63: a full gateway ran out of files, and exited](bug-63-full-gateway-runs-out-of-files.md)
 - [Bug 65: a supervisor that had refused a catalog never asked that replica again](bug-65-refused-catalog-deafens-the-supervisor.md)
+- [Bug 66: with a damaged `cluster.bin`, no node came back](bug-66-damaged-packed-catalog-keeps-nodes-down.md)
 - [68. Workers abort 2^32 cuts after they have loaded](bug-68-workers-abort-after-four-billion-cuts.md)
 - [Bug 69: a short query took an evaluator to gigabytes](bug-69-wide-answer-overshoots-the-quota.md)
 - [Bug 70: the indexes of a public view were charged to nobody](bug-70-public-indexes-are-charged-to-nobody.md)
@@ -211,6 +216,22 @@ Each says how the bug showed, what caused it, how it was fixed and at what cost,
 - [94. A program's input is not held to its `memory`](bug-94-input-is-not-held-to-memory.md)
 - [Bug 95: a quota `memory` of 8 EiB failed every query](bug-95-huge-memory-quota.md)
 - [Bug 97: `drain`, run again, returned before the log server had any data](bug-97-drain-run-again-returns-early.md)
+- [Bug 99: the advice of an interrupted `rollback` undid it](bug-99-advice-of-a-rollback-undoes-it.md)
 - [Bug 101: a drain could leave two replicas of a log in one zone](bug-101-two-replicas-in-one-zone.md)
+- [Bug 106: `nodes.json` stayed stale after one failed write](bug-106-list-of-nodes-stays-stale.md)
 - [Bug 109: a `414` had no CORS header and no problem document](bug-109-bare-refusal-of-a-long-target.md)
 - [Bug 110: small edges of the interface](bug-110-small-edges-of-the-interface.md)
+- [Bug 111: one folder of an undone history made the replicas differ for good](bug-111-a-folder-of-an-undone-history.md)
+- [Bug 112: the Rust client's `write_as_is` wrote twice](bug-112-write-as-is-retries-without-a-producer.md)
+- [Bug 113: a new relation got the rows of one that a restore had undone](bug-113-relations-after-a-restored-registry.md)
+- [Bug 114: rows became one where a table's key had a generated column](bug-114-generated-column-in-a-key.md)
+- [Bug 115: a Kafka feed that had been away kept rows whose tombstones were gone](bug-115-kafka-missed-tombstones.md)
+- [Bug 116: a Kafka partition that lost records and grew again was not noticed](bug-116-kafka-partition-lost-and-regrown.md)
+- [Bug 117: a broker that was behind could hide a new partition or topic from the Kafka feed](bug-117-kafka-broker-with-stale-metadata.md)
+- [Bug 118: one tenant's diffs outran the disk, and took an evaluator to 2 GiB](bug-118-diffs-outrun-the-disk.md)
+- [Bug 119: a tenant's unread responses took a gateway to gigabytes](bug-119-unread-responses-outgrow-memory.md)
+- [Bug 120: long requests took a gateway to 1 GiB](bug-120-long-heads-fill-a-gateway.md)
+- [Bug 121: watches of thousands of queries froze the evaluator's own thread](bug-121-wide-watches-freeze-the-evaluator.md)
+- [Bug 122: the indexes on a tenant's own views were charged to nobody](bug-122-indexes-of-own-views.md)
+- [Bug 123: the texts of a tenant's queries were charged to nobody](bug-123-query-texts-are-charged-to-nobody.md)
+- [Bug 124: a worker that had halted waited for ever for peers that had entered a gap](bug-124-halted-worker-waits-for-ever.md)

@@ -11,4 +11,4 @@ Files are as before: they delete nothing by key, and there `007` is only a way t
 
 **Test.** `test_a_text_in_a_key_of_numbers_…` in `tests/test_postgres_continuity.py`.
 
-**A later attack on the fix** found [another way for two keys to become one](bug-new-generated-column-in-a-key.md).
+**A later attack on the fix** found [another way for two keys to become one](bug-114-generated-column-in-a-key.md).

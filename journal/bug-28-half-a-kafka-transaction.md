@@ -20,7 +20,7 @@ So under transactions that always overlap, a feed either splits one or stands st
 It also waits where a boundary exists but cannot be seen: without producers' ids, the records of an open transaction look like those of a committed one whose marker is late.
 
 A later attack on the fix went through aborts, late markers, compaction, restarts and held sources, and found no history that the rule splits. But the rule needs all the partitions,
-and [one broker could hide a new one](bug-new-kafka-broker-with-stale-metadata.md).
+and [one broker could hide a new one](bug-117-kafka-broker-with-stale-metadata.md).
 
 **Cost.** Availability. In 4 s on the `FakeBroker`, with transactions of two records and a busy machine, the source got 560 of 580 records from one producer that never paused,
 but only 18 of 622 from three such producers. The rest wait for a pause, and hold the source once they are 4 MiB. One partition without a leader now stops all. Each write takes one more

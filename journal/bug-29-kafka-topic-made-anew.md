@@ -15,8 +15,8 @@ A topic keeps its id when Kafka is put back from a copy. So a checkpoint has wit
 
 The crate `rdkafka` does not wrap `rd_kafka_DescribeTopics`, and no other call gives the id. So `kafka/describe.rs` has `unsafe` code. The alternative was a second client library, with its own TLS and SASL.
 
-A later attack on the fix found that only one partition's witness was compared, and only at a start ([that bug](bug-new-kafka-partition-lost-and-regrown.md)), and that the id came from
-one broker, which may be behind ([that one](bug-new-kafka-broker-with-stale-metadata.md)). It found no fault in the `unsafe` code, which it compared with librdkafka's source.
+A later attack on the fix found that only one partition's witness was compared, and only at a start ([that bug](bug-116-kafka-partition-lost-and-regrown.md)), and that the id came from
+one broker, which may be behind ([that one](bug-117-kafka-broker-with-stale-metadata.md)). It found no fault in the `unsafe` code, which it compared with librdkafka's source.
 
 **Cost.** A round trip for each topic before each write; without ids, also a new connection and two round trips for each partition. At least 30 bytes of the checkpoint for each topic, which 0.2.0 ignores.
 One snapshot after the upgrade, which needs `--resnapshot` if records have expired.

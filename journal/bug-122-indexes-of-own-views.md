@@ -1,4 +1,4 @@
-# The indexes on a tenant's own views were charged to nobody
+# Bug 122: the indexes on a tenant's own views were charged to nobody
 
 **How it showed.** It was found by reading, as a sibling of bug 70. Thirty indexes take about 400 bytes for each row of a view, whatever the quota.
 

@@ -1,4 +1,4 @@
-# A Kafka feed that had been away kept rows whose tombstones were gone
+# Bug 115: a Kafka feed that had been away kept rows whose tombstones were gone
 
 **How it showed.** A key was deleted while no feed ran, and compaction removed its record and then its tombstone. The next feed went on at its offsets, and the row stayed for good.
 

@@ -1,4 +1,4 @@
-# Watches of thousands of queries froze the evaluator's own thread
+# Bug 121: watches of thousands of queries froze the evaluator's own thread
 
 **How it showed.** A tenant with 16 MiB resumed 70 watches of 2,500 queries from an old cursor. Another tenant of the shard waited 7.5 s for an answer.
 

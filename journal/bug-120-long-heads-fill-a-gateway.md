@@ -1,4 +1,4 @@
-# Long requests took a gateway to 1 GiB
+# Bug 120: long requests took a gateway to 1 GiB
 
 **How it showed.** A tenant with 16 MiB opened its 12,000 connections, each with a header of 80 KB, and read no response. The gateway went from 36 to 994 MiB.
 

@@ -1,4 +1,4 @@
-# A new relation got the rows of one that a restore had undone
+# Bug 113: a new relation got the rows of one that a restore had undone
 
 ## How it showed
 It was found by reading, beside [bug 15](bug-15-restored-cut-log.md). The registry is put back from before an `apply` that added a relation, and the sources are not.

@@ -1,4 +1,4 @@
-# Rows became one where a table's key had a generated column
+# Bug 114: rows became one where a table's key had a generated column
 
 **How it showed.** A table's primary key was `(id, low)`, and `low` was generated. The feed asked for `id` as the relation's key, and of the rows with one `id` the source kept one.
 

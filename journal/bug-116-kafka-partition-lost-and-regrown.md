@@ -1,4 +1,4 @@
-# A Kafka partition that lost records and grew again was not noticed
+# Bug 116: a Kafka partition that lost records and grew again was not noticed
 
 **How it showed.** One partition was put back, and grew beyond the feed's offset. The feed kept the rows of the lost records, and skipped the first new ones.
 

@@ -1,4 +1,4 @@
-# The Rust client's `write_as_is` wrote twice
+# Bug 112: the Rust client's `write_as_is` wrote twice
 
 **How it showed.** On a busy machine, `a_backup_outlasts_a_change_of_leader_within_a_log` found its one large write at position 2.
 

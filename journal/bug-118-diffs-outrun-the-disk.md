@@ -1,4 +1,4 @@
-# One tenant's diffs outran the disk, and took an evaluator to 2 GiB
+# Bug 118: one tenant's diffs outran the disk, and took an evaluator to 2 GiB
 
 **How it showed.** A tenant with 16 MiB had an answer of 13 MB, all of which changed at each of 50 cuts a second. The evaluator went from 71 to 1,984 MiB.
 

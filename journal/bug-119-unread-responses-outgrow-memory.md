@@ -1,4 +1,4 @@
-# A tenant's unread responses took a gateway to gigabytes
+# Bug 119: a tenant's unread responses took a gateway to gigabytes
 
 **How it showed.** A tenant with 16 MiB opened 9,500 streams, read none, and got a diff of 300 KB. The gateway went to 1.9 GiB.
 

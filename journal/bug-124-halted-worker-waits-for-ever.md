@@ -1,4 +1,4 @@
-# A worker that had halted waited for ever for peers that had entered a gap
+# Bug 124: a worker that had halted waited for ever for peers that had entered a gap
 
 **How it showed.** In a seed of the simulation with `--workers`, three workers of a copy entered their program's gap at cut 118. The fourth stayed at cut 116 for good, and held the floor.
 

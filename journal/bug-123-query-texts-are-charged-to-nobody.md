@@ -1,4 +1,4 @@
-# The texts of a tenant's queries were charged to nobody
+# Bug 123: the texts of a tenant's queries were charged to nobody
 
 **How it showed.** By reading: a tenant with 16 MiB may have 10,000 queries of 64 KiB, which is 640 MB in the memory of each of the registry's log servers, and again at every restart.
 

@@ -1,4 +1,4 @@
-# One folder of an undone history made the replicas differ for good
+# Bug 111: one folder of an undone history made the replicas differ for good
 
 ## How it showed
 An attack on the fix of [bug 14](bug-14-restored-source-logs.md) found it. All log servers' folders were put back from a copy, and the cluster took three writes. Then one

@@ -1,4 +1,4 @@
-# A broker that was behind could hide a new partition or topic from the Kafka feed
+# Bug 117: a broker that was behind could hide a new partition or topic from the Kafka feed
 
 **How it showed.** One broker knew of a fourth partition, and the feed wrote on the word of another that there were three. A cut could so have half of a transaction, or records of a topic that was made anew.
 
