@@ -235,3 +235,5 @@ Each says how the bug showed, what caused it, how it was fixed and at what cost,
 - [Bug 122: the indexes on a tenant's own views were charged to nobody](bug-122-indexes-of-own-views.md)
 - [Bug 123: the texts of a tenant's queries were charged to nobody](bug-123-query-texts-are-charged-to-nobody.md)
 - [Bug 124: a worker that had halted waited for ever for peers that had entered a gap](bug-124-halted-worker-waits-for-ever.md)
+- [Bug 127: the epoch after a restore named a position that was undone](bug-127-epoch-names-an-undone-position.md)
+- [Bug 128: a disk that was lost just as a replica moved stopped the registry](bug-128-lost-disk-during-a-move-stops-the-registry.md)

@@ -18,3 +18,8 @@ Two histories that an earlier version made cannot be told apart.
 
 ## The test
 `one_folder_of_a_history_that_a_restore_has_undone_is_refilled`, in `crates/log/tests/logs/restores.rs`.
+
+## A later attack on the fix
+It found that a replica which learned such a term from a Raft message took each term between for a failed election. If only that replica could be elected, the log
+waited about ten seconds after a restart of all three, and for as long as its disk took a second to sync. Clocks a few seconds apart were enough. A jump now counts as one election.
+`a_leader_is_elected_after_a_restart_of_all_on_slow_disks_with_clocks_that_differ`, in `elections.rs`, shows it. A replica of 0.2.0 still waits so, if all three restart during an upgrade.

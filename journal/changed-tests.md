@@ -120,3 +120,16 @@ so the catalog that the replica's move builds on reached nobody. They now hear e
 `sound_data_that_cannot_be_read_stops_its_server_and_is_left_as_it_is` had a write-ahead record of an unknown source, and now has one of a program. A reviewer who did not make the
 change found the old form obsolete: to stop at such a source is [bug 12](bug-12-lost-catalog.md). The new one is as strict. It reaches the same refusal, and has the same checks of
 the message and of the files. That an unknown source's records survive is checked by `crates/log/tests/logs/parking.rs`.
+
+## Waits, the hunt and `rules.py` (6d90675, 9f7b938, f97a57f, 526f88a, 1a78c61)
+
+A reviewer who wrote none of these read them, and ran none.
+
+| change | verdict |
+|---|---|
+| `the_registry_goes_on_if_power_fails…` lets the other hosts hear earlier moves | As strict. Their supervisors are still down from before the replica's move, which it asserts at each round, until the power fails. Its seeds and its fault are the same. |
+| `undo_in_the_registry`, in `folders.rs`, waits for the new epoch | As strict in its checks, and it now requires both gateways to refuse the old cursor. Its two tests no longer meet an `apply` that the epoch overtakes. |
+| `a_source_that_a_restored_registry_has_lost…`, in 37284fd, reads the old note where it wrote a new one | Stricter in that the old row must show. **Weaker** in that it no longer checks that the source takes its next write at position 2. |
+| The hunt's spy may be refused when it registers | As strict as before d5ec7fb, which had passed that rule by. The statuses are the same, and no other habit is excused. |
+| The hunt takes the label off an old disk from before a move | As strict. The old logs are still put back, and no check changed. A copy from the same host keeps its label. |
+| `rules.py` fails on a failed program unless `--programs-may-fail` is given | Stricter by default, and the same in CI, which does not give that flag. |

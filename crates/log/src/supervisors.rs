@@ -20,7 +20,7 @@ use crate::{
     replica::{Replica, ReplyTo},
 };
 
-/// A replica that is recovering asks one supervisor for a later catalog this often. An ordinary restart is over by then.
+/// A replica that is recovering, or has no leader, asks one supervisor for a later catalog this often. An ordinary restart is over by then.
 const ASKING_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -33,7 +33,7 @@ pub(crate) struct Supervisors {
     introduced: BTreeMap<Link, Introduction>,
     /// The catalog with which they were last compared.
     compared: CatalogTag,
-    /// While the replica is recovering, when it is next to ask for a catalog.
+    /// While the replica is recovering or has no leader, when it is next to ask for a catalog.
     next_asking: Option<Instant>,
     /// The latest that it has been given since.
     relayed: StoredCatalog,
@@ -130,7 +130,7 @@ impl Supervisors {
             }
             self.checked = (self.compared, moved.clone());
         }
-        if !registry.group.is_recovering() {
+        if !registry.group.is_recovering() && registry.group.knows_leader() {
             (self.next_asking, self.relayed) = (None, StoredCatalog::default());
         }
         let next_asking = self.next_asking.get_or_insert(io.now() + ASKING_INTERVAL);

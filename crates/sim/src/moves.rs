@@ -216,28 +216,50 @@ fn a_move_that_the_registry_has_lost_is_put_back_into_its_catalog() {
     }
 }
 
+/// Drains the host of the registry's first replica, and returns the three as it moves. All other hosts' supervisors are then down.
+async fn move_a_replica_unheard(cluster: &Cluster, rng: &mut Rng) -> [NodeId; 3] {
+    let replicas = cluster.replicas(Publisher::Registry);
+    let leaving = cluster.catalog().layout.node(replicas[0]).host.clone();
+    record(cluster, rng, &HostChange::Drain(leaving.clone())).await;
+    let others = Vec::from_iter((0..cluster.hosts.len()).filter(|&it| it != index_of(&leaving)).map(supervisor_of));
+    let has_moved = || cluster.catalog().layout.node(replicas[0]).host != leaving;
+    // A log server moves once the others have the latest catalog, in which it is leaving, to a host that has been heard within
+    // three seconds. If other nodes move first, they have to hear of that too.
+    while !has_moved() {
+        others.iter().for_each(|&supervisor| cluster.world().start(supervisor));
+        let all_know =
+            || cluster.catalogs().iter().all(|it| !it.leaving.is_empty() && it.version == cluster.catalog().version);
+        cluster.wait(Duration::MAX, || all_know().then_some(())).await;
+        assert!(!has_moved(), "the replica has moved too soon");
+        others.iter().for_each(|&supervisor| cluster.world().kill(supervisor));
+        let known = cluster.catalog().version;
+        cluster.wait(Duration::MAX, || (cluster.catalog().version > known).then_some(())).await;
+    }
+    replicas
+}
+
+/// The replica that is left has not applied the move, and the empty one takes no catalog until it knows its cluster.
+#[test]
+fn the_registry_goes_on_if_its_leader_loses_its_disk_when_only_the_host_that_a_replica_leaves_has_heard_of_it() {
+    for (lost, late) in [(1, 2), (2, 1)] {
+        tell(4, async |cluster, rng| {
+            let before = cluster.replicas(Publisher::Registry);
+            cluster.world().delay_messages(before[late], SECOND / 20);
+            move_a_replica_unheard(cluster, rng).await;
+            cluster.world().break_links(before[late], 1.0);
+            cluster.world().cut_power(before[lost]);
+            cluster.world().disk(before[lost]).wipe();
+            cluster.world().delay_messages(before[late], Duration::ZERO);
+            cluster.machines().into_iter().for_each(|machine| cluster.start(machine));
+        });
+    }
+}
+
 /// Neither replica that stays may have applied the move, and they can do nothing without the third, which has been stopped.
 #[test]
 fn the_registry_goes_on_if_power_fails_when_only_the_host_that_a_replica_leaves_has_heard_of_it() {
     tell(4, async |cluster, rng| {
-        let replicas = cluster.replicas(Publisher::Registry);
-        let leaving = cluster.catalog().layout.node(replicas[0]).host.clone();
-        record(cluster, rng, &HostChange::Drain(leaving.clone())).await;
-        let others = Vec::from_iter((0..cluster.hosts.len()).filter(|&it| it != index_of(&leaving)).map(supervisor_of));
-        let has_moved = || cluster.catalog().layout.node(replicas[0]).host != leaving;
-        // A log server moves once the others have the latest catalog, in which it is leaving, to a host that has been heard within
-        // three seconds. If other nodes move first, they have to hear of that too.
-        while !has_moved() {
-            others.iter().for_each(|&supervisor| cluster.world().start(supervisor));
-            let all_know = || {
-                cluster.catalogs().iter().all(|it| !it.leaving.is_empty() && it.version == cluster.catalog().version)
-            };
-            cluster.wait(Duration::MAX, || all_know().then_some(())).await;
-            assert!(!has_moved(), "the replica has moved too soon");
-            others.iter().for_each(|&supervisor| cluster.world().kill(supervisor));
-            let known = cluster.catalog().version;
-            cluster.wait(Duration::MAX, || (cluster.catalog().version > known).then_some(())).await;
-        }
+        let replicas = move_a_replica_unheard(cluster, rng).await;
         cluster.wait(Duration::MAX, || (!cluster.nodes().contains(&replicas[0])).then_some(())).await;
         cluster.machines().into_iter().for_each(|machine| cluster.world().cut_power(machine));
         cluster.machines().into_iter().for_each(|machine| cluster.start(machine));

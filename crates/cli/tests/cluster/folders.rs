@@ -148,6 +148,7 @@ fn a_source_that_a_restored_registry_has_lost_comes_back_with_its_relations_in_t
     });
     apply(&cluster);
     assert_ne!(printed(&mut cluster.command(&["show", "board.note"])), "");
+    assert_eq!(write_a_note(&cluster), 2);
     assert_eq!(printed(&mut cluster.command(&["show", "board.first"])), "");
 }
 

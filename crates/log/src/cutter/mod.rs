@@ -95,6 +95,11 @@ impl Observed {
         self.needs_epoch(cuts, slot)
             || cuts.is_continued_by(slot, self.furthest) && self.furthest.position >= cuts.head(slot).position
     }
+
+    /// The same for a cut that may begin an epoch. That takes an earlier position too, or it would name one that was undone.
+    fn is_taken(&self, cuts: &Cuts, slot: usize, begins_epoch: bool) -> bool {
+        self.has_moved(cuts, slot) || begins_epoch && cuts.is_continued_by(slot, self.furthest)
+    }
 }
 
 impl Cutter {
@@ -284,9 +289,11 @@ impl Cutter {
             return Some(CutEntry { begins: Begins::Epoch(io.random()), time, ..CutEntry::default() });
         };
         let observed = || self.observed.iter().enumerate();
-        let moved = observed().filter(|(slot, log)| log.has_moved(cuts, *slot));
+        let begins_epoch =
+            generation(term) > generation(cuts.entry.term) || observed().any(|(slot, log)| log.needs_epoch(cuts, slot));
+        let moved = observed().filter(|&(slot, log)| log.is_taken(cuts, slot, begins_epoch));
         let heads = moved.map(|(slot, log)| (slot, log.furthest)).collect();
-        if generation(term) > generation(cuts.entry.term) || observed().any(|(slot, log)| log.needs_epoch(cuts, slot)) {
+        if begins_epoch {
             // A log that no cut has anything of, as that of a staged source, may never have had a leader. Nor has one that the
             // catalog has lost by a restore.
             let is_run = |slot: usize| slot == 0 || self.rollout.catalog.source_name(SourceId(slot - 1)).is_some();
@@ -304,5 +311,22 @@ impl Cutter {
         let begins =
             if term == cuts.entry.term { self.gaps.take_verdict() } else { Begins::Branch(BranchId(io.random())) };
         Some(CutEntry { begins, time, heads, floor, lagging: self.health.is_lagging(now) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_protocol::Position;
+
+    use super::*;
+
+    /// Another source has found out first that it was put back, and has asked for the epoch.
+    #[test]
+    fn only_an_epoch_takes_the_earlier_position_of_a_log_that_was_put_back() {
+        let head = |term, index| Head { end: EntryId { term, index }, position: Position(index - 1) };
+        let cuts = Cuts { heads: vec![head(5, 20)], ..Cuts::default() };
+        let mut log = Observed::default();
+        log.observe(0, head(9, 15));
+        assert_eq!([false, true].map(|begins_epoch| log.is_taken(&cuts, 0, begins_epoch)), [false, true]);
     }
 }

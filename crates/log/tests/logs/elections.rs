@@ -52,6 +52,26 @@ fn writes_are_taken_again_when_all_three_disks_are_slow() {
     cluster.write(SOURCE);
 }
 
+/// Only the replica with the longest log can be elected, and it may hear of the latest term only as it campaigns.
+#[test]
+fn a_leader_is_elected_after_a_restart_of_all_on_slow_disks_with_clocks_that_differ() {
+    for (ahead, last) in [(1, 1), (1, 2), (2, 1), (2, 2)] {
+        let mut cluster = Cluster::small();
+        cluster.write(SOURCE);
+        let servers @ [_, followers @ ..] = cluster.leader_first(LOG);
+        followers.into_iter().for_each(|server| cluster.world.kill(server));
+        cluster.send_write(SOURCE, 0);
+        cluster.world.run_for(SECOND / 2);
+        cluster.world.set_clock_error(servers[ahead], 5000);
+        for server in [servers[0], servers[3 - last], servers[last]] {
+            cluster.world.delay_jobs(server, 2 * SECOND);
+            cluster.world.restart(server);
+            cluster.world.run_for(5 * SECOND);
+        }
+        cluster.world.run_until(|world| servers.iter().any(|&server| leads(world, server)));
+    }
+}
+
 /// For ten minutes the cut log can elect nobody: its leader is cut off, one follower's disk hangs, and the other's fsyncs
 /// take so long. Then that one is healthy, and the partition ends. The two must soon take a cut.
 fn two_healthy_replicas_resume_after_a_long_outage(fsync: Duration) {

@@ -102,6 +102,10 @@ impl Group {
         self.expire_snapshot_in_flight();
     }
 
+    pub(crate) fn knows_leader(&self) -> bool {
+        self.raft.leader_id != INVALID_ID
+    }
+
     pub(crate) fn has_committed_in_its_term(&self) -> bool {
         self.raft.commit_to_current_term()
     }

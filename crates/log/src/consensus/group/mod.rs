@@ -494,7 +494,10 @@ impl Group {
 
     fn step(&mut self, message: Message) {
         self.mark_committed_as_applied();
+        let before = self.raft.term;
         self.raft.step(message).expect("only a proposal can be refused");
+        // The terms that it skips may be those by which a peer's clock is ahead, and so are no failed elections.
+        self.stable_term += (self.raft.term - before).saturating_sub(1);
     }
 
     /// Before it campaigns, the library reads all unapplied entries in search of a membership change. There never is
