@@ -6,12 +6,15 @@
 use cutwater_runtime::{Build, Formats};
 
 /// The latest format. A data folder of a later one is refused before anything is changed.
-pub const FORMAT: u32 = FORMAT_7;
+pub const FORMAT: u32 = FORMAT_8;
+
+/// The format that version 0.4.0 brought. Its entries and messages are used only once the catalog names it, or a later one.
+pub const FORMAT_8: u32 = 8;
 
 /// The format that version 0.3.0 brought. Its entries and messages are used only once the catalog names it, or a later one.
 pub const FORMAT_7: u32 = 7;
 
-/// The earliest format that this build can write and send: the earlier of the two that the release before it spoke.
+/// The earliest format that this build can write and send: the earliest that the release before it spoke.
 pub const OLDEST_SPOKEN_FORMAT: u32 = 5;
 
 /// The earliest format that is still read from disk. It never rises.

@@ -6,6 +6,7 @@
 //! lists, since the file of an earlier format has only the first ones.
 
 mod format7;
+mod format8;
 
 use std::{collections::BTreeMap, fmt::Debug, fs, sync::Arc};
 
@@ -22,7 +23,7 @@ use cutwater_protocol::{
 use cutwater_rows::{ChangesBuilder, Sign, Value};
 use cutwater_runtime::{Disk, simulated::SimulatedDisk};
 use cutwater_topology::{
-    FORMAT, FORMAT_7, OLDEST_FORMAT, OLDEST_SPOKEN_FORMAT, ProgramId, Publisher, RevisionId, SourceId, ViewId,
+    FORMAT, FORMAT_7, FORMAT_8, OLDEST_FORMAT, OLDEST_SPOKEN_FORMAT, ProgramId, Publisher, RevisionId, SourceId, ViewId,
 };
 use serde::de::DeserializeOwned;
 
@@ -79,6 +80,9 @@ fn batches(format: u32) -> Vec<Batch> {
         vec![Transaction::default().into(), several.finish(header), keyed_part(1, true), keyed_part(2, false)];
     if format >= FORMAT_7 {
         batches.extend(format7::batches());
+    }
+    if format >= FORMAT_8 {
+        batches.extend(format8::batches());
     }
     batches
 }
@@ -152,6 +156,9 @@ fn commands(format: u32) -> Vec<Command> {
     if format >= FORMAT_7 {
         commands.extend(format7::commands());
     }
+    if format >= FORMAT_8 {
+        commands.extend(format8::commands());
+    }
     commands
 }
 
@@ -168,6 +175,9 @@ fn cuts(format: u32) -> Vec<CutEntry> {
     ];
     if format >= FORMAT_7 {
         cuts.extend(format7::cuts());
+    }
+    if format >= FORMAT_8 {
+        cuts.extend(format8::cuts());
     }
     cuts
 }

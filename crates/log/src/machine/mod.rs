@@ -11,6 +11,7 @@ mod format3;
 mod format3_limits;
 mod format4;
 mod format7;
+mod format8;
 mod keyed_rows;
 mod registry;
 mod rows;
@@ -71,13 +72,14 @@ impl State {
             3 => postcard::take_from_bytes::<format3::State>(bytes).map(|(state, rest)| (state.into(), rest)),
             4 => postcard::take_from_bytes::<format4::State>(bytes).map(|(state, rest)| (state.into(), rest)),
             5 | 6 => postcard::take_from_bytes(bytes),
-            _ => format7::decode(bytes),
+            7 => format7::decode(bytes),
+            _ => format8::decode(bytes),
         }
     }
 
     /// What a snapshot holds of it while a format is in force, and the format that this is in.
     pub(crate) fn stored(&self, in_force: u32) -> (u32, impl Serialize) {
-        format7::stored(self, in_force)
+        format8::stored(self, in_force)
     }
 
     /// Applies the next entry.
