@@ -8,7 +8,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use cutwater_log_client::{
     CutFollower, CutVector,
-    cut_follower::{HEAD, LAGGING, TIME, slot},
+    cut_follower::{HEAD, LAGGING, TIME, numbers, slot},
 };
 use cutwater_protocol::{log::Tip, report::Progress};
 use cutwater_rows::Sign;
@@ -16,6 +16,7 @@ use cutwater_runtime::{Event, Instant, Io, Link, NodeId};
 use cutwater_topology::{Layout, Publisher};
 
 use crate::{
+    cut_clock::CutClock,
     machine::{Head, head_of},
     replica::{CutBoundaries, Replica},
 };
@@ -27,6 +28,7 @@ pub(crate) struct CutDispatcher {
     layout: Arc<Layout>,
     me: NodeId,
     cut_follower: CutFollower,
+    clock: CutClock,
     /// The links on which the follower has received anything.
     links: Vec<Link>,
     /// By slot, at the latest cut. Empty until the first cut has come.
@@ -37,7 +39,15 @@ pub(crate) struct CutDispatcher {
 impl CutDispatcher {
     pub(crate) fn new(layout: Arc<Layout>, me: NodeId) -> Self {
         let cut_follower = CutFollower::of(&[TIME, HEAD, LAGGING], &layout, me);
-        CutDispatcher { layout, me, cut_follower, links: Vec::new(), heads: Vec::new(), lagging: false }
+        CutDispatcher {
+            layout,
+            me,
+            cut_follower,
+            clock: CutClock::new(),
+            links: Vec::new(),
+            heads: Vec::new(),
+            lagging: false,
+        }
     }
 
     pub(crate) fn latest(&self) -> Option<&CutVector> {
@@ -71,9 +81,8 @@ impl CutDispatcher {
             return Duration::ZERO;
         }
         let oldest = self.cut_follower.first_where(|_| true);
-        let next = oldest.and_then(|oldest| self.cut_follower.at(progress.cut.next().max(oldest)));
-        let (Some(next), Some(latest)) = (next, self.latest()) else { return Duration::ZERO };
-        Duration::from_millis(latest.time - next.time)
+        let Some(next) = oldest.map(|oldest| progress.cut.next().max(oldest)) else { return Duration::ZERO };
+        self.cut_follower.at(next).map_or(Duration::ZERO, |vector| self.clock.since(next, vector.time))
     }
 
     /// Takes an event on a link of `Service::Stream` that this node dialed.
@@ -102,14 +111,16 @@ impl CutDispatcher {
 
     /// Passes on the cuts that have come, and queues the writes that waited for them.
     pub(crate) fn poll(&mut self, io: &mut dyn Io, replicas: &mut [Replica]) -> io::Result<Instant> {
-        let (before, disk) = (self.cut_follower.latest(), io.disk());
-        let CutDispatcher { cut_follower, heads, lagging, .. } = self;
+        let (before, disk, now) = (self.cut_follower.latest(), io.disk(), io.now());
+        let mut time = self.latest().map_or(0, |latest| latest.time);
+        let CutDispatcher { cut_follower, clock, heads, lagging, .. } = self;
         let deadline = cut_follower.poll_with(io, |epoch, delta| {
             let is_first = heads.is_empty();
             grow(heads, replicas.last().filter(|last| last.log != Publisher::Cuts).map_or(0, |last| slot(last.log)));
             for (relation, changes) in &delta.changes {
                 for (sign, row) in changes.iter() {
                     match (*relation, sign) {
+                        (TIME, Sign::Insert) => [time] = numbers(row),
                         (LAGGING, _) => *lagging = sign == Sign::Insert,
                         (HEAD, Sign::Insert) => {
                             let (slot, head) = head_of(row);
@@ -120,6 +131,7 @@ impl CutDispatcher {
                     }
                 }
             }
+            clock.extend(&*disk, now, delta.cut, time);
             for replica in replicas.iter_mut().filter(|replica| replica.log != Publisher::Cuts) {
                 let head = heads[slot(replica.log)];
                 match replica.boundaries_mut() {
@@ -129,6 +141,7 @@ impl CutDispatcher {
             }
         });
         if self.cut_follower.latest() != before {
+            self.clock.trim(self.cut_follower.floor())?;
             for replica in replicas.iter_mut().filter(|replica| replica.log != Publisher::Cuts) {
                 if let Some(boundaries) = replica.boundaries_mut() {
                     boundaries.raise_floor(self.cut_follower.floor())?;

@@ -10,6 +10,7 @@
 //! | `consensus` | Raft, the recovery protocol around it, and the links among servers |
 //! | `machine` | the state machines: a source's rows, the registry's queries, the cut log's cuts |
 //! | `replica` | one log at one server: its requests, its state, its stream |
+//! | `cut_clock` | how much time lay between two cuts |
 //! | `cutter` | when to take a cut, when to raise the floor, and when to refuse writes |
 //! | `restore_check` | whether some logs were put back from a copy, and others not |
 //! | `admission` | whether the disks have space for a request |
@@ -20,6 +21,7 @@
 mod admission;
 mod backup;
 mod consensus;
+mod cut_clock;
 mod cut_dispatcher;
 mod cutter;
 mod gateways;

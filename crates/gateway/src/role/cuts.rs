@@ -14,6 +14,8 @@ use crate::{Cursor, Refusal, cursor::CursorKey};
 
 /// A healthy cluster takes a cut every second, so a gateway that has heard none for this long is cut off or useless.
 const CUT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Clocks that are right differ by less than this.
+const MAX_SKEW: Duration = Duration::from_secs(1);
 /// How many event headers are cached. Nearly all events are of the last few cuts.
 const CACHED_HEADERS: usize = 256;
 
@@ -35,6 +37,11 @@ pub struct EventHeader {
 impl EventHeader {
     pub(crate) fn taken(&self) -> SystemTime {
         UNIX_EPOCH + Duration::from_millis(self.vector.time)
+    }
+
+    /// How long ago the cut was taken. That is unknown while its time lies far ahead, as after a clock was set back.
+    pub(crate) fn age(&self) -> Option<Duration> {
+        self.taken().elapsed().map_or_else(|ahead| (ahead.duration() <= MAX_SKEW).then_some(Duration::ZERO), Some)
     }
 }
 

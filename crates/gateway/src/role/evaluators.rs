@@ -111,6 +111,12 @@ impl Evaluators {
         self.evaluators.values().all(|evaluator| evaluator.loaded || !evaluator.is_in_use)
     }
 
+    /// Whether every shard has a copy whose link is open, and has brought a heartbeat.
+    pub(super) fn are_within_reach(&self) -> bool {
+        let is_heard = |Evaluator { selector, .. }: &Evaluator| !selector.is_silent(selector.best());
+        self.evaluators.values().all(|evaluator| is_heard(evaluator) || !evaluator.is_in_use)
+    }
+
     /// Subscribes a watch at a good copy. If there is none, the watch is among the [`EvaluatorEvent::Failovers`] once there is.
     pub(super) fn subscribe(
         &mut self,

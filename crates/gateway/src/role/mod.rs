@@ -18,7 +18,7 @@ mod wait_queue;
 mod watch;
 mod watches;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cutwater_api::ErrorCode;
 use cutwater_log_client::{Client, CutFollower, Reporter};
@@ -47,6 +47,9 @@ pub use self::{
 pub(crate) use self::{cuts::format_time, examinations::EXAMINER_LINKS};
 use crate::{Cursor, Refusal};
 
+/// Gateways hear of an election, or of one another's health, within this time of each other.
+const REACH_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// Turns its clients' requests into calls to logs and subscriptions at evaluators.
 ///
 /// After [`submit`](Gateway::submit), [`credit`](Gateway::credit) or [`cancel`](Gateway::cancel), poll it; after
@@ -64,6 +67,8 @@ pub struct Gateway {
     shedder: LoadShedder,
     /// Whether every log and evaluator has been found. An election later on is no reason to send clients away.
     has_discovered_all: bool,
+    /// Since when some log's leader, or all copies of some evaluator, have been out of its reach.
+    out_of_reach_since: Option<Instant>,
     /// Whether cuts were coming, at the last poll.
     receives_cuts: bool,
 }
@@ -95,6 +100,7 @@ impl Gateway {
             reporter: Reporter::new(&catalog),
             shedder: LoadShedder::new(&layout, me),
             has_discovered_all: false,
+            out_of_reach_since: None,
             receives_cuts: false,
             shared: Shared { catalog, cuts, logs: Client::new(io, layout), replies: Vec::new() },
         })
@@ -141,7 +147,7 @@ impl Gateway {
     }
 
     fn start(&mut self, io: &mut dyn Io, request_id: RequestId, request: Request) -> Result<(), Refusal> {
-        let ready = self.is_ready();
+        let (ready, is_cut_off) = (self.is_ready(), self.is_partly_cut_off(io.now()));
         let shared = &mut self.shared;
         let has_versions = shared.catalog.format >= FORMAT_7;
         match request {
@@ -161,6 +167,10 @@ impl Gateway {
             _ if !self.receives_cuts => return Err(no_cuts()),
             Request::Ready if self.shedder.since.is_some() => {
                 return Err(Refusal::new(ErrorCode::Unavailable, "this gateway is slower than the others"));
+            }
+            Request::Ready if is_cut_off => {
+                let why = "this gateway cannot reach some log or query evaluator, and another can; try that";
+                return Err(Refusal::new(ErrorCode::Unavailable, why));
             }
             Request::Ready if ready => shared.replies.push((request_id, Reply::Done)),
             Request::Ready => {
@@ -249,7 +259,10 @@ impl Gateway {
 
     /// Sheds load while this gateway is slow. Returns when to check again.
     fn shed(&mut self, io: &mut dyn Io) -> Instant {
-        if self.shedder.poll(io, self.is_ready())
+        if !self.has_discovered_all || io.now() >= self.shedder.pinger.due() {
+            self.check_reach(io.now());
+        }
+        if self.shedder.poll(io, self.is_ready() && self.out_of_reach_since.is_none())
             && let Some(since) = self.shedder.since
         {
             self.watches.shed(io, &mut self.shared, &self.shedder.policy, since);
@@ -291,11 +304,21 @@ impl Gateway {
     }
 
     /// `has_leader` starts the search for a leader, so it is called for every log, and not only up to the first without one.
-    fn discover(&mut self) {
+    fn check_reach(&mut self, now: Instant) {
         let sources = self.shared.catalog.network().sources.iter().enumerate().filter(|(_, source)| !source.is_removed);
         let sources = sources.map(|(source, _)| Publisher::Source(SourceId(source)));
-        let leaderless = sources.chain([Publisher::Registry]).filter(|&log| !self.shared.logs.has_leader(log)).count();
-        self.has_discovered_all = leaderless == 0 && self.watches.can_be_served();
+        let logs = sources.chain([Publisher::Registry, Publisher::Cuts]);
+        let leaderless = logs.filter(|&log| !self.shared.logs.has_leader(log)).count();
+        self.has_discovered_all |= leaderless == 0 && self.watches.can_be_served();
+        let reaches_all = leaderless == 0 && self.watches.are_within_reach();
+        self.out_of_reach_since = (!reaches_all).then(|| self.out_of_reach_since.unwrap_or(now));
+    }
+
+    /// Whether it cannot reach something, while another gateway reaches all. What is down for every gateway is no reason to
+    /// send clients away: a load balancer would then have none left for the requests that can be served.
+    fn is_partly_cut_off(&self, now: Instant) -> bool {
+        self.out_of_reach_since.is_some_and(|since| now - since >= REACH_TIMEOUT + self.shared.catalog.layout.slack)
+            && !self.shedder.policy.healthy.is_empty()
     }
 }
 
@@ -329,9 +352,6 @@ impl Role for Gateway {
         let next = self.shared.cuts.follower.poll(io).min(self.check_cut_timeout(io));
         let next = next.min(self.reporter.poll(io, || self.shared.report()));
         let next = next.min(self.shed(io));
-        if !self.has_discovered_all {
-            self.discover();
-        }
         // Watches make calls, and replies move watches on or lead to further calls.
         loop {
             self.send_acks(io);

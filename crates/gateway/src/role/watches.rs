@@ -45,6 +45,10 @@ impl Watches {
         self.evaluators.have_loaded()
     }
 
+    pub(super) fn are_within_reach(&self) -> bool {
+        self.evaluators.are_within_reach()
+    }
+
     pub(super) fn open(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId, watch: Watch) {
         let context = &mut Context { io, shared, evaluators: &mut self.evaluators };
         self.watches.insert(request_id, Box::new(WatchState::new(context, request_id, watch)));

@@ -1,12 +1,16 @@
-//! A gateway that is slower than the others.
+//! A gateway that is slower than the others, or reaches less than they do.
 
 use std::time::Duration;
 
-use cutwater_gateway::{Reply, Request};
+use cutwater_gateway::{Reply, Request, WatchStart};
 use cutwater_protocol::watch::PieceKind;
 use cutwater_runtime::NodeId;
+use cutwater_topology::Publisher;
 
-use crate::{ITEMS, simulated::Cluster};
+use crate::{
+    ITEMS,
+    simulated::{Cluster, watch, write},
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 const DELAY: Duration = Duration::from_millis(150);
@@ -88,5 +92,43 @@ fn clients_stay_if_the_other_gateway_is_no_better_or_only_a_log_server_is_slow()
         cluster.world.run_for(30 * SECOND);
         cluster.insert("acme", 0..3);
         assert_eq!(cluster.event(watch), Ok((PieceKind::Diff, 3)));
+    }
+}
+
+#[test]
+fn a_gateway_that_cannot_reach_a_leader_or_an_evaluator_is_not_ready_while_another_can() {
+    for servers in [true, false] {
+        let (mut cluster, _) = start();
+        let logs = cluster.layout.copies(Publisher::Cuts).into_iter().map(|server| vec![server]);
+        let mut refusals = 0;
+        for peers in if servers { logs.collect() } else { vec![cluster.evaluators()] } {
+            for peer in peers {
+                cluster.world.block(cluster.gateway, peer);
+                cluster.world.block(peer, cluster.gateway);
+            }
+            cluster.world.run_for(15 * SECOND);
+            let is_ready = cluster.call(Request::Ready) == Reply::Done;
+            let requests = [write("acme", 0..1), watch("acme", WatchStart::Snapshot { at_least: Vec::new() })];
+            let serves = requests.map(|request| {
+                let request_id = cluster.submit(request);
+                !matches!(cluster.next(request_id), Reply::Refused(_))
+            });
+            assert_eq!(is_ready, serves == [true; 2]);
+            refusals += usize::from(!is_ready);
+            cluster.world.heal();
+            cluster.world.run_for(15 * SECOND);
+            assert_eq!(cluster.call(Request::Ready), Reply::Done);
+        }
+        assert!(refusals > 0);
+    }
+}
+
+#[test]
+fn an_evaluator_that_is_down_for_all_gateways_leaves_them_ready() {
+    let (mut cluster, _) = start();
+    cluster.evaluators().into_iter().for_each(|copy| cluster.world.kill(copy));
+    for _ in 0..100 {
+        cluster.world.run_for(SECOND / 10);
+        assert_eq!(cluster.call(Request::Ready), Reply::Done);
     }
 }

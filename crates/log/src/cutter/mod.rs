@@ -210,7 +210,15 @@ impl Cutter {
         let floor_holders =
             self.health.holders(now, epoch, due, |cut| cut_dispatcher.lag(Progress { epoch, cut, needs: cut }));
         let seal_is_overdue = self.floor.as_ref().is_some_and(|next| next.is_overdue(now, floor));
-        let nodes = self.health.statuses(now, |node| self.cost(node));
+        let mut nodes = self.health.statuses(now, |node| self.cost(node));
+        // A failed program reports cut after cut, but has no rows for any since its gap began.
+        for (program, (failure, _)) in cuts.failures() {
+            let last = failure.cut.previous();
+            let lag = cut_dispatcher.lag(Progress { epoch, cut: last, needs: last });
+            for node in self.rollout.catalog.layout.copies(Publisher::Program(program)) {
+                nodes.get_mut(&node).into_iter().flatten().for_each(|status| status.lag = status.lag.max(lag));
+            }
+        }
         Reply::Status(Box::new(Status {
             epoch,
             cut,

@@ -194,3 +194,23 @@ fn the_floor_rises_while_a_full_disk_refuses_writes() {
     );
     cluster.until(|client| client.cut_follower.floor() > full_at);
 }
+
+#[test]
+fn a_clock_that_was_ahead_for_a_moment_neither_makes_a_lag_nor_hides_one() {
+    let mut cluster = Cluster::keeping(10 * RETENTION);
+    let lag = |cluster: &mut Cluster| cluster.status().nodes.values().flatten().map(|node| node.lag).max().unwrap();
+    let stall = |cluster: &mut Cluster, clock_error| {
+        let cut = cluster.status().cut;
+        cluster.with_client(|client| client.report_script = program(None, move |_| cut));
+        cluster.world.run_for(2 * SECOND);
+        cluster.servers.iter().for_each(|&server| cluster.world.set_clock_error(server, clock_error));
+        cluster.world.run_for(8 * SECOND);
+        lag(cluster)
+    };
+    for clock_error in [3_600_000, 0, 0] {
+        let lag = stall(&mut cluster, clock_error);
+        assert!((7 * SECOND..11 * SECOND).contains(&lag), "{lag:?}");
+    }
+    let cut = cluster.status().cut;
+    assert!(refuses(&mut cluster, program(None, move |latest| Cut(cut.0.midpoint(latest.0)))));
+}

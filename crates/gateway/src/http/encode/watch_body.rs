@@ -179,7 +179,7 @@ impl EventBody {
             Poll::Pending => Some(Bytes::from_static(self.encoder.comment())),
             Poll::Ready(Reply::Piece(header, piece)) => {
                 if piece.last && piece.kind == PieceKind::Diff && header.taken() > self.opened {
-                    self.app.metrics.observe_diff(header.taken().elapsed().unwrap_or_default());
+                    header.age().into_iter().for_each(|age| self.app.metrics.observe_diff(age));
                 }
                 self.render(PartialPiece::new(header, piece))
             }

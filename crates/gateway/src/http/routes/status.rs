@@ -4,6 +4,7 @@
 //! say which views are late, and who is holding them or the floor back.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
@@ -120,7 +121,7 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
         (id, described)
     };
     let mut nodes: Nodes = layout.iter().map(node).collect();
-    // For each program that is in a gap, since when.
+    // For each program that is in a gap, for how many milliseconds. Its copies' lag says that too, while `time` stands still.
     let (mut programs, mut gaps) = (Programs::new(), BTreeMap::new());
     for (&id, program) in &network.programs {
         let copies = layout.copies(Publisher::Program(id));
@@ -128,12 +129,12 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
         let inputs = program.inputs.iter().flat_map(|(_, outputs)| outputs);
         let waits = inputs.filter_map(|output| Some((output.publisher, *gaps.get(&output.publisher)?)));
         // Within a gap the copies report cut after cut, but have no rows for any since it began.
-        let cause =
-            failure.map(|&(_, since)| (Publisher::Program(id), since)).or(waits.min_by_key(|&(_, since)| since));
-        if let Some((cause, since)) = cause {
-            gaps.insert(Publisher::Program(id), since);
+        let lag = copies.iter().filter_map(|copy| nodes.get(copy)?.lag_ms).min().unwrap_or(0);
+        let own = failure.map(|&(_, since)| (Publisher::Program(id), status.time.saturating_sub(since).max(lag)));
+        if let Some((cause, lasted)) = own.or(waits.min_by_key(|&(_, lasted)| Reverse(lasted))) {
+            gaps.insert(Publisher::Program(id), lasted);
             let input = name_of(catalog, cause).filter(|_| failure.is_none());
-            copies.iter().for_each(|copy| put_in_gap(nodes.get_mut(copy), input, status.time.saturating_sub(since)));
+            copies.iter().for_each(|copy| put_in_gap(nodes.get_mut(copy), input, lasted));
         }
         let failure = failure.map(|(failure, since)| ProgramFailure {
             cut: failure.cut.0,
