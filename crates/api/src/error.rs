@@ -56,7 +56,7 @@ pub enum ErrorCode {
     QueryConflict,
     /// Another request for a query's name has been answered since the `version` was read.
     VersionConflict,
-    /// Another network is being applied.
+    /// Another network is being applied, or a host runs an earlier version than the gateway.
     RevisionConflict,
     /// Another host has that name, or the host to drain is the last.
     HostConflict,

@@ -76,7 +76,7 @@ pub struct Host {
     pub nodes: usize,
     /// How many it does, unless its `up` is silent.
     pub processes: Option<usize>,
-    /// What its nodes ran when they were last heard.
+    /// What it ran when it was last heard. That of a host without nodes is known only during an upgrade.
     pub build: Option<Build>,
 }
 

@@ -20,6 +20,7 @@ use cutwater_compute::{ProgramNode, QueryEvaluator};
 use cutwater_examiner::Examiner;
 use cutwater_gateway::Options;
 use cutwater_log::{LogServer, Salvage};
+use cutwater_protocol::catalog::HostReport;
 use cutwater_runtime::{
     Build, Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets,
     process::{Config, Process, SmallProcesses, Waker},
@@ -53,10 +54,10 @@ pub struct Settings {
     /// The least time between two cuts. A longer one costs less CPU, and delays diffs [default: by the size of the network, and longer while CPU is short]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pace: Option<Duration>,
-    /// Keep the cluster from going on to a later format than this, so that hosts can still go back to the version before
-    #[arg(long, value_name = "N", default_value_t = FORMAT)]
+    /// Keep the cluster from going on to a later format than this, so that hosts can still go back to the version before [default: the latest]
+    #[arg(long, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u32).range(i64::from(OLDEST_SPOKEN_FORMAT)..))]
-    max_format: u32,
+    max_format: Option<u32>,
     #[command(flatten)]
     pub gateway: GatewayFlags,
     #[command(flatten)]
@@ -65,7 +66,12 @@ pub struct Settings {
 
 impl Settings {
     pub fn build(&self) -> Build {
-        this_build(self.max_format)
+        this_build(self.max_format.unwrap_or(FORMAT))
+    }
+
+    /// What the host first says of itself.
+    pub fn host_report(&self) -> HostReport {
+        HostReport { build: self.build(), ends_holds: self.max_format >= Some(FORMAT) }
     }
 
     fn for_logs(&self) -> cutwater_log::Settings {
@@ -88,8 +94,8 @@ impl NodeConfig {
         NodeConfig { supervisor: std::process::id(), secrets, settings }
     }
 
-    pub fn build(&self) -> Build {
-        self.settings.build()
+    pub fn host_report(&self) -> HostReport {
+        self.settings.host_report()
     }
 
     /// Ties this process's life to its supervisor's, and waits to hear from it.

@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 
 use cutwater_protocol::{
     ClusterId,
-    catalog::{CatalogTag, Follow, FromSupervisor, StoredCatalog},
+    catalog::{CatalogTag, Follow, FromSupervisor, HostReport, StoredCatalog},
     log::{Reply, envelope::Notice},
     report::INTERVAL,
 };
@@ -18,6 +18,10 @@ use cutwater_topology::{Catalog, FORMAT_7, Publisher};
 
 /// A replica whose catalog was refused is asked again after this long.
 const REFUSAL_LASTS: Duration = Duration::from_secs(1);
+
+/// What a host says while it goes by the catalog from before a revision was staged.
+pub const PASSING_OVER: &str = "this version does not take the network that is being applied, and goes on without it. If \
+                                `cutwater status` still shows that as being built, start the later version on this host";
 
 /// What the folders of a host's log servers hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -90,14 +94,14 @@ impl CatalogFollower {
         self.news.take().map(|stored| (self.catalog.clone(), stored))
     }
 
-    /// Tells the replicas how many processes the host has, if that is due. Says when it next is.
-    pub fn heartbeat(&mut self, io: &mut dyn Io, host: &str, processes: usize) -> Instant {
+    /// Tells the replicas how many processes the host has, and how it is, if that is due. Says when it next is.
+    pub fn heartbeat(&mut self, io: &mut dyn Io, host: &str, processes: usize, report: &HostReport) -> Instant {
         if io.now() >= self.next_heartbeat {
             self.next_heartbeat = io.now() + INTERVAL;
             let heartbeat = FromSupervisor::Heartbeat { host: host.to_owned(), processes };
             for link in self.links() {
                 if io.unsent(link) == 0 {
-                    io.send(link, &heartbeat);
+                    io.send(link, &(&heartbeat, report));
                 }
             }
         }
@@ -133,15 +137,19 @@ impl CatalogFollower {
         }
         let catalog = match stored.tag.version {
             0 => (!self.catalog.is_restored()).then(|| Arc::new(self.first.with_log_servers_of(&self.catalog))),
-            _ => Some(Arc::new(Catalog::decode(&stored.bytes, Some(&self.catalog))?)),
+            _ => Some(Arc::new(Catalog::decode_unless_staged(&stored.bytes, Some(&self.catalog))?)),
         };
         Ok(catalog.filter(|catalog| !self.catalog.is_foreign_to(catalog)))
     }
 
     fn adopt(&mut self, io: &mut dyn Io, catalog: Arc<Catalog>, stored: StoredCatalog) {
-        (self.catalog, self.cluster) = (catalog, stored.cluster);
         self.follow = Follow { id: self.follow.id + 1, has: stored.tag };
-        self.news = Some(stored);
+        if catalog.version < stored.tag.version {
+            tracing::warn!("{PASSING_OVER}");
+        } else {
+            (self.catalog, self.cluster) = (catalog, stored.cluster);
+            self.news = Some(stored);
+        }
         for replica in self.catalog.layout.copies(Publisher::Registry) {
             io.set_address(replica, &self.catalog.layout.node(replica).address());
         }
@@ -183,7 +191,7 @@ impl Role for CatalogFollower {
                     None => self.refuse(io.now(), at, link),
                 }
             }
-            Notice::Reply { reply: Reply::CatalogWanted, .. } => {
+            Notice::Reply { reply: Reply::CatalogWanted, .. } if self.catalog.version == self.follow.has.version => {
                 io.send(link, &FromSupervisor::Catalog(StoredCatalog::new(&self.catalog)));
                 self.send_follow(io, link);
             }

@@ -11,7 +11,7 @@ mod pinger;
 pub mod registry;
 mod reporter;
 
-pub use catalog_follower::{CatalogFollower, HostLogs};
+pub use catalog_follower::{CatalogFollower, HostLogs, PASSING_OVER};
 pub use client::Client;
 pub use cut_follower::{CutFollower, CutVector};
 pub use pinger::Pinger;

@@ -74,7 +74,9 @@ impl Supervisors {
                     if rest.is_empty() { None } else { decode(rest)? };
                 self.waiting.insert(link, follow);
             }
-            (FromSupervisor::Heartbeat { host, processes }, Some(cutter)) => cutter.on_heartbeat(now, &host, processes),
+            (FromSupervisor::Heartbeat { host, processes }, Some(cutter)) => {
+                cutter.on_heartbeat(now, &host, processes, (!rest.is_empty()).then(|| decode(rest)).transpose()?);
+            }
             (FromSupervisor::Catalog(later), _) if later.tag.version > self.relayed.tag.version => {
                 let Some(sender) = self.introduced.get_mut(&link) else { return Ok(()) };
                 // Until the cluster has an id, the digest is all there is to go by.

@@ -12,8 +12,11 @@
 //! No catalog goes from one cluster to another. After each `Follow`, in its frame, a supervisor names the [`ClusterId`] of its
 //! catalog, or `None`, and only one of the replica's own cluster is asked for it. A replica tells such a supervisor its own id, ahead
 //! of any catalog. A build before format 7 reads no further than the `Follow`, names no id, and is told none.
+//!
+//! In the same way a [`HostReport`] follows each heartbeat, which a build before format 8 neither sends nor reads.
 
 use bytes::Bytes;
+use cutwater_runtime::Build;
 use cutwater_topology::{Catalog, Network, RevisionId, ViewId};
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +52,15 @@ pub enum FromSupervisor {
         /// How many processes it has.
         processes: usize,
     },
+}
+
+/// What a supervisor says of its host.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostReport {
+    /// What it runs, as far as its `--max-format` lets it.
+    pub build: Build,
+    /// Whether its `--max-format` names the latest format, which ends the holds of hosts that are drained and gone.
+    pub ends_holds: bool,
 }
 
 /// A catalog as the registry has it.

@@ -14,6 +14,14 @@ pub struct Build {
     pub formats: Formats,
 }
 
+impl Build {
+    /// Whether its version came before another. One that has no number came before none.
+    pub fn is_earlier_than(&self, version: &str) -> bool {
+        let numbers = |it: &str| Vec::from_iter(it.split(['.', '-', ' ']).map_while(|part| part.parse::<u32>().ok()));
+        !self.version.is_empty() && numbers(&self.version) < numbers(version)
+    }
+}
+
 /// A range of formats.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Formats {

@@ -17,7 +17,7 @@ use cutwater_log::LogServer;
 use cutwater_log_client::CatalogFollower;
 use cutwater_protocol::{
     ClusterId,
-    catalog::{CatalogTag, StoredCatalog},
+    catalog::{CatalogTag, HostReport, StoredCatalog},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, simulated::World};
 use cutwater_topology::{Catalog, Node, NodeKind, Publisher, Reconfigure};
@@ -84,7 +84,8 @@ impl Role for Supervisor {
             self.replies.borrow_mut().has_new = true;
         }
         let deadline = self.follower.poll(io)?;
-        Ok(self.name.as_ref().map_or(deadline, |name| deadline.min(self.follower.heartbeat(io, name, 0))))
+        let report = HostReport { build: io.build(), ..HostReport::default() };
+        Ok(self.name.as_ref().map_or(deadline, |name| deadline.min(self.follower.heartbeat(io, name, 0, &report))))
     }
 }
 

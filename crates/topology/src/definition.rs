@@ -132,6 +132,11 @@ impl Definition {
         self.files.iter().filter_map(|(path, text)| Some((path.as_str(), text.as_deref().ok()?)))
     }
 
+    /// Whether the two have the same texts, wherever they were read from.
+    pub fn has_texts_of(&self, other: &Definition) -> bool {
+        self.text == other.text && self.files().eq(other.files())
+    }
+
     /// The same for two definitions with the same texts, wherever they were read from.
     pub(crate) fn digest(&self) -> u64 {
         let mut digest = Sha256::new();

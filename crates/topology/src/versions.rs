@@ -20,8 +20,11 @@ pub const OLDEST_SPOKEN_FORMAT: u32 = 5;
 /// The earliest format that is still read from disk. It never rises.
 pub const OLDEST_FORMAT: u32 = 3;
 
+/// The version of this build.
+pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+
 /// This build, held to a format no later than `max_format`.
 pub fn this_build(max_format: u32) -> Build {
     let formats = Formats { min: OLDEST_SPOKEN_FORMAT, max: max_format.min(FORMAT) };
-    Build { version: env!("CARGO_PKG_VERSION").to_owned(), formats }
+    Build { version: VERSION.to_owned(), formats }
 }

@@ -7,7 +7,7 @@ use cutwater_api::{
     RolloutState, Subject,
     status::{Build, FloorHolder, Health, Host, HostHealth, Node, ProgramFailure, Status as Cluster},
 };
-use cutwater_topology::ByteSize;
+use cutwater_topology::{ByteSize, FORMAT};
 use serde_json::Value;
 
 use super::{access::Access, notation::show_value, print_json, print_table};
@@ -143,7 +143,15 @@ fn describe_builds(format: u32, hosts: &[Host]) -> impl Iterator<Item = String> 
     let describe = |(Build { version, max_format }, hosts): (&Build, Vec<String>)| {
         format!("version {version}, which speaks formats up to {max_format}, runs on {}", some_of(&hosts))
     };
-    [format!("format {format} is in force{pending}")].into_iter().chain(builds.into_iter().map(describe))
+    let awaited = hosts.iter().filter(move |host| is_pending && host.health == HostHealth::Silent && host.nodes == 0);
+    let awaited = awaited.filter_map(move |Host { name, draining, build, .. }| match (draining, build) {
+        (false, _) => Some(format!("the next format waits for {name}: start that host, or drain it")),
+        (true, Some(build)) if build.max_format <= format => Some(format!(
+            "the drained host {name} holds the format: start it without --max-format, or any host with --max-format {FORMAT}"
+        )),
+        (true, _) => None,
+    });
+    [format!("format {format} is in force{pending}")].into_iter().chain(builds.into_iter().map(describe)).chain(awaited)
 }
 
 fn describe_holder(FloorHolder { name, reason, tenant }: &FloorHolder) -> String {

@@ -2,16 +2,13 @@
 
 use std::{
     path::PathBuf,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex},
     thread,
 };
 
 use anyhow::{Context, Result};
 use cutwater_log_client::{CatalogFollower, HostLogs};
-use cutwater_protocol::catalog::{CatalogTag, StoredCatalog};
+use cutwater_protocol::catalog::{CatalogTag, HostReport, StoredCatalog};
 use cutwater_runtime::{
     Address, Build, Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets,
     process::{ANY_CLUSTER, Config, FileDisk, Process},
@@ -32,11 +29,17 @@ pub struct Known {
     pub tag: CatalogTag,
 }
 
+/// What the supervisor has the cluster told each second.
+pub struct Heartbeat {
+    pub processes: usize,
+    pub report: HostReport,
+}
+
 struct Forwarder<F> {
     follower: CatalogFollower,
     data: DataDir,
     host: String,
-    processes: Option<Arc<AtomicUsize>>,
+    heartbeat: Option<Arc<Mutex<Heartbeat>>>,
     deliver: F,
 }
 
@@ -66,19 +69,20 @@ impl<F: FnMut(News) -> bool> Role for Forwarder<F> {
             return Err(Fatal::config("nobody wants the catalog"));
         }
         let deadline = self.follower.poll(io)?;
-        let processes = self.processes.as_ref().map(|processes| processes.load(Relaxed));
-        Ok(processes.map_or(deadline, |processes| deadline.min(self.follower.heartbeat(io, &self.host, processes))))
+        let Some(heartbeat) = &self.heartbeat else { return Ok(deadline) };
+        let Heartbeat { processes, report } = &*heartbeat.lock().expect("no thread panics");
+        Ok(deadline.min(self.follower.heartbeat(io, &self.host, *processes, report)))
     }
 }
 
-/// Delivers each catalog that differs from the one before, until that returns false. Given the supervisor's count of
-/// processes, it also tells the cluster that this host is up.
+/// Delivers each catalog that differs from the one before, until that returns false. Given the supervisor's
+/// heartbeat, it also tells the cluster that this host is up.
 pub fn follow(
     data: &DataDir,
     host: &str,
     secrets: Secrets,
     Known { first, catalog, tag }: Known,
-    processes: Option<Arc<AtomicUsize>>,
+    heartbeat: Option<Arc<Mutex<Heartbeat>>>,
     deliver: impl FnMut(News) -> bool + Send + 'static,
 ) -> Result<()> {
     let (me, mut addresses) = (NodeId::SUPERVISOR, catalog.layout.addresses());
@@ -88,7 +92,7 @@ pub fn follow(
     let (fingerprint, build, format) = (ANY_CLUSTER, Build::default(), 0);
     let config = Config { me, addresses, listen: false, secrets, fingerprint, build, format, dir, sockets };
     let follower = CatalogFollower::new(first, catalog, tag, data.catalog().ok().and_then(|stored| stored.cluster));
-    let mut forwarder = Forwarder { follower, data: data.clone(), host: host.to_owned(), processes, deliver };
+    let mut forwarder = Forwarder { follower, data: data.clone(), host: host.to_owned(), heartbeat, deliver };
     let run = move || {
         let stop = Process::new(config).map_or_else(Fatal::from, |mut process| process.run(&mut forwarder));
         (forwarder.deliver)(Err(stop));

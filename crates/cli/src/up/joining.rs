@@ -54,8 +54,7 @@ pub fn join(
         let (catalog, retention) = adopt(data, &membership, None, record.unplanned, tls)?;
         return Ok((Known { first, catalog, tag: data.catalog()?.tag }, Some(retention)));
     }
-    let known =
-        if stored.tag.version == 0 { first.clone() } else { Catalog::decode(&stored.bytes, Some(&first))?.into() };
+    let known = upgrade::open_catalog(&stored, &first)?;
     let (catalog, retention) = match client.with_timeout(RESTART_TIMEOUT).membership(&host.name) {
         Ok(membership) => {
             let (catalog, retention) = adopt(data, &membership, Some(known.clone()), Some(known.cluster), tls)?;

@@ -133,7 +133,7 @@ impl Up {
 
         let node_config = NodeConfig::new(secrets.clone(), self.settings);
         let supervisor = Supervisor::start(data.clone(), host.clone(), tls, known.catalog.clone(), &node_config)?;
-        following::follow(&data, &host, secrets, known, Some(supervisor.process_count()), supervisor.catalog_sender())?;
+        following::follow(&data, &host, secrets, known, Some(supervisor.heartbeat()), supervisor.catalog_sender())?;
         let gateways = |nodes: &[&Node]| -> Vec<String> {
             nodes.iter().filter(|node| node.kind == NodeKind::Gateway).map(|node| node.url(tls)).collect()
         };
@@ -167,8 +167,7 @@ impl Up {
             None => Catalog::first(network.clone(), self.placement.layout(&network, None)?),
         };
         let first = upgrade::agree(first, record.as_ref(), &build);
-        let catalog =
-            if stored.tag.version == 0 { first.clone() } else { Catalog::decode(&stored.bytes, Some(&first))?.into() };
+        let catalog = upgrade::open_catalog(&stored, &first)?;
         let mut known = Known { first, catalog, tag: stored.tag };
         // The other hosts may have gone on to this network while this one was down.
         if !known.catalog.has_had(&network) && known.catalog.layout.nodes.values().any(|node| node.host != host) {

@@ -15,9 +15,7 @@ use std::{
     os::unix::process::CommandExt,
     process::{Child, Command, Stdio},
     sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-        mpsc,
+        Arc, Mutex, mpsc,
         mpsc::{Receiver, Sender},
     },
     thread,
@@ -34,7 +32,10 @@ use signal_hook::{
     iterator::Signals,
 };
 
-use super::{following::News, upgrade};
+use super::{
+    following::{Heartbeat, News},
+    upgrade,
+};
 use crate::{Allocator, Listing, data_dir::DataDir, node::NodeConfig};
 
 /// A node that has run this long was not in a crash loop.
@@ -58,7 +59,7 @@ pub struct Supervisor {
     /// A later one that has yet to be saved.
     next_catalog: Option<(Arc<Catalog>, StoredCatalog)>,
     nodes: BTreeMap<NodeId, Supervised>,
-    process_count: Arc<AtomicUsize>,
+    heartbeat: Arc<Mutex<Heartbeat>>,
     node_config: Vec<u8>,
     wakeups: (Sender<Wakeup>, Receiver<Wakeup>),
 }
@@ -89,7 +90,7 @@ impl Supervisor {
         node_config: &NodeConfig,
     ) -> Result<Supervisor> {
         data.save_packed(&catalog)?;
-        let build = node_config.build();
+        let report = node_config.host_report();
         let (node_config, wakeups) =
             (format!("{}\n", serde_json::to_string(node_config)?).into_bytes(), mpsc::channel());
         listen(wakeups.0.clone())?;
@@ -97,11 +98,11 @@ impl Supervisor {
             data,
             host,
             tls,
-            build,
+            build: report.build.clone(),
             catalog,
             next_catalog: None,
             nodes: BTreeMap::new(),
-            process_count: Arc::default(),
+            heartbeat: Arc::new(Mutex::new(Heartbeat { processes: 0, report })),
             node_config,
             wakeups,
         };
@@ -122,9 +123,9 @@ impl Supervisor {
         move |news| sender.send(Wakeup::Catalog(news)).is_ok()
     }
 
-    /// How many processes it has, for another thread to read.
-    pub fn process_count(&self) -> Arc<AtomicUsize> {
-        self.process_count.clone()
+    /// What it has to tell the cluster, for another thread to read.
+    pub fn heartbeat(&self) -> Arc<Mutex<Heartbeat>> {
+        self.heartbeat.clone()
     }
 
     /// Restarts the nodes that die and follows the catalog, until SIGINT or SIGTERM.
@@ -233,7 +234,8 @@ impl Supervisor {
     }
 
     fn publish(&self) -> Result<()> {
-        self.process_count.store(self.nodes.values().filter(|node| node.process.is_some()).count(), Relaxed);
+        let processes = self.nodes.values().filter(|node| node.process.is_some()).count();
+        self.heartbeat.lock().expect("no thread panics").processes = processes;
         self.data.save_listings(self.nodes.values().map(|node| &node.listing))
     }
 

@@ -6,6 +6,8 @@
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
+use cutwater_log_client::PASSING_OVER;
+use cutwater_protocol::catalog::StoredCatalog;
 use cutwater_runtime::Build;
 use cutwater_topology::{Catalog, FORMAT, FORMAT_7, OLDEST_FORMAT};
 
@@ -30,6 +32,22 @@ pub fn agree(mut first: Arc<Catalog>, record: Option<&ClusterRecord>, build: &Bu
         }
     }
     first
+}
+
+/// The catalog that a folder has. If this version does not take a staged revision, the other hosts discard that once they hear it.
+pub fn open_catalog(stored: &StoredCatalog, first: &Arc<Catalog>) -> Result<Arc<Catalog>> {
+    if stored.tag.version == 0 {
+        return Ok(first.clone());
+    }
+    let catalog = Catalog::decode_unless_staged(&stored.bytes, Some(first))?;
+    if catalog.version == stored.tag.version {
+        return Ok(catalog.into());
+    }
+    if catalog.layout.hosts.len() == 1 {
+        return Ok(Catalog::decode(&stored.bytes, Some(first))?.into());
+    }
+    tracing::warn!("{PASSING_OVER}");
+    Ok(catalog.into())
 }
 
 /// Refuses to run by a later format than the build speaks.

@@ -2,17 +2,22 @@
 //!
 //! The earlier build is this one, held to the format before. `EARLIER_BINARY` names a real one instead, as before a release.
 
-use std::{collections::BTreeMap, env, fs, path::PathBuf, process::Command};
+use std::{
+    collections::BTreeMap,
+    env, fs,
+    path::PathBuf,
+    process::{Command, Stdio},
+};
 
 use cutwater_api::status::{Health, Status};
 use cutwater_runtime::record;
-use cutwater_topology::FORMAT;
+use cutwater_topology::{FORMAT, VERSION};
 use rustix::process::Signal;
 
 use crate::{
     harness::{Cluster, printed, refused, wait_for},
     model::{Model, QUERIES},
-    three_hosts::{ADDRESSES, client, start_hosts_by, under_load},
+    three_hosts::{ADDRESSES, client, start_hosts, start_hosts_by, under_load},
 };
 
 const EARLIER: u32 = FORMAT - 1;
@@ -118,4 +123,55 @@ fn three_hosts_are_upgraded_in_turn_across_a_change_of_format_and_lose_nothing()
     // The cursor from before it all is still good, and so is every fact.
     model.resume(&subscriber.events[..1]).catch_up();
     model.subscribe().catch_up();
+}
+
+/// Makes `earlier` in a host's folder: this build under the version 0.0, and without the test `cidr_contains`.
+fn make_earlier_version(host: &Cluster) -> PathBuf {
+    let (path, minor) = (host.path("earlier"), &VERSION[..4].replace('.', "\\."));
+    let script = format!("sed 's/cidr_con/cidr_xon/g; s/{minor}/0.0./g' \"$0\" > \"$1\" && chmod +x \"$1\"");
+    printed(Command::new("sh").env("LC_ALL", "C").args(["-c", &script, env!("CARGO_BIN_EXE_cutwater")]).arg(&path));
+    path
+}
+
+#[test]
+fn no_network_comes_into_force_that_a_host_of_an_earlier_version_may_not_take() {
+    let mut hosts = start_hosts();
+    let (earlier, port) = (make_earlier_version(&hosts[2]), hosts[0].port);
+    let command = |host: &Cluster, words: &[&str], address: &str| {
+        let mut command = host.command(words);
+        command.args(["--secret-file", "old", "--url", &format!("http://{address}:{port}")]);
+        command
+    };
+    let apply = |host: &Cluster, address: &str| command(host, &["apply", "network.toml"], address);
+    let (known, unknown) = ("!edge(t, a, b)", "!edge(t, a, b), !cidr_contains(\"10.0.0.0/8\", t)");
+    hosts[0].edit("far.dl", known, unknown);
+
+    // The revision is staged, and waits for paused evaluators, when a host that has heard of it goes back.
+    let staged_nodes = |host: &Cluster| host.nodes().iter().filter(|node| node.name.ends_with("-v1")).count();
+    let waiting = ["query-operator-0", "query-operator-1"].map(|name| {
+        let host = hosts.iter().position(|host| host.nodes().iter().any(|node| node.name == name)).unwrap();
+        hosts[host].signal(&[name], Signal::STOP);
+        (host, name)
+    });
+    let staged = apply(&hosts[0], ADDRESSES[0]).stderr(Stdio::piped()).spawn().unwrap();
+    wait_for("the staging", || hosts[2].path("data/catalog").exists().then_some(()));
+    assert!(hosts[2].stop(Signal::TERM));
+    let arguments = ["up", "network.toml", "--data", "data", "--secret-file", "old", "--host", ADDRESSES[2]];
+    let mut up = hosts[2].command_of(earlier, &arguments);
+    hosts[2].run(up.args(["--port", &port.to_string(), "--hosts", &ADDRESSES.join(",")]));
+    let said = String::from_utf8(staged.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("nothing has changed: 127.0.0.3 runs version 0.0."), "{said}");
+    waiting.iter().for_each(|&(host, name)| hosts[host].signal(&[name], Signal::CONT));
+    wait_for("the staged nodes to stop", || (hosts.iter().map(staged_nodes).sum::<usize>() == 0).then_some(()));
+
+    refused(&mut apply(&hosts[0], ADDRESSES[0]), "send this to a gateway of that version");
+    refused(&mut apply(&hosts[0], ADDRESSES[2]), "cidr_contains");
+    hosts[0].edit("far.dl", unknown, "!edge(t, b, a)");
+    printed(&mut apply(&hosts[0], ADDRESSES[2]));
+    printed(&mut command(&hosts[0], &["rollback"], ADDRESSES[0]));
+
+    // It would not start again.
+    assert!(hosts[2].stop(Signal::TERM));
+    hosts[0].edit("far.dl", "!edge(t, b, a)", unknown);
+    refused(&mut apply(&hosts[0], ADDRESSES[0]), "127.0.0.3 runs version 0.0.");
 }

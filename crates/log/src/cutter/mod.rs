@@ -31,11 +31,12 @@ use std::{
 use cutwater_log_client::{Client, cut_follower::slot};
 use cutwater_protocol::{
     BranchId, Cut, EntryId, Epoch,
+    catalog::HostReport,
     log::{Reply, Status},
     report::{Progress, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
-use cutwater_topology::{Catalog, Publisher, SourceId};
+use cutwater_topology::{Catalog, Node, Publisher, SourceId};
 
 use self::{
     contention::Contention, floor::Floor, gaps::GapKeeper, health::Health, hosts::Seen, moves::Mover, pace::Pace,
@@ -174,14 +175,18 @@ impl Cutter {
         let seen =
             Seen { at: now, incarnation: *incarnation, catalog: report.catalog, lag: lag_of_need, is_taking_over };
         self.mover.hosts.on_report(node, seen);
+        if let Some(Node { host, .. }) = catalog.layout.nodes.get(&node).filter(|it| it.incarnation == *incarnation) {
+            self.rollout.builds.on_node(now, host, &report.build);
+        }
         self.contention.on_report(now, node, &report);
         self.pace.review(now, || self.contention.on_path(now));
         self.health.on_report(now, node, report, lag);
         self.gaps.on_report(now, link, catalog, &self.health);
     }
 
-    /// A host's supervisor has said how many processes it has.
-    pub(crate) fn on_heartbeat(&mut self, now: Instant, host: &str, processes: usize) {
+    /// A host's supervisor has said how many processes it has, and unless it is of a build before format 8, how it is.
+    pub(crate) fn on_heartbeat(&mut self, now: Instant, host: &str, processes: usize, report: Option<HostReport>) {
+        self.rollout.builds.on_supervisor(now, host, report.as_ref());
         self.mover.hosts.on_supervisor(now, host, processes);
     }
 

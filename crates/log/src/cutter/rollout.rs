@@ -17,7 +17,7 @@ use cutwater_topology::{ByteSize, Catalog, NodeKind, Publisher, RevisionId, Sour
 
 use super::{
     health::{Health, LastReport},
-    upgrade,
+    upgrade::{self, Builds},
 };
 
 /// The time between two looks at the reports, while there is a step to wait for.
@@ -30,6 +30,7 @@ const CAUGHT_UP: Duration = Duration::from_millis(500);
 pub(super) struct Rollout {
     pub(super) client: Client<RevisionId>,
     pub(super) catalog: Arc<Catalog>,
+    pub(super) builds: Builds,
     /// When this node first heard of the staged revision.
     staged_since: Option<(RevisionId, Instant)>,
     /// A staged revision whose commit the registry has refused, and why.
@@ -40,7 +41,14 @@ pub(super) struct Rollout {
 impl Rollout {
     pub(super) fn new(io: &mut dyn Io, catalog: Arc<Catalog>) -> Self {
         let client = Client::new(io, catalog.layout.clone());
-        Rollout { client, catalog, staged_since: None, refused: None, next_look: Instant::START }
+        Rollout {
+            client,
+            catalog,
+            builds: Builds::default(),
+            staged_since: None,
+            refused: None,
+            next_look: Instant::START,
+        }
     }
 
     pub(super) fn reconfigure(&mut self, catalog: Arc<Catalog>) {
@@ -82,6 +90,7 @@ impl Rollout {
         let (catalog, reports) = (&*self.catalog, Reports { catalog: &self.catalog, health, now, epoch: floor.0 });
         if let Some((staged, (id, since))) = catalog.staged.as_ref().zip(self.staged_since) {
             let refused = self.refused.as_ref().filter(|(refused, _)| *refused == id).map(|(_, reason)| reason.clone());
+            let refused = refused.or_else(|| self.builds.refusal(now, catalog, staged));
             let reason = match (refused.or_else(|| reports.failure(staged)), reports.straggler(staged)) {
                 (None, None) => return Some(CatalogChange::guarded(&catalog.commit(), catalog)),
                 (None, Some(node)) => (now - since >= staged.options.timeout).then(|| {
@@ -95,7 +104,8 @@ impl Rollout {
             }
         }
         let next = reports.first_cut().map(|cut| catalog.record_cut((floor.0, cut))).or_else(|| catalog.collect(floor));
-        let next = next.or_else(|| upgrade::next_step(catalog, |node| Some(&reports.of(node)?.report)));
+        let next =
+            next.or_else(|| upgrade::next_step(now, catalog, &self.builds, |node| Some(&reports.of(node)?.report)));
         next.as_ref().map(CatalogChange::to)
     }
 }

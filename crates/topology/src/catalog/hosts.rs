@@ -140,6 +140,11 @@ impl Layout {
         self.iter().filter(move |(_, node)| node.host == host)
     }
 
+    /// Whether a host is draining, and has no node left.
+    pub fn is_drained(&self, member: &Member) -> bool {
+        member.is_draining && self.nodes_on(&member.host.name).next().is_none()
+    }
+
     /// The other replicas of a log server's logs that are in its zone, if the hosts are in enough zones for one each.
     pub fn replicas_in_zone_of(&self, server: NodeId) -> Vec<NodeId> {
         let Node { kind: NodeKind::Log { logs }, zone: zone @ Some(_), .. } = self.node(server) else {

@@ -64,6 +64,9 @@ pub struct Catalog<N = Arc<Network>> {
     pub planner: Option<Build>,
     /// The format in force: nodes store and send in it.
     pub format: u32,
+    /// What each host ran when it was last heard, while hosts differ or one is held to an earlier format. Otherwise it is empty.
+    #[serde(default)]
+    pub builds: BTreeMap<String, Build>,
     /// Every node that is to run.
     pub layout: Arc<Layout>,
     /// The log servers that are about to move, from which the other replicas of their logs are to take over. At most one of a log.
@@ -119,6 +122,9 @@ pub struct Staged<N = Arc<Network>> {
     pub revision: Revision<N>,
     /// What the operator has asked for.
     pub options: StageOptions,
+    /// The version that has checked its text, unless that is known to suit the earlier ones too.
+    #[serde(default)]
+    pub checked_by: Option<String>,
 }
 
 /// The terms on which a revision is to come into force.
@@ -205,6 +211,7 @@ impl Catalog {
             cluster,
             planner,
             format: FORMAT,
+            builds: BTreeMap::new(),
             layout,
             leaving,
             revisions,
@@ -358,7 +365,7 @@ impl Catalog {
         let id = RevisionId(next.version);
         Arc::make_mut(&mut next.layout).extend(self.network(), &network, id, &mut next.past.next.node)?;
         let revision = Revision { id, number: latest.number + 1, network, staged_at: Some(at), in_force_at: None };
-        next.staged = Some(Staged { revision, options });
+        next.staged = Some(Staged { revision, options, checked_by: None });
         Ok(next)
     }
 
@@ -446,7 +453,11 @@ impl<N> Catalog<N> {
         };
         let revisions = self.revisions.iter().map(&mut revision).collect::<Result<_, E>>()?;
         let staged = match &self.staged {
-            Some(staged) => Some(Staged { revision: revision(&staged.revision)?, options: staged.options }),
+            Some(staged) => Some(Staged {
+                revision: revision(&staged.revision)?,
+                options: staged.options,
+                checked_by: staged.checked_by.clone(),
+            }),
             None => None,
         };
         let Catalog { version, cluster, format, .. } = *self;
@@ -456,6 +467,7 @@ impl<N> Catalog<N> {
             cluster,
             planner,
             format,
+            builds: self.builds.clone(),
             layout,
             leaving: self.leaving.clone(),
             revisions,

@@ -27,6 +27,7 @@ impl Catalog {
         next.past.is_restored = true;
         next.past.drained.clear();
         next.leaving.clear();
+        next.builds.clear();
         let digest =
             Sha256::new_with_prefix(packed::digest(&present.network, &layout)).chain_update(backup.to_le_bytes());
         Catalog { cluster: digest.finalize().into(), layout: Arc::new(layout), ..next }

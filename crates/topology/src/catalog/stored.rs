@@ -67,7 +67,22 @@ impl Catalog {
 
     /// Reads the stored form. It compiles only the revisions that a `known` catalog lacks, and takes over its limits.
     pub fn decode(bytes: &[u8], known: Option<&Catalog>) -> Result<Catalog, Fatal> {
-        let mut stored = Catalog::decompress(bytes)?;
+        Catalog::compile(Catalog::decompress(bytes)?, known)
+    }
+
+    /// The same for a host that has gone back to a version which may not take the staged revision. It then has the version
+    /// from before that was staged, like any host that has yet to hear of it.
+    pub fn decode_unless_staged(bytes: &[u8], known: Option<&Catalog>) -> Result<Catalog, Fatal> {
+        Catalog::decode(bytes, known).or_else(|refusal| {
+            let mut stored = Catalog::decompress(bytes)?;
+            stored.version = stored.staged.take().ok_or(refusal)?.revision.id.0 - 1;
+            let mut catalog = Catalog::compile(stored, known)?;
+            catalog.drop_unused_nodes();
+            Ok(catalog)
+        })
+    }
+
+    fn compile(mut stored: Catalog<StoredNetwork>, known: Option<&Catalog>) -> Result<Catalog, Fatal> {
         // All hosts have then changed their build together, as this one talks to none that sends an earlier format.
         stored.format = stored.format.max(OLDEST_SPOKEN_FORMAT);
         stored.convert(|id, StoredNetwork { definition, ids }| {
@@ -77,7 +92,10 @@ impl Catalog {
                 return Ok(network.clone());
             }
             let checked = Network::check(definition).map_err(|errors| {
-                Fatal::config(format!("this version does not take a network that the cluster runs\n\n{errors}"))
+                Fatal::config(format!(
+                    "this version does not take a network that the cluster runs, so start the later one on this host. To go back \
+                     after that, `cutwater rollback` or `apply` a network that this version takes, and wait for the retention\n\n{errors}"
+                ))
             })?;
             let limits = known.map(|known| known.network().limits).unwrap_or_default();
             Ok(Arc::new(Network { limits, ..ids.restore(&checked, &stored.past.sources) }))

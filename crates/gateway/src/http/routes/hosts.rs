@@ -9,6 +9,7 @@ use axum::{Json, body::Body, extract::State, http::StatusCode};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use cutwater_api::{ErrorCode, Join, Membership, Shards, status};
 use cutwater_protocol::{catalog::CatalogChange, log, report::HostState};
+use cutwater_runtime::Build;
 use cutwater_topology::{Catalog, Host, HostChange, HostError, Layout, Member};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
@@ -114,10 +115,7 @@ pub(super) async fn set_shards(
 pub(super) fn describe_hosts(catalog: &Catalog, reported: &log::Status) -> Vec<status::Host> {
     let (layout, mut nodes) = (&catalog.layout, BTreeMap::<_, usize>::new());
     layout.nodes.values().for_each(|node| *nodes.entry(&node.host).or_default() += 1);
-    // Of a host that has just been upgraded, some nodes may have yet to be heard again.
-    let mut heard = Vec::from_iter(layout.iter().filter_map(|(id, node)| Some((&node.host, reported.of(id)?))));
-    heard.sort_by_key(|(_, node)| Reverse(node.age));
-    let builds = BTreeMap::from_iter(heard.into_iter().map(|(host, node)| (host, &node.report.build)));
+    let builds = builds(catalog, reported);
     let describe = |Member { host, is_draining, .. }: &Member| {
         let reported = reported.hosts.get(&host.name);
         let health = match reported.map_or(HostState::Silent, |reported| reported.state) {
@@ -140,6 +138,14 @@ pub(super) fn describe_hosts(catalog: &Catalog, reported: &log::Status) -> Vec<s
         }
     };
     layout.hosts.iter().map(describe).collect()
+}
+
+/// What each host ran when it was last heard, as far as that is known.
+pub(super) fn builds<'a>(catalog: &'a Catalog, reported: &'a log::Status) -> BTreeMap<&'a String, &'a Build> {
+    // Of a host that has just been upgraded, some nodes may have yet to be heard again.
+    let mut heard = Vec::from_iter(catalog.layout.iter().filter_map(|(id, node)| Some((&node.host, reported.of(id)?))));
+    heard.sort_by_key(|(_, node)| Reverse(node.age));
+    catalog.builds.iter().chain(heard.into_iter().map(|(host, node)| (host, &node.report.build))).collect()
 }
 
 async fn read<T: DeserializeOwned>(Operator(account): &Operator, body: Body) -> Result<T, HttpError> {

@@ -7,11 +7,14 @@ use std::{sync::Arc, time::Duration};
 use axum::{Json, body::Body, extract::State, response::Response};
 use cutwater_api::{Apply, ErrorCode, NetworkText, Networks, Preview, Rollout, RolloutState};
 use cutwater_protocol::{catalog::CatalogChange, examine::Question, log};
+use cutwater_runtime::Build;
 use cutwater_topology::{
-    Catalog, Definition, Network, NodeKind, Outcome, Publisher, Revision, RevisionId, Shard, StageError, StageOptions,
+    Catalog, Definition, FORMAT, Network, NodeKind, Outcome, Publisher, Revision, RevisionId, Shard, StageError,
+    StageOptions, VERSION,
 };
 
 use super::{
+    hosts,
     inside::examine,
     status::{self, MAX_LAG, REPORT_TIMEOUT},
 };
@@ -70,13 +73,15 @@ pub(super) async fn apply(
             Reply::Tip(tip) => tip,
             other => return Err(other.into_refusal().into()),
         };
-        let network = network.clone();
+        let (network, status) = (network.clone(), status::fetch(&app).await?);
+        let checked_by = check_versions(&catalog, &status, &network.definition)?;
         let stage = move || {
-            let next = catalog.stage(&network, (tip.epoch, tip.cut), options)?;
+            let mut next = catalog.stage(&network, (tip.epoch, tip.cut), options)?;
+            next.staged.as_mut().expect("it has just been staged").checked_by = checked_by;
             Ok((CatalogChange::guarded(&next, &next), next))
         };
         let (change, next) = account.run_blocking(stage).await.map_err(refusal)?;
-        check_room(change.catalog.bytes.len(), registry_room(&next, &status::fetch(&app).await?))?;
+        check_room(change.catalog.bytes.len(), registry_room(&next, &status))?;
         match app.role.call(Request::SetCatalog(change)).await {
             Reply::Done => return Ok(Json(describe(&app, &next, RevisionId(next.version)).await?)),
             Reply::CatalogIsStale => {}
@@ -84,6 +89,37 @@ pub(super) async fn apply(
         }
     }
     Err(keeps_changing().into())
+}
+
+/// Refuses a text that some host may not take, as its version is earlier than this one. Gives the version that the revision
+/// needs of every host, unless they must take its text anyway.
+fn check_versions(catalog: &Catalog, status: &log::Status, text: &Definition) -> Result<Option<String>, Refusal> {
+    if catalog.revisions.iter().any(|revision| revision.network.definition.has_texts_of(text)) {
+        return Ok(None);
+    }
+    let (layout, builds) = (&catalog.layout, hosts::builds(catalog, status));
+    let is_up = |host: &String| status.hosts.get(host).is_some_and(|it| it.processes.is_some());
+    let earlier = Vec::from_iter(builds.iter().filter(|(_, build)| build.is_earlier_than(VERSION)));
+    // A host that has gone back may be down because it does not take the present network.
+    let is_rollback = catalog.previous_definition().is_some_and(|previous| previous.has_texts_of(text));
+    if is_rollback && !earlier.iter().any(|(host, _)| is_up(host)) {
+        return Ok(None);
+    }
+    if let Some((host, Build { version, .. })) = earlier.first() {
+        let detail = format!(
+            "{host} runs version {version}, which may not take this network. Upgrade that host, or drain and stop it; or send \
+             this to a gateway of that version, with --url"
+        );
+        return Err(Refusal::new(ErrorCode::RevisionConflict, detail));
+    }
+    // Only the latest format shuts the earlier versions out.
+    let mut hosts = layout.hosts.iter().filter(|it| catalog.format < FORMAT && !it.is_draining).map(|it| &it.host.name);
+    if let Some(host) = hosts.find(|&host| !builds.contains_key(host) && !is_up(host)) {
+        let detail =
+            format!("{host} is silent, and may run a version that does not take this network; start it, or drain it");
+        return Err(Refusal::new(ErrorCode::Unavailable, detail));
+    }
+    Ok(Some(VERSION.to_owned()))
 }
 
 /// The least that is available on a disk of the registry, of those that have reported.

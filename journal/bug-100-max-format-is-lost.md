@@ -1,0 +1,15 @@
+# Bug 100: `--max-format` was lost when its host was down or drained
+
+**How it showed.** The one host with the flag was stopped. Its nodes moved away, the format went on, and the host could not start again.
+
+**The cause.** The cut log's leader asked the nodes for their builds, and not the hosts.
+
+**The fix.** A supervisor names its build after each heartbeat, in the same frame. The format goes on only once every host is heard to speak it. One that is drained
+and silent is excused, unless the catalog has it as held. Restarting it without the flag ends that hold, and so does `--max-format` at the latest format on any host.
+
+A host that is not drained holds the format by its silence alone, so that needs nothing of the catalog. The hold of one that is drained *and* stopped does, and a release
+before 0.4.0 neither records it nor keeps it when it writes. The new log servers put it back from memory. docs/upgrading.md says to give the flag to every upgraded host.
+
+**The cost.** A dead host without nodes now delays the next format until it is drained. `status` says so.
+
+**The tests.** `a_host_without_nodes_keeps_the_format_while_it_is_silent_old_or_held` and `a_hold_outlasts_its_drained_host_until_it_is_ended` in `log/src/cutter/upgrade.rs`.
