@@ -52,6 +52,8 @@ pub enum ErrorCode {
     BodyTooSlow,
     /// The producer has sent a later `seq`, or this one with other changes; or a `consecutive` write skips one.
     SeqConflict,
+    /// The producer holds its source, and what its write follows is held until it has released that.
+    Deadlock,
     /// A query of this name has another text.
     QueryConflict,
     /// Another request for a query's name has been answered since the `version` was read.

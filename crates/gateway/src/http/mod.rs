@@ -12,6 +12,7 @@
 
 mod audit;
 mod cors;
+mod deadlock;
 mod decode;
 mod encode;
 mod extract;

@@ -49,6 +49,7 @@ fn status(code: ErrorCode) -> StatusCode {
         ErrorCode::BodyTooSlow => StatusCode::REQUEST_TIMEOUT,
         ErrorCode::SeqConflict
         | ErrorCode::QueryConflict
+        | ErrorCode::Deadlock
         | ErrorCode::VersionConflict
         | ErrorCode::QueryFailed
         | ErrorCode::ProgramFailed

@@ -51,6 +51,7 @@ pub(super) fn interpret(purpose: Purpose, reply: log::Reply) -> Reply {
         log::Reply::Done => Reply::Done,
         log::Reply::Written(position) => Reply::Written(position),
         log::Reply::LatestWrite(write) => Reply::LatestWrite(write),
+        log::Reply::Hold(hold) => Reply::Hold(hold),
         log::Reply::Page(page) => Reply::Page(page),
         log::Reply::Version(version) => Reply::Version(Some(version)),
         log::Reply::Created(_) => Reply::Registered { created: true },
@@ -101,6 +102,7 @@ pub(super) fn refusal(purpose: Purpose, reply: log::Reply) -> Refusal {
                 log::Overload::InFlight => "in_flight_bytes",
                 log::Overload::Disk => "log_low_watermark",
                 log::Overload::Lag => "evaluation_lag",
+                log::Overload::Held => "held_by",
             };
             Refusal::at_limit(ErrorCode::Unavailable, limit, format!("{why}; send the request again later"))
         }

@@ -164,6 +164,7 @@ impl Gateway {
             Request::LatestWrite { source, producer } => {
                 shared.call(io, request_id, Purpose::Source, log::Request::LatestWrite { source, producer });
             }
+            Request::Hold(source) => shared.call(io, request_id, Purpose::Source, log::Request::Hold(source)),
             _ if !self.receives_cuts => return Err(no_cuts()),
             Request::Ready if self.shedder.since.is_some() => {
                 return Err(Refusal::new(ErrorCode::Unavailable, "this gateway is slower than the others"));

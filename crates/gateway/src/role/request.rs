@@ -7,7 +7,7 @@ use cutwater_protocol::{
     Position,
     catalog::CatalogChange,
     log::{
-        LatestWrite, QueryName, QueryVersion, RegisteredQuery, Registration, Status, Tip,
+        Hold, LatestWrite, QueryName, QueryVersion, RegisteredQuery, Registration, Status, Tip,
         backup::{Export, Exported},
         batch::Batch,
         pages::{Page, PageToken},
@@ -38,6 +38,8 @@ pub enum Request {
         /// Its rows must fit the source's schema.
         batch: Batch,
     },
+    /// From format 8: asks what the producers that hold a source wait for: [`Reply::Hold`].
+    Hold(SourceId),
     /// Asks where a producer left off: [`Reply::LatestWrite`].
     LatestWrite {
         /// The source.
@@ -179,6 +181,8 @@ pub enum Reply {
     Written(Position),
     /// A producer's latest write, if it has written.
     LatestWrite(Option<LatestWrite>),
+    /// What the producers that hold a source wait for.
+    Hold(Hold),
     /// Some of a source's log.
     Page(Page),
     /// The version of a query's name. There is none before format 7.

@@ -25,6 +25,7 @@ use cutwater_topology::Publisher;
 pub(crate) use effects::Effects;
 pub(crate) use registry::Registry;
 use serde::{Deserialize, Serialize};
+pub(crate) use source::Holders;
 
 use self::slices::Part;
 use crate::storage::unreadable;
@@ -106,9 +107,8 @@ impl State {
     }
 
     /// The producers whose latest write to this source was `continued`.
-    pub(crate) fn holders(&self) -> impl Iterator<Item = &String> {
-        let source = if let StateMachine::Source(source) = &self.machine { Some(source) } else { None };
-        source.into_iter().flat_map(|source| &source.holders)
+    pub(crate) fn holders(&self) -> Option<&Holders> {
+        if let StateMachine::Source(source) = &self.machine { Some(&source.holders) } else { None }
     }
 
     /// How many rows it has, if it is a source's.
@@ -118,7 +118,7 @@ impl State {
 
     /// Whether a cut may end here: not within a sliced entry, nor while a producer holds the source.
     pub(crate) fn is_stable(&self) -> bool {
-        self.partial_entry.is_empty() && self.holders().next().is_none()
+        self.partial_entry.is_empty() && self.holders().is_none_or(|holders| holders.names.is_empty())
     }
 
     /// About what its snapshot and its stream's take together. That of the cut log is next to nothing.

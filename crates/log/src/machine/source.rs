@@ -7,7 +7,10 @@
 //! A producer whose latest write was `continued` *holds* the source. Its writes are applied and answered like any others,
 //! but no cut may end in the log until nobody holds it. The last such place is what Kafka calls the last stable offset.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use cutwater_protocol::{
     Position,
@@ -37,7 +40,28 @@ pub(crate) struct Source {
     pub(super) keyed_relations: BTreeMap<usize, KeyedRows>,
     /// A snapshot is made at a cut, so it has none.
     #[serde(skip)]
-    pub(super) holders: BTreeSet<String>,
+    pub(super) holders: Holders,
+}
+
+/// The producers whose latest write to a source was `continued`. A clone shares their names.
+#[derive(Clone, Default)]
+pub(crate) struct Holders {
+    pub(crate) names: Arc<BTreeSet<String>>,
+    /// Whether another has ended its transaction since the source was last free.
+    pub(crate) has_one_ended: bool,
+}
+
+impl Holders {
+    fn on_write(&mut self, producer: &str, continued: bool) {
+        match (self.names.contains(producer), continued) {
+            (false, true) => _ = Arc::make_mut(&mut self.names).insert(producer.to_owned()),
+            (true, false) => {
+                Arc::make_mut(&mut self.names).remove(producer);
+                self.has_one_ended = !self.names.is_empty();
+            }
+            _ => {}
+        }
+    }
 }
 
 pub(super) type Producers = IndexMap<ProducerKey, LastWrite, RandomState>;
@@ -76,7 +100,9 @@ impl Source {
             let producer = xxh3_128(idempotency_key.producer.as_bytes());
             let seq = idempotency_key.seq + (batch.count as u64 - 1);
             let write = LastWrite { seq, digest: digest(&batch, entry), position: end };
-            if let Some(last) = self.producers.get(&producer).filter(|last| idempotency_key.seq <= last.seq) {
+            let may_reuse_seq = batch.is_release && self.holders.names.contains(&idempotency_key.producer);
+            let is_used = |last: &&LastWrite| idempotency_key.seq <= last.seq && !may_reuse_seq;
+            if let Some(last) = self.producers.get(&producer).filter(is_used) {
                 let is_retry = write.seq == last.seq && write.digest == last.digest;
                 return if is_retry { Reply::Written(last.position) } else { Reply::Conflict };
             }
@@ -85,11 +111,7 @@ impl Source {
             }
             self.producers.insert(producer, write);
             self.checkpoints.set(producer, batch.header.checkpoint.clone());
-            if batch.header.continued {
-                self.holders.insert(idempotency_key.producer.clone());
-            } else {
-                self.holders.remove(&idempotency_key.producer);
-            }
+            self.holders.on_write(&idempotency_key.producer, batch.header.continued);
         }
         self.apply_changes(&batch, entry, effects);
         *position = end;
@@ -119,7 +141,7 @@ impl Source {
     }
 
     pub(crate) fn latest_write(&self, producer: &str) -> Option<LatestWrite> {
-        let (continued, producer) = (self.holders.contains(producer), xxh3_128(producer.as_bytes()));
+        let (continued, producer) = (self.holders.names.contains(producer), xxh3_128(producer.as_bytes()));
         let &LastWrite { seq, position, .. } = self.producers.get(&producer)?;
         Some(LatestWrite { seq, position, checkpoint: self.checkpoints.texts.get(&producer).cloned(), continued })
     }

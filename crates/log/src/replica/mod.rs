@@ -15,6 +15,7 @@ mod boundaries;
 mod compaction;
 mod continuity;
 mod exports;
+mod holds;
 mod positions;
 mod requests;
 
@@ -25,7 +26,7 @@ pub(crate) use continuity::{Evidence, Verdict};
 use cutwater_log_client::CutVector;
 use cutwater_protocol::{
     Cut, Epoch,
-    log::{Overload, Reply, Request, batch},
+    log::{Hold, Overload, Reply, Request, batch},
     report::SourceReport,
 };
 use cutwater_runtime::{Fatal, Io, Job};
@@ -39,6 +40,7 @@ use self::{
     compaction::Compaction,
     continuity::Continuity,
     exports::Exports,
+    holds::Holds,
     positions::PositionIndex,
     requests::Requests,
 };
@@ -70,9 +72,8 @@ pub(crate) struct Replica {
     /// The last applied entry after which the state [was stable](State::is_stable). It is the furthest that a cut may name,
     /// like Kafka's last stable offset.
     pub(crate) last_stable: Head,
-    /// Some of the producers that hold the source, as of the last task.
-    holders: Vec<String>,
-    /// How many rows the source had then.
+    pub(crate) holds: Holds,
+    /// How many rows the source had as of the last task.
     rows: u64,
     requests: Requests,
     continuity: Continuity,
@@ -107,7 +108,7 @@ impl Replica {
             applier: ApplierSlot::Moving,
             positions: PositionIndex::new(state.head),
             last_stable: state.head,
-            holders: Vec::new(),
+            holds: Holds::default(),
             rows: 0,
             requests: Requests::default(),
             continuity: if log == Publisher::Cuts { Continuity::Verified } else { Continuity::Unverified },
@@ -171,7 +172,8 @@ impl Replica {
     pub(crate) fn report(&self) -> Option<(SourceId, SourceReport)> {
         let (Publisher::Source(source), Some(_)) = (self.log, self.serving_term()) else { return None };
         let (position, stored_bytes) = (self.head().position, self.group.store().bytes());
-        Some((source, SourceReport { position, rows: self.rows, stored_bytes, holders: self.holders.clone() }))
+        let holders = self.holds.holders().take(HOLDERS_REPORTED).cloned().collect();
+        Some((source, SourceReport { position, rows: self.rows, stored_bytes, holders }))
     }
 
     /// The size of the requests that it has yet to answer.
@@ -189,10 +191,20 @@ impl Replica {
     pub(crate) fn accept(&mut self, io: &mut dyn Io, reply_to: ReplyTo, request: Request, latest: Option<&CutVector>) {
         match request {
             Request::Write { batch, .. } => {
-                let (header, entry) = batch.into_parts();
-                self.requests.write(io, reply_to, entry, header.follows, latest);
+                let (mut header, entry) = batch.into_parts();
+                // Any cut that has this write has all before it in its own source, so it need not wait for those.
+                header.follows.retain(|&(id, at)| self.log != Publisher::Source(id) || at > self.head().position);
+                self.holds.note_follows(&header);
+                if self.requests.admit(io, reply_to, entry.len(), self.holds.holder_of(&header).is_some()) {
+                    self.requests.write(io, reply_to, entry, header.follows, latest);
+                }
             }
-            Request::Change(command) => self.requests.write(io, reply_to, encode_entry(&command), Vec::new(), latest),
+            Request::Change(command) => {
+                let entry = encode_entry(&command);
+                if self.requests.admit(io, reply_to, entry.len(), false) {
+                    self.requests.write(io, reply_to, entry, Vec::new(), latest);
+                }
+            }
             read => self.requests.read(io, reply_to, read),
         }
     }
@@ -293,7 +305,7 @@ impl Replica {
 
     fn start_from(&mut self, state: State) {
         self.last_stable = state.head;
-        self.holders.clear();
+        self.holds = Holds::default();
         self.rows = state.rows();
         let applier = Box::new(Applier::new(state));
         if let Some((epoch, boundary)) = applier.latest_cut() {
@@ -345,7 +357,7 @@ impl Replica {
         // No cut of a new generation comes until its leader has applied all, so there the limit would wait for ever.
         let is_new_generation = generation(self.group.term()) > generation(self.last_stable.end.term);
         // Nor does one come for the entries of a source that is held, until the entry that releases it has been applied.
-        let is_held = !self.holders.is_empty() && self.last_stable.end.index <= resume_index;
+        let is_held = self.holds.is_held() && self.last_stable.end.index <= resume_index;
         let is_unlimited = is_new_generation || self.is_awaited || is_held || self.may_be_misread;
         let through = if is_unlimited || applier.effects.weight() < EFFECTS_BYTES {
             self.group.committed()
@@ -379,7 +391,9 @@ impl Replica {
     fn finish_task(&mut self, io: &mut dyn Io, outlet: &mut Outlet, outcome: Outcome) -> Result<(), Fatal> {
         self.last_stable = outcome.last_stable.unwrap_or(self.last_stable);
         if let ApplierSlot::Local(applier) = &self.applier {
-            self.holders = applier.state.holders().take(HOLDERS_REPORTED).cloned().collect();
+            if let Some(holders) = applier.state.holders() {
+                self.holds.update(holders.clone(), outcome.last_stable.is_some());
+            }
             self.rows = applier.state.rows();
         }
         let disk = io.disk();
@@ -442,6 +456,9 @@ impl Replica {
                 }
                 (Request::LatestWrite { producer, .. }, Some(StateMachine::Source(source))) => {
                     Reply::LatestWrite(source.latest_write(&producer))
+                }
+                (Request::Hold(_), _) => {
+                    Reply::Hold(Hold { stable: self.last_stable.position, awaited: self.holds.awaited() })
                 }
                 (Request::Lookup { tenant, names }, Some(StateMachine::Registry(registry))) => {
                     registry.lookup(&tenant, &names)

@@ -81,7 +81,7 @@ impl Requests {
         self.bytes
     }
 
-    /// Takes an entry, to be proposed once `latest` holds what it follows.
+    /// Takes an entry that has been [admitted](Requests::admit), to be proposed once `latest` holds what it follows.
     pub(super) fn write(
         &mut self,
         io: &mut dyn Io,
@@ -90,9 +90,6 @@ impl Requests {
         follows: Vec<(SourceId, Position)>,
         latest: Option<&CutVector>,
     ) {
-        if !self.admit(io, reply_to, entry.len()) {
-            return;
-        }
         if follows.is_empty() || latest.is_some_and(|latest| latest.includes(&follows)) {
             self.queued.push((reply_to, entry));
         } else {
@@ -101,7 +98,7 @@ impl Requests {
     }
 
     pub(super) fn read(&mut self, io: &mut dyn Io, reply_to: ReplyTo, request: Request) {
-        if self.admit(io, reply_to, 0) {
+        if self.admit(io, reply_to, 0, matches!(request, Request::Hold(_) | Request::LatestWrite { .. })) {
             self.reads.push_back(Read { round: self.round, reply_to, request });
         }
     }
@@ -188,8 +185,9 @@ impl Requests {
         true
     }
 
-    fn admit(&mut self, io: &mut dyn Io, reply_to: ReplyTo, size: usize) -> bool {
-        let room = self.bytes < IN_FLIGHT_BYTES;
+    /// Counts a request, or refuses it. One that `helps_to_release` the source has room of its own, as the others may wait for that.
+    pub(super) fn admit(&mut self, io: &mut dyn Io, reply_to: ReplyTo, size: usize, helps_to_release: bool) -> bool {
+        let room = self.bytes < IN_FLIGHT_BYTES * if helps_to_release { 2 } else { 1 };
         if room {
             self.bytes += REQUEST_BYTES + size;
         } else {

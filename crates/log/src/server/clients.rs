@@ -5,6 +5,7 @@ use cutwater_protocol::log::{
     envelope::{Call, Notice},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
+use cutwater_topology::FORMAT_8;
 
 use super::LogServer;
 use crate::{admission::with_quota, machine::StateMachine, replica::ReplyTo};
@@ -53,7 +54,12 @@ impl LogServer {
 
     /// Checks a request against this server's limits, and gives it as it is to be logged.
     fn admit(&mut self, now: Instant, at: usize, request: Request) -> Result<Request, Overload> {
-        let replica = &self.replicas[at];
+        let replica = &mut self.replicas[at];
+        if let Request::Write { batch, .. } = &request
+            && !replica.holds.admit(now, batch.header())
+        {
+            return Err(if self.catalog.format >= FORMAT_8 { Overload::Held } else { Overload::InFlight });
+        }
         let peers = self.gossip.iter().filter(|&(&peer, _)| replica.group.members.contains(peer));
         let available = peers.map(|(_, gossip)| gossip.available_bytes).fold(self.disk.available(), u64::min);
         let registry =

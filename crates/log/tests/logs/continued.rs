@@ -1,9 +1,11 @@
 //! A transaction that is written in parts, which holds its source out of the cuts until the last.
 
+use cutwater_log::Settings;
 use cutwater_protocol::{
     Position,
-    log::{LatestWrite, Reply, Request, Transaction},
+    log::{Hold, LatestWrite, Overload, Reply, Request, Transaction, batch::Batch},
 };
+use cutwater_topology::SourceId;
 
 use crate::cluster::{Cluster, LOG, SECOND, SOURCE, idempotency_key, padding};
 
@@ -12,6 +14,20 @@ fn write(cluster: &mut Cluster, producer: &str, seq: u64, continued: bool, bytes
     part.inserts.push((1, padding(seq as i64, bytes)));
     let reply = cluster.ask(Request::Write { source: SOURCE, batch: part.into() });
     assert!(matches!(reply, Reply::Written(_)), "{reply:?}");
+}
+
+fn part(cluster: &mut Cluster, producer: &str, seq: u64, continued: bool) -> Transaction {
+    Transaction { idempotency_key: idempotency_key(producer, seq), continued, ..cluster.transaction() }
+}
+
+/// Whether a producer may begin a transaction in parts.
+fn may_begin(cluster: &mut Cluster, producer: &str, seq: u64) -> bool {
+    let batch = part(cluster, producer, seq, true).into();
+    match cluster.ask(Request::Write { source: SOURCE, batch }) {
+        Reply::Written(_) => true,
+        Reply::Overloaded(Overload::Held) => false,
+        other => panic!("{other:?}"),
+    }
 }
 
 /// The source's position in a cut that is taken well after now.
@@ -56,4 +72,59 @@ fn a_transaction_may_be_larger_than_the_effects_that_wait_for_a_cut() {
     write(&mut cluster, "a", 7, false, 0);
     assert_eq!(position_in_cuts(&mut cluster), Position(7));
     cluster.settle();
+}
+
+#[test]
+fn no_hold_begins_while_a_transaction_that_has_ended_waits_for_another() {
+    let mut cluster = Cluster::small();
+    assert!(may_begin(&mut cluster, "a", 1) && may_begin(&mut cluster, "b", 1));
+    write(&mut cluster, "a", 2, false, 0);
+    assert!(!may_begin(&mut cluster, "a", 3) && !may_begin(&mut cluster, "c", 1));
+    cluster.write(SOURCE);
+    write(&mut cluster, "b", 2, true, 0);
+    write(&mut cluster, "b", 3, false, 0);
+    assert!(may_begin(&mut cluster, "a", 3));
+    assert_eq!(position_in_cuts(&mut cluster), Position(6));
+}
+
+#[test]
+fn a_holder_that_has_died_keeps_others_from_beginning_for_ever_longer_but_not_for_good() {
+    let mut cluster = Cluster::small();
+    write(&mut cluster, "dead", 1, true, 0);
+    let waits = [1, 3, 5, 7].map(|seq| {
+        let began = cluster.world.now();
+        while !may_begin(&mut cluster, "heir", seq) {
+            cluster.world.run_for(SECOND);
+        }
+        write(&mut cluster, "heir", seq + 1, false, 0);
+        (cluster.world.now() - began).as_secs() / 10
+    });
+    assert_eq!(waits, [0, 1, 2, 4]);
+    write(&mut cluster, "dead", 2, false, 0);
+    assert_eq!(position_in_cuts(&mut cluster), Position(10));
+}
+
+#[test]
+fn a_holder_may_follow_its_own_parts_and_its_leader_tells_what_else_it_waits_for() {
+    let (mut cluster, other) = (Cluster::of(1, 3, 2, Settings::default()), (SourceId(1), Position(1)));
+    write(&mut cluster, "a", 1, true, 0);
+    let last = |cluster: &mut Cluster, follows| {
+        let batch = Transaction { follows, ..part(cluster, "a", 2, false) }.into();
+        cluster.ask(Request::Write { source: SOURCE, batch })
+    };
+    assert_eq!(last(&mut cluster, vec![(SOURCE, Position(1)), other]), Reply::TimedOut);
+    assert_eq!(cluster.ask(Request::Hold(SOURCE)), Reply::Hold(Hold { stable: Position(0), awaited: vec![other] }));
+    assert_eq!(last(&mut cluster, vec![(SOURCE, Position(1))]), Reply::Written(Position(2)));
+    assert_eq!(cluster.ask(Request::Hold(SOURCE)), Reply::Hold(Hold { stable: Position(2), awaited: Vec::new() }));
+}
+
+#[test]
+fn a_hold_at_the_highest_seq_is_ended_with_that_seq_once() {
+    let mut cluster = Cluster::small();
+    write(&mut cluster, "a", u64::MAX, true, 0);
+    let [release, another] = [(); 2].map(|()| Batch::from(part(&mut cluster, "a", u64::MAX, false)).into_release());
+    let replies =
+        [release.clone(), release, another].map(|batch| cluster.ask(Request::Write { source: SOURCE, batch }));
+    assert_eq!(replies, [Reply::Written(Position(2)), Reply::Written(Position(2)), Reply::Conflict]);
+    assert_eq!(position_in_cuts(&mut cluster), Position(2));
 }

@@ -58,6 +58,8 @@ enum Attribute {
     Keys(BTreeMap<usize, Vec<usize>>),
     /// From format 7 on.
     Consecutive,
+    /// From format 8 on.
+    Releases,
 }
 
 /// Whether an entry of a source's log clears a relation.
@@ -78,6 +80,8 @@ pub struct Preamble {
     pub keys: BTreeMap<usize, Vec<usize>>,
     /// Whether it applies only if its first `seq` directly follows its producer's latest. This is not read back.
     pub is_consecutive: bool,
+    /// Whether it may use its producer's latest `seq` again, if that producer holds the source. This is not read back.
+    pub is_release: bool,
     /// Where the ends are. The transactions follow them.
     ends: Range<usize>,
 }
@@ -108,6 +112,7 @@ impl Preamble {
                 Attribute::Clears(clears) => preamble.clears = clears.into(),
                 Attribute::Keys(keys) => preamble.keys = keys,
                 Attribute::Consecutive => preamble.is_consecutive = true,
+                Attribute::Releases => preamble.is_release = true,
             }
         }
         preamble
@@ -115,7 +120,7 @@ impl Preamble {
 
     /// All of an entry that comes before the ends.
     fn encode(self) -> Vec<u8> {
-        let Preamble { header, count, clears, keys, is_consecutive, ends: _ } = self;
+        let Preamble { header, count, clears, keys, is_consecutive, is_release, ends: _ } = self;
         let mut front = vec![if clears.is_empty() { TAG } else { CLEARING_TAG }];
         let Header { idempotency_key, follows, checkpoint, continued } = header;
         let attributes = [
@@ -126,6 +131,7 @@ impl Preamble {
             (!clears.is_empty()).then_some(Attribute::Clears(clears.into())),
             (!keys.is_empty()).then_some(Attribute::Keys(keys)),
             is_consecutive.then_some(Attribute::Consecutive),
+            is_release.then_some(Attribute::Releases),
         ];
         put(&mut front, &(Vec::from_iter(attributes.into_iter().flatten()), count));
         front
@@ -215,9 +221,18 @@ impl Batch {
 
     /// The same batch without that precondition, which formats before 7 cannot hold.
     pub fn without_precondition(self) -> Batch {
+        self.with_preamble(Preamble { is_consecutive: false, ..self.preamble.clone() })
+    }
+
+    /// From format 8: the same batch, as one that may end a hold with the holder's latest `seq`. That is for a hold which an
+    /// earlier version has let reach the highest `seq`.
+    pub fn into_release(self) -> Batch {
+        self.with_preamble(Preamble { is_release: true, ..self.preamble.clone() })
+    }
+
+    fn with_preamble(&self, preamble: Preamble) -> Batch {
         let rest = &self.entry[self.preamble.ends.start..];
-        let front = Preamble { is_consecutive: false, ..self.preamble }.encode();
-        Batch::decode([&front, rest].concat().into()).expect("what was just encoded")
+        Batch::decode([&preamble.encode(), rest].concat().into()).expect("what was just encoded")
     }
 
     /// The size of its entry, in bytes.
@@ -366,7 +381,7 @@ impl BatchBuilder {
     pub fn finish(self, header: Header) -> Batch {
         assert!(self.count() > 0, "a batch has a transaction");
         let (count, clears, is_consecutive) = (self.count(), self.clears.into(), self.is_consecutive);
-        let front = Preamble { header, count, clears, keys: self.keys, is_consecutive, ends: 0..0 }.encode();
+        let front = Preamble { header, count, clears, keys: self.keys, is_consecutive, ..Preamble::default() }.encode();
         drop(self.rows);
         Batch::decode([front, self.ends, self.transactions].concat().into()).expect("what was just encoded")
     }

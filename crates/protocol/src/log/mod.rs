@@ -117,6 +117,8 @@ pub enum Request {
     },
     /// From format 7: as [`Request::Catalog`], but asks for no more than [`Reply::CatalogVersion`].
     CatalogVersion,
+    /// From format 8: asks what the producers that hold a source wait for: [`Reply::Hold`].
+    Hold(SourceId),
 }
 
 /// A tenant, and the name of one of its queries.
@@ -126,9 +128,10 @@ impl Request {
     /// The log whose leader answers.
     pub fn log(&self) -> Publisher {
         match self {
-            Request::Write { source, .. } | Request::Read { source, .. } | Request::LatestWrite { source, .. } => {
-                Publisher::Source(*source)
-            }
+            Request::Write { source, .. }
+            | Request::Read { source, .. }
+            | Request::LatestWrite { source, .. }
+            | Request::Hold(source) => Publisher::Source(*source),
             Request::Change(_)
             | Request::BeginSaving { .. }
             | Request::Lookup { .. }
@@ -438,6 +441,17 @@ pub enum Reply {
     Stale,
     /// The version of the catalog.
     CatalogVersion(u64),
+    /// What the producers that hold a source wait for.
+    Hold(Hold),
+}
+
+/// How far a source can be cut, and what must be in a cut before it can be cut further.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    /// The furthest position that a cut could have now.
+    pub stable: Position,
+    /// What the latest writes of the producers that hold it follow, as far as its leader has seen those.
+    pub awaited: Vec<(SourceId, Position)>,
 }
 
 /// The latest cut, and its history. The leader that answers has taken it itself, so no undone history has it.
@@ -460,6 +474,8 @@ pub enum Overload {
     Disk,
     /// A program or a query evaluator keeps falling further behind.
     Lag,
+    /// From format 8: a transaction that has ended waits for other producers to release the source, so no new hold may begin.
+    Held,
 }
 
 impl std::fmt::Display for Overload {
@@ -468,6 +484,7 @@ impl std::fmt::Display for Overload {
             Overload::InFlight => "too many requests are in flight",
             Overload::Disk => "a log server lacks disk space: it is below its low watermark",
             Overload::Lag => "writes come faster than they can be evaluated",
+            Overload::Held => "the producers that hold this source (its `held_by`) must first end their transactions",
         })
     }
 }

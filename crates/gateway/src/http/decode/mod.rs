@@ -197,6 +197,9 @@ fn check_header(header: &Header, count: usize) -> Result<(), String> {
         (Some(idempotency_key), _) if idempotency_key.seq.checked_add(count as u64 - 1).is_none() => {
             "the last transaction's `seq` would not fit in 64 bits".into()
         }
+        (Some(idempotency_key), _) if header.continued && idempotency_key.seq.checked_add(count as u64).is_none() => {
+            "a `continued` write must leave a `seq` for the write that ends its transaction".into()
+        }
         (_, Some(checkpoint)) if checkpoint.len() > CHECKPOINT_BYTES => {
             format!("a checkpoint may be {CHECKPOINT_BYTES} bytes")
         }

@@ -135,6 +135,7 @@ fn a_refusal_says_what_was_expected() {
         (r#"{"follows": {"east": 1}}"#.into(), "there is no source `east`"),
         (r#"{"producer": "p"}"#.into(), "only together"),
         (r#"{"continued": true}"#.into(), "`continued` by its `producer`"),
+        (format!(r#"{{"producer": "p", "seq": {}, "continued": true}}"#, u64::MAX), "must leave a `seq`"),
         (r#"{"clear": ["links"]}"#.into(), "this source has no relation `links`"),
         (r#"{"delete": {"link": [["a", null]]}}"#.into(), "null, expected a signed integer"),
         (r#"{"delete": {"at": [[1, null, "a"]]}}"#.into(), "null, expected a string for at.k"),

@@ -11,9 +11,13 @@ use axum::{
 use cutwater_api::{BatchWritten, ErrorCode, ProducerState, Subject, Written, status::Relation};
 use cutwater_protocol::{
     Position,
-    log::{LatestWrite, batch::Batch, pages::PageToken},
+    log::{
+        LatestWrite,
+        batch::{Batch, Header},
+        pages::PageToken,
+    },
 };
-use cutwater_topology::{FORMAT_7, SourceId};
+use cutwater_topology::{FORMAT_7, FORMAT_8, SourceId};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -21,7 +25,9 @@ use super::{revisions::confirm_refusal, status::describe_relations};
 use crate::{
     Refusal, Reply, Request,
     http::{
-        AppState, decode,
+        AppState,
+        deadlock::is_deadlocked,
+        decode,
         decode::BodyKind,
         encode::{LogEncoder, PagedResponse, Step},
         extract::{Caller, Expiry, PathParameter, QueryString},
@@ -119,15 +125,32 @@ async fn write(
     check_producer_is_named(app, source, &batch).await?;
     let needs_check = batch.is_consecutive() && app.catalog().format < FORMAT_7;
     let batch = if needs_check { check_consecutive(app, source, batch).await? } else { batch };
+    let has_last_seq = batch.header().idempotency_key.as_ref().is_some_and(|key| key.seq == u64::MAX);
+    let batch = if has_last_seq && seen.format >= FORMAT_8 { batch.into_release() } else { batch };
     let count = batch.count() as u64;
+    let waiting = (!batch.header().follows.is_empty()).then(|| batch.header().clone());
     let position = match app.role.call(Request::Write { source, batch }).await {
         Reply::Written(Position(position)) => position,
-        other => return Err(other.into_refusal().into()),
+        other => return Err(explain_refusal(app, source, waiting, other.into_refusal()).await.into()),
     };
     Ok(match body_kind {
         BodyKind::Transaction => Json(Written { position }).into_response(),
         BodyKind::Batch => Json(BatchWritten { first: position + 1 - count, position }).into_response(),
     })
+}
+
+/// Tells a producer whose write was `waiting` for what it follows if no repetition could succeed.
+async fn explain_refusal(app: &AppState, source: SourceId, waiting: Option<Header>, refusal: Refusal) -> Refusal {
+    if refusal.code == ErrorCode::NotReached
+        && app.catalog().format >= FORMAT_8
+        && let Some(Header { idempotency_key: Some(key), follows, .. }) = waiting
+        && Box::pin(is_deadlocked(source, key.producer, follows, |request| app.role.call(request))).await
+    {
+        let why = "this producer holds the source, and no cut can have the positions in `follows` until it has released that. \
+                   End the transaction without them";
+        return Refusal::new(ErrorCode::Deadlock, why);
+    }
+    refusal
 }
 
 /// Only a producer that has written under the empty name may go on with it, as it may hold its source.

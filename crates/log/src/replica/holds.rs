@@ -1,0 +1,83 @@
+//! What a source's leader does so that a hold ends.
+//!
+//! No cut takes in more of a source until nobody holds it, so producers whose transactions overlap could hold it for ever. So once
+//! one has ended its transaction while another still holds the source, no new hold begins: the source *drains*, as a lock that
+//! prefers writers does (Courtois et al., 1971). A holder may be dead, or waiting for the very producer that is refused. So after a
+//! while one newcomer is let in, and the next waits twice as long. In the end that outlasts any transaction.
+//!
+//! A holder may also wait for positions that it follows. The leader remembers those, so that a gateway can find a deadlock.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use cutwater_protocol::{
+    Position,
+    log::{IdempotencyKey, batch::Header},
+};
+use cutwater_runtime::Instant;
+use cutwater_topology::SourceId;
+
+use crate::machine::Holders;
+
+/// For how long a source that drains refuses new holds, the first time.
+const FIRST_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct Holds {
+    /// As of the last task.
+    holders: Holders,
+    /// What the latest write of each holder follows.
+    awaited: BTreeMap<String, Vec<(SourceId, Position)>>,
+    /// When a new hold was first refused, since one was last let in.
+    refused_since: Option<Instant>,
+    /// How many have been let in since the source was last free.
+    exceptions: u32,
+}
+
+impl Holds {
+    /// Takes the holders after a task, and whether the source `was_free` at some point of it.
+    pub(super) fn update(&mut self, holders: Holders, was_free: bool) {
+        self.awaited.retain(|producer, _| holders.names.contains(producer));
+        self.holders = holders;
+        if was_free {
+            (self.refused_since, self.exceptions) = (None, 0);
+        }
+    }
+
+    pub(crate) fn is_held(&self) -> bool {
+        !self.holders.names.is_empty()
+    }
+
+    pub(super) fn holders(&self) -> impl Iterator<Item = &String> {
+        self.holders.names.iter()
+    }
+
+    /// The producer of a write, if that holds the source.
+    pub(crate) fn holder_of<'a>(&self, header: &'a Header) -> Option<&'a String> {
+        let IdempotencyKey { producer, .. } = header.idempotency_key.as_ref()?;
+        self.holders.names.contains(producer).then_some(producer)
+    }
+
+    /// Whether a write may go to the log now.
+    pub(crate) fn admit(&mut self, now: Instant, header: &Header) -> bool {
+        if !header.continued || !self.holders.has_one_ended || self.holder_of(header).is_some() {
+            return true;
+        }
+        let waited = now - *self.refused_since.get_or_insert(now);
+        let is_exception = waited >= FIRST_PATIENCE * 2u32.saturating_pow(self.exceptions);
+        if is_exception {
+            (self.refused_since, self.exceptions) = (None, self.exceptions + 1);
+        }
+        is_exception
+    }
+
+    /// Notes what a write follows.
+    pub(super) fn note_follows(&mut self, header: &Header) {
+        if let Some(producer) = self.holder_of(header) {
+            self.awaited.insert(producer.clone(), header.follows.clone());
+        }
+    }
+
+    pub(super) fn awaited(&self) -> Vec<(SourceId, Position)> {
+        self.awaited.values().flatten().copied().collect()
+    }
+}
