@@ -15,7 +15,10 @@ use std::{
 };
 
 use cutwater_log_client::Reporter;
-use cutwater_protocol::{log::envelope::Notice, report::Report};
+use cutwater_protocol::{
+    log::envelope::Notice,
+    report::{DISK_WAIT, Report},
+};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode};
 use cutwater_stream::Outlet;
 use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure};
@@ -183,9 +186,16 @@ impl LogServer {
         let server_is_caught_up =
             !self.replicas.iter().any(|replica| replica.group.is_catching_up() || replica.is_replaying());
         let disk_is_slow = self.wal.is_slow(io.now());
+        let is_outrun = self.replicas.iter().any(|replica| replica.group.is_outrun());
+        let disk_has_stalled = self.wal.has_stalled(io.now(), is_outrun);
         let was_taking_over = self.is_taking_over();
         for replica in &mut self.replicas {
-            let conditions = Conditions { is_electable: !replica.is_replaying(), server_is_caught_up, disk_is_slow };
+            let conditions = Conditions {
+                is_electable: !replica.is_replaying(),
+                server_is_caught_up,
+                disk_is_slow,
+                disk_has_stalled,
+            };
             replica.group.tick(conditions, &mut self.peers);
             replica.check_follows(io, self.cut_dispatcher.latest());
         }
@@ -347,6 +357,7 @@ impl LogServer {
 
     fn report(&mut self, io: &mut dyn Io) -> Instant {
         let count = |test: fn(&Replica) -> bool| self.replicas.iter().filter(|replica| test(replica)).count();
+        let now = io.now();
         self.reporter.poll(io, || {
             let behind = count(|replica| replica.group.is_recovering() || replica.is_replaying());
             let counters = [
@@ -354,6 +365,7 @@ impl LogServer {
                 ("logs_catching_up", behind),
                 (LOGS_TAKING_OVER, count(|replica| replica.group.is_taking_over())),
                 ("log_disk_available_bytes", self.disk.available() as usize),
+                (DISK_WAIT, self.wal.waited(now).as_micros() as usize),
                 ("request_bytes_in_flight", self.replicas.iter().map(Replica::bytes_in_flight).sum()),
             ];
             let pace = self.cutter.as_ref().map(|cutter| ("pace_microseconds", cutter.interval().as_micros() as usize));

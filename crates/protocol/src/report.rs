@@ -12,6 +12,8 @@ use crate::{Cut, Epoch, Position};
 
 /// The time between two reports.
 pub const INTERVAL: Duration = Duration::from_secs(1);
+/// The counter by which a log server says for how long its present sync has lasted.
+pub const DISK_WAIT: &str = "log_disk_wait_microseconds";
 
 /// A node's progress and metrics.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

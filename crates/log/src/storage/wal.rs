@@ -28,6 +28,8 @@ const FILE_BYTES: usize = cutwater_runtime::mib(64);
 const BACKLOG_BYTES: usize = cutwater_runtime::mib(256);
 /// A disk is slow if a batch takes this long.
 const SLOW: Duration = Duration::from_secs(1);
+/// It has stalled if a batch goes on for this long after other disks have done the same work.
+const STALLED: Duration = Duration::from_secs(2);
 
 /// A log sequence number, which identifies a write. Writes become durable in the order of their LSNs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,8 +47,10 @@ pub(crate) struct Wal {
     syncing: Option<Job<io::Result<Lsn>>>,
     /// When the latest batch was started.
     started: Instant,
-    /// Whether the last batch that has ended was slow.
-    was_slow: bool,
+    /// How long the last batch that has ended took.
+    last_took: Duration,
+    /// Since when, during this batch, other servers are known to have committed what this disk lacks.
+    outrun_since: Option<Instant>,
     checkpoint: Checkpoint,
 }
 
@@ -105,7 +109,8 @@ impl Wal {
             durable: Lsn(0),
             syncing: None,
             started: Instant::START,
-            was_slow: false,
+            last_took: Duration::ZERO,
+            outrun_since: None,
             checkpoint: Checkpoint::Done,
         })
     }
@@ -157,14 +162,29 @@ impl Wal {
 
     /// Whether the last batch was slow, or the one that is under way is.
     pub(crate) fn is_slow(&self, now: Instant) -> bool {
-        self.was_slow || self.syncing.is_some() && now - self.started >= SLOW
+        self.last_took.max(self.waited(now)) >= SLOW
+    }
+
+    /// For how long a batch has been under way.
+    pub(crate) fn waited(&self, now: Instant) -> Duration {
+        if self.syncing.is_some() { now - self.started } else { Duration::ZERO }
+    }
+
+    /// Whether the disk has stalled, given whether it `is_outrun`: whether two other servers have committed what it lacks.
+    /// Disks that are all slow outrun one another by as long as a batch takes, so that does not count.
+    pub(crate) fn has_stalled(&mut self, now: Instant, is_outrun: bool) -> bool {
+        if !is_outrun || self.syncing.is_none() {
+            return false;
+        }
+        let allowed = if self.is_full() { STALLED } else { STALLED.max(2 * self.last_took) };
+        now - *self.outrun_since.get_or_insert(now) >= allowed
     }
 
     /// Whether to start a checkpoint: if the file is long, or if it is `time` and there is anything to drop. A disk that
     /// was slow gets one even if there is not, which shows whether it still is.
     pub(crate) fn wants_checkpoint(&self, time: bool) -> bool {
-        let is_due =
-            self.bytes_since_checkpoint >= FILE_BYTES || time && (self.bytes_since_checkpoint > 0 || self.was_slow);
+        let is_due = self.bytes_since_checkpoint >= FILE_BYTES
+            || time && (self.bytes_since_checkpoint > 0 || self.last_took >= SLOW);
         is_due && matches!(self.checkpoint, Checkpoint::Done)
     }
 
@@ -186,7 +206,7 @@ impl Wal {
         if let Some(synced) = self.syncing.as_mut().and_then(Job::finished) {
             self.durable = synced?;
             self.syncing = None;
-            self.was_slow = io.now() - self.started >= SLOW;
+            (self.last_took, self.outrun_since) = (io.now() - self.started, None);
         }
         match &mut self.checkpoint {
             Checkpoint::Rewriting(lsn, archives) if *lsn <= self.durable => {

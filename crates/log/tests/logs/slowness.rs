@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cutwater_log::LogServer;
+use cutwater_protocol::report::DISK_WAIT;
 use cutwater_runtime::{NodeId, simulated::World};
 use cutwater_topology::Publisher;
 
@@ -111,4 +112,40 @@ fn a_slow_replica_is_needed_again_once_another_has_failed() {
             cluster.write(SOURCE);
         }
     }
+}
+
+#[test]
+fn a_server_whose_disk_hangs_says_so_and_leads_nothing_until_that_is_over() {
+    for log in [LOG, Publisher::Registry, Publisher::Cuts] {
+        let mut cluster = calm_cluster();
+        let [hung, ..] = cluster.leader_first(log);
+        cluster.world.delay_jobs(hung, 60 * SECOND);
+        cluster.write(SOURCE);
+        cluster.world.run_for(6 * SECOND);
+        for _ in 0..40 {
+            assert_eq!(cluster.world.role::<LogServer>(hung).leading(), []);
+            cluster.write(SOURCE);
+            cluster.world.run_for(SECOND);
+        }
+        let counters = cluster.status().of(hung).unwrap().report.counters.clone();
+        assert!(counters.iter().any(|(name, microseconds)| name == DISK_WAIT && *microseconds > 40_000_000));
+        cluster.world.delay_jobs(hung, Duration::ZERO);
+        cluster.world.run_for(30 * SECOND);
+        assert_eq!(cluster.leader(log), Some(hung));
+        cluster.settle();
+    }
+}
+
+#[test]
+fn disks_that_are_all_slow_change_no_leader() {
+    let mut cluster = calm_cluster();
+    let before = term(&cluster, LOG);
+    for (server, milliseconds) in cluster.leader_first(LOG).into_iter().zip([3500, 3000, 2700]) {
+        cluster.world.delay_jobs(server, Duration::from_millis(milliseconds));
+    }
+    for _ in 0..100 {
+        cluster.send_write(SOURCE, 0);
+        cluster.world.run_for(SECOND);
+    }
+    assert_eq!(term(&cluster, LOG), before);
 }

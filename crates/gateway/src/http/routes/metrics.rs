@@ -31,6 +31,7 @@ const REPORTED: &[(&str, &str)] = &[
     ("logs_taking_over", "Replicas on a log server that have yet to take over from one that is to move."),
     ("logs_catching_up", "Replicas on a log server that are still recovering or replaying."),
     ("log_disk_available_bytes", "Free space on a log server's disk."),
+    ("log_disk_wait_microseconds", "Time for which a log server's present sync has lasted."),
     ("request_bytes_in_flight", "Bytes of the requests that a log server has accepted and not yet answered."),
     ("pace_microseconds", "Least time between two cuts, at the cut log's leader. It grows while CPU is short."),
     ("undefined_expressions_total", "Rule instances skipped as an expression had no value, as in a division by zero."),

@@ -21,7 +21,7 @@ use cutwater_api::{
 use cutwater_protocol::{
     Cut, log,
     log::NodeStatus,
-    report::{Progress, SourceReport},
+    report::{DISK_WAIT, Progress, SourceReport},
 };
 use cutwater_runtime::NodeId;
 use cutwater_topology::{Catalog, Network, NodeKind, Output, ProgramId, Publisher, Shard, SourceId};
@@ -209,6 +209,7 @@ fn describe_node(
         None => Health::Silent,
         Some(reported) if reported.report.failure.is_some() => Health::Failed,
         Some(reported) if reported.report.progress.is_none() => Health::Loading,
+        Some(reported) if disk_wait(reported) > MAX_LAG => Health::Lagging,
         Some(reported) if reported.lag <= MAX_LAG => Health::Healthy,
         Some(reported) if reported.report.waiting_for.is_some() => Health::Waiting,
         Some(_) => Health::Lagging,
@@ -236,6 +237,12 @@ fn describe_node(
             _ => None,
         },
     }
+}
+
+/// For how long a log server had been waiting for its disk.
+fn disk_wait(reported: &NodeStatus) -> Duration {
+    let counter = reported.report.counters.iter().find(|(name, _)| name == DISK_WAIT);
+    Duration::from_micros(counter.map_or(0, |&(_, microseconds)| microseconds))
 }
 
 /// Describes a copy as one that has been in a gap for so long: that of an input, or else its own.

@@ -26,6 +26,8 @@ const MAX_TICKS_SKIPPED: u64 = 7;
 const KEPT_UP_TICKS: u32 = 30;
 /// A follower that keeps up asks this often to relieve a leader that is to move.
 const RELIEF_TICKS: u32 = 15;
+/// A leader whose disk has stalled turns to a follower this often. It takes no write for about half of that if the follower declines.
+const RESIGN_TICKS: u32 = 20;
 
 /// What a group needs to know of its replica and its server at each tick.
 #[derive(Clone, Copy)]
@@ -36,6 +38,8 @@ pub(crate) struct Conditions {
     pub(crate) server_is_caught_up: bool,
     /// Whether a vote would take long to save.
     pub(crate) disk_is_slow: bool,
+    /// Whether its disk has stopped while those of others go on.
+    pub(crate) disk_has_stalled: bool,
 }
 
 impl Group {
@@ -81,7 +85,7 @@ impl Group {
 
     /// Lets one [`TICK`](super::TICK) pass.
     pub(crate) fn tick(&mut self, conditions: Conditions, peers: &mut Peers) {
-        let Conditions { is_electable, server_is_caught_up, disk_is_slow } = conditions;
+        let Conditions { is_electable, server_is_caught_up, disk_is_slow, disk_has_stalled } = conditions;
         self.is_electable = is_electable && !self.is_recovering();
         if self.recovery.as_mut().is_some_and(Recovery::tick) {
             tracing::warn!("{:?}: trusting this disk, as told", self.log);
@@ -97,9 +101,15 @@ impl Group {
         {
             self.broadcast(peers, &PeerMessage::Prefer(id));
         }
-        self.reclaim_leadership(server_is_caught_up);
+        self.reclaim_leadership(server_is_caught_up, disk_is_slow);
+        self.resign_if(disk_has_stalled);
         self.tick_handover();
         self.expire_snapshot_in_flight();
+    }
+
+    /// Whether it has entries that are committed, and not yet on its own disk.
+    pub(crate) fn is_outrun(&self) -> bool {
+        self.committed() > self.raft.raft_log.persisted
     }
 
     pub(crate) fn knows_leader(&self) -> bool {
@@ -174,9 +184,26 @@ impl Group {
         }
     }
 
+    /// Transfers the leadership, to each follower in turn. They commit without the leader's disk, so nothing else would
+    /// depose it, and it can keep only so much in memory.
+    fn resign_if(&mut self, disk_has_stalled: bool) {
+        if !disk_has_stalled || self.leads().is_none() {
+            self.ticks_resigning = 0;
+            return;
+        }
+        if self.ticks_resigning.is_multiple_of(RESIGN_TICKS) {
+            let may_lead = |&id: &u64| id != self.raft.id && Some(id) != self.leaver();
+            let mut followers = Members::IDS.into_iter().filter(may_lead).cycle();
+            let from = followers.nth((self.ticks_resigning / RESIGN_TICKS % 2) as usize).expect("a follower stays");
+            tracing::warn!("{:?}: the leader's disk has stalled", self.log);
+            self.step(Message { from, ..self.local(MessageType::MsgTransferLeader) });
+        }
+        self.ticks_resigning += 1;
+    }
+
     /// Asks for a leadership transfer to the preferred replica, which spreads the logs evenly again after a failure; or away from
     /// a leader that is to move.
-    fn reclaim_leadership(&mut self, server_is_caught_up: bool) {
+    fn reclaim_leadership(&mut self, server_is_caught_up: bool, disk_is_slow: bool) {
         let able = server_is_caught_up && self.is_electable && self.is_following();
         let keeping_up = able && self.raft.raft_log.last_index() >= self.leader_commit;
         self.ticks_kept_up = if keeping_up { (self.ticks_kept_up + 1) % KEPT_UP_TICKS } else { 0 };
@@ -184,7 +211,7 @@ impl Group {
             // The two followers ask at different times, as a second request calls off the transfer for the first.
             self.ticks_kept_up % RELIEF_TICKS == RELIEF_TICKS / 3 * (self.raft.id as u32 - 1)
         } else {
-            self.ticks_kept_up == 0 && self.raft.id == self.preference.id
+            self.ticks_kept_up == 0 && self.raft.id == self.preference.id && !disk_is_slow
         };
         if keeping_up && is_due {
             self.step(self.local(MessageType::MsgTransferLeader));

@@ -95,6 +95,7 @@ pub(crate) struct Group {
     avoided: Option<u64>,
     handover: Option<Handover>,
     ticks_kept_up: u32,
+    ticks_resigning: u32,
     /// The last term in which it knew a leader, or was recovering.
     stable_term: u64,
     ticks_skipped: u64,
@@ -162,6 +163,7 @@ impl Group {
             avoided: None,
             handover: None,
             ticks_kept_up: 0,
+            ticks_resigning: 0,
             cold_start: Some(ColdStart::default()),
             stable_term: 0,
             ticks_skipped: 0,
