@@ -77,6 +77,8 @@ pub struct CutFollower {
     /// Why some of those could not be read back.
     failure: Cell<Option<io::Error>>,
     advanced: Option<Instant>,
+    /// It forgets no cut from this one on, whatever the floor.
+    pub kept_from: Cut,
 }
 
 impl CutFollower {
@@ -89,7 +91,13 @@ impl CutFollower {
     pub fn of(relations: &[usize], layout: &Layout, me: NodeId) -> Self {
         let wanted = relations.iter().map(|&relation| (Publisher::Cuts, Selection::all(relation, relation)));
         let inlet = Inlet::new(Input::gather(layout, me, wanted));
-        CutFollower { inlet, vectors: PagedQueue::new(PAGES_IN_MEMORY), failure: Cell::new(None), advanced: None }
+        CutFollower {
+            inlet,
+            vectors: PagedQueue::new(PAGES_IN_MEMORY),
+            failure: Cell::new(None),
+            advanced: None,
+            kept_from: Cut(u64::MAX),
+        }
     }
 
     /// The epoch of its cuts. When a new one begins, [`CutFollower::handle`] stops the node.
@@ -167,7 +175,7 @@ impl CutFollower {
             self.extend(&*io.disk(), &delta);
             self.advanced = Some(io.now());
         }
-        let trimmed = self.vectors.trim(self.floor());
+        let trimmed = self.vectors.trim(self.floor().min(self.kept_from));
         self.or_fail(trimmed);
         self.inlet.poll(io)
     }

@@ -69,6 +69,19 @@ pub enum QueryAttribute<'a> {
     Failed(&'a str),
     /// Its answer at its acknowledged cut has been saved whole, and has so many bytes.
     Saved(Cut, u64),
+    /// From format 8: the floor does not wait for its answer at its acknowledged cut, which has yet to be saved.
+    Postponed(Cut),
+    /// From format 8: its answer at the last cut before a gap has been saved whole.
+    GapAnswer {
+        /// The cuts' epoch. One of an earlier epoch is to be ignored.
+        epoch: Epoch,
+        /// It has had that answer from this cut on.
+        since: Cut,
+        /// The last cut before the gap.
+        cut: Cut,
+        /// How many bytes the answer has.
+        size: u64,
+    },
 }
 
 impl<'a> RegistryRow<'a> {
@@ -88,7 +101,15 @@ impl<'a> RegistryRow<'a> {
                 QueryAttribute::Acked(Epoch { began: columns.number(), nonce: columns.number() }, Cut(columns.number()))
             }
             FAILED => QueryAttribute::Failed(columns.text()),
-            SAVED => QueryAttribute::Saved(Cut(columns.number()), columns.number()),
+            // These share a relation, so that a reader asks for the same relations in every format.
+            SAVED => match (Cut(columns.number()), row.values().count() - 3) {
+                (cut, 0) => QueryAttribute::Postponed(cut),
+                (cut, 1) => QueryAttribute::Saved(cut, columns.number()),
+                (cut, _) => {
+                    let [size, since, began, nonce] = [(); 4].map(|()| columns.number());
+                    QueryAttribute::GapAnswer { epoch: Epoch { began, nonce }, since: Cut(since), cut, size }
+                }
+            },
             _ => panic!("the registry has no relation {relation}"),
         };
         RegistryRow::Query { tenant, id, about }
@@ -107,6 +128,10 @@ impl<'a> RegistryRow<'a> {
             QueryAttribute::Acked(epoch, cut) => (ACKED, &[number(epoch.began), number(epoch.nonce), number(cut.0)]),
             QueryAttribute::Failed(reason) => (FAILED, &[reason.into()]),
             QueryAttribute::Saved(cut, size) => (SAVED, &[number(cut.0), number(size)]),
+            QueryAttribute::Postponed(cut) => (SAVED, &[number(cut.0)]),
+            QueryAttribute::GapAnswer { epoch, since, cut, size } => {
+                (SAVED, &[cut.0, size, since.0, epoch.began, epoch.nonce].map(number))
+            }
         };
         (relation, Row::encode([tenant.into(), number(id.0)].iter().chain(rest).copied()))
     }

@@ -9,12 +9,13 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use cutwater_protocol::{
     Cut,
-    log::{Command, Overload, Request},
+    log::{Command, GapAnswerPiece, Overload, Request},
 };
 use cutwater_runtime::Instant;
-use cutwater_topology::{ByteSize, Limits, Network};
+use cutwater_topology::{ByteSize, FORMAT_8, Limits, Network};
 
 use crate::machine::Registry;
 
@@ -44,8 +45,22 @@ pub(crate) fn with_quota(request: Request, network: &Network) -> Request {
             let quota = network.quotas.of(&answer.tenant).saved_answers;
             Command::GrantWithin { answer, size, quota, capacity: network.limits.log_saved_answers }
         }
+        Request::Change(Command::SaveGapAnswer(piece)) => {
+            let quota = network.quotas.of(&piece.answer.tenant).saved_answers;
+            Command::SaveGapAnswer(GapAnswerPiece { quota, capacity: network.limits.log_saved_answers, ..piece })
+        }
         other => return other,
     })
+}
+
+/// The form in which a request is logged while this format is in force.
+pub(crate) fn in_format(request: Request, format: u32) -> Request {
+    match request {
+        Request::Change(Command::Seal { epoch, cut }) if format >= FORMAT_8 => {
+            Request::Change(Command::SealAndExpire { epoch, cut })
+        }
+        other => other,
+    }
 }
 
 /// What one server knows of its disk, and of what it has lately admitted.
@@ -117,6 +132,12 @@ impl DiskAdmission {
             {
                 Ok(Request::Change(Command::Expire(answer)))
             }
+            Request::Change(Command::SaveGapAnswer(piece))
+                if now - *self.waiting_since.get_or_insert(now) >= self.grace =>
+            {
+                let refused = GapAnswerPiece { bytes: Bytes::new(), capacity: 0, ..piece };
+                Ok(Request::Change(Command::SaveGapAnswer(refused)))
+            }
             _ => Err(Overload::Disk),
         }
     }
@@ -128,6 +149,10 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
     let rest = |answer| registry.and_then(|registry| registry.bytes_to_come(answer));
     match request {
         Request::Change(Command::Seal { .. } | Command::Fail { .. } | Command::Expire(_)) => None,
+        Request::Change(Command::SealQueries { .. } | Command::Postpone(_) | Command::DropGapAnswers { .. }) => None,
+        Request::Change(Command::SaveGapAnswer(piece)) => {
+            Some(piece.size.min(piece.quota).saturating_sub(piece.offset))
+        }
         // It may be what lets programs stop, or the floor rise.
         Request::Change(Command::SetCatalog(_)) => None,
         Request::Change(Command::Delete { tenant, name } | Command::DeleteAt { tenant, name, .. })

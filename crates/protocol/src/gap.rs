@@ -42,6 +42,11 @@ impl Gaps {
         self.bounds.len() % 2 == 1
     }
 
+    /// Their beginnings and ends, in turn.
+    pub fn bounds(&self) -> impl Iterator<Item = Cut> {
+        self.bounds.iter().copied()
+    }
+
     /// Whether a cut is within one.
     pub fn contains(&self, cut: Cut) -> bool {
         self.bounds_through(cut) % 2 == 1

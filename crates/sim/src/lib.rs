@@ -39,6 +39,8 @@ mod stalls;
 mod subscriber;
 mod supervisors;
 mod transport;
+#[cfg(test)]
+mod waiting;
 mod writer;
 
 pub use history::Summary;

@@ -143,9 +143,13 @@ async fn answer(cluster: &Cluster, tenant: &str) -> Arc<EventHeader> {
 }
 
 pub(crate) async fn first_event(cluster: &Cluster, tenant: &str, begin: WatchStart) -> (Arc<EventHeader>, Vec<Piece>) {
+    first_event_of(cluster, watch(tenant, begin)).await
+}
+
+pub(crate) async fn first_event_of(cluster: &Cluster, watch: Request) -> (Arc<EventHeader>, Vec<Piece>) {
     let mut rng = Rng::with_seed(cluster.now().as_nanos() as u64);
     loop {
-        let exchange = Exchange::open(cluster, &mut rng, watch(tenant, begin.clone()));
+        let exchange = Exchange::open(cluster, &mut rng, watch.clone());
         let mut event = Vec::new();
         loop {
             match exchange.next(Duration::MAX).await.expect("no deadline") {
@@ -157,7 +161,7 @@ pub(crate) async fn first_event(cluster: &Cluster, tenant: &str, begin: WatchSta
                         return (event_header, event);
                     }
                 }
-                reply => break assert!(is_inconclusive(&reply), "{tenant} gets {reply:?}"),
+                reply => break assert!(is_inconclusive(&reply), "{watch:?} gets {reply:?}"),
             }
         }
         back_off(cluster, &mut rng).await;

@@ -8,7 +8,7 @@ use cutwater_protocol::{Cut, QueryId, watch::WatchId};
 use cutwater_rows::{Changes, Sign};
 use cutwater_topology::ViewId;
 
-use super::{spool::SpoolReader, tenant::TenantId};
+use super::tenant::TenantId;
 
 /// Identifies a watch among those of all gateways.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -35,8 +35,9 @@ pub(crate) enum ReadRequest {
     /// These answers as of the requested cut, or of the start of their history if that is later. If earlier answers of
     /// the same queries are given, they are subtracted.
     AsOf(Arc<[QueryId]>, Vec<Changes>),
-    /// For each of some queries, the net effect of these diffs, which lead up to the requested cut.
-    Sum(Vec<SpoolReader>),
+    /// For each of some queries, the net effect of its diffs after this cut, up to the requested one. If some of those are
+    /// gone, only the notice that the cut has been reached.
+    Sum(Arc<[QueryId]>, Cut),
 }
 
 /// Something that has happened to a tenant, for the evaluator to dispatch.
@@ -47,23 +48,38 @@ pub(crate) enum TenantEvent {
     Ended(QueryId),
     /// This evaluator has given a query up, and the registry has yet to hear of it.
     Failed { tenant: Arc<str>, query: QueryId, reason: String },
-    /// These answers are to be saved, in place of any named before.
-    SaveAnswers(Vec<AckedAnswer>),
+    /// These answers are to be saved, for one reason.
+    SaveAnswers(Reason, Vec<SavedAnswer>),
+    /// Nobody waits any more at this last cut before a gap.
+    DropGapAnswers(TenantId, Cut),
+    /// A tenant's history is beyond its quota, so some queries are to lose their diffs up to these cuts.
+    Trim(TenantId, Vec<(QueryId, Cut)>),
     /// A watch waits for this saved answer.
-    FetchAnswer(AckedAnswer),
+    FetchAnswer(SavedAnswer),
     /// A query that starts at this cut reads this view.
     OpenView(ViewId, Cut),
     /// The last query of the operator that read this view has ended.
     CloseView(TenantId, ViewId),
     /// The cut of a [`ReadRequest::Progress`] has been reached.
     CutReached(WatchKey),
+    /// A watch's read has to wait for a gap to end.
+    ReadSuspended(WatchKey),
     /// Any other read has completed.
     ReadCompleted(ReadResult),
 }
 
-/// A query's answer at its acknowledged cut.
+/// Why the registry is to have an answer.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct AckedAnswer {
+pub(crate) enum Reason {
+    /// Its cut is acknowledged.
+    Acked,
+    /// Its cut is the last before a gap.
+    Gap,
+}
+
+/// A query's answer at a cut, which the registry has or is to have.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SavedAnswer {
     pub(crate) tenant: TenantId,
     pub(crate) query: QueryId,
     pub(crate) cut: Cut,

@@ -1,7 +1,7 @@
 //! The history: every query's diffs since the floor, and the limits on the space that they take.
 //!
 //! A tenant's diffs are held to its quota `history`. Beyond that the oldest are dropped ahead of the floor, as under
-//! Kafka's `retention.bytes`, so its cursors expire early and its queries go on.
+//! Kafka's `retention.bytes`, so its cursors expire early, unless they are acknowledged, and its queries go on.
 //!
 //! The quotas may add up to more than the disk has. The history always leaves `Limits::evaluator_free_bytes` of it
 //! free, and what does not fit waits in memory. With `Limits::unspilled_bytes` there, the evaluator applies
@@ -19,7 +19,7 @@ use super::spool::Spool;
 pub(crate) struct History {
     /// By query.
     pub(crate) diffs: Spool<QueryId>,
-    /// No cursor before this is served, unless it is acknowledged.
+    /// No cursor before this is served, unless its answer has been saved.
     pub(crate) floor: Cut,
     disk: Arc<dyn Disk>,
     limits: Limits,
@@ -37,10 +37,12 @@ impl History {
 
     /// Moves some diffs to the disk, if they should go and there is room. Returns whether there is more to do at once.
     pub(crate) fn spill(&mut self) -> io::Result<bool> {
-        if !self.diffs.should_spill() {
-            return Ok(false);
-        }
-        if self.disk.free_bytes()? > self.limits.evaluator_free_bytes { self.diffs.spill() } else { Ok(false) }
+        if self.diffs.should_spill() && !self.lacks_room()? { self.diffs.spill() } else { Ok(false) }
+    }
+
+    /// Whether some diffs should go to the disk, and cannot.
+    pub(crate) fn lacks_room(&self) -> io::Result<bool> {
+        Ok(self.diffs.should_spill() && self.disk.free_bytes()? <= self.limits.evaluator_free_bytes)
     }
 
     /// Reclaims the space of diffs that were dropped ahead of the floor, and so left holes in the segments.

@@ -43,7 +43,7 @@ use cutwater_protocol::{
     watch::{HEARTBEAT, Heartbeat},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service};
-use cutwater_topology::{Catalog, Layout, NodeKind, Reconfigure, RevisionId, Shard};
+use cutwater_topology::{Catalog, FORMAT_8, Layout, NodeKind, Reconfigure, RevisionId, Shard};
 
 use self::{
     events::{ReadResult, Requester, TenantEvent},
@@ -91,7 +91,7 @@ impl QueryEvaluator {
             lag: LagLimit::new(catalog.network().limits.tenant_lag),
             tenants,
             watches: Watches::default(),
-            registry_client: RegistryClient::new(io, layout.clone()),
+            registry_client: RegistryClient::new(io, &catalog),
             reporter: Reporter::new(&catalog),
             inputs: InputStreams::new(catalog, me, shard),
             next_heartbeat: Instant::START,
@@ -117,11 +117,14 @@ impl QueryEvaluator {
                     registry_client.forget(query);
                 }
                 TenantEvent::Failed { tenant, query, reason } => registry_client.fail(&tenant, query, reason),
-                TenantEvent::SaveAnswers(unsaved) => registry_client.queue_saves(unsaved),
+                TenantEvent::SaveAnswers(reason, answers) => registry_client.queue_saves(reason, answers),
+                TenantEvent::DropGapAnswers(tenant, cut) => registry_client.drop_gap_answers(tenant, cut),
+                TenantEvent::Trim(tenant, cuts) => registry_client.trim(tenant, cuts, tenants),
                 TenantEvent::FetchAnswer(answer) => registry_client.fetch(answer),
                 TenantEvent::OpenView(view, cut) => inputs.open(io, view, cut, tenants)?,
                 TenantEvent::CloseView(tenant, view) => inputs.close(io, (tenant, view), tenants),
                 TenantEvent::CutReached(key) => watches.complete_read(io.now(), key, None),
+                TenantEvent::ReadSuspended(key) => watches.suspend_read(io, key, tenants),
                 TenantEvent::ReadCompleted(result @ ReadResult { requester: Requester::Watch(key), .. }) => {
                     watches.complete_read(io.now(), key, Some(result));
                 }
@@ -147,16 +150,18 @@ impl QueryEvaluator {
     }
 
     /// The evaluator's lag is that of its streams. One busy tenant holds the floor for a while, but must not have writes refused.
-    fn report(&mut self, io: &mut dyn Io) -> Report {
+    fn report(&mut self, io: &mut dyn Io) -> Result<Report, Fatal> {
         let stats = self.tenants.stats(io);
+        let gap = if self.registry_client.has_format_8 { self.tenants.review_gap_answers()? } else { None };
+        let floor_limit = gap.into_iter().fold(self.inputs.floor_limit(&self.tenants), Cut::min);
         let (ingested, stream) = self.tenants.backlog.slowest();
         let oldest = self.lag.oldest(io.now(), ingested.unwrap_or_default());
-        self.registry_client.expire_overdue(io.now(), self.lag.limit, oldest, &mut self.tenants);
+        self.registry_client.review_awaited(io.now(), self.lag.limit, oldest, &mut self.tenants);
         let slowest = stats.slowest.map(|(cut, name)| (cut.max(oldest), name)).filter(|&(cut, _)| Some(cut) < ingested);
         let progress = self.inputs.origin().zip(ingested).map(|(origin, cut)| Progress {
             epoch: origin.epoch,
             cut,
-            needs: slowest.as_ref().map_or(cut, |&(needs, _)| needs).min(self.inputs.floor_limit(&self.tenants)),
+            needs: slowest.as_ref().map_or(cut, |&(needs, _)| needs).min(floor_limit),
         });
         let own = [("watches", self.watches.len() as u64), ("failed_queries_total", self.registry_client.given_up)];
         let counters = stats.counters.into_iter().chain(own);
@@ -165,13 +170,14 @@ impl QueryEvaluator {
         let waiting_for = self.inputs.waiting_for(stream, &self.tenants);
         let (in_force, prepared) =
             (self.inputs.origin().map(|_| self.tenants.revisions.latest()), self.inputs.prepared());
-        Report { progress, waiting_for, in_force, prepared, slowest_tenant, counters, ..Report::default() }
+        Ok(Report { progress, waiting_for, in_force, prepared, slowest_tenant, counters, ..Report::default() })
     }
 }
 
 impl Reconfigure for QueryEvaluator {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
         self.reporter.reconfigure(catalog);
+        self.registry_client.has_format_8 = catalog.format >= FORMAT_8;
         self.inputs.reconfigure(io, catalog.clone(), &self.tenants)
     }
 }
@@ -192,7 +198,7 @@ impl Role for QueryEvaluator {
         self.deferral.set_unread_standby(io, self.is_standby && self.watches.len() == 0);
         if self.tenants.is_between_rounds() {
             self.inputs.ingest(io, &mut self.tenants)?;
-            self.tenants.raise_floor(self.inputs.floor());
+            self.tenants.raise_floor(self.inputs.floor(), || self.watches.unsent());
         }
         let collection = self.tenants.poll(io, &mut self.deferral)?;
         self.dispatch_events(io)?;
@@ -212,7 +218,7 @@ impl Role for QueryEvaluator {
         let revisions = (self.tenants.revisions.latest().0, self.inputs.prepared());
         if std::mem::replace(&mut self.reported, revisions) != revisions || is_due {
             self.reporter.expedite();
-            let report = self.report(io);
+            let report = self.report(io)?;
             self.next_report = self.reporter.poll(io, || report);
         }
         let is_spilling = self.tenants.spill()?;

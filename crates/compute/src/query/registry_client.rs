@@ -1,7 +1,8 @@
-//! An evaluator's client of the registry. It logs the queries that have failed, saves the acknowledged answers that the
-//! floor is about to pass, and fetches one back when a watch resumes there. The floor waits for each such answer, so if
-//! one can no longer be computed, its cursor is expired. So are the cursors of a tenant whose own queries keep it
-//! from coming to the acknowledged cut for `Limits::tenant_lag`.
+//! An evaluator's client of the registry. It logs the queries that have failed, saves the answers that are to outlast their
+//! diffs, and fetches one back when a watch resumes there. It also has a query sealed before its history is trimmed.
+//!
+//! The floor waits for each acknowledged answer below it. So if a tenant's own queries keep it from coming to such a cut for
+//! `Limits::tenant_lag`, the answer is postponed: the floor goes on, and the tenant saves the answer when it gets there.
 //!
 //! Every copy writes the same, and the commands are idempotent. So nothing is remembered across a restart, and each
 //! command is retried until it succeeds or is no longer needed. The registry says at which offset of an answer to go
@@ -9,7 +10,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    sync::Arc,
     time::Duration,
 };
 
@@ -17,14 +17,14 @@ use bytes::Bytes;
 use cutwater_log_client::Client;
 use cutwater_protocol::{
     Cut, Epoch, QueryId,
-    log::{AnswerId, Command, PAGE_BYTES, Reply, Request},
+    log::{AnswerId, Command, GapAnswerPiece, PAGE_BYTES, Reply, Request},
 };
 use cutwater_rows::Changes;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link};
-use cutwater_topology::Layout;
+use cutwater_topology::{Catalog, FORMAT_8};
 
 use super::{
-    events::{AckedAnswer, ReadRequest, Requester, SignedRows},
+    events::{ReadRequest, Reason, Requester, SavedAnswer, SignedRows},
     schedule::Tenants,
     tenant::{Query, TenantId},
 };
@@ -42,12 +42,19 @@ pub(crate) struct RegistryClient {
     client: Client<PendingRequest>,
     /// The requests to be sent, in the order of their due times.
     queue: VecDeque<(Instant, PendingRequest)>,
+    /// Whether format 8 is in force. Until then no gap answer is saved, and trimming or a slow tenant costs cursors.
+    pub(crate) has_format_8: bool,
     /// The answers that wait to be saved.
-    unsaved: Vec<AckedAnswer>,
-    /// Those that are being read from their tenants, and since when those have been working towards their cuts.
-    reading: BTreeMap<(QueryId, Cut), (TenantId, Instant)>,
-    /// How many are being sent.
-    sending: usize,
+    unsaved: BTreeSet<(Reason, SavedAnswer)>,
+    /// The acknowledged ones whose tenants have yet to reach their cuts, and since when those have been working towards them.
+    awaited: BTreeMap<SavedAnswer, Instant>,
+    /// Those that are being read from their tenants.
+    reading: BTreeMap<(QueryId, Cut), (Reason, TenantId)>,
+    /// Those that are being sent.
+    sending: BTreeSet<(Reason, SavedAnswer)>,
+    /// The tenants whose queries are being sealed, and the gap answers that are being dropped.
+    sealing: BTreeSet<TenantId>,
+    dropping: BTreeSet<(TenantId, Cut)>,
     /// The answers that are being fetched, or wait for that.
     fetches: BTreeMap<TenantId, Fetches>,
     /// An answer is saved in about so many pieces, or in more if they would be larger than a page.
@@ -58,39 +65,39 @@ pub(crate) struct RegistryClient {
 
 #[derive(Default)]
 struct Fetches {
-    running: BTreeSet<AckedAnswer>,
-    waiting: BTreeSet<AckedAnswer>,
+    running: BTreeSet<SavedAnswer>,
+    waiting: BTreeSet<SavedAnswer>,
 }
 
 /// A request to the registry that has not been completed.
 enum PendingRequest {
     Fail(Command),
     /// Sends the piece of these bytes at an offset, or without one, asks where to go on.
-    Save(AckedAnswer, Bytes, Option<u64>),
-    /// Lets the floor pass an answer that will not come.
-    Expire(AckedAnswer, Cause),
+    Save(Reason, SavedAnswer, Bytes, Option<u64>),
+    /// Lets the floor pass an acknowledged answer that this copy can never work out.
+    Expire(SavedAnswer),
+    /// Lets it pass one whose tenant is too slow.
+    Postpone(SavedAnswer),
     /// Asks for the piece after these bytes.
-    Fetch(AckedAnswer, Vec<u8>),
-}
-
-/// Why an answer will not come.
-#[derive(Clone, Copy)]
-enum Cause {
-    /// Its diffs were dropped for the quota `history`.
-    Trimmed,
-    /// Its tenant is too slow.
-    Overdue,
+    Fetch(SavedAnswer, Vec<u8>),
+    /// Seals some queries, until the answers that are acknowledged below those cuts have been saved.
+    Seal(TenantId, Vec<(QueryId, Cut)>),
+    DropGapAnswers(TenantId, Cut),
 }
 
 impl RegistryClient {
-    pub(crate) fn new(io: &mut dyn Io, layout: Arc<Layout>) -> Self {
-        let client = Client::new(io, layout);
+    pub(crate) fn new(io: &mut dyn Io, catalog: &Catalog) -> Self {
+        let client = Client::new(io, catalog.layout.clone());
         RegistryClient {
             client,
             queue: VecDeque::new(),
-            unsaved: Vec::new(),
+            has_format_8: catalog.format >= FORMAT_8,
+            unsaved: BTreeSet::new(),
+            awaited: BTreeMap::new(),
             reading: BTreeMap::new(),
-            sending: 0,
+            sending: BTreeSet::new(),
+            sealing: BTreeSet::new(),
+            dropping: BTreeSet::new(),
             fetches: BTreeMap::new(),
             pieces: 1,
             given_up: 0,
@@ -110,9 +117,25 @@ impl RegistryClient {
         self.queue.push_front((Instant::START, PendingRequest::Fail(command)));
     }
 
-    /// Queues these answers to be saved, in place of any that still wait.
-    pub(crate) fn queue_saves(&mut self, unsaved: Vec<AckedAnswer>) {
-        self.unsaved = unsaved;
+    /// Queues these answers to be saved.
+    pub(crate) fn queue_saves(&mut self, reason: Reason, answers: impl IntoIterator<Item = SavedAnswer>) {
+        self.unsaved.extend(answers.into_iter().map(|answer| (reason, answer)));
+    }
+
+    /// Has the registry drop a tenant's gap answers at a cut.
+    pub(crate) fn drop_gap_answers(&mut self, tenant: TenantId, cut: Cut) {
+        if self.dropping.insert((tenant, cut)) {
+            self.schedule(Instant::START, PendingRequest::DropGapAnswers(tenant, cut));
+        }
+    }
+
+    /// Drops some queries' diffs up to these cuts, once no acknowledged cursor depends on them.
+    pub(crate) fn trim(&mut self, tenant: TenantId, cuts: Vec<(QueryId, Cut)>, tenants: &mut Tenants) {
+        if !self.has_format_8 {
+            tenants.trim(tenant, &cuts, false);
+        } else if self.sealing.insert(tenant) {
+            self.schedule(Instant::START, PendingRequest::Seal(tenant, cuts));
+        }
     }
 
     /// A query has ended, so its answer will not come.
@@ -122,39 +145,43 @@ impl RegistryClient {
 
     /// Saves the answer that was requested at `cut`, and has been read as of `as_of`.
     pub(crate) fn save(&mut self, query: QueryId, cut: Cut, as_of: Cut, parts: &[SignedRows]) {
-        let Some((tenant, _)) = self.reading.remove(&(query, cut)) else { return };
-        let answer = AckedAnswer { tenant, query, cut };
-        self.sending += 1;
-        if as_of != cut {
-            return self.schedule(Instant::START, PendingRequest::Expire(answer, Cause::Trimmed));
-        }
-        let bytes = parts.first().map(|part| Changes::clone(&part.rows).into_bytes()).unwrap_or_default();
-        self.schedule(Instant::START, PendingRequest::Save(answer, bytes, None));
+        let Some((reason, tenant)) = self.reading.remove(&(query, cut)) else { return };
+        let answer = SavedAnswer { tenant, query, cut };
+        let pending = if as_of == cut {
+            let bytes = parts.first().map(|part| Changes::clone(&part.rows).into_bytes()).unwrap_or_default();
+            PendingRequest::Save(reason, answer, bytes, None)
+        } else if reason == Reason::Acked {
+            PendingRequest::Expire(answer)
+        } else {
+            return;
+        };
+        self.sending.insert((reason, answer));
+        self.schedule(Instant::START, pending);
     }
 
-    /// Expires all unsaved answers of each tenant that has owed one for `limit`. The streams were at `ingested` that
-    /// long ago, so an answer up to there has waited only for its tenant, and the other copy has had as long to save
-    /// it. A tenant that has come to the cut owes nothing, as the answer is read after the query that is running.
-    pub(crate) fn expire_overdue(&mut self, now: Instant, limit: Duration, ingested: Cut, tenants: &mut Tenants) {
-        for (&(_, cut), (tenant, since)) in &mut self.reading {
-            if !tenants.is_working_towards(*tenant, cut) {
-                *since = now;
+    /// Queues the answers whose tenants have come to their cuts, and postpones those that a tenant has owed for `limit`. The
+    /// streams were at `ingested` that long ago, so an answer up to there has waited only for its tenant, and the other copy has
+    /// had as long to save it.
+    pub(crate) fn review_awaited(&mut self, now: Instant, limit: Duration, ingested: Cut, tenants: &mut Tenants) {
+        for (answer, mut since) in std::mem::take(&mut self.awaited) {
+            let Some(query) = tenants.query(answer.tenant, answer.query) else { continue };
+            let is_postponed = query.is_postponed;
+            if query.unsaved() != Some(answer.cut) || tenants.cut(answer.tenant) >= answer.cut {
+                self.unsaved.insert((Reason::Acked, answer));
+                continue;
             }
-        }
-        let overdue = self.reading.iter().filter(|&(&(_, cut), &(_, since))| cut <= ingested && now - since >= limit);
-        for slow in BTreeSet::from_iter(overdue.map(|(_, &(tenant, _))| tenant)) {
-            let mut answers = Vec::from_iter(self.unsaved.extract_if(.., |answer| answer.tenant == slow));
-            for ((query, cut), (tenant, _)) in self.reading.extract_if(.., |_, (tenant, _)| *tenant == slow) {
-                tenants.cancel_read(tenant, cut, Requester::Save(query, cut));
-                answers.push(AckedAnswer { tenant, query, cut });
+            if !tenants.is_working_towards(answer.tenant, answer.cut) {
+                since = now;
+            } else if answer.cut <= ingested && now - since >= limit && !is_postponed {
+                self.schedule(now, PendingRequest::Postpone(answer));
+                since = now;
             }
-            self.sending += answers.len();
-            answers.into_iter().for_each(|answer| self.schedule(now, PendingRequest::Expire(answer, Cause::Overdue)));
+            self.awaited.insert(answer, since);
         }
     }
 
     /// Starts or queues the fetch of a query's saved answer.
-    pub(crate) fn fetch(&mut self, answer: AckedAnswer) {
+    pub(crate) fn fetch(&mut self, answer: SavedAnswer) {
         let fetches = self.fetches.entry(answer.tenant).or_default();
         if fetches.running.len() < MAX_FETCHES && fetches.running.insert(answer) {
             self.schedule(Instant::START, PendingRequest::Fetch(answer, Vec::new()));
@@ -174,83 +201,121 @@ impl RegistryClient {
         while let Some((pending, reply)) = self.client.take_reply() {
             self.handle_reply(io.now(), pending, reply, tenants);
         }
-        while self.reading.len() + self.sending < MAX_SAVES
-            && let Some(answer) = self.unsaved.pop()
+        self.request_reads(io.now(), tenants);
+        deadline.min(self.queue.front().map_or(Instant::NEVER, |&(due, _)| due))
+    }
+
+    /// Asks the tenants for the next answers to be saved.
+    fn request_reads(&mut self, now: Instant, tenants: &mut Tenants) {
+        let mut later = Vec::new();
+        while self.reading.len() + self.sending.len() < MAX_SAVES
+            && let Some((reason, answer @ SavedAnswer { tenant, query, cut })) = self.unsaved.pop_first()
         {
-            if is_still_needed(answer, tenants, Query::unsaved) {
-                let AckedAnswer { tenant, query, cut } = answer;
-                self.reading.insert((query, cut), (tenant, io.now()));
-                tenants.request_read(
-                    tenant,
-                    cut,
-                    Requester::Save(query, cut),
-                    ReadRequest::AsOf([query].into(), Vec::new()),
-                );
+            let reading = self.reading.get(&(query, cut)).map(|&(reason, _)| reason);
+            let is_needed = match reason {
+                Reason::Acked => is_still_needed(answer, tenants, |query| query.savable().or(query.unsavable())),
+                Reason::Gap => gap_answer_since(answer, tenants).is_some(),
+            };
+            if !is_needed || reading == Some(reason) || self.sending.contains(&(reason, answer)) {
+                continue;
+            }
+            if reading.is_some() {
+                later.push((reason, answer));
+            } else if tenants.cut(tenant) < cut {
+                self.awaited.entry(answer).or_insert(now);
+            } else {
+                self.reading.insert((query, cut), (reason, tenant));
+                let request = ReadRequest::AsOf([query].into(), Vec::new());
+                tenants.request_read(tenant, cut, Requester::Save(query, cut), request);
             }
         }
-        deadline.min(self.queue.front().map_or(Instant::NEVER, |&(due, _)| due))
+        self.unsaved.extend(later);
     }
 
     /// The message for a pending request; `None` if it is no longer needed.
     fn message(&self, pending: &PendingRequest, epoch: Epoch, tenants: &Tenants) -> Option<Request> {
-        let id = |acked: AckedAnswer, wanted| {
-            let tenant =
-                tenants.get(acked.tenant).filter(|_| is_still_needed(acked, tenants, wanted))?.name.to_string();
-            Some(AnswerId { tenant, query: acked.query, epoch, cut: acked.cut })
+        let name = |tenant| Some(tenants.get(tenant)?.name.to_string());
+        let id = |SavedAnswer { tenant, query, cut }| Some(AnswerId { tenant: name(tenant)?, query, epoch, cut });
+        let acked = |answer, wanted| id(answer).filter(|_| is_still_needed(answer, tenants, wanted));
+        let piece = |bytes: &Bytes, offset: u64| {
+            let end = offset as usize + bytes.len().div_ceil(self.pieces).min(PAGE_BYTES);
+            bytes.slice(offset as usize..end.min(bytes.len()))
         };
-        Some(match *pending {
-            PendingRequest::Fail(ref command) => Request::Change(command.clone()),
-            PendingRequest::Save(acked, ref bytes, None) => {
-                Request::BeginSaving { answer: id(acked, Query::unsaved)?, size: bytes.len() as u64 }
+        Some(Request::Change(match *pending {
+            PendingRequest::Fail(ref command) => command.clone(),
+            PendingRequest::Save(Reason::Acked, answer, ref bytes, None) => {
+                return Some(Request::BeginSaving { answer: acked(answer, Query::unsaved)?, size: bytes.len() as u64 });
             }
-            PendingRequest::Save(acked, ref bytes, Some(offset)) => {
-                let end = offset as usize + bytes.len().div_ceil(self.pieces).min(PAGE_BYTES);
-                let piece = bytes.slice(offset as usize..end.min(bytes.len()));
-                Request::Change(Command::Save { answer: id(acked, Query::unsaved)?, offset, piece })
+            PendingRequest::Save(Reason::Acked, answer, ref bytes, Some(offset)) => {
+                Command::Save { answer: acked(answer, Query::unsaved)?, offset, piece: piece(bytes, offset) }
+            }
+            PendingRequest::Save(Reason::Gap, answer, ref bytes, offset) => {
+                let (since, size, offset) =
+                    (gap_answer_since(answer, tenants)?, bytes.len() as u64, offset.unwrap_or(0));
+                let (answer, bytes) = (id(answer)?, piece(bytes, offset));
+                Command::SaveGapAnswer(GapAnswerPiece { answer, since, size, offset, bytes, quota: 0, capacity: 0 })
             }
             // A history that is short for another reason is a fault of this copy alone, which must not expire a cursor.
-            PendingRequest::Expire(acked, Cause::Trimmed) => {
-                Request::Change(Command::Expire(id(acked, Query::unsavable)?))
+            PendingRequest::Expire(answer) => Command::Expire(acked(answer, Query::unsavable)?),
+            PendingRequest::Postpone(answer) if self.has_format_8 => Command::Postpone(acked(answer, Query::unsaved)?),
+            PendingRequest::Postpone(answer) => Command::Expire(acked(answer, Query::unsaved)?),
+            PendingRequest::Fetch(answer, ref bytes) => {
+                tenants.query(answer.tenant, answer.query)?.unfetched(answer.cut)?;
+                return Some(Request::Fetch { answer: id(answer)?, offset: bytes.len() as u64 });
             }
-            PendingRequest::Expire(acked, Cause::Overdue) => {
-                Request::Change(Command::Expire(id(acked, Query::unsaved)?))
+            PendingRequest::Seal(tenant, ref cuts) => {
+                Command::SealQueries { tenant: name(tenant)?, epoch, cuts: cuts.clone() }
             }
-            PendingRequest::Fetch(acked, ref bytes) => {
-                Request::Fetch { answer: id(acked, Query::unfetched)?, offset: bytes.len() as u64 }
-            }
-        })
+            PendingRequest::DropGapAnswers(tenant, cut) => Command::DropGapAnswers { tenant: name(tenant)?, cut },
+        }))
     }
 
     fn handle_reply(&mut self, now: Instant, pending: PendingRequest, reply: Reply, tenants: &mut Tenants) {
         match (pending, reply) {
             (
-                pending @ (PendingRequest::Save(acked, ..) | PendingRequest::Expire(acked, _)),
+                pending @ (PendingRequest::Save(_, answer, ..)
+                | PendingRequest::Expire(answer)
+                | PendingRequest::Postpone(answer)),
                 reply @ (Reply::QuotaExceeded(_) | Reply::Gone),
             ) => {
-                let tenant = tenants.get(acked.tenant).map(|tenant| &*tenant.name);
+                let tenant = tenants.get(answer.tenant).map(|tenant| &*tenant.name);
                 let reason = match (&pending, reply) {
                     (_, Reply::QuotaExceeded(quota)) => &quota.to_string(),
-                    (PendingRequest::Expire(_, Cause::Trimmed), _) => {
-                        "its diffs were beyond the tenant's quota `history`"
-                    }
-                    (PendingRequest::Expire(_, Cause::Overdue), _) => {
-                        "its tenant was further behind than the limit `tenant_lag`"
-                    }
+                    (PendingRequest::Expire(_), _) => "its diffs were beyond the tenant's quota `history`",
+                    (PendingRequest::Postpone(_), _) => "its tenant was further behind than the limit `tenant_lag`",
                     _ => "the logs have no room",
                 };
-                tracing::info!(tenant, query = acked.query.0, reason, "an acknowledged cursor expires");
+                if let PendingRequest::Save(Reason::Gap, ..) = pending {
+                    tracing::info!(tenant, query = answer.query.0, reason, "the answer before a gap is not saved");
+                    tenants.give_up_gap_answer(answer);
+                } else {
+                    tracing::info!(tenant, query = answer.query.0, reason, "an acknowledged cursor expires");
+                }
                 self.complete(&pending);
             }
             (pending, Reply::Done | Reply::Gone) => self.complete(&pending),
-            (PendingRequest::Save(acked, bytes, _), Reply::Saving(offset)) => {
-                self.schedule(Instant::START, PendingRequest::Save(acked, bytes, Some(offset)));
+            (PendingRequest::Save(reason, answer, bytes, _), Reply::Saving(offset)) => {
+                self.schedule(Instant::START, PendingRequest::Save(reason, answer, bytes, Some(offset)));
             }
-            (PendingRequest::Save(acked, bytes, _), _) => {
-                self.schedule(now + RETRY, PendingRequest::Save(acked, bytes, None))
+            (PendingRequest::Save(reason, answer, bytes, _), _) => {
+                self.schedule(now + RETRY, PendingRequest::Save(reason, answer, bytes, None))
             }
-            (PendingRequest::Fetch(acked, mut bytes), Reply::Fetched(piece)) => {
-                tenants.append_fetched(acked, &mut bytes, &piece);
-                self.schedule(Instant::START, PendingRequest::Fetch(acked, bytes));
+            (PendingRequest::Fetch(answer, mut bytes), Reply::Fetched(piece)) => {
+                tenants.append_fetched(answer, &mut bytes, &piece);
+                self.schedule(Instant::START, PendingRequest::Fetch(answer, bytes));
+            }
+            (PendingRequest::Seal(tenant, cuts), Reply::Sealed { settled }) => {
+                let unsaved = |&(query, seal): &(QueryId, Cut)| {
+                    let cut = tenants.query(tenant, query)?.unsaved().filter(|&acked| acked < seal)?;
+                    Some(SavedAnswer { tenant, query, cut })
+                };
+                if settled {
+                    tenants.trim(tenant, &cuts, true);
+                    self.complete(&PendingRequest::Seal(tenant, cuts));
+                } else {
+                    self.queue_saves(Reason::Acked, cuts.iter().filter_map(unsaved));
+                    self.schedule(now + RETRY, PendingRequest::Seal(tenant, cuts));
+                }
             }
             (pending, _) => self.schedule(now + RETRY, pending),
         }
@@ -263,8 +328,11 @@ impl RegistryClient {
     /// A request is complete, which frees its slot.
     fn complete(&mut self, pending: &PendingRequest) {
         match pending {
-            PendingRequest::Fail(_) => {}
-            PendingRequest::Save(..) | PendingRequest::Expire(..) => self.sending -= 1,
+            PendingRequest::Fail(_) | PendingRequest::Postpone(_) => {}
+            &PendingRequest::Save(reason, answer, ..) => _ = self.sending.remove(&(reason, answer)),
+            &PendingRequest::Expire(answer) => _ = self.sending.remove(&(Reason::Acked, answer)),
+            PendingRequest::Seal(tenant, _) => _ = self.sealing.remove(tenant),
+            &PendingRequest::DropGapAnswers(tenant, cut) => _ = self.dropping.remove(&(tenant, cut)),
             PendingRequest::Fetch(answer, _) => {
                 let fetches = self.fetches.get_mut(&answer.tenant).expect("a fetch that is running");
                 fetches.running.remove(answer);
@@ -278,7 +346,12 @@ impl RegistryClient {
     }
 }
 
-/// Whether an answer is the one that its query has yet to have saved, or fetched.
-fn is_still_needed(answer: AckedAnswer, tenants: &Tenants, wanted: fn(&Query) -> Option<Cut>) -> bool {
+/// From which cut on a query has had a gap answer, if the registry is still to get that.
+fn gap_answer_since(SavedAnswer { tenant, query, cut }: SavedAnswer, tenants: &Tenants) -> Option<Cut> {
+    tenants.get(tenant).filter(|tenant| tenant.live(query).is_some())?.gap_answers.due.get(&(cut, query)).copied()
+}
+
+/// Whether an answer is the acknowledged one that its query has yet to have saved.
+fn is_still_needed(answer: SavedAnswer, tenants: &Tenants, wanted: fn(&Query) -> Option<Cut>) -> bool {
     tenants.query(answer.tenant, answer.query).and_then(wanted) == Some(answer.cut)
 }

@@ -97,8 +97,8 @@ fn an_acknowledged_cursor_below_the_floor_waits_for_its_answer_for_as_long_as_it
     harness.write_attribute(Sign::Insert, "ann", query, QueryAttribute::Acked(EPOCH, Cut(2))).cut();
     // The floor may be heard of before the cut that holds the saved answer.
     harness.raise_floor(Cut(4)).settle().restart(COPIES[1]);
-    let watches =
-        COPIES.map(|copy| harness.subscribe(copy, harness.subscription("ann", &[query], Start::After(Cut(2)))));
+    let wanted = Subscription { not_before: Cut(4), ..harness.subscription("ann", &[query], Start::After(Cut(2))) };
+    let watches = COPIES.map(|copy| harness.subscribe(copy, wanted.clone()));
     watches.into_iter().for_each(|watch| harness.expect(watch, &[]));
     // Nobody here answers when it is fetched.
     harness.write_attribute(Sign::Insert, "ann", query, QueryAttribute::Saved(Cut(2), 6)).cut();
@@ -106,6 +106,6 @@ fn an_acknowledged_cursor_below_the_floor_waits_for_its_answer_for_as_long_as_it
 
     harness.write_attribute(Sign::Delete, "ann", query, QueryAttribute::Acked(EPOCH, Cut(2)));
     harness.write_attribute(Sign::Insert, "ann", query, QueryAttribute::Acked(EPOCH, Cut(5))).cut();
-    let later = harness.watch("ann", &[query], Start::After(Cut(2)));
+    let later = harness.subscribe(COPIES[0], Subscription { known: harness.cut, ..wanted });
     watches.into_iter().chain([later]).for_each(|watch| harness.expect(watch, &["Gone"]));
 }

@@ -168,3 +168,20 @@ fn a_tenant_makes_diffs_no_faster_than_they_go_to_the_disk() {
     }
     assert!(harness.world.disk(COPIES[0]).used_bytes() > 4 * 30 * MIB);
 }
+
+#[test]
+fn a_slow_reader_keeps_diffs_below_the_floor_only_within_the_quota_and_the_disk() {
+    for (history, disk) in [(10, 500), (500, 20)] {
+        let mut harness = harness(history * MIB, disk * MIB);
+        let (_, stuck) = register(&mut harness, "mal", 500);
+        let (_, modest) = register(&mut harness, "ann", 1);
+        harness.set_reading(stuck, false);
+        for note in 0..50 {
+            churn(&mut harness, note..note + 1);
+            assert!(is_current(&mut harness, modest), "at note {note}");
+            harness.raise_floor(harness.cut);
+        }
+        harness.set_reading(stuck, true);
+        harness.expect(stuck, &["accepted", "Stalled"]);
+    }
+}

@@ -6,6 +6,10 @@ use cutwater_compute::QueryEvaluator;
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{
     Cut, Epoch, Lineage, QueryId,
+    log::{
+        self, Command,
+        envelope::{Call, Notice},
+    },
     report::Report,
     watch::{Heartbeat, PIECE_BYTES, Request, Start, Subscription, WatchId},
 };
@@ -46,7 +50,7 @@ pub const GATEWAY: NodeId = NodeId(4);
 /// Long enough for all that can happen without the test to have happened.
 const QUIET: Duration = Duration::from_secs(3);
 
-/// Offers every stream, and hears the reports.
+/// Offers every stream, and hears the reports. As the registry, it only seals queries.
 #[derive(Default)]
 struct Upstream {
     outlet: Outlet,
@@ -58,6 +62,13 @@ impl Role for Upstream {
         match (link.service, event) {
             (Service::Stream, event) => self.outlet.handle(io, link, event)?,
             (Service::Report, Event::Received(report)) => _ = self.reports.insert(link.peer, decode(&report)?),
+            (Service::Log, Event::Received(call)) => match decode(&call)? {
+                Call::Hello { .. } => io.send(link, &Notice::Leading(vec![(Publisher::Registry, 1)])),
+                Call::Ask { id, request: log::Request::Change(Command::SealQueries { .. }), .. } => {
+                    io.send(link, &Notice::Reply { id, reply: log::Reply::Sealed { settled: true } });
+                }
+                Call::Ask { .. } => {}
+            },
             _ => {}
         }
         Ok(())

@@ -220,7 +220,7 @@ fn a_backlog_whose_file_is_unlinked_changes_no_answer() {
 }
 
 #[test]
-fn a_slow_reader_delays_only_itself_until_the_floor_passes_it() {
+fn a_slow_reader_delays_only_itself_and_loses_nothing_to_the_floor() {
     let mut harness = Harness::new(6);
     let query = harness.register("ann", "links(_, x)");
     harness.cut();
@@ -239,7 +239,8 @@ fn a_slow_reader_delays_only_itself_until_the_floor_passes_it() {
 
     let floor = harness.cut;
     harness.raise_floor(floor).settle().set_reading(stuck, true);
-    harness.expect(stuck, &["accepted", "Stalled"]);
+    assert!(harness.settle().lines(stuck) == lines);
+    harness.raise_floor(floor.next()).settle();
     assert_eq!(harness.world.disk(COPIES[0]).used_bytes(), 0);
 }
 

@@ -227,10 +227,9 @@ fn one_log_disk_that_something_else_has_filled_costs_a_cursor_only_if_that_lasts
 
 #[test]
 fn an_answer_that_a_quota_keeps_from_being_saved_costs_its_cursor_and_holds_no_floor() {
-    // The answer is too large to keep, or the diffs from which it would be worked out are gone.
-    let small = 10_000;
-    for quotas in [Quotas { saved_answers: small, ..Quotas::default() }, Quotas { history: small, ..Quotas::default() }]
-    {
+    // The answer is too large to keep, whether the floor passes it or the diffs from which it is worked out are trimmed.
+    let small = Quotas { saved_answers: 10_000, ..Quotas::default() };
+    for quotas in [small, Quotas { history: 10_000, ..small }] {
         let mut cluster = Cluster::with_quotas("answer(x) :- notes(x).", quotas);
         cluster.write(&[], &bulk(100));
         let (query, cut) = (cluster.query().id, cluster.acknowledge());
@@ -305,5 +304,21 @@ fn an_answer_is_saved_between_the_runaways_of_its_own_tenant() {
     cluster.delay_jobs(turn);
     cluster.write(&["old".into()], &["new".into()]);
     cluster.world.run_for(2 * turn + 10 * RETENTION);
+    assert!(cluster.saved(cut).is_some_and(|bytes| bytes.ends_with(b"old") && bytes.len() == 5));
+}
+
+#[test]
+fn an_answer_that_its_tenant_comes_to_late_is_saved_after_the_floor_has_passed_it() {
+    let mut cluster = Cluster::new("answer(x) :- notes(x), n = range(0, 300000 * strlen(x)), n * n = 1.");
+    let lag = Limits::default().tenant_lag;
+    cluster.delay_jobs(3 * lag);
+    cluster.write(&[], &["first".into()]);
+    cluster.delay_jobs(Duration::ZERO);
+    cluster.write(&["first".into()], &["old".into()]);
+    let cut = cluster.acknowledge();
+    cluster.write(&["old".into()], &["new".into()]);
+    cluster.world.run_for(2 * lag + 10 * RETENTION);
+    assert!(cluster.status().floor > cut.next() && cluster.saved(cut).is_none());
+    cluster.world.run_for(lag);
     assert!(cluster.saved(cut).is_some_and(|bytes| bytes.ends_with(b"old") && bytes.len() == 5));
 }

@@ -31,8 +31,6 @@ pub(super) enum Purpose {
     Catalog,
     /// The reply is for a watch, and not for its client.
     Lookup,
-    /// The tip, against which an acknowledgement's cursor is checked.
-    Verify,
     /// An acknowledgement. Once it is durable, the gateway's history has yet to be confirmed.
     Acknowledge,
     /// The tip, once an acknowledgement is durable. That counts if the gateway's history is still the present one.
@@ -84,9 +82,10 @@ pub(super) fn refusal(purpose: Purpose, reply: log::Reply) -> Refusal {
         log::Reply::Gone if purpose == Purpose::Source => {
             Refusal::new(ErrorCode::LogGone, "this part of the log is older than the retention, and is gone")
         }
-        log::Reply::Gone => {
-            Refusal::new(ErrorCode::CursorGone, "the cursor is older than the retention, or than one of the queries")
-        }
+        log::Reply::Gone => Refusal::new(
+            ErrorCode::CursorGone,
+            "the cursor is older than the retention, than what the quota `history` keeps, or than one of the queries",
+        ),
         log::Reply::TimedOut => Refusal::new(
             ErrorCode::NotReached,
             format!("the positions in `follows` were not reached within {FOLLOWS_TIMEOUT:?}"),

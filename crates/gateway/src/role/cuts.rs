@@ -1,6 +1,7 @@
 //! What a gateway knows of cuts: their positions, the cursors that name them, and whether they are still coming.
 
 use std::{
+    collections::BTreeMap,
     sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
@@ -9,6 +10,7 @@ use cutwater_api::ErrorCode;
 use cutwater_log_client::{CutFollower, CutVector};
 use cutwater_protocol::{Cut, Epoch, log::Tip};
 use cutwater_runtime::{Instant, Secrets};
+use cutwater_topology::{Catalog, Revision, RevisionId};
 
 use crate::{Cursor, Refusal, cursor::CursorKey};
 
@@ -18,6 +20,8 @@ const CUT_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_SKEW: Duration = Duration::from_secs(1);
 /// How many event headers are cached. Nearly all events are of the last few cuts.
 const CACHED_HEADERS: usize = 256;
+/// How many cuts below the floor are kept, on disk, for watches that are catching up. That is five hours' worth at full load.
+const MAX_CUTS_BELOW_FLOOR: u64 = 1 << 20;
 
 /// All that an event says of its cut. It is made once for the thousands of events that share it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,11 +59,34 @@ pub(super) struct Cuts {
     key: CursorKey,
     /// A cut's header is at its number modulo the length, if anywhere.
     headers: Vec<Option<Arc<EventHeader>>>,
+    /// Those that the catalog has dropped, each with the latest cut at that time.
+    revisions: BTreeMap<RevisionId, (Cut, Revision)>,
 }
 
 impl Cuts {
-    pub(super) fn new(follower: CutFollower, secrets: &Secrets) -> Self {
-        Cuts { follower, key: CursorKey::new(secrets), headers: vec![None; CACHED_HEADERS] }
+    pub(super) fn new(mut follower: CutFollower, secrets: &Secrets) -> Self {
+        follower.kept_from = Cut(0);
+        Cuts { follower, key: CursorKey::new(secrets), headers: vec![None; CACHED_HEADERS], revisions: BTreeMap::new() }
+    }
+
+    /// Forgets what lies below the floor, but for what the watches need from a cut on.
+    pub(super) fn forget_below_floor(&mut self, needed: Option<Cut>) {
+        let floor = self.follower.floor();
+        let kept_from = needed.unwrap_or(floor).clamp(Cut(floor.0.saturating_sub(MAX_CUTS_BELOW_FLOOR)), floor);
+        self.follower.kept_from = kept_from.max(self.follower.kept_from);
+        self.revisions.retain(|_, (dropped_by, _)| *dropped_by > kept_from);
+    }
+
+    /// Keeps the revisions that a later catalog lacks, for the watches below the floor.
+    pub(super) fn keep_revisions(&mut self, earlier: &Catalog, later: &Catalog) {
+        let latest = self.follower.latest().unwrap_or_default();
+        let dropped = earlier.revisions.iter().filter(|revision| later.revision(revision.id).is_none());
+        self.revisions.extend(dropped.map(|revision| (revision.id, (latest, revision.clone()))));
+    }
+
+    /// A revision that is in force at a cut which has not been forgotten.
+    pub(super) fn revision(&self, catalog: &Catalog, id: RevisionId) -> Option<Revision> {
+        catalog.revision(id).or_else(|| Some(&self.revisions.get(&id)?.1)).cloned()
     }
 
     /// When the gateway counts as cut off, unless another cut comes first.

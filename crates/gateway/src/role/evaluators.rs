@@ -22,6 +22,10 @@ pub(super) struct SubscriptionHandle {
 }
 
 impl SubscriptionHandle {
+    pub(super) fn copy(self) -> NodeId {
+        self.link.peer
+    }
+
     pub(super) fn credit(self, io: &mut dyn Io, weight: usize) {
         io.send(self.link, &Request::Credit(self.id, weight));
     }
@@ -117,17 +121,24 @@ impl Evaluators {
         self.evaluators.values().all(|evaluator| is_heard(evaluator) || !evaluator.is_in_use)
     }
 
-    /// Subscribes a watch at a good copy. If there is none, the watch is among the [`EvaluatorEvent::Failovers`] once there is.
+    /// Subscribes a watch at a good copy, and not at one that has refused it while another is heard. If there is none,
+    /// the watch is among the [`EvaluatorEvent::Failovers`] once there is.
     pub(super) fn subscribe(
         &mut self,
         io: &mut dyn Io,
         request_id: RequestId,
         subscription: Subscription,
+        refused_by: Option<NodeId>,
     ) -> Option<SubscriptionHandle> {
         let id = WatchId(self.next_id);
         self.next_id += 1;
         let evaluator = self.of(&subscription.tenant);
+        let is_other = |&index: &usize| {
+            let copy = evaluator.copies[index].connection.link().map(|link| link.peer);
+            refused_by.is_some() && copy != refused_by && !evaluator.selector.is_silent(index)
+        };
         let best = evaluator.selector.best();
+        let best = [best].into_iter().chain(0..evaluator.copies.len()).find(is_other).unwrap_or(best);
         let copy = &mut evaluator.copies[best];
         let Some(link) = copy.connection.link().filter(|_| !evaluator.selector.is_silent(best)) else {
             evaluator.unsubscribed.insert(request_id);

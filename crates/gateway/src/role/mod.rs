@@ -45,7 +45,7 @@ pub use self::{
     shedding::RedirectPolicy,
 };
 pub(crate) use self::{cuts::format_time, examinations::EXAMINER_LINKS};
-use crate::{Cursor, Refusal};
+use crate::Refusal;
 
 /// Gateways hear of an election, or of one another's health, within this time of each other.
 const REACH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -59,10 +59,6 @@ pub struct Gateway {
     watches: Watches,
     examinations: Examinations,
     profiles: Profiles,
-    /// The acknowledgements whose cursors are being checked.
-    unverified_acks: BTreeMap<RequestId, (Cursor, Ack)>,
-    /// The acknowledgements whose cuts this gateway has yet to receive.
-    early_acks: BTreeMap<(Cut, RequestId), Ack>,
     reporter: Reporter,
     shedder: LoadShedder,
     /// Whether every log and evaluator has been found. An election later on is no reason to send clients away.
@@ -83,6 +79,8 @@ struct Shared {
     catalog: Arc<Catalog>,
     cuts: Cuts,
     logs: Client<CallTag>,
+    /// The acknowledgements whose cursors have been checked, and whose cuts this gateway may have yet to receive.
+    checked_acks: BTreeMap<(Cut, RequestId), Ack>,
     replies: Vec<(RequestId, Reply)>,
 }
 
@@ -95,14 +93,18 @@ impl Gateway {
             watches: Watches::new(&layout),
             examinations: Examinations::new(layout.clone()),
             profiles: Profiles::default(),
-            unverified_acks: BTreeMap::new(),
-            early_acks: BTreeMap::new(),
             reporter: Reporter::new(&catalog),
             shedder: LoadShedder::new(&layout, me),
             has_discovered_all: false,
             out_of_reach_since: None,
             receives_cuts: false,
-            shared: Shared { catalog, cuts, logs: Client::new(io, layout), replies: Vec::new() },
+            shared: Shared {
+                catalog,
+                cuts,
+                logs: Client::new(io, layout),
+                checked_acks: BTreeMap::new(),
+                replies: Vec::new(),
+            },
         })
     }
 
@@ -135,7 +137,7 @@ impl Gateway {
         self.examinations.credit(io, request_id);
     }
 
-    /// Ends a watch or an examination. Any other request runs to its end, and its reply may be ignored.
+    /// Ends a watch, an examination, or the check of an acknowledgement. Any other request runs to its end, and its reply may be ignored.
     pub fn cancel(&mut self, io: &mut dyn Io, request_id: RequestId) {
         self.watches.remove(io, request_id);
         self.examinations.remove(io, request_id);
@@ -198,8 +200,7 @@ impl Gateway {
                 shared.call(io, request_id, Purpose::Registry, log::Request::List { tenant, after, bytes });
             }
             Request::Acknowledge { tenant, queries, cursor } => {
-                self.unverified_acks.insert(request_id, (cursor, Ack { tenant, queries }));
-                shared.call(io, request_id, Purpose::Verify, log::Request::Tip);
+                self.watches.check_ack(io, shared, request_id, Ack { tenant, queries }, cursor);
             }
             Request::Watch(watch) => self.watches.open(io, shared, request_id, watch),
             Request::Scan { from, bytes } => {
@@ -218,22 +219,11 @@ impl Gateway {
         Ok(())
     }
 
-    /// The registry knows nothing of branches, so a cursor of an undone history must not reach it.
-    fn verify_ack(&mut self, request_id: RequestId, reply: log::Reply) -> Result<(), Refusal> {
-        let (cursor, ack) = self.unverified_acks.remove(&request_id).expect("every call gets one reply");
-        let cut = self.shared.cuts.resolve(&self.shared.confirm(reply)?, cursor)?;
-        if !self.receives_cuts {
-            return Err(no_cuts());
-        }
-        self.early_acks.insert((cut, request_id), ack);
-        Ok(())
-    }
-
     /// Sends the acknowledgements whose cuts are known. The registry needs its own position there, to tell a query
     /// that is younger than the cursor.
     fn send_acks(&mut self, io: &mut dyn Io) {
         let shared = &mut self.shared;
-        while let Some(ack) = self.early_acks.first_entry().filter(|ack| shared.cuts.has_reached(ack.key().0)) {
+        while let Some(ack) = shared.checked_acks.first_entry().filter(|ack| shared.cuts.has_reached(ack.key().0)) {
             let ((cut, request_id), Ack { tenant, queries }) = ack.remove_entry();
             let epoch = shared.cuts.epoch();
             let registry = shared.cuts.follower.at(cut).map_or(Position(0), |vector| vector.registry());
@@ -249,7 +239,7 @@ impl Gateway {
         if received && !self.receives_cuts {
             tracing::warn!("no cut has come for a while; closing all streams");
             self.watches.end_all(io, &mut self.shared, &no_cuts());
-            for (_, request_id) in std::mem::take(&mut self.early_acks).into_keys() {
+            for (_, request_id) in std::mem::take(&mut self.shared.checked_acks).into_keys() {
                 self.shared.replies.push((request_id, Reply::Refused(no_cuts())));
             }
         } else if self.receives_cuts && !received {
@@ -282,12 +272,6 @@ impl Gateway {
                 }
                 Purpose::Examine => {
                     self.examinations.on_log_reply(io, &mut self.shared, request_id, reply);
-                    progressed = true;
-                }
-                Purpose::Verify => {
-                    if let Err(refusal) = self.verify_ack(request_id, reply) {
-                        self.shared.replies.push((request_id, Reply::Refused(refusal)));
-                    }
                     progressed = true;
                 }
                 Purpose::Acknowledge if reply == log::Reply::Done => {
@@ -325,6 +309,7 @@ impl Gateway {
 
 impl Reconfigure for Gateway {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
+        self.shared.cuts.keep_revisions(&self.shared.catalog, catalog);
         self.shared.catalog = catalog.clone();
         self.shared.logs.reconfigure(catalog.layout.clone());
         self.reporter.reconfigure(catalog);
@@ -355,10 +340,11 @@ impl Role for Gateway {
         let next = next.min(self.shed(io));
         // Watches make calls, and replies move watches on or lead to further calls.
         loop {
-            self.send_acks(io);
             let next = next.min(self.examinations.poll(io, &mut self.shared));
             let next = next.min(self.profiles.poll(io, &mut self.shared));
-            let next = next.min(self.watches.poll(io, &mut self.shared)).min(self.shared.logs.poll(io));
+            let next = next.min(self.watches.poll(io, &mut self.shared));
+            self.send_acks(io);
+            let next = next.min(self.shared.logs.poll(io));
             self.shared.cuts.follower.check()?;
             if !self.take_replies(io) {
                 return Ok(next);

@@ -7,6 +7,11 @@
 //!
 //! No piece goes to the client before the gateway has its cut and its revision, and none goes twice. A watch that has passed on part of
 //! an event cannot change copy, as the copies need not agree on the order of its rows: it is interrupted instead.
+//!
+//! One copy's refusal of a cursor is not final. That copy may have restarted, or may have yet to read the acknowledgement. So the
+//! watch begins again with its lookup, which gives it a later tip, and asks the other copy.
+//!
+//! An acknowledgement's cursor is checked by a watch without events, because the registry knows neither branches nor gaps.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -20,15 +25,15 @@ use cutwater_protocol::{
     watch,
     watch::{EndReason, Piece, PieceKind, Start, Subscription},
 };
-use cutwater_runtime::{Instant, Io};
-use cutwater_topology::{Publisher, Quota, QuotaExceeded, Revision, RevisionId, SourceId, ViewId};
+use cutwater_runtime::{Instant, Io, NodeId};
+use cutwater_topology::{FORMAT_8, Publisher, Quota, QuotaExceeded, Revision, RevisionId, SourceId, ViewId};
 
 use super::{
-    Reply, RequestId, Shared, Watch, WatchStart, calls,
+    Ack, Reply, RequestId, Shared, Watch, WatchStart, calls,
     calls::{Purpose, new_epoch, unknown_query},
     evaluators::{Evaluators, FailoverReason, SubscriptionHandle},
 };
-use crate::Refusal;
+use crate::{Cursor, Refusal};
 
 /// How long a watch may take to open, and so how long it waits for `at_least`.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -65,6 +70,8 @@ pub(super) struct Wait {
 pub(super) enum WatchEnd {
     /// It was for an answer, and the client has all of that.
     Answered,
+    /// It was for an acknowledgement, which may go to the registry with this cut.
+    Checked(Cut, Ack),
     Refused(Refusal),
 }
 
@@ -101,6 +108,10 @@ pub(super) struct WatchState {
     tip: Cut,
     /// Where a new subscription would start.
     start: Start,
+    /// The earliest cut that its next event can have, once it has subscribed. The gateway keeps the cuts from there on.
+    pub(super) needs_cuts_from: Option<Cut>,
+    /// The copy that has refused its cursor, until it has come to the tip at another.
+    refused_by: Option<NodeId>,
     /// The evaluator's replies that wait for their cut, or for the next poll.
     inbox: VecDeque<watch::Reply>,
     /// The weight of the pieces for which the client has not returned credit.
@@ -127,6 +138,8 @@ impl WatchState {
             revision: RevisionId::FIRST,
             tip: Cut(0),
             start,
+            needs_cuts_from: None,
+            refused_by: None,
             inbox: VecDeque::new(),
             outstanding: 0,
             opened: false,
@@ -138,13 +151,30 @@ impl WatchState {
         watch
     }
 
+    /// One that only checks the cursor of an acknowledgement.
+    pub(super) fn for_ack(
+        context: &mut Context,
+        request_id: RequestId,
+        Ack { tenant, queries }: Ack,
+        cursor: Cursor,
+    ) -> Self {
+        let begin = WatchStart::After(cursor);
+        let request = Watch { tenant, queries, begin, stale_ok: true, progress: Duration::MAX, window: 0 };
+        WatchState { start: Start::Check(Cut(0)), ..WatchState::new(context, request_id, request) }
+    }
+
     pub(super) fn on_lookup(&mut self, context: &mut Context, reply: log::Reply) -> Result<(), Refusal> {
         if let Stage::Confirming(found) = &mut self.stage {
             let (found, tip) = (std::mem::take(found), context.shared.confirm(reply)?);
             self.tip = tip.cut;
             // The cursor comes first: the queries may have been undone with it.
-            if let WatchStart::After(cursor) = self.request.begin {
-                self.start = Start::After(context.shared.cuts.resolve(&tip, cursor)?);
+            if let (WatchStart::After(cursor), false) = (&self.request.begin, self.opened) {
+                let cut = context.shared.cuts.resolve(&tip, *cursor)?;
+                if let Start::Check(_) = self.start {
+                    self.adopt_for_check(context.shared, cut, found);
+                    return Ok(());
+                }
+                self.start = Start::After(cut);
             }
             return self.adopt(context.shared, &self.check(found)?);
         }
@@ -186,6 +216,9 @@ impl WatchState {
 
     /// Fails over to a better copy, if it can.
     pub(super) fn fail_over(&mut self, context: &mut Context, reason: FailoverReason) -> Result<(), Refusal> {
+        if reason == FailoverReason::Behind && self.refused_by.is_some() {
+            return Ok(());
+        }
         if !self.is_within_event {
             self.unsubscribe(context.io, context.evaluators);
         } else if reason == FailoverReason::Lost {
@@ -206,6 +239,9 @@ impl WatchState {
     pub(super) fn advance(&mut self, context: &mut Context) -> Result<Wait, WatchEnd> {
         let mut position = self.forward_replies(context)?;
         if let Stage::Resolved = self.stage {
+            if self.ids.is_empty() {
+                return Err(self.checked());
+            }
             position = self.subscribe(context).err();
         }
         let now = context.io.now();
@@ -267,7 +303,7 @@ impl WatchState {
 
     /// Records the queries that were found, now that their history is confirmed.
     fn adopt(&mut self, shared: &Shared, queries: &[Query]) -> Result<(), Refusal> {
-        if self.request.begin == WatchStart::Acked {
+        if self.request.begin == WatchStart::Acked && !self.opened {
             let same = queries[0].acked.filter(|&acked| queries.iter().all(|query| query.acked == Some(acked)));
             let Some((epoch, cut)) = same else {
                 return Err(Refusal::new(
@@ -284,6 +320,28 @@ impl WatchState {
         self.views = BTreeSet::from_iter(queries.iter().flat_map(|query| &query.views).copied()).into_iter().collect();
         self.stage = Stage::Resolved;
         Ok(())
+    }
+
+    /// Records which of an acknowledgement's queries may be in a gap at its cut. Only an evaluator can tell whether they are.
+    fn adopt_for_check(&mut self, Shared { catalog, cuts, .. }: &Shared, cut: Cut, found: Vec<Option<Query>>) {
+        let reads_a_program = |view: &ViewId| {
+            let versions = catalog.revisions.iter().filter_map(|revision| revision.network.views.get(view));
+            versions.flat_map(|view| &view.from).any(|output| matches!(output.publisher, Publisher::Program(_)))
+        };
+        // The registry refuses the others without a change, or has none to make.
+        let is_in_time =
+            catalog.format >= FORMAT_8 && cut >= cuts.follower.floor() && found.iter().all(Option::is_some);
+        let moves = |query: &Query| is_in_time && query.failure.is_none() && query.acked < Some((cuts.epoch(), cut));
+        let doubtful =
+            found.into_iter().flatten().filter(|query| moves(query) && query.views.iter().any(reads_a_program));
+        (self.ids, self.start, self.stage) =
+            (doubtful.map(|query| query.id).collect(), Start::Check(cut), Stage::Resolved);
+    }
+
+    fn checked(&self) -> WatchEnd {
+        let Start::Check(cut) = self.start else { panic!("only an acknowledgement's cursor is checked") };
+        let Watch { tenant, queries, .. } = self.request.clone();
+        WatchEnd::Checked(cut, Ack { tenant, queries })
     }
 
     fn at_least(&self) -> &[(SourceId, Position)] {
@@ -309,11 +367,16 @@ impl WatchState {
             cuts.follower.first_where(|vector| vector.registry() >= newest).ok_or((Publisher::Registry, newest.0))?;
         // A copy that is replaying the registry must not refuse a cursor whose acknowledgement it has yet to read.
         let known = cuts.follower.latest().unwrap_or(registered);
-        let mut not_before = cuts.follower.floor().max(if self.needs_tip() { self.tip } else { Cut(0) });
+        let floor = cuts.follower.floor();
+        let kept = self.needs_cuts_from.filter(|_| self.is_between_events());
+        let kept = kept.map_or(floor, |cut| cut.max(cuts.follower.kept_from).min(floor));
+        let mut not_before = kept.max(if self.needs_tip() { self.tip } else { Cut(0) });
         for &(source, position) in self.at_least() {
             let reached = cuts.follower.first_where(|vector| vector.position(source) >= position);
             not_before = not_before.max(reached.ok_or((Publisher::Source(source), position.0))?);
         }
+        self.needs_cuts_from = Some(not_before);
+        let may_wait = self.needs_tip() || !self.at_least().is_empty() || context.shared.catalog.format < FORMAT_8;
         let subscription = Subscription {
             tenant: self.request.tenant.clone(),
             queries: self.ids.clone(),
@@ -321,12 +384,12 @@ impl WatchState {
             known,
             branch: cuts.follower.lineage().branch_at(known),
             not_before,
-            start: self.start,
+            start: if self.start == Start::Answer && !may_wait { Start::StaleAnswer } else { self.start },
             progress: self.request.progress.min(MAX_PROGRESS_INTERVAL),
             credit: self.request.window.saturating_sub(self.outstanding),
             min_piece_bytes: MIN_PIECE_BYTES,
         };
-        let handle = context.evaluators.subscribe(context.io, self.request_id, subscription);
+        let handle = context.evaluators.subscribe(context.io, self.request_id, subscription, self.refused_by);
         self.stage = Stage::Subscribed { handle, since: context.io.now() };
         Ok(())
     }
@@ -347,8 +410,11 @@ impl WatchState {
                 watch::Reply::Piece(_, piece) => self.emit(context, piece)?,
                 // What may yet be refused for taking too long opens only with its first piece.
                 watch::Reply::Accepted(_)
-                    if self.start == Start::Answer || self.needs_tip() || !self.at_least().is_empty() => {}
+                    if matches!(self.start, Start::Answer | Start::Check(_))
+                        || self.needs_tip()
+                        || !self.at_least().is_empty() => {}
                 watch::Reply::Accepted(_) => self.open(context.shared),
+                watch::Reply::Ended(_, EndReason::Checked) => return Err(self.checked()),
                 watch::Reply::Ended(_, ending) => self.on_ended(context, ending)?,
                 watch::Reply::Heartbeat(_) => unreachable!("a heartbeat concerns no watch"),
             }
@@ -372,23 +438,26 @@ impl WatchState {
 
     /// Hands the client a piece with its cut's header, unless it is progress that the client does not want yet.
     fn emit(&mut self, context: &mut Context, piece: Piece) -> Result<(), WatchEnd> {
-        // The floor has overtaken a slow reader. The evaluator knows what, if anything, can still be served.
+        // A reader has fallen too far below the floor. The evaluator knows what, if anything, can still be served.
         let Shared { catalog, cuts, .. } = &mut *context.shared;
-        let Some(event_header) =
-            catalog.revision(piece.revision).and_then(|it| cuts.event_header(piece.cut, it.number))
+        let revision = cuts.revision(catalog, piece.revision);
+        let Some((event_header, revision)) =
+            revision.and_then(|it| Some((cuts.event_header(piece.cut, it.number)?, it)))
         else {
             return Ok(self.fail_over(context, FailoverReason::Lost)?);
         };
         self.open(context.shared);
         if piece.revision != self.revision {
-            let sources = self.follow(context.shared.catalog.revision(piece.revision).expect("just found"));
+            let sources = self.follow(&revision);
             context.shared.replies.push((self.request_id, Reply::Sources(sources)));
         }
         let answered = piece.last && self.start == Start::Answer;
         self.is_within_event = !piece.last;
         if piece.last {
             self.start = Start::After(piece.cut);
+            self.refused_by.take_if(|_| piece.cut >= self.tip);
         }
+        self.needs_cuts_from = Some(piece.cut);
         self.outstanding += piece.weight();
         let (now, progress) = (context.io.now(), self.request.progress);
         if piece.kind == PieceKind::Progress && progress > MAX_PROGRESS_INTERVAL && now - self.last_event < progress {
@@ -402,7 +471,29 @@ impl WatchState {
 
     /// The evaluator has ended the subscription. The watch ends too, unless it has somewhere to go on.
     fn on_ended(&mut self, context: &mut Context, ending: EndReason) -> Result<(), Refusal> {
+        let is_check = matches!(self.start, Start::Check(_));
+        if let (EndReason::Gone | EndReason::Trimmed, Start::After(_), None) = (&ending, self.start, self.refused_by)
+            && let Stage::Subscribed { handle: Some(handle), .. } = self.stage
+        {
+            self.unsubscribe(context.io, context.evaluators);
+            (self.refused_by, self.stage) = (Some(handle.copy()), Stage::LookingUp);
+            self.look_up(context);
+            return Ok(());
+        }
         match ending {
+            EndReason::InGap if is_check => Err(Refusal::new(
+                ErrorCode::CursorGone,
+                "one of the queries has no answer at this cursor, as a program that it reads had failed; acknowledge \
+                 each query at a cursor of its own stream",
+            )),
+            EndReason::InGap => Err(Refusal::new(
+                ErrorCode::Unavailable,
+                "a program that the query reads has failed, and no earlier answer is within the retention",
+            )),
+            EndReason::Checked => unreachable!("a check that has passed is no refusal"),
+            _ if is_check => {
+                Err(Refusal::new(ErrorCode::Unavailable, "one of the queries has just ended; send the request again"))
+            }
             EndReason::Deleted(query) => Err(self.deleted(query)),
             EndReason::Younger(query) => {
                 Err(gone(&format!("the cursor is older than the query `{}`", self.request.queries[query])))

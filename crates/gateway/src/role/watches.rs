@@ -11,12 +11,12 @@ use cutwater_runtime::{Event, Fatal, Instant, Io, Link};
 use cutwater_topology::{Layout, Publisher, SourceId};
 
 use super::{
-    RedirectPolicy, Reply, RequestId, Shared, Watch,
+    Ack, RedirectPolicy, Reply, RequestId, Shared, Watch,
     evaluators::{EvaluatorEvent, Evaluators},
     wait_queue::WaitQueue,
     watch::{Context, LogPosition, Wait, WatchEnd, WatchState},
 };
-use crate::Refusal;
+use crate::{Cursor, Refusal};
 
 pub(super) struct Watches {
     evaluators: Evaluators,
@@ -27,6 +27,8 @@ pub(super) struct Watches {
     deadlines: WaitQueue<Instant>,
     /// The latest cut, at the last poll.
     latest: Option<Cut>,
+    /// The floor then.
+    floor: Cut,
 }
 
 impl Watches {
@@ -38,6 +40,7 @@ impl Watches {
             waiting_for_cuts: WaitQueue::new(),
             deadlines: WaitQueue::new(),
             latest: None,
+            floor: Cut(0),
         }
     }
 
@@ -52,6 +55,19 @@ impl Watches {
     pub(super) fn open(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId, watch: Watch) {
         let context = &mut Context { io, shared, evaluators: &mut self.evaluators };
         self.watches.insert(request_id, Box::new(WatchState::new(context, request_id, watch)));
+    }
+
+    /// Checks the cursor of an acknowledgement as a watch's would be. One that passes joins `Shared::checked_acks`.
+    pub(super) fn check_ack(
+        &mut self,
+        io: &mut dyn Io,
+        shared: &mut Shared,
+        request_id: RequestId,
+        ack: Ack,
+        cursor: Cursor,
+    ) {
+        let context = &mut Context { io, shared, evaluators: &mut self.evaluators };
+        self.watches.insert(request_id, Box::new(WatchState::for_ack(context, request_id, ack, cursor)));
     }
 
     pub(super) fn credit(&mut self, io: &mut dyn Io, request_id: RequestId, weight: usize) {
@@ -119,6 +135,9 @@ impl Watches {
 
     pub(super) fn poll(&mut self, io: &mut dyn Io, shared: &mut Shared) -> Instant {
         self.wake_for_cuts(shared);
+        if std::mem::replace(&mut self.floor, shared.cuts.follower.floor()) != self.floor {
+            shared.cuts.forget_below_floor(self.watches.values().filter_map(|watch| watch.needs_cuts_from).min());
+        }
         while let Some(request_id) = self.deadlines.take(Instant::START, io.now()) {
             self.due.push(request_id);
         }
@@ -176,6 +195,10 @@ impl Watches {
         let opened = self.remove(io, request_id).is_some_and(|watch| watch.opened);
         let reply = match over {
             WatchEnd::Answered => return,
+            WatchEnd::Checked(cut, ack) => {
+                shared.checked_acks.insert((cut, request_id), ack);
+                return;
+            }
             WatchEnd::Refused(refusal) if opened && refusal.code == ErrorCode::Unavailable => Reply::Interrupted,
             WatchEnd::Refused(refusal) => Reply::Refused(refusal),
         };

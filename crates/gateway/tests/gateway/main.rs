@@ -1,6 +1,7 @@
 //! The gateway, in front of real logs and evaluators: as a role in the simulated world, and as a server on a port.
 
 mod api;
+mod cursors;
 mod replay;
 mod role;
 mod server;
@@ -23,6 +24,7 @@ fn plan() -> (Arc<Network>, Layout) {
         sources.south.schema = 'schema.dl'
         views.items = { from = ['north.item'], tenant_column = 'tenant' }
         views.secrets.from = ['south.item']
+        quotas.forgetful.history = '1KiB'
         quotas.frugal.saved_answers = '1KiB'
         quotas.heady.memory = '256KiB'
         quotas.verbose.memory = '4MiB'";

@@ -1,7 +1,11 @@
 //! Samples of the entries that format 8 adds. They follow those of the earlier formats.
 
-use cutwater_protocol::log::{Command, IdempotencyKey, Transaction, batch::Batch};
+use cutwater_protocol::{
+    Cut, QueryId,
+    log::{AnswerId, Command, GapAnswerPiece, IdempotencyKey, Transaction, batch::Batch},
+};
 
+use super::EPOCH;
 use crate::machine::CutEntry;
 
 pub(super) fn batches() -> Vec<Batch> {
@@ -12,7 +16,17 @@ pub(super) fn batches() -> Vec<Batch> {
 }
 
 pub(super) fn commands() -> Vec<Command> {
-    Vec::new()
+    let (tenant, query, epoch) = ("acme".to_owned(), QueryId(1), EPOCH);
+    let answer = AnswerId { tenant: tenant.clone(), query, epoch, cut: Cut(900) };
+    let (since, bytes) = (Cut(850), "rows".into());
+    let piece = GapAnswerPiece { answer: answer.clone(), since, size: 4, offset: 0, bytes, quota: 300, capacity: 4000 };
+    vec![
+        Command::SealAndExpire { epoch, cut: Cut(800) },
+        Command::SealQueries { tenant: tenant.clone(), epoch, cuts: vec![(query, Cut(810))] },
+        Command::Postpone(answer),
+        Command::SaveGapAnswer(piece),
+        Command::DropGapAnswers { tenant, cut: Cut(899) },
+    ]
 }
 
 pub(super) fn cuts() -> Vec<CutEntry> {

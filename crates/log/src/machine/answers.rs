@@ -21,7 +21,7 @@ pub(super) enum Saving {
 }
 
 /// An answer that has been granted.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Answer {
     /// Its size, once it is whole.
     pub(super) size: u64,
@@ -52,14 +52,15 @@ impl Answer {
         is_next
     }
 
-    /// The piece that starts here; empty at the end.
+    /// The rest of the piece that has this offset; empty at the end.
     pub(super) fn piece(&self, offset: u64) -> Bytes {
-        self.pieces.get(&offset).cloned().unwrap_or_default()
+        let last = self.pieces.range(..=offset).next_back();
+        last.map(|(start, piece)| piece.slice(piece.len().min((offset - start) as usize)..)).unwrap_or_default()
     }
 }
 
 /// Bytes of answers, for each tenant and for all.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Usage {
     /// None is 0.
     tenants: BTreeMap<String, u64>,

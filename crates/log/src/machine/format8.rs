@@ -5,18 +5,28 @@
 use cutwater_topology::{FORMAT_7, FORMAT_8};
 use serde::{Deserialize, Serialize};
 
-use super::{State, format7};
+use super::{State, StateMachine, format7, registry::LastingCursors};
 
 /// The fields of a [`State`] that earlier formats lack.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
-struct Additions {}
+struct Additions {
+    cursors: LastingCursors,
+}
 
 impl Additions {
-    fn of(_state: &State) -> Additions {
-        Additions {}
+    fn of(state: &State) -> Additions {
+        let mut additions = Additions::default();
+        if let StateMachine::Registry(registry) = &state.machine {
+            additions.cursors = registry.lasting.clone();
+        }
+        additions
     }
 
-    fn put_into(self, _state: &mut State) {}
+    fn put_into(self, state: &mut State) {
+        if let StateMachine::Registry(registry) = &mut state.machine {
+            registry.lasting = self.cursors;
+        }
+    }
 }
 
 #[derive(Serialize)]

@@ -12,6 +12,7 @@ mod format3_limits;
 mod format4;
 mod format7;
 mod format8;
+mod gap_answers;
 mod keyed_rows;
 mod registry;
 mod rows;

@@ -2,7 +2,9 @@
 //!
 //! An acknowledged cut stays good beyond the retention, but the floor must move on. So the cut log first seals a cut here, after
 //! which nothing is acknowledged below it, and waits until each cursor that already is has had its answer saved, or has
-//! expired. All are entries of this one log, so an acknowledgement is either refused or waited for.
+//! expired. All are entries of this one log, so an acknowledgement is either refused or waited for. An evaluator
+//! seals a single query in the same way, before it drops diffs ahead of the floor. The answer of a tenant that is far behind is
+//! *postponed*: nothing waits for it any more, and it is saved once the tenant has come to the cut.
 //!
 //! A cursor expires if its answer does not fit. Its query lives on, and still has that cursor, but the stream no longer says
 //! so: an evaluator treats it like any other. A limit comes in the entry that is held to it, so all replicas decide alike.
@@ -14,7 +16,7 @@ use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{
     Cut, Epoch, Position, QueryId,
     catalog::{BrokenQueries, CatalogChange},
-    log::{AnswerId, Command, Query, QueryName, QueryVersion, RegisteredQuery, Registration, Reply},
+    log::{AnswerId, Command, GapAnswerPiece, Query, QueryName, QueryVersion, RegisteredQuery, Registration, Reply},
 };
 use cutwater_rows::{Row, Sign};
 use cutwater_topology::{Quota, QuotaExceeded, RevisionId, ViewId};
@@ -25,6 +27,7 @@ use super::{
     answers::{Answer, Saving, Usage},
     catalog::{CatalogState, are_among},
     format3_limits,
+    gap_answers::GapAnswers,
     versions::Versions,
 };
 
@@ -56,6 +59,18 @@ pub(crate) struct Registry {
     /// The bytes of each tenant's texts, once they have been added up.
     #[serde(skip)]
     texts: Option<Usage>,
+    #[serde(skip)]
+    pub(super) lasting: LastingCursors,
+}
+
+/// What keeps cursors good through a trimmed history, a slow tenant and a gap. It is new in format 8.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct LastingCursors {
+    /// The seals of single queries, while they are above that of all.
+    seals: BTreeMap<QueryId, Cursor>,
+    /// The queries whose acknowledged answers are yet to be saved, and are not waited for.
+    postponed: BTreeSet<QueryId>,
+    gap_answers: GapAnswers,
 }
 
 /// What formats 3 and 4 had of it.
@@ -105,7 +120,17 @@ impl Registry {
             }
             Command::Save { answer, offset, piece } => self.save(&answer, offset, piece, effects),
             Command::Expire(answer) => self.expire(&answer, Reply::Gone, effects),
-            Command::Seal { epoch, cut } => self.seal((epoch, cut), effects),
+            Command::Seal { epoch, cut } => self.seal((epoch, cut), false, effects),
+            Command::SealAndExpire { epoch, cut } => self.seal((epoch, cut), true, effects),
+            Command::SealQueries { tenant, epoch, cuts } => self.seal_queries(&tenant, epoch, cuts),
+            Command::Postpone(answer) => self.postpone(&answer, effects),
+            Command::SaveGapAnswer(piece) => self.save_gap_answer(piece, effects),
+            Command::DropGapAnswers { tenant, cut } => {
+                for &id in self.names.get(&tenant).into_iter().flat_map(BTreeMap::values) {
+                    self.lasting.gap_answers.drop_of(id, |at| at == cut, effects);
+                }
+                Reply::Done
+            }
             Command::SetCatalog(change) => self.set_catalog(change, effects),
             // Only logs of format 3 have these two.
             Command::Register(registration) => self.register(next, registration, format3_limits::QUERIES, effects),
@@ -169,12 +194,15 @@ impl Registry {
 
     pub(crate) fn fetch(&self, id: &AnswerId, offset: u64) -> Reply {
         let answer = self.sealed(id).and_then(|_| self.queries[&id.query].saved());
-        answer.map_or(Reply::Gone, |answer| Reply::Fetched(answer.piece(offset)))
+        answer
+            .or_else(|| self.lasting.gap_answers.get(id))
+            .map_or(Reply::Gone, |answer| Reply::Fetched(answer.piece(offset)))
     }
 
     /// The answers are not in the stream.
     pub(super) fn snapshot_bytes(&self) -> u64 {
-        2 * self.query_bytes + self.saved.total + self.catalog.stored.bytes.len() as u64 + self.versions.bytes()
+        let answers = self.saved.total + self.lasting.gap_answers.bytes();
+        2 * self.query_bytes + answers + self.catalog.stored.bytes.len() as u64 + self.versions.bytes()
     }
 
     pub(super) fn list_rows(&self, rows: &mut Effects) {
@@ -185,6 +213,8 @@ impl Registry {
         for query in self.queries.values() {
             query.emit_all(rows, Sign::Insert);
         }
+        self.lasting.postponed.iter().for_each(|id| self.queries[id].emit_postponed(rows, Sign::Insert));
+        self.lasting.gap_answers.list_rows(rows);
     }
 
     fn find(&self, tenant: &str, name: &str) -> Option<&Registered> {
@@ -297,6 +327,8 @@ impl Registry {
             self.names.remove(tenant);
         }
         self.move_cursor(id, None, effects);
+        self.lasting.seals.remove(&id);
+        self.lasting.gap_answers.drop_of(id, |_| true, effects);
         let query = self.queries.remove(&id).expect("a query that has a name");
         query.emit_all(effects, Sign::Delete);
         self.query_bytes -= query.bytes();
@@ -321,7 +353,7 @@ impl Registry {
                 moving.insert(known.id);
             }
         }
-        if moving.last().is_some_and(|newest| Some(cursor) < self.seal || registry < Position::from(*newest)) {
+        if moving.iter().any(|&id| self.is_sealed(id, cursor) || registry < Position::from(id)) {
             return Reply::Gone;
         }
         for id in moving {
@@ -336,22 +368,29 @@ impl Registry {
             query.known.failure = Some(reason);
             let acked = query.known.acked;
             self.move_cursor(id, acked, effects);
+            self.lasting.gap_answers.drop_of(id, |_| true, effects);
         }
         Reply::Done
+    }
+
+    /// Whether a cursor is below the seal of all queries, or of this one.
+    fn is_sealed(&self, id: QueryId, cursor: Cursor) -> bool {
+        Some(cursor) < self.seal.max(self.lasting.seals.get(&id).copied())
     }
 
     /// The cursor of an answer, if its query is live and is acknowledged there, below the seal.
     fn sealed(&self, id: &AnswerId) -> Option<Cursor> {
         let query = self.queries.get(&id.query).filter(|query| query.is_live_for(&id.tenant))?;
-        query.known.acked.filter(|&acked| acked == (id.epoch, id.cut) && Some(acked) < self.seal)
+        query.known.acked.filter(|&acked| acked == (id.epoch, id.cut) && self.is_sealed(id.query, acked))
     }
 
-    /// The same, if the floor waits for it.
+    /// The same, if it has yet to be saved.
     fn awaited(&self, id: &AnswerId) -> Option<Cursor> {
-        self.sealed(id).filter(|&acked| self.unsaved.contains(&(acked, id.query)))
+        let is_postponed = self.lasting.postponed.contains(&id.query);
+        self.sealed(id).filter(|&acked| is_postponed || self.unsaved.contains(&(acked, id.query)))
     }
 
-    /// Whether the floor waits for an answer that has yet to be granted.
+    /// Whether such an answer has yet to be granted.
     fn is_new(&self, id: &AnswerId) -> bool {
         self.awaited(id).is_some() && self.bytes_to_come(id).is_none()
     }
@@ -388,11 +427,33 @@ impl Registry {
     /// Lets the floor pass an answer unsaved, and replies with the `reason`, unless the floor does not wait for it anyway.
     fn expire(&mut self, id: &AnswerId, reason: Reply, effects: &mut Effects) -> Reply {
         let Some(acked) = self.awaited(id) else { return Reply::Done };
-        self.move_cursor(id.query, None, effects);
-        let query = self.queries.get_mut(&id.query).expect("a query that is awaited");
+        self.expire_cursor(id.query, acked, effects);
+        reason
+    }
+
+    fn expire_cursor(&mut self, id: QueryId, acked: Cursor, effects: &mut Effects) {
+        self.move_cursor(id, None, effects);
+        let query = self.queries.get_mut(&id).expect("a query that has a cursor");
         query.known.acked = Some(acked);
         query.answer = Saving::Expired;
-        reason
+    }
+
+    fn postpone(&mut self, id: &AnswerId, effects: &mut Effects) -> Reply {
+        if self.sealed(id).is_some_and(|acked| self.unsaved.remove(&(acked, id.query))) {
+            self.lasting.postponed.insert(id.query);
+            self.queries[&id.query].emit_postponed(effects, Sign::Insert);
+        }
+        Reply::Done
+    }
+
+    fn save_gap_answer(&mut self, piece: GapAnswerPiece, effects: &mut Effects) -> Reply {
+        let AnswerId { ref tenant, query, epoch, cut } = piece.answer;
+        let is_live = self.queries.get(&query).is_some_and(|query| query.is_live_for(tenant));
+        if is_live && Some((epoch, cut)) >= self.seal {
+            self.lasting.gap_answers.save(piece, effects)
+        } else {
+            Reply::Gone
+        }
     }
 
     /// Says where an answer goes on, or lets the floor pass it.
@@ -402,18 +463,21 @@ impl Registry {
         if !answer.is_whole() {
             return Reply::Saving(answer.end());
         }
+        if self.lasting.postponed.remove(&id) {
+            query.emit_postponed(effects, Sign::Delete);
+        }
         query.emit(effects, Sign::Insert, QueryAttribute::Saved(acked.1, answer.size));
         self.unsaved.remove(&(acked, id));
         Reply::Done
     }
 
-    fn seal(&mut self, cursor: Cursor, effects: &mut Effects) -> Reply {
+    /// The cursors of an earlier epoch expire, or before format 8 are forgotten.
+    fn seal(&mut self, cursor: Cursor, expires: bool, effects: &mut Effects) -> Reply {
         let (epoch, cut) = cursor;
         if self.seal.is_none_or(|(sealed, _)| sealed < epoch) {
-            let outdated = |query: &&Registered| query.known.acked.is_some_and(|(acked, _)| acked < epoch);
-            let ids: Vec<_> = self.queries.values().filter(outdated).map(|query| query.known.id).collect();
-            for id in ids {
-                self.move_cursor(id, None, effects);
+            let cursors = self.queries.iter().filter_map(|(&id, query)| Some((id, query.known.acked?)));
+            for (id, acked) in Vec::from_iter(cursors.filter(|(_, acked)| acked.0 < epoch)) {
+                if expires { self.expire_cursor(id, acked, effects) } else { self.move_cursor(id, None, effects) }
             }
         }
         if self.seal < Some(cursor) {
@@ -422,14 +486,31 @@ impl Registry {
             }
             emit(effects, Sign::Insert, RegistryRow::Seal(cut));
             self.shares.note_seal();
+            self.lasting.seals.retain(|_, own| *own > cursor);
+            self.lasting.gap_answers.seal(cursor, effects);
         }
         Reply::Sealed { settled: self.unsaved.first().is_none_or(|&(acked, _)| acked >= cursor) }
+    }
+
+    fn seal_queries(&mut self, tenant: &str, epoch: Epoch, cuts: Vec<(QueryId, Cut)>) -> Reply {
+        let mut settled = true;
+        for (id, cut) in cuts {
+            let Some(query) = self.queries.get(&id).filter(|query| query.is_live_for(tenant)) else { continue };
+            let own = self.lasting.seals.entry(id).or_insert((epoch, cut));
+            *own = (epoch, cut).max(*own);
+            settled &=
+                query.known.acked.is_none_or(|acked| acked >= (epoch, cut) || !self.unsaved.contains(&(acked, id)));
+        }
+        Reply::Sealed { settled }
     }
 
     /// Sets a query's acknowledged cursor, and drops what was saved for the old one.
     fn move_cursor(&mut self, id: QueryId, cursor: Option<Cursor>, effects: &mut Effects) {
         let query = self.queries.get_mut(&id).expect("a query that exists");
         query.emit_cursor(effects, Sign::Delete);
+        if self.lasting.postponed.remove(&id) {
+            query.emit_postponed(effects, Sign::Delete);
+        }
         if let Some(old) = std::mem::replace(&mut query.known.acked, cursor) {
             self.unsaved.remove(&(old, id));
         }
@@ -477,12 +558,17 @@ impl Registered {
         }
     }
 
+    fn emit_postponed(&self, effects: &mut Effects, sign: Sign) {
+        let (_, cut) = self.known.acked.expect("only an acknowledged answer is postponed");
+        self.emit(effects, sign, QueryAttribute::Postponed(cut));
+    }
+
     fn emit(&self, effects: &mut Effects, sign: Sign, about: QueryAttribute<'_>) {
         emit(effects, sign, RegistryRow::Query { tenant: &self.tenant, id: self.known.id, about });
     }
 }
 
-fn emit(effects: &mut Effects, sign: Sign, fact: RegistryRow<'_>) {
+pub(super) fn emit(effects: &mut Effects, sign: Sign, fact: RegistryRow<'_>) {
     let (relation, row) = fact.encode();
     effects.push(relation, sign, Row::from_bytes(&row));
 }

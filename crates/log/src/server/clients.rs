@@ -8,7 +8,11 @@ use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
 use cutwater_topology::FORMAT_8;
 
 use super::LogServer;
-use crate::{admission::with_quota, machine::StateMachine, replica::ReplyTo};
+use crate::{
+    admission::{in_format, with_quota},
+    machine::StateMachine,
+    replica::ReplyTo,
+};
 
 impl LogServer {
     pub(super) fn handle_client(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
@@ -67,7 +71,10 @@ impl LogServer {
         match request {
             Request::Write { .. } if self.wal.is_full() => Err(Overload::InFlight),
             Request::Write { .. } if self.cut_dispatcher.is_lagging() => Err(Overload::Lag),
-            request => self.disk.admit(now, with_quota(request, self.catalog.network()), available, registry),
+            request => {
+                let request = self.disk.admit(now, with_quota(request, self.catalog.network()), available, registry)?;
+                Ok(in_format(request, self.catalog.format))
+            }
         }
     }
 }

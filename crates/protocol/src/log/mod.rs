@@ -235,17 +235,36 @@ pub struct QueryVersion {
     pub query: Option<QueryId>,
 }
 
-/// Names a query's answer at its acknowledged cut.
+/// Names a query's answer at its acknowledged cut, or at the last cut before a gap.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AnswerId {
     /// Whose.
     pub tenant: String,
     /// Which.
     pub query: QueryId,
-    /// The acknowledged cursor's epoch.
+    /// The cursor's epoch.
     pub epoch: Epoch,
     /// Its cut.
     pub cut: Cut,
+}
+
+/// A piece of a query's answer at the last cut before a gap.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GapAnswerPiece {
+    /// Which answer.
+    pub answer: AnswerId,
+    /// The query has had that answer from this cut on.
+    pub since: Cut,
+    /// How many bytes the whole has.
+    pub size: u64,
+    /// Where the piece begins.
+    pub offset: u64,
+    /// About [`PAGE_BYTES`] at most.
+    pub bytes: Bytes,
+    /// How many bytes its tenant's gap answers may have together. The leader sets it.
+    pub quota: u64,
+    /// And all tenants'. The leader sets it too.
+    pub capacity: u64,
 }
 
 /// How large all tenants' saved answers could be together, in format 3.
@@ -363,6 +382,34 @@ pub enum Command {
         name: String,
         /// That of the name.
         version: QueryVersion,
+    },
+    /// From format 8: what a leader makes of [`Command::Seal`]. The cursors of an earlier epoch expire, where that forgets them.
+    SealAndExpire {
+        /// The cut's epoch.
+        epoch: Epoch,
+        /// The floor to be.
+        cut: Cut,
+    },
+    /// From format 8: as [`Command::Seal`], for some queries whose diffs are to be dropped ahead of the floor.
+    SealQueries {
+        /// Whose.
+        tenant: String,
+        /// The cuts' epoch.
+        epoch: Epoch,
+        /// Each query, with the last cut whose diff it is to lose.
+        cuts: Vec<(QueryId, Cut)>,
+    },
+    /// From format 8: lets the floor pass an answer that is to be saved later: [`Reply::Done`].
+    Postpone(AnswerId),
+    /// From format 8: saves the next piece of an answer at the last cut before a gap, with the replies of [`Command::Save`].
+    /// A first piece that has come before is answered with where to go on.
+    SaveGapAnswer(GapAnswerPiece),
+    /// From format 8: drops a tenant's gap answers at a cut: [`Reply::Done`].
+    DropGapAnswers {
+        /// Whose.
+        tenant: String,
+        /// The last cut before their gap.
+        cut: Cut,
     },
 }
 

@@ -17,7 +17,7 @@ mod lag;
 mod pool;
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     sync::Arc,
 };
@@ -35,7 +35,8 @@ use indexmap::IndexMap;
 pub(crate) use self::lag::LagLimit;
 use self::pool::WorkerPool;
 use super::{
-    events::{AckedAnswer, ReadRequest, Requester, TenantEvent},
+    earliest,
+    events::{ReadRequest, Reason, Requester, SavedAnswer, TenantEvent},
     history::History,
     ingest::{Backlog, Origin, Upstream, ViewUpdate},
     revisions::Revisions,
@@ -133,26 +134,35 @@ impl Tenants {
         }
     }
 
-    /// The saved answers of some queries. Any that is not in memory is fetched from the registry.
-    pub(crate) fn saved(&mut self, tenant: TenantId, ids: &[QueryId]) -> Option<Vec<Changes>> {
+    /// The saved answers of some queries at a cut. Any that is not in memory is fetched from the registry.
+    pub(crate) fn saved(&mut self, tenant: TenantId, ids: &[QueryId], cut: Cut) -> Option<Vec<Changes>> {
         let queries = &self.tenants.get(&tenant)?.queries;
         let wanted = |&query: &QueryId| {
-            Some(TenantEvent::FetchAnswer(AckedAnswer { tenant, query, cut: queries[&query].unfetched()? }))
+            let cut = queries[&query].saved_at(cut).filter(|saved| saved.rows.is_none())?.cut;
+            Some(TenantEvent::FetchAnswer(SavedAnswer { tenant, query, cut }))
         };
         self.events.extend(ids.iter().filter_map(wanted));
-        ids.iter().map(|id| queries[id].saved.clone()).collect()
+        ids.iter().map(|id| queries[id].saved_at(cut)?.rows.clone()).collect()
     }
 
-    /// Appends a piece to a saved answer that is being fetched. Once complete, it is kept for as long as it is
-    /// acknowledged.
-    pub(crate) fn append_fetched(&mut self, answer: AckedAnswer, bytes: &mut Vec<u8>, piece: &[u8]) {
+    /// Appends a piece to a saved answer that is being fetched. Once complete, it is kept for as long as the registry has it.
+    pub(crate) fn append_fetched(&mut self, answer: SavedAnswer, bytes: &mut Vec<u8>, piece: &[u8]) {
         let query = self.tenants.get_mut(&answer.tenant).and_then(|tenant| tenant.queries.get_mut(&answer.query));
-        if let Some(query) = query.filter(|query| query.unfetched() == Some(answer.cut))
-            && let Some(size) = query.saved_size
+        if let Some(query) = query
+            && let Some(size) = query.unfetched(answer.cut).map(|saved| saved.size)
         {
             bytes.reserve_exact(size - bytes.len());
             bytes.extend_from_slice(piece);
-            query.saved = (bytes.len() == size).then(|| Changes::from_bytes(std::mem::take(bytes).into()));
+            if bytes.len() == size {
+                query.set_fetched(answer.cut, &Changes::from_bytes(std::mem::take(bytes).into()));
+            }
+        }
+    }
+
+    /// The registry has no room for a gap answer.
+    pub(crate) fn give_up_gap_answer(&mut self, SavedAnswer { tenant, query, cut }: SavedAnswer) {
+        if let Some(tenant) = self.tenants.get_mut(&tenant) {
+            tenant.gap_answers.refused.insert((cut, query));
         }
     }
 
@@ -234,8 +244,13 @@ impl Tenants {
                     match (sign, RegistryRow::decode(*relation, row)) {
                         (Sign::Insert, RegistryRow::Seal(seal)) => self.seal(seal),
                         (Sign::Delete, RegistryRow::Seal(_)) | (_, RegistryRow::Revision(_)) => {}
-                        (_, RegistryRow::Query { about: QueryAttribute::Acked(other, _), .. })
-                            if other != origin.epoch => {}
+                        (
+                            _,
+                            RegistryRow::Query {
+                                about: QueryAttribute::Acked(epoch, _) | QueryAttribute::GapAnswer { epoch, .. },
+                                ..
+                            },
+                        ) if epoch != origin.epoch => {}
                         (_, RegistryRow::Query { tenant, id, about }) => {
                             self.ingest_attribute(tenant, id, cut, origin, sign, about);
                         }
@@ -247,16 +262,28 @@ impl Tenants {
         self.wake(Upstream::Registry, cut);
     }
 
-    /// Drops the history up to the floor.
-    pub(crate) fn raise_floor(&mut self, floor: Cut) {
+    /// Drops the history up to the floor. `unsent` gives, by query, the earliest cut after which a watch needs the diffs.
+    pub(crate) fn raise_floor(&mut self, floor: Cut, unsent: impl FnOnce() -> BTreeMap<QueryId, Cut>) {
         if floor > std::mem::replace(&mut self.history.floor, floor) {
-            for tenant in self.tenants.values_mut() {
-                let floor = tenant.forget_gaps(floor);
-                for (&id, query) in &mut tenant.queries {
-                    query.since = query.since.max(self.history.diffs.drop_through(id, floor).unwrap_or_default());
-                }
-            }
+            let unsent = unsent();
+            self.tenants.values_mut().for_each(|tenant| tenant.raise_floor(&unsent, &mut self.history));
         }
+    }
+
+    /// Drops some queries' diffs up to these cuts, ahead of the floor. From format 8 the registry has sealed those.
+    pub(crate) fn trim(&mut self, id: TenantId, cuts: &[(QueryId, Cut)], is_sealed: bool) {
+        if let Some(tenant) = self.tenants.get_mut(&id) {
+            cuts.iter().for_each(|&(query, cut)| tenant.trim(query, cut, is_sealed, &mut self.history));
+        }
+    }
+
+    /// Has gap answers saved and dropped. Returns the cut at which the floor must wait for one, if any.
+    pub(crate) fn review_gap_answers(&mut self) -> io::Result<Option<Cut>> {
+        let mut first = None;
+        for tenant in self.tenants.values_mut() {
+            first = earliest(first, tenant.review_gap_answers(self.backlog.registry, &self.history, &mut self.events)?);
+        }
+        Ok(first)
     }
 
     /// Goes on with the round, or begins the next. Returns by when to look for finished tasks.
@@ -288,10 +315,13 @@ impl Tenants {
     pub(crate) fn maintain(&mut self) -> io::Result<()> {
         self.backlog.spool.age();
         self.history.diffs.age();
-        for tenant in self.tenants.values_mut() {
-            if self.history.diffs.size() as u64 > tenant.quotas.history {
-                tenant.trim_history(&mut self.history);
-            }
+        // What is kept for slow readers must not hold anybody else back.
+        if self.history.lacks_room()? {
+            self.tenants.values_mut().for_each(|tenant| tenant.raise_floor(&BTreeMap::new(), &mut self.history));
+        }
+        for tenant in self.tenants.values().filter(|tenant| self.history.diffs.size() as u64 > tenant.quotas.history) {
+            let cuts = tenant.excess_history(&self.history);
+            self.events.extend((!cuts.is_empty()).then_some(TenantEvent::Trim(tenant.id, cuts)));
         }
         self.history.compact()
     }
@@ -399,6 +429,7 @@ impl Tenants {
             (Sign::Insert, QueryAttribute::Failed(reason), _) => tenant.end(id, Some(reason), &mut self.history),
             (_, _, Some(query)) => {
                 query.apply_attribute(sign, about);
+                tenant.gap_answers.are_saved |= matches!(about, QueryAttribute::GapAnswer { .. });
                 false
             }
             (_, _, None) => false,
@@ -414,11 +445,11 @@ impl Tenants {
         for (&id, tenant) in &self.tenants {
             for (&query, state) in &tenant.queries {
                 if let Some(cut) = state.unsaved().filter(|&acked| acked < seal) {
-                    unsaved.push(AckedAnswer { tenant: id, query, cut });
+                    unsaved.push(SavedAnswer { tenant: id, query, cut });
                 }
             }
         }
-        self.events.push(TenantEvent::SaveAnswers(unsaved));
+        self.events.push(TenantEvent::SaveAnswers(Reason::Acked, unsaved));
     }
 
     /// Finds or makes a tenant.

@@ -237,6 +237,24 @@ impl<K: Copy + Hash + Eq> Spool<K> {
         })
     }
 
+    /// The last cut up to `through` that has an entry.
+    pub(crate) fn last_cut(&self, key: K, through: Cut) -> io::Result<Option<Cut>> {
+        let Some(queue) = self.queues.get(&key) else { return Ok(None) };
+        let in_tail = queue.tail.iter().map(|entry| entry.id.cut).rfind(|&cut| cut <= through);
+        match queue.blocks.iter().rfind(|block| block.first <= through).filter(|_| in_tail.is_none()) {
+            Some(block) => Ok(block.read()?.map(|entry| entry.id.cut).take_while(|&cut| cut <= through).last()),
+            None => Ok(in_tail),
+        }
+    }
+
+    /// How many bytes [`Spool::drop_through`] would free.
+    pub(crate) fn size_through(&self, key: K, cut: Cut) -> usize {
+        let Some(queue) = self.queues.get(&key) else { return 0 };
+        let blocks = queue.blocks.iter().map(|block| (block.last, block.length as usize));
+        let sizes = blocks.chain(queue.tail.iter().map(|entry| (entry.id, entry.weight())));
+        sizes.take_while(|(id, _)| id.cut <= cut).map(|(_, size)| size).sum()
+    }
+
     /// The cut with which the entries from `from` on come to about this size, if they do.
     pub(crate) fn cut_at_size(&self, key: K, from: Cut, bytes: usize) -> Option<Cut> {
         let queue = self.queues.get(&key)?;

@@ -15,7 +15,7 @@ use std::{
 
 use cutwater_protocol::{
     Cut, Lineage, QueryId,
-    watch::{EndReason, Heartbeat, PIECE_BYTES, Reply, Request, Subscription, WatchId},
+    watch::{EndReason, Heartbeat, PIECE_BYTES, Reply, Request, Start, Subscription, WatchId},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
 use foldhash::HashMap;
@@ -143,6 +143,24 @@ impl Watches {
             }
         }
         self.schedule(key);
+    }
+
+    /// A watch's read has to wait for a gap to end.
+    pub(crate) fn suspend_read(&mut self, io: &mut dyn Io, key: WatchKey, tenants: &mut Tenants) {
+        if self.watches.get(&key).is_some_and(|watch| watch.start == Start::StaleAnswer) {
+            self.end(io, key, EndReason::InGap, tenants);
+        }
+    }
+
+    /// By query, the earliest cut after which a watch has yet to send the diffs.
+    pub(crate) fn unsent(&self) -> BTreeMap<QueryId, Cut> {
+        let mut cuts = BTreeMap::new();
+        for (query, key) in &self.subscribers {
+            if let Some(cut) = self.watches[key].needs_diffs_after() {
+                cuts.entry(*query).and_modify(|least| *least = cut.min(*least)).or_insert(cut);
+            }
+        }
+        cuts
     }
 
     /// Validates subscriptions and serves watches.

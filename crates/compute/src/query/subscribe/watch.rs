@@ -2,7 +2,7 @@
 //!
 //! A watch keeps only its position in the history, like a Kafka consumer's offset. So a live subscriber, one that
 //! resumes and one that is slow are served by the same code, from the same bytes. Only a snapshot or a merged diff is
-//! computed on request.
+//! computed on request. The history keeps what an open watch has yet to send, below the floor too, within the tenant's quota.
 //!
 //! Pieces are split from those bytes without regard to rows, so a long row costs a watch no more than as many short
 //! ones.
@@ -52,7 +52,7 @@ pub(crate) struct Watch {
     progress: Duration,
     min_piece_bytes: usize,
     last_event: Instant,
-    is_one_shot: bool,
+    pub(crate) start: Start,
     state: State,
 }
 
@@ -61,6 +61,8 @@ enum State {
     Reading(PieceKind),
     /// It is sending such an event.
     Sending { kind: PieceKind, cut: Cut, runs: VecDeque<RowRun>, held: Vec<Arc<Changes>> },
+    /// It waits for its tenant to reach the cut that is to be checked.
+    Checking(Cut),
     /// It is between events.
     Following,
     /// It is sending a diff, and goes on at this offset.
@@ -148,14 +150,21 @@ impl Watch {
             progress: subscription.progress,
             min_piece_bytes: subscription.min_piece_bytes,
             last_event: now,
-            is_one_shot: subscription.start == Start::Answer,
+            start: subscription.start,
             state: State::Reading(PieceKind::Snapshot),
         });
         let since = queries.iter().map(|query| query.since).max().unwrap_or_default();
         let first = since.max(subscription.not_before);
         let ids = watch.queries.clone();
-        let Start::After(cursor) = subscription.start else {
-            return Ok(Admission::Accept(watch, Some((first, ReadRequest::Latest(ids)))));
+        let cursor = match subscription.start {
+            Start::After(cursor) => cursor,
+            Start::Snapshot | Start::Answer | Start::StaleAnswer => {
+                return Ok(Admission::Accept(watch, Some((first, ReadRequest::Latest(ids)))));
+            }
+            Start::Check(cut) => {
+                watch.state = State::Checking(cut);
+                return Ok(Admission::Accept(watch, Some((cut, ReadRequest::Progress))));
+            }
         };
         // A query that is there from the start may be much older.
         if let Some(younger) = queries.iter().position(|query| query.registered > cursor.max(start)) {
@@ -171,14 +180,14 @@ impl Watch {
             let may_yet_differ = cursor.max(reached).next() < subscription.not_before;
             return Ok(if may_yet_differ { Admission::Defer } else { Admission::Accept(watch, None) });
         }
-        let is_trimmed = |query: &&Query| cursor < query.trimmed;
-        let is_unsaved = |query: &&Query| query.acked != Some(cursor) || is_trimmed(query) && query.unsaved().is_some();
-        if queries.iter().any(is_unsaved) {
-            let end_reason = if queries.iter().any(is_trimmed) { EndReason::Trimmed } else { EndReason::Gone };
-            return Ok(Admission::Reject(end_reason));
+        if !queries.iter().all(|query| query.has_saved(cursor)) {
+            let is_trimmed = queries.iter().any(|query| cursor < query.trimmed);
+            return Ok(Admission::Reject(if is_trimmed { EndReason::Trimmed } else { EndReason::Gone }));
         }
-        // The floor has passed the cursor, so the answers have been saved, though perhaps at a cut that is yet to come.
-        let Some(saved) = tenants.saved(tenant, &ids) else { return Ok(Admission::Defer) };
+        // A history that is at its quota loses more diffs every second, so its start would be gone before the client got there.
+        let is_at_quota = queries.iter().any(|query| query.trimmed > tenants.history.floor);
+        let first = if is_at_quota { first.max(reached) } else { first };
+        let Some(saved) = tenants.saved(tenant, &ids, cursor) else { return Ok(Admission::Defer) };
         watch.state = State::Reading(PieceKind::Merged);
         Ok(Admission::Accept(watch, Some((first, ReadRequest::AsOf(ids, saved)))))
     }
@@ -210,6 +219,12 @@ impl Watch {
         if let State::Sending { held, .. } = &self.state { held } else { &[] }
     }
 
+    /// The cut after which it has yet to send the diffs, unless it sends none.
+    pub(crate) fn needs_diffs_after(&self) -> Option<Cut> {
+        let cut = if let State::Sending { cut, .. } = self.state { cut } else { self.cut };
+        matches!(self.start, Start::Snapshot | Start::After(_)).then_some(cut)
+    }
+
     /// Why it cannot go on, if one of its queries has ended.
     pub(crate) fn end_reason(&self, tenants: &Tenants) -> Option<EndReason> {
         live(tenants, self.tenant, &self.queries).err()
@@ -219,8 +234,12 @@ impl Watch {
     pub(crate) fn next(&mut self, now: Instant, tenants: &mut Tenants) -> io::Result<Next> {
         let room = (self.credit.max(0) as usize).clamp(self.min_piece_bytes, PIECE_BYTES);
         let piece = match self.state {
-            State::Following if self.is_one_shot => return Ok(Next::Over),
-            State::Reading(_) => return Ok(Next::Nothing),
+            State::Following if matches!(self.start, Start::Answer | Start::StaleAnswer) => return Ok(Next::Over),
+            State::Reading(_) | State::Checking(_) if self.read_cut.is_some() => return Ok(Next::Nothing),
+            // The diffs that were to be merged are gone.
+            State::Reading(_) => return Ok(Next::Ended(EndReason::Gone)),
+            State::Checking(cut) if self.gaps(tenants).contains(cut) => return Ok(Next::Ended(EndReason::InGap)),
+            State::Checking(_) => return Ok(Next::Ended(EndReason::Checked)),
             _ if self.credit <= 0 => return Ok(Next::Nothing),
             State::Sending { kind, cut, ref mut runs, .. } => Piece {
                 cut,
@@ -254,8 +273,7 @@ impl Watch {
                 Some(NextEvent::Diff(cut)) => self.read_diff(DiffOffset::start(0, cut), room, tenants)?,
                 Some(NextEvent::Merged(cut)) => {
                     self.state = State::Reading(PieceKind::Merged);
-                    let diffs = self.queries.iter().map(|&id| tenants.history.diffs.reader(id, self.cut.next(), cut));
-                    return Ok(Next::Read(cut, ReadRequest::Sum(diffs.collect())));
+                    return Ok(Next::Read(cut, ReadRequest::Sum(self.queries.clone(), self.cut)));
                 }
                 None => {
                     self.is_current = true;

@@ -133,7 +133,9 @@ impl Tenant {
 
     /// Decides how far a task goes, and whether it does so in one commit.
     fn choose_cuts(&self, pending: Option<Cut>, limit: Cut, floor: Cut, backlog: &Backlog, input: &mut TaskInput) {
-        input.skips_to_floor = pending.is_some_and(|pending| pending.max(self.cut.next()) < floor);
+        let is_below = |floor| pending.is_some_and(|pending| pending.max(self.cut.next()) < floor);
+        let floor = if is_below(floor) { self.skip_limit(floor) } else { floor };
+        input.skips_to_floor = is_below(floor);
         input.through = if input.skips_to_floor { floor } else { self.batch_end(backlog, limit) };
         input.through = input.through.max(self.staged_ahead.unwrap_or_default());
         match self.next_switch(backlog).filter(|&switch| switch <= input.through) {
@@ -219,17 +221,20 @@ impl Tenant {
             let Some(due) = reads.first_entry().filter(|due| due.key().0 <= self.cut) else { return };
             let ((requested, requester), request) = due.remove_entry();
             let (ids, not_before, less) = match &request {
-                ReadRequest::Progress => {
+                ReadRequest::Latest(ids) => (ids, self.cut, &[][..]),
+                ReadRequest::AsOf(ids, less) => (ids, requested, &less[..]),
+                ReadRequest::Sum(ids, after)
+                    if ids.iter().all(|&id| self.live(id).is_some_and(|it| it.since <= *after)) =>
+                {
+                    let diffs = Vec::from_iter(ids.iter().map(|&id| history.diffs.reader(id, after.next(), requested)));
+                    input.read_bytes += diffs.iter().map(SpoolReader::size).sum::<usize>();
+                    input.sums.push((requester, requested, diffs));
+                    continue;
+                }
+                ReadRequest::Progress | ReadRequest::Sum(..) => {
                     if let Requester::Watch(key) = requester {
                         events.push(TenantEvent::CutReached(key));
                     }
-                    continue;
-                }
-                ReadRequest::Latest(ids) => (ids, self.cut, &[][..]),
-                ReadRequest::AsOf(ids, less) => (ids, requested, &less[..]),
-                ReadRequest::Sum(diffs) => {
-                    input.read_bytes += diffs.iter().map(SpoolReader::size).sum::<usize>();
-                    input.sums.push((requester, requested, diffs.clone()));
                     continue;
                 }
             };
@@ -252,6 +257,9 @@ impl Tenant {
                 (_, Requester::Watch(_)) => gaps.first_outside(cut),
             };
             let Some(cut) = cut else {
+                if let Requester::Watch(key) = requester {
+                    events.push(TenantEvent::ReadSuspended(key));
+                }
                 self.suspensions.reads.insert((requested, requester), request);
                 continue;
             };

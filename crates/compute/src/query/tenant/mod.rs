@@ -10,6 +10,7 @@
 mod frontier;
 mod publish;
 mod query;
+mod retention;
 mod suspension;
 mod task;
 
@@ -28,7 +29,7 @@ pub(crate) use self::{
     query::Query,
     task::{QueryText, Task},
 };
-use self::{suspension::Suspensions, task::CompiledQuery};
+use self::{retention::GapAnswers, suspension::Suspensions, task::CompiledQuery};
 use super::{
     events::{ReadRequest, Requester},
     history::History,
@@ -67,6 +68,7 @@ pub(crate) struct Tenant {
     pending_reads: Reads,
     saves: Reads,
     pub(crate) suspensions: Suspensions,
+    pub(crate) gap_answers: GapAnswers,
     /// The first and the last cut, yet to be applied, at which a public view may have changed something that it reads.
     public_cuts: Option<(Cut, Cut)>,
     /// Whether it is in the scheduler's run queue.
@@ -126,6 +128,7 @@ impl Tenant {
             pending_reads: BTreeMap::new(),
             saves: BTreeMap::new(),
             suspensions: Suspensions::default(),
+            gap_answers: GapAnswers::default(),
             public_cuts: None,
             is_scheduled: false,
             waits_for: None,
@@ -219,24 +222,6 @@ impl Tenant {
         self.removed.push(id);
         history.diffs.remove(id);
         earlier.is_none()
-    }
-
-    /// Drops the oldest diffs of its longest histories, as far as they are beyond its quota. Those of its own cut stay.
-    pub(crate) fn trim_history(&mut self, history: &mut History) {
-        let mut sizes = Vec::from_iter(self.queries.keys().map(|&id| (history.diffs.size_of(id), id)));
-        let mut excess =
-            sizes.iter().map(|&(size, _)| size).sum::<usize>().saturating_sub(self.quotas.history as usize);
-        if excess > 0 {
-            sizes.sort_unstable();
-        }
-        while let Some((size, id)) = sizes.pop_if(|_| excess > 0) {
-            let through = history.diffs.cut_at_size(id, Cut(0), excess).unwrap_or(self.cut).min(self.cut.previous());
-            if let Some((lost, query)) = history.diffs.drop_through(id, through).zip(self.queries.get_mut(&id)) {
-                query.trimmed = lost;
-                query.since = query.since.max(lost);
-            }
-            excess = excess.saturating_sub(size - history.diffs.size_of(id));
-        }
     }
 
     /// Its progress through a view, which it follows from now on.

@@ -50,6 +50,26 @@ impl Suspensions {
         queries.iter().filter_map(|query| self.gaps.get(query)).fold(Gaps::default(), |all, gaps| all.union(gaps))
     }
 
+    /// The cuts at which any query has no answer.
+    pub(super) fn all_gaps(&self) -> Gaps {
+        self.gaps.values().fold(Gaps::default(), |all, gaps| all.union(gaps))
+    }
+
+    /// For each gap of each query, the last cut before it.
+    pub(super) fn cuts_before_gaps(&self) -> impl Iterator<Item = (QueryId, Cut)> {
+        self.gaps.iter().flat_map(|(&id, gaps)| gaps.bounds().step_by(2).map(move |first| (id, first.previous())))
+    }
+
+    /// Forgets the gaps of a query that have ended by a cut, and returns where the last of them did.
+    pub(super) fn forget_gaps(&mut self, query: QueryId, through: Cut) -> Option<Cut> {
+        let gaps = self.gaps.get_mut(&query)?;
+        let end = gaps.forget_through(through);
+        if gaps.is_empty() {
+            self.gaps.remove(&query);
+        }
+        end
+    }
+
     /// How many queries are suspended.
     pub(crate) fn len(&self) -> usize {
         self.answers.len()
@@ -62,21 +82,6 @@ impl Suspensions {
 }
 
 impl Tenant {
-    /// Forgets the gaps that the floor has passed. Returns the last cut whose diffs may be dropped.
-    pub(crate) fn forget_gaps(&mut self, floor: Cut) -> Cut {
-        let gaps = &mut self.suspensions.gaps;
-        // A watch crosses the gaps of all its queries as one, so a short gap stays for as long as any that overlaps it.
-        let held = gaps.values().fold(Gaps::default(), |all, gaps| all.union(gaps)).last_outside(floor);
-        gaps.retain(|id, gaps| {
-            // The end of a gap is a diff, even if it has no rows.
-            if let Some((end, query)) = gaps.forget_through(held).zip(self.queries.get_mut(id)) {
-                query.since = query.since.max(end);
-            }
-            !gaps.is_empty()
-        });
-        held
-    }
-
     /// The next cut at which a query may have to be suspended or resumed.
     pub(super) fn next_switch(&self, backlog: &Backlog) -> Option<Cut> {
         let mut next = None;

@@ -1,0 +1,112 @@
+//! Gap answers: the answers at the last cut before a gap, from which the subscribers that wait there go on.
+//!
+//! An evaluator that starts within a gap cannot work them out, so they are saved when the gap begins, and dropped when it is
+//! over. They have as much room as the answers at acknowledged cursors, and take none of that.
+
+use std::collections::BTreeMap;
+
+use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
+use cutwater_protocol::{
+    Cut, Epoch, QueryId,
+    log::{AnswerId, GapAnswerPiece, Reply},
+};
+use cutwater_rows::Sign;
+use cutwater_topology::{Quota, QuotaExceeded};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Effects,
+    answers::{Answer, Usage},
+    registry::emit,
+};
+
+/// What an answer counts for beyond its bytes, so that empty ones are limited too.
+const OVERHEAD_BYTES: u64 = 64;
+
+type Key = (QueryId, Epoch, Cut);
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct GapAnswers {
+    answers: BTreeMap<Key, GapAnswer>,
+    usage: Usage,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct GapAnswer {
+    tenant: String,
+    since: Cut,
+    answer: Answer,
+}
+
+impl GapAnswers {
+    pub(super) fn bytes(&self) -> u64 {
+        self.usage.total
+    }
+
+    /// An answer, if all of it has come.
+    pub(super) fn get(&self, id: &AnswerId) -> Option<&Answer> {
+        let found = self.answers.get(&(id.query, id.epoch, id.cut))?;
+        (found.tenant == id.tenant && found.answer.is_whole()).then_some(&found.answer)
+    }
+
+    pub(super) fn save(&mut self, piece: GapAnswerPiece, effects: &mut Effects) -> Reply {
+        let GapAnswerPiece { answer: id, since, size, offset, bytes, quota, capacity } = piece;
+        if self.get(&id).is_some() {
+            return Reply::Done;
+        }
+        let (key, weight) = ((id.query, id.epoch, id.cut), size + OVERHEAD_BYTES);
+        let needed = if self.answers.contains_key(&key) { 0 } else { weight };
+        if needed > 0 && self.usage.of(&id.tenant) + needed > quota {
+            return Reply::QuotaExceeded(QuotaExceeded { quota: Quota::SavedAnswers, limit: quota });
+        }
+        if self.usage.total + needed > capacity {
+            return Reply::Gone;
+        }
+        self.usage.add(&id.tenant, needed);
+        let saved =
+            self.answers.entry(key).or_insert(GapAnswer { tenant: id.tenant, since, answer: Answer::new(size) });
+        if !saved.answer.extend(offset, bytes) {
+            return if offset == 0 { Reply::Saving(saved.answer.end()) } else { Reply::Conflict };
+        }
+        saved.emit(key, Sign::Insert, effects);
+        if saved.answer.is_whole() { Reply::Done } else { Reply::Saving(saved.answer.end()) }
+    }
+
+    /// Drops a query's answers at the cuts that pass a test.
+    pub(super) fn drop_of(&mut self, query: QueryId, test: impl Fn(Cut) -> bool, effects: &mut Effects) {
+        let own = self.answers.range((query, Epoch { began: 0, nonce: 0 }, Cut(0))..).map(|(&key, _)| key);
+        for key in Vec::from_iter(own.take_while(|key| key.0 == query).filter(|key| test(key.2))) {
+            self.remove(key, effects);
+        }
+    }
+
+    /// Drops the answers of earlier epochs, and those below a seal that nobody will finish.
+    pub(super) fn seal(&mut self, seal: (Epoch, Cut), effects: &mut Effects) {
+        let is_over = |&(&(_, epoch, cut), saved): &(&Key, &GapAnswer)| {
+            epoch < seal.0 || (epoch, cut) < seal && !saved.answer.is_whole()
+        };
+        for key in Vec::from_iter(self.answers.iter().filter(is_over).map(|(&key, _)| key)) {
+            self.remove(key, effects);
+        }
+    }
+
+    pub(super) fn list_rows(&self, rows: &mut Effects) {
+        self.answers.iter().for_each(|(&key, saved)| saved.emit(key, Sign::Insert, rows));
+    }
+
+    fn remove(&mut self, key: Key, effects: &mut Effects) {
+        let saved = self.answers.remove(&key).expect("an answer that was just seen");
+        self.usage.subtract(&saved.tenant, saved.answer.size + OVERHEAD_BYTES);
+        saved.emit(key, Sign::Delete, effects);
+    }
+}
+
+impl GapAnswer {
+    /// Only a whole one has a row.
+    fn emit(&self, (id, epoch, cut): Key, sign: Sign, effects: &mut Effects) {
+        if self.answer.is_whole() {
+            let about = QueryAttribute::GapAnswer { epoch, since: self.since, cut, size: self.answer.size };
+            emit(effects, sign, RegistryRow::Query { tenant: &self.tenant, id, about });
+        }
+    }
+}

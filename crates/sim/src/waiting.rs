@@ -1,0 +1,129 @@
+//! Stories of subscribers that wait for a failed program, while the floor passes its gap and nodes restart.
+
+use std::{sync::Arc, time::Duration};
+
+use cutwater_api::ErrorCode;
+use cutwater_gateway::{EventHeader, Reply, Request, Watch, WatchStart};
+use cutwater_protocol::watch::{Piece, PieceKind, RowRun};
+use cutwater_rows::Sign;
+use cutwater_runtime::simulated::World;
+use cutwater_topology::{Network, NodeKind, Placement};
+use fastrand::Rng;
+
+use crate::{
+    cluster::Cluster,
+    failures::{
+        TRIGGER,
+        tests::{await_failures, write},
+    },
+    random_network::{COLUMNS, Program, RandomNetwork, View},
+    restarts::{ask, status},
+    transport::{Exchange, code, retry},
+};
+
+const RETENTION: Duration = Duration::from_secs(3);
+const ROOM: u64 = 1 << 20;
+const TENANT: &str = "ada";
+/// The first reads the program that can fail, and the second its source.
+const QUERIES: [&str; 2] = ["waits", "goes-on"];
+
+/// Runs a story in a cluster whose queries have one row each. It is given the header of the last cut before a failure.
+fn tell(saved_answers: u64, story: impl AsyncFnOnce(&Cluster, Arc<EventHeader>)) {
+    let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).");
+    let programs = vec![Program { rules, workers: 1, inputs: vec![vec![(0, 0)]], runs_away: true }];
+    let views = Vec::from([1, 0].map(|producer| View { from: vec![(producer, 0)], public: true }));
+    let spec = RandomNetwork { sources: 1, programs, views, ..RandomNetwork::default() };
+    let mut network = Network::check(&spec.definition()).unwrap();
+    network.quotas.default.saved_answers = saved_answers;
+    let cluster = &Cluster::of(World::new(0), network, spec, &Placement::default(), RETENTION);
+    cluster.block_on(async {
+        for (view, name) in QUERIES.into_iter().enumerate() {
+            let text = format!(".decl answer{COLUMNS} .output answer answer(t, a, b) :- v{view}(t, a, b).");
+            ask(cluster, Request::register(&cluster.network, TENANT.into(), name.into(), text).unwrap()).await;
+        }
+        write(cluster, Sign::Insert, &[["an", "old", "row"]]).await;
+        cluster.sleep(RETENTION).await;
+        let (before, _) = first_event(cluster, &QUERIES, WatchStart::Answer { at_least: Vec::new() }).await;
+        assert_eq!(acknowledge(cluster, &QUERIES[..1], &before).await, Reply::Done);
+        write(cluster, Sign::Insert, &[TRIGGER]).await;
+        await_failures(cluster, 1).await;
+        story(cluster, before).await;
+    });
+}
+
+#[test]
+fn a_cursor_before_a_gap_outlasts_the_retention_and_a_restart_of_every_reader() {
+    tell(ROOM, async |cluster, before| {
+        for row in ["1", "2"] {
+            write(cluster, Sign::Insert, &[["new", "row", row]]).await;
+            cluster.sleep(4 * RETENTION).await;
+            assert!(status(cluster).await.floor > before.cut.next());
+            let reads = |&node: &_| matches!(cluster.node(node).kind, NodeKind::Query { .. } | NodeKind::Gateway);
+            cluster.nodes().into_iter().filter(reads).for_each(|node| cluster.world().restart(node));
+        }
+        write(cluster, Sign::Delete, &[["an", "old", "row"], TRIGGER]).await;
+        let (_, pieces) = first_event(cluster, &QUERIES, WatchStart::After(before.cursor.parse().unwrap())).await;
+        assert_eq!(pieces[0].kind, PieceKind::Merged);
+        let lists = RowRun::join(pieces).into_iter().map(|(query, sign, rows)| (query, sign, rows.iter().count()));
+        let expected = [0, 1].map(|query| [(query, Sign::Insert, 2), (query, Sign::Delete, 1)]).concat();
+        assert_eq!(Vec::from_iter(lists), expected);
+
+        // Nor does it last for ever.
+        cluster.sleep(4 * RETENTION).await;
+        let again = watch(&QUERIES, WatchStart::After(before.cursor.parse().unwrap()));
+        assert_eq!(code(&retry(cluster, &mut Rng::with_seed(0), again).await.0), Some(ErrorCode::CursorGone));
+    });
+}
+
+/// One copy is enough.
+#[test]
+fn without_room_for_gap_answers_a_cursor_lasts_while_the_evaluators_do() {
+    tell(0, async |cluster, before| {
+        write(cluster, Sign::Insert, &[["a", "new", "row"]]).await;
+        cluster.sleep(4 * RETENTION).await;
+        assert!(status(cluster).await.floor > before.cut.next());
+        let is_first = |&node: &_| matches!(cluster.node(node).kind, NodeKind::Query { copy: 0, .. });
+        cluster.nodes().into_iter().filter(is_first).for_each(|node| cluster.world().restart(node));
+        cluster.sleep(RETENTION).await;
+        let cursor = WatchStart::After(before.cursor.parse().unwrap());
+        write(cluster, Sign::Delete, &[TRIGGER]).await;
+        assert_eq!(first_event(cluster, &QUERIES, cursor).await.1[0].kind, PieceKind::Merged);
+    });
+}
+
+#[test]
+fn a_stale_answer_does_not_wait_for_a_gap_to_end() {
+    tell(ROOM, async |cluster, _| {
+        cluster.sleep(4 * RETENTION).await;
+        let request = watch(&QUERIES, WatchStart::Answer { at_least: Vec::new() });
+        let reply = Exchange::open(cluster, &mut Rng::with_seed(0), request).next(cluster.now() + RETENTION).await;
+        assert_eq!(reply.as_ref().and_then(code), Some(ErrorCode::Unavailable));
+    });
+}
+
+#[test]
+fn an_acknowledgement_within_a_gap_is_refused_and_changes_nothing() {
+    tell(ROOM, async |cluster, _| {
+        cluster.sleep(RETENTION / 2).await;
+        let (within, _) = first_event(cluster, &QUERIES[1..], WatchStart::Answer { at_least: Vec::new() }).await;
+        assert_eq!(code(&acknowledge(cluster, &QUERIES, &within).await), Some(ErrorCode::CursorGone));
+        assert_eq!(acknowledge(cluster, &QUERIES[1..], &within).await, Reply::Done);
+        write(cluster, Sign::Delete, &[TRIGGER]).await;
+        cluster.sleep(4 * RETENTION).await;
+        assert_eq!(first_event(cluster, &QUERIES[..1], WatchStart::Acked).await.1[0].kind, PieceKind::Merged);
+    });
+}
+
+fn watch(queries: &[&str], begin: WatchStart) -> Request {
+    let (tenant, queries) = (TENANT.into(), queries.iter().map(|&name| name.into()).collect());
+    Request::Watch(Watch { tenant, queries, begin, stale_ok: true, progress: Duration::MAX, window: 1 << 20 })
+}
+
+async fn first_event(cluster: &Cluster, queries: &[&str], begin: WatchStart) -> (Arc<EventHeader>, Vec<Piece>) {
+    crate::restarts::first_event_of(cluster, watch(queries, begin)).await
+}
+
+async fn acknowledge(cluster: &Cluster, queries: &[&str], at: &EventHeader) -> Reply {
+    let (queries, cursor) = (queries.iter().map(|&name| name.into()).collect(), at.cursor.parse().unwrap());
+    retry(cluster, &mut Rng::with_seed(0), Request::Acknowledge { tenant: TENANT.into(), queries, cursor }).await.0
+}
