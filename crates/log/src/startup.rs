@@ -63,14 +63,15 @@ pub(crate) fn recover(
     for (log, members) in logs_of(catalog, me)? {
         let files = LogFiles { disk: disk.clone(), log: name(catalog, log) };
         if files.has_tombstone()? {
-            files.clear()?;
-            tombstoned.insert(log, files.clone());
+            tombstoned.insert(log, (files.clone(), files.set_aside(&files.tombstone())?));
         }
         let (store, state) = open(log, files, outlet)?;
         found.insert(log, (members, store, state));
     }
     let names = read_source_names(&*disk)?;
-    let stores = found.iter_mut().map(|(&log, (_, store, _))| (log, (!tombstoned.contains_key(&log)).then_some(store)));
+    let stores = found.iter_mut().map(|(&log, (_, store, _))| {
+        (log, tombstoned.get(&log).map_or(Destination::Store(store), |(_, aside)| Destination::Aside(aside)))
+    });
     let mut wal = replay(&disk, catalog, &names, stores.collect())?;
     let (mut replicas, mut archives, mut unparked) = (Vec::new(), Vec::new(), Vec::new());
     for (log, (members, store, state)) in found {
@@ -87,7 +88,10 @@ pub(crate) fn recover(
     disk.sync_names()?;
     save_source_names(&*disk, &replicas)?;
     unparked.iter().try_for_each(LogFiles::remove_parked)?;
-    tombstoned.values().try_for_each(LogFiles::remove_tombstone)?;
+    for (files, aside) in tombstoned.values() {
+        files.remove_tombstone()?;
+        aside.finish_setting_aside()?;
+    }
     // A trust file that was made during this start is left for the next.
     if trusted {
         disk.remove(TRUST_FILE)?;
@@ -96,13 +100,20 @@ pub(crate) fn recover(
     Ok((replicas, wal))
 }
 
-/// Gives each record of the write-ahead log to its log's store, or drops it if that log is to be discarded. The first checkpoint
+/// Where a log's records in the write-ahead log go.
+enum Destination<'a> {
+    Store(&'a mut LogStore),
+    /// They are parked with the rest of a log that is set aside.
+    Aside(&'a LogFiles),
+}
+
+/// Gives each record of the write-ahead log to its log's destination. The first checkpoint
 /// would lose those of a source that the catalog lacks or gives another id, so they are parked.
 fn replay(
     disk: &Arc<dyn Disk>,
     catalog: &Catalog,
     names: &SourceNames,
-    mut stores: BTreeMap<Publisher, Option<&mut LogStore>>,
+    mut stores: BTreeMap<Publisher, Destination>,
 ) -> io::Result<Wal> {
     let ids = BTreeMap::from_iter(stores.keys().map(|&log| (name(catalog, log), log)));
     let mut parking = Parking::default();
@@ -116,12 +127,15 @@ fn replay(
             (None, Publisher::Source(source)) => (None, LogFiles::of_unnamed(disk.clone(), source).log),
             (None, _) => return Err(unknown_log(written)),
         };
-        let store = log.and_then(|log| stores.get_mut(&log));
-        if log != Some(written) && !matches!(store, Some(None)) {
-            parking.add(&name, vote, &range);
-        }
-        if let Some(Some(store)) = store {
-            store.replay(vote, range);
+        match log.and_then(|log| stores.get_mut(&log)) {
+            Some(Destination::Aside(aside)) => parking.add(&aside.log, vote, &range),
+            Some(Destination::Store(store)) => {
+                if log != Some(written) {
+                    parking.add(&name, vote, &range);
+                }
+                store.replay(vote, range);
+            }
+            None => parking.add(&name, vote, &range),
         }
         Ok(())
     })?;
@@ -145,7 +159,7 @@ fn save_source_names(disk: &dyn Disk, replicas: &[Replica]) -> io::Result<()> {
 
 /// Where a log may have parked records, the older first.
 fn parked_under(log: Publisher, files: &LogFiles) -> Vec<LogFiles> {
-    let Publisher::Source(source) = log else { return Vec::new() };
+    let Publisher::Source(source) = log else { return vec![files.clone()] };
     vec![LogFiles::of_unnamed(files.disk.clone(), source), files.clone()]
 }
 

@@ -39,7 +39,7 @@ pub enum Fatal {
     #[error("this copy's stream has other gaps than have been decided")]
     OtherGaps,
     /// An operator has trusted another replica's disk of this log, or a restore has undone this one's history.
-    #[error("{0} went on from another disk: this one will be cleared")]
+    #[error("{0} went on from another disk: its files here will be set aside, and it is refilled")]
     DiskSuperseded(String),
     /// An operator has trusted this node's disk.
     #[error("told to trust this disk, which takes a restart")]

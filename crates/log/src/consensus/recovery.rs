@@ -80,6 +80,8 @@ impl ColdStart {
 pub(super) struct Recovery {
     /// The last entry of each peer's log.
     answers: BTreeMap<u64, EntryId>,
+    /// The same, as each has said last.
+    latest: BTreeMap<u64, EntryId>,
     /// How many peers must have answered.
     needed: usize,
     /// If the disk is to be trusted and that has not happened yet, the ticks that are left to wait.
@@ -88,7 +90,8 @@ pub(super) struct Recovery {
 
 impl Recovery {
     pub(super) fn new(trusted: bool) -> Self {
-        Recovery { answers: BTreeMap::new(), needed: 2, trusting: trusted.then_some(TRUSTING_TICKS) }
+        let (answers, latest) = Default::default();
+        Recovery { answers, latest, needed: 2, trusting: trusted.then_some(TRUSTING_TICKS) }
     }
 
     /// Takes a peer's answer, and returns whether it is that peer's first that counts. With a trusted disk there may be no
@@ -101,11 +104,23 @@ impl Recovery {
         // peer has since lost before their fsync.
         let first = !self.answers.contains_key(&peer);
         self.answers.entry(peer).and_modify(|least| *least = end.min(*least)).or_insert(end);
+        self.latest.insert(peer, end);
         first
     }
 
     pub(super) fn forget_answer(&mut self, peer: u64) {
         self.answers.remove(&peer);
+        self.latest.remove(&peer);
+    }
+
+    /// Where a peer has last said that its log ends.
+    pub(super) fn latest_end(&self, peer: u64) -> Option<EntryId> {
+        self.latest.get(&peer).copied()
+    }
+
+    /// Whether an entry is within the target, and beyond the log with which this peer has answered.
+    pub(super) fn is_beyond_only(&self, peer: u64, entry: EntryId) -> bool {
+        self.target() >= Some(entry) && self.answers.get(&peer).is_some_and(|&end| end < entry)
     }
 
     /// Returns whether the disk is trusted as of this tick, which calls for a new generation.

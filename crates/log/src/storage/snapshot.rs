@@ -37,7 +37,7 @@ pub(crate) type Decode<T> = fn(u32, &[u8]) -> postcard::Result<(T, &[u8])>;
 #[derive(Clone)]
 pub(crate) struct Snapshot {
     files: LogFiles,
-    name: String,
+    pub(super) name: String,
     file: Arc<dyn File>,
     /// Known once it has been written or read.
     plain_size: Arc<OnceLock<u64>>,

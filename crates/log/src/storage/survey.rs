@@ -16,6 +16,8 @@ const REFILLING: &str = "refilling.";
 const SET_ASIDE: &str = "unreadable.";
 /// And that of one which was not known to be of this cluster.
 pub(crate) const UNIDENTIFIED: &str = "unidentified-";
+/// And of one whose log has given way to another history.
+pub(super) const SUPERSEDED: &str = "superseded-";
 /// The files that count as missing if they cannot be read, and are written anew.
 const DISPENSABLE: [&str; 5] = ["cut-ages", "founders", "label", "pages", "tenures"];
 const READ_BYTES: u64 = 1 << 20;
@@ -52,7 +54,8 @@ pub(crate) fn survey(disk: &dyn Disk) -> io::Result<Vec<BadFile>> {
 
 fn is_relied_on(name: &str) -> bool {
     let is_draft = [".draft", ".new"].iter().any(|end| name.ends_with(end));
-    let is_ignored = [STREAM, REFILLING, SET_ASIDE, UNIDENTIFIED].iter().any(|start| name.starts_with(start));
+    let is_ignored =
+        [STREAM, REFILLING, SET_ASIDE, UNIDENTIFIED, SUPERSEDED].iter().any(|start| name.starts_with(start));
     !(is_draft || is_ignored || DISPENSABLE.contains(&name))
 }
 

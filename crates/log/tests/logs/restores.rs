@@ -208,6 +208,76 @@ fn one_folder_of_a_history_that_a_restore_has_undone_is_refilled() {
     }
 }
 
+/// A cluster that was put back from a copy after three writes, and has taken two others. Also gives the folders that this undid,
+/// which went on for so long after their writes.
+fn restored(retention: Duration, undone_for: Duration) -> (Cluster, [(NodeId, Image); 3]) {
+    let mut cluster = cluster(1, retention);
+    cluster.world.run_for(10 * SECOND);
+    let first = copy(&cluster, OF_SOURCE);
+    (0..3).for_each(|_| _ = cluster.write(APART));
+    cluster.world.run_for(undone_for);
+    let undone = copy(&cluster, OF_SOURCE);
+    put_back(&mut cluster, first);
+    (0..2).for_each(|_| _ = cluster.write(APART));
+    cluster.world.run_for(10 * SECOND);
+    (cluster, undone)
+}
+
+fn is_set_aside(cluster: &Cluster, server: NodeId) -> bool {
+    cluster.world.disk(server).list().unwrap().iter().any(|name| name.starts_with("superseded-1-source-s3."))
+}
+
+#[test]
+fn two_folders_of_an_undone_history_outvote_the_third_until_the_operator_chooses() {
+    // With no time for a checkpoint, the two do not know that their writes are committed.
+    for (undone_for, keeps_undone) in [(10 * SECOND, true), (10 * SECOND, false), (SECOND / 100, true)] {
+        let (mut cluster, [first, second, _]) = restored(600 * SECOND, undone_for);
+        let [.., third] = copy(&cluster, OF_SOURCE);
+        put_back(&mut cluster, [first, second, third]);
+        cluster.world.kill(cluster.client);
+        cluster.world.run_for(20 * SECOND);
+        OF_SOURCE.into_iter().for_each(|server| cluster.world.restart(server));
+        cluster.world.run_for(20 * SECOND);
+
+        let given_up = if keeps_undone { OF_SOURCE[2] } else { OF_SOURCE[0] };
+        cluster.world.disk(given_up).open("source-s3.condemned").unwrap();
+        cluster.world.restart(given_up);
+        cluster.world.run_for(20 * SECOND);
+        cluster.world.start(cluster.client);
+        assert_eq!(read_all(&mut cluster).len(), if keeps_undone { 4 } else { 3 });
+        assert!(is_set_aside(&cluster, given_up));
+    }
+}
+
+#[test]
+fn a_log_that_gives_way_to_another_history_is_kept_and_can_be_put_back() {
+    // With the short retention, only a snapshot is left of the entries by which the histories differ.
+    for (retention, undone_for, put_back_at_once) in [(600 * SECOND, 10 * SECOND, 1), (SECOND, SECOND / 100, 2)] {
+        let (mut cluster, undone) = restored(retention, undone_for);
+        (0..5).for_each(|_| _ = cluster.write(APART));
+        cluster.world.run_for(20 * SECOND);
+        cluster.world.kill(cluster.client);
+        for (server, folder) in undone.into_iter().take(put_back_at_once) {
+            cluster.restart_on(server, Some(folder));
+        }
+        cluster.world.run_for(20 * SECOND);
+        assert!(OF_SOURCE[..put_back_at_once].iter().all(|&server| is_set_aside(&cluster, server)));
+
+        for server in OF_SOURCE {
+            cluster.world.kill(server);
+            let disk = cluster.world.disk(server);
+            remove(disk, &["source-s3.", "stream-source-s3."]);
+            for name in disk.list().unwrap().iter().filter(|name| name.starts_with("superseded-1-source-s3.")) {
+                disk.rename(name, &name["superseded-1-".len()..]).unwrap();
+            }
+        }
+        OF_SOURCE.into_iter().for_each(|server| cluster.world.start(server));
+        cluster.world.run_for(20 * SECOND);
+        cluster.world.start(cluster.client);
+        assert_eq!(cluster.write(APART), Position(5));
+    }
+}
+
 #[test]
 fn rows_whose_index_another_relation_has_taken_stop_their_source_until_it_is_begun_anew() {
     let with_schema = |schema| {

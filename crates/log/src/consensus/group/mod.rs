@@ -26,6 +26,7 @@
 //! source.
 
 mod handover;
+mod histories;
 mod leadership;
 mod snapshots;
 
@@ -50,7 +51,7 @@ use raft::{
 
 use self::handover::Handover;
 use super::{
-    Envelope, Members, PeerMessage, Peers, generation,
+    Envelope, Members, PeerMessage, Peers,
     preference::Preference,
     raft_store::RaftStore,
     recovery::{ColdStart, Recovery},
@@ -94,6 +95,8 @@ pub(crate) struct Group {
     /// The replica that is too slow to lead.
     avoided: Option<u64>,
     handover: Option<Handover>,
+    /// How many messages it has refused for being of another [history](histories).
+    refusals: u32,
     ticks_kept_up: u32,
     ticks_resigning: u32,
     /// The last term in which it knew a leader, or was recovering.
@@ -162,6 +165,7 @@ impl Group {
             preference: Preference::new(Members::FIRST),
             avoided: None,
             handover: None,
+            refusals: 0,
             ticks_kept_up: 0,
             ticks_resigning: 0,
             cold_start: Some(ColdStart::default()),
@@ -376,18 +380,13 @@ impl Group {
         let current = message.term >= self.raft.term;
         match message.msg_type {
             MessageType::MsgTimeoutNow if !self.is_electable => return Ok(()),
-            MessageType::MsgAppend if current => {
-                self.check_generation(message.term, message.index)?;
-                let entries = message.entries.iter().map(|entry| EntryId { term: entry.term, index: entry.index });
-                self.check_history(entries.chain([EntryId { term: message.log_term, index: message.index }]))?;
-                self.leader_commit = message.commit;
+            MessageType::MsgAppend | MessageType::MsgSnapshot if current && !self.follows_history(&message)? => {
+                return Ok(());
             }
+            MessageType::MsgAppend if current => self.leader_commit = message.commit,
             MessageType::MsgSnapshot if current => {
                 let index = offered_index(&message);
-                let term = message.get_snapshot().get_metadata().term;
-                let is_present = self.raft.raft_log.match_term(index, term);
-                self.check_generation(message.term, if is_present { index } else { index - 1 })?;
-                self.check_history([EntryId { term, index }].into_iter())?;
+                let is_present = self.raft.raft_log.match_term(index, message.get_snapshot().get_metadata().term);
                 if !is_present && index >= self.committed() {
                     return Ok(self.accept_offer(io, message, peers)?);
                 }
@@ -396,32 +395,6 @@ impl Group {
         }
         self.step(message);
         Ok(())
-    }
-
-    /// A leader of a later generation that starts below what is committed here has lost those entries. So the operator
-    /// has gone on without this replica, and its log belongs to an epoch that is over.
-    fn check_generation(&self, leader_term: u64, after: u64) -> Result<(), Fatal> {
-        if generation(leader_term) > generation(self.raft.raft_log.last_term()) && after < self.committed() {
-            return self.supersede();
-        }
-        Ok(())
-    }
-
-    /// Terms never fall along a log. If a leader has a later one among the entries that are committed here, the others were put
-    /// back from a copy, and this disk is of the history that was undone.
-    fn check_history(&self, mut leaders_entries: impl Iterator<Item = EntryId>) -> Result<(), Fatal> {
-        let committed = self.committed();
-        let is_later = |term| self.raft.raft_log.term(committed).is_ok_and(|own| own > 0 && term > own);
-        if leaders_entries.any(|entry| entry.index <= committed && is_later(entry.term)) {
-            return self.supersede();
-        }
-        Ok(())
-    }
-
-    /// Stops the server, whose next start discards this log.
-    fn supersede(&self) -> Result<(), Fatal> {
-        self.store().files.write_tombstone()?;
-        Err(Fatal::DiskSuperseded(format!("{:?}", self.log)))
     }
 
     /// A peer has asked to recover.

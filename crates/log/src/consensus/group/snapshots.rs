@@ -27,9 +27,13 @@ impl Group {
         let Some(transfer) = &mut self.transfer else { return Ok(None) };
         let Some(state) = transfer.finished()? else { return Ok(None) };
         let Transfer { offer, snapshot, .. } = self.transfer.take().expect("a transfer that has finished");
+        let may_be_undone = self.may_be_undone_by(&offer);
         self.step(offer);
         if self.raft.snap().is_none() {
             return snapshot.remove().map(|()| None);
+        }
+        if may_be_undone {
+            self.store().set_aside_for(&snapshot)?;
         }
         let base = state.head.end;
         self.store_mut().rebase(snapshot, base)?;
