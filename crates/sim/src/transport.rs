@@ -51,6 +51,13 @@ impl SimulatedGateway {
     }
 }
 
+/// Its connections close with its process, which wakes the clients that wait on them.
+impl Drop for SimulatedGateway {
+    fn drop(&mut self) {
+        self.replies.borrow_mut().has_new = true;
+    }
+}
+
 impl Reconfigure for SimulatedGateway {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
         self.gateway.reconfigure(io, catalog)
@@ -193,4 +200,41 @@ pub(crate) async fn back_off(cluster: &Cluster, rng: &mut Rng) {
 /// The code of a refusal.
 pub(crate) fn code(reply: &Reply) -> Option<ErrorCode> {
     if let Reply::Refused(refusal) = reply { Some(refusal.code) } else { None }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_gateway::WatchStart;
+    use cutwater_log::trust_disk;
+    use cutwater_runtime::simulated::World;
+    use cutwater_topology::{Placement, Publisher};
+
+    use super::*;
+    use crate::{
+        random_network::{RandomNetwork, View},
+        restarts::{ask, watch},
+    };
+
+    #[test]
+    fn a_client_that_waits_without_a_deadline_notices_a_gateway_that_stops_by_itself() {
+        let views = vec![View { from: vec![(0, 0)], public: true }];
+        let spec = RandomNetwork { sources: 1, views, ..RandomNetwork::default() };
+        let cluster = &Cluster::new(World::new(0), spec, &Placement::default(), Duration::from_secs(600));
+        cluster.block_on(async {
+            let text = ".decl answer(a: symbol) .output answer answer(a) :- v0(_, a, _).".into();
+            ask(cluster, Request::register(&cluster.network, "ada".into(), "q".into(), text).unwrap()).await;
+            let (gateway, begin) = (cluster.gateways()[0], WatchStart::Snapshot { at_least: Vec::new() });
+            let exchange = Exchange::at(cluster, gateway, watch("ada", begin));
+            // A gateway that is paused sends nothing more, and stops for the new epoch as soon as it goes on.
+            cluster.world().pause(gateway);
+            cluster.history().forced_epochs += 1;
+            trust_disk(cluster.world().disk(cluster.replicas(Publisher::Cuts)[0])).unwrap();
+            cluster.sleep(TIMEOUT).await;
+            cluster.world().resume(gateway);
+            let resumed = cluster.now();
+            cluster.limit.set((resumed + 2 * TIMEOUT, "a watch does not end"));
+            assert_eq!(exchange.next(Duration::MAX).await, Some(Reply::Interrupted));
+            assert!(cluster.now() < resumed + TIMEOUT, "the client sleeps on");
+        });
+    }
 }

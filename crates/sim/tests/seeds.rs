@@ -68,12 +68,6 @@ fn a_seed_replays_its_run_exactly() {
 // Each of these seeds shows its bug only until a change shifts its run.
 
 #[test]
-#[ignore = "expected to fail: known issue 129"]
-fn a_write_is_notified_after_a_restore_of_some_logs() {
-    run_with_workers(9_400_288);
-}
-
-#[test]
 #[ignore = "expected to fail: known issue 130"]
 fn no_healthy_query_is_ended_for_its_work() {
     run(9_300_331);
