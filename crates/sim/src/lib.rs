@@ -12,6 +12,8 @@
 //! the interface. A seed replays its run exactly, so a failure that was seen once can be studied at leisure.
 
 mod cluster;
+#[cfg(test)]
+mod cut_off;
 mod cut_recorder;
 #[cfg(test)]
 mod explanations;

@@ -14,8 +14,9 @@
 //! to its preferred copy when that keeps up and answers in time, but waits twice as long whenever it has had to leave
 //! again.
 //!
-//! A log's replica that was cut off when a disk was trusted goes on offering the epoch that is over. A reader that began there would
-//! have to stop for the new one, and would begin there again. So it first *surveys* the replicas, and passes over an earlier epoch.
+//! A log's replica that was cut off when a disk was trusted goes on offering the epoch that is over, as do the programs that reach
+//! no other. A reader that began there would have to stop for the new one, and would begin there again. So it first *surveys* the
+//! copies, and passes over an earlier epoch.
 
 use std::time::Duration;
 
@@ -113,10 +114,10 @@ pub(crate) struct Follower {
     surveyed_epoch: Option<Epoch>,
 }
 
-/// Of three replicas at most one is left behind, so two answers are enough.
+/// At most one copy is left behind, so two answers are enough.
 enum Survey {
     Due,
-    Waiting { until: Instant, answers: usize },
+    Waiting { until: Instant, answers: usize, latest: Option<Epoch> },
     Over,
 }
 
@@ -171,8 +172,7 @@ impl Follower {
 
     /// The same, for a reader that does not know its epoch yet.
     pub(crate) fn surveying(input: Input) -> Self {
-        let is_of_replicas = !matches!(input.publisher, Publisher::Program(_)) && input.copies.len() > 2;
-        Follower { survey: if is_of_replicas { Survey::Due } else { Survey::Over }, ..Follower::new(input) }
+        Follower { survey: if input.copies.len() > 1 { Survey::Due } else { Survey::Over }, ..Follower::new(input) }
     }
 
     /// Whether another copy has offered a later epoch than this.
@@ -241,9 +241,10 @@ impl Follower {
     /// A copy has answered a probe.
     pub(crate) fn on_extent(&mut self, now: Instant, copy: usize, extent: Option<Extent>, frontier: Frontier) {
         let probed = self.copies[copy].probed.take();
-        if let Survey::Waiting { answers, .. } = &mut self.survey {
+        if let Survey::Waiting { answers, latest, .. } = &mut self.survey {
             *answers += 1;
-            self.surveyed_epoch = self.surveyed_epoch.max(extent.map(|extent| extent.epoch));
+            *latest = extent.map(|extent| extent.epoch).max(*latest);
+            self.surveyed_epoch = self.surveyed_epoch.max(*latest);
             return;
         }
         let Some(Extent { epoch, since, upper }) = extent.filter(|_| copy != self.current) else { return };
@@ -286,6 +287,15 @@ impl Follower {
             let rounds = self.disconnects / self.copies.len() as u32;
             let wait = if rounds == 0 { Duration::ZERO } else { FIRST_RETRY * (1 << (rounds - 1).min(8)) };
             self.retry_at = now + wait.min(LONGEST_RETRY);
+        }
+    }
+
+    /// The reader has closed the link to a copy, whose snapshot it cannot use. If no copy's will do, the epoch that the survey
+    /// has found may be one that a restore has undone since.
+    pub(crate) fn on_refused(&mut self, now: Instant, copy: usize) {
+        self.on_closed(now, copy);
+        if self.surveyed_epoch.is_some() && self.disconnects >= self.copies.len() as u32 {
+            self.survey = Survey::Due;
         }
     }
 
@@ -364,11 +374,12 @@ impl Follower {
         match self.survey {
             Survey::Due => {
                 (0..self.copies.len()).for_each(|copy| self.probe(io, copy));
-                self.survey = Survey::Waiting { until: io.now() + NORMAL_TIMEOUT.silence + self.slack, answers: 0 };
+                let until = io.now() + NORMAL_TIMEOUT.silence + self.slack;
+                self.survey = Survey::Waiting { until, answers: 0, latest: None };
             }
-            Survey::Waiting { until, answers } => {
+            Survey::Waiting { until, answers, latest } => {
                 if answers >= 2 || io.now() >= until || self.copies.iter().all(|copy| copy.probed.is_none()) {
-                    self.survey = Survey::Over;
+                    (self.survey, self.surveyed_epoch) = (Survey::Over, latest);
                 }
             }
             Survey::Over => {}

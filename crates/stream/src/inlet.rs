@@ -101,6 +101,9 @@ pub struct Inlet {
     followers: Vec<Follower>,
     multiplexer: Multiplexer,
     resume: Frontier,
+    /// Whether no other snapshot will do than that at `resume`, and whether a copy has been found to have compacted that.
+    is_pinned: bool,
+    has_missed_start: bool,
     epoch: Option<Epoch>,
     /// The longest of the inputs' lineages. All that has been received is of this one.
     lineage: Lineage,
@@ -131,12 +134,25 @@ impl Inlet {
             followers: inputs.into_iter().map(Follower::surveying).collect(),
             multiplexer,
             resume,
+            is_pinned: false,
+            has_missed_start: false,
             epoch: None,
             floor: Cut(0),
             withdrawn: false,
             takes_arrivals: false,
             marks: 0,
         }
+    }
+
+    /// The same, but its snapshot is at exactly that cut of that epoch. It keeps asking the copies until one can give that.
+    pub fn pinned(inputs: Vec<Input>, start: (Epoch, Cut)) -> Self {
+        let followers = inputs.iter().cloned().map(Follower::new).collect();
+        Inlet { followers, is_pinned: true, ..Inlet::resuming(inputs, Some(start)) }
+    }
+
+    /// Whether it is [pinned](Inlet::pinned) to a cut that a copy has compacted.
+    pub fn has_missed_start(&self) -> bool {
+        self.has_missed_start
     }
 
     /// The same inlet, for a reader that adds up all rows: its snapshot may have deletes that cancel inserts.
@@ -274,10 +290,10 @@ impl Inlet {
                     self.followers[input].publisher()
                 )));
             }
-            Frame::Begin { epoch, since } if self.admits(epoch)? => self.multiplexer.begin(input, since),
+            Frame::Begin { epoch, since } if self.admits(epoch, since)? => self.multiplexer.begin(input, since),
             Frame::Begin { .. } | Frame::Gone => {
                 io.close(link);
-                self.followers[input].on_closed(io.now(), copy);
+                self.followers[input].on_refused(io.now(), copy);
                 return Ok(());
             }
             Frame::Rows(mut chunk) => {
@@ -368,8 +384,14 @@ impl Inlet {
         Some(delta)
     }
 
-    /// Whether a snapshot of this epoch can be used. One of an earlier epoch comes from a copy that has yet to notice.
-    fn admits(&mut self, epoch: Epoch) -> Result<bool, Fatal> {
+    /// Whether a snapshot can be used. One of an earlier epoch comes from a copy that has yet to notice.
+    fn admits(&mut self, epoch: Epoch, since: Cut) -> Result<bool, Fatal> {
+        if let Some((wanted, start)) = self.resume.filter(|_| self.is_pinned)
+            && (epoch != wanted || since > start)
+        {
+            self.has_missed_start |= epoch == wanted;
+            return Ok(false);
+        }
         match self.epoch {
             Some(known) if epoch > known => Err(Fatal::NewEpoch),
             Some(known) => Ok(epoch == known),

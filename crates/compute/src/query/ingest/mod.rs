@@ -173,7 +173,7 @@ impl InputStreams {
             self.ingest_registry(io, tenants)?;
         }
         for view in &mut self.views {
-            view.ingest(io, &self.reader, self.registry.inlet.lineage(), tenants)?;
+            view.ingest(io, &self.reader, &self.registry.inlet, tenants)?;
         }
         for over in self.views.extract_if(.., |view| view.is_over()) {
             tenants.end_view(over.view);

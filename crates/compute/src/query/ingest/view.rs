@@ -97,7 +97,7 @@ impl ViewStream {
     ) -> Result<Self, Fatal> {
         let found = revisions.at(since).network.views.get(&view).ok_or_else(revision_is_gone)?;
         let (owner, from) = (reader.owner(found.audience), found.from.clone());
-        let stream = InputStream::new(Inlet::resuming(reader.inputs(owner, &labelled(&from))?, Some((epoch, since))));
+        let stream = InputStream::new(Inlet::pinned(reader.inputs(owner, &labelled(&from))?, (epoch, since)));
         let mut opened =
             ViewStream { view, owner, epoch, from, since, stream, preparing: None, difference: None, carried: None };
         opened.look_ahead(io, reader, revisions)?;
@@ -197,17 +197,16 @@ impl ViewStream {
         (!stream.has_more(limit)).then(|| stream.inlet.slowest())
     }
 
-    /// Gives the tenants one round's worth of it. The lineage is the registry's.
+    /// Gives the tenants one round's worth of it.
     pub(super) fn ingest(
         &mut self,
         io: &mut dyn Io,
         reader: &Reader,
-        lineage: &Lineage,
+        registry: &Inlet,
         tenants: &mut Tenants,
     ) -> Result<(), Fatal> {
-        // No tenant is ahead of the registry, so this check precedes every cut that is served. A view of another
-        // epoch passes it, and stops the evaluator with its snapshot.
-        self.stream.inlet.check_against(self.epoch, lineage)?;
+        // No tenant is ahead of the registry, so this check precedes every cut that is served.
+        self.stream.inlet.check_against(self.epoch, registry.lineage())?;
         if self.is_paused(tenants) {
             return Ok(());
         }
@@ -223,15 +222,14 @@ impl ViewStream {
         if self.from.is_empty() {
             return Ok(());
         }
-        let is_loading = self.stream.cut().is_none();
         let round_bytes = self.round_bytes(tenants);
         let deltas = self.stream.release_round(limit, round_bytes);
-        if let Some(snapshot) = deltas.first().filter(|_| is_loading)
-            && (snapshot.cut != self.since || self.stream.inlet.epoch() != Some(self.epoch))
-        {
-            return Err(Fatal::FellBehind(
-                "a view is of another epoch than the registry, or the floor has passed its start".to_owned(),
-            ));
+        if self.stream.cut().is_none() {
+            // While the registry stands still, as at a replica that is cut off, a restart would come to the same cut again.
+            if self.stream.inlet.has_missed_start() && registry.floor() > self.since {
+                return Err(Fatal::FellBehind("the floor has passed the start of a view".to_owned()));
+            }
+            return Ok(());
         }
         let last = deltas.last().map(|delta| delta.cut);
         for delta in deltas {
@@ -240,7 +238,7 @@ impl ViewStream {
         if let Some(cut) = last {
             tenants.mark_view(self.view, cut, self.stream.inlet.is_in_gap());
         }
-        self.switch(io, reader, lineage, tenants)
+        self.switch(io, reader, registry.lineage(), tenants)
     }
 
     /// The last cut that may be taken with the relations that it follows.
