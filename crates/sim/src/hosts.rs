@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use cutwater_gateway::{Reply, Request};
 use cutwater_protocol::catalog::CatalogChange;
-use cutwater_topology::{Catalog, Host, HostChange, Member, Node, NodeKind, Placement};
+use cutwater_topology::{Catalog, Host, HostChange, Member, Node, NodeKind, Placement, Publisher};
 use fastrand::Rng;
 
 use crate::{
     cluster::Cluster,
     random_network::RandomNetwork,
     scenario::{fail_on_timeout, random_duration},
+    supervisors::replace_host,
     transport::attempt,
 };
 
@@ -101,7 +102,8 @@ async fn latest_catalog(cluster: &Cluster, rng: &mut Rng) -> Catalog {
     }
 }
 
-/// In a healthy cluster, loses a host for good, if it can be spared. It is drained only if it has nodes that do not leave unasked.
+/// In a healthy cluster, loses a host for good, if it can be spared. Either it is replaced under its name, or it is drained if it
+/// has nodes that may not leave unasked.
 pub(crate) async fn lose_a_host(cluster: &Cluster, rng: &mut Rng) {
     let catalog = cluster.catalog();
     let (layout, open) = (&catalog.layout, open_hosts(cluster, &catalog));
@@ -110,7 +112,18 @@ pub(crate) async fn lose_a_host(cluster: &Cluster, rng: &mut Rng) {
     let stuck =
         layout.families().into_iter().map(|it| it.copies.iter().filter(|copy| is_stuck(layout.node(copy[0]))).count());
     let stuck = stuck.max().unwrap_or(0);
-    if open.len() > 1 && stuck < 2 {
+    if stuck < 2 && rng.u8(..3) == 0 {
+        tracing::info!("{:?} host {lost} is lost, and will be replaced", cluster.now());
+        let machines = cluster.machines_on(lost);
+        machines.iter().for_each(|&machine| cluster.world().cut_power(machine));
+        cluster.sleep(random_duration(rng, PAUSE)).await;
+        // If it has a replica still, the registry then waits for it, and no drain could be recorded.
+        let others = cluster.replicas(Publisher::Registry).into_iter().filter(|replica| !machines.contains(replica));
+        cluster.world().restart(rng.choice(Vec::from_iter(others)).expect("two replicas are left"));
+        cluster.sleep(random_duration(rng, PAUSE)).await;
+        fail_on_timeout(cluster, "a lost host cannot be replaced");
+        replace_host(cluster, lost).await;
+    } else if open.len() > 1 && stuck < 2 {
         tracing::info!("{:?} host {lost} is lost for good", cluster.now());
         fail_on_timeout(cluster, "a lost host cannot be drained");
         for machine in cluster.machines_on(lost) {

@@ -27,7 +27,7 @@ use crate::{
     random_network::{RandomNetwork, View},
     restarts::{ask, rows, watch},
     scenario::{fail_on_timeout, random_duration, recover, run_and_check},
-    supervisors::{supervise, supervisor_of},
+    supervisors::{replace_host, supervise, supervisor_of},
     transport::{Exchange, is_inconclusive},
     writer::encode,
 };
@@ -267,7 +267,7 @@ fn the_registry_goes_on_if_power_fails_when_only_the_host_that_a_replica_leaves_
 }
 
 #[test]
-fn workers_evaluators_and_examiners_leave_a_dead_host_and_nothing_else_does() {
+fn workers_evaluators_and_examiners_leave_a_dead_host_and_gateways_do_not() {
     for role in [|kind: &NodeKind| kind.partition().of > 1, |kind: &NodeKind| *kind == NodeKind::Examiner] {
         tell(5, async |cluster, _| {
             let dead = hosts_of(cluster, role).pop_last().unwrap();
@@ -275,11 +275,89 @@ fn workers_evaluators_and_examiners_leave_a_dead_host_and_nothing_else_does() {
             machines.iter().for_each(|&machine| cluster.world().cut_power(machine));
             cluster.sleep(LONG).await;
             assert!(!hosts_of(cluster, NodeKind::moves_by_itself).contains(&dead));
-            let layout = &cluster.catalog().layout;
-            assert!(layout.nodes.values().all(|it| it.kind.moves_by_itself() || it.incarnation == Incarnation(0)));
+            let may_move = |it: &Node| it.kind.moves_by_itself() || is_log(&it.kind) && it.host == dead;
+            let has_moved = |id| cluster.catalog().layout.node(id).incarnation > Incarnation(0);
+            assert!(cluster.layout.iter().all(|(id, node)| may_move(node) || !has_moved(id)));
             machines.iter().for_each(|&machine| cluster.start(machine));
         });
     }
+}
+
+/// Cuts the power of a replica's host, and gives its machines.
+fn kill_host_of(cluster: &Cluster, replica: NodeId) -> Vec<NodeId> {
+    let machines = machines_of(cluster, &cluster.node(replica).host);
+    machines.iter().for_each(|&machine| cluster.world().cut_power(machine));
+    machines
+}
+
+async fn await_a_write(cluster: &Cluster) {
+    let written = cluster.history().acknowledged_writes();
+    cluster.wait(Duration::MAX, || (cluster.history().acknowledged_writes() > written).then_some(())).await;
+}
+
+#[test]
+fn a_log_server_leaves_a_dead_host_so_that_the_restart_of_another_stops_nothing() {
+    for (dead, restarted) in [(0, 1), (2, 0)] {
+        tell(6, async |cluster, _| {
+            let replicas = cluster.replicas(Publisher::Registry);
+            let machines = kill_host_of(cluster, replicas[dead]);
+            cluster.sleep(2 * LONG).await;
+            cluster.world().restart(replicas[restarted]);
+            cluster.sleep(SECOND).await;
+            await_a_write(cluster).await;
+            machines.iter().for_each(|&machine| cluster.start(machine));
+        });
+    }
+}
+
+#[test]
+fn a_dead_host_may_return_at_any_moment_of_its_log_servers_move_and_another_disk_be_lost() {
+    for tenths in [0, 3, 6, 12, 40] {
+        tell(6, async |cluster, _| {
+            let [dead, wiped, _] = cluster.replicas(Publisher::Registry);
+            let machines = kill_host_of(cluster, dead);
+            cluster.wait(Duration::MAX, || (!cluster.catalog().leaving.is_empty()).then_some(())).await;
+            cluster.sleep(tenths * SECOND / 10).await;
+            machines.iter().for_each(|&machine| cluster.start(machine));
+            cluster.world().kill(wiped);
+            cluster.world().disk(wiped).wipe();
+            cluster.start(wiped);
+            cluster.sleep(SECOND).await;
+            await_a_write(cluster).await;
+        });
+    }
+}
+
+#[test]
+fn a_log_server_stays_on_a_dead_host_rather_than_share_a_host_or_a_zone() {
+    for hosts in [3, 4] {
+        tell(hosts, async |cluster, _| {
+            let replicas = cluster.replicas(Publisher::Registry);
+            let alone = replicas.into_iter().find(|&it| cluster.node(it).host == host(1).name).unwrap();
+            let machines = kill_host_of(cluster, alone);
+            cluster.sleep(2 * LONG).await;
+            assert_eq!(cluster.replicas(Publisher::Registry), replicas);
+            machines.iter().for_each(|&machine| cluster.start(machine));
+        });
+    }
+}
+
+#[test]
+fn a_log_host_that_has_joined_is_replaced_under_its_name_while_the_logs_wait_for_it() {
+    tell(3, async |cluster, rng| {
+        record(cluster, rng, &joining(3)).await;
+        record(cluster, rng, &HostChange::Drain(host(0).name)).await;
+        settle(cluster).await;
+        cluster.sleep(LONG).await;
+        let mut replicas = cluster.replicas(Publisher::Registry);
+        replicas.sort_by_key(|&replica| cluster.node(replica).host);
+        kill_host_of(cluster, replicas[2]);
+        cluster.world().restart(replicas[0]);
+        cluster.sleep(LONG).await;
+        assert_eq!(cluster.node(replicas[2]).host, host(3).name);
+        replace_host(cluster, 3).await;
+        await_a_write(cluster).await;
+    });
 }
 
 #[test]

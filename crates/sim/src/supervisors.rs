@@ -187,6 +187,21 @@ fn tell<R: Reconfigure + 'static>(world: &mut World, node: NodeId, catalog: &Arc
     }
 }
 
+/// Starts an empty machine under the name of a host that is down.
+pub(crate) async fn replace_host(cluster: &Cluster, host: usize) {
+    cluster.machines_on(host).into_iter().for_each(|machine| cluster.world().disk(machine).wipe());
+    join(cluster, host).await;
+    cluster.machines_on(host).into_iter().for_each(|machine| cluster.start(machine));
+}
+
+/// Gives a host whose supervisor is down the latest catalog, as `up --join` has it from a gateway.
+async fn join(cluster: &Cluster, host: usize) {
+    let (latest, host) = (cluster.catalog(), &cluster.hosts[host]);
+    host.borrow_mut().news = Some((latest.clone(), StoredCatalog::new(&latest)));
+    cluster.replies.borrow_mut().has_new = true;
+    cluster.wait(Duration::MAX, || host.borrow().news.is_none().then_some(())).await;
+}
+
 /// A host that has missed the moves of all the registry's replicas is started again with `--join`, as the operator must.
 async fn rejoin_stranded_hosts(cluster: &Cluster) {
     if !cluster.spec.has_hosts {
@@ -199,8 +214,7 @@ async fn rejoin_stranded_hosts(cluster: &Cluster) {
             let has_moved = |&id: &NodeId| own.layout.node(id).incarnation != latest.layout.node(id).incarnation;
             if latest.layout.copies(Publisher::Registry).iter().all(has_moved) && !host.borrow().is_lost {
                 cluster.world().kill(supervisor_of(index));
-                host.borrow_mut().news = Some((latest.clone(), StoredCatalog::new(&latest)));
-                cluster.wait(Duration::MAX, || host.borrow().news.is_none().then_some(())).await;
+                join(cluster, index).await;
                 cluster.start(supervisor_of(index));
             }
         }

@@ -3,6 +3,8 @@
 //! A host is *silent* while none of its nodes reports, and *slow* while a third of its programs and evaluators trail their
 //! other copies. One that stays so is *avoided*: those nodes leave it, and none comes for a while, twice as long each time.
 //!
+//! One that stays silent for twice as long is *dead*, and its log servers leave it too, however many hosts are unwell.
+//!
 //! Time counts only while this replica leads and keeps looking, as one that was paused or cut off finds everybody silent. No
 //! host becomes avoided while a quarter of them are unwell: then the network or the load is at fault, and to rebuild so many
 //! nodes would make it worse. Kubernetes stops evicting pods for the same reason.
@@ -29,6 +31,8 @@ const CATCHING_UP: Duration = Duration::from_secs(2);
 const MEAN_LOOKS: u32 = 20;
 /// Slowness is less certain than silence, and has to last so many times as long.
 const SLOW_FACTOR: u32 = 2;
+/// A log server has more to fetch than other nodes, and waits so many times as long for its host.
+const DEAD_FACTOR: u32 = 2;
 /// A host is first avoided for so many times as long as it had to be silent.
 const PENALTY_FACTOR: u32 = 4;
 /// Hosts are not left while one in so many is unwell, unless that is a single one.
@@ -106,6 +110,12 @@ impl Hosts {
     /// Whether a host's programs and evaluators are to leave it.
     pub(super) fn is_avoided(&self, now: Instant, host: &str) -> bool {
         self.hosts.get(host).is_some_and(|record| record.penalty.is_in_force(now))
+    }
+
+    /// Whether a host's log servers are to leave it.
+    pub(super) fn is_dead(&self, now: Instant, host: &str) -> bool {
+        let state = self.hosts.get(host).map(|record| record.state);
+        state.is_some_and(|(state, since)| state == HostState::Silent && now - since >= self.timeout * DEAD_FACTOR)
     }
 
     /// Whether a host could start a node now, and would run it well.

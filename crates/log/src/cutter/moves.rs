@@ -2,7 +2,8 @@
 //!
 //! Like the [rollout](super::rollout) it is a reconciler, whose every step is a compare-and-swap of the catalog. Its order is:
 //!
-//! 1. Every node leaves a host that is draining. Programs and evaluators leave one that is [avoided](super::hosts).
+//! 1. Every node leaves a host that is draining. Programs and evaluators leave one that is [avoided](super::hosts). A log
+//!    server leaves one that is dead, since its logs would stop at the next restart of another replica.
 //! 2. The evaluators of the wanted number of shards are added, are used once they have caught up, and the old ones are dropped.
 //! 3. Once all has been calm for a while, copies that share a host or a zone are parted, and spare hosts are filled.
 //!    If CPU has been short all that while, busy hosts are also relieved by the others. Otherwise uneven loads harm nobody.
@@ -17,7 +18,9 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cutwater_runtime::{Incarnation, Instant, NodeId};
-use cutwater_topology::{Balancer, Catalog, Family, Host, Layout, Node, NodeKind, Placed, PlacementError, Shard};
+use cutwater_topology::{
+    Balancer, Catalog, FORMAT_7, Family, Host, Layout, Node, NodeKind, Placed, PlacementError, Shard,
+};
 
 use super::hosts::{FRESH, Hosts};
 
@@ -180,10 +183,10 @@ impl<'a> Plan<'a> {
                 let has_another_moved = self.moves.len() + self.leaving.len() > before;
                 for (&id, index) in workers.iter().zip(&mut indexes) {
                     let Node { host, kind, .. } = self.layout.node(id);
-                    let is_avoided = kind.moves_by_itself() && self.hosts.is_avoided(self.now, host);
                     let is_unsettled = unchanged_for < settling_time(kind);
                     let must_wait = has_another_moved || marked.map_or(is_unsettled, |marked| marked != id);
-                    if (is_avoided || draining.contains(&host)) && !must_wait && self.can_spare(copies, copy) {
+                    let is_to_leave = draining.contains(&host) || self.leaves_unasked(kind, host);
+                    if is_to_leave && !must_wait && self.can_spare(copies, copy) {
                         match kind {
                             NodeKind::Log { .. } => self.hand_over(index, copies, is_unsettled),
                             _ => self.move_away(index, copies),
@@ -191,6 +194,14 @@ impl<'a> Plan<'a> {
                     }
                 }
             }
+        }
+    }
+
+    fn leaves_unasked(&self, kind: &NodeKind, host: &str) -> bool {
+        match kind {
+            // Until format 7 is in force, a replica may run a build that takes nothing over.
+            NodeKind::Log { .. } => self.catalog.format >= FORMAT_7 && self.hosts.is_dead(self.now, host),
+            _ => kind.moves_by_itself() && self.hosts.is_avoided(self.now, host),
         }
     }
 
