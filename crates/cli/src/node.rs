@@ -48,7 +48,7 @@ pub struct Settings {
     /// How long history is kept, so that a watch can resume, as in 5s, 10m or 1h [default: 10m, or with --join the cluster's]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub retention: Option<Duration>,
-    /// Programs and query evaluators leave a host that has been silent for this long, or slow for twice as long
+    /// Programs and query evaluators leave a host that has been silent for this long, or slow for twice as long. A log server leaves one that has been silent for twice as long
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
     move_after: Duration,
     /// The least time between two cuts. A longer one costs less CPU, and delays diffs [default: by the size of the network, and longer while CPU is short]

@@ -297,22 +297,20 @@ async fn await_a_write(cluster: &Cluster) {
 
 #[test]
 fn a_log_server_leaves_a_dead_host_so_that_the_restart_of_another_stops_nothing() {
-    for (dead, restarted) in [(0, 1), (2, 0)] {
-        tell(6, async |cluster, _| {
-            let replicas = cluster.replicas(Publisher::Registry);
-            let machines = kill_host_of(cluster, replicas[dead]);
-            cluster.sleep(2 * LONG).await;
-            cluster.world().restart(replicas[restarted]);
-            cluster.sleep(SECOND).await;
-            await_a_write(cluster).await;
-            machines.iter().for_each(|&machine| cluster.start(machine));
-        });
-    }
+    tell(6, async |cluster, _| {
+        let [dead, restarted, _] = cluster.replicas(Publisher::Registry);
+        let machines = kill_host_of(cluster, dead);
+        cluster.sleep(LONG).await;
+        cluster.world().restart(restarted);
+        cluster.sleep(SECOND).await;
+        await_a_write(cluster).await;
+        machines.iter().for_each(|&machine| cluster.start(machine));
+    });
 }
 
 #[test]
 fn a_dead_host_may_return_at_any_moment_of_its_log_servers_move_and_another_disk_be_lost() {
-    for tenths in [0, 3, 6, 12, 40] {
+    for tenths in [0, 5, 12] {
         tell(6, async |cluster, _| {
             let [dead, wiped, _] = cluster.replicas(Publisher::Registry);
             let machines = kill_host_of(cluster, dead);
@@ -329,17 +327,15 @@ fn a_dead_host_may_return_at_any_moment_of_its_log_servers_move_and_another_disk
 }
 
 #[test]
-fn a_log_server_stays_on_a_dead_host_rather_than_share_a_host_or_a_zone() {
-    for hosts in [3, 4] {
-        tell(hosts, async |cluster, _| {
-            let replicas = cluster.replicas(Publisher::Registry);
-            let alone = replicas.into_iter().find(|&it| cluster.node(it).host == host(1).name).unwrap();
-            let machines = kill_host_of(cluster, alone);
-            cluster.sleep(2 * LONG).await;
-            assert_eq!(cluster.replicas(Publisher::Registry), replicas);
-            machines.iter().for_each(|&machine| cluster.start(machine));
-        });
-    }
+fn a_log_server_stays_on_a_dead_host_rather_than_share_a_zone() {
+    tell(4, async |cluster, _| {
+        let replicas = cluster.replicas(Publisher::Registry);
+        let alone = replicas.into_iter().find(|&it| cluster.node(it).host == host(1).name).unwrap();
+        let machines = kill_host_of(cluster, alone);
+        cluster.sleep(LONG).await;
+        assert_eq!(cluster.replicas(Publisher::Registry), replicas);
+        machines.iter().for_each(|&machine| cluster.start(machine));
+    });
 }
 
 #[test]

@@ -197,7 +197,8 @@ pub(crate) async fn replace_host(cluster: &Cluster, host: usize) {
 /// Gives a host whose supervisor is down the latest catalog, as `up --join` has it from a gateway.
 async fn join(cluster: &Cluster, host: usize) {
     let (latest, host) = (cluster.catalog(), &cluster.hosts[host]);
-    host.borrow_mut().news = Some((latest.clone(), StoredCatalog::new(&latest)));
+    let is_news = latest.version > host.borrow().catalog.version;
+    host.borrow_mut().news = is_news.then(|| (latest.clone(), StoredCatalog::new(&latest)));
     cluster.replies.borrow_mut().has_new = true;
     cluster.wait(Duration::MAX, || host.borrow().news.is_none().then_some(())).await;
 }

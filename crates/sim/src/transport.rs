@@ -225,16 +225,14 @@ mod tests {
             ask(cluster, Request::register(&cluster.network, "ada".into(), "q".into(), text).unwrap()).await;
             let (gateway, begin) = (cluster.gateways()[0], WatchStart::Snapshot { at_least: Vec::new() });
             let exchange = Exchange::at(cluster, gateway, watch("ada", begin));
-            // A gateway that is paused sends nothing more, and stops for the new epoch as soon as it goes on.
-            cluster.world().pause(gateway);
             cluster.history().forced_epochs += 1;
             trust_disk(cluster.world().disk(cluster.replicas(Publisher::Cuts)[0])).unwrap();
-            cluster.sleep(TIMEOUT).await;
-            cluster.world().resume(gateway);
-            let resumed = cluster.now();
-            cluster.limit.set((resumed + 2 * TIMEOUT, "a watch does not end"));
-            assert_eq!(exchange.next(Duration::MAX).await, Some(Reply::Interrupted));
-            assert!(cluster.now() < resumed + TIMEOUT, "the client sleeps on");
+            let trusted = cluster.now();
+            cluster.limit.set((trusted + 2 * TIMEOUT, "the gateway does not stop for a new epoch"));
+            while cluster.world().deaths(gateway) == 0 {
+                exchange.next(Duration::MAX).await;
+            }
+            assert!(cluster.now() < trusted + TIMEOUT, "the client sleeps on");
         });
     }
 }

@@ -119,7 +119,7 @@ impl NodeKind {
         matches!(self, NodeKind::Program { copy: 1.., .. } | NodeKind::Query { copy: 1.., .. } | NodeKind::Examiner)
     }
 
-    /// Whether it leaves a host that is dead or slow without being told to. Log servers hold data, and clients know gateways.
+    /// Whether it leaves a host as soon as that is silent or slow. Log servers hold data, and clients know gateways.
     pub fn moves_by_itself(&self) -> bool {
         !matches!(self, NodeKind::Log { .. } | NodeKind::Gateway)
     }
