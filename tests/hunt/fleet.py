@@ -66,7 +66,7 @@ class Fleet(Cluster):
         (folder / "secret").chmod(0o600)
         self.spare = rng.sample(list(make_hosts(ADDRESSES).items()), ADDRESSES)
         self.hosts, self.exits, self.is_stopped = dict(self.spare.pop() for _ in range(rng.choice([3, 3, 4]))), [], False
-        self.host_locks, self.first_hosts, self.drained = defaultdict(threading.RLock), list(self.hosts), set()
+        self.host_locks, self.first_hosts = defaultdict(threading.RLock), list(self.hosts)
         self.common = ["--secret-file", folder / "secret", "--move-after", f"{options.move_after}s"]
         self.first = [network, "--hosts", ",".join(self.hosts), "--port", str(options.port), "--retention", f"{options.retention}s",
                       "--shards", str(rng.choice([1, 2]))]
@@ -108,11 +108,8 @@ class Fleet(Cluster):
             time.sleep(0.2)
 
     def may_end(self, host):
-        """A first join is a request like any other: during a fault it may be refused, and must be made again. And a host that
-        has been drained has no node to hold the format back, so it is told to drop `--max-format`."""
+        """A first join is a request like any other: during a fault it may be refused, and must be made again."""
         lines = (self.folder / f"up-{host}.log").read_text(errors="replace").splitlines()
-        if host in self.drained and lines[-1].startswith("error: the cluster has gone on to format"):
-            return True
         return lines and all(line.startswith("error: cannot join: no gateway served the request") for line in lines)
 
     def join(self):

@@ -97,7 +97,6 @@ class Operator(Client):
                 if time.time() > self.deadline:
                     return self.complain("stall", "a host does not join")
                 time.sleep(0.3)
-        self.cluster.drained.add(host)
         with self.cluster.absent(host, rng.random() < 0.5) if is_dead else contextlib.nullcontext():
             self.insist("drain", host)
         self.counts["dead hosts"] += is_dead
