@@ -4,7 +4,7 @@
 //! up.lock        held by the one `up` that may use the folder
 //! cluster.json   the format of the data, and the network and layout with which the cluster was started
 //! catalog        the latest catalog that the registry has sent, once the cluster has been changed
-//! cluster.bin    the catalog, checked and packed, for the nodes of the `up` that is running
+//! cluster.bin    the catalog, checked and packed, in which commands find the gateways
 //! restoring      a mark and a backup, from `restore`, until the first `up` has made the logs from it
 //! restored       the catalog with which that `up` began the cluster
 //! secret         unless --secret-file names another
@@ -233,18 +233,18 @@ impl DataDir {
         self.0.join(CATALOG).exists()
     }
 
-    /// It is durable before any node hears of it, so that no log server has a log of which its host has no record.
+    /// It is durable before any node hears of it, or else the node is told that it [is unsaved](Catalog::is_unsaved).
     pub fn save_catalog(&self, stored: &StoredCatalog) -> Result<()> {
         self.replace(CATALOG, &stored.to_file()[..], READABLE, File::sync_all)
     }
 
     /// Each `up` makes it anew, so it need not outlast a loss of power.
-    pub fn save_packed(&self, catalog: &Catalog) -> Result<()> {
-        self.replace(PACKED, &PackedCatalog::new(catalog).0[..], READABLE, |_| Ok(()))
+    pub fn save_packed(&self, packed: &PackedCatalog) -> Result<()> {
+        self.replace(PACKED, &packed.0[..], READABLE, |_| Ok(()))
     }
 
     /// The catalog that `up` has packed last.
-    pub fn unpack(&self) -> Result<Catalog> {
+    fn unpack(&self) -> Result<Catalog> {
         let path = self.0.join(PACKED);
         let unpacked = fs::read(&path).ok().and_then(|bytes| PackedCatalog(bytes).unpack());
         unpacked.with_context(|| format!("{} is gone or damaged", path.display()))

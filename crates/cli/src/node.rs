@@ -1,14 +1,15 @@
 //! `cutwater node`: one role in one process. Only `up` runs it.
 //!
-//! The network comes from the data folder, as `up` checked it, never from the operator's files, which may have changed. The
+//! The network comes from the [`SharedCatalog`], as `up` checked it, never from the operator's files, which may have changed. The
 //! rest comes as a [`NodeConfig`] on standard input, where no other process can read the secret. Each further byte there says
-//! that `up` has packed a later catalog.
+//! that `up` has shared a later catalog.
 
 use std::{
     convert::Infallible,
     io,
     io::{BufRead, Read},
     mem,
+    os::fd::RawFd,
     path::PathBuf,
     sync::{Arc, mpsc},
     thread,
@@ -28,11 +29,12 @@ use cutwater_runtime::{
 use cutwater_topology::{
     Catalog, FORMAT, FORMAT_7, Layout, NodeKind, OLDEST_SPOKEN_FORMAT, ProgramId, Reconfigure, this_build,
 };
-use rustix::io::Errno;
 use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
-use crate::{Allocator, data_dir::DataDir, gateway::GatewayFlags, label::Label, logging::Logging};
+use crate::{
+    Allocator, data_dir::DataDir, gateway::GatewayFlags, label::Label, logging::Logging, shared_catalog::SharedCatalog,
+};
 
 /// Run one node, for `up`
 #[derive(clap::Args)]
@@ -71,7 +73,7 @@ impl Settings {
 
     /// What the host first says of itself.
     pub fn host_report(&self) -> HostReport {
-        HostReport { build: self.build(), ends_holds: self.max_format >= Some(FORMAT) }
+        HostReport { build: self.build(), ends_holds: self.max_format >= Some(FORMAT), ..HostReport::default() }
     }
 
     fn for_logs(&self) -> cutwater_log::Settings {
@@ -84,14 +86,15 @@ impl Settings {
 #[derive(Serialize, Deserialize)]
 pub struct NodeConfig {
     supervisor: u32,
+    catalog: RawFd,
     secrets: Secrets,
     settings: Settings,
 }
 
 impl NodeConfig {
     /// The configuration for this process's children.
-    pub fn new(secrets: Secrets, settings: Settings) -> NodeConfig {
-        NodeConfig { supervisor: std::process::id(), secrets, settings }
+    pub fn new(secrets: Secrets, settings: Settings, catalog: &SharedCatalog) -> NodeConfig {
+        NodeConfig { supervisor: std::process::id(), catalog: catalog.descriptor(), secrets, settings }
     }
 
     pub fn host_report(&self) -> HostReport {
@@ -122,9 +125,10 @@ impl RunNode {
     }
 
     fn serve(&self, node_config: NodeConfig) -> Result<Infallible> {
-        let NodeConfig { secrets, settings, .. } = node_config;
+        let NodeConfig { secrets, settings, catalog, .. } = node_config;
         let data = DataDir(self.data.clone());
-        let catalog = Arc::new(data.unpack()?);
+        let shared = SharedCatalog::inherit(catalog).context("cannot open the catalog")?;
+        let catalog = Arc::new(shared.read());
         let layout = &catalog.layout;
         let me = layout.iter().find(|(_, node)| node.name == self.name).context("there is no such node")?.0;
         let kind = layout.node(me).kind.clone();
@@ -168,7 +172,7 @@ impl RunNode {
                 Box::new(cutwater_gateway::serve(&mut process, catalog, me, &options)?)
             }
         };
-        let mut role = Following { role, catalogs: read_catalogs(data, labelled, process.waker())? };
+        let mut role = Following { role, catalogs: read_catalogs(shared, data, labelled, process.waker())? };
         let stop = process.run(&mut role);
         // To drop a role or its process might be to wait for their threads.
         mem::forget((role, process));
@@ -198,13 +202,10 @@ fn memory_for_rows() -> u64 {
     limits.min().map_or(u64::MAX, |bytes| (bytes >> 22) << 20)
 }
 
-/// The pause before a node that is out of open files tries again to read a catalog.
-const FILES_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-
-/// A role that is given each catalog which `up` packs.
+/// A role that is given each catalog which `up` shares.
 struct Following {
     role: Box<dyn Reconfigure>,
-    catalogs: mpsc::Receiver<Result<Catalog>>,
+    catalogs: mpsc::Receiver<Catalog>,
 }
 
 impl Role for Following {
@@ -214,20 +215,25 @@ impl Role for Following {
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         if let Some(catalog) = self.catalogs.try_iter().last() {
-            Arc::new(catalog.map_err(Fatal::config)?).configure(self.role.as_mut(), io)?;
+            Arc::new(catalog).configure(self.role.as_mut(), io)?;
         }
         self.role.poll(io)
     }
 }
 
 /// Unpacks the catalog, on a thread of its own, whenever `up` says so. A log server then renews its label.
-fn read_catalogs(data: DataDir, labelled: Option<String>, waker: Waker) -> io::Result<mpsc::Receiver<Result<Catalog>>> {
+fn read_catalogs(
+    shared: SharedCatalog,
+    data: DataDir,
+    labelled: Option<String>,
+    waker: Waker,
+) -> io::Result<mpsc::Receiver<Catalog>> {
     let (sender, catalogs) = mpsc::channel();
     thread::Builder::new().name("catalog".into()).spawn(move || {
         while io::stdin().read(&mut [0; 256]).is_ok_and(|read| read > 0) {
-            let catalog = unpack_once_files_allow(&data);
-            if let (Some(name), Ok(catalog)) = (&labelled, &catalog) {
-                Label::renew(&data, name, catalog);
+            let catalog = shared.read();
+            if let Some(name) = labelled.as_ref().filter(|_| !catalog.is_unsaved) {
+                Label::renew(&data, name, &catalog);
             }
             if sender.send(catalog).is_err() {
                 return;
@@ -236,15 +242,4 @@ fn read_catalogs(data: DataDir, labelled: Option<String>, waker: Waker) -> io::R
         }
     })?;
     Ok(catalogs)
-}
-
-/// A node that is out of open files goes on by the catalog that it has, and keeps its connections, until one is free.
-fn unpack_once_files_allow(data: &DataDir) -> Result<Catalog> {
-    let lacks_files = |error: &io::Error| matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE));
-    loop {
-        match data.unpack() {
-            Err(error) if error.downcast_ref().is_some_and(lacks_files) => thread::sleep(FILES_RETRY_INTERVAL),
-            outcome => return outcome,
-        }
-    }
 }

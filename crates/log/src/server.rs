@@ -27,7 +27,7 @@ use crate::{
     admission::DiskAdmission,
     consensus::{Conditions, Folder, Gossip, Identity, LogHead, Peers, SlowPeers, TICK, check_not_retired},
     cut_dispatcher::CutDispatcher,
-    cutter::{Cutter, FLOOR_STEPS, LOGS_TAKING_OVER},
+    cutter::{CATALOG_UNSAVED, Cutter, FLOOR_STEPS, LOGS_TAKING_OVER},
     gateways::GatewayList,
     head_notifier::HeadNotifier,
     machine::StateMachine,
@@ -360,10 +360,15 @@ impl LogServer {
         let now = io.now();
         self.reporter.poll(io, || {
             let behind = count(|replica| replica.group.is_recovering() || replica.is_replaying());
+            // What is taken over by a mark that is unsaved would not outlast a restart.
+            let unsaved = usize::from(self.catalog.is_unsaved);
+            let taking_over =
+                count(|replica| replica.group.is_taking_over()).max(unsaved.min(self.catalog.leaving.len()));
             let counters = [
                 ("logs_led", count(|replica| replica.serving_term().is_some())),
                 ("logs_catching_up", behind),
-                (LOGS_TAKING_OVER, count(|replica| replica.group.is_taking_over())),
+                (LOGS_TAKING_OVER, taking_over),
+                (CATALOG_UNSAVED, unsaved),
                 ("log_disk_available_bytes", self.disk.available() as usize),
                 (DISK_WAIT, self.wal.waited(now).as_micros() as usize),
                 ("request_bytes_in_flight", self.replicas.iter().map(Replica::bytes_in_flight).sum()),

@@ -16,7 +16,7 @@
 //! In the same way a [`HostReport`] follows each heartbeat, which a build before format 8 neither sends nor reads.
 
 use bytes::Bytes;
-use cutwater_runtime::Build;
+use cutwater_runtime::{Build, Incarnation, NodeId};
 use cutwater_topology::{Catalog, Network, RevisionId, ViewId};
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,21 @@ pub struct HostReport {
     pub build: Build,
     /// Whether its `--max-format` names the latest format, which ends the holds of hosts that are drained and gone.
     pub ends_holds: bool,
+    /// Whether it has failed to save its catalog.
+    pub is_catalog_unsaved: bool,
+    /// The nodes that need another port.
+    pub taken_ports: Vec<TakenPort>,
+}
+
+/// A node cannot start, as something else has its port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TakenPort {
+    /// Which node.
+    pub node: NodeId,
+    /// Which incarnation of it.
+    pub incarnation: Incarnation,
+    /// The next port of its host that is free.
+    pub free: u16,
 }
 
 /// A catalog as the registry has it.

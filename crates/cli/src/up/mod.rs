@@ -32,6 +32,7 @@ use crate::{
     plan::PlacementFlags,
     remote::read_certificate,
     restore::Restoring,
+    shared_catalog::SharedCatalog,
 };
 
 /// For how long the other hosts are asked for their catalog, before a network that this one has never had is refused.
@@ -111,7 +112,10 @@ impl Up {
         let layout = known.catalog.layout.clone();
         let (here, elsewhere): (Vec<&Node>, Vec<&Node>) = layout.nodes.values().partition(|node| node.host == host);
         preflight::raise_open_file_limit(&layout)?;
-        preflight::ports_are_free(&here)?;
+        let is_first_layout = data.record()?.is_none_or(|record| record.layout != *layout) && joining.is_none();
+        let can_choose_port =
+            restoring.is_some() || known.catalog.version == 0 && (is_first_layout || elsewhere.is_empty());
+        let waiting = preflight::check_ports(&here, can_choose_port)?;
         preflight::make_room(&data, &here);
         let (secrets, secret_file) = self.secrets(&data, elsewhere.is_empty())?;
         let has_joined = joining.is_some() || data.record()?.is_some_and(|record| record.unplanned.is_some());
@@ -131,13 +135,19 @@ impl Up {
         let _sockets = SocketFolder::make(data.sockets(), here.iter().map(|node| node.port))
             .with_context(|| format!("cannot make {}", data.sockets().display()))?;
 
-        let node_config = NodeConfig::new(secrets.clone(), self.settings);
-        let supervisor = Supervisor::start(data.clone(), host.clone(), tls, known.catalog.clone(), &node_config)?;
+        let shared = SharedCatalog::new().context("cannot share the catalog")?;
+        let node_config = NodeConfig::new(secrets.clone(), self.settings, &shared);
+        let supervisor =
+            Supervisor::start(data.clone(), host.clone(), tls, known.catalog.clone(), shared, &node_config)?;
         following::follow(&data, &host, secrets, known, Some(supervisor.heartbeat()), supervisor.catalog_sender())?;
         let gateways = |nodes: &[&Node]| -> Vec<String> {
-            nodes.iter().filter(|node| node.kind == NodeKind::Gateway).map(|node| node.url(tls)).collect()
+            nodes
+                .iter()
+                .filter(|node| node.kind == NodeKind::Gateway && !waiting.contains(node))
+                .map(|node| node.url(tls))
+                .collect()
         };
-        readiness::announce(began, here.len(), gateways(&here), gateways(&elsewhere), once_ready)?;
+        readiness::announce(began, here.len() - waiting.len(), gateways(&here), gateways(&elsewhere), once_ready)?;
         supervisor.run()
     }
 

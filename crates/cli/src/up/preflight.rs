@@ -138,18 +138,35 @@ pub fn is_this_machine(host: &str) -> Result<()> {
     listener.map(drop).with_context(|| format!("{host} is no address of this machine: check --host"))
 }
 
-/// A killed node keeps its port until it has ended, so this also keeps two processes out of one node's folder.
-pub fn ports_are_free(nodes: &[&Node]) -> Result<()> {
+/// Gives the nodes whose ports are in use, which wait while the others start. That is refused while `--port` can still be chosen,
+/// and if all are in use, as when this host runs already.
+pub fn check_ports<'a>(nodes: &[&'a Node], can_choose: bool) -> Result<Vec<&'a Node>> {
+    let find_taken = || {
+        let taken = Vec::from_iter(nodes.iter().copied().filter(|node| is_port_taken(&node.host, node.port)));
+        if taken.is_empty() { Ok(()) } else { Err(taken) }
+    };
+    let (taken, needed) = (retry_briefly(find_taken).err().unwrap_or_default(), nodes.len());
     for Node { name, host, port, .. } in nodes {
-        let Err(error) = retry_briefly(|| TcpListener::bind((listening_address(host), *port))) else { continue };
-        let needed = nodes.len();
+        let Err(error) = TcpListener::bind((listening_address(host), *port)) else { continue };
         match error.kind() {
-            ErrorKind::AddrInUse => bail!("port {port} is in use: choose a --port from which {needed} ports are free"),
+            ErrorKind::AddrInUse if can_choose => {
+                bail!("port {port} is in use: free it, or give every host a --port from which {needed} ports are free")
+            }
+            ErrorKind::AddrInUse if needed > 1 && taken.len() == needed => {
+                bail!(
+                    "port {port} is in use, as are all of this host's: stop the `cutwater up` or the service that has them"
+                )
+            }
+            ErrorKind::AddrInUse => {}
             ErrorKind::AddrNotAvailable => bail!("{host} is no address of this machine: check --host"),
             _ => bail!("{name} cannot listen on {host}:{port}: {error}"),
         }
     }
-    Ok(())
+    Ok(taken)
+}
+
+pub fn is_port_taken(host: &str, port: u16) -> bool {
+    TcpListener::bind((listening_address(host), port)).is_err_and(|error| error.kind() == ErrorKind::AddrInUse)
 }
 
 /// If failed starts have filled the disk, `up` could not write its own files. A folder that fails is left to its server.

@@ -6,7 +6,11 @@
 //! A node waits for its configuration before it does anything, and gets it only once `nodes.json` names its process. So
 //! whoever reads that file knows of every process that may be using a node's folder.
 //!
-//! A new catalog is made durable, then packed, and only then do nodes start by it or hear of it.
+//! A new catalog is made durable before nodes start by it or hear of it. If that fails they go by it all the same, and it is tried
+//! again. After a restart the host is then like one that was down and has yet to hear. Only two things count on more, and wait:
+//! a log server that is to start here or to take over from another, and a catalog that does not follow from the one before.
+//!
+//! A node whose port is in use waits, and the others run. Unless it has to keep that port, the cluster is asked for another.
 
 use std::{
     collections::BTreeMap,
@@ -23,9 +27,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use cutwater_protocol::catalog::StoredCatalog;
-use cutwater_runtime::{Build, NodeId};
-use cutwater_topology::Catalog;
+use cutwater_protocol::catalog::{StoredCatalog, TakenPort};
+use cutwater_runtime::{Build, Incarnation, NodeId, process::FileDisk};
+use cutwater_topology::{Catalog, NodeKind, PackedCatalog};
 use indicatif::{ProgressBar, ProgressIterator, ProgressStyle};
 use signal_hook::{
     consts::{SIGCHLD, SIGINT, SIGTERM},
@@ -34,9 +38,10 @@ use signal_hook::{
 
 use super::{
     following::{Heartbeat, News},
+    preflight::is_port_taken,
     upgrade,
 };
-use crate::{Allocator, Listing, data_dir::DataDir, node::NodeConfig};
+use crate::{Allocator, Listing, data_dir::DataDir, node::NodeConfig, shared_catalog::SharedCatalog};
 
 /// A node that has run this long was not in a crash loop.
 const STABLE_AFTER: Duration = Duration::from_secs(5);
@@ -48,6 +53,9 @@ const MAX_BACKOFF: Duration = Duration::from_secs(3);
 const START_INTERVAL: Duration = Duration::from_millis(20);
 /// A catalog or a `nodes.json` that could not be saved is tried again after this long.
 const SAVE_RETRY: Duration = Duration::from_secs(1);
+/// A port that is in use is tried again after this long, and given up once it has stayed so for the longer time.
+const PORT_RETRY: Duration = Duration::from_millis(200);
+const PORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The processes of one host. Dropping it ends them.
 pub struct Supervisor {
@@ -56,7 +64,8 @@ pub struct Supervisor {
     tls: bool,
     build: Build,
     catalog: Arc<Catalog>,
-    /// A later one that has yet to be saved.
+    shared: SharedCatalog,
+    /// The latest, while it has yet to be saved. The nodes may go by it already.
     next_catalog: Option<(Arc<Catalog>, StoredCatalog)>,
     nodes: BTreeMap<NodeId, Supervised>,
     heartbeat: Arc<Mutex<Heartbeat>>,
@@ -78,6 +87,8 @@ struct Supervised {
     /// When its process started or, if it has none, when the next one is due.
     start: Instant,
     deaths_in_a_row: u32,
+    /// Since when it has been waiting for its port.
+    port_taken_since: Option<Instant>,
 }
 
 impl Supervisor {
@@ -87,9 +98,12 @@ impl Supervisor {
         host: String,
         tls: bool,
         catalog: Arc<Catalog>,
+        shared: SharedCatalog,
         node_config: &NodeConfig,
     ) -> Result<Supervisor> {
-        data.save_packed(&catalog)?;
+        let packed = PackedCatalog::new(&catalog);
+        data.save_packed(&packed)?;
+        shared.write(&packed, false).context("cannot share the catalog")?;
         let report = node_config.host_report();
         let (node_config, wakeups) =
             (format!("{}\n", serde_json::to_string(node_config)?).into_bytes(), mpsc::channel());
@@ -100,6 +114,7 @@ impl Supervisor {
             tls,
             build: report.build.clone(),
             catalog,
+            shared,
             next_catalog: None,
             nodes: BTreeMap::new(),
             heartbeat: Arc::new(Mutex::new(Heartbeat { processes: 0, report })),
@@ -154,31 +169,47 @@ impl Supervisor {
             for node in self.nodes.values_mut() {
                 changed |= node.check_process(&self.data)?;
             }
+            self.report_troubles();
             if changed || !is_published {
                 // A full disk must not keep a node down: it may be the one that can free some.
                 is_published = self.publish().inspect_err(|error| tracing::error!("{error:#}")).is_ok();
-                self.mend_packed().unwrap_or_else(|error| tracing::error!("{error:#}"));
                 self.send_config();
             }
         }
     }
 
-    /// Goes by the next catalog, if one has come. Returns whether it does.
+    /// Saves the next catalog, if one has come, and goes by it. Returns whether the nodes may have changed.
     fn take_catalog(&mut self) -> Result<bool> {
-        let Some((catalog, stored)) = &self.next_catalog else { return Ok(false) };
-        self.data.raise_format(catalog.format)?;
-        self.data.save_catalog(stored)?;
-        let (earlier, catalog) = (self.catalog.clone(), catalog.clone());
-        let continues = catalog.continues(&earlier);
-        if !continues {
+        let Some((catalog, stored)) = self.next_catalog.clone() else { return Ok(false) };
+        let saved = self.data.raise_format(catalog.format).and_then(|()| self.data.save_catalog(&stored));
+        let is_saved = saved.inspect_err(|error| tracing::error!("{error:#}")).is_ok();
+        let (is_new, continues) = (!Arc::ptr_eq(&catalog, &self.catalog), catalog.continues(&self.catalog));
+        if !(is_saved || continues) {
+            return Ok(false);
+        }
+        if is_new && !continues {
             tracing::warn!(
                 "the registry has a catalog that does not follow from this host's; starting all nodes again"
             );
             self.stop_nodes(|_| true);
         }
-        self.data.save_packed(&catalog)?;
+        let packed = PackedCatalog::new(&catalog);
+        self.shared.write(&packed, !is_saved).context("cannot share the catalog")?;
+        self.data.save_packed(&packed).unwrap_or_else(|error| tracing::error!("{error:#}"));
+        self.next_catalog.take_if(|_| is_saved);
+        if is_new {
+            self.go_by(catalog);
+        } else {
+            self.nodes.values_mut().filter(|node| node.listing.role == "log").for_each(Supervised::announce_catalog);
+        }
+        self.add_nodes(if continues { START_INTERVAL } else { Duration::ZERO });
+        Ok(true)
+    }
+
+    /// Stops the nodes that a catalog has taken from this host, and tells the others.
+    fn go_by(&mut self, catalog: Arc<Catalog>) {
         tracing::info!(version = catalog.version, revision = catalog.present().number, "has a new catalog");
-        (self.catalog, self.next_catalog) = (catalog.clone(), None);
+        let earlier = std::mem::replace(&mut self.catalog, catalog.clone());
         self.stop_nodes(|id| {
             catalog.layout.nodes.get(&id).is_none_or(|node| node.address() != earlier.layout.node(id).address())
         });
@@ -192,21 +223,27 @@ impl Supervisor {
                 node.announce_catalog();
             }
         }
-        self.add_nodes(if continues { START_INTERVAL } else { Duration::ZERO });
-        Ok(true)
     }
 
     /// Takes on the nodes of this host that it lacks. They are due one after another, each after those that it reads.
     fn add_nodes(&mut self, interval: Duration) {
         let mut start = Instant::now();
-        for (id, node) in self.catalog.layout.iter().filter(|(_, node)| node.host == self.host) {
+        let may_start = |kind: &NodeKind| self.next_catalog.is_none() || !matches!(kind, NodeKind::Log { .. });
+        for (id, node) in self.catalog.layout.nodes_on(&self.host).filter(|(_, node)| may_start(&node.kind)) {
             self.nodes.entry(id).or_insert_with(|| {
                 let listing = Listing {
                     dir: Some(self.data.node_dir(&node.name)),
                     ..Listing::new(node, &self.catalog, self.tls)
                 };
                 start += interval;
-                Supervised { listing, process: None, is_configured: false, start, deaths_in_a_row: 0 }
+                Supervised {
+                    listing,
+                    process: None,
+                    is_configured: false,
+                    start,
+                    deaths_in_a_row: 0,
+                    port_taken_since: None,
+                }
             });
         }
     }
@@ -223,14 +260,29 @@ impl Supervisor {
         }
     }
 
-    /// Packs the catalog again if a node that has died is about to read it, and it is gone or damaged.
-    fn mend_packed(&self) -> Result<()> {
-        let is_restarting =
-            |node: &Supervised| node.deaths_in_a_row > 0 && node.process.is_some() && !node.is_configured;
-        if self.nodes.values().any(is_restarting) && self.data.unpack().is_err() {
-            self.data.save_packed(&self.catalog)?;
+    /// Has the next heartbeat say whether the catalog is unsaved, and which nodes need another port.
+    fn report_troubles(&self) {
+        let waiting =
+            self.nodes.iter().filter(|(_, it)| it.port_taken_since.is_some_and(|at| at.elapsed() > PORT_TIMEOUT));
+        let taken_ports = waiting.filter_map(|(&id, _)| self.ask_for_port(id)).collect();
+        let report = &mut self.heartbeat.lock().expect("no thread panics").report;
+        (report.is_catalog_unsaved, report.taken_ports) = (self.next_catalog.is_some(), taken_ports);
+    }
+
+    /// Nothing for a log server that has data here, nor for a gateway that is where clients have always had it.
+    fn ask_for_port(&self, id: NodeId) -> Option<TakenPort> {
+        let (layout, node) = (&self.catalog.layout, self.catalog.layout.node(id));
+        let has_run = || FileDisk::open(&self.data.node_dir(&node.name)).and_then(|disk| cutwater_log::has_run(&disk));
+        let must_keep = match node.kind {
+            NodeKind::Log { .. } => has_run().unwrap_or(true),
+            NodeKind::Gateway => node.incarnation == Incarnation(0),
+            _ => false,
+        };
+        if must_keep {
+            return None;
         }
-        Ok(())
+        let free = layout.unused_ports(&self.host, node.port).find(|&port| !is_port_taken(&self.host, port))?;
+        Some(TakenPort { node: id, incarnation: node.incarnation, free })
     }
 
     fn publish(&self) -> Result<()> {
@@ -296,8 +348,22 @@ impl Supervised {
         self.start = Instant::now() + pause;
     }
 
+    /// Starts its process, unless its port is in use. That also keeps it out of a folder that a killed process has yet to leave.
     fn spawn(&mut self, data: &DataDir) -> io::Result<()> {
         self.start = Instant::now();
+        let Listing { name, host, port, .. } = &self.listing;
+        if is_port_taken(host, *port) {
+            if self.port_taken_since.is_none() {
+                tracing::warn!(
+                    node = name,
+                    "port {port} is in use, and a node waits until it is free or is given another"
+                );
+            }
+            self.port_taken_since.get_or_insert(self.start);
+            self.start += PORT_RETRY;
+            return Ok(());
+        }
+        self.port_taken_since = None;
         // This is the very program that is running, even if its file has been replaced since.
         let mut command = Command::new("/proc/self/exe");
         if self.listing.program.is_some() {

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
+    os::unix::fs::symlink,
     process::{Child, Command, Stdio},
     thread,
 };
@@ -149,6 +150,19 @@ fn a_joined_host_is_replaced_by_an_empty_one_while_the_logs_wait_for_it() {
     let _empty = Joined(join_command(&cluster, &url, lost).stdout(Stdio::null()).spawn().unwrap());
     model.churn(&mut Rng::with_seed(1), 20);
     subscriber.catch_up();
+}
+
+#[test]
+fn a_host_whose_disk_takes_no_catalog_is_drained() {
+    let cluster = start();
+    let _joined = join(&cluster, JOINING[0]);
+    wait_until(&cluster, "data", "nodes to come", |status| status.hosts.iter().filter(|it| it.nodes > 0).count() == 2);
+    for draft in [".catalog.draft", ".cluster.bin.draft"] {
+        wait_for("its last write", || symlink("/dev/full", cluster.path(JOINING[0]).join(draft)).ok());
+    }
+    let mut drain = Joined(cluster.command(&["drain", JOINING[0]]).stdout(Stdio::null()).spawn().unwrap());
+    assert!(wait_for("the drain", || drain.0.try_wait().unwrap()).success());
+    assert!(nodes_of(&cluster, JOINING[0]).is_empty());
 }
 
 #[test]

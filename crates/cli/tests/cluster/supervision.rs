@@ -1,6 +1,10 @@
 //! What `up` refuses, and that it leaves nothing behind.
 
-use std::{fs, net::TcpListener, os::unix::fs::PermissionsExt};
+use std::{
+    fs,
+    net::TcpListener,
+    os::unix::fs::{PermissionsExt, symlink},
+};
 
 use cutwater::Listing;
 use rustix::process::Signal;
@@ -113,4 +117,46 @@ fn a_start_that_cannot_work_is_refused_before_anything_is_recorded() {
     let _taken = wait_for("a port", || TcpListener::bind(("127.0.0.1", cluster.port + 5)).ok());
     refused(&mut cluster.up_command(), &format!("port {} is in use", cluster.port + 5));
     assert!(!cluster.path("data/cluster.json").exists() && !cluster.path("data/nodes.json").exists());
+}
+
+#[test]
+fn a_node_whose_port_another_service_has_gets_another_and_keeps_no_host_from_starting() {
+    let mut cluster = Cluster::start();
+    let take = |port| wait_for("a port", || TcpListener::bind(("127.0.0.1", port)).ok());
+    let _next = take(cluster.nodes().iter().map(|node| node.port).max().unwrap() + 1);
+    cluster.edit("far.dl", "!edge(t, a, b)", "!edge(t, b, a)");
+    printed(&mut cluster.command(&["apply", "network.toml"]));
+    cluster.stop(Signal::TERM);
+
+    let (_evaluators, gateways) = (take(cluster.node("query-operator-0").port), take(cluster.port));
+    cluster.up(&[]);
+    drop(gateways);
+    let operator = cluster.client("operator", &["gateway-1"]);
+    wait_for("every node to be healthy", || {
+        let status = operator.status().unwrap();
+        status["nodes"].as_array().unwrap().iter().all(|node| node["health"] == "healthy").then_some(())
+    });
+    assert_eq!(cluster.node("gateway-0").port, cluster.port);
+}
+
+#[test]
+fn the_nodes_of_a_host_that_cannot_save_a_catalog_go_by_it_and_start_again_without_it() {
+    let mut cluster = Cluster::start();
+    let drafts = ["data/.catalog.draft", "data/.cluster.bin.draft"].map(|name| cluster.path(name));
+    drafts.iter().for_each(|draft| symlink("/dev/full", draft).unwrap());
+    fs::write(cluster.path("more.dl"), ".decl r(n: number)").unwrap();
+    cluster.edit("network.toml", "[programs.far]", "[sources.more]\nschema = 'more.dl'\n[programs.far]");
+    printed(&mut cluster.command(&["apply", "network.toml", "--timeout", "2m"]));
+    let write = |cluster: &Cluster, n: u32| {
+        let row = format!("r({n})");
+        serde_json::from_str::<Value>(&printed(&mut cluster.command(&["write", "more", "-i", &row]))).unwrap()["position"].clone()
+    };
+    assert_eq!(write(&cluster, 1), 1);
+    assert!(!cluster.path("data/catalog").exists());
+
+    cluster.stop(Signal::KILL);
+    drafts.iter().for_each(|draft| fs::remove_file(draft).unwrap());
+    cluster.edit("network.toml", "[sources.more]\nschema = 'more.dl'\n", "");
+    cluster.up(&[]);
+    assert_eq!(write(&cluster, 2), 2);
 }

@@ -14,7 +14,10 @@ use std::{
     time::Duration,
 };
 
-use cutwater_protocol::report::{HostState, HostStatus};
+use cutwater_protocol::{
+    catalog::HostReport,
+    report::{HostState, HostStatus},
+};
 use cutwater_runtime::{Incarnation, Instant, NodeId, slowness::Penalty};
 use cutwater_topology::{Family, Layout, Node, NodeKind};
 
@@ -56,7 +59,7 @@ pub(super) struct Hosts {
 pub(super) struct Seen {
     pub(super) at: Instant,
     pub(super) incarnation: Incarnation,
-    /// The version of its catalog.
+    /// The version of its catalog; or 0 for a log server that may lose that by a restart, and so cannot take over by it.
     pub(super) catalog: u64,
     /// Of the cut that it needs. `None` while it loads or recovers.
     pub(super) lag: Option<Duration>,
@@ -67,6 +70,8 @@ pub(super) struct Seen {
 struct HostRecord {
     /// When its supervisor was last heard, and how many processes that had.
     supervisor: Option<(Instant, usize)>,
+    /// What that said.
+    report: HostReport,
     /// Since when it has been in the state that it is in.
     state: (HostState, Instant),
     penalty: Penalty,
@@ -92,8 +97,17 @@ impl Hosts {
         }
     }
 
-    pub(super) fn on_supervisor(&mut self, now: Instant, host: &str, processes: usize) {
-        self.record(now, host).supervisor = Some((now, processes));
+    pub(super) fn on_supervisor(&mut self, now: Instant, host: &str, processes: usize, report: HostReport) {
+        let record = self.record(now, host);
+        (record.supervisor, record.report) = (Some((now, processes)), report);
+    }
+
+    /// A free port on a node's host, if its supervisor has asked for another.
+    pub(super) fn wanted_port(&self, now: Instant, layout: &Layout, id: NodeId) -> Option<u16> {
+        let node = layout.node(id);
+        let record = self.hosts.get(&node.host).filter(|record| record.processes(now).is_some())?;
+        let taken = record.report.taken_ports.iter().find(|it| (it.node, it.incarnation) == (id, node.incarnation));
+        taken.map(|taken| taken.free)
     }
 
     /// The last report of a node's present incarnation, unless that is silent.
@@ -121,7 +135,8 @@ impl Hosts {
     /// Whether a host could start a node now, and would run it well.
     pub(super) fn can_take_nodes(&self, now: Instant, host: &str) -> bool {
         let is_well = |record: &HostRecord| record.state.0 == HostState::Healthy && record.processes(now).is_some();
-        self.hosts.get(host).is_some_and(is_well) && !self.is_avoided(now, host)
+        self.hosts.get(host).filter(|record| !record.report.is_catalog_unsaved).is_some_and(is_well)
+            && !self.is_avoided(now, host)
     }
 
     /// Whether a node has lately been behind its other copies.
@@ -238,6 +253,7 @@ impl Hosts {
         let penalty = Penalty::new(self.timeout * PENALTY_FACTOR);
         self.hosts.entry(host.to_owned()).or_insert(HostRecord {
             supervisor: None,
+            report: HostReport::default(),
             state: (HostState::Silent, now),
             penalty,
         })

@@ -42,7 +42,10 @@ use self::{
     contention::Contention, floor::Floor, gaps::GapKeeper, health::Health, hosts::Seen, moves::Mover, pace::Pace,
     rollout::Rollout,
 };
-pub(crate) use self::{floor::FLOOR_STEPS, moves::LOGS_TAKING_OVER};
+pub(crate) use self::{
+    floor::FLOOR_STEPS,
+    moves::{CATALOG_UNSAVED, LOGS_TAKING_OVER},
+};
 use crate::{
     Settings,
     consensus::generation,
@@ -171,9 +174,10 @@ impl Cutter {
         }
         let lag = progress.map(|progress| cuts.lag(progress)).unwrap_or_default();
         let lag_of_need = progress.map(|progress| cuts.lag(Progress { cut: progress.needs, ..progress }));
-        let is_taking_over = report.counters.iter().any(|(name, count)| name == LOGS_TAKING_OVER && *count > 0);
-        let seen =
-            Seen { at: now, incarnation: *incarnation, catalog: report.catalog, lag: lag_of_need, is_taking_over };
+        let has_any = |counter| report.counters.iter().any(|(name, count)| name == counter && *count > 0);
+        let (is_taking_over, saved) =
+            (has_any(LOGS_TAKING_OVER), if has_any(CATALOG_UNSAVED) { 0 } else { report.catalog });
+        let seen = Seen { at: now, incarnation: *incarnation, catalog: saved, lag: lag_of_need, is_taking_over };
         self.mover.hosts.on_report(node, seen);
         if let Some(Node { host, .. }) = catalog.layout.nodes.get(&node).filter(|it| it.incarnation == *incarnation) {
             self.rollout.builds.on_node(now, host, &report.build);
@@ -187,7 +191,7 @@ impl Cutter {
     /// A host's supervisor has said how many processes it has, and unless it is of a build before format 8, how it is.
     pub(crate) fn on_heartbeat(&mut self, now: Instant, host: &str, processes: usize, report: Option<HostReport>) {
         self.rollout.builds.on_supervisor(now, host, report.as_ref());
-        self.mover.hosts.on_supervisor(now, host, processes);
+        self.mover.hosts.on_supervisor(now, host, processes, report.unwrap_or_default());
     }
 
     /// A link on which reports came has closed.

@@ -4,6 +4,7 @@
 //!
 //! 1. Every node leaves a host that is draining. Programs and evaluators leave one that is [avoided](super::hosts). A log
 //!    server leaves one that is dead, since its logs would stop at the next restart of another replica.
+//!    A node whose port something else has "moves" to another port of its host.
 //! 2. The evaluators of the wanted number of shards are added, are used once they have caught up, and the old ones are dropped.
 //! 3. Once all has been calm for a while, copies that share a host or a zone are parted, and spare hosts are filled.
 //!    If CPU has been short all that while, busy hosts are also relieved by the others. Otherwise uneven loads harm nobody.
@@ -26,6 +27,8 @@ use super::hosts::{FRESH, Hosts};
 
 /// The counter by which a log server reports how many of its replicas have yet to take over from one that is leaving.
 pub(crate) const LOGS_TAKING_OVER: &str = "logs_taking_over";
+/// And that by which it reports that its host has failed to save its catalog.
+pub(crate) const CATALOG_UNSAVED: &str = "catalog_unsaved";
 
 /// The time between two looks at the reports.
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -110,6 +113,9 @@ impl Mover {
             return None;
         }
         let mut next = or_log(catalog.move_nodes(&plan.moves))?;
+        for &(node, _) in plan.moves.iter().filter(|&&(node, host)| layout.node(node).host == machines[host].name) {
+            self.hosts.wanted_port(now, layout, node).into_iter().for_each(|port| next.raise_port(node, port));
+        }
         next.leaving = plan.leaving;
         Some(next)
     }
@@ -183,9 +189,10 @@ impl<'a> Plan<'a> {
                 let has_another_moved = self.moves.len() + self.leaving.len() > before;
                 for (&id, index) in workers.iter().zip(&mut indexes) {
                     let Node { host, kind, .. } = self.layout.node(id);
+                    let lacks_port = self.hosts.wanted_port(self.now, self.layout, id).is_some();
                     let is_unsettled = unchanged_for < settling_time(kind);
                     let must_wait = has_another_moved || marked.map_or(is_unsettled, |marked| marked != id);
-                    let is_to_leave = draining.contains(&host) || self.leaves_unasked(kind, host);
+                    let is_to_leave = draining.contains(&host) || self.leaves_unasked(kind, host) || lacks_port;
                     if is_to_leave && !must_wait && self.can_spare(copies, copy) {
                         match kind {
                             NodeKind::Log { .. } => self.hand_over(index, copies, is_unsettled),
@@ -240,6 +247,10 @@ impl<'a> Plan<'a> {
     /// A log's replicas share a host or a zone only for want of others, and not as one of those is down for a while.
     fn destination(&mut self, index: usize, copies: &[Vec<NodeId>]) -> Option<usize> {
         let (id, layout) = (self.nodes[index], self.layout);
+        let own = layout.host_index(&layout.node(id).host).filter(|&own| !layout.hosts[own].is_draining);
+        if own.is_some() && self.hosts.wanted_port(self.now, layout, id).is_some() {
+            return own;
+        }
         let siblings = || copies.iter().filter(|copy| copy[0] != id).map(|copy| layout.node(copy[0]));
         let shares = |host: usize| {
             let Host { name, zone } = &layout.hosts[host].host;

@@ -167,7 +167,7 @@ mod tests {
     }
 
     fn host_report(build: Build, ends_holds: bool) -> HostReport {
-        HostReport { build, ends_holds }
+        HostReport { build, ends_holds, ..HostReport::default() }
     }
 
     #[test]

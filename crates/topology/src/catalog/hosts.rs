@@ -80,6 +80,15 @@ impl Catalog {
         Ok(next)
     }
 
+    /// Gives a node that has just moved the first unused port from this one on, if there is any.
+    pub fn raise_port(&mut self, id: NodeId, from: u16) {
+        let layout = Arc::make_mut(&mut self.layout);
+        let mut node = layout.nodes.remove(&id).expect("a node of the catalog");
+        let port = layout.unused_ports(&node.host, from).next();
+        node.port = port.unwrap_or(node.port);
+        layout.nodes.insert(id, node);
+    }
+
     /// The nodes that have left a host since its drain began, as far as they still exist.
     pub fn drained_from(&self, host: &str) -> impl Iterator<Item = &Node> {
         self.past.drained.get(host).into_iter().flatten().filter_map(|id| self.layout.nodes.get(id))
@@ -138,6 +147,12 @@ impl Layout {
     /// The nodes of a host.
     pub fn nodes_on<'a>(&'a self, host: &'a str) -> impl Iterator<Item = (NodeId, &'a Node)> {
         self.iter().filter(move |(_, node)| node.host == host)
+    }
+
+    /// The ports of a host that no node has, from one on.
+    pub fn unused_ports(&self, host: &str, from: u16) -> impl Iterator<Item = u16> + use<> {
+        let used = BTreeSet::from_iter(self.nodes_on(host).map(|(_, node)| node.port));
+        (from..=u16::MAX).filter(move |port| !used.contains(port))
     }
 
     /// Whether a host is draining, and has no node left.
@@ -200,10 +215,8 @@ impl Layout {
     /// A node on the lowest port that is free on a host. The first is left for a gateway, so that clients find one there.
     pub(super) fn new_node(&self, name: String, kind: NodeKind, host: usize) -> Result<Node, PlacementError> {
         let Member { host, port: first, .. } = &self.hosts[host];
-        let taken = Vec::from_iter(self.nodes_on(&host.name).map(|(_, node)| node.port));
-        let mut ports = (*first..=u16::MAX).skip(usize::from(kind != NodeKind::Gateway));
-        let port =
-            ports.find(|port| !taken.contains(port)).ok_or_else(|| PlacementError::OutOfPorts(host.name.clone()))?;
+        let mut ports = self.unused_ports(&host.name, *first).filter(|port| port != first || kind == NodeKind::Gateway);
+        let port = ports.next().ok_or_else(|| PlacementError::OutOfPorts(host.name.clone()))?;
         Ok(Node { name, host: host.name.clone(), zone: host.zone.clone(), port, incarnation: Incarnation(0), kind })
     }
 }

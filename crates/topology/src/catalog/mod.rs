@@ -76,6 +76,9 @@ pub struct Catalog<N = Arc<Network>> {
     pub revisions: Vec<Revision<N>>,
     /// The revision that is being built.
     pub staged: Option<Staged<N>>,
+    /// At a node, whether its host has failed to save this catalog, and so may start again by an earlier one.
+    #[serde(skip)]
+    pub is_unsaved: bool,
     past: Past,
 }
 
@@ -216,6 +219,7 @@ impl Catalog {
             leaving,
             revisions,
             staged: None,
+            is_unsaved: false,
             past,
         })
     }
@@ -472,6 +476,7 @@ impl<N> Catalog<N> {
             leaving: self.leaving.clone(),
             revisions,
             staged,
+            is_unsaved: self.is_unsaved,
             past,
         })
     }

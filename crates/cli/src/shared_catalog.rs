@@ -1,0 +1,66 @@
+//! The catalog by which a host's nodes go, in a file that is only in memory and that each inherits from `up`.
+//!
+//! So they start and hear of changes though the disk is full. Nobody waits for a reader, which may be paused: one that meets a
+//! write finds a wrong checksum, and reads again.
+
+use std::{
+    fs::File,
+    io,
+    os::{
+        fd::{AsRawFd, RawFd},
+        unix::fs::FileExt,
+    },
+    thread,
+    time::Duration,
+};
+
+use cutwater_runtime::record;
+use cutwater_topology::{Catalog, PackedCatalog};
+use rustix::fs::{MemfdFlags, memfd_create};
+
+const REREAD_INTERVAL: Duration = Duration::from_millis(10);
+
+/// It has one record: a byte for [`Catalog::is_unsaved`], and the packed catalog.
+pub struct SharedCatalog(File);
+
+impl SharedCatalog {
+    /// An empty one, which this process's children inherit.
+    pub fn new() -> io::Result<SharedCatalog> {
+        Ok(SharedCatalog(memfd_create("catalog", MemfdFlags::empty())?.into()))
+    }
+
+    /// The number by which a child opens it.
+    pub fn descriptor(&self) -> RawFd {
+        self.0.as_raw_fd()
+    }
+
+    pub fn inherit(descriptor: RawFd) -> io::Result<SharedCatalog> {
+        File::open(format!("/proc/self/fd/{descriptor}")).map(SharedCatalog)
+    }
+
+    pub fn write(&self, packed: &PackedCatalog, is_unsaved: bool) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        record::put(&mut bytes, &[&[u8::from(is_unsaved)], &packed.0[..]].concat());
+        self.0.write_all_at(&bytes, 0)?;
+        self.0.set_len(bytes.len() as u64)
+    }
+
+    /// The latest catalog. It opens no file, so a node that is out of those gets it too.
+    pub fn read(&self) -> Catalog {
+        let attempt = || {
+            let mut bytes = vec![0; self.0.metadata().ok()?.len() as usize];
+            self.0.read_exact_at(&mut bytes, 0).ok()?;
+            let payload = record::read_next(&mut &bytes[..], bytes.len()).ok()?;
+            let (&is_unsaved, packed) = payload.split_first()?;
+            let mut catalog = PackedCatalog(packed.to_vec()).unpack()?;
+            catalog.is_unsaved = is_unsaved != 0;
+            Some(catalog)
+        };
+        loop {
+            match attempt() {
+                Some(catalog) => return catalog,
+                None => thread::sleep(REREAD_INTERVAL),
+            }
+        }
+    }
+}
