@@ -70,6 +70,9 @@ pub struct ClusterRecord {
     /// The latest format that anything in the folder may have. It is durable before a node writes in that format.
     pub format: u32,
     pub definition: Definition,
+    /// The network that `up` was last given, if that is another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub given: Option<Definition>,
     pub layout: Layout,
     /// Which host of the layout has this folder.
     pub host: String,

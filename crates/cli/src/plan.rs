@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, io, io::Write, path::PathBuf, thread, time::Dur
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
-use cutwater_topology::{Catalog, Host, Layout, Machine, Network, NodeKind, Placement};
+use cutwater_topology::{Catalog, Host, Layout, Machine, Network, NodeKind, Placement, Shard};
 use rustix::process::{Resource, getrlimit};
 
 use crate::Listing;
@@ -98,7 +98,7 @@ impl PlacementFlags {
     }
 
     /// Refuses flags that a cluster which has been changed cannot follow: its layout is then in its catalog.
-    pub fn check_against(&self, layout: &Layout) -> Result<()> {
+    pub fn check_against(&self, first: &Catalog, layout: &Layout) -> Result<()> {
         let host = self.this_host()?;
         let hosts = || Vec::from_iter(layout.hosts.iter().map(|member| &*member.host.name)).join(", ");
         let member = layout.hosts.iter().find(|member| member.host.name == host);
@@ -108,6 +108,30 @@ impl PlacementFlags {
             "the cluster has been changed, and so keeps its ports: give --port {}",
             member.port
         );
+        self.check_numbers(first, layout)
+    }
+
+    /// Refuses a number of nodes that the cluster neither began with nor has. After a `reshard`, it may have had any number of shards.
+    fn check_numbers(&self, first: &Catalog, layout: &Layout) -> Result<()> {
+        let numbers = |layout: &Layout| {
+            let count = |wanted: fn(&NodeKind) -> bool| layout.nodes.values().filter(|it| wanted(&it.kind)).count();
+            let (logs, gateways) =
+                (count(|it| matches!(it, NodeKind::Log { .. })), count(|it| *it == NodeKind::Gateway));
+            [layout.evaluators(Shard::Operator).len(), logs, gateways, layout.shards as usize]
+        };
+        let replicas = Some(usize::from(self.replicas)).filter(|&replicas| replicas != Placement::default().replicas);
+        let [log_servers, gateways, shards] =
+            [self.log_servers, self.gateways, self.shards].map(|it| it.map(usize::from));
+        let flags = [("replicas", replicas), ("log-servers", log_servers), ("gateways", gateways), ("shards", shards)];
+        for (((flag, given), began), has) in flags.into_iter().zip(numbers(&first.layout)).zip(numbers(layout)) {
+            let Some(given) = given.filter(|given| ![began, has].contains(given)) else { continue };
+            let way = if flag == "shards" { "run `cutwater reshard`" } else { "restore a backup into a new cluster" };
+            let refusal = format!(
+                "the cluster has been changed, and so keeps --{flag} {has}: give that; for {given}, then {way}"
+            );
+            ensure!(flag == "shards" && layout.wanted_shards.is_some(), refusal);
+            tracing::warn!("{refusal}");
+        }
         Ok(())
     }
 

@@ -132,6 +132,12 @@ impl Definition {
         self.files.iter().filter_map(|(path, text)| Some((path.as_str(), text.as_deref().ok()?)))
     }
 
+    /// Whether a network that has just been checked differs from this one's in nothing, its settings included.
+    pub fn describes(&self, network: &Network) -> bool {
+        self.has_texts_of(&network.definition)
+            || Network::check(self).is_ok_and(|own| network.all_differences(&own).is_empty())
+    }
+
     /// Whether the two have the same texts, wherever they were read from.
     pub fn has_texts_of(&self, other: &Definition) -> bool {
         self.text == other.text && self.files().eq(other.files())

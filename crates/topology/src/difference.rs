@@ -1,11 +1,14 @@
 //! Whether two networks are the same one, and where they are not.
 //!
 //! What is compared is the checked network and not its text, so comments, spacing, the names of files and the order of
-//! the network file may all change. So may the quotas, which are no part of the data.
+//! the network file may all change. The *settings*, which are the quotas and each program's `memory`, are no part of the data, and
+//! are compared apart.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Network, Output, Program, Publisher};
+use sha2::{Digest, Sha256};
+
+use crate::{ByteSize, Network, Output, Program, Publisher, Quota};
 
 impl Network {
     /// A sentence for each source, program and view that is not as it was in an `earlier` network.
@@ -51,6 +54,45 @@ impl Network {
             },
         );
         [sources, programs, views].concat()
+    }
+
+    /// A sentence for each setting that is not as it was in an `earlier` network.
+    pub fn changed_settings(&self, earlier: &Network) -> Vec<String> {
+        let before = BTreeMap::from_iter(earlier.programs.values().map(|program| (&program.name, program.memory)));
+        let mut changes = Vec::from_iter(self.programs.values().filter_map(|Program { name, memory, .. }| {
+            let old = ByteSize(*before.get(name).filter(|&old| old != memory)?);
+            Some(format!("program `{name}` has a `memory` of {}, and not {old}", ByteSize(*memory)))
+        }));
+        let (old, new) = (&earlier.quotas, &self.quotas);
+        let named = BTreeSet::from_iter(old.named.keys().chain(new.named.keys()));
+        let named = named.into_iter().map(|name| (format!("{name:?}"), old.of(name), new.of(name)));
+        for (table, old, new) in [("default".to_owned(), old.default, new.default)].into_iter().chain(named) {
+            for quota in Quota::ALL.into_iter().filter(|&quota| old.get(quota) != new.get(quota)) {
+                let show = |value| if quota.is_size() { ByteSize(value).to_string() } else { format!("{value}") };
+                let (key, old, new) = (quota.key(), show(old.get(quota)), show(new.get(quota)));
+                changes.push(format!("[quotas.{table}] has `{key}` at {new}, and not {old}"));
+            }
+        }
+        changes
+    }
+
+    /// Both kinds of difference.
+    pub fn all_differences(&self, earlier: &Network) -> Vec<String> {
+        [self.differences(earlier), self.changed_settings(earlier)].concat()
+    }
+
+    /// The same for two networks that have no difference, whatever their ids. Another build may come to another.
+    pub(crate) fn digest(&self) -> u64 {
+        let sources = BTreeMap::from_iter(self.sources.iter().filter(|source| !source.is_removed).map(|source| {
+            let relations = source.schema().map(|(index, it)| (&it.name, (&it.columns, source.keys.get(&index))));
+            (&source.name, BTreeMap::from_iter(relations))
+        }));
+        let programs =
+            self.programs.values().map(|it| (&it.name, (&it.plan, it.workers, it.memory, self.inputs_by_name(it))));
+        let views = self.views.values().map(|it| (&it.name, (it.audience, &it.columns, self.names(&it.from))));
+        let parts = (sources, BTreeMap::from_iter(programs), BTreeMap::from_iter(views), &self.quotas);
+        let digest = Sha256::digest(postcard::to_stdvec(&parts).expect("every network can be encoded"));
+        u64::from_le_bytes(*digest.first_chunk().expect("a digest is longer"))
     }
 
     fn inputs_by_name(&self, program: &Program) -> Vec<BTreeSet<(&str, &str)>> {

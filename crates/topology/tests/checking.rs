@@ -210,3 +210,30 @@ fn a_key_names_columns_of_a_relation_and_is_part_of_the_network() {
     let wrong = "sources.north.keys.notes = ['n']\nsources.south.keys.link = ['b']";
     refused(wrong, &["did you mean `note`?", "`link` has no column `b`"]);
 }
+
+#[test]
+fn a_network_that_has_been_collected_is_known_whatever_its_comments_but_not_with_other_settings() {
+    use cutwater_topology::{Catalog, Cut, Epoch, Layout, Placement, StageOptions};
+    // Each revision has a source and a relation that sort before the earlier ones, and so get later ids than in a fresh check.
+    let network = |step: usize, rest: &str| {
+        let (name, rules) = (9 - step, format!(".decl i, o(x: number) .input i .output o o(x) :- i(x), x > {step}."));
+        let text = format!(
+            "{rest}\n[sources.s{name}]\nschema = 's.dl'\n[sources.t]\nschema = 's.dl'\n[programs.p]\nrules = 'p.dl'\n\
+             inputs.i = 't.r{name}'\n[views.o]\nfrom = 'p.o'"
+        );
+        let schema = format!(".decl r{name}(x: number)");
+        Network::check(&Definition::new(&text, [("s.dl", &*schema), ("p.dl", &*rules)])).unwrap()
+    };
+    let layout = Layout::plan(&network(0, ""), &Placement::default()).unwrap();
+    let mut catalog = Catalog::clone(&Catalog::first(network(0, ""), layout));
+    let options = StageOptions { breaks_queries: true, timeout: std::time::Duration::MAX };
+    for step in 1..5 {
+        let at = (Epoch { began: 1, nonce: 1 }, Cut(step as u64));
+        catalog = catalog.stage(&network(step, ""), at, options).unwrap().commit().record_cut(at).collect(at).unwrap();
+    }
+    for step in 0..5 {
+        assert!(catalog.has_had(&network(step, "# A comment")), "{step}");
+        assert!(!catalog.has_had(&network(step, "[quotas.default]\nqueries = 1")), "{step}");
+    }
+    assert!(!catalog.has_had(&network(5, "")));
+}

@@ -37,7 +37,10 @@ pub fn join(
     let Some(record) = data.record()? else {
         preflight::is_this_machine(&host.name)?;
         let membership = client.join(&host.name, &Join { zone: host.zone, port }).context("cannot join")?;
-        let (catalog, retention) = adopt(data, &membership, None, None, tls)?;
+        // A folder that has lost only its record may know more than the gateway.
+        let stored = data.catalog().unwrap_or_default();
+        let known = Catalog::decode(&stored.bytes, None).ok().filter(|_| stored.tag.version > 0).map(Arc::new);
+        let (catalog, retention) = adopt(data, &membership, known.clone(), known.map(|known| known.cluster), tls)?;
         return Ok((Known { first: catalog.clone(), catalog, tag: data.catalog()?.tag }, Some(retention)));
     };
     preflight::is_folder_of(&host.name, &record, data)?;
@@ -127,6 +130,12 @@ mod tests {
             let data = DataDir(folder.path().to_owned());
             let (taken, _) = adopt(&data, &membership, Some(known.clone()), Some(known.cluster), false).unwrap();
             assert_eq!([taken.version, data.catalog().unwrap().tag.version], [version; 2], "{moved} have moved");
+
+            // Nor does it go back to the catalog of a gateway that is behind.
+            let behind = Membership { catalog: BASE64_STANDARD.encode(known.next().encode()), ..membership };
+            let later = Arc::new(taken.next().next());
+            let (kept, _) = adopt(&data, &behind, Some(later.clone()), Some(known.cluster), false).unwrap();
+            assert_eq!([kept.version, data.catalog().unwrap().tag.version], [later.version, version]);
         }
     }
 }

@@ -1,11 +1,12 @@
 //! `cutwater up`: runs this host's nodes until it is told to stop.
 //!
-//! Whatever can be refused is refused in `preflight`, before any node starts or the record changes. Then `supervisor`
+//! Whatever can be refused is refused in `preflight` and `network_file`, before any node starts or the record changes. Then `supervisor`
 //! keeps a process running for each node, `following` brings it each new catalog, and `readiness` tells the operator when the cluster can be used.
 
 mod following;
 mod joining;
 mod log_folders;
+mod network_file;
 mod preflight;
 mod readiness;
 mod supervisor;
@@ -91,9 +92,10 @@ impl Up {
         }
         let log_folders = LogFolders::find(&data)?;
         log_folders.recover_files(&host, network.as_ref().filter(|_| restoring.is_none()), &self.placement)?;
+        let given = network.as_ref().map(|network| Definition::clone(&network.definition));
         let (known, retention) = match (network, &restoring) {
             (Some(network), Some(Restoring { catalog, .. })) => {
-                preflight::has_had(catalog, &network, &data)?;
+                network_file::announce(&network, catalog)?;
                 (Known { first: catalog.clone(), catalog: catalog.clone(), tag: StoredCatalog::new(catalog).tag }, None)
             }
             (Some(network), None) => (self.know(&data, network, &host)?, None),
@@ -122,6 +124,7 @@ impl Up {
         data.save_record(&ClusterRecord {
             format,
             definition: Definition::clone(&known.first.network().definition),
+            given: given.filter(|given| !given.has_texts_of(&known.first.network().definition)),
             layout: Layout::clone(&known.first.layout),
             host: host.clone(),
             secret_file,
@@ -164,6 +167,17 @@ impl Up {
             Arc::make_mut(&mut guessed).cluster = cluster;
             stored = self.fetch_catalog(data, host, guessed)?;
         }
+        // The other hosts may have changed the cluster while this one was down, and an edited setting then cannot take effect.
+        if let Some((record, recorded)) = record.as_ref().zip(recorded.clone())
+            && stored.tag.version == 0
+            && record.host == host
+            && !network.changed_settings(&recorded).is_empty()
+        {
+            let first = upgrade::agree(Catalog::first(recorded, record.layout.clone()), Some(record), &build);
+            let known = Known { catalog: first.clone(), first, tag: stored.tag };
+            self.catch_up(data, host, known, |catalog| catalog.version > 0)?;
+            stored = data.catalog()?;
+        }
         let is_as_planned = stored.tag.version == 0 && upgrade::inherited(record.as_ref(), &build).is_none();
         if is_as_planned && recorded.as_ref().is_none_or(|recorded| network.differences(recorded).is_empty()) {
             let layout = self.placement.layout(&network, record.as_ref().map(|record| &record.layout))?;
@@ -178,23 +192,37 @@ impl Up {
         };
         let first = upgrade::agree(first, record.as_ref(), &build);
         let catalog = upgrade::open_catalog(&stored, &first)?;
-        let mut known = Known { first, catalog, tag: stored.tag };
         // The other hosts may have gone on to this network while this one was down.
-        if !known.catalog.has_had(&network) && known.catalog.layout.nodes.values().any(|node| node.host != host) {
-            let (sender, news) = mpsc::channel();
-            following::follow(data, host, self.secrets(data, false)?.0, known.clone(), None, move |news| {
-                sender.send(news).is_ok()
-            })?;
-            while !known.catalog.has_had(&network)
-                && let Ok(news) = news.recv_timeout(ASKING_TIME)
-            {
-                (known.catalog, stored) = news?;
-                known.tag = stored.tag;
-                data.save_catalog(&stored)?;
+        let is_taken = |catalog: &Catalog| network_file::is_taken(&network, catalog, record.as_ref());
+        let known = self.catch_up(data, host, Known { first, catalog, tag: stored.tag }, is_taken)?;
+        network_file::check(&network, &known.catalog, data)?;
+        self.placement.check_against(&known.first, &known.catalog.layout)?;
+        Ok(known)
+    }
+
+    /// Takes and saves later catalogs from the other hosts, until one will do or no more comes.
+    fn catch_up(
+        &self,
+        data: &DataDir,
+        host: &str,
+        mut known: Known,
+        will_do: impl Fn(&Catalog) -> bool,
+    ) -> Result<Known> {
+        if known.catalog.layout.nodes.values().all(|node| node.host == host) || will_do(&known.catalog) {
+            return Ok(known);
+        }
+        let (sender, news) = mpsc::channel();
+        following::follow(data, host, self.secrets(data, false)?.0, known.clone(), None, move |news| {
+            sender.send(news).is_ok()
+        })?;
+        while let Ok(news) = news.recv_timeout(ASKING_TIME) {
+            let (catalog, stored) = news?;
+            data.save_catalog(&stored)?;
+            (known.catalog, known.tag) = (catalog, stored.tag);
+            if will_do(&known.catalog) {
+                break;
             }
         }
-        preflight::has_had(&known.catalog, &network, data)?;
-        self.placement.check_against(&known.catalog.layout)?;
         Ok(known)
     }
 

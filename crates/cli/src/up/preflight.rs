@@ -13,7 +13,7 @@ use cutwater_runtime::{
     Secrets,
     process::{FileDisk, listening_address},
 };
-use cutwater_topology::{Catalog, Layout, Network, Node, NodeKind};
+use cutwater_topology::{Layout, Network, Node, NodeKind};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::data_dir::{ClusterRecord, DataDir, MIN_SECRET_BYTES};
@@ -21,8 +21,6 @@ use crate::data_dir::{ClusterRecord, DataDir, MIN_SECRET_BYTES};
 /// How long the processes of an `up` that was just killed may take to let go of its lock and its ports.
 const PREDECESSOR_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
-/// How many differences between two networks are listed.
-const MAX_DIFFERENCES: usize = 50;
 /// A log server may have a link from every node for each of these purposes: a stream, and reports.
 const FILES_PER_NODE: u64 = 4;
 /// A busy log and its stream each have a snapshot, and a segment for each step of the floor within the retention.
@@ -78,27 +76,6 @@ pub fn check_recorded(record: &ClusterRecord, data: &DataDir) -> Result<Network>
     let folder = data.0.display();
     Network::check(&record.definition)
         .map_err(|errors| anyhow!("this version does not take the network that {folder} belongs to\n\n{errors}"))
-}
-
-/// `up` changes no rules, and does not let the operator believe that it has.
-pub fn has_had(catalog: &Catalog, network: &Network, data: &DataDir) -> Result<()> {
-    if catalog.has_had(network) {
-        if !catalog.present().is_like(network) {
-            tracing::warn!("the cluster goes on with revision {}, which is not this network", catalog.present().number);
-        }
-        return Ok(());
-    }
-    let mut differences = network.differences(&Network::check(&catalog.network().definition)?);
-    if differences.len() > MAX_DIFFERENCES {
-        let more = differences.split_off(MAX_DIFFERENCES).len();
-        differences.push(format!("and {more} more"));
-    }
-    bail!(
-        "the data in {} belongs to another network:\n  {}\nstart it with a network that it has had, and then change it with \
-         `cutwater apply`",
-        data.0.display(),
-        differences.join("\n  ")
-    )
 }
 
 /// Once a cluster has been changed, its hosts keep their names. One that started on another's folder would have empty logs.

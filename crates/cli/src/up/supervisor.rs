@@ -38,6 +38,7 @@ use signal_hook::{
 
 use super::{
     following::{Heartbeat, News},
+    network_file,
     preflight::is_port_taken,
     upgrade,
 };
@@ -210,6 +211,7 @@ impl Supervisor {
     fn go_by(&mut self, catalog: Arc<Catalog>) {
         tracing::info!(version = catalog.version, revision = catalog.present().number, "has a new catalog");
         let earlier = std::mem::replace(&mut self.catalog, catalog.clone());
+        network_file::announce_replaced(&earlier, &catalog);
         self.stop_nodes(|id| {
             catalog.layout.nodes.get(&id).is_none_or(|node| node.address() != earlier.layout.node(id).address())
         });

@@ -110,6 +110,7 @@ mod tests {
         let record = ClusterRecord {
             format: 8,
             definition,
+            given: None,
             layout,
             host: "a".into(),
             secret_file: "secret".into(),

@@ -241,3 +241,22 @@ fn a_backup_that_is_damaged_or_cut_off_is_refused_before_anything_is_written() {
         assert!(!cluster.path("new").exists());
     }
 }
+
+#[test]
+fn a_restored_cluster_starts_and_starts_again_with_a_network_that_came_after_the_backup() {
+    let mut cluster = Cluster::start();
+    printed(&mut cluster.command(&BACKUP));
+    cluster.stop(Signal::TERM);
+    fs::remove_dir_all(cluster.path("data")).unwrap();
+    cluster.edit("far.dl", "!edge(t, a, b)", "!edge(t, b, a)");
+    printed(&mut cluster.command(&RESTORE));
+    for _ in 0..2 {
+        let mut up = cluster.up_command();
+        cluster.run(up.stderr(fs::File::create(cluster.path("said")).unwrap()));
+        let said = fs::read_to_string(cluster.path("said")).unwrap();
+        assert!(said.contains("goes on with revision 1") && said.contains("program `far` has other rules"), "{said}");
+        cluster.stop(Signal::TERM);
+    }
+    cluster.edit("far.dl", "!edge(t, b, a)", "!edge(t, a, a)");
+    refused(&mut cluster.up_command(), "belongs to another network");
+}

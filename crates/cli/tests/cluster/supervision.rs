@@ -160,3 +160,31 @@ fn the_nodes_of_a_host_that_cannot_save_a_catalog_go_by_it_and_start_again_witho
     cluster.up(&[]);
     assert_eq!(write(&cluster, 2), 2);
 }
+
+#[test]
+fn a_setting_that_a_changed_cluster_would_ignore_is_refused_with_a_way_that_works() {
+    let mut cluster = Cluster::start();
+    printed(&mut cluster.command(&["reshard", "2"]));
+    cluster.stop(Signal::TERM);
+    // An `up` that took one of them would end too, and say something else.
+    let up = |cluster: &Cluster| {
+        let mut up = cluster.up_command();
+        up.args(["--secret-file", "lost"]);
+        up
+    };
+    refused(up(&cluster).args(["--gateways", "7"]), "keeps --gateways");
+    let edits = [
+        ("[programs.far]\nmemory = '3GiB'", "program `far` has a `memory` of 3GiB, and not"),
+        ("[quotas.default]\nqueries = 77\n[programs.far]", "[quotas.default] has `queries` at 77, and not 10000"),
+    ];
+    for (edited, said) in edits {
+        cluster.edit("network.toml", "[programs.far]", edited);
+        refused(&mut up(&cluster), said);
+        cluster.edit("network.toml", edited, "[programs.far]");
+    }
+    cluster.up(&[]);
+    cluster.edit("network.toml", "[programs.far]", edits[1].0);
+    printed(&mut cluster.command(&["apply", "network.toml"]));
+    cluster.stop(Signal::TERM);
+    cluster.up(&[]);
+}

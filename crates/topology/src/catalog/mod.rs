@@ -89,7 +89,7 @@ struct Past {
     sources: SourceTable,
     /// The text of the revision before the present one.
     previous: Option<Arc<Definition>>,
-    /// The digest of each definition that has been in force.
+    /// The digest of each definition that has been in force, and of the checked network of each revision that has been dropped.
     definitions: BTreeSet<u64>,
     outcomes: VecDeque<(RevisionId, Outcome)>,
     /// Whether the cluster began with a backup.
@@ -290,11 +290,12 @@ impl Catalog {
         self.past.previous.as_deref()
     }
 
-    /// Whether a network is one that the cluster has had or is building. Of one that it has collected, only the very
-    /// text is recognised.
+    /// Whether a network is one that the cluster has had or is building, with the same settings. Of one that another build has
+    /// collected, only the very text is sure to be recognised.
     pub fn has_had(&self, network: &Network) -> bool {
-        self.past.definitions.contains(&network.definition.digest())
-            || self.all_revisions().rev().any(|revision| revision.is_like(network))
+        let mut kept = self.all_revisions().rev().map(|it| &*it.network.definition).chain(self.previous_definition());
+        [network.definition.digest(), network.digest()].iter().any(|digest| self.past.definitions.contains(digest))
+            || kept.any(|definition| definition.describes(network))
     }
 
     /// The revision that applying a definition would only repeat: the staged one, or else the present one.
@@ -413,7 +414,7 @@ impl Catalog {
         let at_floor = self.revisions.iter().rposition(|revision| revision.in_force_at.is_some_and(|at| at <= floor));
         let oldest = at_floor.filter(|&oldest| oldest > 0)?;
         let mut next = self.next();
-        next.revisions.drain(..oldest);
+        next.past.definitions.extend(next.revisions.drain(..oldest).map(|revision| revision.network.digest()));
         next.drop_unused_nodes();
         Some(next)
     }
@@ -440,7 +441,7 @@ impl Past {
 }
 
 impl Revision {
-    /// Whether a network that has just been checked differs from it only in its comments, spacing or quotas.
+    /// Whether a network that has just been checked differs from it only in its comments, spacing or settings.
     pub fn is_like(&self, network: &Network) -> bool {
         Network::check(&self.network.definition).is_ok_and(|own| network.differences(&own).is_empty())
     }

@@ -18,6 +18,7 @@ impl Catalog {
         let mut next = if self.staged.is_some() { self.discard(String::new()) } else { self.next() };
         let present = self.present();
         let in_force_at = present.in_force_at.or((present.id != RevisionId::FIRST).then_some(at));
+        next.past.definitions.extend(self.revisions.iter().map(|revision| revision.network.digest()));
         next.revisions = vec![Revision { in_force_at, ..present.clone() }];
         next.past.outcomes = in_force_at
             .map(|(_, cut)| (present.id, Outcome::InForce { number: present.number, cut }))
