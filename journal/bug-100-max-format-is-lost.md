@@ -8,7 +8,8 @@
 and silent is excused, unless the catalog has it as held. Restarting it without the flag ends that hold, and so does `--max-format` at the latest format on any host.
 
 A host that is not drained holds the format by its silence alone, so that needs nothing of the catalog. The hold of one that is drained *and* stopped does, and a release
-before 0.4.0 neither records it nor keeps it when it writes. The new log servers put it back from memory. docs/upgrading.md says to give the flag to every upgraded host.
+before 0.4.0 neither records it nor keeps it when it writes. The new log servers put it back from memory. While such a release runs, `drain` refuses
+the last live host that holds the format. One that is dead must be drainable, so there it only says to give the flag to the next host.
 
 **The cost.** A dead host without nodes now delays the next format until it is drained. `status` says so.
 

@@ -14,4 +14,5 @@ earlier catalog, as on a host that was down: a replaced log server is fenced off
 **The cost.** Two more open files in each node. Another host's log server cannot be drained while one of its two peers is on such a host.
 
 **The tests.** `a_host_whose_disk_takes_no_catalog_is_drained` in `cli/tests/cluster/hosts.rs`, and
-`the_nodes_of_a_host_that_cannot_save_a_catalog_go_by_it_and_start_again_without_it` in `supervision.rs` there.
+`the_nodes_of_a_host_that_cannot_save_a_catalog_go_by_it_and_start_again_without_it` in `supervision.rs` there. And
+`a_replica_whose_host_cannot_save_the_catalog_takes_over_from_no_other_but_can_be_drained` in `sim/src/moves.rs`.

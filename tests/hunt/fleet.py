@@ -82,7 +82,8 @@ class Fleet(Cluster):
                 raise SystemExit(f"FAILED: the cluster did not start; see {folder}")
             time.sleep(0.05)
 
-    def start(self, host, flags=()):
+    def start(self, host, flags=("--max-format", "1000")):
+        """By default it allows any format, which also ends the holds of the hosts that are drained and gone."""
         placing = self.first if host in self.first_hosts else ["--join", str(self.urls)]
         command = [self.binary, "up", *placing, *self.common, *flags, "--host", host, "--data", self.folder / host]
         with open(self.folder / f"up-{host}.log", "a") as log:

@@ -146,6 +146,21 @@ fn a_leaver_that_restarts_does_not_move_before_the_others_have_taken_over() {
 }
 
 #[test]
+fn a_replica_whose_host_cannot_save_the_catalog_takes_over_from_no_other_but_can_be_drained() {
+    tell(5, async |cluster, rng| {
+        let replicas @ [leaving, full, _] = cluster.replicas(Publisher::Registry);
+        let hosts = [leaving, full].map(|replica| cluster.node(replica).host);
+        cluster.hosts[index_of(&hosts[1])].borrow_mut().is_full = true;
+        record(cluster, rng, &HostChange::Drain(hosts[0].clone())).await;
+        cluster.sleep(20 * SECOND).await;
+        assert_eq!(cluster.replicas(Publisher::Registry), replicas);
+        record(cluster, rng, &HostChange::Drain(hosts[1].clone())).await;
+        let are_empty = || hosts.iter().all(|host| cluster.catalog().layout.nodes_on(host).next().is_none());
+        cluster.wait(Duration::MAX, || are_empty().then_some(())).await;
+    });
+}
+
+#[test]
 fn a_drain_ends_whichever_replicas_lose_power_during_the_handover() {
     for victims in [&[1][..], &[0, 2], &[1, 2], &[0, 1, 2]] {
         tell(4, async |cluster, rng| {

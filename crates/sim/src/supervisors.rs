@@ -51,11 +51,13 @@ pub(crate) struct Host {
     news: Option<(Arc<Catalog>, StoredCatalog)>,
     /// Whether it is gone for good.
     pub(crate) is_lost: bool,
+    /// Whether its nodes are told that each new catalog is unsaved.
+    pub(crate) is_full: bool,
 }
 
 impl Host {
     pub(crate) fn new(first: Arc<Catalog>) -> Host {
-        Host { catalog: first, tag: CatalogTag::default(), cluster: None, news: None, is_lost: false }
+        Host { catalog: first, tag: CatalogTag::default(), cluster: None, news: None, is_lost: false, is_full: false }
     }
 
     /// Tells a process that starts where the nodes are, and gives it its catalog.
@@ -129,8 +131,11 @@ async fn act_on_catalogs(cluster: &Cluster, mut rng: Rng) {
 }
 
 /// Has a host go by a new catalog, and stops the nodes that it lacks. Gives those that it concerns.
-fn take_catalog(cluster: &Cluster, host: usize, catalog: Arc<Catalog>, stored: StoredCatalog) -> BTreeSet<NodeId> {
-    let tag = stored.tag;
+fn take_catalog(cluster: &Cluster, host: usize, mut catalog: Arc<Catalog>, stored: StoredCatalog) -> BTreeSet<NodeId> {
+    let (tag, is_full) = (stored.tag, cluster.hosts[host].borrow().is_full);
+    if is_full {
+        Arc::make_mut(&mut catalog).is_unsaved = true;
+    }
     tracing::info!(
         "{:?} host {host} has catalog {}, at revision {}",
         cluster.now(),
@@ -138,7 +143,7 @@ fn take_catalog(cluster: &Cluster, host: usize, catalog: Arc<Catalog>, stored: S
         catalog.present().number
     );
     let earlier = cluster.hosts[host]
-        .replace(Host { catalog: catalog.clone(), tag, cluster: stored.cluster, news: None, is_lost: false })
+        .replace(Host { catalog: catalog.clone(), tag, cluster: stored.cluster, news: None, is_lost: false, is_full })
         .catalog;
     let continues = catalog.continues(&earlier);
     assert!(continues || cluster.history().restores > 0, "catalog {} follows {}", catalog.version, earlier.version);

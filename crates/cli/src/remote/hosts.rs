@@ -7,9 +7,10 @@ use std::{collections::BTreeSet, thread, time::Duration};
 use anyhow::{Context, Result, ensure};
 use cutwater_api::{
     Subject,
-    status::{Health, Host, HostHealth, Status},
+    status::{Build, Health, Host, HostHealth, Status},
 };
 use cutwater_client::Client;
+use cutwater_topology::FORMAT;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 
@@ -46,6 +47,7 @@ impl Drain {
         let client = self.access.client(Subject::Operator)?;
         let name = self.host.split('@').next().unwrap_or_default();
         let before: Status = serde_json::from_value(client.status()?)?;
+        check_hold(name, &before.hosts, before.format)?;
         client.drain(name)?;
         let others = before.hosts.iter().filter(|host| !host.draining && host.name != name);
         let (silent, heard): (Vec<_>, Vec<_>) = others.partition(|host| host.health == HostHealth::Silent);
@@ -101,6 +103,28 @@ impl Reshard {
     }
 }
 
+/// Versions before 0.4.0 do not keep the hold of a drained host. So while one runs, the last host that holds the format is drained
+/// only if it is dead.
+fn check_hold(name: &str, hosts: &[Host], format: u32) -> Result<()> {
+    let builds = || hosts.iter().filter(|host| !host.draining).filter_map(|host| Some((host, host.build.as_ref()?)));
+    let is_earlier = |build: &Build| ["0.2.", "0.3."].iter().any(|minor| build.version.starts_with(minor));
+    let holds = |build: &Build| build.max_format <= format && format < FORMAT && !is_earlier(build);
+    let holders = Vec::from_iter(builds().filter(|(_, build)| holds(build)));
+    if let [(last, _)] = holders[..]
+        && last.name == name
+        && builds().any(|(_, build)| is_earlier(build))
+    {
+        let advice =
+            format!("{name} alone holds the cluster to format {format}, and an earlier version would forget that");
+        ensure!(
+            last.health == HostHealth::Silent,
+            "{advice}. First upgrade another host with --max-format {format}, or restart this one without it"
+        );
+        eprintln!("{advice}; give --max-format {format} to the next host that you upgrade");
+    }
+    Ok(())
+}
+
 /// Reads the status until nothing is `awaited`.
 fn wait(client: &Client, mut awaited: impl FnMut(&Status) -> Result<Vec<String>>) -> Result<()> {
     let spinner = ProgressBar::new_spinner().with_style(ProgressStyle::with_template("{spinner} {msg} ({elapsed})")?);
@@ -113,5 +137,25 @@ fn wait(client: &Client, mut awaited: impl FnMut(&Status) -> Result<Vec<String>>
         }
         spinner.set_message(format!("waiting for {}", some_of(&awaited)));
         thread::sleep(POLL_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_topology::VERSION;
+
+    use super::*;
+
+    #[test]
+    fn the_last_hold_is_not_drained_away_while_a_version_runs_that_would_forget_it() {
+        let is_refused = |others: [(&str, u32); 2]| {
+            let hosts = [(VERSION, 7)].into_iter().chain(others).zip(["a", "b", "c"]).map(|((version, max_format), name)| {
+                let build = json!({"version": version, "max_format": max_format});
+                json!({"name": name, "health": "healthy", "draining": false, "avoided": false, "nodes": 1, "build": build})
+            });
+            check_hold("a", &serde_json::from_value::<Vec<Host>>(hosts.collect()).unwrap(), 7).is_err()
+        };
+        assert!(is_refused([("0.3.0", 7), (VERSION, FORMAT)]));
+        assert!(!is_refused([("0.3.0", 7), (VERSION, 7)]) && !is_refused([(VERSION, FORMAT); 2]));
     }
 }

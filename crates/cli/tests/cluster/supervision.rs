@@ -147,18 +147,15 @@ fn the_nodes_of_a_host_that_cannot_save_a_catalog_go_by_it_and_start_again_witho
     fs::write(cluster.path("more.dl"), ".decl r(n: number)").unwrap();
     cluster.edit("network.toml", "[programs.far]", "[sources.more]\nschema = 'more.dl'\n[programs.far]");
     printed(&mut cluster.command(&["apply", "network.toml", "--timeout", "2m"]));
-    let write = |cluster: &Cluster, n: u32| {
-        let row = format!("r({n})");
-        serde_json::from_str::<Value>(&printed(&mut cluster.command(&["write", "more", "-i", &row]))).unwrap()["position"].clone()
-    };
-    assert_eq!(write(&cluster, 1), 1);
+    let write = |cluster: &Cluster, row| printed(&mut cluster.command(&["write", "more", "-i", row]));
+    assert_eq!(write(&cluster, "r(1)"), "more:1\n");
     assert!(!cluster.path("data/catalog").exists());
 
     cluster.stop(Signal::KILL);
     drafts.iter().for_each(|draft| fs::remove_file(draft).unwrap());
     cluster.edit("network.toml", "[sources.more]\nschema = 'more.dl'\n", "");
     cluster.up(&[]);
-    assert_eq!(write(&cluster, 2), 2);
+    assert_eq!(write(&cluster, "r(2)"), "more:2\n");
 }
 
 #[test]
