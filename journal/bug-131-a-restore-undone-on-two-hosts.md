@@ -16,7 +16,7 @@ It is in `log/src/consensus/group/histories.rs`.
 - A log that is given up is renamed to `superseded-N-…`, with its part of the write-ahead log, and can be put back. So folders that come back one at a time are kept too.
 - A snapshot does not show whether it follows from a log. If the third replica lacked it too, the log that it replaces is set aside as well.
 
-One folder that comes back alone, after the others have compacted beyond its end, looks like any old disk, and is refilled as the pages say.
+One folder that comes back alone looks like any old disk if the others have compacted beyond its end, or if it differs only in its last three seconds. It is refilled, as the pages say.
 
 ## What it cost
 The disk keeps a superseded log until the operator deletes it, after `trust-disk` too. A log whose folders disagree two to one waits for the operator. No format changes.
