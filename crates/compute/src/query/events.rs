@@ -28,8 +28,8 @@ pub(crate) enum Requester {
 
 /// What to read once a tenant has reached a cut. A request for a query that has ended is dropped.
 pub(crate) enum ReadRequest {
-    /// No rows, only the notice that the cut has been reached.
-    Progress,
+    /// No rows, only the notice that these queries have reached the cut.
+    Progress(Arc<[QueryId]>),
     /// These answers at the tenant's cut.
     Latest(Arc<[QueryId]>),
     /// These answers as of the requested cut, or of the start of their history if that is later. If earlier answers of
@@ -38,6 +38,17 @@ pub(crate) enum ReadRequest {
     /// For each of some queries, the net effect of its diffs after this cut, up to the requested one. If some of those are
     /// gone, only the notice that the cut has been reached.
     Sum(Arc<[QueryId]>, Cut),
+}
+
+impl ReadRequest {
+    pub(crate) fn queries(&self) -> &[QueryId] {
+        match self {
+            ReadRequest::Progress(queries)
+            | ReadRequest::Latest(queries)
+            | ReadRequest::AsOf(queries, _)
+            | ReadRequest::Sum(queries, _) => queries,
+        }
+    }
 }
 
 /// Something that has happened to a tenant, for the evaluator to dispatch.

@@ -15,8 +15,8 @@
 //! - [`spool`] holds the queued rows and the diffs, and spills them to disk.
 //!
 //! Each tenant moves through the cuts at its own pace, so a lagging view, a storm or a runaway query delays only the
-//! tenants that it concerns. The diffs are a function of the logs alone, so the copies of an evaluator are
-//! interchangeable.
+//! tenants that it concerns. If a view lags for long, a *fork* of each of those goes on with the queries that do not read
+//! it. The diffs are a function of the logs alone, so the copies of an evaluator are interchangeable.
 //!
 //! A query fails only for exceeding its tenant's quota of `rows`, `memory` or `work`. Those are counted from its rules
 //! and its data, so every copy reaches the same verdict. Limits that depend on a copy's speed or disk end no query: see
@@ -47,7 +47,7 @@ use cutwater_topology::{Catalog, FORMAT_8, Layout, NodeKind, Reconfigure, Revisi
 
 use self::{
     events::{ReadResult, Requester, TenantEvent},
-    ingest::InputStreams,
+    ingest::{InputStreams, Upstream},
     registry_client::RegistryClient,
     schedule::{LagLimit, Tenants},
     subscribe::Watches,
@@ -210,6 +210,8 @@ impl Role for QueryEvaluator {
         if io.now() >= self.next_heartbeat {
             self.next_heartbeat = io.now() + HEARTBEAT;
             self.watches.send_heartbeat(io, self.heartbeat());
+            let is_awaited = |tenants: &Tenants, view| self.inputs.waiting_for(Upstream::View(view), tenants).is_some();
+            self.tenants.review_forks(io.now(), self.watches.queries(), is_awaited);
         }
         let is_due = io.now() >= self.next_report;
         if is_due {

@@ -110,9 +110,11 @@ fn deleting_the_query_that_reads_a_lagging_view_frees_its_tenant() {
     let queries = [harness.register("ann", "links(_, x)"), harness.register("ann", "tags(_, x)")];
     harness.cut().hold(TAGS).write(LINKS, "+ann:x").cut().settle();
     let [one, both] = [&queries[..1], &queries].map(|queries| harness.watch("ann", queries, Start::Snapshot));
-    harness.expect(one, &["accepted", "snapshot 2"]);
+    harness.expect(one, &["accepted", "snapshot 2", "diff 3 +0:x"]);
+    assert_eq!(harness.counter(COPIES[0], "forked_tenants"), 1);
 
-    harness.delete("ann", queries[1]).cut().expect(one, &["diff 3 +0:x"]);
+    harness.delete("ann", queries[1]).write(LINKS, "+ann:y").cut().expect(one, &["diff 4 +0:y"]);
+    assert_eq!(harness.counter(COPIES[0], "forked_tenants"), 0);
     harness.expect(both, &["accepted", "snapshot 2", "Deleted(1)"]);
     let again = harness.watch("ann", &queries, Start::Snapshot);
     harness.expect(again, &["Deleted(1)"]);

@@ -4,6 +4,7 @@ mod cursors;
 mod cuts;
 mod disk;
 mod fake_gateway;
+mod forks;
 mod harness;
 mod isolation;
 mod random;

@@ -163,7 +163,18 @@ impl Run {
 #[test]
 fn every_event_is_the_exact_change_of_the_answers() {
     let usual = (0..60).map(|seed| (seed, Harness::new(seed)));
-    for (seed, harness) in usual.chain((60..90).map(|seed| (seed, Harness::with_large_cuts(seed)))) {
+    check_runs(usual.chain((60..90).map(|seed| (seed, Harness::with_large_cuts(seed)))), None);
+}
+
+#[test]
+fn the_same_holds_while_views_lag_for_long_enough_that_tenants_are_forked() {
+    let harness = |seed| if seed % 3 == 0 { Harness::with_large_cuts(seed) } else { Harness::new(seed) };
+    check_runs((100..130).map(|seed| (seed, harness(seed))), Some(Duration::from_millis(1300)));
+}
+
+/// With a `pause`, so much time passes after every sixth cut or so.
+fn check_runs(harnesses: impl Iterator<Item = (u64, Harness)>, pause: Option<Duration>) {
+    for (seed, harness) in harnesses {
         let rows = vec![Rows::new(); 2];
         let mut run = Run { harness, rng: Rng::with_seed(seed), rows, queries: Vec::new(), watches: Vec::new() };
         run.harness.world.set_latencies(if seed % 2 == 0 { Latencies::CALM } else { Latencies::ROUGH });
@@ -171,10 +182,14 @@ fn every_event_is_the_exact_change_of_the_answers() {
             run.act();
             run.cut();
             run.harness.world.run_for(Duration::from_millis(run.rng.u64(..60)));
+            if let Some(pause) = pause.filter(|_| run.rng.usize(..6) == 0) {
+                run.harness.world.run_for(pause);
+            }
         }
         STREAMS.into_iter().for_each(|stream| _ = run.harness.release(stream));
         run.harness.world.run_for(Duration::from_secs(30));
         std::mem::take(&mut run.watches).iter().for_each(|watch| run.check(watch));
         assert_eq!(run.harness.world.fatal_errors(), []);
+        assert_eq!(COPIES.map(|copy| run.harness.counter(copy, "forked_tenants")), [0, 0]);
     }
 }

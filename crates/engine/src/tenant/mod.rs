@@ -20,7 +20,7 @@ pub(crate) mod views;
 use std::collections::BTreeMap;
 
 use cutwater_datalog::{Plan, QueryId};
-use cutwater_rows::{Changes, Type, Value};
+use cutwater_rows::{Changes, ChangesBuilder, Type, Value};
 
 use self::{
     cache::Interest,
@@ -40,6 +40,7 @@ use crate::{
     parallel::Parallelism,
     symbols::collector::{SymbolCollector, bytes_in},
     table::Table,
+    table::codec,
 };
 
 /// Unused symbols may take a tenant's unused memory divided by this. The rest of that stays for its queries.
@@ -56,6 +57,9 @@ pub enum Outcome {
     /// It exceeded the budget and was removed.
     Failed(OverBudget),
 }
+
+/// How much of a view is copied at a time.
+const COPIED_BYTES: usize = 1 << 20;
 
 /// The views and the queries of one tenant.
 #[derive(Default)]
@@ -129,6 +133,26 @@ impl Tenant {
     pub fn set_budget(&mut self, budget: Budget) {
         (self.budget, self.views.budget) = (budget, budget.bytes as usize);
         self.context.parallelism = self.parallelism.within(budget.bytes);
+    }
+
+    /// A tenant with the same budget and no queries, in which the rows of some of its own views are staged. They include
+    /// what is staged here.
+    pub fn copy_views(&self, views: impl IntoIterator<Item = usize>) -> Tenant {
+        let mut copy = Tenant::with_parallelism(self.budget, self.parallelism);
+        for (view, table) in views.into_iter().filter_map(|view| Some((view, self.views.own_table(view)?))) {
+            let mut rows = ChangesBuilder::default();
+            for id in table.ids() {
+                let count = table.count(id);
+                for _ in 0..count.unsigned_abs() {
+                    codec::encode(&mut rows, count, table.kinds(), table.words(id), &self.context.symbols);
+                }
+                if rows.size() >= COPIED_BYTES {
+                    copy.change(view, &rows.finish());
+                }
+            }
+            copy.change(view, &rows.finish());
+        }
+        copy
     }
 
     /// Stages changes of a view, which has any number that the caller likes. Its rows are counted, as the inputs of

@@ -184,6 +184,12 @@ impl Views {
         own.map(|&(_, table)| &self.store.tables[table as usize])
     }
 
+    /// The table of a view, if that is the tenant's own and has had any rows.
+    pub fn own_table(&self, view: usize) -> Option<&Table> {
+        let &(_, table) = self.numbers.iter().find(|&&(number, _)| number == view && !self.is_shared(view))?;
+        Some(&self.store.tables[table as usize])
+    }
+
     /// Frees the rows of a view that no query reads. Only between steps.
     pub fn clear(&mut self, view: usize) {
         if let Some(&(_, table)) = self.numbers.iter().find(|(number, _)| *number == view) {

@@ -146,7 +146,8 @@ impl InputStreams {
     }
 
     /// Ceases to follow a view, whose rows were all in one queue. It can be opened again.
-    pub(crate) fn close(&mut self, io: &mut dyn Io, queue @ (_, view): QueueKey, tenants: &mut Tenants) {
+    pub(crate) fn close(&mut self, io: &mut dyn Io, queue @ (tenant, view): QueueKey, tenants: &mut Tenants) {
+        tenants.drop_fork(tenant);
         self.views.extract_if(.., |open| open.view == view).for_each(|open| open.close(io));
         self.served.clear();
         tenants.backlog.remove_view(queue);

@@ -24,6 +24,7 @@ pub(crate) enum Owner {
 }
 
 /// What one delta of a view holds for one tenant.
+#[derive(Clone)]
 pub(crate) struct Partition {
     pub(crate) tenant: Box<[u8]>,
     pub(crate) changes: Vec<Changes>,

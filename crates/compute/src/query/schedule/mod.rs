@@ -13,6 +13,7 @@
 //! A task can make diffs faster than the disk takes them. So a tenant that has made many is *throttled*: it gets no
 //! further task until the history has spilled what it should.
 
+mod forks;
 mod lag;
 mod pool;
 
@@ -33,7 +34,7 @@ use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 
 pub(crate) use self::lag::LagLimit;
-use self::pool::WorkerPool;
+use self::{forks::Forks, pool::WorkerPool};
 use super::{
     earliest,
     events::{ReadRequest, Reason, Requester, SavedAnswer, TenantEvent},
@@ -57,6 +58,7 @@ pub(crate) struct Tenants {
     pub(crate) events: Vec<TenantEvent>,
     ids: HashMap<Box<[u8]>, TenantId>,
     tenants: IndexMap<TenantId, Tenant, RandomState>,
+    forks: Forks,
     next_id: u64,
     run_queue: VecDeque<TenantId>,
     /// How many of them belong to the present round.
@@ -88,6 +90,7 @@ impl Tenants {
             events: Vec::new(),
             ids: HashMap::default(),
             tenants: IndexMap::default(),
+            forks: Forks::new(),
             next_id: 0,
             run_queue: VecDeque::new(),
             round: 0,
@@ -119,8 +122,16 @@ impl Tenants {
         tenant.cut
     }
 
+    /// The cut that some of its queries have all reached, there or in its fork.
+    pub(crate) fn cut_of(&mut self, id: TenantId, queries: &[QueryId]) -> Cut {
+        let fork = self.forks.of(id).map(|fork| &mut fork.tenant);
+        self.tenants.get_mut(&id).into_iter().chain(fork).for_each(|tenant| _ = tenant.catch_up(&self.backlog));
+        self.foremost(id, queries).cut
+    }
+
     /// Requests a read, to be served once a tenant has reached a cut.
     pub(crate) fn request_read(&mut self, id: TenantId, cut: Cut, requester: Requester, request: ReadRequest) {
+        let id = if matches!(requester, Requester::Save(..)) { id } else { self.route(id, cut, &request) };
         if let Some(tenant) = self.schedule(id) {
             tenant.reads_of(requester).insert((cut, requester), request);
         }
@@ -128,9 +139,11 @@ impl Tenants {
 
     /// Cancels a read, unless it has been served.
     pub(crate) fn cancel_read(&mut self, id: TenantId, cut: Cut, requester: Requester) {
-        if let Some(tenant) = self.schedule(id) {
-            tenant.reads_of(requester).remove(&(cut, requester));
-            tenant.suspensions.reads.remove(&(cut, requester));
+        for id in [id, id.fork()] {
+            if let Some(tenant) = self.schedule(id) {
+                tenant.reads_of(requester).remove(&(cut, requester));
+                tenant.suspensions.reads.remove(&(cut, requester));
+            }
         }
     }
 
@@ -192,6 +205,10 @@ impl Tenants {
             ViewUpdate::Partitioned(partitions) => {
                 for partition in partitions {
                     let owner = self.find_or_create(&partition.tenant);
+                    if let Some(fork) = self.forks.of(owner).filter(|fork| !fork.without.contains(&view)) {
+                        fork.tenant.receive(view, cut, partition.clone(), &mut self.backlog);
+                        self.schedule(owner.fork());
+                    }
                     let tenant = self.tenants.get_mut(&owner).expect("just found or created");
                     let is_large = tenant.receive(view, cut, partition, &mut self.backlog);
                     // Rows at or beyond the cut that it waits for do not unblock it, but large ones can be staged ahead.
@@ -204,7 +221,7 @@ impl Tenants {
                 self.backlog.publish(view, cut, flips);
                 let readers = match keys {
                     Some(keys) => self.backlog.interests.readers(view, &keys),
-                    None => self.tenants.iter().filter(|(_, tenant)| tenant.reads(view)).map(|(&id, _)| id).collect(),
+                    None => self.readers(view).collect(),
                 };
                 for id in readers {
                     self.schedule(id)
@@ -221,8 +238,7 @@ impl Tenants {
     pub(crate) fn mark_view(&mut self, view: ViewId, cut: Cut, is_in_gap: bool) {
         if self.backlog.gaps.get(&view).is_some_and(Gaps::is_open) != is_in_gap {
             self.backlog.gaps.entry(view).or_default().set(cut, is_in_gap);
-            let readers = self.tenants.iter().filter(|(_, tenant)| tenant.reads(view));
-            for id in Vec::from_iter(readers.map(|(&id, _)| id)) {
+            for id in Vec::from_iter(self.readers(view)) {
                 self.schedule(id);
             }
         }
@@ -329,11 +345,12 @@ impl Tenants {
     /// Gathers the statistics, and compacts each public view by its readers. Once a second is enough.
     pub(crate) fn stats(&mut self, io: &mut dyn Io) -> Stats {
         let mut passed = self.backlog.registry;
-        for tenant in self.tenants.values_mut() {
+        for tenant in self.tenants.values_mut().chain(self.forks.all.values_mut().map(|fork| &mut fork.tenant)) {
             let pending = tenant.catch_up(&self.backlog).pending;
             passed = passed.min(tenant.cut).min(pending.map_or(passed, Cut::previous));
         }
-        self.backlog.compact(io, passed, |view| self.tenants.values().flat_map(|tenant| tenant.needs(view)).collect());
+        let with_forks = || self.tenants.values().chain(self.forks.tenants());
+        self.backlog.compact(io, passed, |view| with_forks().flat_map(|tenant| tenant.needs(view)).collect());
         let ingested = self.backlog.slowest().0.unwrap_or_default();
         self.revisions.forget_before(passed.min(ingested).min(self.history.floor));
         let sum = |count: fn(&Tenant) -> u64| self.tenants.values().map(count).sum::<u64>();
@@ -341,6 +358,7 @@ impl Tenants {
             ("tenants", self.tenants.len() as u64),
             ("busy_tenants", self.pool.tenants().count() as u64),
             ("queued_tenants", self.pool.waiting() as u64),
+            ("forked_tenants", self.forks.all.len() as u64),
             ("history_bytes", self.history.diffs.size() as u64),
             ("history_is_full", self.history.is_full().into()),
             ("queries", sum(|tenant| tenant.queries.len() as u64)),
@@ -355,7 +373,10 @@ impl Tenants {
     }
 
     fn step(&mut self, id: TenantId) -> io::Result<()> {
-        let tenant = self.tenants.get_mut(&id).expect("a tenant is removed only in its own step");
+        if id.is_fork() {
+            self.prepare_fork(id.parent());
+        }
+        let tenant = find(&mut self.tenants, &mut self.forks, id).expect("a tenant is removed only in its own step");
         tenant.is_scheduled = false;
         if let Some((stream, cut)) = tenant.waits_for.take() {
             self.waiting.remove(&(stream, cut, id));
@@ -383,6 +404,11 @@ impl Tenants {
                 self.waiting.insert((stream, cut, id));
             }
             Step::Idle => {}
+            Step::Remove if id.is_fork() => {
+                if self.forks.of(id.parent()).is_none() {
+                    self.forks.all.remove(&id);
+                }
+            }
             Step::Remove => {
                 self.undefined += tenant.usage.undefined;
                 self.ids.remove(tenant.name.as_bytes());
@@ -392,11 +418,16 @@ impl Tenants {
         Ok(())
     }
 
-    fn finish(&mut self, task: Task) -> io::Result<()> {
-        let id = task.tenant;
-        let tenant = self.tenants.get_mut(&id).expect("a tenant is not removed during its task");
-        let before = self.history.diffs.resident();
+    fn finish(&mut self, mut task: Task) -> io::Result<()> {
+        let (id, forked) = (task.tenant, task.output.fork.take());
+        let tenant = find(&mut self.tenants, &mut self.forks, id).expect("a tenant is not removed during its task");
+        let (before, earlier_events) = (self.history.diffs.resident(), self.events.len());
         tenant.finish(task, &mut self.backlog, &mut self.history, &mut self.events)?;
+        if let Some(fork) = forked.map(|forked| tenant.fork(forked, &mut self.backlog)) {
+            self.forks.all.insert(id.fork(), fork);
+            self.route_reads(id);
+        }
+        self.reconcile_fork(id, earlier_events);
         if self.history.diffs.resident() > before + SPILL_BYTES && self.history.diffs.should_spill() {
             self.throttled.insert(id);
         }
@@ -416,12 +447,16 @@ impl Tenants {
     ) {
         let owner = self.find_or_create(name.as_bytes());
         self.schedule(owner);
+        self.schedule(owner.fork());
         let tenant = self.tenants.get_mut(&owner).expect("just found or created");
         let ended = match (sign, about, tenant.queries.get_mut(&id)) {
             (Sign::Insert, QueryAttribute::Registered { text, .. }, _) => {
                 let network = self.revisions.network().clone();
                 let is_operator = name == Shard::OPERATOR;
                 let text = QueryText { rules: text.into(), network, is_operator, is_restored: cut <= origin.cut };
+                if let Some(fork) = self.forks.of(owner) {
+                    fork.tenant.register(id, cut.max(origin.cut), text.clone());
+                }
                 tenant.register(id, cut.max(origin.cut), text);
                 false
             }
@@ -436,6 +471,7 @@ impl Tenants {
         };
         if ended {
             self.events.push(TenantEvent::Ended(id));
+            self.reconcile_fork(owner, self.events.len() - 1);
         }
     }
 
@@ -471,9 +507,15 @@ impl Tenants {
         id
     }
 
-    /// Puts a tenant in the run queue for the next round, unless it has been removed.
+    /// The tenants and the forks that read a view.
+    fn readers(&self, view: ViewId) -> impl Iterator<Item = TenantId> {
+        let all = self.tenants.values().chain(self.forks.tenants());
+        all.filter(move |tenant| tenant.reads(view)).map(|tenant| tenant.id)
+    }
+
+    /// Puts a tenant or a fork in the run queue for the next round, unless it has been removed.
     fn schedule(&mut self, id: TenantId) -> Option<&mut Tenant> {
-        let tenant = self.tenants.get_mut(&id)?;
+        let tenant = find(&mut self.tenants, &mut self.forks, id)?;
         if !tenant.is_scheduled {
             tenant.is_scheduled = true;
             self.run_queue.push_back(id);
@@ -488,4 +530,13 @@ impl Tenants {
             self.schedule(id);
         }
     }
+}
+
+/// A tenant, or a fork.
+fn find<'t>(
+    tenants: &'t mut IndexMap<TenantId, Tenant, RandomState>,
+    forks: &'t mut Forks,
+    id: TenantId,
+) -> Option<&'t mut Tenant> {
+    if id.is_fork() { forks.all.get_mut(&id).map(|fork| &mut fork.tenant) } else { tenants.get_mut(&id) }
 }

@@ -104,7 +104,7 @@ pub(crate) struct Spool<K> {
     last_number: u64,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Queue {
     /// The position of the last entry. Most readers are past it, and need not search.
     last: Option<SpoolEntryId>,
@@ -217,6 +217,11 @@ impl<K: Copy + Hash + Eq> Spool<K> {
         queue.last = Some(id);
     }
 
+    /// The cut of a queue's last entry.
+    pub(crate) fn end(&self, key: K) -> Option<Cut> {
+        Some(self.queues.get(&key)?.last?.cut)
+    }
+
     /// The first entry at or after a position.
     pub(crate) fn next(&self, key: K, from: SpoolEntryId) -> io::Result<Option<Entry>> {
         let Some(queue) = self.reaching(key, from) else { return Ok(None) };
@@ -299,6 +304,15 @@ impl<K: Copy + Hash + Eq> Spool<K> {
             self.queues.swap_remove(&key);
         }
         lost
+    }
+
+    /// Makes a new queue with the entries of another, whose bytes it shares.
+    pub(crate) fn copy(&mut self, from: K, to: K) {
+        if let Some(queue) = self.queues.get(&from).cloned() {
+            self.resident += queue.resident;
+            self.stored += queue.stored;
+            assert!(self.queues.insert(to, queue).is_none(), "a queue was copied over another");
+        }
     }
 
     /// Drops a whole queue.

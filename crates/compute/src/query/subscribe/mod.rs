@@ -72,6 +72,11 @@ impl Watches {
         self.watches.len()
     }
 
+    /// The tenant and the queries of each, in no order.
+    pub(crate) fn queries(&self) -> impl Iterator<Item = (TenantId, &[QueryId])> {
+        self.watches.values().map(|watch| (watch.tenant, &*watch.queries))
+    }
+
     /// Takes an event on a link of `Service::Watch`.
     pub(crate) fn handle(&mut self, link: Link, event: Event, tenants: &mut Tenants) -> Result<(), Fatal> {
         let Event::Received(message) = event else {
@@ -277,7 +282,9 @@ impl Watches {
                 let due = *watch.timer.get_or_insert(due);
                 self.timers.insert((due, key));
             }
-            Next::ProgressFrom(cut) => watch.request_read(key, cut, ReadRequest::Progress, tenants),
+            Next::ProgressFrom(cut) => {
+                watch.request_read(key, cut, ReadRequest::Progress(watch.queries.clone()), tenants)
+            }
             Next::Read(cut, request) => watch.request_read(key, cut, request, tenants),
             Next::Ended(end_reason) => self.end(io, key, end_reason, tenants),
             Next::Over => self.remove(key, tenants),

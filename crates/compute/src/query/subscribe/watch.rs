@@ -130,7 +130,7 @@ impl Watch {
         let Some(tenant) = tenants.find(&subscription.tenant) else {
             return Ok(Admission::Reject(EndReason::Deleted(0)));
         };
-        let reached = tenants.cut(tenant);
+        let reached = tenants.cut_of(tenant, &subscription.queries);
         let queries = match live(tenants, tenant, &subscription.queries) {
             Ok(queries) => queries,
             Err(end_reason) => return Ok(Admission::Reject(end_reason)),
@@ -163,7 +163,7 @@ impl Watch {
             }
             Start::Check(cut) => {
                 watch.state = State::Checking(cut);
-                return Ok(Admission::Accept(watch, Some((cut, ReadRequest::Progress))));
+                return Ok(Admission::Accept(watch, Some((cut, ReadRequest::Progress(ids)))));
             }
         };
         // A query that is there from the start may be much older.
@@ -238,6 +238,10 @@ impl Watch {
             State::Reading(_) | State::Checking(_) if self.read_cut.is_some() => return Ok(Next::Nothing),
             // The diffs that were to be merged are gone.
             State::Reading(_) => return Ok(Next::Ended(EndReason::Gone)),
+            // The fork that had come there has been dropped.
+            State::Checking(cut) if tenants.cut_of(self.tenant, &self.queries) < cut => {
+                return Ok(Next::ProgressFrom(cut));
+            }
             State::Checking(cut) if self.gaps(tenants).contains(cut) => return Ok(Next::Ended(EndReason::InGap)),
             State::Checking(_) => return Ok(Next::Ended(EndReason::Checked)),
             _ if self.credit <= 0 => return Ok(Next::Nothing),
@@ -252,8 +256,9 @@ impl Watch {
                 return Ok(Next::ProgressAt(self.progress_due()));
             }
             State::Following if self.is_current => {
+                let reached = tenants.cut_of(self.tenant, &self.queries);
                 let gaps = self.gaps(tenants);
-                let cut = gaps.last_outside(tenants.cut(self.tenant));
+                let cut = gaps.last_outside(reached);
                 let needed = self.cut.next().max(self.not_before);
                 if cut < needed {
                     return Ok(if gaps.is_open() { Next::Nothing } else { Next::ProgressFrom(needed) });
@@ -299,12 +304,12 @@ impl Watch {
     }
 
     fn gaps(&self, tenants: &Tenants) -> Gaps {
-        tenants.get(self.tenant).expect("a watch ends with its queries").suspensions.gaps_of(&self.queries)
+        tenants.foremost(self.tenant, &self.queries).suspensions.gaps_of(&self.queries)
     }
 
     /// Whether its cut has turned out to be within a gap. Only an evaluator that missed the gap can have served that.
     fn is_in_gap(&self, tenants: &Tenants) -> bool {
-        self.gaps(tenants).contains(self.cut) && tenants.get(self.tenant).is_some_and(|tenant| self.cut <= tenant.cut)
+        self.gaps(tenants).contains(self.cut) && self.cut <= tenants.foremost(self.tenant, &self.queries).cut
     }
 
     /// The timers of all watches end on the same few steps, so that their progress shares packets.
@@ -318,7 +323,9 @@ impl Watch {
         for (&query, next) in self.queries.iter().zip(&mut self.next_diffs).filter(|(_, next)| **next <= self.cut) {
             *next = tenants.history.diffs.next_cut(query, self.cut.next())?.unwrap_or_default();
         }
-        let next = self.next_diffs.iter().copied().filter(|&next| next > self.cut).min();
+        // A fork may have taken some of its queries further than the others.
+        let reached = tenants.foremost(self.tenant, &self.queries).cut;
+        let next = self.next_diffs.iter().copied().filter(|&next| self.cut < next && next <= reached).min();
         let gaps = self.gaps(tenants);
         Ok(match gaps.first_within(self.cut.next()).filter(|&gap| next.is_none_or(|diff| diff >= gap)) {
             Some(gap) => gaps.first_outside(gap).map(NextEvent::Merged),

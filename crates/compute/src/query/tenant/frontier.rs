@@ -82,6 +82,10 @@ impl Tenant {
         if !input.reads.is_empty() {
             return self.lend_engine(backlog, input, output);
         }
+        if let Some(without) = self.to_fork.take() {
+            input.fork = Some(Box::new(self.fork_input(without, backlog)));
+            return self.lend_engine(backlog, input, output);
+        }
         self.take_reads(false, history, &mut input, &mut output, events);
         input.texts = self.uncompiled.iter().map(|(&(_, query), text)| (query, text.clone())).collect();
         input.plan_budget = (self.quotas.memory as usize).saturating_sub(self.plan_bytes);
@@ -89,7 +93,9 @@ impl Tenant {
         let wants_commit = has_other_work || !self.removed.is_empty() || pending.is_some_and(|it| it <= limit);
         let commits = wants_commit && self.staged_ahead <= Some(limit);
         if commits {
-            self.choose_cuts(pending, limit, history.floor.min(limit), backlog, &mut input);
+            // A fork makes every diff, as it cannot let cursors expire.
+            let floor = if self.id.is_fork() { Cut(0) } else { history.floor.min(limit) };
+            self.choose_cuts(pending, limit, floor, backlog, &mut input);
             self.close_unread_views(backlog, &mut input, events);
             self.take_cuts(backlog, &mut input);
         }
@@ -173,7 +179,7 @@ impl Tenant {
     /// The operator follows a view only while one of its queries reads that, or it would come to hold every row there is.
     /// The task that removes the last of them forgets the view's rows.
     fn close_unread_views(&mut self, backlog: &Backlog, input: &mut TaskInput, events: &mut Vec<TenantEvent>) {
-        if backlog.is_operators && !self.removed.is_empty() {
+        if backlog.is_operators && !self.id.is_fork() && !self.removed.is_empty() {
             input.closed.extend(self.views.extract_if(.., |_, state| state.readers.is_empty()).map(|(view, _)| view));
             events.extend(input.closed.iter().map(|&view| TenantEvent::CloseView(self.id, view)));
         }
@@ -231,7 +237,7 @@ impl Tenant {
                     input.sums.push((requester, requested, diffs));
                     continue;
                 }
-                ReadRequest::Progress | ReadRequest::Sum(..) => {
+                ReadRequest::Progress(_) | ReadRequest::Sum(..) => {
                     if let Requester::Watch(key) = requester {
                         events.push(TenantEvent::CutReached(key));
                     }

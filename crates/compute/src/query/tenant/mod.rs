@@ -7,6 +7,7 @@
 //! A deletion or a failure does not wait for its cut. Nobody may read the query any more, so its remaining diffs are
 //! not needed, and a replay skips it.
 
+mod fork;
 mod frontier;
 mod publish;
 mod query;
@@ -25,6 +26,7 @@ use cutwater_rows::Changes;
 use cutwater_topology::{Quotas, RevisionId, ViewId};
 
 pub(crate) use self::{
+    fork::Fork,
     frontier::Step,
     query::Query,
     task::{QueryText, Task},
@@ -75,6 +77,8 @@ pub(crate) struct Tenant {
     pub(crate) is_scheduled: bool,
     /// The stream and the cut for which the scheduler has it waiting.
     pub(crate) waits_for: Option<(Upstream, Cut)>,
+    /// If it is to be forked, the views to leave out.
+    pub(crate) to_fork: Option<BTreeSet<ViewId>>,
     views: BTreeMap<ViewId, ViewState>,
     uncompiled: BTreeMap<(Cut, QueryId), QueryText>,
     unstarted: BTreeMap<(Cut, QueryId), Arc<CompiledQuery>>,
@@ -112,18 +116,24 @@ impl ViewState {
 
 impl Tenant {
     pub(crate) fn new(id: TenantId, name: Arc<str>, quotas: Quotas, parallelism: Parallelism) -> Self {
+        let engine = Box::new(Engine::with_parallelism(budget(quotas), parallelism));
+        Tenant { ahead_bytes: parallelism.work, ..Tenant::with_engine(id, name, quotas, engine) }
+    }
+
+    /// One that stages nothing ahead.
+    fn with_engine(id: TenantId, name: Arc<str>, quotas: Quotas, engine: Box<Engine>) -> Self {
         Tenant {
             id,
             name,
             quotas,
             quotas_of: None,
-            engine: Some(Box::new(Engine::with_parallelism(budget(quotas), parallelism))),
+            engine: Some(engine),
             paused: None,
             usage: Usage::default(),
             cut: Cut(0),
             staged_ahead: None,
             staged_bytes: 0,
-            ahead_bytes: parallelism.work,
+            ahead_bytes: usize::MAX,
             queries: BTreeMap::new(),
             pending_reads: BTreeMap::new(),
             saves: BTreeMap::new(),
@@ -132,6 +142,7 @@ impl Tenant {
             public_cuts: None,
             is_scheduled: false,
             waits_for: None,
+            to_fork: None,
             views: BTreeMap::new(),
             uncompiled: BTreeMap::new(),
             unstarted: BTreeMap::new(),
@@ -179,6 +190,21 @@ impl Tenant {
         self.saves.first_key_value().is_some_and(|(&(cut, _), _)| cut <= self.cut)
     }
 
+    /// Whether a watch waits for a read at a cut that it has reached.
+    pub(crate) fn owes_a_read(&self) -> bool {
+        self.pending_reads.first_key_value().is_some_and(|(&(cut, _), _)| cut <= self.cut)
+    }
+
+    pub(crate) fn is_in_task(&self) -> bool {
+        self.engine.is_none()
+    }
+
+    /// Takes away all reads that watches wait for.
+    pub(crate) fn take_watches_reads(&mut self) -> Reads {
+        let of_watches = self.suspensions.reads.extract_if(.., |(_, it), _| matches!(it, Requester::Watch(_)));
+        std::mem::take(&mut self.pending_reads).into_iter().chain(of_watches).collect()
+    }
+
     /// The pending reads of a requester's kind.
     pub(crate) fn reads_of(&mut self, requester: Requester) -> &mut Reads {
         if matches!(requester, Requester::Save(..)) { &mut self.saves } else { &mut self.pending_reads }
@@ -220,7 +246,9 @@ impl Tenant {
         }
         self.suspensions.forget(id);
         self.removed.push(id);
-        history.diffs.remove(id);
+        if !self.id.is_fork() {
+            history.diffs.remove(id);
+        }
         earlier.is_none()
     }
 

@@ -72,8 +72,9 @@ impl Tenant {
             };
             query.answer = Weak::new();
             query.answer_bytes = query.answer_bytes.strict_add_signed(diff.growth);
-            for entry in diff.entries {
-                history.diffs.push_split(diff.query, diff.cut, entry);
+            // A tenant and its fork make the same diffs.
+            if history.diffs.end(diff.query) < Some(diff.cut) {
+                diff.entries.into_iter().for_each(|entry| history.diffs.push_split(diff.query, diff.cut, entry));
             }
             events.push(TenantEvent::Changed(diff.query));
         }

@@ -36,8 +36,10 @@ pub(crate) struct GapAnswers {
 impl Tenant {
     /// Drops the history up to the floor. `unsent` has, by query, the earliest cut after which a watch needs the diffs.
     pub(crate) fn raise_floor(&mut self, unsent: &BTreeMap<QueryId, Cut>, history: &mut History) {
+        // The diffs that a fork has made stay until the tenant has come to them.
+        let floor = history.floor.min(self.cut);
         // A watch crosses the gaps of all its queries as one, so a short gap stays for as long as any that overlaps it.
-        let floor = self.suspensions.all_gaps().last_outside(history.floor);
+        let floor = self.suspensions.all_gaps().last_outside(floor);
         for (&id, query) in &mut self.queries {
             let through = unsent.get(&id).copied().into_iter().chain(query.savable()).fold(floor, Cut::min);
             // The end of a gap is a diff, even if it has no rows.

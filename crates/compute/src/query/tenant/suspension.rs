@@ -75,6 +75,13 @@ impl Suspensions {
         self.answers.len()
     }
 
+    /// Copies what another has of a query. Returns whether that is suspended.
+    pub(super) fn copy(&mut self, query: QueryId, from: &Suspensions) -> bool {
+        self.gaps.extend(from.gaps.get(&query).map(|gaps| (query, gaps.clone())));
+        self.answers.extend(from.answers.get(&query).map(|answer| (query, answer.clone())));
+        self.answers.contains_key(&query)
+    }
+
     pub(super) fn forget(&mut self, query: QueryId) {
         self.answers.remove(&query);
         self.gaps.remove(&query);

@@ -23,6 +23,7 @@ use cutwater_topology::{Network, Quota, ViewId};
 
 use super::{
     TenantId,
+    fork::ForkInput,
     suspension::{Switch, rows_of_sign},
 };
 use crate::query::{
@@ -85,6 +86,8 @@ pub(crate) struct TaskInput {
     pub(crate) first_commit: Option<Cut>,
     /// If given, they are applied as one too, and it is made with them.
     pub(crate) switch: Option<Box<Switch>>,
+    /// If given, it only makes the engine of a fork.
+    pub(crate) fork: Option<Box<ForkInput>>,
     pub(crate) texts: Vec<(QueryId, QueryText)>,
     /// How many bytes they and their plans may take together.
     pub(crate) plan_budget: usize,
@@ -122,6 +125,8 @@ pub(crate) struct TaskOutput {
     pub(crate) failures: Vec<(QueryId, Failure)>,
     /// The public views of which the tenant has begun to read further keys.
     pub(crate) views_with_new_keys: BTreeSet<ViewId>,
+    /// The engine of a fork, and the views that it is without.
+    pub(crate) fork: Option<(Box<Engine>, BTreeSet<ViewId>)>,
     diff_bytes: usize,
 }
 
@@ -224,7 +229,7 @@ impl Task {
             rows.held() as u64 <= LIGHT_ROWS || starts.is_empty() && rows.has_complete_indexes()
         };
         has_few_operations
-            && !(self.is_paused || self.input.is_one_commit())
+            && !(self.is_paused || self.input.is_one_commit() || self.input.fork.is_some())
             && self.own_bytes() + self.public_bytes() <= LIGHT_BYTES
             && starts.iter().map(|start| start.compiled.plan_bytes).sum::<usize>() <= LIGHT_PLAN_BYTES
             && self.rows() <= LIGHT_ROWS
@@ -282,6 +287,9 @@ impl Task {
         }
         if !self.input.texts.is_empty() {
             return Ok(false);
+        }
+        if let Some(fork) = self.input.fork.take() {
+            self.output.fork = Some((fork.copy_engine(&self.engine)?, fork.without));
         }
         if let Some(cut) = self.input.stages_ahead {
             self.stage_rows(cut)?;

@@ -1,0 +1,140 @@
+//! A tenant's fork: a second evaluation of those of its queries that read no lagging view, which goes on ahead of it.
+//!
+//! A tenant has one cut, so a view that lags holds back all its queries. A fork is a [`Tenant`] too. It starts at its
+//! tenant's cut with a copy of the rows of the other views, and evaluates their queries from scratch there. Diffs are a
+//! function of the logs, so it makes those that its tenant will. Whichever comes to a cut first adds them to the history.
+//!
+//! The tenant stays the authority: it alone fails queries, saves answers and drops history. A query that is too much for
+//! the fork only leaves it. So nothing has to be merged when the tenant has caught up, and a fork can be dropped at any time.
+
+use std::{collections::BTreeSet, io};
+
+use cutwater_engine::Tenant as Engine;
+use cutwater_protocol::QueryId;
+use cutwater_rows::{Changes, Sign};
+use cutwater_topology::ViewId;
+
+use super::{QueryText, Tenant, TenantId, ViewState};
+use crate::query::{history::History, ingest::Backlog, spool::SpoolReader};
+
+/// The bit in which a fork's id differs from its tenant's.
+const FORK_BIT: u64 = 1 << 62;
+
+/// What a task needs to make the engine of a fork.
+pub(crate) struct ForkInput {
+    pub(super) without: BTreeSet<ViewId>,
+    /// Each view to copy, with the rows that have been staged ahead, and are to be taken out again.
+    views: Vec<(ViewId, SpoolReader)>,
+}
+
+pub(crate) struct Fork {
+    pub(crate) tenant: Tenant,
+    /// The views that lagged. It has neither their rows nor their readers.
+    pub(crate) without: BTreeSet<ViewId>,
+    /// Whether it only waits for its engine to be emptied.
+    pub(crate) is_dropped: bool,
+}
+
+impl ForkInput {
+    /// An engine without queries, in which the rows that this one has committed are staged.
+    pub(super) fn copy_engine(&self, engine: &Engine) -> io::Result<Box<Engine>> {
+        let mut copy = Box::new(engine.copy_views(self.views.iter().map(|(view, _)| view.0)));
+        for (view, staged) in &self.views {
+            let opposite = |sign| if sign == Sign::Insert { Sign::Delete } else { Sign::Insert };
+            let undo = |rows: &Changes| Changes::from_iter(rows.iter().map(|(sign, row)| (opposite(sign), row)));
+            staged.clone().drain(|rows| copy.change(view.0, &undo(rows)))?;
+        }
+        Ok(copy)
+    }
+}
+
+impl TenantId {
+    /// The id of its fork.
+    pub(crate) fn fork(self) -> TenantId {
+        TenantId(self.0 | FORK_BIT)
+    }
+
+    /// The id of the tenant whose fork it is, or else itself.
+    pub(crate) fn parent(self) -> TenantId {
+        TenantId(self.0 & !FORK_BIT)
+    }
+
+    pub(crate) fn is_fork(self) -> bool {
+        self != self.parent()
+    }
+}
+
+impl Tenant {
+    /// Whether a query reads any of these views, as far as it has been compiled.
+    pub(crate) fn query_reads(&self, id: QueryId, views: &BTreeSet<ViewId>) -> bool {
+        let Some(query) = self.queries.get(&id) else { return false };
+        let mut states = views.iter().filter_map(|view| self.views.get(view));
+        states.any(|state| state.readers.contains(&(query.registered, id)))
+    }
+
+    pub(super) fn fork_input(&self, without: BTreeSet<ViewId>, backlog: &Backlog) -> ForkInput {
+        let staged = |state: &ViewState| {
+            let pending = state.pending.filter(|&pending| pending < state.unstaged);
+            pending.map(|from| backlog.spool.reader(state.queue, from, state.unstaged.previous())).unwrap_or_default()
+        };
+        let copied = self.views.iter().filter(|(view, _)| !without.contains(view));
+        ForkInput { views: copied.map(|(&view, state)| (view, staged(state))).collect(), without }
+    }
+
+    /// Its fork, given an engine with the rows that it has applied.
+    pub(crate) fn fork(&self, (engine, without): (Box<Engine>, BTreeSet<ViewId>), backlog: &mut Backlog) -> Fork {
+        let mut fork = Tenant::with_engine(self.id.fork(), self.name.clone(), self.quotas, engine);
+        fork.cut = self.cut.previous();
+        for (&view, state) in self.views.iter().filter(|(view, _)| !without.contains(view)) {
+            let copy = fork.view_state(view);
+            (copy.rows, copy.pending) = (state.rows, state.pending);
+            backlog.spool.copy(state.queue, copy.queue);
+        }
+        for (&id, query) in self.queries.iter().filter(|&(&id, _)| !self.query_reads(id, &without)) {
+            let Some(text) = query.text.clone() else { continue };
+            let start = query.registered.max(self.cut);
+            fork.register(id, start, QueryText { is_restored: true, ..text });
+            // One that is suspended is compiled when it resumes.
+            if fork.suspensions.copy(id, &self.suspensions) {
+                fork.uncompiled.remove(&(start, id));
+                fork.queries.entry(id).and_modify(|copy| copy.answer_bytes = query.answer_bytes);
+                for (&view, _) in self.views.iter().filter(|(_, it)| it.readers.contains(&(query.registered, id))) {
+                    fork.view_state(view).readers.insert((start, id));
+                }
+            }
+        }
+        Fork { tenant: fork, without, is_dropped: false }
+    }
+}
+
+impl Fork {
+    /// Whether it evaluates all of these queries.
+    pub(crate) fn has(&self, queries: &[QueryId]) -> bool {
+        queries.iter().all(|query| self.tenant.queries.contains_key(query))
+    }
+
+    /// Lets go of the queries that have failed here, or have turned out to read a view that it lacks.
+    pub(crate) fn shed_queries(&mut self, history: &mut History) {
+        let Fork { tenant, without, .. } = self;
+        let is_shed = |&id: &QueryId| tenant.live(id).is_none() || tenant.query_reads(id, without);
+        for id in Vec::from_iter(tenant.queries.keys().copied().filter(is_shed)) {
+            tenant.end(id, None, history);
+        }
+    }
+
+    /// Takes note of how far back its tenant still has each query's history.
+    pub(crate) fn follow_history(&mut self, parent: &Tenant) {
+        for (id, query) in &mut self.tenant.queries {
+            query.since = parent.queries.get(id).map_or(query.since, |original| original.since);
+        }
+    }
+
+    /// Ends all its queries and drops its backlog. Its last task then frees the rest.
+    pub(crate) fn drop_all(&mut self, backlog: &mut Backlog, history: &mut History) {
+        for id in Vec::from_iter(self.tenant.queries.keys().copied()) {
+            self.tenant.end(id, None, history);
+        }
+        std::mem::take(&mut self.tenant.views).into_values().for_each(|state| backlog.spool.remove(state.queue));
+        self.is_dropped = true;
+    }
+}
