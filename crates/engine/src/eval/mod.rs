@@ -188,10 +188,14 @@ impl<'a> Rules<'_, 'a, '_> {
         while self.has_pending_rows(inserting)? {
             frontier.resize(self.join.scratch.pending.len(), Vec::new());
             *self.rounds += i64::from(inserting);
+            let Join { context, scratch, .. } = &*self.join;
+            let is_eager = tables.clone().any(|id| context.eager.contains(&id) && !scratch.pending[id].is_empty());
             for id in tables.clone() {
                 let (table, rows) = (&mut self.join.store.tables[id], &mut frontier[id]);
                 rows.clear();
-                std::mem::swap(rows, &mut self.join.scratch.pending[id]);
+                if !is_eager || self.join.context.eager.contains(&id) {
+                    std::mem::swap(rows, &mut self.join.scratch.pending[id]);
+                }
                 table::sort(rows, table.bound());
                 let before = size_of_table(table);
                 if inserting {

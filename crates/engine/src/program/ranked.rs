@@ -1,11 +1,16 @@
 //! Evaluates a plan once, from scratch and within a budget, and says in which round each recursive row was derived.
 //!
 //! These are the ranks that `dred` keeps: every row has a derivation whose recursive rows all have lower ones. That is all
-//! that an explanation needs of the evaluator.
+//! that an explanation needs of the evaluator. For it to take the fewest steps, ranks must also be in the order of the least
+//! heights of the rows' derivations, by the rules as they are written. Two things would upset that:
+//!
+//! - The relations that lowering and rewriting add would take rounds of their own. So they are *eager*.
+//! - Pruning takes rows by their numbers, and not by their heights. So a plan that prunes is evaluated once more without, and
+//!   derives only the rows that were chosen the first time.
 
 use cutwater_datalog::{
     Plan,
-    plan::RelationId,
+    plan::{Atom, Literal, Relation, RelationId, declared_name},
     provenance::{RankedRows, Tables},
 };
 use cutwater_rows::{Changes, ChangesBuilder};
@@ -41,20 +46,42 @@ pub fn evaluate_ranked(
 ) -> Result<Tables, OverBudget> {
     let amount = |limit: u64| limit.min(Meter::UNLIMITED as u64) as i64;
     let (work, memory) = (amount(budget.work), amount(budget.bytes));
-    let watchdog = Watchdog { limit: WorkLimit::until(patience), is_load: true, work, memory };
-    let mut meter = Meter::new(work, Size { rows: amount(budget.rows), bytes: memory }).watched_by(watchdog);
-    evaluate(plan, inputs, &mut meter).map_err(|limit| budget.exceeded(limit))
+    let watchdog = || Watchdog { limit: WorkLimit::until(patience.clone()), is_load: true, work, memory };
+    let meter = || Meter::new(work, Size { rows: amount(budget.rows), bytes: memory }).watched_by(watchdog());
+    let evaluate = |run, inputs| evaluate(plan, run, inputs, &mut meter()).map_err(|limit| budget.exceeded(limit));
+    let tables = evaluate(plan, inputs)?;
+    if plan.relations.iter().all(|relation| relation.pruning.is_none()) {
+        return Ok(tables);
+    }
+    let (mut unpruned, mut inputs) = (plan.clone(), inputs.to_vec());
+    for (relation, table) in tables.into_iter().filter(|(id, _)| plan.relations[id.0].pruning.is_some()) {
+        inputs.push((confine(&mut unpruned, relation), table.rows));
+    }
+    evaluate(&unpruned, &inputs)
 }
 
-fn evaluate(plan: &Plan, inputs: &[(RelationId, Changes)], meter: &mut Meter) -> Metered<Tables> {
-    let mut context = Context { parallelism: Parallelism::default().with_at_most(1), ..Context::default() };
+/// In place of its pruning, lets a relation have only the rows of a new input. Returns that input.
+fn confine(plan: &mut Plan, relation: RelationId) -> RelationId {
+    let (input, pruned) = (RelationId(plan.relations.len()), &mut plan.relations[relation.0]);
+    pruned.pruning = None;
+    let chosen = Relation { name: format!("{}#chosen", pruned.name), input: true, ..pruned.clone() };
+    plan.relations.push(chosen);
+    let rules = plan.strata.iter_mut().flat_map(|stratum| &mut stratum.rules);
+    for rule in rules.filter(|rule| rule.head.relation == relation) {
+        rule.body.push(Literal::Present(Atom { relation: input, terms: rule.head.terms.clone() }));
+    }
+    input
+}
+
+/// The rows of `plan`, by way of `run`, which has the same relations and perhaps more.
+fn evaluate(plan: &Plan, run: &Plan, inputs: &[(RelationId, Changes)], meter: &mut Meter) -> Metered<Tables> {
+    let rewritten = rewrite_within(run, None, meter)?;
+    let is_written = |relation: &Relation| relation.pruning.is_some() || declared_name(&relation.name) == relation.name;
+    let eager = (0..rewritten.relations.len()).filter(|&id| !plan.relations.get(id).is_some_and(is_written)).collect();
+    let mut context = Context { parallelism: Parallelism::default().with_at_most(1), eager, ..Context::default() };
     let mut loaders = Vec::new();
-    let mut derived = planner::compile(
-        &rewrite_within(plan, None, meter)?,
-        Inputs::Program(&mut loaders),
-        &mut context.symbols,
-        meter,
-    )?;
+    let mut derived = planner::compile(&rewritten, Inputs::Program(&mut loaders), &mut context.symbols, meter)?;
+    drop(rewritten);
     // Every row is to be kept in its table.
     for stratum in derived.code.strata.iter_mut().filter(|stratum| stratum.maintenance == Maintenance::Stateless) {
         stratum.maintenance = Maintenance::Counting;
@@ -84,7 +111,9 @@ fn evaluate(plan: &Plan, inputs: &[(RelationId, Changes)], meter: &mut Meter) ->
     for stratum in &plan.strata {
         let is_wanted = |id: &&RelationId| plan.relations[id.0].output || plan.relations[id.0].pruning.is_some();
         for &relation in stratum.relations.iter().filter(is_wanted) {
-            let table = &derived.store.tables[relation.0];
+            let mut prunings = derived.code.strata.iter().flat_map(|stratum| &stratum.prunings);
+            let pruning = prunings.find(|pruning| pruning.candidates as usize == relation.0);
+            let table = &derived.store.tables[pruning.map_or(relation.0, |pruning| pruning.chosen as usize)];
             let (mut rows, mut ranks) = (ChangesBuilder::default(), Vec::new());
             let symbol_offsets = table.symbol_offsets();
             for id in table.ids().filter(|&id| table.flags(id) & NEW != 0) {

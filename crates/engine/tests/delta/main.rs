@@ -4,6 +4,7 @@ mod budgets;
 mod copies;
 mod costs;
 mod exactness;
+mod fewest_steps;
 mod joins;
 mod memory;
 mod parallel;

@@ -12,6 +12,7 @@ mod expressions;
 pub(crate) mod parallel;
 mod pass;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use cutwater_datalog::value::{Patterns, Steps};
@@ -54,6 +55,8 @@ pub(crate) struct Context {
     pub undefined: u64,
     pub parallelism: Parallelism,
     pub stopwatch: Stopwatch,
+    /// The tables that come to a fixed point before each round of the others, and so add nothing to the order of their ranks.
+    pub eager: BTreeSet<usize>,
 }
 
 impl Context {
