@@ -154,6 +154,14 @@ pub struct BrokenQueries {
     pub count: usize,
 }
 
+impl BrokenQueries {
+    /// Why the queries end if the revision is applied all the same.
+    pub const REASON: &str =
+        "a revision of the network has removed a view that it reads, or changed its column types or audience";
+    /// How many are named.
+    pub const NAMED: usize = 100;
+}
+
 impl std::fmt::Display for BrokenQueries {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str(

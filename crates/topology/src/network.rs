@@ -8,6 +8,7 @@ use std::{
 use cutwater_datalog::{
     Diagnostics, ambiguity,
     plan::{Column, Plan, Relation, RelationId},
+    provenance::Rules,
 };
 use serde::{Deserialize, Serialize};
 
@@ -89,7 +90,23 @@ impl Network {
         Ok((plan, views))
     }
 
-    /// The same for a query that is not registered yet, which must have no [`ambiguity`].
+    /// The views that a query's text names, even in rules that its answer does not need. It compiles only while all are there.
+    pub fn views_named_in(&self, text: &str, is_operator: bool) -> Vec<ViewId> {
+        let find = |name: &str| self.readable_view(name, is_operator);
+        let Ok(rules) = Rules::of_query(text, &|name| Some(&self.views[&find(name)?].columns)) else {
+            return Vec::new();
+        };
+        rules.relations().iter().filter(|relation| relation.input).filter_map(|input| find(&input.name)).collect()
+    }
+
+    /// A view that a query's text names, and that a later network lacks.
+    pub fn view_lost_in(&self, next: &Network, text: &str, is_operator: bool) -> Option<ViewId> {
+        let is_lost = |id: &ViewId| !next.views.contains_key(id);
+        let may_name_one = self.views.iter().any(|(id, view)| is_lost(id) && text.contains(&view.name));
+        may_name_one.then(|| self.views_named_in(text, is_operator))?.into_iter().find(is_lost)
+    }
+
+    /// As [`Network::compile_query`], for a query that is not registered yet, which must have no [`ambiguity`].
     pub fn compile_new_query(&self, text: &str, is_operator: bool) -> Result<(Plan, Vec<ViewId>), Diagnostics> {
         ambiguity::check_query(text, |name| self.readable_view(name, is_operator).is_some())?;
         self.compile_query(text, is_operator)

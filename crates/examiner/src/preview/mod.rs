@@ -33,8 +33,8 @@ pub(crate) async fn preview(cluster: &Cluster, catalog: &Catalog, next: &Definit
 
     let mut kept = Vec::new();
     for query in live_queries(cluster).await {
-        match query.known.views.iter().find(|view| !next.views.contains_key(view)) {
-            Some(view) => preview.broken.push(broken(&query, view_is_gone(&cluster.network, &next, *view))),
+        match cluster.network.view_lost_in(&next, &query.text, query.tenant == Shard::OPERATOR) {
+            Some(view) => preview.broken.push(broken(&query, view_is_gone(&cluster.network, &next, view))),
             None => kept.push(query),
         }
     }

@@ -123,7 +123,8 @@ pub enum Request {
 impl Request {
     /// Checks a query's text against the views that the tenant may read. That is too slow for a role's thread.
     pub fn register(network: &Network, tenant: String, name: String, text: String) -> Result<Request, Diagnostics> {
-        let (_, views) = network.compile_new_query(&text, tenant == Shard::OPERATOR)?;
+        network.compile_new_query(&text, tenant == Shard::OPERATOR)?;
+        let views = network.views_named_in(&text, tenant == Shard::OPERATOR);
         Ok(Request::Register(Registration { tenant, name, text, views }, None))
     }
 

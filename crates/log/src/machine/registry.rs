@@ -33,10 +33,6 @@ use super::{
 
 /// About what a query takes of a snapshot beyond its names and its text.
 const QUERY_BYTES: usize = 128;
-/// A refusal names no more of the queries that a network would break.
-const BROKEN_NAMED: usize = 100;
-const VIEW_IS_GONE: &str =
-    "a revision of the network has removed a view that it reads, or changed its column types or audience";
 
 type Cursor = (Epoch, Cut);
 
@@ -279,7 +275,7 @@ impl Registry {
         if let Some(views) = &change.spares_queries_of
             && let count @ 1.. = self.broken_by(views).count()
         {
-            let first = self.broken_by(views).take(BROKEN_NAMED).map(|it| (it.tenant.clone(), it.name.clone()));
+            let first = self.broken_by(views).take(BrokenQueries::NAMED).map(|it| (it.tenant.clone(), it.name.clone()));
             return Reply::WouldBreak(BrokenQueries { first: first.collect(), count });
         }
         if change.revision == self.catalog.revision {
@@ -287,7 +283,7 @@ impl Registry {
             return Reply::Done;
         }
         for (tenant, id) in Vec::from_iter(self.broken_by(&change.views).map(|it| (it.tenant.clone(), it.known.id))) {
-            self.fail(&tenant, id, VIEW_IS_GONE.to_owned(), effects);
+            self.fail(&tenant, id, BrokenQueries::REASON.to_owned(), effects);
         }
         self.emit_revision(effects, Sign::Delete);
         self.catalog = change.into();

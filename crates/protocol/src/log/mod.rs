@@ -222,7 +222,7 @@ pub struct Registration {
     pub name: String,
     /// Its rules, which have been checked.
     pub text: String,
-    /// The views that it reads.
+    /// The views that it names. Builds before 0.4.0 left out those that its answer does not need.
     pub views: Vec<ViewId>,
 }
 
@@ -541,7 +541,7 @@ impl std::fmt::Display for Overload {
 pub struct Query {
     /// Its id.
     pub id: QueryId,
-    /// The views that it reads.
+    /// The views that it names. Builds before 0.4.0 left out those that its answer does not need.
     pub views: Vec<ViewId>,
     /// Its acknowledged cursor, which may have expired, or be of an earlier epoch.
     pub acked: Option<(Epoch, Cut)>,

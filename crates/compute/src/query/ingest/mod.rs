@@ -205,6 +205,7 @@ impl InputStreams {
             tracing::info!(revision = revision.number, %cut, "a revision comes into force");
             tenants.revisions.push(cut, revision);
             tenants.ingest_registry(origin, self.held.pop_front().expect("just seen"));
+            tenants.fail_broken();
             self.views.iter_mut().try_for_each(|view| view.look_ahead(io, &self.reader, &tenants.revisions))?;
             self.open_views(io, cut, tenants)?;
         }

@@ -278,6 +278,18 @@ impl Tenants {
         self.wake(Upstream::Registry, cut);
     }
 
+    /// Fails the queries that the latest revision has broken, if the registry has not.
+    pub(crate) fn fail_broken(&mut self) {
+        for id in Vec::from_iter(self.tenants.keys().copied()) {
+            let earlier_events = self.events.len();
+            self.tenants[&id].fail_broken(self.revisions.network(), &mut self.history, &mut self.events);
+            if self.events.len() > earlier_events {
+                self.reconcile_fork(id, earlier_events);
+                self.schedule(id);
+            }
+        }
+    }
+
     /// Drops the history up to the floor. `unsent` gives, by query, the earliest cut after which a watch needs the diffs.
     pub(crate) fn raise_floor(&mut self, floor: Cut, unsent: impl FnOnce() -> BTreeMap<QueryId, Cut>) {
         if floor > std::mem::replace(&mut self.history.floor, floor) {
@@ -422,7 +434,11 @@ impl Tenants {
         let (id, forked) = (task.tenant, task.output.fork.take());
         let tenant = find(&mut self.tenants, &mut self.forks, id).expect("a tenant is not removed during its task");
         let (before, earlier_events) = (self.history.diffs.resident(), self.events.len());
+        let has_compiled = !task.output.compiled.is_empty();
         tenant.finish(task, &mut self.backlog, &mut self.history, &mut self.events)?;
+        if has_compiled {
+            tenant.fail_broken(self.revisions.network(), &mut self.history, &mut self.events);
+        }
         if let Some(fork) = forked.map(|forked| tenant.fork(forked, &mut self.backlog)) {
             self.forks.all.insert(id.fork(), fork);
             self.route_reads(id);

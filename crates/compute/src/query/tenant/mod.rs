@@ -86,6 +86,8 @@ pub(crate) struct Tenant {
     /// number may wait for that. Those that have started still count here, because after a restart they all wait at
     /// once.
     plan_bytes: usize,
+    /// The views that its queries name and do not read.
+    unread_views: BTreeSet<(QueryId, ViewId)>,
     /// The queries that the engine has yet to drop.
     removed: Vec<QueryId>,
 }
@@ -147,6 +149,7 @@ impl Tenant {
             uncompiled: BTreeMap::new(),
             unstarted: BTreeMap::new(),
             plan_bytes: 0,
+            unread_views: BTreeSet::new(),
             removed: Vec::new(),
         }
     }
@@ -244,6 +247,7 @@ impl Tenant {
         for state in self.views.values_mut() {
             state.readers.remove(&(registered, id));
         }
+        self.unread_views.extract_if((id, ViewId(0))..=(id, ViewId(usize::MAX)), |_| true).for_each(drop);
         self.suspensions.forget(id);
         self.removed.push(id);
         if !self.id.is_fork() {

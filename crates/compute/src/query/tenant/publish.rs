@@ -8,8 +8,8 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use cutwater_protocol::{Cut, QueryId};
-use cutwater_topology::QuotaExceeded;
+use cutwater_protocol::{Cut, QueryId, catalog::BrokenQueries};
+use cutwater_topology::{Network, QuotaExceeded};
 
 use super::{
     Tenant,
@@ -95,6 +95,15 @@ impl Tenant {
         Ok(())
     }
 
+    /// Fails the queries that name a view which a network lacks, and do not read it. The registry does that itself,
+    /// unless a build before 0.4.0 has registered them.
+    pub(crate) fn fail_broken(&mut self, network: &Network, history: &mut History, events: &mut Vec<TenantEvent>) {
+        let broken = self.unread_views.iter().filter(|(_, view)| !network.views.contains_key(view));
+        for query in Vec::from_iter(broken.map(|&(query, _)| query)) {
+            self.fail_query(query, Failure::Other(BrokenQueries::REASON.to_owned()), history, events);
+        }
+    }
+
     /// Fails a query that is still live, and emits the events that tell the registry and its watches why.
     fn fail_query(&mut self, query: QueryId, failure: Failure, history: &mut History, events: &mut Vec<TenantEvent>) {
         let reason = match failure {
@@ -133,6 +142,7 @@ impl Tenant {
             self.view_state(view).readers.insert((cut, id));
             events.push(TenantEvent::OpenView(view, cut));
         }
+        self.unread_views.extend(compiled.unread_views.iter().map(|&view| (id, view)));
         self.uncompiled.remove(&(cut, id));
         self.unstarted.insert((cut, id), Arc::new(compiled));
     }

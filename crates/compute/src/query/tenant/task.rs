@@ -153,6 +153,8 @@ pub(crate) struct CompiledQuery {
     is_restored: bool,
     /// The view of each of the plan's inputs.
     pub(crate) views: Vec<ViewId>,
+    /// Those that only rules name which its answer does not need.
+    pub(super) unread_views: Vec<ViewId>,
 }
 
 /// A query, and the cut at which it starts.
@@ -511,6 +513,8 @@ impl QueryText {
             .map_err(|errors| Failure::Other(format!("the query does not compile: {errors}")))?;
         let plan_bytes = plan.bytes() + self.rules.len();
         *room = room.checked_sub(plan_bytes).ok_or(Failure::Quota(Quota::Memory))?;
-        Ok(CompiledQuery { plan, plan_bytes, views, is_restored: self.is_restored })
+        let mut unread_views = self.network.views_named_in(&self.rules, self.is_operator);
+        unread_views.retain(|view| !views.contains(view));
+        Ok(CompiledQuery { plan, plan_bytes, views, unread_views, is_restored: self.is_restored })
     }
 }

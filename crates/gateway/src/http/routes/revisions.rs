@@ -6,7 +6,11 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{Json, body::Body, extract::State, response::Response};
 use cutwater_api::{Apply, ErrorCode, NetworkText, Networks, Preview, Rollout, RolloutState};
-use cutwater_protocol::{catalog::CatalogChange, examine::Question, log};
+use cutwater_protocol::{
+    catalog::{BrokenQueries, CatalogChange},
+    examine::Question,
+    log,
+};
 use cutwater_runtime::Build;
 use cutwater_topology::{
     Catalog, Definition, FORMAT, Network, NodeKind, Outcome, Publisher, Revision, RevisionId, Shard, StageError,
@@ -38,6 +42,8 @@ const CATALOG_TIMEOUT: Duration = Duration::from_secs(5);
 const ROLLOUT_COPIES: u64 = 4 * 5;
 /// A rollout of a catalog up to this size takes no more than the cuts of a moment, which always go on.
 const SMALL_CATALOG_BYTES: usize = 16 << 10;
+/// The size of a page of the registry's queries.
+const PAGE_BYTES: usize = 256 << 10;
 /// How often a change of the catalog is made again because another has come first.
 pub(super) const ATTEMPTS: usize = 10;
 
@@ -75,12 +81,16 @@ pub(super) async fn apply(
         };
         let (network, status) = (network.clone(), status::fetch(&app).await?);
         let checked_by = check_versions(&catalog, &status, &network.definition)?;
+        let present = catalog.network().clone();
         let stage = move || {
             let mut next = catalog.stage(&network, (tip.epoch, tip.cut), options)?;
             next.staged.as_mut().expect("it has just been staged").checked_by = checked_by;
             Ok((CatalogChange::guarded(&next, &next), next))
         };
         let (change, next) = account.run_blocking(stage).await.map_err(refusal)?;
+        if let Some(staged) = next.staged.as_ref().filter(|_| !options.breaks_queries) {
+            spare_queries((&app, &account), present, staged.revision.network.clone()).await?;
+        }
         check_room(change.catalog.bytes.len(), registry_room(&next, &status))?;
         match app.role.call(Request::SetCatalog(change)).await {
             Reply::Done => return Ok(Json(describe(&app, &next, RevisionId(next.version)).await?)),
@@ -120,6 +130,37 @@ fn check_versions(catalog: &Catalog, status: &log::Status, text: &Definition) ->
         return Err(Refusal::new(ErrorCode::Unavailable, detail));
     }
     Ok(Some(VERSION.to_owned()))
+}
+
+/// Refuses a network that lacks a view which some query names. The registry checks that too, atomically with the change.
+/// But of a query that an earlier build has registered, it knows only the views that the answer needs.
+async fn spare_queries(
+    (app, account): (&AppState, &Arc<Account>),
+    present: Arc<Network>,
+    next: Arc<Network>,
+) -> Result<(), Refusal> {
+    let mut broken = BrokenQueries { first: Vec::new(), count: 0 };
+    let mut from = present.views.keys().any(|view| !next.views.contains_key(view)).then(log::QueryName::default);
+    while let Some(first) = from {
+        let page;
+        (page, from) = match app.role.call(Request::Scan { from: first, bytes: PAGE_BYTES }).await {
+            Reply::Scanned { queries, next } => (queries, next),
+            other => return Err(other.into_refusal()),
+        };
+        let (present, next) = (present.clone(), next.clone());
+        let names = account.run_blocking(move || broken_among(page, &present, &next)).await;
+        broken.count += names.len();
+        broken.first.extend(names.into_iter().take(BrokenQueries::NAMED - broken.first.len()));
+    }
+    if broken.count == 0 { Ok(()) } else { Err(Refusal::new(ErrorCode::BreaksQueries, broken.to_string())) }
+}
+
+fn broken_among(queries: Vec<log::RegisteredQuery>, present: &Network, next: &Network) -> Vec<log::QueryName> {
+    let is_broken = |query: &log::RegisteredQuery| {
+        query.known.failure.is_none()
+            && present.view_lost_in(next, &query.text, query.tenant == Shard::OPERATOR).is_some()
+    };
+    queries.into_iter().filter(is_broken).map(|query| (query.tenant, query.name)).collect()
 }
 
 /// The least that is available on a disk of the registry, of those that have reported.
@@ -289,6 +330,24 @@ fn building(catalog: &Catalog, revision: &Revision, status: &log::Status) -> Rol
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_query_is_broken_by_the_loss_of_a_view_that_it_names_whatever_the_registry_has_recorded() {
+        let network = "sources.s.schema = 's.dl'
+            views.kept = { from = 's.r', public = true }
+            views.old = { from = 's.r', public = true }";
+        let present = Network::check(&Definition::new(network, [("s.dl", ".decl r(a: number)")])).unwrap();
+        let mut next = present.clone();
+        next.views.retain(|_, view| view.name != "old");
+        let query = |(name, rule): (&str, &str)| log::RegisteredQuery {
+            tenant: "t".to_owned(),
+            name: name.to_owned(),
+            text: format!(".decl q, unused(a: number) .output q q(a) :- kept(a). {rule}"),
+            known: log::Query { id: cutwater_protocol::QueryId(1), views: Vec::new(), acked: None, failure: None },
+        };
+        let queries = [("names", "unused(a) :- old(a)."), ("mentions", "unused(old) :- kept(old).")].map(query);
+        assert_eq!(broken_among(queries.into(), &present, &next), [("t".to_owned(), "names".to_owned())]);
+    }
 
     #[test]
     fn a_large_network_is_staged_only_if_all_its_steps_fit_the_disks() {
