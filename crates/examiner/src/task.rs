@@ -14,6 +14,7 @@ use bytes::Bytes;
 use cutwater_api::CutInfo;
 use cutwater_engine::Patience;
 use cutwater_protocol::{
+    Cut,
     examine::{Examination, ExaminedCut, Failure, Question},
     log,
 };
@@ -27,6 +28,8 @@ use crate::{preview::preview, show::show, why::why};
 pub(crate) enum Need {
     /// These rows, at its cut, unless they take more than so many bytes.
     Rows(Vec<(Publisher, Selection)>, u64),
+    /// These rows at some cut, once their programs have finished that or failed.
+    RowsAt(Vec<(Publisher, Selection)>, Cut),
     /// The replies of the logs to these requests.
     Replies(Vec<log::Request>),
 }
@@ -36,6 +39,8 @@ pub(crate) enum Supply {
     /// Under their selections' labels.
     Rows(Vec<(usize, Changes)>),
     TooManyRows,
+    /// For [`Need::RowsAt`]: the cut is within a gap, or gone.
+    NoRows(Failure),
     /// In the order of the requests.
     Replies(Vec<log::Reply>),
 }
@@ -122,6 +127,23 @@ impl Cluster {
         wanted: impl IntoIterator<Item = Wanted<'t>>,
         bytes: u64,
     ) -> Option<BTreeMap<Wanted<'t>, Changes>> {
+        self.fetch(wanted, |selections| Need::Rows(selections, bytes)).await.ok()
+    }
+
+    /// The rows of each at any cut, or why there are none. It waits for a program that is on its way to failing.
+    pub async fn load_at<'t>(
+        &self,
+        wanted: impl IntoIterator<Item = Wanted<'t>>,
+        cut: Cut,
+    ) -> Result<BTreeMap<Wanted<'t>, Changes>, Failure> {
+        self.fetch(wanted, |selections| Need::RowsAt(selections, cut)).await
+    }
+
+    async fn fetch<'t>(
+        &self,
+        wanted: impl IntoIterator<Item = Wanted<'t>>,
+        need: impl FnOnce(Vec<(Publisher, Selection)>) -> Need,
+    ) -> Result<BTreeMap<Wanted<'t>, Changes>, Failure> {
         let mut loaded = BTreeMap::from_iter(wanted.into_iter().map(|wanted| (wanted, Changes::default())));
         let selection = |(label, Wanted { output, having }): (usize, &Wanted)| {
             // A shard so small that it has hardly another symbol.
@@ -129,11 +151,12 @@ impl Cluster {
             (output.publisher, Selection { tenants, ..Selection::all(output.relation, label) })
         };
         if loaded.is_empty() {
-            return Some(loaded);
+            return Ok(loaded);
         }
-        let parts = match self.wait(Need::Rows(loaded.keys().enumerate().map(selection).collect(), bytes)).await {
+        let parts = match self.wait(need(loaded.keys().enumerate().map(selection).collect())).await {
             Supply::Rows(parts) => parts,
-            Supply::TooManyRows => return None,
+            Supply::TooManyRows => return Err(Failure::TooLarge("there are too many rows".to_owned())),
+            Supply::NoRows(reason) => return Err(reason),
             Supply::Replies(_) => unreachable!("rows were asked for"),
         };
         let mut lists = vec![ChangesBuilder::default(); loaded.len()];
@@ -146,7 +169,7 @@ impl Cluster {
                 None => list.finish(),
             };
         }
-        Some(loaded)
+        Ok(loaded)
     }
 
     /// The logs' replies, none of which is `Unknown` or `Overloaded`.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use cutwater_log_client::Client;
 use cutwater_protocol::{
+    Cut,
     examine::{ExaminedCut, Failure},
     log,
 };
@@ -19,12 +20,22 @@ use crate::task::{Need, Supply};
 /// How long the streams have to reach the cut and send their rows, and how long a log has to answer.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(25);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long they have if a program among them may have yet to use up its memory or its work.
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Names a call: by its examination's link, and its place among the calls that are made together.
 pub(crate) type CallTag = (Link, usize);
 
 pub(crate) enum Wait {
-    Rows { inlet: Box<Inlet>, max_bytes: u64, deadline: Instant, stopped: Option<Fatal> },
+    /// If the rows `may_lack`, that does not end the examination.
+    Rows {
+        inlet: Box<Inlet>,
+        cut: Cut,
+        may_lack: bool,
+        max_bytes: u64,
+        deadline: Instant,
+        stopped: Option<Fatal>,
+    },
     Replies(Vec<Option<log::Reply>>),
 }
 
@@ -36,14 +47,17 @@ impl Wait {
         at: &ExaminedCut,
         need: Need,
     ) -> Wait {
+        let rows = |wanted, cut, may_lack, max_bytes| {
+            let mut inputs = Input::gather(layout, me, wanted);
+            // An examiner has no use for batches: it wants one cut, and soon.
+            inputs.iter_mut().for_each(|input| input.standby = false);
+            let inlet = Box::new(Inlet::resuming(inputs, Some((at.epoch, cut))));
+            let deadline = io.now() + if may_lack { FAILURE_TIMEOUT } else { LOAD_TIMEOUT };
+            Wait::Rows { inlet, cut, may_lack, max_bytes, deadline, stopped: None }
+        };
         match need {
-            Need::Rows(wanted, max_bytes) => {
-                let mut inputs = Input::gather(layout, me, wanted);
-                // An examiner has no use for batches: it wants one cut, and soon.
-                inputs.iter_mut().for_each(|input| input.standby = false);
-                let inlet = Box::new(Inlet::resuming(inputs, Some((at.epoch, at.cut))));
-                Wait::Rows { inlet, max_bytes, deadline: io.now() + LOAD_TIMEOUT, stopped: None }
-            }
+            Need::Rows(wanted, max_bytes) => rows(wanted, at.cut, false, max_bytes),
+            Need::RowsAt(wanted, cut) => rows(wanted, cut, true, u64::MAX),
             Need::Replies(requests) => {
                 let replies = vec![None; requests.len()];
                 for (place, request) in requests.into_iter().enumerate() {
@@ -70,6 +84,7 @@ impl Wait {
     /// The outcome, or else when to ask again. After an outcome, close it.
     pub fn poll(&mut self, io: &mut dyn Io, at: &ExaminedCut) -> Result<Result<Supply, Failure>, Instant> {
         let unavailable = |reason: &str| Ok(Err(Failure::Unavailable(reason.to_owned())));
+        let lack = |may_lack, reason| Ok(if may_lack { Ok(Supply::NoRows(reason)) } else { Err(reason) });
         match self {
             // That says nothing of the examined cut: a stale copy's snapshot may be far below the floor.
             Wait::Rows { stopped: Some(Fatal::FellBehind(_)), .. } => {
@@ -79,15 +94,15 @@ impl Wait {
             Wait::Rows { inlet, max_bytes, .. } if inlet.held_bytes() as u64 > *max_bytes => {
                 Ok(Ok(Supply::TooManyRows))
             }
-            Wait::Rows { inlet, deadline, .. } => match inlet.release() {
+            Wait::Rows { inlet, cut, may_lack, deadline, .. } => match inlet.release() {
                 Some(_)
-                    if inlet.epoch() != Some(at.epoch) || inlet.lineage().conflicts_with(Some(at.cut), &at.lineage) =>
+                    if inlet.epoch() != Some(at.epoch) || inlet.lineage().conflicts_with(Some(*cut), &at.lineage) =>
                 {
                     unavailable("the logs were restored")
                 }
-                Some(snapshot) if snapshot.cut == at.cut && inlet.is_in_gap() => Ok(Err(Failure::InGap)),
-                Some(snapshot) if snapshot.cut == at.cut => Ok(Ok(Supply::Rows(snapshot.changes))),
-                Some(_) => Ok(Err(Failure::Gone)),
+                Some(snapshot) if snapshot.cut == *cut && inlet.is_in_gap() => lack(*may_lack, Failure::InGap),
+                Some(snapshot) if snapshot.cut == *cut => Ok(Ok(Supply::Rows(snapshot.changes))),
+                Some(_) => lack(*may_lack, Failure::Gone),
                 None if io.now() >= *deadline => unavailable("the rows at this cut did not come in time"),
                 None => Err(inlet.poll(io).min(*deadline)),
             },

@@ -12,6 +12,7 @@ mod cut;
 mod definition;
 mod difference;
 mod errors;
+mod failures;
 mod layout;
 mod limits;
 mod manifest;
@@ -32,6 +33,7 @@ pub use catalog::{
 pub use cut::{Cut, Epoch, Position};
 pub use definition::{Definition, LoadError};
 pub use errors::suggest;
+pub use failures::{Outage, Untried};
 pub use layout::{Family, Layout, Member, Node, NodeKind, Shard};
 pub use limits::Limits;
 pub use network::{Audience, Network, Output, Program, ProgramId, Publisher, Source, SourceId, View, ViewId};

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cutwater_api::{AnswerPreview, Change, Preview};
 use cutwater_datalog::QueryId;
 use cutwater_engine::{Outcome, PublicView, Tenant};
-use cutwater_protocol::log::RegisteredQuery;
+use cutwater_protocol::{examine::Failure, log::RegisteredQuery};
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Tally, Value};
 use cutwater_topology::{Audience, Network, Shard, View, ViewId};
 
@@ -57,6 +57,8 @@ struct Views {
     differences: BTreeMap<ViewId, Shares>,
     /// Stored once, for all tenants.
     public: BTreeMap<ViewId, PublicView>,
+    /// Whether it is unknown what they had before, so that the answers count as new.
+    is_new: bool,
 }
 
 /// Adds the answers that would change, and the queries that would outgrow their quotas. `queries` are by tenant.
@@ -66,13 +68,13 @@ pub(super) async fn compare(
     mut relations: Relations,
     queries: &[RegisteredQuery],
     preview: &mut Preview,
-) {
+) -> Result<(), Failure> {
     let (present, mut views) = (&*cluster.network, Views::default());
     for id in views_of(queries) {
         let (old, new) = (&present.views[&id], &next.views[&id]);
         let lost = Vec::from_iter(old.from.iter().filter(|output| !new.from.contains(output)));
         let gained = Vec::from_iter(new.from.iter().filter(|output| !old.from.contains(output)));
-        relations.load(cluster, [&lost[..], &gained].concat()).await;
+        relations.load(cluster, [&lost[..], &gained].concat()).await?;
         let mut tally = Tally::default();
         relations.rows(gained).for_each(|rows| tally.add_all(rows));
         relations.rows(lost).for_each(|rows| tally.subtract_all(rows));
@@ -86,24 +88,34 @@ pub(super) async fn compare(
     let affected = Vec::from_iter(tenants.filter(is_affected).flatten());
     for id in views_of(affected.iter().copied()) {
         let view = &present.views[&id];
-        relations.load(cluster, &view.from).await;
-        if view.audience == Audience::Public {
-            let public = views.public.entry(id).or_default();
-            public.publish(BEFORE, relations.rows(&view.from));
-            public.publish(AFTER, views.differences[&id].all.iter());
-        } else {
-            views.rows.insert(id, Shares::new(view, relations.rows(&view.from).cloned().collect()));
-        }
+        relations.load(cluster, &view.from).await?;
+        views.add_rows((id, view), relations.rows(&view.from).cloned().collect());
     }
     drop(relations);
-    for own in affected.chunk_by(|a, b| a.tenant == b.tenant).take_while(|_| cluster.patience.times() > 0) {
-        for (place, outcome) in views.outcomes(present, next, own) {
-            match outcome {
-                Outcome::Changed(changes) => preview.queries.push(describe(own[place], &changes)),
-                Outcome::Failed(exceeded) => preview.broken.push(broken(own[place], exceeded.to_string())),
-            }
-        }
+    views.report(cluster, next, &affected, preview);
+    Ok(())
+}
+
+/// The same for queries that wait for a failed program, given the rows of their views when they were last answered.
+pub(super) async fn compare_across_gap(
+    cluster: &Cluster,
+    next: &Network,
+    (earlier, relations): (Option<BTreeMap<ViewId, Vec<Changes>>>, &mut Relations),
+    queries: &[RegisteredQuery],
+    preview: &mut Preview,
+) -> Result<(), Failure> {
+    let mut views = Views { is_new: earlier.is_none(), ..Views::default() };
+    let mut earlier = earlier.unwrap_or_default();
+    for id in views_of(queries) {
+        let (view, before, mut tally) = (&next.views[&id], earlier.remove(&id).unwrap_or_default(), Tally::default());
+        relations.load(cluster, &view.from).await?;
+        relations.rows(&view.from).for_each(|rows| tally.add_all(rows));
+        before.iter().for_each(|rows| tally.subtract_all(rows));
+        views.differences.insert(id, Shares::new(view, vec![tally.to_changes()]));
+        views.add_rows((id, view), before);
     }
+    views.report(cluster, next, &Vec::from_iter(queries), preview);
+    Ok(())
 }
 
 fn is_lowered(present: &Network, next: &Network, tenant: &str) -> bool {
@@ -111,11 +123,34 @@ fn is_lowered(present: &Network, next: &Network, tenant: &str) -> bool {
     after.rows < before.rows || after.bytes < before.bytes || after.work < before.work
 }
 
-fn views_of<'q>(queries: impl IntoIterator<Item = &'q RegisteredQuery>) -> BTreeSet<ViewId> {
+pub(super) fn views_of<'q>(queries: impl IntoIterator<Item = &'q RegisteredQuery>) -> BTreeSet<ViewId> {
     queries.into_iter().flat_map(|query| query.known.views.iter().copied()).collect()
 }
 
 impl Views {
+    /// Adds the rows that a view had before its difference.
+    fn add_rows(&mut self, (id, view): (ViewId, &View), rows: Vec<Changes>) {
+        if view.audience == Audience::Public {
+            let public = self.public.entry(id).or_default();
+            public.publish(BEFORE, rows.iter());
+            public.publish(AFTER, self.differences[&id].all.iter());
+        } else {
+            self.rows.insert(id, Shares::new(view, rows));
+        }
+    }
+
+    /// Evaluates some queries, which are by tenant, and adds their outcomes to a preview.
+    fn report(&self, cluster: &Cluster, next: &Network, queries: &[&RegisteredQuery], preview: &mut Preview) {
+        for own in queries.chunk_by(|a, b| a.tenant == b.tenant).take_while(|_| cluster.patience.times() > 0) {
+            for (place, outcome) in self.outcomes(&cluster.network, next, own) {
+                match outcome {
+                    Outcome::Changed(changes) => preview.queries.push(describe(own[place], &changes)),
+                    Outcome::Failed(exceeded) => preview.broken.push(broken(own[place], exceeded.to_string())),
+                }
+            }
+        }
+    }
+
     /// What the revision's cut would do to some queries of one tenant, each by its place among them.
     fn outcomes(&self, present: &Network, next: &Network, queries: &[&RegisteredQuery]) -> Vec<(usize, Outcome)> {
         let (name, read) = (&queries[0].tenant, views_of(queries.iter().copied()));
@@ -141,7 +176,7 @@ impl Views {
         };
         let has_failed = |(_, outcome): &(QueryId, Outcome)| matches!(outcome, Outcome::Failed(_));
         let mut tenant = load(budget(present, name), &BTreeSet::new());
-        let mut outcomes = commit(&mut tenant, BEFORE, &[&self.rows]);
+        let mut outcomes = if self.is_new { Vec::new() } else { commit(&mut tenant, BEFORE, &[&self.rows]) };
         outcomes.retain(has_failed);
         tenant.set_budget(budget(next, name));
         outcomes.extend(commit(&mut tenant, AFTER, &[&self.differences]));

@@ -2,11 +2,13 @@
 //!
 //! `programs` evaluates from scratch the programs that `apply` would build, over the streams of those that would stay.
 //! `answers` then gives each tenant whose views would differ its queries, and the difference as one commit. So the counts are
-//! those of the diff that subscribers would get if the revision came into force at this cut.
+//! those of the diff that subscribers would get if the revision came into force at this cut. `gaps` has what differs behind a
+//! failed program.
 //!
 //! It all runs on the examination's one thread, and reads a few streams at a time.
 
 mod answers;
+mod gaps;
 mod programs;
 
 use cutwater_api::{BrokenQuery, Preview};
@@ -18,6 +20,7 @@ use cutwater_protocol::{
 use cutwater_runtime::mib;
 use cutwater_topology::{Catalog, Definition, Network, Shard, ViewId};
 
+use self::gaps::Failed;
 use crate::task::Cluster;
 
 /// The size of a page of the registry's queries.
@@ -38,9 +41,40 @@ pub(crate) async fn preview(cluster: &Cluster, catalog: &Catalog, next: &Definit
             None => kept.push(query),
         }
     }
-    let relations = programs::evaluate(cluster, &next).await?;
-    answers::compare(cluster, &next, relations, &kept, &mut preview).await;
+    // A program may turn out to fail at the cut only while its rows are waited for.
+    let mut failed = Failed::fetch(cluster).await;
+    let Preview { queries, broken, .. } = loop {
+        match compare((cluster, catalog), &next, &failed, kept.clone()).await {
+            Err(Failure::InGap) if std::mem::replace(&mut failed, Failed::fetch(cluster).await) != failed => {}
+            outcome => break outcome?,
+        }
+    };
+    preview.queries = queries;
+    preview.queries.sort_by(|a, b| (&a.tenant, &a.query).cmp(&(&b.tenant, &b.query)));
+    preview.broken.extend(broken);
     Ok(serde_json::to_vec(&preview).expect("every document can be encoded"))
+}
+
+/// The answers that would change, and the queries that would outgrow their quotas.
+async fn compare(
+    (cluster, catalog): (&Cluster, &Catalog),
+    next: &Network,
+    failed: &Failed,
+    queries: Vec<RegisteredQuery>,
+) -> Result<Preview, Failure> {
+    if let Some(untried) = cluster.network.untried_in(next, |program| failed.has(program)).first() {
+        return Err(Failure::TooLarge(untried.reason(next)));
+    }
+    let (outage, mut preview) = (next.outage(|program| failed.has(program)), Preview::default());
+    let mut relations = programs::evaluate(cluster, next, &outage).await?;
+    let mut groups = failed.group(&cluster.network, (next, &outage), queries);
+    let current = groups.remove(&None).unwrap_or_default();
+    for (last, waiting) in groups.into_iter().filter_map(|(last, waiting)| Some((last?, waiting))) {
+        let earlier = gaps::rows_at((cluster, catalog), &answers::views_of(&waiting), last).await?;
+        answers::compare_across_gap(cluster, next, (earlier, &mut relations), &waiting, &mut preview).await?;
+    }
+    answers::compare(cluster, next, relations, &current, &mut preview).await?;
+    Ok(preview)
 }
 
 /// Those that the cut includes, by tenant and then by name.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cutwater_engine::{DeltaRules, Evaluator, Part, WorkLimit};
 use cutwater_protocol::examine::Failure;
 use cutwater_rows::Changes;
-use cutwater_topology::{ByteSize, Network, Output, Program, ProgramId, Publisher};
+use cutwater_topology::{ByteSize, Network, Outage, Output, Program, ProgramId, Publisher};
 
 use super::one_thread;
 use crate::task::{Cluster, Wanted};
@@ -16,7 +16,7 @@ pub(super) struct Relations(BTreeMap<Output, Vec<Changes>>);
 
 impl Relations {
     /// Loads those that it lacks. One that no stream has yet is empty.
-    pub async fn load(&mut self, cluster: &Cluster, outputs: impl IntoIterator<Item = &Output>) {
+    pub async fn load(&mut self, cluster: &Cluster, outputs: impl IntoIterator<Item = &Output>) -> Result<(), Failure> {
         let present = &cluster.network;
         let is_published = |output: &&Output| match output.publisher {
             Publisher::Source(id) => present.sources.get(id.0).is_some_and(|it| output.relation < it.relations.len()),
@@ -25,7 +25,9 @@ impl Relations {
         };
         let missing = outputs.into_iter().filter(is_published).filter(|output| !self.0.contains_key(output));
         let missing = Vec::from_iter(missing.map(|&output| Wanted { output, having: None }));
-        self.0.extend(cluster.load(missing).await.into_iter().map(|(wanted, rows)| (wanted.output, vec![rows])));
+        let loaded = cluster.load_at(missing, cluster.at.cut).await?;
+        self.0.extend(loaded.into_iter().map(|(wanted, rows)| (wanted.output, vec![rows])));
+        Ok(())
     }
 
     /// The rows of each in turn, so that a row of their union may come several times.
@@ -35,13 +37,14 @@ impl Relations {
 }
 
 /// Returns at least those relations of the new programs that views have. Any other is dropped after its last reader.
-pub(super) async fn evaluate(cluster: &Cluster, next: &Network) -> Result<Relations, Failure> {
-    let rebuilt = || next.programs.iter().filter(|(id, _)| !cluster.network.programs.contains_key(id));
+pub(super) async fn evaluate(cluster: &Cluster, next: &Network, outage: &Outage) -> Result<Relations, Failure> {
+    let rebuilt =
+        || next.programs.iter().filter(|&(id, _)| !cluster.network.programs.contains_key(id) && !outage.includes(*id));
     let in_views = BTreeSet::from_iter(next.views.values().flat_map(|view| &view.from));
     let last_reader = BTreeMap::from_iter(rebuilt().flat_map(|(&id, it)| inputs(it).map(move |input| (input, id))));
     let mut relations = Relations::default();
     for (&id, program) in Vec::from_iter(rebuilt()) {
-        relations.load(cluster, Vec::from_iter(inputs(program))).await;
+        relations.load(cluster, Vec::from_iter(inputs(program))).await?;
         let base = program.work(&cluster.network.limits).saturating_mul(program.workers.into());
         run(id, program, WorkLimit { base, patience: cluster.patience.clone() }, &mut relations)?;
         relations.0.retain(|output, _| in_views.contains(output) || last_reader.get(output) > Some(&id));

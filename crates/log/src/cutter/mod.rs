@@ -257,12 +257,12 @@ impl Cutter {
             }
             None => self.gaps.follow(),
         }
-        let floor = cuts.epoch.filter(|_| leads).map(|epoch| (epoch, cuts.floor));
+        let led = cuts.epoch.filter(|_| leads).map(|epoch| (epoch, cuts));
         let now = io.now();
         let moves = |catalog: &Catalog| {
             self.mover.next_step(now, catalog, self.pace.is_slowed(), |node| self.contention.cost(node))
         };
-        let deadline = self.client.poll(io).min(self.rollout.poll(io, &self.health, floor, moves));
+        let deadline = self.client.poll(io).min(self.rollout.poll(io, &self.health, led, moves));
         if !leads || replica.head().end < self.proposed || !replica.group.takes_proposals() {
             return deadline;
         }

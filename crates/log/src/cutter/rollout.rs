@@ -19,6 +19,7 @@ use super::{
     health::{Health, LastReport},
     upgrade::{self, Builds},
 };
+use crate::machine::Cuts;
 
 /// The time between two looks at the reports, while there is a step to wait for.
 const INTERVAL: Duration = Duration::from_millis(50);
@@ -55,13 +56,13 @@ impl Rollout {
         (self.catalog, self.next_look) = (catalog, Instant::START);
     }
 
-    /// Takes the next step if it is due. Only the leader is given the floor. Without a step of its own, it takes
+    /// Takes the next step if it is due. Only the leader is given the cuts. Without a step of its own, it takes
     /// the `other`.
     pub(super) fn poll(
         &mut self,
         io: &mut dyn Io,
         health: &Health,
-        floor: Option<(Epoch, Cut)>,
+        led: Option<(Epoch, &Cuts)>,
         other: impl FnOnce(&Catalog) -> Option<Catalog>,
     ) -> Instant {
         let now = io.now();
@@ -75,10 +76,10 @@ impl Rollout {
             self.staged_since = staged.map(|revision| (revision, now));
         }
         // The server's ticks poll it often enough.
-        if let Some(floor) = floor.filter(|_| now >= self.next_look) {
+        if let Some(led) = led.filter(|_| now >= self.next_look) {
             self.next_look = now + INTERVAL;
             let other = || other(&self.catalog).as_ref().map(CatalogChange::to);
-            if let Some(change) = self.next_step(now, health, floor).or_else(other) {
+            if let Some(change) = self.next_step(now, health, led).or_else(other) {
                 self.next_look = now + RETRY;
                 self.client.submit(io, staged.unwrap_or_default(), Request::Change(Command::SetCatalog(change)), RETRY);
             }
@@ -86,12 +87,14 @@ impl Rollout {
         self.client.poll(io)
     }
 
-    fn next_step(&self, now: Instant, health: &Health, floor: (Epoch, Cut)) -> Option<CatalogChange> {
-        let (catalog, reports) = (&*self.catalog, Reports { catalog: &self.catalog, health, now, epoch: floor.0 });
+    fn next_step(&self, now: Instant, health: &Health, (epoch, cuts): (Epoch, &Cuts)) -> Option<CatalogChange> {
+        let floor = (epoch, cuts.floor);
+        let (catalog, reports) = (&*self.catalog, Reports { catalog: &self.catalog, health, cuts, now, epoch });
         if let Some((staged, (id, since))) = catalog.staged.as_ref().zip(self.staged_since) {
             let refused = self.refused.as_ref().filter(|(refused, _)| *refused == id).map(|(_, reason)| reason.clone());
             let refused = refused.or_else(|| self.builds.refusal(now, catalog, staged));
-            let reason = match (refused.or_else(|| reports.failure(staged)), reports.straggler(staged)) {
+            let refused = refused.or_else(|| reports.failure(staged)).or_else(|| reports.untried(staged));
+            let reason = match (refused, reports.straggler(staged)) {
                 (None, None) => return Some(CatalogChange::guarded(&catalog.commit(), catalog)),
                 (None, Some(node)) => (now - since >= staged.options.timeout).then(|| {
                     format!("`{}` did not catch up within {:?}", catalog.layout.node(node).name, staged.options.timeout)
@@ -114,6 +117,7 @@ impl Rollout {
 struct Reports<'a> {
     catalog: &'a Catalog,
     health: &'a Health,
+    cuts: &'a Cuts,
     now: Instant,
     epoch: Epoch,
 }
@@ -152,9 +156,23 @@ impl Reports<'_> {
         })
     }
 
+    /// Says which of the staged programs a failed one keeps from being tried, if any. To wait would keep out the revision
+    /// that mends it.
+    fn untried(&self, staged: &Staged) -> Option<String> {
+        let next = &staged.revision.network;
+        let untried = self.catalog.network().untried_in(next, |program| self.cuts.gaps(program).is_open());
+        untried.first().map(|untried| untried.reason(next))
+    }
+
     /// A node that the commit has to wait for: any that lives and is not ready, and a silent one that has no substitute.
     fn straggler(&self, staged: &Staged) -> Option<NodeId> {
         let (id, network, layout) = (staged.revision.id, &staged.revision.network, &self.catalog.layout);
+        // A copy has been tried only once it has come out of the gaps of what it reads, which may have ended just now.
+        let untried = self.catalog.network().untried_in(network, |program| !self.cuts.gaps(program).is_empty());
+        let is_in_gap = |program, last: &LastReport| {
+            let mut gaps = untried.iter().filter(|it| it.program == program).map(|it| self.cuts.gaps(it.behind));
+            last.report.progress.is_some_and(|progress| gaps.any(|gaps| gaps.contains(progress.cut)))
+        };
         // Of each new program's partition and of each shard: one copy, and whether any lives.
         let mut units = BTreeMap::new();
         for (node, kind) in layout.iter().map(|(id, node)| (id, &node.kind)) {
@@ -163,7 +181,8 @@ impl Reports<'_> {
                 NodeKind::Program { program, partition, .. }
                     if network.programs.contains_key(&program) && self.is_staged(Publisher::Program(program)) =>
                 {
-                    (Some((Some((program, partition)), None)), last.is_none_or(|last| self.has_caught_up(last)))
+                    let is_ready = last.is_none_or(|last| self.has_caught_up(last) && !is_in_gap(program, last));
+                    (Some((Some((program, partition)), None)), is_ready)
                 }
                 NodeKind::Query { shard, .. } => {
                     (Some((None, Some(shard))), last.is_none_or(|last| last.report.prepared == Some(id)))

@@ -1,0 +1,81 @@
+//! What a preview does about programs that have failed at its cut.
+//!
+//! A query that would still wait for one gets no diff. One that would go on gets a merged diff from its last answer, which
+//! is that of the cut before the gap. If that cut is no longer kept, its whole answer is counted.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cutwater_protocol::{
+    Cut,
+    examine::Failure,
+    log::{self, RegisteredQuery},
+};
+use cutwater_rows::Changes;
+use cutwater_topology::{Catalog, Network, Outage, ProgramId, Shard, ViewId};
+
+use crate::task::{Cluster, Wanted};
+
+/// The programs that have failed at the cut and are yet to be mended, each with the first cut of its gap.
+#[derive(PartialEq, Eq)]
+pub(super) struct Failed(BTreeMap<ProgramId, Cut>);
+
+impl Failed {
+    pub async fn fetch(cluster: &Cluster) -> Failed {
+        let Some(log::Reply::Status(status)) = cluster.call(vec![log::Request::Status]).await.pop() else {
+            unreachable!("the reply to a request for the status")
+        };
+        let gaps = status.failures.iter().map(|(&program, (failure, _))| (program, failure.cut));
+        Failed(gaps.filter(|(id, cut)| *cut <= cluster.at.cut && cluster.network.programs.contains_key(id)).collect())
+    }
+
+    pub fn has(&self, program: ProgramId) -> bool {
+        self.0.contains_key(&program)
+    }
+
+    /// The queries that would be answered, by the last cut at which they were, unless that is the present one. Each is left with
+    /// the views that it reads, as it does not wait for one that it only names.
+    pub fn group(
+        &self,
+        present: &Network,
+        (next, after): (&Network, &Outage),
+        queries: Vec<RegisteredQuery>,
+    ) -> BTreeMap<Option<Cut>, Vec<RegisteredQuery>> {
+        let before = present.outage(|program| self.has(program));
+        let behind = |network: &Network, outage: &Outage, query: &RegisteredQuery| {
+            outage.behind(query.known.views.iter().flat_map(|view| &network.views[view].from))
+        };
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for mut query in queries {
+            if !(behind(present, &before, &query).is_empty() && behind(next, after, &query).is_empty())
+                && let Ok((_, read)) = present.compile_query(&query.text, query.tenant == Shard::OPERATOR)
+            {
+                query.known.views = read;
+            }
+            if behind(next, after, &query).is_empty() {
+                let last = behind(present, &before, &query).iter().map(|program| self.0[program].previous()).min();
+                groups.entry(last).or_default().push(query);
+            }
+        }
+        groups
+    }
+}
+
+/// The rows that some views had at an earlier cut, if they are still known.
+pub(super) async fn rows_at(
+    (cluster, catalog): (&Cluster, &Catalog),
+    views: &BTreeSet<ViewId>,
+    cut: Cut,
+) -> Result<Option<BTreeMap<ViewId, Vec<Changes>>>, Failure> {
+    let mut revisions = catalog.revisions.iter().rev();
+    let then = revisions.find(|it| it.number == 1 || it.in_force_at.is_some_and(|at| at <= (cluster.at.epoch, cut)));
+    let Some(then) = then.map(|it| &it.network).filter(|it| views.iter().all(|view| it.views.contains_key(view)))
+    else {
+        return Ok(None);
+    };
+    let wanted = |view: &ViewId| then.views[view].from.iter().map(|&output| Wanted { output, having: None });
+    match cluster.load_at(Vec::from_iter(views.iter().flat_map(wanted)), cut).await {
+        Ok(rows) => Ok(Some(views.iter().map(|id| (*id, wanted(id).map(|it| rows[&it].clone()).collect())).collect())),
+        Err(Failure::Gone | Failure::InGap) => Ok(None),
+        Err(other) => Err(other),
+    }
+}
