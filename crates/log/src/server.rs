@@ -21,11 +21,11 @@ use cutwater_protocol::{
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode};
 use cutwater_stream::Outlet;
-use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure};
+use cutwater_topology::{Catalog, FORMAT_8, Layout, Publisher, Reconfigure};
 
 use crate::{
     admission::DiskAdmission,
-    consensus::{Conditions, Folder, Gossip, Identity, LogHead, Peers, SlowPeers, TICK, check_not_retired},
+    consensus::{Conditions, Envelope, Folder, Gossip, Identity, LogHead, Peers, SlowPeers, TICK, check_not_retired},
     cut_dispatcher::CutDispatcher,
     cutter::{CATALOG_UNSAVED, Cutter, FLOOR_STEPS, LOGS_TAKING_OVER},
     gateways::GatewayList,
@@ -137,7 +137,7 @@ impl LogServer {
             cuts_overdue_since: None,
             reporter: Reporter::new(&catalog),
             cut_dispatcher: CutDispatcher::new(layout.clone(), me),
-            disk: DiskAdmission::new(&catalog.network().limits),
+            disk: DiskAdmission::new(&catalog.network().limits, io.disk().volume()),
             catalog,
             me,
             clients: BTreeMap::new(),
@@ -216,7 +216,7 @@ impl LogServer {
         let gossip = Gossip {
             heads: others.iter().map(head).collect(),
             leads_cuts: cuts.iter().any(|replica| replica.serving_term().is_some()),
-            available_bytes: self.disk.available(),
+            available_bytes: self.disk.space.available(),
             suspects,
         };
         self.observe_all(io.now(), &gossip.heads);
@@ -237,8 +237,12 @@ impl LogServer {
         if !self.is_recovering() {
             survey::finish_refilling(&*io.disk())?;
         }
-        let stored = self.replicas.iter().map(|replica| replica.group.store().bytes()).sum();
-        self.disk.update(io.disk().free_bytes()?, stored);
+        let reserve = self.replicas.iter_mut().map(Replica::reserve).sum();
+        let in_flight = self.replicas.iter().map(Replica::bytes_in_flight).sum::<usize>();
+        self.disk.update(io.now(), io.disk().free_bytes()?, reserve, in_flight as u64);
+        if self.catalog.format >= FORMAT_8 {
+            self.peers.broadcast(&Envelope::Usage(self.disk.space.usage()), false);
+        }
         Ok(())
     }
 
@@ -369,7 +373,7 @@ impl LogServer {
                 ("logs_catching_up", behind),
                 (LOGS_TAKING_OVER, taking_over),
                 (CATALOG_UNSAVED, unsaved),
-                ("log_disk_available_bytes", self.disk.available() as usize),
+                ("log_disk_available_bytes", self.disk.space.available() as usize),
                 (DISK_WAIT, self.wal.waited(now).as_micros() as usize),
                 ("request_bytes_in_flight", self.replicas.iter().map(Replica::bytes_in_flight).sum()),
             ];

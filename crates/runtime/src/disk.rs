@@ -6,6 +6,9 @@
 use std::{io, sync::Arc};
 
 use bytes::Bytes;
+
+/// A compaction leaves as much of a disk free as it writes, up to this.
+const KEPT_FROM_COMPACTION_BYTES: u64 = 4 << 20;
 use rustix::io::Errno;
 
 /// Whether an error says that the disk has failed to deliver what it stores, and not that the process lacks something.
@@ -38,6 +41,15 @@ pub trait Disk: Send + Sync {
 
     /// How many more bytes could be written.
     fn free_bytes(&self) -> io::Result<u64>;
+
+    /// A number that is the same for all disks, in any process, which share those bytes. `None` if that is not known.
+    fn volume(&self) -> Option<u64>;
+
+    /// Fails with `StorageFull` unless a compaction, which can wait, may write so much and leave some room to what cannot.
+    fn check_room_to_compact(&self, bytes: u64) -> io::Result<()> {
+        let has_room = self.free_bytes()? >= bytes + bytes.min(KEPT_FROM_COMPACTION_BYTES);
+        if has_room { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+    }
 }
 
 /// An open file.

@@ -156,6 +156,11 @@ impl StreamFiles {
         self.disk.rename(&self.temporary(incarnation), &self.snapshot())
     }
 
+    pub(crate) fn remove_temporary_snapshot(&self, incarnation: u64) -> io::Result<()> {
+        let name = self.temporary(incarnation);
+        if self.list()?.contains(&name) { self.disk.remove(&name) } else { Ok(()) }
+    }
+
     pub(crate) fn save_lineage(&self, incarnation: u64, lineage: &Lineage) -> io::Result<()> {
         let mut bytes = Vec::new();
         record::put_value(&mut bytes, &(incarnation, lineage));

@@ -15,7 +15,10 @@ use crate::{
 /// By relation.
 type NetEffect = BTreeMap<usize, Tally>;
 
-/// Writes the snapshot at a later cut to a temporary file.
+/// The disk's room is checked each time that so much more of a snapshot has been written.
+const CHECKED_BYTES: usize = cutwater_runtime::mib(2);
+
+/// Writes the snapshot at a later cut to a temporary file. It fails with `StorageFull` rather than take the last of the disk.
 pub(crate) fn fold(
     files: &StreamFiles,
     id: SnapshotId,
@@ -23,9 +26,16 @@ pub(crate) fn fold(
     deltas: &[Block],
 ) -> io::Result<Vec<Block>> {
     let net = net_effect(deltas, snapshot[0].header.after, id.cut)?;
-    let mut failure = Ok(());
-    let blocks = files.write_temporary_snapshot(id, merge(snapshot, &net, id.cut, &mut failure))?;
-    failure.map(|()| blocks)
+    let (mut failure, mut room, mut unchecked) = (Ok(()), Ok(()), 0);
+    let chunks = merge(snapshot, &net, id.cut, &mut failure).take_while(|chunk| {
+        unchecked += chunk.weight();
+        if unchecked >= CHECKED_BYTES {
+            room = files.disk.check_room_to_compact(std::mem::take(&mut unchecked) as u64);
+        }
+        room.is_ok()
+    });
+    let blocks = files.write_temporary_snapshot(id, chunks)?;
+    failure.and(room).map(|()| blocks)
 }
 
 /// The net effect of the cuts after `since` and up to `cut`, as far as they are in these blocks.

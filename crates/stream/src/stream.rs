@@ -226,6 +226,12 @@ impl Stream {
                 Compaction::Due(due) if io.now() < *due => return Ok(*due),
                 Compaction::Due(_) => content.start_compacting(io, &self.files),
                 Compaction::Running(job) => match job.finished() {
+                    // The next rise of the floor tries again, and may have less to write.
+                    Some(Err(error)) if error.kind() == io::ErrorKind::StorageFull => {
+                        tracing::warn!("{}: a compaction is put off, as the disk has no room for it", self.files.name);
+                        self.files.remove_temporary_snapshot(content.incarnation)?;
+                        Compaction::Idle
+                    }
                     Some(snapshot) => Compaction::Written(snapshot?),
                     None => return Ok(Instant::NEVER),
                 },

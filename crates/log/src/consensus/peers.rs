@@ -27,7 +27,11 @@ use super::{
     identity::Identity,
     tenure::{Tenure, Tenures},
 };
-use crate::{machine::Head, storage::SnapshotChunk};
+use crate::{
+    admission::{Neighbours, Usage},
+    machine::Head,
+    storage::SnapshotChunk,
+};
 
 /// Envelopes are sent together, in frames that end with the envelope that takes them to this size.
 const FRAME_BYTES: usize = cutwater_runtime::kib(256);
@@ -66,6 +70,10 @@ pub(crate) enum Envelope {
         epoch: Epoch,
         generation: u64,
     },
+    /// Since format 8, at each check of the sender's disk: what its logs may yet write there.
+    Usage(Usage),
+    /// The answer to that, from one of the cut log's servers.
+    Neighbours(Neighbours),
 }
 
 /// From one replica of a log to another.
@@ -314,9 +322,13 @@ impl Peers {
 
     /// Queues gossip for the peers that want it at each tick, or for all.
     pub(crate) fn gossip(&mut self, gossip: Gossip, to_all: bool) {
-        let envelope = Envelope::Gossip(gossip);
+        self.broadcast(&Envelope::Gossip(gossip), to_all);
+    }
+
+    /// Queues an envelope for the peers that share a log with this server or hold the cut log, or for all.
+    pub(crate) fn broadcast(&mut self, envelope: &Envelope, to_all: bool) {
         for peer in self.peers.values_mut().filter(|peer| to_all || peer.is_mate || peer.holds_cuts) {
-            peer.send(&envelope);
+            peer.send(envelope);
         }
     }
 

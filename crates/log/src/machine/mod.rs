@@ -117,6 +117,15 @@ impl State {
         if let StateMachine::Source(source) = &self.machine { source.rows() } else { 0 }
     }
 
+    /// About what its rows take of its stream, and so what it takes to delete them all.
+    pub(crate) fn row_bytes(&self) -> u64 {
+        match &self.machine {
+            StateMachine::Source(source) => source.row_bytes() + source.rows(),
+            StateMachine::Registry(registry) => registry.row_bytes(),
+            StateMachine::Cuts(_) => 0,
+        }
+    }
+
     /// Whether a cut may end here: not within a sliced entry, nor while a producer holds the source.
     pub(crate) fn is_stable(&self) -> bool {
         self.partial_entry.is_empty() && self.holders().is_none_or(|holders| holders.names.is_empty())

@@ -201,6 +201,10 @@ impl Registry {
         2 * self.query_bytes + answers + self.catalog.stored.bytes.len() as u64 + self.versions.bytes()
     }
 
+    pub(super) fn row_bytes(&self) -> u64 {
+        self.query_bytes
+    }
+
     pub(super) fn list_rows(&self, rows: &mut Effects) {
         if let Some((_, cut)) = self.seal {
             emit(rows, Sign::Insert, RegistryRow::Seal(cut));

@@ -158,9 +158,11 @@ impl Source {
     /// The producers are not in the stream.
     pub(super) fn snapshot_bytes(&self) -> u64 {
         let producers = PRODUCER_BYTES * self.producers.len() as u64 + self.checkpoints.bytes;
-        let rows =
-            self.relations.values().map(RowSet::bytes).chain(self.keyed_relations.values().map(KeyedRows::bytes));
-        2 * rows.sum::<u64>() + producers
+        2 * self.row_bytes() + producers
+    }
+
+    pub(super) fn row_bytes(&self) -> u64 {
+        self.relations.values().map(RowSet::bytes).chain(self.keyed_relations.values().map(KeyedRows::bytes)).sum()
     }
 
     pub(super) fn list_rows(&self, rows: &mut Effects) {

@@ -44,14 +44,19 @@ impl Compaction {
         let job = Job::start(io, move || {
             let state = replay.run()?;
             let (format, stored) = state.stored(format);
-            new.write(format, &stored)
+            new.write_if_room(format, &stored)
         });
         Ok(Some(Compaction { head, snapshot, job }))
     }
 
-    /// Whether the snapshot is durable. It says so once.
-    pub(super) fn finished(&mut self) -> io::Result<bool> {
-        Ok(self.job.finished().transpose()?.is_some())
+    /// Whether the snapshot is durable, or why it will not be. It says so once.
+    pub(super) fn finished(&mut self) -> Option<io::Result<()>> {
+        self.job.finished()
+    }
+
+    /// Removes what has been written of the snapshot.
+    pub(super) fn give_up(self) -> io::Result<()> {
+        self.snapshot.remove()
     }
 
     /// Starts the log at the new snapshot and returns its head, unless a later one has come from the leader meanwhile.

@@ -18,8 +18,9 @@ mod exports;
 mod holds;
 mod positions;
 mod requests;
+mod reserve;
 
-use std::io;
+use std::{io, time::Duration};
 
 pub(crate) use boundaries::CutBoundaries;
 pub(crate) use continuity::{Evidence, Verdict};
@@ -29,7 +30,7 @@ use cutwater_protocol::{
     log::{Hold, Overload, Reply, Request, batch},
     report::SourceReport,
 };
-use cutwater_runtime::{Fatal, Io, Job};
+use cutwater_runtime::{Fatal, Instant, Io, Job};
 use cutwater_stream::Outlet;
 use cutwater_topology::{FORMAT_7, Publisher, SourceId};
 pub(crate) use requests::ReplyTo;
@@ -43,6 +44,7 @@ use self::{
     holds::Holds,
     positions::PositionIndex,
     requests::Requests,
+    reserve::Sizes,
 };
 use crate::{
     consensus::{Group, generation},
@@ -59,6 +61,8 @@ const EFFECTS_BYTES: usize = cutwater_runtime::mib(16);
 const BACKLOG_ENTRIES: u64 = 8192;
 /// A request for a page is refused while this much waits to be sent to its client. A page can hold a whole transaction.
 const UNSENT_BYTES: usize = cutwater_runtime::mib(64);
+/// A compaction that has found no room is tried again after this long.
+const COMPACTION_RETRY: Duration = Duration::from_secs(10);
 /// The status names no more of the producers that hold one source.
 const HOLDERS_REPORTED: usize = 8;
 
@@ -75,6 +79,7 @@ pub(crate) struct Replica {
     pub(crate) holds: Holds,
     /// How many rows the source had as of the last task.
     rows: u64,
+    sizes: Sizes,
     requests: Requests,
     continuity: Continuity,
     /// The generation that it was held in as an epoch began, once the cut log's leader has told of that.
@@ -87,6 +92,7 @@ pub(crate) struct Replica {
     compaction: Option<Compaction>,
     /// The index at the last floor for which compaction was considered.
     compaction_checked_at: u64,
+    no_compaction_before: Instant,
     exports: Exports,
 }
 
@@ -110,6 +116,7 @@ impl Replica {
             last_stable: state.head,
             holds: Holds::default(),
             rows: 0,
+            sizes: Sizes::default(),
             requests: Requests::default(),
             continuity: if log == Publisher::Cuts { Continuity::Verified } else { Continuity::Unverified },
             recorded_generation: None,
@@ -118,6 +125,7 @@ impl Replica {
             idle_at: None,
             compaction: None,
             compaction_checked_at: 0,
+            no_compaction_before: Instant::START,
             exports: Exports::default(),
         };
         replica.start_from(state);
@@ -276,6 +284,7 @@ impl Replica {
         let ApplierSlot::Local(applier) = &self.applier else { return Ok(false) };
         let is_new = head.end.index > self.compaction_checked_at.max(self.group.store().base().index);
         if is_new
+            && io.now() >= self.no_compaction_before
             && head.end.index <= applier.published_index
             && !self.group.has_snapshot_in_flight()
             && self.group.commit_if_present(head.end)
@@ -294,19 +303,31 @@ impl Replica {
 
     /// Installs the new snapshot if it is ready, and returns whether one is still being made.
     pub(crate) fn poll_compaction(&mut self, io: &mut dyn Io) -> io::Result<bool> {
-        if self.compaction.as_mut().map_or(Ok(false), Compaction::finished)?
-            && let Some(compaction) = self.compaction.take()
-            && let Some(base) = compaction.install(io, self.group.store_mut())?
-        {
-            self.positions.rebase(base)?;
+        let Some(outcome) = self.compaction.as_mut().and_then(Compaction::finished) else {
+            return Ok(self.compaction.is_some());
+        };
+        let compaction = self.compaction.take().expect("a compaction that has finished");
+        match outcome {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                tracing::warn!("{:?}: a compaction is put off, as the disk has no room for it", self.log);
+                (self.compaction_checked_at, self.no_compaction_before) = (0, io.now() + COMPACTION_RETRY);
+                compaction.give_up()?;
+            }
+            Err(error) => return Err(error),
+            Ok(()) => {
+                if let Some(base) = compaction.install(io, self.group.store_mut())? {
+                    self.positions.rebase(base)?;
+                }
+            }
         }
-        Ok(self.compaction.is_some())
+        Ok(false)
     }
 
     fn start_from(&mut self, state: State) {
         self.last_stable = state.head;
         self.holds = Holds::default();
         self.rows = state.rows();
+        (self.sizes.rows, self.sizes.effects) = (state.row_bytes(), 0);
         let applier = Box::new(Applier::new(state));
         if let Some((epoch, boundary)) = applier.latest_cut() {
             self.boundaries = Some(CutBoundaries::new(epoch, boundary.cut, boundary.head));
@@ -395,6 +416,7 @@ impl Replica {
                 self.holds.update(holders.clone(), outcome.last_stable.is_some());
             }
             self.rows = applier.state.rows();
+            (self.sizes.rows, self.sizes.effects) = (applier.state.row_bytes(), applier.effects.weight() as u64);
         }
         let disk = io.disk();
         for (head, reply) in outcome.replies {

@@ -9,7 +9,7 @@ use cutwater_topology::FORMAT_8;
 
 use super::LogServer;
 use crate::{
-    admission::{in_format, with_quota},
+    admission::{HoldPart, Room, in_format, with_quota},
     machine::StateMachine,
     replica::ReplyTo,
 };
@@ -64,15 +64,21 @@ impl LogServer {
         {
             return Err(if self.catalog.format >= FORMAT_8 { Overload::Held } else { Overload::InFlight });
         }
-        let peers = self.gossip.iter().filter(|&(&peer, _)| replica.group.members.contains(peer));
-        let available = peers.map(|(_, gossip)| gossip.available_bytes).fold(self.disk.available(), u64::min);
+        let space = &self.disk.space;
+        let mut room = Room { available: space.available(), spare: space.spare() };
+        for (&peer, gossip) in self.gossip.iter().filter(|&(&peer, _)| replica.group.members.contains(peer)) {
+            room.available = room.available.min(gossip.available_bytes);
+            room.spare = room.spare.min(space.spare_at(peer).unwrap_or(gossip.available_bytes));
+        }
+        let hold = if let Request::Write { batch, .. } = &request { replica.hold_part(batch) } else { HoldPart::None };
         let registry =
             if let Some(StateMachine::Registry(registry)) = replica.machine() { Some(registry) } else { None };
         match request {
             Request::Write { .. } if self.wal.is_full() => Err(Overload::InFlight),
             Request::Write { .. } if self.cut_dispatcher.is_lagging() => Err(Overload::Lag),
             request => {
-                let request = self.disk.admit(now, with_quota(request, self.catalog.network()), available, registry)?;
+                let request =
+                    self.disk.admit(now, with_quota(request, self.catalog.network()), (room, hold), registry)?;
                 Ok(in_format(request, self.catalog.format))
             }
         }

@@ -3,12 +3,16 @@
 use std::io;
 
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
+use cutwater_topology::FORMAT_8;
 
 use super::LogServer;
 use crate::{
     consensus::{Envelope, LogHead, PeerEvent, PeerMessage},
     replica::Replica,
 };
+
+/// A Raft message without entries is no larger than this.
+const HEARTBEAT_BYTES: usize = 128;
 
 impl LogServer {
     pub(super) fn handle_peer(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
@@ -68,6 +72,9 @@ impl LogServer {
             self.told_leads_cuts = None;
             self.vouched.remove(&peer);
             self.slow_peers.on_link_change(peer, true);
+            if self.catalog.format >= FORMAT_8 {
+                self.peers.send(peer, &Envelope::Usage(self.disk.space.usage()));
+            }
             for replica in &mut self.replicas {
                 replica.group.on_connect(peer, &mut self.peers)?;
             }
@@ -79,8 +86,12 @@ impl LogServer {
         match envelope {
             Envelope::Log(log, message) => {
                 let Some(replica) = self.find(log) else { return Ok(()) };
-                if let PeerMessage::RecoveryRequest = message {
-                    self.vouch(peer, replica);
+                match &message {
+                    PeerMessage::RecoveryRequest => self.vouch(peer, replica),
+                    PeerMessage::Raft(bytes) if bytes.len() > HEARTBEAT_BYTES => {
+                        self.disk.count_replicated(bytes.len())
+                    }
+                    _ => {}
                 }
                 self.replicas[replica].group.on_message(io, peer, message, &self.wal, &mut self.peers)?;
             }
@@ -106,6 +117,13 @@ impl LogServer {
                 self.cutter.iter_mut().for_each(|cutter| cutter.observe_held(log, head, generation));
             }
             Envelope::Generation { log, epoch, generation } => self.on_generation(log, epoch, generation),
+            Envelope::Usage(usage) => {
+                let neighbours = self.disk.space.on_usage(io.now(), peer, usage);
+                if self.cutter.is_some() {
+                    self.peers.send(peer, &Envelope::Neighbours(neighbours));
+                }
+            }
+            Envelope::Neighbours(neighbours) => self.disk.space.on_neighbours(io.now(), peer, neighbours),
             Envelope::Ping => self.peers.send(peer, &Envelope::Pong),
             Envelope::Pong => self.slow_peers.on_pong(io.now(), peer),
         }

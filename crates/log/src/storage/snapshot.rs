@@ -94,7 +94,17 @@ impl Snapshot {
 
     /// Fills an empty file, and makes it durable.
     pub(crate) fn write(&self, format: u32, state: &impl Serialize) -> io::Result<()> {
-        let (bytes, plain_size) = encode_state(format, state);
+        self.write_encoded(encode_state(format, state))
+    }
+
+    /// The same, but it fails with `StorageFull` rather than take the last of the disk.
+    pub(crate) fn write_if_room(&self, format: u32, state: &impl Serialize) -> io::Result<()> {
+        let encoded = encode_state(format, state);
+        self.files.disk.check_room_to_compact(encoded.0.len() as u64)?;
+        self.write_encoded(encoded)
+    }
+
+    fn write_encoded(&self, (bytes, plain_size): (Vec<u8>, u64)) -> io::Result<()> {
         self.plain_size.get_or_init(|| plain_size);
         let (full, last) = bytes.split_at(bytes.len() - bytes.len() % CHUNK_BYTES);
         for (count, chunk) in (1..).zip(full.chunks(CHUNK_BYTES)) {
@@ -104,7 +114,8 @@ impl Snapshot {
             }
         }
         self.append_bytes(last)?;
-        self.sync()
+        // Other files' names may be lost with a failed sync, so that must not pass for a mere lack of room.
+        self.sync().map_err(|why| if why.kind() == io::ErrorKind::StorageFull { io::Error::other(why) } else { why })
     }
 
     /// Fails with `InvalidData` only if the file is corrupt or cut off.

@@ -82,6 +82,18 @@ impl LogStore {
         self.snapshot.as_ref().map_or(0, Snapshot::size) + self.archive.bytes()
     }
 
+    /// The same, were the snapshot not compressed.
+    pub(crate) fn plain_bytes(&self) -> u64 {
+        self.snapshot.as_ref().map_or(0, Snapshot::plain_size) + self.archive.bytes()
+    }
+
+    /// About the size of the entries after an index, and no less.
+    pub(crate) fn bytes_after(&self, index: u64) -> u64 {
+        let archived = (index < self.archived).then(|| self.archive.blocks(index, self.archived).map(Block::size));
+        let tail = self.tail.iter().skip(index.saturating_sub(self.archived) as usize).map(Entry::weight);
+        archived.into_iter().flatten().chain(tail).sum::<usize>() as u64
+    }
+
     /// The last entry that is in the snapshot.
     pub(crate) fn base(&self) -> EntryId {
         self.terms[0]

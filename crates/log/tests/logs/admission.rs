@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use cutwater_log::Settings;
-use cutwater_protocol::log::{AnswerId, Command, Overload, PAGE_BYTES, Reply, Request};
-use cutwater_rows::Sign;
+use cutwater_protocol::log::{AnswerId, Command, Overload, PAGE_BYTES, Registration, Reply, Request, Transaction};
+use cutwater_rows::{ChangesBuilder, Sign, Value};
 use cutwater_topology::{Limits, SourceId};
 
 use crate::{
-    cluster::{Cluster, SECOND, SOURCE, network, noise, padding},
+    cluster::{Cluster, SECOND, SOURCE, idempotency_key, network, noise, padding, read_after},
     registry::{TENANT, acknowledge, acknowledge_as, awaited, begin, create, delete, register, save},
 };
 
@@ -233,4 +233,129 @@ fn the_pieces_of_an_answer_stop_short_of_the_end_of_a_disk() {
     }
     assert_eq!(reply, Reply::Overloaded(Overload::Disk));
     assert_eq!(cluster.world.fatal_errors(), []);
+}
+
+fn write(cluster: &mut Cluster, source: SourceId, transaction: Transaction) -> Reply {
+    cluster.ask(Request::Write { source, batch: transaction.into() })
+}
+
+/// Inserts pages that compress well, a few in each second, until the floor has passed them and no more fit. Then clears them.
+/// Each step is followed by `after_step`.
+fn fill_and_clear(cluster: &mut Cluster, source: SourceId, after_step: impl Fn(&mut Cluster)) {
+    let (mut refusals, mut pages) = (0, 0);
+    while refusals < 60 {
+        let (mut transaction, mut rows) = (cluster.transaction(), ChangesBuilder::default());
+        rows.push_values(Sign::Insert, [Value::Number(pages), Value::Symbol(&[b'x'; PAGE_BYTES])]);
+        transaction.inserts.push((1, rows.finish()));
+        let is_written = matches!(write(cluster, source, transaction), Reply::Written(_));
+        (refusals, pages) = if is_written { (0, pages + 1) } else { (refusals + 1, pages) };
+        cluster.world.run_for(SECOND / 4);
+        after_step(cluster);
+        assert_eq!(cluster.world.fatal_errors(), []);
+    }
+    assert!(pages >= 8, "only {pages} pages were taken");
+    let clear = Transaction { clears: vec![1], ..cluster.transaction() };
+    assert!(matches!(write(cluster, source, clear), Reply::Written(_)));
+    for _ in 0..120 {
+        cluster.world.run_for(SECOND / 4);
+        after_step(cluster);
+    }
+    assert_eq!(cluster.world.fatal_errors(), []);
+    assert!(cluster.servers.iter().all(|&server| cluster.world.disk(server).used_bytes() < 1 << 20));
+}
+
+#[test]
+fn rows_that_compress_well_are_taken_only_while_they_can_be_compacted_and_cleared() {
+    let mut cluster = small_disks();
+    resize(&mut cluster, 32 << 20);
+    fill_and_clear(&mut cluster, SOURCE, |_| {});
+}
+
+#[test]
+fn servers_on_one_volume_leave_room_for_one_another() {
+    let mut cluster = with_low_watermark(6, 4, 5 * SECOND);
+    for server in cluster.servers.clone() {
+        cluster.world.disk(server).put_on_volume(1);
+        cluster.world.restart(server);
+    }
+    cluster.settle();
+    let share = |cluster: &mut Cluster| {
+        let disks = Vec::from_iter(cluster.servers.iter().map(|&server| cluster.world.disk(server)));
+        let used = disks.iter().map(|disk| disk.used_bytes()).sum();
+        let free = u64::checked_sub(64 << 20, used).expect("the volume has overflowed");
+        disks.iter().for_each(|disk| disk.limit_free_bytes(Some(free)));
+    };
+    share(&mut cluster);
+    fill_and_clear(&mut cluster, SourceId(3), share);
+}
+
+#[test]
+fn a_compaction_without_room_is_put_off_until_there_is() {
+    let mut cluster = small_disks();
+    for _ in 0..32 {
+        let request_id = cluster.send_write(SOURCE, PAGE_BYTES);
+        cluster.reply(request_id);
+    }
+    cluster.world.run_for(2 * SECOND);
+    leave_free(&mut cluster, 5 << 20);
+    cluster.world.run_for(30 * SECOND);
+    assert_eq!(cluster.world.fatal_errors(), []);
+    assert_ne!(cluster.ask(read_after(0, 1)), Reply::Gone);
+    leave_free(&mut cluster, 1 << 30);
+    cluster.world.run_for(30 * SECOND);
+    assert_eq!(cluster.ask(read_after(0, 1)), Reply::Gone);
+    cluster.settle();
+}
+
+fn loaders_part(cluster: &mut Cluster, seq: u64, continued: bool) -> Reply {
+    let mut part = Transaction { idempotency_key: idempotency_key("loader", seq), continued, ..cluster.transaction() };
+    part.inserts.push((1, padding(-(seq as i64), PAGE_BYTES)));
+    write(cluster, SOURCE, part)
+}
+
+#[test]
+fn what_others_write_to_a_held_source_leaves_room_for_its_holder_and_for_other_sources() {
+    let mut cluster = with_low_watermark(3, 2, 5 * SECOND);
+    resize(&mut cluster, 64 << 20);
+    loaders_part(&mut cluster, 1, true);
+    fill(&mut cluster, SOURCE, Sign::Delete);
+    let request_id = cluster.send_write(SourceId(1), 4 * PAGE_BYTES);
+    assert!(matches!(cluster.reply(request_id), Reply::Written(_)));
+    assert!((2..6).all(|seq| matches!(loaders_part(&mut cluster, seq, seq < 5), Reply::Written(_))));
+    cluster.world.run_for(30 * SECOND);
+    cluster.write(SOURCE);
+    assert_eq!(cluster.world.fatal_errors(), []);
+}
+
+#[test]
+fn the_write_that_releases_a_source_is_taken_below_the_low_watermark() {
+    let mut cluster = small_disks();
+    loaders_part(&mut cluster, 1, true);
+    resize(&mut cluster, 64 << 20);
+    fill(&mut cluster, SOURCE, Sign::Delete);
+    leave_free(&mut cluster, 8 << 20);
+    assert_eq!(loaders_part(&mut cluster, 2, true), Reply::Overloaded(Overload::Disk));
+    assert!(matches!(loaders_part(&mut cluster, 2, false), Reply::Written(_)));
+    cluster.world.run_for(30 * SECOND);
+    cluster.write(SOURCE);
+    assert_eq!(cluster.world.fatal_errors(), []);
+}
+
+#[test]
+fn a_tenant_that_registers_and_deletes_in_turn_leaves_room_for_the_sources_and_for_other_tenants() {
+    let mut cluster = with_low_watermark(3, 1, 100 * SECOND);
+    resize(&mut cluster, 64 << 20);
+    let text = "x".repeat(PAGE_BYTES);
+    for _ in 0..100 {
+        if let Reply::Created(_) = cluster.ask(register("large", &text)) {
+            cluster.ask(delete("large"));
+        }
+        cluster.world.run_for(SECOND / 2);
+    }
+    let request_id = cluster.send_write(SOURCE, 4 * PAGE_BYTES);
+    assert!(matches!(cluster.reply(request_id), Reply::Written(_)));
+    let registration = Registration { tenant: "other".into(), name: "large".into(), text: text.clone(), views: vec![] };
+    assert!(matches!(cluster.ask(Request::Change(Command::Register(registration))), Reply::Created(_)));
+    cluster.world.run_for(200 * SECOND);
+    assert!(matches!(cluster.ask(register("large", &text)), Reply::Created(_)));
 }

@@ -7,7 +7,7 @@ use std::{
     fs, io,
     io::ErrorKind,
     num::NonZero,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex,
@@ -112,6 +112,13 @@ impl Disk for FileDisk {
     fn free_bytes(&self) -> io::Result<u64> {
         let usage = rustix::fs::statvfs(&self.0)?;
         Ok(usage.f_bavail * usage.f_frsize)
+    }
+
+    /// A device's number is unique for as long as its kernel runs, even across containers.
+    fn volume(&self) -> Option<u64> {
+        let boot = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
+        let device = fs::metadata(&self.0).ok()?.dev();
+        Some(u64::from(crc32c::crc32c(&boot)) << 32 ^ device)
     }
 }
 

@@ -34,6 +34,7 @@ struct State {
     size: u64,
     /// What others have left of that.
     capacity: u64,
+    volume: Option<u64>,
     /// How many operations have changed something.
     operations: u64,
     /// While a job runs, the operations since it began, which its syncs may have missed.
@@ -77,6 +78,7 @@ impl SimulatedDisk {
             renamings: Vec::new(),
             size: CAPACITY,
             capacity: CAPACITY,
+            volume: None,
             operations: 0,
             overtaken: 0..0,
             power_until: u64::MAX,
@@ -132,6 +134,11 @@ impl SimulatedDisk {
     pub fn resize(&self, bytes: u64) {
         let mut state = lock(&self.0);
         (state.size, state.capacity) = (bytes, bytes);
+    }
+
+    /// Has it say that it is on this volume. It is for the caller to limit its free bytes as the others fill that.
+    pub fn put_on_volume(&self, volume: u64) {
+        lock(&self.0).volume = Some(volume);
     }
 
     /// Lets only so many more bytes be written, as if something else had filled it; or with `None` as many as fit.
@@ -312,6 +319,10 @@ impl Disk for SimulatedDisk {
 
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(lock(&self.0).free_bytes())
+    }
+
+    fn volume(&self) -> Option<u64> {
+        lock(&self.0).volume
     }
 }
 

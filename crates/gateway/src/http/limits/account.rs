@@ -34,6 +34,8 @@ const FREE_GROWN_BUFFERS: usize = 64;
 const PAGE_FETCHES: usize = 4;
 /// How much of a tenant's bodies is held at a time. Its rate does not bound that, as they may wait for minutes.
 pub(super) const SMALL_BODIES_BYTES: usize = 8 << 20;
+/// The same for a source, of the bodies that need no reservation.
+pub(super) const SMALL_WRITES_BYTES: usize = 64 << 20;
 
 /// The accounts of the subjects that have made requests lately.
 pub(crate) struct Accounts {
@@ -105,6 +107,7 @@ impl Accounts {
 
     fn open(&self, subject: &Subject) -> Account {
         let quotas = self.quotas_of(subject);
+        let small_bytes = if let Subject::Source(_) = subject { SMALL_WRITES_BYTES } else { SMALL_BODIES_BYTES };
         Account {
             subject: subject.clone(),
             capacity: self.capacity.clone(),
@@ -112,7 +115,7 @@ impl Accounts {
             streams: QuotaCounter::new(quotas, Quota::Streams),
             watched_queries: QuotaCounter::new(quotas, Quota::WatchedQueries),
             requests: RateLimiter::new(quotas.requests),
-            small_bodies: Semaphore::new(SMALL_BODIES_BYTES).into(),
+            small_bodies: Semaphore::new(small_bytes).into(),
             large_bodies: Semaphore::new(self.source_body_bytes),
             stream_windows: Windows::new(LARGE_STREAM_WINDOWS, quotas),
             read_windows: Windows::new(LARGE_READ_WINDOWS, quotas),

@@ -1,6 +1,6 @@
 //! Reading a request's body, within limits on its size, its time and the memory of all bodies together.
 //!
-//! Nearly all bodies are small, and reserve nothing that is shared. A large one, which only a source may send, is left in its socket until
+//! Nearly all bodies are small, and take only their own subject's room. A large one, which only a source may send, is left in its socket until
 //! both its source and the gateway have room for it.
 
 use std::time::Duration;
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use cutwater_api::ErrorCode;
 use http_body_util::BodyExt;
 use tokio::{
-    sync::SemaphorePermit,
+    sync::{OwnedSemaphorePermit, SemaphorePermit},
     time::{error::Elapsed, timeout},
 };
 
@@ -19,6 +19,8 @@ use crate::Refusal;
 
 /// A body up to this size needs no reservation.
 const SMALL_BYTES: usize = 256 << 10;
+/// A write up to this size takes no room, as it is no larger than what its connection costs anyway.
+const TINY_BYTES: u64 = 16 << 10;
 /// How long a body may take to arrive, its wait for room included.
 const TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -34,16 +36,30 @@ impl Account {
     /// takes that room until it is dropped. It takes none of the gateway's, which a slow sender would keep from the sources.
     pub(crate) async fn read_small_body(&self, body: Body) -> Result<Bytes, Refusal> {
         let read = async {
-            let most = body.size_hint().upper().unwrap_or(u64::MAX).min(SMALL_BYTES as u64);
-            let room = self.small_bodies.clone().acquire_many_owned(most as u32).await.expect("it is never closed");
+            let room = self.small_room(body.size_hint().upper()).await;
             Ok(Bytes::from_owner(Counted(self.collect(body, SMALL_BYTES).await?.0, room)))
         };
         timeout(TIMEOUT, read).await.map_err(too_slow)?
     }
 
-    /// Reads a body of at most `limit` bytes.
+    /// Reads a body of at most `limit` bytes. Unless it is tiny, or known to be large, it first waits for room as a small one does.
     pub(crate) async fn read_body(&self, body: Body, limit: usize) -> Result<(Bytes, Reservation<'_>), Refusal> {
-        timeout(TIMEOUT, self.collect(body, limit)).await.map_err(too_slow)?
+        let read = async {
+            let declared = body.size_hint().exact();
+            if declared.is_some_and(|bytes| bytes <= TINY_BYTES || bytes > SMALL_BYTES as u64) {
+                return self.collect(body, limit).await;
+            }
+            // Boxed, or every request would carry the room for this wait.
+            let room = Box::pin(self.small_room(declared)).await;
+            let (bytes, reservation) = Box::pin(self.collect(body, limit)).await?;
+            Ok((if reservation.is_some() { bytes } else { Bytes::from_owner(Counted(bytes, room)) }, reservation))
+        };
+        timeout(TIMEOUT, read).await.map_err(too_slow)?
+    }
+
+    async fn small_room(&self, most: Option<u64>) -> OwnedSemaphorePermit {
+        let bytes = most.unwrap_or(u64::MAX).min(SMALL_BYTES as u64);
+        self.small_bodies.clone().acquire_many_owned(bytes as u32).await.expect("it is never closed")
     }
 
     async fn collect(&self, mut body: Body, limit: usize) -> Result<(Bytes, Reservation<'_>), Refusal> {
@@ -93,7 +109,10 @@ mod tests {
     use futures_util::{FutureExt, stream};
 
     use super::*;
-    use crate::http::limits::{Accounts, account::SMALL_BODIES_BYTES};
+    use crate::http::limits::{
+        Accounts,
+        account::{SMALL_BODIES_BYTES, SMALL_WRITES_BYTES},
+    };
 
     fn sources() -> [Arc<Account>; 2] {
         let accounts = Accounts::new(&Default::default(), 100);
@@ -131,6 +150,21 @@ mod tests {
         assert!(read(&south, 1, source_body_bytes).await.is_ok());
         drop(held);
         assert!(large.await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn only_so_much_of_a_sources_small_bodies_is_held_and_tiny_ones_never_wait() {
+        let [north, south] = sources();
+        let is_read = |account: &Account, bytes: usize| {
+            let read = account.read_body(vec![b' '; bytes].into(), usize::MAX);
+            Some(tokio::task::unconstrained(read).now_or_never()?.unwrap().0)
+        };
+        let mut held = Vec::from_iter((0..1000).map_while(|_| is_read(&north, SMALL_BYTES)));
+        assert_eq!(held.len(), SMALL_WRITES_BYTES / SMALL_BYTES);
+        assert!(read(&north, 1, SMALL_BYTES).now_or_never().is_none());
+        assert!(is_read(&north, TINY_BYTES as usize).is_some() && is_read(&south, SMALL_BYTES).is_some());
+        held.pop();
+        assert!(is_read(&north, SMALL_BYTES).is_some());
     }
 
     #[tokio::test(start_paused = true)]

@@ -3,26 +3,36 @@
 //! A disk that runs full stops its server, so a leader refuses whatever would add to a log while a disk of one of its replicas
 //! is below the *low watermark*. What is left keeps the cuts and the floor going, and a rising floor frees the disk again.
 //!
-//! Only compaction frees anything, and it writes before it removes: a snapshot of the log and one of its stream, each at most
-//! as large as what the log stores. So that much does not count as *available*, and a server never admits what it could not
-//! compact. The floor waits for a saved answer, so one that finds no space within a grace period is not saved: its cursor expires.
+//! What the logs may yet write of what they have admitted is their [reserve](space), and does not count as *available*. So a server
+//! never admits what it could not publish, compact and delete. The floor waits for a saved answer, so one that finds no space within a
+//! grace period is not saved: its cursor expires.
+//!
+//! Nothing frees what a held source takes until it is released. So the write that releases it may use the reserve, and others' writes
+//! to it must leave as much room as it has taken. A tenant must likewise leave as much as its own requests have taken.
 
-use std::time::Duration;
+mod space;
+
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use cutwater_protocol::{
     Cut,
-    log::{Command, GapAnswerPiece, Overload, Request},
+    log::{Command, GapAnswerPiece, Overload, Registration, Request},
 };
 use cutwater_runtime::Instant;
 use cutwater_topology::{ByteSize, FORMAT_8, Limits, Network};
 
-use crate::machine::Registry;
+use self::space::Space;
+pub(crate) use self::space::{Neighbours, Reserve, Usage};
+use crate::{cutter::FLOOR_STEPS, machine::Registry};
 
-/// How many times a byte of a log may be written anew by a compaction.
-const COMPACTED_COPIES: u64 = 2;
-/// The most that a byte of a request takes from what is available: those, and in the write-ahead log, the archive and the stream.
-const AMPLIFICATION: u64 = COMPACTED_COPIES + 3;
+/// The most that a byte of a request takes from what is available, at one replica: in the write-ahead log, the archive, the stream,
+/// two snapshots, and the stream again when it is deleted.
+const AMPLIFICATION: u64 = 6;
+/// So many replicas of a log may be on one volume.
+const REPLICAS: u64 = 3;
+/// A write that releases a source leaves this part of the low watermark, for the cuts.
+const KEPT_FROM_A_RELEASE: u64 = 8;
 /// The texts of a tenant's queries may take its quota `memory`, and at least this.
 const MIN_TEXT_BYTES: u64 = 4 << 20;
 
@@ -63,67 +73,109 @@ pub(crate) fn in_format(request: Request, format: u32) -> Request {
     }
 }
 
+/// The least that the disks of a log's replicas have.
+#[derive(Clone, Copy)]
+pub(crate) struct Room {
+    pub(crate) available: u64,
+    pub(crate) spare: u64,
+}
+
+/// What a request has to do with a hold on its source.
+#[derive(Clone, Copy)]
+pub(crate) enum HoldPart {
+    /// The source is not held, or the request is a holder's next part.
+    None,
+    /// It ends a holder's transaction.
+    Release,
+    /// It is somebody else's, and waits behind a hold that has taken so many bytes of the log.
+    Behind(u64),
+}
+
 /// What one server knows of its disk, and of what it has lately admitted.
 pub(crate) struct DiskAdmission {
     low_watermark: u64,
     grace: Duration,
-    available: u64,
+    pub(crate) space: Space,
     /// What was admitted since the last check, and in the interval before, which a peer may have yet to notice.
-    admitted: [u64; 2],
+    recent: [u64; 2],
+    /// What other leaders have sent since the last check.
+    replicated: u64,
+    /// What had been admitted at the last check, and was not yet in a log.
+    in_flight: u64,
+    /// About what each tenant's requests take of the registry's log. It wanes as the floor rises.
+    by_tenant: BTreeMap<String, u64>,
     /// The registry's latest seal, and when an answer below it first found no space. All share that one grace period.
     seal: Cut,
     waiting_since: Option<Instant>,
+    was_low: bool,
 }
 
 impl DiskAdmission {
-    pub(crate) fn new(limits: &Limits) -> Self {
+    pub(crate) fn new(limits: &Limits, volume: Option<u64>) -> Self {
         DiskAdmission {
             low_watermark: limits.log_low_watermark,
             grace: limits.log_saving_grace,
-            available: u64::MAX,
-            admitted: [0; 2],
+            space: Space::new(volume),
+            recent: [0; 2],
+            replicated: 0,
+            in_flight: 0,
+            by_tenant: BTreeMap::new(),
             seal: Cut(0),
             waiting_since: None,
+            was_low: false,
         }
     }
 
-    /// The bytes that were available on this server's disk at the last check.
-    pub(crate) fn available(&self) -> u64 {
-        self.available
-    }
-
-    /// Records how much of the disk is `free`, and how much of it the logs have `stored`.
-    pub(crate) fn update(&mut self, free: u64, stored: u64) {
-        let was_low = self.available < self.low_watermark;
-        self.available = free.saturating_sub(COMPACTED_COPIES * stored);
-        self.admitted = [0, self.admitted[0]];
-        match (was_low, self.low_watermark.saturating_sub(self.available)) {
-            (false, lacking @ 1..) => {
+    /// Records how much of the disk is `free`, what the logs may yet write, and the size of the requests that are `in_flight`.
+    pub(crate) fn update(&mut self, now: Instant, free: u64, reserve: Reserve, in_flight: u64) {
+        self.space.update(now, free, reserve);
+        (self.recent, self.replicated, self.in_flight) = ([0, self.recent[0]], 0, in_flight);
+        let lacking = self.low_watermark.saturating_sub(self.space.available());
+        match (std::mem::replace(&mut self.was_low, lacking > 0), lacking) {
+            (false, 1..) => {
                 let watermark = ByteSize(self.low_watermark);
-                tracing::warn!(free, stored, lacking, "the disk is below its low watermark of {watermark}");
+                tracing::warn!(
+                    free,
+                    reserved = reserve.total,
+                    lacking,
+                    "the disk is below its low watermark of {watermark}"
+                );
             }
             (true, 0) => tracing::info!(free, "the disk is above its low watermark again"),
             _ => {}
         }
     }
 
-    /// Gives the request that is to go to a log whose fullest disk has so much `available`, or refuses it.
+    /// Counts what another leader has sent, as that has admitted it against the same disk.
+    pub(crate) fn count_replicated(&mut self, bytes: usize) {
+        self.replicated += bytes as u64;
+    }
+
+    /// Gives the request that is to go to a log whose disks have so much room, or refuses it.
     /// `registry` is that log's state, if it is the registry and is at hand.
     pub(crate) fn admit(
         &mut self,
         now: Instant,
         request: Request,
-        available: u64,
+        (room, hold): (Room, HoldPart),
         registry: Option<&Registry>,
     ) -> Result<Request, Overload> {
         if let Request::Change(Command::Seal { cut, .. }) = request
             && std::mem::replace(&mut self.seal, cut) != cut
         {
             self.waiting_since = None;
+            self.by_tenant.retain(|_, bytes| {
+                *bytes -= bytes.div_ceil(FLOOR_STEPS.into());
+                *bytes > 0
+            });
         }
         let Some(needed) = space_needed(&request, registry) else { return Ok(request) };
-        if available >= self.low_watermark + AMPLIFICATION * (self.admitted.iter().sum::<u64>() + needed) {
-            self.admitted[0] += request.size() as u64;
+        let tenant = tenant_of(&request);
+        if self.fits(needed + tenant.and_then(|name| self.by_tenant.get(name)).unwrap_or(&0), room, hold) {
+            self.recent[0] += request.size() as u64;
+            if let Some(tenant) = tenant {
+                *self.by_tenant.entry(tenant.clone()).or_default() += needed;
+            }
             return Ok(request);
         }
         match request {
@@ -140,6 +192,35 @@ impl DiskAdmission {
             }
             _ => Err(Overload::Disk),
         }
+    }
+
+    fn fits(&self, needed: u64, room: Room, hold: HoldPart) -> bool {
+        let amplification = AMPLIFICATION * REPLICAS.min(1 + self.space.neighbours.count);
+        let recent = self.recent.iter().sum::<u64>();
+        let available = room.available.min(self.space.available().saturating_sub(amplification * self.replicated));
+        let leaves =
+            |more: u64| available >= self.low_watermark + amplification * (recent.max(self.in_flight) + needed + more);
+        match hold {
+            HoldPart::None => leaves(0),
+            HoldPart::Behind(held) => leaves(held),
+            HoldPart::Release => {
+                room.spare >= self.low_watermark / KEPT_FROM_A_RELEASE + amplification * (recent + needed)
+            }
+        }
+    }
+}
+
+/// The tenant that has sent a request, if one has.
+fn tenant_of(request: &Request) -> Option<&String> {
+    match request {
+        Request::Change(
+            Command::RegisterWithin { registration: Registration { tenant, .. }, .. }
+            | Command::RegisterAt { registration: Registration { tenant, .. }, .. }
+            | Command::Acknowledge { tenant, .. }
+            | Command::Delete { tenant, .. }
+            | Command::DeleteAt { tenant, .. },
+        ) => Some(tenant),
+        _ => None,
     }
 }
 
