@@ -61,6 +61,8 @@ struct Pending<T> {
     request: Request,
     weight: usize,
     deadline: Instant,
+    /// The deadline that its caller gave. The other is earlier while a former leader has it.
+    final_deadline: Instant,
     /// Who may be acting on it.
     sent_to: Option<Leader>,
 }
@@ -101,7 +103,7 @@ impl<T> Client<T> {
         let id = self.next_id;
         let deadline = io.now() + timeout;
         let leader = self.leader(request.log());
-        let mut pending = Pending { tag, request, weight, deadline, sent_to: None };
+        let mut pending = Pending { tag, request, weight, deadline, final_deadline: deadline, sent_to: None };
         pending.send(io, id, leader);
         self.next_id += 1;
         self.pending_bytes += weight;
@@ -138,6 +140,9 @@ impl<T> Client<T> {
                 if let Some(deposed) = pending.sent_to.take_if(|leader| leader.link == link) {
                     let successor = self.routes[&pending.request.log()].leader.filter(|&leader| leader != deposed);
                     pending.send(io, id, successor);
+                    self.deadlines.remove(&(pending.deadline, id));
+                    pending.deadline = pending.final_deadline;
+                    self.deadlines.insert((pending.deadline, id));
                 }
             }
         }

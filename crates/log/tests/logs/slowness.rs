@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use cutwater_log::LogServer;
-use cutwater_protocol::report::DISK_WAIT;
+use cutwater_protocol::{
+    Position,
+    log::{Reply, Request, Transaction},
+    report::DISK_WAIT,
+};
 use cutwater_runtime::{NodeId, simulated::World};
 use cutwater_topology::Publisher;
 
@@ -148,4 +152,19 @@ fn disks_that_are_all_slow_change_no_leader() {
         cluster.world.run_for(SECOND);
     }
     assert_eq!(term(&cluster, LOG), before);
+}
+
+#[test]
+fn a_write_that_a_deposed_leader_gives_back_has_all_its_time_at_the_next() {
+    let mut cluster = calm_cluster();
+    let [deposed, ..] = cluster.leader_first(LOG);
+    let waiting = Transaction { follows: vec![(SOURCE, Position(1))], ..cluster.transaction() };
+    let request_id = cluster.send(Request::Write { source: SOURCE, batch: waiting.into() });
+    cluster.world.run_for(SECOND / 10);
+    cluster.world.pause(deposed);
+    cluster.world.run_for(SECOND * 7 / 10);
+    cluster.world.resume(deposed);
+    cluster.world.run_for(2 * SECOND);
+    cluster.write(SOURCE);
+    assert_eq!(cluster.reply(request_id), Reply::Written(Position(2)));
 }
