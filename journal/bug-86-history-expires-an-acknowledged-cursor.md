@@ -5,7 +5,7 @@
 **The cause.** An evaluator dropped diffs beyond the quota without saving the answers that depend on them, and the registry knew nothing of it.
 
 **The fix.** Trimming follows the floor's protocol. The evaluator seals each query at the cut in the registry, which refuses acknowledgements below it from then on. It saves the
-answers that are acknowledged below the seal, and only then drops the diffs.
+answers that are acknowledged below the seal, and only then drops the diffs. If a watch then resumes with other queries too, those are sealed and saved likewise: the simulation found it waiting for them.
 
 **The cost.** Format 8; until that is in force, trimming is as it was. A history stays beyond its quota for as long as the saving takes, or the registry does not answer.
 

@@ -1,7 +1,7 @@
 # Bug 96: an acknowledgement that was in no cut yet got `410`
 
-**How it showed.** It had come [from reading](acked-cursors-during-a-replay.md), and is now reproduced. A subscription is delayed on its way, while its cursor is acknowledged and the floor passes it.
-Its evaluator follows a replica of the registry that lacks the acknowledgement, and tells of the new floor all the same.
+**How it showed.** It had come [from reading](acked-cursors-during-a-replay.md), and is now reproduced. A subscription waits at an evaluator that is behind, while its cursor is acknowledged and the floor passes it.
+The evaluator then works through a backlog of the registry, whose stream tells of the present floor long before it comes to the acknowledgement.
 
 **The cause.** An evaluator judges a cursor once it has read the registry up to the gateway's cut, which may be from before the acknowledgement.
 

@@ -11,13 +11,13 @@ use std::{cell::OnceCell, collections::BTreeSet, time::Duration};
 
 use cutwater_datalog::plan::Constant;
 use cutwater_gateway::{Reply, Request, WatchStart};
-use cutwater_protocol::{Cut, Position, watch::PieceKind};
+use cutwater_protocol::{Cut, Position};
 use cutwater_topology::SourceId;
 use fastrand::Rng;
 
 use crate::{
     cluster::{join_all, task},
-    history::{Accumulated, Edit, Event},
+    history::{Accumulated, Edit, Event, Expiry},
     operator::Operator,
     oracle::{Oracle, State},
     promises::Record,
@@ -81,9 +81,14 @@ pub(crate) async fn stand_and_mend(rng: &mut Rng, mut writers: Vec<Writer<'_>>, 
     mend(&mut writers, 1).await;
 }
 
-/// In a healthy cluster, a watch stays open through a failure that outlasts a short retention, and crosses it.
-pub(crate) async fn outlast_a_failure(mut writers: Vec<Writer<'_>>, mut subscriber: Subscriber<'_>) {
-    let cluster = writers[0].cluster;
+/// In a healthy cluster, a watch stays open through a failure that outlasts a short retention, and crosses it. If there are
+/// `faults` meanwhile, its subscriber goes on from its cursor.
+pub(crate) async fn outlast_a_failure(
+    mut writers: Vec<Writer<'_>>,
+    mut subscriber: Subscriber<'_>,
+    faults: Option<impl Future<Output = ()>>,
+) {
+    let (cluster, is_healthy) = (writers[0].cluster, faults.is_none());
     fail_on_timeout(cluster, "an open watch does not go on after a failure");
     subscriber.register(false).await;
     let mut stream = subscriber.open(WatchStart::Snapshot { at_least: Vec::new() });
@@ -97,11 +102,22 @@ pub(crate) async fn outlast_a_failure(mut writers: Vec<Writer<'_>>, mut subscrib
             writer.write(2, 3).await;
         }
         cluster.sleep(STANDING_TIME).await;
+        if let Some(faults) = faults {
+            faults.await;
+            fail_on_timeout(cluster, "a subscriber does not go on after a failure and faults");
+        }
         mend(&mut writers, 5).await;
         mended.get_or_init(|| positions(&writers));
     };
     let has_crossed = |held: &Accumulated| mended.get().is_some_and(|it| held.event_header.vector.includes(it));
-    let follow = async { is_open = is_open && subscriber.follow(&mut stream, Duration::MAX, has_crossed).await };
+    let follow = async {
+        is_open = is_open && subscriber.follow(&mut stream, Duration::MAX, has_crossed).await;
+        // A history at its quota may lose a diff before it has been sent.
+        while !is_open && (!is_healthy || cluster.spec.history.is_some()) {
+            let mut stream = subscriber.resume();
+            is_open = subscriber.follow(&mut stream, Duration::MAX, has_crossed).await;
+        }
+    };
     join_all([task(fail), task(follow)]).await;
     assert!(is_open, "promise 9: a healthy cluster ends a watch that waits for a failed program");
 }
@@ -138,15 +154,26 @@ impl Record<'_> {
         self.states(after.next()..before).find(fails).map(|(cut, _)| cut)
     }
 
+    /// Whether a refused cursor was the last before a gap that was still open, or had been over for less than it had lasted and
+    /// less than the retention.
+    pub(crate) fn was_waiting(&self, oracle: &mut Oracle, expiry: &Expiry, retention: Duration) -> bool {
+        let Expiry { queries, cursor, latest, .. } = expiry;
+        let mut later = self.states(cursor.cut.next()..).map(|(cut, state)| (cut, oracle.has_answers(queries, &state)));
+        later.next() == Some((cursor.cut.next(), false))
+            && later.find(|&(_, has_answers)| has_answers).is_none_or(|(end, _)| {
+                let is_recent = expiry.at < self.last_write_in(self.cuts[&end]) + retention;
+                end > *latest || is_recent && latest.0 - end.0 < end.0 - cursor.cut.0
+            })
+    }
+
     /// Promise 9. That no event is of a cut at which a program failed, and that none passes over one unless it is merged,
     /// is a case of promise 2.
     pub(crate) fn gaps_are_crossed_alike(&self, oracle: &mut Oracle, retention: Duration) {
         if self.spec.failures != Failures::Runaways {
             return;
         }
-        for Event { queries, before, after, at, .. } in
-            self.history.events.iter().filter(|it| it.kind == PieceKind::Merged)
-        {
+        for merged in self.history.expiries.iter().filter(|it| it.merged && !self.may_be_trimmed(it)) {
+            let Event { queries, before, after, at, .. } = &self.history.events[merged.next_event];
             let (before, end) = (&before.as_ref().expect("no snapshot").event_header, after.event_header.cut);
             if *at - self.last_write_in(&before.vector) >= retention || self.history.is_void(before.cut) {
                 continue;
@@ -154,8 +181,8 @@ impl Record<'_> {
             let Some(begin) = self.first_failure(oracle, queries, before.cut, end) else {
                 panic!("promise 9: a merged diff from cut {} to {end}, and nothing failed", before.cut)
             };
-            // Another revision has other programs.
-            if before.revision != after.event_header.revision {
+            // Another revision has other programs, and the quota `history` may have taken diffs after the gap too.
+            if before.revision != after.event_header.revision || self.spec.history.is_some() {
                 continue;
             }
             let spec = self.spec_of(&self.state_of(before));

@@ -116,6 +116,10 @@ pub(crate) struct Expiry {
     pub(crate) at: Duration,
     /// Whether it was the acknowledged one; `None` if an acknowledgement's outcome is unknown.
     pub(crate) acknowledged: Option<bool>,
+    /// The latest cut that had been heard of.
+    pub(crate) latest: Cut,
+    /// Whether it was an acknowledgement that was refused.
+    pub(crate) is_of_ack: bool,
     /// Whether the diffs came merged, and were not refused.
     pub(crate) merged: bool,
     /// How many events there had been, which is the index of those diffs.

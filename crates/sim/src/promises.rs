@@ -178,8 +178,9 @@ impl Record<'_> {
     }
 
     /// Promise 3. A cursor is good for the retention, and an acknowledged one for ever, though its diffs may be merged.
+    /// By promise 9 the last one before a gap outlasts that.
     fn cursors_last(&self, oracle: &mut Oracle, retention: Duration) {
-        let mut crosses_a_gap = |expiry: &Expiry| {
+        let crosses_a_gap = |oracle: &mut Oracle, expiry: &Expiry| {
             let merged = &self.history.events[expiry.next_event];
             self.first_failure(oracle, &expiry.queries, expiry.cursor.cut, merged.after.event_header.cut).is_some()
         };
@@ -189,13 +190,24 @@ impl Record<'_> {
         };
         for expiry in self.history.expiries.iter().filter(|expiry| !self.history.is_void(expiry.cursor.cut)) {
             // Promise 9 has merged diffs of its own, and an erratic failure may undo cuts that were served.
-            if may_fail_anywhere(&expiry.queries) || expiry.merged && crosses_a_gap(expiry) {
+            if may_fail_anywhere(&expiry.queries) || expiry.merged && crosses_a_gap(oracle, expiry) {
                 continue;
             }
             assert!(expiry.acknowledged != Some(!expiry.merged), "promise 3: merged or refused wrongly: {expiry:?}");
-            let earliest = self.last_write_in(&expiry.cursor.vector);
-            assert!(expiry.at - earliest >= retention, "promise 3: history is gone within the retention: {expiry:?}");
+            let is_lost = !expiry.merged && !expiry.is_of_ack;
+            let was_waiting = is_lost && self.was_waiting(oracle, expiry, retention);
+            assert!(!was_waiting, "promise 9: a cursor is lost while it waits for a failed program: {expiry:?}");
+            let is_old = expiry.at - self.last_write_in(&expiry.cursor.vector) >= retention;
+            assert!(
+                is_old || self.may_be_trimmed(expiry),
+                "promise 3: history is gone within the retention: {expiry:?}"
+            );
         }
+    }
+
+    /// Whether the quota `history` may have taken the diffs after a cursor. Only an acknowledged one then has them merged.
+    pub(crate) fn may_be_trimmed(&self, expiry: &Expiry) -> bool {
+        self.spec.history.is_some() && (!expiry.merged || expiry.acknowledged != Some(false))
     }
 
     /// Promise 4.

@@ -56,6 +56,8 @@ pub(crate) struct RandomNetwork {
     /// Whether writers do as feeds do: they use keys, clear relations, and send transactions in parts.
     pub(crate) has_feeds: bool,
     pub(crate) failures: Failures,
+    /// Each tenant's quota `history`, if that is so small that its diffs reach it.
+    pub(crate) history: Option<u64>,
     /// Each reads only sources and earlier programs.
     pub(crate) programs: Vec<Program>,
     pub(crate) views: Vec<View>,
@@ -174,6 +176,7 @@ impl RandomNetwork {
             lines.push(format!("[views.v{index}]\nfrom = {}\n{audience}", names(&view.from)));
         }
         lines.push(format!("[quotas.default]\nwork = {WORK}"));
+        lines.extend(self.history.map(|bytes| format!("history = '{}'", ByteSize(bytes))));
         lines.join("\n")
     }
 

@@ -73,7 +73,8 @@ pub fn run_with_hosts(seed: u64) -> Summary {
 
 fn run_seed(seed: u64, network: fn(&mut Rng) -> RandomNetwork) -> Summary {
     let mut rng = Rng::with_seed(seed);
-    let spec = network(&mut rng);
+    let history = Rng::with_seed(!seed).choice([None, None, None, None, Some(1 << 10), Some(8 << 10)]).flatten();
+    let spec = RandomNetwork { history, ..network(&mut rng) };
     let mut placement = Placement {
         replicas: if rng.u8(..6) == 0 { 1 } else { 2 },
         log_servers: Some(if rng.u8(..5) == 0 { 6 } else { 3 }),
@@ -155,7 +156,9 @@ async fn run_scenario(cluster: &Cluster, mut rng: Rng, disturb: impl AsyncFnOnce
 
     if cluster.spec.failures != Failures::Never {
         let writers = sources.iter().map(|&source| writer(&mut rng, source, Some("outlasted"))).collect();
-        outlast_a_failure(writers, Subscriber::new(cluster, rng.fork(), TENANTS[0], 3)).await;
+        let subscriber = Subscriber::new(cluster, rng.fork(), TENANTS[0], 3);
+        let has_faults = rng.bool();
+        outlast_a_failure(writers, subscriber, has_faults.then(|| suffer_while_waiting(cluster, rng.fork()))).await;
     }
 
     fail_on_timeout(cluster, "a write is not notified");
@@ -212,6 +215,20 @@ async fn run_fault_phases(cluster: &Cluster, mut rng: Rng) {
         }
     }
     fail_on_timeout(cluster, "a client's request is never answered, or a deleted query's watch never ends");
+}
+
+/// One more phase of faults, while a program has failed. Every query evaluator and gateway restarts at its end.
+async fn suffer_while_waiting(cluster: &Cluster, mut rng: Rng) {
+    let kinds = rng.usize(1..=Fault::ALL.len());
+    let (faults, end) = (rng.choose_multiple(Fault::ALL, kinds), cluster.now() + Duration::from_secs(rng.u64(4..=12)));
+    let nemesis = Nemesis { cluster, faults: &faults, end, lossy_replica: rng.usize(..3) };
+    cluster.limit.set((Duration::MAX, ""));
+    nemesis.inject_faults(rng.fork()).await;
+    let reads = |&node: &NodeId| matches!(cluster.node(node).kind, NodeKind::Query { .. } | NodeKind::Gateway);
+    cluster.nodes().into_iter().filter(reads).for_each(|node| cluster.world().kill(node));
+    nemesis.heal(&cluster.machines(), true);
+    cluster.sleep(SETTLING_TIME).await;
+    recover(cluster, &mut rng).await;
 }
 
 /// Has the faults and the operators of one phase go on until its end.

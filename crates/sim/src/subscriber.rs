@@ -3,7 +3,7 @@
 //! Its queries are its own, and it does one thing after another, each at any gateway. So it knows what each reply must
 //! be, and asserts that at once. Whether the rows are right is left to the checkers.
 
-use std::{rc::Rc, time::Duration};
+use std::{cell::RefMut, rc::Rc, time::Duration};
 
 use cutwater_api::ErrorCode;
 use cutwater_datalog::reference::{Rows, owned};
@@ -224,7 +224,7 @@ impl<'a> Subscriber<'a> {
             (Reply::Done, _) => self.acknowledged = Acknowledged::At(accumulated),
             _ => {
                 assert_eq!(code(&reply), Some(ErrorCode::CursorGone), "an acknowledgement is answered with {reply:?}");
-                self.record_expiry(false);
+                self.record_expiry(false).is_of_ack = true;
                 if is_indeterminate {
                     self.acknowledged = Acknowledged::Unknown;
                 }
@@ -245,6 +245,12 @@ impl<'a> Subscriber<'a> {
                 .map(cursor)
                 .map_or(WatchStart::Snapshot { at_least: Vec::new() }, WatchStart::After),
         }
+    }
+
+    /// Watches from its cursor, if it has one.
+    pub(crate) fn resume(&mut self) -> Stream<'a> {
+        let cursor = self.accumulated.as_deref().map(cursor);
+        self.open(cursor.map_or(WatchStart::Snapshot { at_least: Vec::new() }, WatchStart::After))
     }
 
     /// Forgets all since its acknowledgement, as if it had crashed.
@@ -358,7 +364,7 @@ impl<'a> Subscriber<'a> {
     }
 
     /// Records that what it holds has turned out too old.
-    fn record_expiry(&self, merged: bool) {
+    fn record_expiry(&self, merged: bool) -> RefMut<'a, Expiry> {
         let cursor = self.accumulated.as_ref().expect("only a cursor can be too old").event_header.clone();
         let acknowledged = match &self.acknowledged {
             Acknowledged::Nothing => Some(false),
@@ -367,7 +373,9 @@ impl<'a> Subscriber<'a> {
         };
         let (at, next_event) = (self.cluster.now(), self.cluster.history().events.len());
         let queries = self.queries.clone();
-        self.cluster.history().expiries.push(Expiry { queries, cursor, at, acknowledged, merged, next_event });
+        let latest = self.cluster.history().cuts.keys().next_back().copied().unwrap_or_default();
+        let expiry = Expiry { queries, cursor, at, acknowledged, latest, is_of_ack: false, merged, next_event };
+        RefMut::map(self.cluster.history(), |history| history.expiries.push_mut(expiry))
     }
 
     /// Asserts that a cursor of an undone history is taken nowhere.

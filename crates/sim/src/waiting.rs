@@ -1,4 +1,4 @@
-//! Stories of subscribers that wait for a failed program, while the floor passes its gap and nodes restart.
+//! Stories of cursors that two queries share: through a failed program's gap, restarts, and a trimmed history.
 
 use std::{sync::Arc, time::Duration};
 
@@ -18,6 +18,7 @@ use crate::{
     },
     random_network::{COLUMNS, Program, RandomNetwork, View},
     restarts::{ask, status},
+    scenario::fail_on_timeout,
     transport::{Exchange, code, retry},
 };
 
@@ -37,10 +38,7 @@ fn tell(saved_answers: u64, story: impl AsyncFnOnce(&Cluster, Arc<EventHeader>))
     network.quotas.default.saved_answers = saved_answers;
     let cluster = &Cluster::of(World::new(0), network, spec, &Placement::default(), RETENTION);
     cluster.block_on(async {
-        for (view, name) in QUERIES.into_iter().enumerate() {
-            let text = format!(".decl answer{COLUMNS} .output answer answer(t, a, b) :- v{view}(t, a, b).");
-            ask(cluster, Request::register(&cluster.network, TENANT.into(), name.into(), text).unwrap()).await;
-        }
+        register(cluster).await;
         write(cluster, Sign::Insert, &[["an", "old", "row"]]).await;
         cluster.sleep(RETENTION).await;
         let (before, _) = first_event(cluster, &QUERIES, WatchStart::Answer { at_least: Vec::new() }).await;
@@ -112,6 +110,31 @@ fn an_acknowledgement_within_a_gap_is_refused_and_changes_nothing() {
         cluster.sleep(4 * RETENTION).await;
         assert_eq!(first_event(cluster, &QUERIES[..1], WatchStart::Acked).await.1[0].kind, PieceKind::Merged);
     });
+}
+
+#[test]
+fn two_queries_resume_together_when_the_quota_of_history_has_trimmed_only_one() {
+    let views = Vec::from([0, 1].map(|relation| View { from: vec![(0, relation)], public: true }));
+    let spec = RandomNetwork { sources: 1, views, history: Some(1), ..RandomNetwork::default() };
+    let cluster = &Cluster::new(World::new(0), spec, &Placement::default(), Duration::from_secs(600));
+    fail_on_timeout(cluster, "a watch does not resume");
+    cluster.block_on(async {
+        register(cluster).await;
+        cluster.sleep(RETENTION).await;
+        let (before, _) = first_event(cluster, &QUERIES, WatchStart::Answer { at_least: Vec::new() }).await;
+        assert_eq!(acknowledge(cluster, &QUERIES, &before).await, Reply::Done);
+        write(cluster, Sign::Insert, &[["a", "new", "row"]]).await;
+        cluster.sleep(2 * RETENTION).await;
+        assert_eq!(first_event(cluster, &QUERIES, WatchStart::Acked).await.1[0].kind, PieceKind::Merged);
+    });
+}
+
+/// Each query is all of one view.
+async fn register(cluster: &Cluster) {
+    for (view, name) in QUERIES.into_iter().enumerate() {
+        let text = format!(".decl answer{COLUMNS} .output answer answer(t, a, b) :- v{view}(t, a, b).");
+        ask(cluster, Request::register(&cluster.network, TENANT.into(), name.into(), text).unwrap()).await;
+    }
 }
 
 fn watch(queries: &[&str], begin: WatchStart) -> Request {

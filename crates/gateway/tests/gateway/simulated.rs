@@ -55,27 +55,6 @@ impl Role for BufferedGateway {
     }
 }
 
-/// A log server whose replicas can be made to lag, while it goes on hearing cuts and serving streams.
-struct LaggingServer {
-    server: LogServer,
-    /// If given, all that its peers say waits here.
-    held: Option<Vec<(Link, Event)>>,
-}
-
-impl Role for LaggingServer {
-    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
-        let Some(held) = self.held.as_mut().filter(|_| link.service == Service::Replication) else {
-            return self.server.handle(io, link, event);
-        };
-        held.push((link, event));
-        Ok(())
-    }
-
-    fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
-        self.server.poll(io)
-    }
-}
-
 pub struct Cluster {
     pub world: World,
     pub layout: Arc<Layout>,
@@ -103,7 +82,6 @@ impl Cluster {
                 NodeKind::Log { .. } => {
                     world.add(name, move |io| {
                         LogServer::new(io, Catalog::first(network.clone(), layout.clone()), me, settings)
-                            .map(|server| LaggingServer { server, held: None })
                     });
                 }
                 NodeKind::Query { .. } => {
@@ -175,14 +153,6 @@ impl Cluster {
     /// Until it starts again, the gateway hears the other log servers on everything but cuts.
     pub fn hear_cuts_only_from(&mut self, server: NodeId) {
         self.world.with(self.gateway, |buffered: &mut BufferedGateway, _| buffered.cuts_from = Some(server));
-    }
-
-    /// Has a log server's replicas lag, or catch up.
-    pub fn set_lagging(&mut self, server: NodeId, lags: bool) {
-        self.world.with(server, |lagging: &mut LaggingServer, io| {
-            let held = std::mem::replace(&mut lagging.held, lags.then(Vec::new));
-            held.into_iter().flatten().for_each(|(link, event)| lagging.handle(io, link, event).unwrap());
-        });
     }
 
     pub fn redirect_policy(&self) -> &RedirectPolicy {

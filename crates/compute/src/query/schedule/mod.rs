@@ -155,6 +155,12 @@ impl Tenants {
             Some(TenantEvent::FetchAnswer(SavedAnswer { tenant, query, cut }))
         };
         self.events.extend(ids.iter().filter_map(wanted));
+        // The quota may have trimmed only some of them. Nothing else would have the rest saved before the floor comes.
+        if ids.iter().any(|id| cut < queries[id].sealed) {
+            let unsaved = ids.iter().filter(|id| queries[id].unsaved() == Some(cut));
+            let cuts = Vec::from_iter(unsaved.map(|&id| (id, cut.next())));
+            self.events.extend((!cuts.is_empty()).then_some(TenantEvent::Trim(tenant, cuts)));
+        }
         ids.iter().map(|id| queries[id].saved_at(cut)?.rows.clone()).collect()
     }
 
