@@ -4,15 +4,14 @@
 //! because of its rules and its data, and not because of the machine or of other tenants. That matters because a failure
 //! at one copy is recorded for all.
 //!
-//! Copies with different pasts can still differ: in the ranks of a recursion, in garbage that has yet to be freed, and
-//! in which query was charged for an index that several share. The meter only ever stops a query, so that can change
-//! whether one near its budget fails, but never an answer.
+//! Rows and bytes are judged by what the queries need once a commit is done (`tenant::verdict`), and work by the commit
+//! alone (`tenant::rebuild`). The meter only ever stops a query, and so never changes an answer.
 
 use std::ops::{Add, Sub};
 
 use cutwater_datalog::value::MAX_CAT_BYTES;
 
-use crate::{WorkLimit, tenant::views::MAX_INDEXES};
+use crate::{Patience, WorkLimit, tenant::views::MAX_INDEXES};
 
 /// How many bytes of text are copied, compared or hashed for a unit of work.
 pub(crate) const BYTES_PER_WORK: usize = 32;
@@ -28,11 +27,6 @@ const CHECKPOINT_WORK: i64 = 1 << 14;
 /// The longest row of an answer, which goes in one piece to a gateway, and perhaps to the registry. Any row that was
 /// written fits.
 pub(crate) const MAX_ROW_BYTES: usize = 128 << 20;
-/// How many times [`Budget::work`] it may take to rebuild a running query from scratch. A trial rebuild runs whenever
-/// the query has done that much incremental work, so it cannot grow far beyond this unnoticed.
-const REBUILD_BUDGETS: u64 = 4;
-/// The same after a restart: more than a query can grow to between two trial rebuilds.
-const RESTORED_BUDGETS: u64 = 3 * REBUILD_BUDGETS;
 
 /// The limits of one tenant.
 #[derive(Clone, Copy, Debug)]
@@ -43,8 +37,7 @@ pub struct Budget {
     /// and of the symbols that
     /// are not in its own views. The encoded size of all its answers has the same limit.
     pub bytes: u64,
-    /// The work of one query in one commit. A unit is about one lookup, or one row visited. Over many commits a query
-    /// may grow until evaluating it from scratch takes four times as much.
+    /// The work of one query in one commit. A unit is about one lookup, or one row visited.
     pub work: u64,
 }
 
@@ -56,6 +49,11 @@ impl Default for Budget {
 }
 
 impl Budget {
+    /// The higher of each limit.
+    pub(crate) fn max(self, other: Budget) -> Budget {
+        Budget { rows: self.rows.max(other.rows), bytes: self.bytes.max(other.bytes), work: self.work.max(other.work) }
+    }
+
     /// Says which of its limits was met.
     pub(crate) fn exceeded(self, limit: Limit) -> OverBudget {
         match limit {
@@ -65,47 +63,6 @@ impl Budget {
             Limit::Symbol => OverBudget::Symbol(MAX_CAT_BYTES as u64),
             Limit::Row => OverBudget::Row(MAX_ROW_BYTES as u64),
             Limit::Indexes => OverBudget::Indexes(MAX_INDEXES as u64),
-        }
-    }
-}
-
-/// An estimate of what it costs to rebuild a query from scratch, which sets the work allowed for a rebuild.
-///
-/// A restart rebuilds every query, and must fail none that was running. So a query that has grown too large is detected
-/// beforehand by a periodic trial rebuild, and a restart allows more than any query can reach between two trials.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum RebuildCost {
-    /// It has been through cuts that this evaluator has not seen.
-    Unknown,
-    /// The work of its last evaluation from scratch, and that of all commits since.
-    Known { rebuild: u64, since: u64 },
-}
-
-impl RebuildCost {
-    /// That of a new query.
-    pub const NONE: RebuildCost = RebuildCost::Known { rebuild: 0, since: 0 };
-
-    /// Whether it is time to check that the query can still be rebuilt within its allowance.
-    pub fn needs_trial_rebuild(self, budget: Budget) -> bool {
-        matches!(self, RebuildCost::Known { since, .. } if since / REBUILD_BUDGETS > budget.work)
-    }
-
-    /// The work that the query may do in its next run.
-    pub fn allowance(self, budget: Budget, from_scratch: bool) -> u64 {
-        match self {
-            RebuildCost::Unknown => budget.work.saturating_mul(RESTORED_BUDGETS),
-            RebuildCost::Known { rebuild, since } if from_scratch => {
-                budget.work.saturating_add(rebuild + since).min(budget.work.saturating_mul(REBUILD_BUDGETS))
-            }
-            RebuildCost::Known { .. } => budget.work,
-        }
-    }
-
-    /// Records the work of a successful run.
-    pub fn record(&mut self, work: u64, from_scratch: bool) {
-        match self {
-            RebuildCost::Known { since, .. } if !from_scratch => *since += work,
-            _ => *self = RebuildCost::Known { rebuild: work, since: 0 },
         }
     }
 }
@@ -224,6 +181,16 @@ impl Meter {
         Meter { checkpoint: self.work, watchdog: Some(watchdog), ..self }
     }
 
+    /// The same meter, which also stops once a query's patience, if it has any, has been ended.
+    pub fn until(self, patience: &Option<Patience>) -> Meter {
+        let Some(patience) = patience.clone() else { return self };
+        let (limit, work) = (WorkLimit::until(patience), self.work);
+        Meter {
+            checkpoint: (work - CHECKPOINT_WORK).max(0),
+            ..self.watched_by(Watchdog { limit, is_load: false, work, memory: 0 })
+        }
+    }
+
     pub fn of_work(work: i64) -> Meter {
         Meter::new(work, Size { rows: Meter::UNLIMITED, bytes: Meter::UNLIMITED })
     }
@@ -259,9 +226,9 @@ impl Meter {
     /// Does a task whose every unit of work counts `weight` times.
     pub fn weighted<T>(&mut self, weight: i64, task: impl FnOnce(&mut Meter) -> T) -> T {
         let (before, given) = (self.work, self.work / weight);
-        self.work = given;
+        (self.work, self.checkpoint) = (given, self.checkpoint / weight);
         let done = task(self);
-        self.work = before - weight * (given - self.work);
+        (self.work, self.checkpoint) = (before - weight * (given - self.work), self.checkpoint * weight);
         done
     }
 

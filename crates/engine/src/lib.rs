@@ -42,6 +42,7 @@ pub use crate::{
         Outcome, Tenant,
         cache::Interest,
         public::{Pin, PublicView, Published},
+        rebuild::Basis,
     },
     work::{Patience, WorkLimit},
 };

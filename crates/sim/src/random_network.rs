@@ -19,8 +19,11 @@ pub(crate) const COLUMNS: &str = "(tenant: symbol, a: symbol, b: symbol)";
 pub(crate) const KEYED: usize = 1;
 pub(crate) const KEY: [usize; 2] = [0, 1];
 
-/// The work that one query may do in one cut: far more than an honest one needs, and yet cheap to use up.
-const WORK: u64 = 20_000;
+/// The work that one query may do in one cut: more than an honest one needs, and yet cheap to use up. With long symbols,
+/// each of a view's rows costs some 600 units whenever it is fetched, searched for or sent.
+const WORK: u64 = 200_000;
+/// Added to the first of the [`RULES`], this takes seven tenths of that from scratch, and the rows up to a quarter.
+const BALLAST: &str = r#"OUT("", "", "") :- n = range(0, 70000), n * n < 0."#;
 
 /// Ways to derive `OUT` from `LEFT` and `RIGHT`.
 const RULES: [&str; 8] = [
@@ -58,6 +61,8 @@ pub(crate) struct RandomNetwork {
     pub(crate) failures: Failures,
     /// Each tenant's quota `history`, if that is so small that its diffs reach it.
     pub(crate) history: Option<u64>,
+    /// The quota of work, if it is not [`WORK`].
+    pub(crate) work: Option<u64>,
     /// Each reads only sources and earlier programs.
     pub(crate) programs: Vec<Program>,
     pub(crate) views: Vec<View>,
@@ -175,7 +180,7 @@ impl RandomNetwork {
             let audience = if view.public { "public = true" } else { "tenant_column = 'tenant'" };
             lines.push(format!("[views.v{index}]\nfrom = {}\n{audience}", names(&view.from)));
         }
-        lines.push(format!("[quotas.default]\nwork = {WORK}"));
+        lines.push(format!("[quotas.default]\nwork = {}", self.work.unwrap_or(WORK)));
         lines.extend(self.history.map(|bytes| format!("history = '{}'", ByteSize(bytes))));
         lines.join("\n")
     }
@@ -216,17 +221,17 @@ impl Program {
 impl Query {
     /// Its text, which tells whose it is.
     pub(crate) fn text(&self) -> String {
-        self.text_with(RUNAWAY)
+        self.text_with(RUNAWAY, if self.rule == 0 { BALLAST } else { "" })
     }
 
     /// The same, for the reference evaluator, which has no budget.
     pub(crate) fn meaning(&self) -> String {
-        self.text_with(RUNAWAY_MEANING)
+        self.text_with(RUNAWAY_MEANING, "")
     }
 
-    fn text_with(&self, runaway: &str) -> String {
+    fn text_with(&self, runaway: &str, ballast: &str) -> String {
         let [left, right] = self.views.map(|view| format!("v{view}"));
-        let rules = [RULES[self.rule], if self.runaway { runaway } else { "" }].join("\n");
+        let rules = [RULES[self.rule], ballast, if self.runaway { runaway } else { "" }].join("\n");
         let rule = instantiate(&rules, "answer", [&left, &right]);
         format!("// of <{}>\n.decl answer{COLUMNS} .output answer\n{rule}", self.tenant)
     }

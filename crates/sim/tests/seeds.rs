@@ -64,11 +64,3 @@ fn a_seed_replays_its_run_exactly() {
         assert_eq!(run(seed), run(seed), "seed {seed}");
     }
 }
-
-// Each of these seeds shows its bug only until a change shifts its run.
-
-#[test]
-#[ignore = "expected to fail: known issue 130"]
-fn no_healthy_query_is_ended_for_its_work() {
-    run(9_300_331);
-}

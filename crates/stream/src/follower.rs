@@ -110,14 +110,14 @@ pub(crate) struct Follower {
     retry_at: Instant,
     disconnects: u32,
     survey: Survey,
-    /// The latest epoch that the survey has found.
-    surveyed_epoch: Option<Epoch>,
+    /// The latest epoch that the survey has found, and its last cut.
+    pub(crate) surveyed: Option<(Epoch, Cut)>,
 }
 
 /// At most one copy is left behind, so two answers are enough.
 enum Survey {
     Due,
-    Waiting { until: Instant, answers: usize, latest: Option<Epoch> },
+    Waiting { until: Instant, answers: usize, latest: Option<(Epoch, Cut)> },
     Over,
 }
 
@@ -166,7 +166,7 @@ impl Follower {
             retry_at: Instant::START,
             disconnects: 0,
             survey: Survey::Over,
-            surveyed_epoch: None,
+            surveyed: None,
         }
     }
 
@@ -177,7 +177,7 @@ impl Follower {
 
     /// Whether another copy has offered a later epoch than this.
     pub(crate) fn has_seen_later_than(&self, epoch: Epoch) -> bool {
-        self.surveyed_epoch > Some(epoch)
+        self.surveyed.is_some_and(|(surveyed, _)| surveyed > epoch)
     }
 
     pub(crate) fn publisher(&self) -> Publisher {
@@ -243,8 +243,8 @@ impl Follower {
         let probed = self.copies[copy].probed.take();
         if let Survey::Waiting { answers, latest, .. } = &mut self.survey {
             *answers += 1;
-            *latest = extent.map(|extent| extent.epoch).max(*latest);
-            self.surveyed_epoch = self.surveyed_epoch.max(*latest);
+            *latest = extent.map(|extent| (extent.epoch, extent.upper)).max(*latest);
+            self.surveyed = self.surveyed.max(*latest);
             return;
         }
         let Some(Extent { epoch, since, upper }) = extent.filter(|_| copy != self.current) else { return };
@@ -294,7 +294,7 @@ impl Follower {
     /// has found may be one that a restore has undone since.
     pub(crate) fn on_refused(&mut self, now: Instant, copy: usize) {
         self.on_closed(now, copy);
-        if self.surveyed_epoch.is_some() && self.disconnects >= self.copies.len() as u32 {
+        if self.surveyed.is_some() && self.disconnects >= self.copies.len() as u32 {
             self.survey = Survey::Due;
         }
     }
@@ -379,7 +379,7 @@ impl Follower {
             }
             Survey::Waiting { until, answers, latest } => {
                 if answers >= 2 || io.now() >= until || self.copies.iter().all(|copy| copy.probed.is_none()) {
-                    (self.survey, self.surveyed_epoch) = (Survey::Over, latest);
+                    (self.survey, self.surveyed) = (Survey::Over, latest);
                 }
             }
             Survey::Over => {}

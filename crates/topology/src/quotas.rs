@@ -170,4 +170,11 @@ impl QuotaTable {
     pub fn of(&self, tenant: &str) -> Quotas {
         *self.named.get(tenant).unwrap_or(&self.default)
     }
+
+    /// The higher of each quota of each tenant.
+    pub(crate) fn max(&self, other: &QuotaTable) -> QuotaTable {
+        let (default, names) = (self.default.max(other.default), self.named.keys().chain(other.named.keys()));
+        let named = names.map(|name| (name.clone(), self.of(name).max(other.of(name))));
+        QuotaTable { default, named: named.filter(|&(_, quotas)| quotas != default).collect() }
+    }
 }

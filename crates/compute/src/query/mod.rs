@@ -19,7 +19,8 @@
 //! it. The diffs are a function of the logs alone, so the copies of an evaluator are interchangeable.
 //!
 //! A query fails only for exceeding its tenant's quota of `rows`, `memory` or `work`. Those are counted from its rules
-//! and its data, so every copy reaches the same verdict. Limits that depend on a copy's speed or disk end no query: see
+//! and its data, so every copy reaches the same verdict, and a rebuild at a cut that has been passed reaches none.
+//! Limits that depend on a copy's speed or disk end no query: see
 //! [`LagLimit`] and [`history`].
 //!
 //! The disk only holds what does not fit in memory. At each start it is emptied, and all is rebuilt from the floor.
@@ -82,7 +83,7 @@ impl QueryEvaluator {
         };
         spool::clear(&*io.disk())?;
         let cores = own_cores(io.cores(), &layout, me);
-        let mut tenants = Tenants::new(io, catalog.present().clone(), cores);
+        let mut tenants = Tenants::new(io, &catalog, cores);
         tenants.backlog.is_operators = shard == Shard::Operator;
         Ok(QueryEvaluator {
             reported: Default::default(),
@@ -140,7 +141,7 @@ impl QueryEvaluator {
         let Some(origin) = self.inputs.origin() else { return Heartbeat::default() };
         let busy = self.tenants.slowest_busy();
         // The evaluator is of no use to a gateway until its tenants have applied the snapshots.
-        if busy.is_some_and(|cut| cut < origin.cut) {
+        if self.tenants.is_busy_before(origin.cut) {
             return Heartbeat::default();
         }
         let backlog = &self.tenants.backlog;
@@ -156,6 +157,7 @@ impl QueryEvaluator {
         let floor_limit = gap.into_iter().fold(self.inputs.floor_limit(&self.tenants), Cut::min);
         let (ingested, stream) = self.tenants.backlog.slowest();
         let oldest = self.lag.oldest(io.now(), ingested.unwrap_or_default());
+        self.tenants.backlog.released = oldest;
         self.registry_client.review_awaited(io.now(), self.lag.limit, oldest, &mut self.tenants);
         let slowest = stats.slowest.map(|(cut, name)| (cut.max(oldest), name)).filter(|&(cut, _)| Some(cut) < ingested);
         let progress = self.inputs.origin().zip(ingested).map(|(origin, cut)| Progress {
@@ -178,6 +180,7 @@ impl Reconfigure for QueryEvaluator {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
         self.reporter.reconfigure(catalog);
         self.registry_client.has_format_8 = catalog.format >= FORMAT_8;
+        self.tenants.reconfigure(catalog);
         self.inputs.reconfigure(io, catalog.clone(), &self.tenants)
     }
 }

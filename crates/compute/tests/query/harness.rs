@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use cutwater_compute::QueryEvaluator;
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{
-    Cut, Epoch, Lineage, QueryId,
+    BranchId, Cut, Epoch, Lineage, QueryId,
     log::{
         self, Command,
         envelope::{Call, Notice},
@@ -49,6 +49,11 @@ pub const GATEWAY: NodeId = NodeId(4);
 
 /// Long enough for all that can happen without the test to have happened.
 const QUIET: Duration = Duration::from_secs(3);
+
+/// As in a cut log, a branch begins just after the epoch's first cut.
+fn lineage() -> Lineage {
+    Arc::new(vec![(Cut(1), BranchId(1))]).into()
+}
 
 /// Offers every stream, and hears the reports. As the registry, it only seals queries.
 #[derive(Default)]
@@ -129,7 +134,7 @@ impl Harness {
             let mut upstream = Upstream::default();
             for (index, publisher) in STREAMS.into_iter().enumerate() {
                 let mut stream = Stream::recover(io.disk(), &format!("stream{index}"))?;
-                stream.begin(io, EPOCH, &Lineage::default(), <Delta>::default())?;
+                stream.begin(io, EPOCH, &lineage(), <Delta>::default())?;
                 upstream.outlet.offer(publisher, stream);
             }
             Ok(upstream)
@@ -244,7 +249,7 @@ impl Harness {
             tenant,
             queries,
             epoch: EPOCH,
-            branch: None,
+            branch: lineage().branch_at(self.cut),
             known: self.cut,
             not_before: Cut(0),
             start,

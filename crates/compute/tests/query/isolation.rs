@@ -349,6 +349,24 @@ fn a_query_that_grew_slowly_past_the_work_of_one_cut_outlives_a_restart() {
 }
 
 #[test]
+fn a_long_rebuild_at_both_copies_ends_no_query() {
+    let mut harness = Harness::with_quotas(11, Quotas { work: 200_000, ..Quotas::default() });
+    let query = harness.register("ann", "links(_, x), i = range(strlen(x), 50000), i * i = 4");
+    let other = harness.register("bob", "links(_, x)");
+    for link in 0..60 {
+        harness.write(LINKS, &format!("+ann:link{link}")).cut();
+    }
+    let floor = harness.write(LINKS, "+ann:x +bob:x").cut().settle().cut;
+    harness.raise_floor(floor).settle();
+    COPIES.into_iter().for_each(|copy| harness.restart(copy));
+    for (copy, (tenant, query)) in COPIES.into_iter().flat_map(|copy| [(copy, ("ann", query)), (copy, ("bob", other))])
+    {
+        let watch = harness.subscribe(copy, harness.subscription(tenant, &[query], Start::Answer));
+        harness.expect(watch, &["accepted", "snapshot 63 +0:x"]);
+    }
+}
+
+#[test]
 fn tenants_queries_and_watches_that_come_and_go_leave_nothing_behind() {
     let mut harness = Harness::new(7);
     harness.write(NOTES, "+all:n");

@@ -44,6 +44,7 @@ pub(crate) struct Heaps {
     best: Extreme,
     kind: Type,
     nodes: Vec<Node>,
+    members: i64,
     /// The sizes of the present members, and of all insertions and deletions so far. A symbol's text is part of its
     /// size.
     member_bytes: i64,
@@ -53,11 +54,16 @@ pub(crate) struct Heaps {
 
 impl Heaps {
     pub fn new(best: Extreme, kind: Type) -> Heaps {
-        Heaps { best, kind, nodes: Vec::new(), member_bytes: 0, taken_bytes: 0, is_stale: false }
+        Heaps { best, kind, nodes: Vec::new(), members: 0, member_bytes: 0, taken_bytes: 0, is_stale: false }
     }
 
     pub fn bytes(&self) -> usize {
         size_of_val(&*self.nodes)
+    }
+
+    /// That of a node for each member, without the garbage.
+    pub fn needed_bytes(&self) -> usize {
+        self.members as usize * size_of::<Node>()
     }
 
     /// Whether they ignore changes until they are rebuilt. Insertions alone never cause that.
@@ -81,6 +87,7 @@ impl Heaps {
     pub fn add(&mut self, root: &mut Root, value: i64, change: i64, symbols: &Symbols) {
         let text = if self.kind == Type::Symbol { symbols.text(value as u32).len() } else { 0 };
         let bytes = (size_of::<Node>() + text) as i64;
+        self.members += change;
         self.member_bytes += change * bytes;
         self.taken_bytes += bytes;
         self.is_stale |= self.taken_bytes > WASTE_FACTOR * self.member_bytes + SLACK_BYTES;

@@ -68,9 +68,19 @@ impl Derived {
     /// Derives what follows from the inputs: from all their rows, when nothing has been derived, or from their changes.
     /// The changes of outputs that are not kept are left for [`Derived::resume`].
     pub fn run(&mut self, uncounted: Uncounted, run: Run) -> Metered {
+        self.evaluate(uncounted, false, run)
+    }
+
+    /// Derives from scratch what followed from a query's views before their present step.
+    pub fn rewind(&mut self, run: Run) -> Metered {
+        self.evaluate(Uncounted::All, true, run)
+    }
+
+    fn evaluate(&mut self, uncounted: Uncounted, is_rewound: bool, run: Run) -> Metered {
         run.scratch.pending.resize(run.scratch.pending.len().max(self.store.tables.len()), Vec::new());
         run.meter.spend(self.code.triggers.len())?;
         self.with_join(run, |join, rounds| {
+            join.pass.is_rewound = is_rewound;
             join.code.strata.iter().try_for_each(|stratum| {
                 for summary in stratum.summaries.range() {
                     timed(join, Account::Table(join.store.summaries[summary].table), |join| {
@@ -113,6 +123,7 @@ impl Derived {
         let mut join =
             Join { code, store, context, scratch, meter, reader, shared_views, shared, pass, head, maintenance };
         let done = work(&mut join, rounds);
+        scratch.temporaries.free_all(&mut context.symbols);
         code.registers = std::mem::take(&mut scratch.registers);
         done
     }
@@ -165,7 +176,7 @@ impl<'a> Rules<'_, 'a, '_> {
     }
 
     fn each_rule(&mut self, rules: Span, pass: Pass, mut run: impl FnMut(&mut Join, &Rule) -> Metered) -> Metered {
-        self.join.pass = pass;
+        self.join.pass = pass.within(self.join.pass);
         for (index, rule) in rules.range().zip(&self.join.code.rules[rules.range()]) {
             self.join.head = rule.head;
             self.join.meter.spend(1 + rule.triggers.range().len() / TRIGGERS_PER_WORK)?;

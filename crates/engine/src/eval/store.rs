@@ -230,7 +230,16 @@ impl Store {
         })
     }
 
-    /// The same of one table.
+    /// The same without garbage, or anything else that depends on the past.
+    pub fn need(&self) -> Size {
+        let bytes = self.tables.iter().map(Table::needed_bytes);
+        let heaps = self.summaries.iter().filter_map(Summary::heaps).map(Heaps::needed_bytes);
+        let summarized = self.summaries.iter().map(|summary| self.tables[summary.table as usize].present());
+        let rows = self.tables.iter().map(Table::present).sum::<usize>() - summarized.sum::<usize>();
+        Size { rows: rows as i64, bytes: bytes.chain(heaps).sum::<usize>() as i64 }
+    }
+
+    /// The size of one table.
     pub fn size_of(&self, id: TableId) -> Size {
         let (table, summary) = (&self.tables[id as usize], self.summaries.iter().find(|summary| summary.table == id));
         summary.map_or_else(|| size_of_table(table), |summary| summary.size(table))
@@ -241,9 +250,12 @@ impl Store {
         self.summaries.iter().filter_map(Summary::heaps).flat_map(Heaps::symbols)
     }
 
-    /// The memory of the summaries alone.
-    pub fn summary_bytes(&self) -> i64 {
-        self.summaries.iter().map(|summary| summary.size(&self.tables[summary.table as usize]).bytes).sum()
+    /// The memory that each summary needs.
+    pub fn summary_needs(&self) -> impl Iterator<Item = i64> {
+        let need = |summary: &Summary| {
+            self.tables[summary.table as usize].needed_bytes() + summary.heaps().map_or(0, Heaps::needed_bytes)
+        };
+        self.summaries.iter().map(move |summary| need(summary) as i64)
     }
 }
 

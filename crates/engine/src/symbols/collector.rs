@@ -54,10 +54,16 @@ impl SymbolCollector {
     }
 }
 
-/// The memory of the symbols that some tables hold.
-pub(crate) fn bytes_in<'a>(tables: impl Iterator<Item = &'a Table>, symbols: &Symbols) -> usize {
-    let words = (0..).zip(mark(tables, symbols)).filter(|&(_, is_held)| is_held);
-    words.map(|(word, _)| Symbols::bytes_of(symbols.text(word).len())).sum()
+/// The memory of the symbols that are in some tables or among some constants, and in none of the `others`.
+pub(crate) fn bytes_only_in<'a>(
+    (tables, constants): (impl Iterator<Item = &'a Table>, impl Iterator<Item = &'a u32>),
+    others: impl Iterator<Item = &'a Table>,
+    symbols: &Symbols,
+) -> usize {
+    let (mut is_held, is_in_others) = (mark(tables, symbols), mark(others, symbols));
+    constants.for_each(|&word| is_held[word as usize] = true);
+    let words = (0..symbols.bound()).filter(|&word| is_held[word] && !is_in_others[word]);
+    words.map(|word| Symbols::bytes_of(symbols.text(word as u32).len())).sum()
 }
 
 /// For each word, whether any of some tables holds it.

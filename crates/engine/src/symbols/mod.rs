@@ -6,6 +6,7 @@
 //! Words are dense, and depend on the order of the calls alone. They say nothing about the order of their texts.
 
 pub(crate) mod collector;
+pub(crate) mod temporaries;
 
 use std::hash::{BuildHasher, Hasher};
 
@@ -30,7 +31,7 @@ pub const BATCH_TEXTS: usize = 256;
 #[derive(Debug, Default)]
 pub struct Symbols {
     texts: Vec<Text>,
-    /// The words below `texts.len()` that stand for nothing, the lowest last.
+    /// The words below `texts.len()` that stand for nothing. A sweep puts the lowest last.
     free: Vec<u32>,
     words: IdTable,
     hasher: RandomState,
@@ -125,6 +126,13 @@ impl Symbols {
     /// The length of the longest text that it has ever had.
     pub fn longest(&self) -> usize {
         self.longest
+    }
+
+    /// Frees one symbol.
+    pub fn free(&mut self, word: u32) {
+        self.words.remove(hash(&self.hasher, self.text(word)), word);
+        self.long_bytes -= std::mem::replace(&mut self.texts[word as usize], Text::Free).long_bytes();
+        self.free.push(word);
     }
 
     /// Frees every symbol that is not `in_use`. Takes time in proportion to [`Symbols::bound`].

@@ -69,6 +69,11 @@ impl IdTable {
         }
     }
 
+    /// The memory of one with so many keys that is two thirds full.
+    pub fn typical_bytes(keys: usize) -> usize {
+        keys * if keys > NARROW_IDS as usize { size_of::<u64>() } else { size_of::<u32>() } * 3 / 2
+    }
+
     /// Lets it hold the ids below `bound`. `hash_of` hashes the key of a row that it has.
     #[inline]
     pub fn allow_ids(&mut self, bound: RowId, hash_of: impl Fn(RowId) -> u32) {

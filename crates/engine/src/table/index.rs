@@ -38,6 +38,12 @@ impl Index {
         self.heads.bytes() + self.interval.as_ref().map_or(0, |interval| interval.bytes())
     }
 
+    /// What it needs for a table of so many rows.
+    pub fn needed_bytes(&self, rows: usize) -> usize {
+        IdTable::typical_bytes(self.heads.len().min(rows))
+            + self.interval.as_ref().map_or(0, |it| it.needed_bytes(rows))
+    }
+
     pub fn clear(&mut self) {
         self.heads = IdTable::default();
         self.interval.iter_mut().for_each(|interval| interval.clear());

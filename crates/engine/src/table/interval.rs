@@ -40,6 +40,11 @@ impl IntervalIndex {
         ENTRY_BYTES * self.entries.len()
     }
 
+    /// What it needs for a table of so many rows.
+    pub fn needed_bytes(&self, rows: usize) -> usize {
+        ENTRY_BYTES * self.entries.len().min(rows)
+    }
+
     pub fn clear(&mut self) {
         *self = IntervalIndex::new(&self.key, self.ends);
     }

@@ -137,6 +137,13 @@ impl Table {
         size_of::<Table>() + size_of::<u32>() * (self.records.len() + self.touched.len()) + slots
     }
 
+    /// The memory that its present rows need. Between steps that depends on those rows alone, and not on its past.
+    pub fn needed_bytes(&self) -> usize {
+        let (rows, indexes) = (self.present(), self.indexes.iter());
+        let slots = IdTable::typical_bytes(rows) + indexes.map(|index| index.needed_bytes(rows)).sum::<usize>();
+        size_of::<Table>() + size_of::<u32>() * self.stride as usize * rows + slots
+    }
+
     /// More memory than a further row takes, but for the doubling of hash tables.
     pub fn row_bytes(&self) -> usize {
         size_of::<u32>() * self.stride as usize + ENTRY_BYTES * (1 + self.index_count())

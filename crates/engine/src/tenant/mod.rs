@@ -6,15 +6,18 @@
 //! A large commit with unlimited fuel first runs as many queries as it can in `parallel`. A commit can also be made in
 //! *turns*, which end between two queries and change no result.
 //!
-//! A query fails only while it grows, or for its own work. Its failure frees all that only it needed.
+//! A query fails only while it grows (`verdict`), or for its own work at one cut, and not for how it is evaluated
+//! (`rebuild`). Its failure frees all that only it needed.
 
 pub(crate) mod cache;
 mod parallel;
 pub(crate) mod public;
 mod query;
 mod read_set;
+pub(crate) mod rebuild;
 pub(crate) mod routing;
 mod sharing;
+mod verdict;
 pub(crate) mod views;
 
 use std::collections::BTreeMap;
@@ -27,18 +30,21 @@ use self::{
     public::PublicView,
     query::{Query, Registration},
     read_set::{QuerySlot, ReadSet},
+    rebuild::{Basis, FIRST_BUDGETS, Rebuild},
     routing::{Reader, Routes},
+    verdict::{Growth, Need},
     views::Views,
 };
 use crate::{
-    budget::{Budget, COUNT_WORK, Limit, Meter, Metered, OverBudget, RebuildCost, Size, Usage},
+    Patience,
+    budget::{Budget, COUNT_WORK, Limit, Meter, Metered, OverBudget, Size, Usage},
     eval::{
         Run,
         join::{Context, Scratch},
-        store::Uncounted,
+        store::{TableId, Uncounted},
     },
     parallel::Parallelism,
-    symbols::collector::{SymbolCollector, bytes_in},
+    symbols::collector::{SymbolCollector, bytes_only_in},
     table::Table,
     table::codec,
 };
@@ -65,6 +71,12 @@ const COPIED_BYTES: usize = 1 << 20;
 #[derive(Default)]
 pub struct Tenant {
     budget: Budget,
+    /// The highest limits that it has had.
+    highest: Budget,
+    /// Whether its commits may have been made before, by an evaluator with another past.
+    is_replaying: bool,
+    /// What its queries needed at the last verdict.
+    settled: Need,
     /// That of the context is smaller if the budget is.
     parallelism: Parallelism,
     context: Context,
@@ -80,7 +92,8 @@ pub struct Tenant {
     /// The commit that ran out of fuel, or whose turn has ended.
     unfinished: Option<Box<Commit>>,
     collector: SymbolCollector,
-    /// The memory of the symbols that its own views have brought, which count against nothing, like their rows.
+    /// The memory of the symbols that its own views have brought, which count against nothing, like their rows. Nor
+    /// do those that only the garbage of a heap holds.
     view_symbol_bytes: usize,
     /// That of the others after the last sweep, unless a query has been removed since.
     swept_bytes: usize,
@@ -94,23 +107,37 @@ pub struct Tenant {
     /// So the step ends early once this exceeds the budget.
     abandoned_bytes: usize,
     work: u64,
-    /// Whether the next commit evaluates every query from scratch.
-    is_rebuilding: bool,
+    /// If the next commit rebuilds every query, on which basis.
+    rebuilding: Option<Basis>,
 }
 
 /// The progress of a commit.
 #[derive(Default)]
 struct Commit {
     fuel: i64,
+    is_fuel_limited: bool,
     /// The tenant's work with which its turn ends.
     turn_end: u64,
     is_summarized: bool,
     has_run_in_parallel: bool,
+    /// If the next verdict is on rebuilds, their basis. And how the queries have grown since the last.
+    basis: Option<Basis>,
+    growths: Vec<Growth>,
+    /// The same of the summaries, in bytes.
+    summary_growths: Vec<(TableId, i64)>,
     routes: Option<Routes>,
     /// The queries that have yet to run, the next one last.
     waiting: Vec<QuerySlot>,
     outcomes: Vec<(QueryId, Outcome)>,
     scratch: Scratch,
+}
+
+/// What one task of a query may use.
+#[derive(Clone, Copy)]
+struct Allowance<'a> {
+    work: u64,
+    headroom: Need,
+    patience: &'a Option<Patience>,
 }
 
 /// The fuel ran out, or the turn is over.
@@ -124,21 +151,28 @@ impl Tenant {
 
     /// The same, dividing its large tasks in this way.
     pub fn with_parallelism(budget: Budget, parallelism: Parallelism) -> Tenant {
-        let mut tenant = Tenant { parallelism, ..Tenant::default() };
+        let mut tenant = Tenant { parallelism, highest: budget, ..Tenant::default() };
         tenant.set_budget(budget);
         tenant
     }
 
     /// Holds it to another budget from the next commit on.
     pub fn set_budget(&mut self, budget: Budget) {
-        (self.budget, self.views.budget) = (budget, budget.bytes as usize);
+        (self.budget, self.highest) = (budget, self.highest.max(budget));
         self.context.parallelism = self.parallelism.within(budget.bytes);
+    }
+
+    /// Says whether the next commits may have been made before a restart. The work of one depends a little on the
+    /// tenant's past, so in such a *replay* a query has several budgets of that, and the highest that it has had.
+    pub fn set_replaying(&mut self, is_replaying: bool) {
+        self.is_replaying = is_replaying;
     }
 
     /// A tenant with the same budget and no queries, in which the rows of some of its own views are staged. They include
     /// what is staged here.
     pub fn copy_views(&self, views: impl IntoIterator<Item = usize>) -> Tenant {
         let mut copy = Tenant::with_parallelism(self.budget, self.parallelism);
+        copy.highest = self.highest;
         for (view, table) in views.into_iter().filter_map(|view| Some((view, self.views.own_table(view)?))) {
             let mut rows = ChangesBuilder::default();
             for id in table.ids() {
@@ -200,24 +234,29 @@ impl Tenant {
         self.assert_finished();
         self.remove(query);
         let plan = plan.clone();
-        self.added.insert(query, Registration { plan, views: views.into(), rebuild_cost: RebuildCost::NONE });
+        self.added.insert(query, Registration { plan, views: views.into(), rebuild: None, patience: None });
     }
 
-    /// The same for a query that ran before a restart. It may do at once the work that it then did over many commits.
-    pub fn restore(&mut self, query: QueryId, plan: &Plan, views: &[usize]) {
+    /// The same for a query that has run before. It may do at once the work that it then did over many commits.
+    pub fn restore(&mut self, query: QueryId, plan: &Plan, views: &[usize], basis: Basis) {
         self.add(query, plan, views);
-        self.added.entry(query).and_modify(|added| added.rebuild_cost = RebuildCost::Unknown);
+        self.added.entry(query).and_modify(|added| added.rebuild = Some(Rebuild::new(basis)));
+    }
+
+    /// Lets any thread end the runs of a query that has just been added. It then fails for its work.
+    pub fn run_until(&mut self, query: QueryId, patience: Patience) {
+        self.added.entry(query).and_modify(|added| added.patience = Some(patience));
     }
 
     /// Makes the next commit evaluate every query as after a restart. That is for a commit which merges many: it then
-    /// costs the same however many they are, and fails no query that they would not have failed.
-    pub fn rebuild(&mut self) {
+    /// costs the same however many they are.
+    pub fn rebuild(&mut self, basis: Basis) {
         self.assert_finished();
-        self.is_rebuilding = true;
+        self.rebuilding = Some(basis);
         for slot in Vec::from_iter(self.slot_of.values().copied()) {
             let mut query = self.slots[slot as usize].take().expect("a query in its slot");
-            query.rebuild_cost = RebuildCost::Unknown;
             self.restart(&mut query, slot);
+            query.rebuild = Some(Rebuild::new(basis));
             self.slots[slot as usize] = Some(query);
         }
     }
@@ -235,13 +274,20 @@ impl Tenant {
     /// `None` means that about `fuel` units of work were not enough. Nothing more may then be staged until another
     /// call has finished the commit. A query that was interrupted starts again from scratch, so give that call plenty.
     pub fn commit(&mut self, fuel: u64) -> Option<Vec<(QueryId, Outcome)>> {
-        self.commit_in_turns(fuel, u64::MAX)
+        loop {
+            let outcomes = self.commit_in_turns(fuel, u64::MAX);
+            if outcomes.is_some() || fuel < u64::MAX {
+                return outcomes;
+            }
+        }
     }
 
-    /// The same, but it also returns `None` after the query with which it has done `turn` units of work.
+    /// The same, but it also returns `None` after the query with which it has done `turn` units of work, and after each
+    /// attempt at a rebuild that was not enough.
     pub fn commit_in_turns(&mut self, fuel: u64, turn: u64) -> Option<Vec<(QueryId, Outcome)>> {
         let mut commit = self.unfinished.take().map_or_else(Commit::default, |commit| *commit);
         (commit.fuel, commit.turn_end) = (clamp_amount(fuel), self.work.saturating_add(turn));
+        commit.is_fuel_limited = commit.fuel < Meter::UNLIMITED;
         commit.outcomes.append(&mut self.failed);
         if self.advance(&mut commit).is_err() {
             self.unfinished = Some(Box::new(commit));
@@ -251,6 +297,13 @@ impl Tenant {
         self.views.drop_unread_keys(&self.reads);
         commit.outcomes.sort_by_key(|&(query, _)| query);
         Some(commit.outcomes)
+    }
+
+    /// Whether the next turn goes on with a rebuild that takes longer than any query may for one cut.
+    pub fn has_long_rebuild(&self) -> bool {
+        let next = self.unfinished.as_ref().and_then(|commit| self.slots[*commit.waiting.last()? as usize].as_ref());
+        let is_long = |query: &Query| query.rebuild.is_some_and(|rebuild| rebuild.attempts > 0);
+        next.is_some_and(|query| is_long(query) && !self.removed.contains(&query.id))
     }
 
     /// The failures of a commit that is being staged or is unfinished, which are then left out of its outcomes.
@@ -277,10 +330,7 @@ impl Tenant {
 
     /// What the tenant used at the last commit.
     pub fn usage(&self) -> Usage {
-        let shared = self.summary_bytes as usize
-            + self.reads.bytes()
-            + self.fetched_bytes().saturating_sub(self.abandoned_bytes);
-        let Size { rows, bytes } = self.queries_size + Size::of_bytes(shared);
+        let Size { rows, bytes } = self.need().size;
         let work = self.work;
         let undefined = self.context.undefined;
         let view_rows = self.views_size.rows as u64;
@@ -313,8 +363,8 @@ impl Tenant {
     }
 
     fn advance(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
-        let is_unlimited = commit.fuel == Meter::UNLIMITED;
         self.apply_removals();
+        commit.basis = self.rebuilding.or(commit.basis);
         commit.waiting.retain(|&slot| self.slots[slot as usize].is_some());
         if !commit.is_summarized {
             self.summarize(commit)?;
@@ -325,20 +375,24 @@ impl Tenant {
             self.consume_fuel(commit, commit.fuel - meter.work);
             commit.waiting = commit.routes.insert(routes.map_err(|_| Interrupted)?).slots();
         }
-        if std::mem::take(&mut self.is_rebuilding) {
+        if self.rebuilding.take().is_some() {
             commit.waiting = self.slot_of.values().rev().copied().collect();
         }
         let is_large = commit.routes.as_ref().is_some_and(|routes| routes.rows() > self.context.parallelism.rows());
-        if is_unlimited && is_large && !std::mem::replace(&mut commit.has_run_in_parallel, true) {
+        if !commit.is_fuel_limited && is_large && !std::mem::replace(&mut commit.has_run_in_parallel, true) {
             self.run_in_parallel(commit);
         }
         self.run_waiting(commit)?;
         self.commit_views();
+        self.settle(commit);
         while !self.added.is_empty() {
             self.check_turn(commit)?;
             let (id, registration) = self.added.pop_first().expect("just seen");
+            commit.basis = registration.rebuild.map(|rebuild| rebuild.basis);
+            let before = self.need();
             let compiled = self.compile(commit, id, &registration);
             self.measure_views();
+            commit.growths.push(Growth { query: id, need: self.need() - before, symbols: 0 });
             match compiled {
                 Ok(Some(query)) => commit.waiting.push(self.insert_query(query)),
                 Ok(None) => {}
@@ -350,26 +404,36 @@ impl Tenant {
             self.run_waiting(commit)?;
             // It may have fetched rows of public views.
             self.commit_views();
+            self.settle(commit);
         }
         // An emptied map keeps a node, which would outweigh a small tenant.
         self.added.clear();
         Ok(())
     }
 
-    /// Rewrites a query's rules and compiles them. Each has the work of a run from scratch.
+    /// Rewrites a query's rules and compiles them. Each has the work of its first run.
     fn compile(&mut self, commit: &mut Commit, id: QueryId, new: &Registration) -> Result<Option<Query>, Interrupted> {
-        let allowance = new.rebuild_cost.allowance(self.budget, true);
-        let plan =
-            self.attempt(commit, id, allowance, |tenant, _, meter| new.rewrite(&tenant.views, tenant.budget, meter));
-        let Some(plan) = plan? else { return Ok(None) };
-        self.attempt(commit, id, allowance, |tenant, _, meter| {
+        let work = new.rebuild.map_or(self.step_work(), |it| it.limit(self.highest, self.views.held() as u64));
+        let allowance = Allowance { work, headroom: self.headroom(commit.basis, None), patience: &new.patience };
+        let bytes = self.limit(commit.basis).size.bytes;
+        self.views.budget = self.ceiling(commit.basis).size.bytes as usize;
+        let plan = self.attempt(commit, allowance, |tenant, _, meter| new.rewrite(&tenant.views, bytes, meter));
+        let Some(plan) = self.or_fail(commit, id, plan?) else { return Ok(None) };
+        let query = self.attempt(commit, allowance, |tenant, _, meter| {
             Query::new(id, (&plan, new), &mut tenant.views, &mut tenant.context.symbols, meter)
-        })
+        });
+        Ok(self.or_fail(commit, id, query?))
+    }
+
+    /// The work that one query may do for one cut.
+    fn step_work(&self) -> u64 {
+        if self.is_replaying { self.highest.work.saturating_mul(FIRST_BUDGETS) } else { self.budget.work }
     }
 
     /// Brings the summaries up to date, the oldest first. One that outgrows the budget fails the queries that read it.
     fn summarize(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
-        let mut headroom = self.headroom();
+        let mut headroom = self.headroom(commit.basis, None).size;
+        let needs = Vec::from_iter(self.views.store.summary_needs());
         let (store, Context { symbols, parallelism, .. }) = (&mut self.views.store, &self.context);
         store.tables.iter_mut().for_each(Table::order_touched);
         let (changes, mut over_budget) = (store.uncounted(), Vec::new());
@@ -390,6 +454,7 @@ impl Tenant {
                 Err(_) => over_budget.push(store.abandon(summary)),
             }
         }
+        self.note_summaries(&needs, commit);
         for table in over_budget {
             let readers = self.slots.iter().flatten().filter(|query| self.views.is_used(table, &query.refs));
             for id in readers.map(|query| query.id).collect::<Vec<_>>() {
@@ -399,34 +464,39 @@ impl Tenant {
         }
         commit.is_summarized = true;
         self.consume_fuel(commit, work);
-        self.summary_bytes = self.views.store.summary_bytes();
+        self.measure_views();
         Ok(())
+    }
+
+    /// Notes how each summary has grown since they had these needs.
+    fn note_summaries(&self, needs: &[i64], commit: &mut Commit) {
+        let summaries = self.views.store.summaries.iter().zip(self.views.store.summary_needs().zip(needs));
+        let grown = summaries.filter(|(_, (need, before))| need != *before);
+        commit.summary_growths.extend(grown.map(|(summary, (need, before))| (summary.table, need - before)));
     }
 
     fn run_waiting(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
         while let Some(&slot) = commit.waiting.last() {
             self.check_turn(commit)?;
             let mut query = self.slots[slot as usize].take().expect("a query in each waiting slot");
-            if query.rebuild_cost.needs_trial_rebuild(self.budget) {
+            let (id, before, fetched, symbols) =
+                (query.id, self.need(), self.fetched_bytes(), self.charged_symbol_bytes());
+            let rewinds = query.rebuild.is_some_and(|rebuild| rebuild.rewinds);
+            let ran = self.try_run(&mut query, slot, commit);
+            if ran.is_err() {
                 self.restart(&mut query, slot);
-            }
-            let from_scratch = matches!(query.uncounted, Uncounted::All);
-            let (before, fetched) = (self.work, self.fetched_bytes());
-            let allowance = query.rebuild_cost.allowance(self.budget, from_scratch);
-            let ran = self.attempt(commit, query.id, allowance, |tenant, commit, meter| {
-                meter.weighted(query.weight, |meter| tenant.run(&mut query, slot, commit, meter))
-            });
-            match ran {
-                Ok(_) => query.rebuild_cost.record(self.work - before, from_scratch),
-                Err(Interrupted) => self.restart(&mut query, slot),
             }
             self.queries_size = self.queries_size + query.measure();
             self.slots[slot as usize] = Some(query);
-            if ran?.is_none() {
+            let symbols = self.charged_symbol_bytes() as i64 - symbols as i64;
+            commit.growths.push(Growth { query: id, need: self.need() - before, symbols });
+            if self.or_fail(commit, id, ran?).is_none() {
                 self.remove_query(slot);
                 self.sweep();
                 self.abandoned_bytes += self.fetched_bytes().saturating_sub(fetched);
                 self.views.drop_unread_keys(&self.reads);
+            } else if rewinds {
+                continue;
             }
             commit.waiting.pop();
             if self.abandoned_bytes as u64 > self.budget.bytes {
@@ -436,13 +506,42 @@ impl Tenant {
         Ok(())
     }
 
+    /// Makes a query's next run, or the next attempt at its rebuild.
+    fn try_run(&mut self, query: &mut Query, slot: QuerySlot, commit: &mut Commit) -> Result<Metered, Interrupted> {
+        let (rebuild, known, patience) = (query.rebuild, query.rebuild_work, query.patience.clone());
+        let limit = |tenant: &Tenant, rebuild: Rebuild| {
+            rebuild.limit(tenant.highest, tenant.views.held() as u64).saturating_add(known.saturating_mul(2))
+        };
+        let work = rebuild.map_or(self.step_work(), |rebuild| rebuild.attempt(self.budget).min(limit(self, rebuild)));
+        let headroom = self.headroom(rebuild.map(|rebuild| rebuild.basis), Some(query));
+        let before = self.work;
+        let ran =
+            self.attempt(commit, Allowance { work, headroom, patience: &patience }, |tenant, commit, meter| {
+                meter.weighted(query.weight, |meter| tenant.run(query, slot, headroom.answers, commit, meter))
+            })?;
+        let is_wanted = patience.is_none_or(|patience| patience.times() > 0);
+        match (ran, &mut query.rebuild) {
+            (Ok(()), Some(_)) => (query.rebuild, query.rebuild_work) = (None, self.work - before),
+            // It may have fetched more rows, which raises its limit.
+            (Err(Limit::Work), Some(rebuild)) if is_wanted && work < limit(self, *rebuild) => {
+                rebuild.attempts += 1;
+                return Err(Interrupted);
+            }
+            _ => {}
+        }
+        Ok(ran)
+    }
+
     /// Frees what failed queries have fetched. The views then no longer tell what has changed, so the queries that have
     /// yet to run start from scratch.
     fn end_step_early(&mut self, waiting: &[QuerySlot]) {
         for &slot in waiting {
-            let is_incremental = |query: &mut Box<Query>| query.uncounted == Uncounted::Changes;
-            if let Some(mut query) = self.slots[slot as usize].take_if(is_incremental) {
+            let needs_step = |query: &mut Box<Query>| {
+                query.uncounted == Uncounted::Changes || query.rebuild.is_some_and(|rebuild| rebuild.rewinds)
+            };
+            if let Some(mut query) = self.slots[slot as usize].take_if(needs_step) {
                 self.restart(&mut query, slot);
+                query.rebuild = Some(Rebuild::new(Basis::Merged));
                 self.slots[slot as usize] = Some(query);
             }
         }
@@ -457,8 +556,15 @@ impl Tenant {
         self.queries_size = self.queries_size + query.measure();
     }
 
-    /// Brings one query up to date, and ends its step.
-    fn run(&mut self, query: &mut Query, slot: QuerySlot, commit: &mut Commit, meter: &mut Meter) -> Metered {
+    /// Brings one query up to date and ends its step, or else only rewinds it. Its answer may grow by `room` bytes.
+    fn run(
+        &mut self,
+        query: &mut Query,
+        slot: QuerySlot,
+        room: i64,
+        commit: &mut Commit,
+        meter: &mut Meter,
+    ) -> Metered {
         let hits = commit.routes.as_ref().map(|routes| routes.to(slot)).unwrap_or_default();
         let mut reader = Reader { views: &mut self.views, hits, slot, reads: &mut self.reads };
         let run = Run {
@@ -468,10 +574,15 @@ impl Tenant {
             reader: Some(&mut reader),
             shared: None,
         };
+        if query.rebuild.is_some_and(|rebuild| rebuild.rewinds) {
+            query.derived.rewind(run)?;
+            self.reads.commit();
+            query.end_step(self.context.parallelism);
+            return Ok(());
+        }
         query.derived.run(query.uncounted, run)?;
         self.reads.commit();
 
-        let room = clamp_amount(self.budget.bytes) - self.answer_bytes;
         let (changes, growth) = query.finish(room, (&self.context.symbols, self.context.parallelism), meter)?;
         self.answer_bytes += growth;
         if !changes.is_empty() {
@@ -480,41 +591,33 @@ impl Tenant {
         Ok(())
     }
 
-    /// Does a task for a query, within the fuel and the budget. Beyond the budget, it reports the query as failed.
+    /// Does a task for a query, within the fuel and its allowance.
     fn attempt<T>(
         &mut self,
         commit: &mut Commit,
-        query: QueryId,
-        allowance: u64,
+        allowance: Allowance,
         task: impl FnOnce(&mut Tenant, &mut Commit, &mut Meter) -> Metered<T>,
-    ) -> Result<Option<T>, Interrupted> {
-        let allowed = clamp_amount(allowance);
+    ) -> Result<Metered<T>, Interrupted> {
+        let allowed = clamp_amount(allowance.work);
         let work = allowed.min(commit.fuel);
-        let mut meter = Meter::new(work, self.headroom());
+        let mut meter = Meter::new(work, allowance.headroom.size).until(allowance.patience);
         let result = task(self, commit, &mut meter);
+        let is_short_of_fuel = work < allowed && commit.is_fuel_limited;
         self.consume_fuel(commit, work - meter.work);
-        let limit = match result {
-            Ok(done) => return Ok(Some(done)),
-            Err(limit) => limit,
-        };
-        commit.scratch = Scratch::default();
-        if limit == Limit::Work && work < allowed {
-            return Err(Interrupted);
+        if result.is_err() {
+            commit.scratch = Scratch::default();
         }
-        commit.outcomes.push((query, Outcome::Failed(self.budget.exceeded(limit))));
-        Ok(None)
+        if matches!(result, Err(Limit::Work)) && is_short_of_fuel { Err(Interrupted) } else { Ok(result) }
+    }
+
+    /// What a task has made, or else reports its query as failed.
+    fn or_fail<T>(&self, commit: &mut Commit, query: QueryId, done: Metered<T>) -> Option<T> {
+        done.map_err(|limit| commit.outcomes.push((query, Outcome::Failed(self.budget.exceeded(limit))))).ok()
     }
 
     fn consume_fuel(&mut self, commit: &mut Commit, work: i64) {
         commit.fuel -= work;
         self.work += work as u64;
-    }
-
-    /// By how much the tenant may still grow.
-    fn headroom(&self) -> Size {
-        let Usage { rows, bytes, .. } = self.usage();
-        let left = |budget: u64, used| clamp_amount(budget.saturating_sub(used));
-        Size { rows: left(self.budget.rows, rows), bytes: left(self.budget.bytes, bytes) }
     }
 
     fn insert_query(&mut self, query: Query) -> QuerySlot {
@@ -551,25 +654,31 @@ impl Tenant {
 
     fn measure_views(&mut self) {
         self.views_size = self.views.store.size();
-        self.summary_bytes = self.views.store.summary_bytes();
+        self.summary_bytes = self.views.store.summary_needs().sum();
+    }
+
+    fn sweep_now(&mut self) {
+        self.collector.hasten();
+        self.sweep();
     }
 
     /// Frees unused symbols, if that is worth it or they might take much of the room that is left.
     fn sweep(&mut self) {
         let doubtful = self.charged_symbol_bytes().saturating_sub(self.swept_bytes);
-        if doubtful > (self.headroom().bytes as usize).max(self.budget.bytes as usize / MIN_SWEPT_SHARE) / ROOM_SHARE {
+        if doubtful > (self.room().bytes as usize).max(self.budget.bytes as usize / MIN_SWEPT_SHARE) / ROOM_SHARE {
             self.collector.hasten();
         }
         let queries = self.slots.iter().flatten().map(|query| &query.derived);
         let tables = queries.clone().flat_map(|derived| &derived.store.tables).chain(self.views.tables());
-        let held = queries.flat_map(|derived| derived.code.symbols.iter().chain(derived.store.summary_symbols()));
+        let constants = queries.clone().flat_map(|derived| &derived.code.symbols);
+        let held = constants.clone().chain(queries.flat_map(|derived| derived.store.summary_symbols()));
         let held = held.chain(self.views.store.summary_symbols());
         let table_bytes = (self.queries_size + self.views_size).bytes as usize;
         let before = self.collector.sweeps;
-        self.collector.sweep(&mut self.context.symbols, table_bytes, tables, held);
+        self.collector.sweep(&mut self.context.symbols, table_bytes, tables.clone(), held);
         if self.collector.sweeps > before {
-            self.view_symbol_bytes = bytes_in(self.views.own_tables(), &self.context.symbols);
-            self.swept_bytes = self.charged_symbol_bytes();
+            self.swept_bytes = bytes_only_in((tables, constants), self.views.own_tables(), &self.context.symbols);
+            self.view_symbol_bytes = self.context.symbols.bytes() - self.swept_bytes;
         }
     }
 }

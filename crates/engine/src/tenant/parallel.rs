@@ -19,8 +19,9 @@ use cutwater_rows::Changes;
 use super::{
     Commit, Outcome, Tenant, clamp_amount,
     query::Query,
-    read_set::QuerySlot,
+    read_set::{QuerySlot, READ_BYTES},
     routing::{ReadChange, Reader, Routes, SharedReader},
+    verdict::{Growth, Need},
 };
 use crate::{
     budget::{Limit, Meter, Metered, OverBudget, Size},
@@ -63,11 +64,13 @@ impl Tenant {
         let Some(routes) = commit.routes.take() else { return };
         let mut members = self.take_members(&commit.waiting, &routes);
         let mut done = BTreeSet::new();
-        if members.len() > 1 && self.fetch_ahead(&mut members, &routes).is_ok() {
+        if members.len() > 1 && self.fetch_ahead(&mut members, &routes, commit).is_ok() {
             done = self.run_members(&mut members, &routes, commit);
         }
         for Member { slot, mut query, .. } in members {
-            self.queries_size = self.queries_size + query.measure();
+            let size = query.measure();
+            self.queries_size = self.queries_size + size;
+            commit.growths.push(Growth { query: query.id, need: Need { size, answers: 0 }, symbols: 0 });
             self.slots[slot as usize] = Some(query);
         }
         self.reads.commit();
@@ -91,8 +94,7 @@ impl Tenant {
             let (query, seeds) = (self.slots[slot as usize].as_ref().expect("a waiting query"), routes.to(slot).rows());
             let expected = query.size + Size { rows: seeds as i64, bytes: (BYTES_PER_SEED * seeds) as i64 };
             let fits = expected.rows <= share.rows && expected.bytes <= share.bytes;
-            let is_incremental =
-                query.uncounted == Uncounted::Changes && !query.rebuild_cost.needs_trial_rebuild(self.budget);
+            let is_incremental = query.uncounted == Uncounted::Changes;
             if let Some(dry_runs) = query.derived.dry_runs(&self.views).filter(|_| fits && is_incremental) {
                 members.extend(self.slots[slot as usize].take().map(|query| Member { slot, query, seeds, dry_runs }));
             }
@@ -103,15 +105,21 @@ impl Tenant {
 
     /// Fetches the keys that the members will read. Those of one public view may lead to those of another, so it can
     /// take several rounds. All of them together have the work of one query.
-    fn fetch_ahead(&mut self, members: &mut [Member], routes: &Routes) -> Metered {
+    fn fetch_ahead(&mut self, members: &mut [Member], routes: &Routes, commit: &mut Commit) -> Metered {
         let meter = &mut Meter::new(clamp_amount(self.budget.work), self.share_of_headroom());
-        let fetched = self.fetch_in_rounds(members, routes, meter);
+        let fetched = self.fetch_in_rounds(members, routes, commit, meter);
         self.work += (clamp_amount(self.budget.work) - meter.work) as u64;
         self.measure_views();
         fetched
     }
 
-    fn fetch_in_rounds(&mut self, members: &mut [Member], routes: &Routes, meter: &mut Meter) -> Metered {
+    fn fetch_in_rounds(
+        &mut self,
+        members: &mut [Member],
+        routes: &Routes,
+        commit: &mut Commit,
+        meter: &mut Meter,
+    ) -> Metered {
         loop {
             let mut unsure = Vec::from_iter(members.iter_mut().filter(|member| member.dry_runs > 0));
             if unsure.is_empty() {
@@ -124,14 +132,18 @@ impl Tenant {
                     let ran =
                         self.run_shared(member, (routes, parallelism), meter, |query, run| query.derived.dry_run(run));
                     member.dry_runs = if ran.unfetched.is_empty() { 0 } else { member.dry_runs - 1 };
-                    (member.slot, ran)
+                    (member.slot, member.query.id, ran)
                 };
                 Vec::from_iter(group.iter_mut().map(dry_run))
             });
-            for (slot, Ran { result, unfetched, work, .. }) in groups.into_iter().flatten() {
+            for (slot, query, Ran { result, unfetched, work, .. }) in groups.into_iter().flatten() {
                 meter.spend(work as usize).and(result)?;
                 let mut reader = Reader { views: &mut self.views, hits: routes.to(slot), slot, reads: &mut self.reads };
-                reader.fetch_ahead(unfetched, &mut self.context.symbols, meter)?;
+                let before = meter.headroom.bytes;
+                let fetched = reader.fetch_ahead(unfetched, &mut self.context.symbols, meter);
+                let bytes = before - meter.headroom.bytes;
+                commit.growths.push(Growth { query, need: Need::of_bytes(bytes), symbols: bytes });
+                fetched?;
             }
         }
     }
@@ -139,7 +151,7 @@ impl Tenant {
     /// Runs the members and applies their results. Returns the slots of those that need no other run.
     fn run_members(&mut self, members: &mut [Member], routes: &Routes, commit: &mut Commit) -> BTreeSet<QuerySlot> {
         let share = self.share_of_headroom();
-        let answer_share = (clamp_amount(self.budget.bytes) - self.answer_bytes) / GROUPS as i64;
+        let answer_share = self.headroom(None, None).answers / GROUPS as i64;
         let groups = self.in_groups(&mut Vec::from_iter(members), |group, parallelism| {
             let (mut headroom, mut answer_room, mut work) = (share, answer_share, 0);
             let run = |member: &mut &mut Member| {
@@ -156,6 +168,9 @@ impl Tenant {
             self.work += work;
             match result {
                 Ok((changes, growth)) => {
+                    let bytes = reads.iter().map(|read| i64::from(read.change) * READ_BYTES as i64).sum();
+                    let need = Need { answers: growth, ..Need::of_bytes(bytes) };
+                    commit.growths.push(Growth { query: id, need, symbols: 0 });
                     runs.push((slot, reads));
                     self.answer_bytes += growth;
                     self.context.undefined += undefined;
@@ -178,7 +193,7 @@ impl Tenant {
         plan: (&Routes, Parallelism),
         (headroom, answer_room): (&mut Size, &mut i64),
     ) -> Ran<(Vec<Changes>, i64)> {
-        let meter = &mut Meter::new(clamp_amount(member.query.rebuild_cost.allowance(self.budget, false)), *headroom);
+        let meter = &mut Meter::new(clamp_amount(self.step_work()), *headroom).until(&member.query.patience);
         let mut ran = self.run_shared(member, plan, meter, |query, run| {
             let Run { context, scratch, meter, shared, .. } = run;
             query.derived.run(Uncounted::Changes, Run { context, scratch, meter, reader: None, shared })?;
@@ -192,9 +207,7 @@ impl Tenant {
             (*headroom, *answer_room) = (left, *answer_room - growth);
             Ok((changes, growth))
         });
-        if ran.result.is_ok() {
-            member.query.rebuild_cost.record(ran.work, false);
-        } else {
+        if ran.result.is_err() {
             member.query.restart();
             ran.reads = Vec::new();
         }
@@ -240,7 +253,7 @@ impl Tenant {
     }
 
     fn share_of_headroom(&self) -> Size {
-        let Size { rows, bytes } = self.headroom();
+        let Size { rows, bytes } = self.room();
         Size { rows: rows / GROUPS as i64, bytes: bytes / GROUPS as i64 }
     }
 }

@@ -4,7 +4,8 @@ use cutwater_datalog::{Plan, QueryId};
 use cutwater_rows::{Changes, ChangesBuilder};
 
 use crate::{
-    budget::{BYTES_PER_WORK, Budget, Limit, MAX_ROW_BYTES, Meter, Metered, RebuildCost, Size},
+    Patience,
+    budget::{BYTES_PER_WORK, Limit, MAX_ROW_BYTES, Meter, Metered, Size},
     eval::{
         Derived,
         store::{TableId, Uncounted},
@@ -18,7 +19,7 @@ use crate::{
         words::gather,
     },
     tenant::{
-        clamp_amount,
+        rebuild::Rebuild,
         views::{PathRefs, Views},
     },
 };
@@ -33,14 +34,15 @@ pub(crate) struct Registration {
     pub plan: Plan,
     /// The view of each input.
     pub views: Box<[usize]>,
-    pub rebuild_cost: RebuildCost,
+    pub rebuild: Option<Rebuild>,
+    pub patience: Option<Patience>,
 }
 
 impl Registration {
-    /// The plan to compile. It is dropped once that is done, so it may take the whole budget, whatever else is in use.
-    pub fn rewrite(&self, views: &Views, budget: Budget, meter: &mut Meter) -> Metered<Plan> {
+    /// The plan to compile. It is dropped once that is done, so it may take all `bytes`, whatever else is in use.
+    pub fn rewrite(&self, views: &Views, bytes: i64, meter: &mut Meter) -> Metered<Plan> {
         let public = self.plan.inputs().zip(&self.views).filter(|&(_, &view)| views.is_shared(view));
-        meter.headroom.bytes = clamp_amount(budget.bytes);
+        meter.headroom.bytes = bytes;
         rewrite_within(&self.plan, Some(public.map(|((input, _), _)| input).collect()), meter)
     }
 }
@@ -50,10 +52,14 @@ pub(crate) struct Query {
     pub derived: Derived,
     pub refs: PathRefs,
     pub uncounted: Uncounted,
-    pub rebuild_cost: RebuildCost,
+    /// If its next run is a rebuild, that. And the work of its last one.
+    pub rebuild: Option<Rebuild>,
+    pub rebuild_work: u64,
+    /// What ends its run from another thread.
+    pub patience: Option<Patience>,
     /// The factor on the work of each step of its joins, set by the table whose rows cost most.
     pub weight: i64,
-    /// What it had when it was last measured.
+    /// What it needed when it was last measured.
     pub size: Size,
     /// The size of the encoded answer.
     pub answer_bytes: i64,
@@ -69,7 +75,7 @@ impl Query {
         symbols: &mut Symbols,
         meter: &mut Meter,
     ) -> Metered<Query> {
-        let Registration { views: of_inputs, rebuild_cost, .. } = registration;
+        let Registration { views: of_inputs, rebuild, patience, .. } = registration;
         let mut refs = PathRefs::default();
         let inputs = Inputs::Query { views, of_inputs, refs: &mut refs };
         let derived = match planner::compile(plan, inputs, symbols, meter) {
@@ -86,7 +92,9 @@ impl Query {
             derived,
             refs,
             uncounted: Uncounted::All,
-            rebuild_cost: *rebuild_cost,
+            rebuild: *rebuild,
+            rebuild_work: 0,
+            patience: patience.clone(),
             weight,
             size: Size::default(),
             answer_bytes: 0,
@@ -113,9 +121,14 @@ impl Query {
         meter.headroom.bytes = room;
         let (changes, growth) = self.changes(symbols, parallelism, meter)?;
         self.answer_bytes += growth;
+        self.end_step(parallelism);
+        Ok((changes, growth))
+    }
+
+    /// Makes what it has derived the state from which its next run starts.
+    pub fn end_step(&mut self, parallelism: Parallelism) {
         self.derived.store.commit(parallelism);
         self.uncounted = Uncounted::Changes;
-        Ok((changes, growth))
     }
 
     /// The changes of the answer in this step, and by how many bytes they grow it. That is charged to the meter.
@@ -150,13 +163,16 @@ impl Query {
 
     /// Abandons a run that was stopped half way. The next one starts from scratch, and ends in the same changes.
     pub fn restart(&mut self) {
+        if self.uncounted == Uncounted::Changes {
+            self.rebuild = Some(Rebuild::REWIND);
+        }
         self.derived.store.restart(self.answer);
         self.uncounted = Uncounted::All;
     }
 
     /// Brings `size` up to date, and returns by how much it grew.
     pub fn measure(&mut self) -> Size {
-        let size = self.derived.store.size() + Size::of_bytes(size_of::<Query>() + self.derived.code.bytes());
+        let size = self.derived.store.need() + Size::of_bytes(size_of::<Query>() + self.derived.code.bytes());
         size - std::mem::replace(&mut self.size, size)
     }
 

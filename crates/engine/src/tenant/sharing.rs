@@ -27,8 +27,9 @@ impl Tenant {
         self.assert_finished();
         for view in self.views.shared() {
             self.apply_removals();
+            self.views.budget = self.ceiling(self.rebuilding).size.bytes as usize;
             let update = loop {
-                match self.afford(view, version) {
+                match self.afford(view, version).or_else(|_| self.swept().afford(view, version)) {
                     Ok(update) => break update,
                     Err(slots) => slots.into_iter().for_each(|slot| self.fail_for_bytes(slot)),
                 }
@@ -42,7 +43,8 @@ impl Tenant {
         if self.views.surcharge(table) > 0 {
             self.apply_removals();
             let growth = lists.iter().flat_map(Changes::iter).map(|(sign, _)| sign.count()).sum::<i64>();
-            while growth * self.views.surcharge(table) as i64 > self.headroom().bytes {
+            let fits = |tenant: &Tenant| growth * tenant.views.surcharge(table) as i64 <= tenant.room().bytes;
+            while !fits(self) && !fits(self.swept()) {
                 let path = self.views.last_index(table).expect("an index that is charged");
                 self.slots_where(|query| query.refs.contains(path))
                     .into_iter()
@@ -56,6 +58,12 @@ impl Tenant {
         }
     }
 
+    /// The tenant without its garbage.
+    fn swept(&mut self) -> &Tenant {
+        self.sweep_now();
+        self
+    }
+
     fn slots_where(&self, is_wanted: impl Fn(&Query) -> bool) -> Vec<QuerySlot> {
         let slots = self.slot_of.values().copied();
         slots.filter(|&slot| self.slots[slot as usize].as_deref().is_some_and(&is_wanted)).collect()
@@ -63,7 +71,7 @@ impl Tenant {
 
     /// The version that a cache comes to and its update, or else some queries that make that too large.
     fn afford(&self, view: usize, version: u64) -> Result<(u64, Update), Vec<QuerySlot>> {
-        let ((cache, paths), room) = (self.views.cache(view), self.headroom().bytes as usize);
+        let ((cache, paths), room) = (self.views.cache(view), self.room().bytes as usize);
         let version = version.min(cache.view.latest()).max(cache.version);
         if let Some(index) = cache.outgrown_index(version, room) {
             return Err(self.slots_where(|query| self.views.is_indexed_by(&index, &query.refs)));

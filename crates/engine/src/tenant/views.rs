@@ -115,6 +115,8 @@ pub(crate) struct Views {
     surcharges: BTreeMap<TableId, usize>,
     /// All the memory that the tenant may have.
     pub budget: usize,
+    /// How many rows have ever been fetched.
+    pub fetched_rows: usize,
 }
 
 impl Views {
@@ -190,6 +192,11 @@ impl Views {
         Some(&self.store.tables[table as usize])
     }
 
+    /// How many rows the views have, or had when the step began.
+    pub fn held(&self) -> usize {
+        self.numbers.iter().map(|&(_, table)| self.store.tables[table as usize].held()).sum()
+    }
+
     /// Frees the rows of a view that no query reads. Only between steps.
     pub fn clear(&mut self, view: usize) {
         if let Some(&(_, table)) = self.numbers.iter().find(|(number, _)| *number == view) {
@@ -250,6 +257,7 @@ impl Views {
                 continue;
             }
             let rows = add_and_list(&mut self.store.tables[table as usize], changes, (symbols, Parallelism::default()));
+            self.fetched_rows += rows.len();
             let summaries = self.store.summaries.iter().filter(|summary| summary.shape.source == table).count();
             let growth = self.store.extend_summaries(table, &rows, symbols).max(0) as usize;
             let growth = growth + rows.len() * self.surcharges.get(&table).unwrap_or(&0);

@@ -213,24 +213,26 @@ fn a_view_has_only_so_many_indexes() {
 const COSTLY: &str = "answer(a) :- step(a, b), x = range(b, 25000), x * (x + a) = b.";
 
 #[test]
-fn a_query_that_grows_slowly_can_be_restored_until_it_is_ended_without_any_restart() {
-    let mut tenant = tenant_with(SMALL, "a: number", COSTLY);
-    let grows = |row: &usize| write(&mut tenant, STEP, [format!("+{row},0")]) == [format!("0: +{row}")];
-    let rows = (0..1000).take_while(grows).count();
-    assert!(rows < 1000);
+fn a_query_that_grows_slowly_is_not_ended_and_can_be_restored() {
+    let (mut tenant, rows) = (tenant_with(SMALL, "a: number", COSTLY), 300);
+    (0..rows).for_each(|row| assert_eq!(write(&mut tenant, STEP, [format!("+{row},0")]), [format!("0: +{row}")]));
 
-    let mut restarted = Tenant::new(SMALL);
-    restarted.restore(QueryId(0), &plan(&format!(".decl answer(a: number)\n.output answer\n{COSTLY}")), &[STEP]);
+    let (mut restarted, plan) =
+        (Tenant::new(SMALL), plan(&format!(".decl answer(a: number)\n.output answer\n{COSTLY}")));
+    restarted.restore(QueryId(0), &plan, &[STEP], Basis::Passed);
     write(&mut restarted, STEP, (0..rows).map(|row| format!("+{row},0")));
     assert_eq!(restarted.answer(QueryId(0)).iter().count(), rows);
-    assert!(restarted.usage().work > 3 * SMALL.work);
+    assert!(tenant.usage().work > 20 * SMALL.work);
 }
 
 #[test]
-fn trial_rebuilds_change_no_diff_of_a_query_at_the_limit_of_rows() {
+fn rebuilds_change_no_diff_of_a_query_at_the_limit_of_rows() {
     let mut tenant = tenant_with(SMALL, "a: number", &format!("{COSTLY} answer(-n) :- n = range(1, 9990)."));
     write(&mut tenant, STEP, ["+0,0"]);
     for row in 0..100 {
+        if row % 30 == 0 {
+            tenant.rebuild(Basis::Merged);
+        }
         let diff = write(&mut tenant, STEP, [format!("+{},0", row + 1), format!("-{row},0")]);
         assert_eq!(diff, [format!("0: +{} -{row}", row + 1)]);
     }
@@ -303,7 +305,7 @@ fn a_rebuild_may_do_the_work_of_many_commits_and_gives_their_net_diff() {
     write(&mut tenant, LINK, ["+root,a"]);
     write(&mut tenant, STEP, ["+100,0"]);
     let before = tenant.usage().work;
-    tenant.rebuild();
+    tenant.rebuild(Basis::Merged);
     let described = write(&mut tenant, STEP, (0..30).map(|row| format!("+{row},0")).chain(["-100,0".into()]));
     assert!(
         described.len() == 1 && described[0].matches('+').count() == 30 && described[0].contains("-100"),

@@ -90,6 +90,11 @@ fn a_restored_query_may_index_a_view_that_has_grown_beyond_one_budget() {
     let links = || (0..3000).map(|n| format!("+vm{n},x")).chain(["+root,a".to_owned()]);
     assert_eq!(write(&mut tenant_with(budget, "b: symbol", rules), LINK, links()), ["0: +a"]);
     let mut restarted = Tenant::new(budget);
-    restarted.restore(QueryId(0), &plan(&format!(".decl answer(b: symbol)\n.output answer\n{rules}")), &[LINK]);
+    restarted.restore(
+        QueryId(0),
+        &plan(&format!(".decl answer(b: symbol)\n.output answer\n{rules}")),
+        &[LINK],
+        Basis::Passed,
+    );
     assert_eq!(write(&mut restarted, LINK, links()), ["0: +a"]);
 }

@@ -162,3 +162,26 @@ fn memory_is_given_back_after_a_storm() {
     }
     assert!(tenant.usage().bytes <= calm + 1024, "{:?}", tenant.usage());
 }
+
+/// Texts are hashed for each search, copied from a public view and encoded, so a few long rows are much work.
+#[test]
+fn the_work_of_a_small_query_is_that_of_its_texts() {
+    let work_with = |padding: usize| {
+        let symbols = ["a".into(), "b".into(), format!("c{}", "x".repeat(padding))];
+        let rows = changes((0..9).map(|n| format!("+{},{}", symbols[n / 3], symbols[n % 3])));
+        let (mut tenant, public) = (Tenant::new(Budget::default()), PublicView::default());
+        public.publish(1, [rows].iter());
+        tenant.share(LINK, &public);
+        tenant.advance_public(1);
+        add(
+            &mut tenant,
+            0,
+            "a: symbol, b: symbol",
+            "answer(a, b) :- link(a, b), !score(b, _) ; link(a, b), !link(b, a).",
+        );
+        commit(&mut tenant);
+        tenant.usage().work
+    };
+    let (short, long, text) = (work_with(0), work_with(9 << 10), 6 * (9 << 10) / 32);
+    assert!(short < 3000 && (3 * text..8 * text).contains(&(long - short)), "{short} and {long}");
+}

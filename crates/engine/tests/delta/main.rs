@@ -12,11 +12,12 @@ mod plans;
 mod profiles;
 mod public;
 mod queries;
+mod rebuilds;
 mod sharing;
 mod subsumption;
 
 use cutwater_datalog::{Plan, QueryId, compile_query, plan::Column};
-use cutwater_engine::{Budget, Evaluator, Interest, Outcome, PublicView, Tenant, Transaction};
+use cutwater_engine::{Basis, Budget, Evaluator, Interest, Outcome, PublicView, Tenant, Transaction};
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Type, Value};
 
 /// The views of every tenant here, by number.

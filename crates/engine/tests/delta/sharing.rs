@@ -118,12 +118,7 @@ fn the_symbols_of_a_runaway_are_freed_however_full_its_tenant_is() {
     let long = "x".repeat(1000);
     let mut tenant =
         tenant_with(SMALL, "s: symbol", &format!(r#"answer(cat("{long}", to_string(n))) :- n = range(0, 700)."#));
-    add(
-        &mut tenant,
-        1,
-        "n: number",
-        &format!(r#"answer(n) :- n = range(0, 100000), cat(to_string(n), "{long}") = ""."#),
-    );
+    add(&mut tenant, 1, "s: symbol", &format!(r#"answer(cat(to_string(n), "{long}")) :- n = range(0, 100000)."#));
     add(&mut tenant, 2, "n: number", "answer(1).");
     assert_eq!(commit(&mut tenant), ["1: Bytes(1048576)", "2: +1"]);
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_api::{AnswerPreview, Change, Preview};
 use cutwater_datalog::QueryId;
-use cutwater_engine::{Outcome, PublicView, Tenant};
+use cutwater_engine::{Basis, Outcome, PublicView, Tenant};
 use cutwater_protocol::{examine::Failure, log::RegisteredQuery};
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Tally, Value};
 use cutwater_topology::{Audience, Network, Shard, View, ViewId};
@@ -162,7 +162,7 @@ impl Views {
             for (&id, &place) in places.iter().filter(|(id, _)| !ended.contains(id)) {
                 // One that no longer compiles is ended by its evaluator, whatever is applied.
                 if let Ok((plan, views)) = present.compile_query(&queries[place].text, name == Shard::OPERATOR) {
-                    tenant.restore(id, &plan, &Vec::from_iter(views.iter().map(|view| view.0)));
+                    tenant.restore(id, &plan, &Vec::from_iter(views.iter().map(|view| view.0)), Basis::Merged);
                 }
             }
             tenant
@@ -181,7 +181,7 @@ impl Views {
         tenant.set_budget(budget(next, name));
         outcomes.extend(commit(&mut tenant, AFTER, &[&self.differences]));
         drop(tenant);
-        // One that is beyond a lowered quota outlasts that cut, but is ended when it next grows or is loaded.
+        // One that is beyond a lowered quota outlasts that cut, but is ended when it next grows.
         if is_lowered(present, next, name) {
             let ended = outcomes.iter().filter(|it| has_failed(it)).map(|&(id, _)| id).collect();
             let loaded = commit(&mut load(budget(next, name), &ended), AFTER, &[&self.rows, &self.differences]);

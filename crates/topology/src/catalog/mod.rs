@@ -32,8 +32,8 @@ pub use self::hosts::{HostChange, HostError};
 pub use self::numbering::KnownRelations;
 use self::numbering::{NextIds, SourceTable};
 use crate::{
-    Cut, Definition, Epoch, FORMAT, Layout, Network, Node, NodeKind, PlacementError, Program, ProgramId, SourceId,
-    packed,
+    Cut, Definition, Epoch, FORMAT, Layout, Network, Node, NodeKind, PlacementError, Program, ProgramId, QuotaTable,
+    SourceId, packed,
 };
 
 /// How many revisions may wait for the floor. Each has its text in the catalog, and its replaced programs have processes.
@@ -101,6 +101,9 @@ struct Past {
     /// The relations of the sources that a restore has taken out of the catalog, and whose logs are left.
     #[serde(default)]
     lost_sources: BTreeMap<String, KnownRelations>,
+    /// The highest quotas of the revisions that have been replaced.
+    #[serde(default)]
+    quotas: Option<QuotaTable>,
 }
 
 /// One numbered network.
@@ -204,6 +207,7 @@ impl Catalog {
             outcomes: VecDeque::new(),
             is_restored: false,
             drained: BTreeMap::new(),
+            quotas: None,
             lost_sources: BTreeMap::new(),
         };
         let cluster = packed::digest(&network, &layout);
@@ -288,6 +292,11 @@ impl Catalog {
     /// The text of the revision before the present one, if there was any.
     pub fn previous_definition(&self) -> Option<&Definition> {
         self.past.previous.as_deref()
+    }
+
+    /// The highest quotas of the revisions that have been replaced, if any has. Queries may have grown that large.
+    pub fn former_quotas(&self) -> Option<&QuotaTable> {
+        self.past.quotas.as_ref()
     }
 
     /// Whether a network is one that the cluster has had or is building, with the same settings. Of one that another build has
@@ -384,6 +393,8 @@ impl Catalog {
         let mut next = self.next();
         let Staged { revision, .. } = next.staged.take().expect("a revision is staged");
         next.past.previous = Some(self.network().definition.clone());
+        let replaced = &self.network().quotas;
+        next.past.quotas = Some(self.former_quotas().unwrap_or(replaced).max(replaced));
         next.past.definitions.insert(revision.network.definition.digest());
         next.revisions.push(revision);
         next

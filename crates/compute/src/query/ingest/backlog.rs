@@ -43,6 +43,10 @@ pub(crate) struct Backlog {
     pub(crate) is_operators: bool,
     /// The registry's upper: the last cut ingested.
     pub(crate) registry: Cut,
+    /// The last cut that had been taken when the evaluator started.
+    pub(crate) replayed: Cut,
+    /// A tenant before this cut is too slow to hold the floor.
+    pub(crate) released: Cut,
     /// The upper of each view that is followed; `None` until its snapshot.
     pub(crate) views: HashMap<ViewId, Option<Cut>>,
     /// The gaps of each view that has any which a tenant has yet to pass.
@@ -67,6 +71,8 @@ impl Backlog {
             spool: Spool::new(disk, "backlog", limits),
             is_operators: false,
             registry: Cut(0),
+            replayed: Cut(0),
+            released: Cut(0),
             views: HashMap::default(),
             gaps: BTreeMap::new(),
             public_views: BTreeMap::new(),

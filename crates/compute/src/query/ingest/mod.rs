@@ -15,7 +15,7 @@ mod view;
 
 use std::{collections::VecDeque, sync::Arc};
 
-use cutwater_engine::Published;
+use cutwater_engine::{Basis, Published};
 use cutwater_log_client::registry;
 use cutwater_protocol::{Cut, Epoch, Lineage};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
@@ -42,6 +42,8 @@ const NO_LIMIT: Cut = Cut(u64::MAX);
 pub(crate) struct Origin {
     pub(crate) epoch: Epoch,
     pub(crate) cut: Cut,
+    /// What is known of the queries there. The floor waits for their verdicts, but an epoch begins at any cut.
+    pub(crate) basis: Basis,
 }
 
 /// All streams that an evaluator follows.
@@ -224,7 +226,11 @@ impl InputStreams {
         let Some(revision) = self.revision(last.unwrap_or(RevisionId::FIRST))? else { return Ok(None) };
         tracing::info!(%cut, revision = revision.number, "starts");
         tenants.revisions = Revisions::new(cut, revision);
-        self.origin = Some(Origin { epoch: self.registry.inlet.epoch().expect("known by the first release"), cut });
+        let inlet = &self.registry.inlet;
+        let has_risen = cut <= inlet.floor() && inlet.lineage().branch_at(cut).is_some();
+        let basis = if has_risen { Basis::Passed } else { Basis::Merged };
+        tenants.backlog.replayed = inlet.surveyed().unwrap_or_default();
+        self.origin = Some(Origin { epoch: inlet.epoch().expect("known by the first release"), cut, basis });
         Ok(self.origin)
     }
 

@@ -23,13 +23,13 @@ use std::{
     sync::Arc,
 };
 
-use cutwater_engine::{Parallelism, Published};
+use cutwater_engine::{Parallelism, Patience, Published};
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{Cut, Gaps, QueryId};
 use cutwater_rows::{Changes, Sign};
 use cutwater_runtime::{Instant, Io};
 use cutwater_stream::Delta;
-use cutwater_topology::{Limits, Revision, Shard, ViewId};
+use cutwater_topology::{Catalog, Limits, QuotaTable, Shard, ViewId};
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 
@@ -52,6 +52,8 @@ const STEPS_PER_POLL: usize = 128;
 pub(crate) struct Tenants {
     limits: Limits,
     pub(crate) revisions: Revisions,
+    /// The highest quotas of the revisions that have been replaced. A tenant starts with those, which its engine remembers.
+    former_quotas: Option<QuotaTable>,
     pub(crate) backlog: Backlog,
     pub(crate) history: History,
     /// The events that have yet to be dispatched.
@@ -79,14 +81,15 @@ pub(crate) struct Stats {
 }
 
 impl Tenants {
-    pub(crate) fn new(io: &mut dyn Io, present: Revision, cores: usize) -> Self {
-        let limits = present.network.limits;
+    pub(crate) fn new(io: &mut dyn Io, catalog: &Catalog, cores: usize) -> Self {
+        let limits = catalog.network().limits;
         Tenants {
             backlog: Backlog::new(io.disk(), limits),
             history: History::new(io.disk(), limits),
             pool: WorkerPool::new(cores, limits.evaluator_threads),
             limits,
-            revisions: Revisions::new(Cut(0), present),
+            revisions: Revisions::new(Cut(0), catalog.present().clone()),
+            former_quotas: catalog.former_quotas().cloned(),
             events: Vec::new(),
             ids: HashMap::default(),
             tenants: IndexMap::default(),
@@ -98,6 +101,11 @@ impl Tenants {
             throttled: BTreeSet::new(),
             undefined: 0,
         }
+    }
+
+    /// Takes a later catalog.
+    pub(crate) fn reconfigure(&mut self, catalog: &Catalog) {
+        self.former_quotas = catalog.former_quotas().cloned();
     }
 
     /// The tenant of this name, if it has any rows or queries.
@@ -200,9 +208,15 @@ impl Tenants {
         self.pool.tenants().filter_map(|id| self.get(id)).map(|tenant| tenant.cut).min()
     }
 
-    /// Whether a tenant has yet to reach a cut, and waits for no thread.
+    /// Whether any of those has yet to reach a cut, and is not in a long rebuild. No other tenant waits for one that is.
+    pub(crate) fn is_busy_before(&self, cut: Cut) -> bool {
+        let busy = self.pool.tenants().filter(|&id| !self.pool.is_rebuilding(id));
+        busy.filter_map(|id| self.get(id)).any(|tenant| tenant.cut < cut)
+    }
+
+    /// Whether a tenant has yet to reach a cut and waits for no thread, or else is in a long rebuild.
     pub(crate) fn is_working_towards(&self, id: TenantId, cut: Cut) -> bool {
-        self.get(id).is_some_and(|tenant| tenant.cut < cut) && !self.pool.is_queued(id)
+        self.get(id).is_some_and(|tenant| tenant.cut < cut) && !self.pool.is_queued(id) || self.pool.is_rebuilding(id)
     }
 
     /// Ingests a view's next delta.
@@ -475,9 +489,14 @@ impl Tenants {
             (Sign::Insert, QueryAttribute::Registered { text, .. }, _) => {
                 let network = self.revisions.network().clone();
                 let is_operator = name == Shard::OPERATOR;
-                let text = QueryText { rules: text.into(), network, is_operator, is_restored: cut <= origin.cut };
+                let (restored, patience) = ((cut <= origin.cut).then_some(origin.basis), Patience::new(1));
+                let text = QueryText { rules: text.into(), network, is_operator, restored, patience };
                 if let Some(fork) = self.forks.of(owner) {
-                    fork.tenant.register(id, cut.max(origin.cut), text.clone());
+                    fork.tenant.register(
+                        id,
+                        cut.max(origin.cut),
+                        QueryText { patience: Patience::new(1), ..text.clone() },
+                    );
                 }
                 tenant.register(id, cut.max(origin.cut), text);
                 false
@@ -517,10 +536,11 @@ impl Tenants {
         }
         let id = TenantId(self.next_id);
         let text = str::from_utf8(name).expect("a symbol is text");
+        let quotas = self.revisions.quotas(text, Cut(0));
         let tenant = Tenant::new(
             id,
             text.into(),
-            self.revisions.quotas(text, Cut(0)),
+            self.former_quotas.iter().fold(quotas, |quotas, former| quotas.max(former.of(text))),
             Parallelism::new(self.limits.large_step_work),
         );
         self.next_id += 1;

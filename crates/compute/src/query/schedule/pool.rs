@@ -14,6 +14,9 @@
 //! A long task returns to the role after each *turn*, and is queued again. One that reads an answer to be saved does
 //! nothing else in that turn, and has workers of its own: the floor waits for it, so it must wait for no runaway.
 //!
+//! A rebuild can take far longer than any runaway. Its attempts after the first have workers of their own too, so they
+//! delay nothing but one another.
+//!
 //! A tenant has at most one task here. The order changes no diff and no verdict of a quota.
 
 use std::{
@@ -42,6 +45,8 @@ const DEFERRABLE_COST: u64 = cutwater_runtime::mib(1) as u64;
 const MAX_QUEUED: usize = 512;
 /// How many workers read answers to be saved, beyond `Limits::evaluator_threads`.
 const SAVERS: usize = 2;
+/// How many go on with long rebuilds, likewise.
+const REBUILDERS: usize = 4;
 
 pub(crate) struct WorkerPool {
     /// The tasks of this poll, which no worker may take before the critical ones are known.
@@ -56,6 +61,10 @@ pub(crate) struct WorkerPool {
     /// The tasks that read answers to be saved and wait for a worker, and the workers of the others.
     saves: VecDeque<Task>,
     savers: Vec<Job<()>>,
+    /// The same of the long rebuilds, and the tenants of all those.
+    rebuilds: VecDeque<Task>,
+    rebuilders: Vec<Job<()>>,
+    rebuilding: BTreeSet<TenantId>,
     next_serial: u64,
     /// The most workers: `cores` not counting those with long-running tasks, and `threads` in all.
     cores: usize,
@@ -94,7 +103,7 @@ type Tag = (u64, TenantId);
 impl WorkerPool {
     pub(crate) fn new(cores: usize, threads: usize) -> WorkerPool {
         let (sender, receiver) = mpsc::channel();
-        let (arrivals, queue, tenants, workers, saves, savers) = Default::default();
+        let (arrivals, queue, tenants, workers, saves, savers, rebuilds, rebuilders, rebuilding) = Default::default();
         WorkerPool {
             arrivals,
             queue,
@@ -104,6 +113,9 @@ impl WorkerPool {
             workers,
             saves,
             savers,
+            rebuilds,
+            rebuilders,
+            rebuilding,
             next_serial: 0,
             cores,
             threads,
@@ -130,10 +142,18 @@ impl WorkerPool {
         self.tenants.insert(task.tenant);
         if task.saves() {
             self.saves.push_back(task)
+        } else if task.engine.has_long_rebuild() {
+            self.rebuilding.insert(task.tenant);
+            self.rebuilds.push_back(task)
         } else {
             self.arrivals.push(task)
         }
         self.needs_collection = true;
+    }
+
+    /// Whether a tenant's task goes on with a long rebuild, or waits to.
+    pub(crate) fn is_rebuilding(&self, tenant: TenantId) -> bool {
+        self.rebuilding.contains(&tenant)
     }
 
     /// Whether a tenant's task waits for a worker.
@@ -157,20 +177,25 @@ impl WorkerPool {
         self.needs_collection = self.waiting() > 0;
         self.workers.retain(|_, worker| worker.job.finished().is_none());
         self.savers.retain_mut(|saver| saver.finished().is_none());
+        self.rebuilders.retain_mut(|rebuilder| rebuilder.finished().is_none());
         let collect = |Finished { worker, task }| {
             if let Some(worker) = worker.and_then(|serial| self.workers.get_mut(&serial)) {
                 worker.since = now;
             }
-            task.inspect(|task| _ = self.tenants.remove(&task.tenant))
+            task.inspect(|task| _ = (self.tenants.remove(&task.tenant), self.rebuilding.remove(&task.tenant)))
         };
         self.receiver.try_iter().map(collect).collect()
     }
 
     /// Starts as many workers as the queue needs and the limits allow. Returns by when to collect.
     pub(crate) fn start(&mut self, io: &mut dyn Io, deferral: &mut Deferral) -> Instant {
-        while let Some(task) = self.saves.pop_front_if(|_| self.savers.len() < SAVERS) {
-            let sender = self.sender.clone();
-            self.savers.push(Job::start(io, move || run(task, None, &sender)));
+        let lanes =
+            [(&mut self.saves, &mut self.savers, SAVERS), (&mut self.rebuilds, &mut self.rebuilders, REBUILDERS)];
+        for (tasks, workers, most) in lanes {
+            while let Some(task) = tasks.pop_front_if(|_| workers.len() < most) {
+                let sender = self.sender.clone();
+                workers.push(Job::start(io, move || run(task, None, &sender)));
+            }
         }
         let (now, shared) = (io.now(), self.queue.clone());
         let mut queue = lock(&shared);

@@ -9,7 +9,7 @@
 
 use std::{collections::BTreeSet, io};
 
-use cutwater_engine::Tenant as Engine;
+use cutwater_engine::{Basis, Patience, Tenant as Engine};
 use cutwater_protocol::QueryId;
 use cutwater_rows::{Changes, Sign};
 use cutwater_topology::ViewId;
@@ -93,7 +93,9 @@ impl Tenant {
         for (&id, query) in self.queries.iter().filter(|&(&id, _)| !self.query_reads(id, &without)) {
             let Some(text) = query.text.clone() else { continue };
             let start = query.registered.max(self.cut);
-            fork.register(id, start, QueryText { is_restored: true, ..text });
+            let restored = (query.registered <= self.cut).then_some(Basis::Passed).or(text.restored);
+            // A query that leaves the fork goes on in its tenant.
+            fork.register(id, start, QueryText { restored, patience: Patience::new(1), ..text });
             // One that is suspended is compiled when it resumes.
             if fork.suspensions.copy(id, &self.suspensions) {
                 fork.uncompiled.remove(&(start, id));

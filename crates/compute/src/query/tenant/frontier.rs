@@ -111,7 +111,8 @@ impl Tenant {
         }
     }
 
-    fn lend_engine(&mut self, backlog: &Backlog, input: TaskInput, output: TaskOutput) -> Step {
+    fn lend_engine(&mut self, backlog: &Backlog, mut input: TaskInput, output: TaskOutput) -> Step {
+        (input.replayed, input.has_let_floor_pass) = (backlog.replayed, self.cut < backlog.released);
         let engine = self.engine.take().expect("no other task");
         Step::Task(Box::new(Task::new(self.id, engine, backlog.interests.clone(), input, output)))
     }

@@ -235,9 +235,10 @@ impl Tenant {
 
     /// Stops evaluating a query: one that is given up for a reason, or else deleted. Returns whether it was live.
     pub(crate) fn end(&mut self, id: QueryId, failure: Option<&str>, history: &mut History) -> bool {
-        let Some(Query { registered, failure: earlier, plan_bytes, .. }) = self.queries.remove(&id) else {
+        let Some(Query { registered, failure: earlier, plan_bytes, text, .. }) = self.queries.remove(&id) else {
             return false;
         };
+        text.iter().for_each(|text| text.patience.end());
         self.plan_bytes -= plan_bytes;
         if let Some(reason) = failure {
             self.queries.insert(id, Query { failure: Some(reason.to_owned()), ..Query::default() });

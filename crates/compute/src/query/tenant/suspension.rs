@@ -9,7 +9,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use cutwater_engine::Tenant as Engine;
+use cutwater_engine::{Basis, Tenant as Engine};
 use cutwater_protocol::{Cut, Gaps, QueryId};
 use cutwater_rows::{Changes, Sign, Tally};
 
@@ -149,7 +149,7 @@ impl Switch {
         for (&query, (text, _)) in &self.resumed {
             // Its plan has been counted all along.
             match text.compile(&mut { usize::MAX }) {
-                Ok(compiled) => compiled.start(engine, query, Engine::restore),
+                Ok(compiled) => compiled.start(engine, query, Some(Basis::Merged)),
                 Err(failure) => failures.push((query, failure)),
             }
         }

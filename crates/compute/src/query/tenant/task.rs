@@ -16,7 +16,7 @@ use std::{
 };
 
 use cutwater_datalog::Plan;
-use cutwater_engine::{Outcome, OverBudget, Pin, PublicView, Tenant as Engine};
+use cutwater_engine::{Basis, Outcome, OverBudget, Patience, Pin, PublicView, Tenant as Engine};
 use cutwater_protocol::{Cut, QueryId};
 use cutwater_rows::{Changes, Sign, Tally};
 use cutwater_topology::{Network, Quota, ViewId};
@@ -80,6 +80,10 @@ pub(crate) struct TaskInput {
     pub(crate) through: Cut,
     /// Whether all cuts up to that are applied as one, because the floor has passed them.
     pub(crate) skips_to_floor: bool,
+    /// Whether the tenant was too slow to hold the floor. If not, only another copy's verdicts can have let that pass.
+    pub(crate) has_let_floor_pass: bool,
+    /// The last cut that may have been applied before the evaluator started.
+    pub(crate) replayed: Cut,
     /// If given, `changes` are of this next cut, and are only staged.
     pub(crate) stages_ahead: Option<Cut>,
     /// If earlier tasks have done that, their cut. No commit comes before it.
@@ -142,15 +146,18 @@ pub(crate) struct QueryText {
     pub(crate) rules: Arc<str>,
     pub(crate) network: Arc<Network>,
     pub(crate) is_operator: bool,
-    /// Whether it was registered by the cut at which the evaluator started, and so may have grown for a long time.
-    pub(crate) is_restored: bool,
+    /// If it was registered by the cut at which the evaluator started, what is known of it there.
+    pub(crate) restored: Option<Basis>,
+    /// It ends with the query, which stops any run of it.
+    pub(crate) patience: Patience,
 }
 
 /// A query that is ready to start.
 pub(crate) struct CompiledQuery {
     plan: Plan,
     pub(crate) plan_bytes: usize,
-    is_restored: bool,
+    restored: Option<Basis>,
+    patience: Patience,
     /// The view of each of the plan's inputs.
     pub(crate) views: Vec<ViewId>,
     /// Those that only rules name which its answer does not need.
@@ -294,6 +301,7 @@ impl Task {
             self.output.fork = Some((fork.copy_engine(&self.engine)?, fork.without));
         }
         if let Some(cut) = self.input.stages_ahead {
+            self.engine.set_replaying(cut <= self.input.replayed);
             self.stage_rows(cut)?;
             self.take_failures();
         }
@@ -389,9 +397,9 @@ impl Task {
         }
         let Some(cut) = self.next_cut()? else { return Ok(None) };
         let Task { engine, input, .. } = self;
-        if input.skips_to_floor {
-            engine.rebuild();
-        }
+        let skip = input.skips_to_floor.then_some(if input.has_let_floor_pass { Basis::Merged } else { Basis::Passed });
+        skip.into_iter().for_each(|basis| engine.rebuild(basis));
+        engine.set_replaying(cut <= input.replayed);
         for query in input.removed.drain(..) {
             engine.remove(query);
         }
@@ -410,8 +418,7 @@ impl Task {
         self.stage_rows(cut)?;
         let Task { engine, input, output, .. } = self;
         while let Some(QueryStart { query, compiled, .. }) = input.starts.pop_front_if(|start| start.cut <= cut) {
-            let start = if compiled.is_restored || input.skips_to_floor { Engine::restore } else { Engine::add };
-            compiled.start(engine, query, start);
+            compiled.start(engine, query, skip.or(compiled.restored));
             self.starting.insert(query);
         }
         if let Some(switch) = &mut input.switch {
@@ -479,9 +486,14 @@ fn signed_rows(query: usize, net: &Tally) -> impl Iterator<Item = SignedRows> {
 }
 
 impl CompiledQuery {
-    /// Adds it to an engine, in one of the engine's two ways.
-    pub(super) fn start(&self, engine: &mut Engine, query: QueryId, add: fn(&mut Engine, QueryId, &Plan, &[usize])) {
-        add(engine, query, &self.plan, &Vec::from_iter(self.views.iter().map(|view| view.0)));
+    /// Adds it to an engine. One that has run before has a basis.
+    pub(super) fn start(&self, engine: &mut Engine, query: QueryId, basis: Option<Basis>) {
+        let views = Vec::from_iter(self.views.iter().map(|view| view.0));
+        match basis {
+            Some(basis) => engine.restore(query, &self.plan, &views, basis),
+            None => engine.add(query, &self.plan, &views),
+        }
+        engine.run_until(query, self.patience.clone());
     }
 }
 
@@ -512,9 +524,19 @@ impl QueryText {
         let (plan, views) = (self.network.compile_query(&self.rules, self.is_operator))
             .map_err(|errors| Failure::Other(format!("the query does not compile: {errors}")))?;
         let plan_bytes = plan.bytes() + self.rules.len();
-        *room = room.checked_sub(plan_bytes).ok_or(Failure::Quota(Quota::Memory))?;
+        if plan_bytes > *room && self.restored != Some(Basis::Passed) {
+            return Err(Failure::Quota(Quota::Memory));
+        }
+        *room = room.saturating_sub(plan_bytes);
         let mut unread_views = self.network.views_named_in(&self.rules, self.is_operator);
         unread_views.retain(|view| !views.contains(view));
-        Ok(CompiledQuery { plan, plan_bytes, views, unread_views, is_restored: self.is_restored })
+        Ok(CompiledQuery {
+            plan,
+            plan_bytes,
+            views,
+            unread_views,
+            restored: self.restored,
+            patience: self.patience.clone(),
+        })
     }
 }

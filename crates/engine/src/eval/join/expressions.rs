@@ -26,6 +26,8 @@ use crate::{
 
 /// The work of making a symbol.
 const INTERN_WORK: usize = 4;
+/// How many temporary symbols are looked through for a unit of work.
+const TEMPORARIES_PER_WORK: usize = 16;
 
 impl Join<'_, '_> {
     #[inline(never)]
@@ -39,7 +41,7 @@ impl Join<'_, '_> {
         let (groups, key) = self.key(search);
         let group = groups.find(&self.scratch.registers, key);
         let value = |time| aggregate::value(groups, group, time, zero_over_nothing);
-        match self.pass.visibility(search.role) {
+        match self.pass.visibility(search) {
             BOTH if value(OLD) != value(NEW) => false,
             time => {
                 let value = value(if time == OLD { OLD } else { NEW });
@@ -66,10 +68,10 @@ impl Join<'_, '_> {
         arguments: [Option<Operand>; 3],
         result: Register,
     ) -> Metered<bool> {
-        let (Scratch { registers, text, .. }, symbols) = (&mut *self.scratch, &mut self.context.symbols);
+        let (Scratch { registers, text, temporaries, .. }, symbols) = (&mut *self.scratch, &mut self.context.symbols);
         let value = |operand: Operand| codec::value(operand.kind, &registers[operand.register as usize..], symbols);
         let values = arguments.map(|operand| operand.map_or(Value::Number(0), value));
-        self.meter.spend(INTERN_WORK + cost::of_texts(&values))?;
+        self.meter.spend(INTERN_WORK + cost::of_texts(&values) + temporaries.len() / TEMPORARIES_PER_WORK)?;
         let value = match functor.apply(&values[..arguments.iter().flatten().count()], text) {
             None if functor == Functor::Cat && self.reader.is_some() => return Err(Limit::Symbol),
             None => None,
@@ -77,8 +79,8 @@ impl Join<'_, '_> {
             Some(Value::Symbol(made)) => {
                 // The text may be a part of a symbol, which interning could move.
                 let (made, before) = (made.to_vec(), symbols.bytes());
-                let word = symbols.intern(&made);
-                self.meter.grow(Size::of_bytes(symbols.bytes() - before))?;
+                let word = temporaries.intern(&made, result, symbols);
+                self.meter.grow(Size::of_bytes(symbols.bytes()) - Size::of_bytes(before))?;
                 Some(word.into())
             }
         };

@@ -34,7 +34,7 @@ use crate::{
         store::{Store, TableId},
     },
     parallel::{Parallelism, Partitions},
-    symbols::Symbols,
+    symbols::{Symbols, temporaries::Temporaries},
     table::{
         IndexId, NEW, OLD, Table,
         codec::Pieces,
@@ -90,6 +90,7 @@ pub(crate) struct Scratch {
     /// Whether derivations and reads are dropped, and the reads that need a fetch.
     pub is_dry_run: bool,
     pub unfetched: Vec<ReadChange>,
+    pub temporaries: Temporaries,
     choice_points: Vec<ChoicePoint>,
     /// The rows that searches of interval indexes have found, and that have yet to be tried.
     listed: Vec<RowId>,
@@ -223,7 +224,7 @@ impl Join<'_, '_> {
         let table = table(trigger.source, &self.store, &self.reader, self.shared_views);
         let changed = match trigger.seed {
             Seed::Present => trigger.recursive || table.change(id) == self.pass.change,
-            Seed::All => table.flags(id) & NEW != 0,
+            Seed::All => table.flags(id) & self.pass.time(trigger.source) != 0,
             Seed::Absent => table.change(id) == -self.pass.change,
             Seed::Fold { zero_over_nothing, result } => {
                 let [old, new] = [OLD, NEW].map(|time| aggregate::value(table, Some(id), time, zero_over_nothing));
@@ -282,7 +283,7 @@ impl Join<'_, '_> {
                 let (table, key) = self.key(search);
                 let found = table
                     .find(&self.scratch.registers, key)
-                    .filter(|&id| is_visible(self.pass.visibility(search.role), table.flags(id)));
+                    .filter(|&id| is_visible(self.pass.visibility(search), table.flags(id)));
                 if let (Some(id), true) = (found, search.role.recursive) {
                     *highest_rank = rank.max(dred::rank(table, id));
                 }
@@ -292,7 +293,7 @@ impl Join<'_, '_> {
                 let (table, key) = self.key(search);
                 table
                     .find(&self.scratch.registers, key)
-                    .is_none_or(|id| table.flags(id) & self.pass.visibility(search.role) == 0)
+                    .is_none_or(|id| table.flags(id) & self.pass.visibility(search) == 0)
             }
             Op::Fold { search, zero_over_nothing, result } => self.fold(search, zero_over_nothing, result),
             Op::Read { path, key, trigger } => self.read(path, key, trigger)?,
@@ -316,6 +317,9 @@ impl Join<'_, '_> {
             Op::InRange { bounds, number } => self.steps(bounds).contains(self.number(number)),
             Op::Derive(head) => {
                 self.meter.spend(COUNT_WORK)?;
+                if !self.scratch.temporaries.is_empty() {
+                    self.scratch.temporaries.keep(self.code.numbers(head), &self.scratch.registers);
+                }
                 if self.scratch.derived.push(gather(&self.scratch.registers, self.code.numbers(head)), rank) {
                     self.count_batch()?;
                 }
@@ -327,11 +331,16 @@ impl Join<'_, '_> {
     /// Records a read, or leaves that to the caller. Returns false if the key needs a fetch that this join cannot make.
     #[inline(never)]
     fn read(&mut self, path: PathId, key: Span, trigger: u32) -> Metered<bool> {
-        let Scratch { registers, reads, is_dry_run, unfetched, .. } = self.scratch;
+        let Scratch { registers, reads, is_dry_run, unfetched, temporaries, .. } = self.scratch;
         let (key, change) = (gather(registers, self.code.numbers(key)), (trigger, self.pass.change));
         if let Some(reader) = &mut self.reader {
             let read = ReadChange::new((reader.views, path), key, change, &self.context.symbols, self.meter)?;
-            return reader.record(read, &mut self.context.symbols, self.meter).map(|()| true);
+            let before = reader.views.fetched_rows;
+            let recorded = reader.record(read, &mut self.context.symbols, self.meter);
+            if reader.views.fetched_rows > before {
+                temporaries.keep_all();
+            }
+            return recorded.map(|()| true);
         }
         let Some(Shared { symbols, reader: Some(reader) }) = self.shared else { unreachable!("a query reads views") };
         if *is_dry_run && !reader.views.is_public(path) {
@@ -361,7 +370,7 @@ impl Join<'_, '_> {
                 }
                 Remaining::Rows { search, index, pattern, row } => {
                     let table = table(search.source, &self.store, &self.reader, self.shared_views);
-                    let visibility = self.pass.visibility(search.role);
+                    let visibility = self.pass.visibility(*search);
                     while let Some(id) = *row {
                         // How many records are vacant depends on the table's past, and the work must not.
                         self.meter.work -= i64::from(!table.is_vacant(id));
@@ -379,7 +388,7 @@ impl Join<'_, '_> {
                 }
                 Remaining::Listed { search, pattern, first } => {
                     let table = table(search.source, &self.store, &self.reader, self.shared_views);
-                    let visibility = self.pass.visibility(search.role);
+                    let visibility = self.pass.visibility(*search);
                     while listed.len() > *first {
                         let id = listed.pop()?;
                         if is_visible(visibility, table.flags(id))

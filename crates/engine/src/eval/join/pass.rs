@@ -6,7 +6,7 @@
 //! join pairs a deleted row with an inserted one, and each gained or lost derivation is found exactly once.
 
 use crate::{
-    eval::code::AtomRole,
+    eval::code::{Search, Source},
     table::{FRONTIER, NEW, OLD},
 };
 
@@ -20,6 +20,8 @@ pub(crate) struct Pass {
     pub change: i64,
     /// By whether an atom is recursive, and then by whether it is before the changed one.
     masks: [[u32; 2]; 2],
+    /// Whether a query sees its views as they were before the step.
+    pub is_rewound: bool,
 }
 
 impl Pass {
@@ -35,14 +37,25 @@ impl Pass {
 
     /// `earlier` and `later` are the flags that a row of a lower stratum needs, before the changed atom and after it.
     pub(super) const fn new(change: i64, earlier: u32, later: u32) -> Pass {
-        Pass { change, masks: [[later, earlier], [NEW, NEW | FRONTIER]] }
+        Pass { change, masks: [[later, earlier], [NEW, NEW | FRONTIER]], is_rewound: false }
     }
 
     /// The visibility mask of an atom. A row is visible if it has all of these flags but `FRONTIER`, which it must not
     /// have.
     #[inline]
-    pub(super) fn visibility(&self, role: AtomRole) -> u32 {
-        self.masks[usize::from(role.recursive)][usize::from(role.earlier)]
+    pub(super) fn visibility(&self, Search { source, role, .. }: Search) -> u32 {
+        if self.time(source) == OLD { OLD } else { self.masks[usize::from(role.recursive)][usize::from(role.earlier)] }
+    }
+
+    /// The same pass in a run that may be rewound.
+    pub fn within(self, run: Pass) -> Pass {
+        Pass { is_rewound: run.is_rewound, ..self }
+    }
+
+    /// The flag of the rows that a table has for a join from scratch.
+    #[inline]
+    pub(super) fn time(&self, source: Source) -> u32 {
+        if self.is_rewound && matches!(source, Source::View(_)) { OLD } else { NEW }
     }
 }
 

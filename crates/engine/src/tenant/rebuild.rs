@@ -1,0 +1,62 @@
+//! The work of a *rebuild*: a run from scratch of a query that has run before.
+//!
+//! The quota of work is for one cut. A rebuild does at once what many cuts have done, and in another order of joins, so
+//! it can need any multiple of that, and is not held to it. It makes *attempts* with ever more work instead, and a turn
+//! ends after each. So its caller can keep a long one out of the way of other tenants.
+//!
+//! The attempts have an end all the same, since a runaway may never have been judged.
+
+use crate::budget::Budget;
+
+/// How many budgets a first attempt has, and so has any commit in a replay.
+pub(super) const FIRST_BUDGETS: u64 = 12;
+/// Each further attempt has this many times the work of the one before.
+const GROWTH: u64 = 8;
+/// At a cut that it has passed, a query has this many budgets for each row of the views: each may have had its own cut.
+const BUDGETS_PER_ROW: u64 = 16;
+/// At any other it has this much more than a first attempt for each pair of those rows, up to so many budgets.
+const WORK_PER_PAIR: u64 = 8;
+const MAX_PAIR_BUDGETS: u64 = 1024;
+
+/// What is known of the cut at which a query is rebuilt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Basis {
+    /// The query was within its budget there, at this evaluator or another.
+    Passed,
+    /// It stands for many cuts, at which the query has not been evaluated.
+    Merged,
+}
+
+/// A rebuild that is due.
+#[derive(Clone, Copy)]
+pub(crate) struct Rebuild {
+    pub basis: Basis,
+    /// Whether it is at the cut before the commit, as the query's run was abandoned. That run is then made again, and
+    /// judged like any other.
+    pub rewinds: bool,
+    /// How many attempts have run out of work.
+    pub attempts: u32,
+}
+
+impl Rebuild {
+    pub const REWIND: Rebuild = Rebuild { basis: Basis::Passed, rewinds: true, attempts: 0 };
+
+    pub fn new(basis: Basis) -> Rebuild {
+        Rebuild { basis, rewinds: false, attempts: 0 }
+    }
+
+    /// The work of its next attempt, unless that is beyond its limit.
+    pub fn attempt(self, budget: Budget) -> u64 {
+        budget.work.max(1).saturating_mul(FIRST_BUDGETS).saturating_mul(GROWTH.saturating_pow(self.attempts))
+    }
+
+    /// The work of its last attempt, given the highest budget that the tenant has had and the rows of its views.
+    pub fn limit(self, highest: Budget, rows: u64) -> u64 {
+        let budgets = |count: u64| highest.work.saturating_mul(count);
+        let pairs = rows.saturating_mul(rows).saturating_mul(WORK_PER_PAIR);
+        match self.basis {
+            Basis::Passed => budgets(BUDGETS_PER_ROW * (1 + rows)),
+            Basis::Merged => budgets(FIRST_BUDGETS).saturating_add(pairs.min(budgets(MAX_PAIR_BUDGETS))),
+        }
+    }
+}

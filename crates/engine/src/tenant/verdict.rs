@@ -1,0 +1,153 @@
+//! Holds a tenant to its budget of rows and bytes, by what its queries need.
+//!
+//! The verdict comes when the queries have run, and counts no garbage. So it depends neither on their order nor on the
+//! tenant's past. If they need more than the budget, and more than before, those that have grown most fail.
+//!
+//! Until then the meter only has to stop a runaway. It leaves room for all that the commit may be about to free.
+
+use std::ops::{Add, Sub};
+
+use cutwater_datalog::QueryId;
+
+use super::{Commit, Outcome, Tenant, clamp_amount, query::Query, read_set::QuerySlot, rebuild::Basis};
+use crate::budget::{Budget, Limit, Size};
+
+/// The meter counts the memory that is taken, which may be more than is needed by the limit divided by this.
+const SLACK_SHARE: i64 = 4;
+/// A query that has passed its cut is stopped only at this many times any budget that it is likely to have had.
+const PASSED_BUDGETS: u64 = 2;
+
+/// What some queries need, or may need, or a difference of two such.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Need {
+    pub size: Size,
+    /// The size of their encoded answers.
+    pub answers: i64,
+}
+
+/// One of the amounts of a need.
+type Measure = fn(Need) -> i64;
+
+/// What a query's run, or a summary that it reads, has added to its tenant's need.
+pub(super) struct Growth {
+    pub query: QueryId,
+    pub need: Need,
+    /// The part of its bytes that is new symbols, which may only have replaced others.
+    pub symbols: i64,
+}
+
+impl Need {
+    pub fn of_bytes(bytes: i64) -> Need {
+        Need { size: Size { rows: 0, bytes }, answers: 0 }
+    }
+}
+
+impl Add for Need {
+    type Output = Need;
+
+    fn add(self, other: Need) -> Need {
+        Need { size: self.size + other.size, answers: self.answers + other.answers }
+    }
+}
+
+impl Sub for Need {
+    type Output = Need;
+
+    fn sub(self, other: Need) -> Need {
+        Need { size: self.size - other.size, answers: self.answers - other.answers }
+    }
+}
+
+impl Tenant {
+    /// What its queries need now, with any unused symbols that have yet to be swept.
+    pub(super) fn need(&self) -> Need {
+        let fetched = self.fetched_bytes().saturating_sub(self.abandoned_bytes);
+        let shared = self.summary_bytes as usize + self.reads.bytes() + fetched;
+        Need { size: self.queries_size + Size::of_bytes(shared), answers: self.answer_bytes }
+    }
+
+    /// The most that they may need after a rebuild on this basis, or else after any other run.
+    pub(super) fn limit(&self, basis: Option<Basis>) -> Need {
+        let (Budget { rows, bytes, .. }, times) = match basis {
+            None if !self.is_replaying => (self.budget, 1),
+            None | Some(Basis::Merged) => (self.highest, 1),
+            Some(Basis::Passed) => (self.highest.max(Budget::default()), PASSED_BUDGETS),
+        };
+        // Several of these are added up.
+        let limit = |budget: u64, had: i64| clamp_amount(budget.saturating_mul(times).min(1 << 60)).max(had);
+        let Need { size, answers } = self.settled;
+        Need {
+            size: Size { rows: limit(rows, size.rows), bytes: limit(bytes, size.bytes) },
+            answers: limit(bytes, answers),
+        }
+    }
+
+    /// By how much the tenant may still grow for good.
+    pub(super) fn room(&self) -> Size {
+        let Size { rows, bytes } = self.limit(self.rebuilding).size - self.need().size;
+        Size { rows: rows.max(0), bytes: bytes.max(0) }
+    }
+
+    /// The most that it may take before the verdict.
+    pub(super) fn ceiling(&self, basis: Option<Basis>) -> Need {
+        let limit = self.limit(basis);
+        limit + self.settled + Need::of_bytes(limit.size.bytes / SLACK_SHARE)
+    }
+
+    /// By how much a run may grow it until then. No query alone has more rows than the limit, or a larger answer.
+    pub(super) fn headroom(&self, basis: Option<Basis>, query: Option<&Query>) -> Need {
+        let (left, limit) = (self.ceiling(basis) - self.need(), self.limit(basis));
+        let (rows, answer) = query.map_or((0, 0), |query| (query.size.rows, query.answer_bytes));
+        let size = Size { rows: left.size.rows.min(limit.size.rows - rows).max(0), bytes: left.size.bytes.max(0) };
+        Need { size, answers: left.answers.min(limit.answers - answer).max(0) }
+    }
+
+    /// Gives the verdict on the queries that have run. Only between steps.
+    pub(super) fn settle(&mut self, commit: &mut Commit) {
+        let limit = self.limit(commit.basis.take());
+        while let Some((slot, exceeded)) = self.culprit(limit, commit) {
+            let id = self.slots[slot as usize].as_ref().expect("a query in its slot").id;
+            // It may have replaced a query of its number that failed.
+            commit.outcomes.retain(|(of, outcome)| *of != id || matches!(outcome, Outcome::Failed(_)));
+            commit.outcomes.push((id, Outcome::Failed(self.budget.exceeded(exceeded))));
+            self.remove_query(slot);
+            self.commit_views();
+        }
+        commit.growths.clear();
+        commit.summary_growths.clear();
+        self.settled = self.need();
+    }
+
+    /// If the tenant is beyond a limit, the query that has grown most towards it.
+    fn culprit(
+        &mut self,
+        limit: Need,
+        Commit { growths, summary_growths, .. }: &mut Commit,
+    ) -> Option<(QuerySlot, Limit)> {
+        if self.need().size.bytes > limit.size.bytes {
+            self.sweep_now();
+        }
+        let excess = self.need() - limit;
+        let measures: [(Limit, Measure); 3] =
+            [(Limit::Rows, |it| it.size.rows), (Limit::Bytes, |it| it.size.bytes), (Limit::Bytes, |it| it.answers)];
+        measures.into_iter().filter(|(_, measure)| measure(excess) > 0).find_map(|(exceeded, measure)| {
+            for (table, bytes) in summary_growths.drain(..) {
+                let readers = self.slots.iter().flatten().filter(|query| self.views.is_used(table, &query.refs));
+                growths.extend(readers.map(|query| Growth {
+                    query: query.id,
+                    need: Need::of_bytes(bytes),
+                    symbols: 0,
+                }));
+            }
+            growths.retain(|growth| self.slot_of.contains_key(&growth.query));
+            growths.sort_by_key(|growth| growth.query);
+            let ranked = growths.chunk_by(|a, b| a.query == b.query).map(|own| {
+                let all = own.iter().map(|growth| measure(growth.need)).sum::<i64>();
+                let symbols = own.iter().map(|growth| measure(Need::of_bytes(growth.symbols))).sum::<i64>();
+                (all > symbols, all, own[0].query)
+            });
+            let (.., query) = ranked.filter(|&(_, all, _)| all > 0).max()?;
+            Some((self.slot_of[&query], exceeded))
+        })
+    }
+}
