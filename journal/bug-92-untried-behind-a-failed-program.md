@@ -16,3 +16,6 @@ have those answers, and the whole new answer is counted. It waits for a program 
 **Cost.** New rules downstream of a failed program must wait until it is mended. A preview waits 10 minutes for a stream, and not 25 s. No format changes.
 
 **Tests.** `tests/bugs/092_*.py`, and those of `failures.rs`.
+
+**What is left.** Once the streams have dropped the cut before the gap, the counts for a query that waits are too high. To be exact, the examiner would have to fetch the registry's gap answers,
+which has not been tried. `tests/bugs/open/092_preview_after_a_long_failure_counts_the_whole_answer.py` shows it.
