@@ -102,3 +102,26 @@ fn rows_that_share_a_long_symbol_go_to_another_worker_with_one_copy_of_it() {
     Dataflow::new(&with_long_symbol(GROUPS), &[], 2, 0).step(vec![Vec::new()]);
     assert_low_peak();
 }
+
+/// No two rows in a row have the same symbols, so hardly any share a packet.
+#[test]
+fn rows_with_two_long_symbols_are_sent_a_few_at_a_time() {
+    let plan = with_long_symbol(
+        r#".decl text(n: number, s: symbol) .decl o(n: number, s: symbol, t: symbol) .output o
+        text(n, cat(to_string(n), substr(s, 0, 200000))) :- long(s), n = range(0, 30).
+        o(m + n, s, t) :- text(m, s), text(n, t). o(0, s, s) :- text(_, s)."#,
+    );
+    let mut workers = Vec::from_iter(Partition::all(2).map(|partition| Worker::new(&plan, &[], partition)));
+    workers.iter_mut().for_each(|worker| worker.advance_to(1));
+    for turn in 0.. {
+        let (worker, mut sent) = (&mut workers[turn % 2], Vec::new());
+        worker.step();
+        if worker.outgrows(&plan, BYTES).is_some() {
+            break;
+        }
+        worker.send(|_, message| sent.push(message.to_vec()));
+        assert!(sent.iter().map(Vec::len).sum::<usize>() < BYTES as usize / 2);
+        sent.into_iter().for_each(|message| workers[1 - turn % 2].receive(message.into()));
+    }
+    assert_low_peak();
+}

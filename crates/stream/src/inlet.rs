@@ -112,8 +112,6 @@ pub struct Inlet {
     floor: Cut,
     /// Whether the reader has yet to hear that its rows of the next cut do not count.
     withdrawn: bool,
-    /// Whether the reader takes arrivals, and so decompresses them itself.
-    takes_arrivals: bool,
     /// How many inputs are in a gap at the last cut that was released.
     marks: i64,
 }
@@ -139,7 +137,6 @@ impl Inlet {
             epoch: None,
             floor: Cut(0),
             withdrawn: false,
-            takes_arrivals: false,
             marks: 0,
         }
     }
@@ -158,6 +155,13 @@ impl Inlet {
     /// The same inlet, for a reader that adds up all rows: its snapshot may have deletes that cancel inserts.
     pub fn summed(mut self) -> Self {
         self.multiplexer.is_summed = true;
+        self
+    }
+
+    /// The same inlet, for a reader that calls [`Inlet::release_early`], and decompresses its rows itself. Its snapshot too
+    /// may have deletes that cancel inserts.
+    pub fn taken_early(mut self) -> Self {
+        self.multiplexer.is_taken_early = true;
         self
     }
 
@@ -242,7 +246,8 @@ impl Inlet {
         self.multiplexer.released()
     }
 
-    /// The size of the rows that have come and have not been released. Until the first release nothing else bounds that.
+    /// The size of the rows that have come and have not been released. Until the first release nothing else bounds that,
+    /// unless they are [taken early](Inlet::taken_early).
     pub fn held_bytes(&self) -> usize {
         self.multiplexer.held_bytes()
     }
@@ -304,7 +309,7 @@ impl Inlet {
             }
             Frame::Rows(mut chunk) => {
                 // Now, while the rest of a large cut is still coming.
-                if !self.takes_arrivals {
+                if !self.multiplexer.is_taken_early {
                     chunk.changes = chunk.changes.into_changes().into();
                 }
                 chunk.note_mark(&mut self.followers[input].gaps);
@@ -339,7 +344,6 @@ impl Inlet {
 
     /// In place of [`Inlet::release_through`]: the same deltas, but the rows of a large one as they come, and as they were sent.
     pub fn release_early(&mut self, limit: Cut) -> Option<Arrival> {
-        self.takes_arrivals = true;
         if std::mem::take(&mut self.withdrawn) {
             return Some(Arrival::Withdrawn);
         }
@@ -358,7 +362,7 @@ impl Inlet {
                 for other in self.multiplexer.withdraw(input) {
                     self.withdrawn = true;
                     deadline = Instant::START;
-                    if other != input {
+                    if other != input || self.frontier(input) != frontier {
                         self.followers[other].unsubscribe(io);
                     }
                 }

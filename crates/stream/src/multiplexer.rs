@@ -11,6 +11,8 @@
 //!
 //! A reader may take the rows of a large cut *early*, while the rest is still coming. If an input then has to send that
 //! cut anew, all rows that left early are *withdrawn*, and every input that they came from sends the cut anew as well.
+//!
+//! Such a reader takes its first release early too, and adds it up itself. So for it little of an input is ever held here.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -19,16 +21,20 @@ use cutwater_rows::Tally;
 
 use crate::{
     Delta, Payload,
-    frame::{CHUNK_BYTES, Chunk},
+    frame::{CHUNK_BYTES, Chunk, GAP},
 };
 
 const WINDOW_BYTES: usize = cutwater_runtime::kib(256);
+/// A reader that takes rows early is not sent more of the next cut while it has left this much of it.
+const EARLY_WINDOW_BYTES: usize = 16 * WINDOW_BYTES;
 
 pub(crate) struct Multiplexer {
     buffers: Vec<InputBuffer>,
     state: State,
     /// Whether the reader adds up the rows of the snapshot itself, so that they need not be folded here.
     pub(crate) is_summed: bool,
+    /// Whether the reader takes rows early, those of the first release too.
+    pub(crate) is_taken_early: bool,
 }
 
 enum State {
@@ -47,8 +53,8 @@ struct InputBuffer {
     since: Option<Cut>,
     chunks: VecDeque<Chunk>,
     bytes: usize,
-    /// Whether some of its rows of the next cut have been released early.
-    has_released_early: bool,
+    /// The last cut of which rows have been released early, since the last release.
+    early: Option<Cut>,
     /// While loading, the net effect of the chunks up to the start, by relation.
     folded: BTreeMap<usize, Tally>,
     /// And those that need no folding: a snapshot that no delta has followed, or large cuts that the reader will add up.
@@ -60,6 +66,19 @@ impl InputBuffer {
         let chunk = self.chunks.pop_front_if(|chunk| chunk.cut <= cut)?;
         self.bytes -= chunk.weight();
         Some(chunk)
+    }
+
+    /// The next rows up to a cut, if it holds many. The marks of gaps stay for the first release.
+    fn take_early_through(&mut self, cut: Cut) -> Option<Chunk> {
+        while self.bytes >= CHUNK_BYTES {
+            let chunk = self.take_through(cut)?;
+            self.early = Some(chunk.cut);
+            if chunk.relation != GAP {
+                return Some(chunk);
+            }
+            self.unfolded.push(chunk);
+        }
+        None
     }
 
     /// Folding millions of rows would hold up all else that the reader's thread does, so it is avoided where it can be.
@@ -85,13 +104,14 @@ impl Multiplexer {
             buffers: (0..inputs).map(|_| InputBuffer::default()).collect(),
             state: State::Loading { start: Cut(0) },
             is_summed: false,
+            is_taken_early: false,
         }
     }
 
     /// A multiplexer without a snapshot, for a reader that has all up to the cut `upper`.
     pub(crate) fn after(inputs: usize, upper: Cut) -> Self {
         let buffer = |_| InputBuffer { upper: Some(upper), ..InputBuffer::default() };
-        Multiplexer { buffers: (0..inputs).map(buffer).collect(), state: State::Flowing { upper }, is_summed: false }
+        Multiplexer { buffers: (0..inputs).map(buffer).collect(), state: State::Flowing { upper }, ..Self::new(0) }
     }
 
     /// Before any input has begun: has it release nothing before the cut `start`.
@@ -168,25 +188,27 @@ impl Multiplexer {
     /// A chunk of the next cut, which its release will then lack. It comes only from an input that holds much of that
     /// cut.
     pub(crate) fn release_early(&mut self) -> Option<Chunk> {
-        let State::Flowing { upper } = self.state else { return None };
+        let upper = match self.state {
+            State::Flowing { upper } => upper,
+            State::Loading { start } => return self.buffers.iter_mut().find_map(|it| it.take_early_through(start)),
+        };
         // One chunk stays, so that the cut is not taken for one without rows.
         let can_release = |buffer: &InputBuffer| {
             buffer.bytes >= CHUNK_BYTES && buffer.chunks.get(1).is_some_and(|it| it.cut == upper.next())
         };
         let buffer = self.buffers.iter_mut().find(|buffer| can_release(buffer))?;
-        buffer.has_released_early = true;
+        buffer.early = Some(upper.next());
         buffer.take_through(upper.next())
     }
 
     /// Call it before [`Multiplexer::rewind`]. If rows of that input's unfinished cut have been released early, forgets
-    /// all that is held of every input that has released any, and returns those inputs.
+    /// all that is held of every input that has released any, and returns those inputs. Before the first release, they begin anew.
     pub(crate) fn withdraw(&mut self, input: usize) -> Vec<usize> {
-        if !(self.buffers[input].has_released_early && self.waits_for(input)) {
+        if self.buffers[input].early <= self.buffers[input].upper {
             return Vec::new();
         }
-        let withdrawn: Vec<_> =
-            (0..self.buffers.len()).filter(|&input| self.buffers[input].has_released_early).collect();
-        let upper = self.buffers[input].upper;
+        let withdrawn: Vec<_> = (0..self.buffers.len()).filter(|&input| self.buffers[input].early.is_some()).collect();
+        let upper = self.released();
         for &other in &withdrawn {
             self.buffers[other] = InputBuffer { upper, since: self.buffers[other].since, ..InputBuffer::default() };
         }
@@ -203,7 +225,8 @@ impl Multiplexer {
         let buffer = &self.buffers[input];
         let holds_no_whole_cut = buffer.chunks.front().is_none_or(|chunk| Some(chunk.cut) > buffer.upper);
         let is_last = || buffer.upper.is_none() || buffer.upper == self.reached();
-        buffer.bytes < WINDOW_BYTES || (holds_no_whole_cut && is_last())
+        let waits_for_reader = self.is_taken_early && buffer.bytes >= EARLY_WINDOW_BYTES && buffer.chunks.len() > 1;
+        buffer.bytes < WINDOW_BYTES || (holds_no_whole_cut && is_last() && !waits_for_reader)
     }
 
     /// The next cut that has rows, or else the last cut that every input has reached, without rows.
@@ -217,7 +240,6 @@ impl Multiplexer {
                     self.buffers.iter().filter_map(|buffer| Some(buffer.chunks.front()?.cut)).fold(reached, Cut::min);
                 let mut changes = Vec::new();
                 for buffer in &mut self.buffers {
-                    buffer.has_released_early = false;
                     while let Some(chunk) = buffer.take_through(cut) {
                         changes.push((chunk.relation, chunk.changes));
                     }
@@ -226,6 +248,7 @@ impl Multiplexer {
             }
         };
         self.state = State::Flowing { upper: delta.cut };
+        self.buffers.iter_mut().for_each(|buffer| buffer.early = None);
         Some(delta)
     }
 
@@ -233,7 +256,7 @@ impl Multiplexer {
     fn load(&mut self, start: Cut) -> Option<Delta<Payload>> {
         for buffer in &mut self.buffers {
             // Only whole cuts are folded, as an unfinished one may yet be rewound.
-            if let Some(upper) = buffer.upper {
+            if let Some(upper) = buffer.upper.filter(|_| !self.is_taken_early) {
                 buffer.fold_through(upper.min(start), self.is_summed);
             }
         }
@@ -242,7 +265,9 @@ impl Multiplexer {
         }
         let mut changes = Vec::new();
         for buffer in &mut self.buffers {
-            changes.extend(std::mem::take(&mut buffer.unfolded).into_iter().map(|it| (it.relation, it.changes)));
+            let unfolded = std::mem::take(&mut buffer.unfolded).into_iter();
+            let rest = std::iter::from_fn(|| buffer.take_through(start));
+            changes.extend(unfolded.chain(rest).map(|it| (it.relation, it.changes)));
             let folded = std::mem::take(&mut buffer.folded).into_iter().filter(|(_, rows)| !rows.is_empty());
             changes.extend(folded.map(|(relation, rows)| (relation, rows.to_changes().into())));
         }

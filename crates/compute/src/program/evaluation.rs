@@ -10,7 +10,7 @@ use cutwater_engine::{Exhausted, Parallelism, Part, Patience, parallel_map};
 use cutwater_protocol::Cut;
 use cutwater_rows::Changes;
 use cutwater_runtime::{Fatal, Instant, Io};
-use cutwater_stream::{Arrival, Payload, Sharding};
+use cutwater_stream::{Arrival, Delta, Payload, Sharding};
 
 use super::group::Group;
 
@@ -25,6 +25,16 @@ pub(super) trait Evaluation {
     fn has_room(&self) -> bool;
 
     fn push(&mut self, arrival: Arrival);
+
+    /// Takes some rows of the next cut, which has come whole, so that they will not be withdrawn.
+    fn push_part(&mut self, part: Delta<Payload>) {
+        part.changes.into_iter().for_each(|(input, rows)| self.push(Arrival::Rows(input, rows)));
+    }
+
+    /// Whether it can be given the rows of a cut that is still coming.
+    fn takes_early_rows(&self) -> bool {
+        true
+    }
 
     /// Hears that no cut from `end` on will come, and that all before it have.
     fn end_before(&mut self, _end: Cut) {}

@@ -343,19 +343,27 @@ enum Outcome {
 
 impl Trial {
     fn poll(&mut self, io: &mut dyn Io, group: &mut Group) -> Result<Outcome, Fatal> {
+        let mut deadline = Instant::NEVER;
         if let Some(mut inlet) = self.inlet.take() {
-            let Some(snapshot) =
-                group.admits(io, &mut inlet, None).then(|| inlet.release_early(Cut(u64::MAX))).flatten()
-            else {
-                return Ok(Outcome::Pending(self.inlet.insert(inlet).poll(io)));
-            };
-            inlet.close(io);
-            if inlet.is_in_gap() || inlet.epoch() != Some(self.epoch) {
-                return Ok(Outcome::Inconclusive);
+            while inlet.released().is_none()
+                && group.admits(io, &mut inlet, None)
+                && self.runner.has_room()
+                && let Some(arrival) = inlet.release_early(Cut(u64::MAX))
+            {
+                self.runner.push(arrival);
             }
-            self.runner.push(snapshot);
+            if inlet.released().is_none() {
+                deadline = self.inlet.insert(inlet).poll(io);
+            } else {
+                inlet.close(io);
+                if inlet.is_in_gap() || inlet.epoch() != Some(self.epoch) {
+                    return Ok(Outcome::Inconclusive);
+                }
+            }
         }
-        let deadline = self.runner.run(io, group)?;
+        let is_full = !self.runner.has_room();
+        let deadline = deadline.min(self.runner.run(io, group)?);
+        let deadline = if is_full && self.runner.has_room() { Instant::START } else { deadline };
         while let Some((cut, part)) = self.runner.pop() {
             if let Output::End = part {
                 return Ok(Outcome::Evaluated(cut));

@@ -5,6 +5,7 @@
 //!
 //! Each cut is one transaction, and its result is appended under the same cut. The evaluator takes in a large one while
 //! it is still coming, and its result is sent while the rest is still being made. So the hops of a storm overlap.
+//! What the evaluator cannot take yet waits in [`staging`].
 //!
 //! A standby copy defers large cuts while its host is busy, and evaluates them at a low priority, unless a first copy reads it.
 //!
@@ -18,6 +19,7 @@ mod gap;
 mod group;
 mod runner;
 mod span;
+mod staging;
 mod worker;
 
 use std::{sync::Arc, time::Duration};
@@ -38,6 +40,7 @@ use self::{
     gap::{OwnGaps, State},
     group::Group,
     runner::Runner,
+    staging::Staging,
     worker::WorkerRunner,
 };
 use crate::deferral::Deferral;
@@ -99,16 +102,17 @@ struct Pending {
 
 impl Setup {
     fn inlet(&self, start: Option<(Epoch, Cut)>) -> Inlet {
-        Inlet::resuming(self.inputs.clone(), start)
+        Inlet::resuming(self.inputs.clone(), start).taken_early()
     }
 
     /// Its patience is to be lowered before it runs.
     fn runner(&self) -> Box<dyn Evaluation> {
         let (work, steps) = (WorkLimit { base: self.work, patience: Patience::new(u64::MAX) }, self.steps.clone());
-        match self.kind.partition() {
+        let inner: Box<dyn Evaluation> = match self.kind.partition() {
             Partition::WHOLE => Box::new(Runner::new(&self.program, work, steps)),
             partition => Box::new(WorkerRunner::new(&self.program, partition, steps).with_work(work)),
-        }
+        };
+        Box::new(Staging::new(inner, self.program.memory))
     }
 }
 

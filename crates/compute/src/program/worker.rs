@@ -45,11 +45,11 @@ pub(super) struct WorkerRunner {
     worker: Worker,
     /// The first cut that has come, which is time 0, and the last.
     cuts: Option<(Cut, Cut)>,
-    /// The rows of a cut that is still coming.
-    early: Vec<(usize, Payload)>,
     /// The cuts that the dataflow has yet to be given whole.
     input: VecDeque<Delta<Payload>>,
     input_bytes: usize,
+    /// Whether more rows of the last of them are to come.
+    is_open: bool,
     /// What is left of a list of the first of them.
     list: Option<(RelationId, Changes)>,
     /// The cuts that it has been given, and that are not complete.
@@ -69,9 +69,9 @@ impl WorkerRunner {
             steps,
             worker: Worker::new(&program.plan, &program.unions(), partition),
             cuts: None,
-            early: Vec::new(),
             input: VecDeque::new(),
             input_bytes: 0,
+            is_open: false,
             list: None,
             in_flight: VecDeque::new(),
             upper: 0,
@@ -120,7 +120,9 @@ impl WorkerRunner {
     }
 
     fn can_feed(&self) -> bool {
-        !self.input.is_empty() && self.in_flight.len() < MAX_CUTS_IN_FLIGHT && !self.is_out_of_times()
+        let lacks_rows = self.is_open && self.list.is_none() && self.input.iter().all(|next| next.changes.is_empty());
+        let has_input = self.input.len() > usize::from(lacks_rows);
+        has_input && self.in_flight.len() < MAX_CUTS_IN_FLIGHT && !self.is_out_of_times()
     }
 
     fn is_out_of_times(&self) -> bool {
@@ -172,16 +174,23 @@ impl Evaluation for WorkerRunner {
     }
 
     fn push(&mut self, arrival: Arrival) {
-        match arrival {
-            Arrival::Rows(input, rows) => self.early.push((input, rows)),
-            Arrival::Withdrawn => self.early.clear(),
-            Arrival::Cut(mut delta) => {
-                delta.changes.append(&mut self.early);
-                self.cuts.get_or_insert((delta.cut, delta.cut)).1 = delta.cut;
-                self.input_bytes += delta.changes.iter().map(|(_, rows)| rows.weight()).sum::<usize>();
-                self.input.push_back(delta);
-            }
+        let Arrival::Cut(delta) = arrival else { unreachable!("a worker takes no early rows") };
+        self.push_part(delta);
+        self.is_open = false;
+    }
+
+    fn push_part(&mut self, mut part: Delta<Payload>) {
+        self.cuts.get_or_insert((part.cut, part.cut)).1 = part.cut;
+        self.input_bytes += part.changes.iter().map(|(_, rows)| rows.weight()).sum::<usize>();
+        match self.input.back_mut().filter(|_| self.is_open) {
+            Some(begun) => begun.changes.append(&mut part.changes),
+            None => self.input.push_back(part),
         }
+        self.is_open = true;
+    }
+
+    fn takes_early_rows(&self) -> bool {
+        false
     }
 
     /// The other workers may have rows at the cuts that this one's inlet has passed over.

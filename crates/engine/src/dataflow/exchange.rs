@@ -6,6 +6,11 @@
 //!
 //! All updates of one row go to one worker. So no worker has a row less often than never, and no use is cancelled by
 //! another row's.
+//!
+//! A long value is one word in a row, and all its bytes in each packet that has it. So the sender yields once it has copied
+//! `TURN_BYTES`, and the rows that are left wait as words. What it copies counts as work.
+
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use cutwater_rows::Partition;
@@ -13,20 +18,24 @@ use differential_dataflow::AsCollection;
 use serde::{Deserialize, Serialize};
 use timely::dataflow::{
     channels::pact::{Exchange, Pipeline},
-    operators::Operator,
+    operators::{CapabilitySet, Operator},
 };
 
 use super::{
     circuit::Route,
     dictionary::{Dictionary, Word, entry_of, with_entry},
     logic::SharedContext,
+    meter::Gauge,
     stage::Table,
     tuple::{Diff, Half, Layout, Rows, Timed, Update},
 };
+use crate::budget::BYTES_PER_WORK;
 
-/// A packet is sent once its words and values come to this size. Its longest value does not count, or each row that has it
-/// would go with a copy of its own.
+/// A packet is sent once its words and values come to this size. The most that one row has added does not count, or each row
+/// that has the same long values would go with a copy of them.
 const PACKET_BYTES: usize = 64 << 10;
+/// How many bytes of values one exchange copies in a step.
+const TURN_BYTES: usize = 2 << 20;
 
 /// Some updates, on their way to one worker.
 #[derive(Clone, Serialize, Deserialize)]
@@ -44,6 +53,7 @@ struct Packet<T> {
 struct PacketBuilder<T> {
     entries: Vec<u8>,
     lengths: Vec<u32>,
+    /// The most that one row has added to `entries`.
     longest: usize,
     words: Vec<u8>,
     runs: Vec<(T, Diff, u32)>,
@@ -64,15 +74,16 @@ impl<T: Timed> PacketBuilder<T> {
         }
     }
 
+    /// Returns how many bytes of values it has copied.
     #[inline]
-    fn push(&mut self, row: &[Word], time: &T, diff: Diff, dictionary: &Dictionary) {
+    fn push(&mut self, row: &[Word], time: &T, diff: Diff, dictionary: &Dictionary) -> usize {
+        let before = self.entries.len();
         for &word in row {
             let renumber = |entry| {
                 let number = self.numbers.entry(entry).or_insert_with(|| {
                     let bytes = dictionary.bytes(entry);
                     self.entries.extend_from_slice(bytes);
                     self.lengths.push(bytes.len() as u32);
-                    self.longest = self.longest.max(bytes.len());
                     self.lengths.len() as u32 - 1
                 });
                 with_entry(word, *number)
@@ -83,6 +94,9 @@ impl<T: Timed> PacketBuilder<T> {
             Some((then, same, rows)) if then == time && *same == diff => *rows += 1,
             _ => self.runs.push((time.clone(), diff, 1)),
         }
+        let copied = self.entries.len() - before;
+        self.longest = self.longest.max(copied);
+        copied
     }
 
     fn is_full(&self) -> bool {
@@ -122,44 +136,93 @@ impl<T: Timed> Packet<T> {
     }
 }
 
+/// The sending half of an exchange.
+struct Packer<T> {
+    layout: Layout,
+    route: Route,
+    /// One for each worker.
+    builders: Vec<PacketBuilder<T>>,
+    row: Vec<Word>,
+    /// How many more bytes of values it may copy in this step.
+    fuel: usize,
+    gauge: Gauge,
+}
+
+impl<T: Timed> Packer<T> {
+    /// Sends as many of these updates as its fuel allows.
+    fn pack<H: Half>(
+        &mut self,
+        updates: &mut impl Iterator<Item = Update<T, H>>,
+        dictionary: &mut Dictionary,
+        mut send: impl FnMut(Packet<T>),
+    ) {
+        let Packer { layout, route, builders, row, fuel, gauge } = self;
+        let (workers, split) = (builders.len() as u32, layout.split::<H>());
+        while *fuel > 0
+            && let Some(((first, second), time, diff)) = updates.next()
+        {
+            row.clear();
+            row.extend(first.words()[..split].iter().chain(&second.words()[..layout.columns - split]));
+            let targets = match *route {
+                Route::Broadcast => 0..workers,
+                Route::Hash { columns } => {
+                    let to = Partition::index_of(row[..columns].iter().map(|&word| dictionary.hash(word)), workers);
+                    to..to + 1
+                }
+            };
+            for to in targets {
+                let builder = &mut builders[to as usize];
+                let copied = builder.push(row, &time, diff, dictionary);
+                gauge.spend(time.transaction(), (copied / BYTES_PER_WORK) as u64);
+                *fuel = fuel.saturating_sub(copied);
+                if builder.is_full() {
+                    send(builder.finish(to));
+                }
+            }
+        }
+        for (to, builder) in (0..).zip(builders).filter(|(_, builder)| !builder.runs.is_empty()) {
+            send(builder.finish(to));
+        }
+    }
+}
+
 /// The same rows, each at the workers that the route says.
 pub fn exchange<'s, T: Timed, H: Half>(
     rows: Rows<'s, T, H>,
     layout: Layout,
     route: Route,
     context: &SharedContext,
+    gauge: Gauge,
 ) -> Rows<'s, T, H> {
-    let (workers, split) = (rows.scope().peers() as u32, layout.split::<H>());
-    let (sender, receiver) = (context.clone(), context.clone());
-    let packets = rows.inner.unary(Pipeline, "Pack", |_, _| {
-        let (mut builders, mut row) = (Vec::from_iter((0..workers).map(|_| PacketBuilder::new())), Vec::new());
+    let (scope, sender, receiver) = (rows.scope(), context.clone(), context.clone());
+    let packets = rows.inner.unary(Pipeline, "Pack", |_, operator| {
+        let builders = Vec::from_iter((0..scope.peers()).map(|_| PacketBuilder::new()));
+        let mut packer = Packer { layout, route, builders, row: Vec::new(), fuel: 0, gauge };
+        let activator = scope.activator_for(operator.address);
+        let mut backlog = VecDeque::<(CapabilitySet<T>, VecDeque<Update<T, H>>)>::new();
         move |input, output| {
             let dictionary = &mut sender.borrow_mut().dictionary;
+            packer.fuel = TURN_BYTES;
+            while packer.fuel > 0
+                && let Some((stamp, updates)) = backlog.front_mut()
+            {
+                let send = |packet| output.session(&*stamp).give_container(&mut vec![packet]);
+                packer.pack(&mut std::iter::from_fn(|| updates.pop_front()), dictionary, send);
+                backlog.pop_front_if(|(_, updates)| updates.is_empty());
+            }
             input.for_each_stamp(|stamp, messages| {
-                let mut session = output.session(&stamp);
-                for ((first, second), time, diff) in messages.flat_map(std::mem::take) {
-                    row.clear();
-                    row.extend(first.words()[..split].iter().chain(&second.words()[..layout.columns - split]));
-                    let targets = match route {
-                        Route::Broadcast => 0..workers,
-                        Route::Hash { columns } => {
-                            let to =
-                                Partition::index_of(row[..columns].iter().map(|&word| dictionary.hash(word)), workers);
-                            to..to + 1
-                        }
-                    };
-                    for to in targets {
-                        let builder = &mut builders[to as usize];
-                        builder.push(&row, &time, diff, dictionary);
-                        if builder.is_full() {
-                            session.give_container(&mut vec![builder.finish(to)]);
-                        }
-                    }
-                }
-                for (to, builder) in (0..).zip(&mut builders).filter(|(_, builder)| !builder.runs.is_empty()) {
-                    session.give_container(&mut vec![builder.finish(to)]);
+                let (mut session, mut updates) = (output.session(&stamp), messages.flat_map(std::mem::take));
+                packer.pack(&mut updates, dictionary, |packet| session.give_container(&mut vec![packet]));
+                let left = VecDeque::from_iter(updates);
+                if !left.is_empty() {
+                    backlog.push_back((stamp.retain_stamp(0), left));
                 }
             });
+            let waiting = backlog.iter().map(|(_, updates)| updates.len()).sum();
+            packer.gauge.set([(waiting, size_of::<Update<T, H>>())]);
+            if waiting > 0 {
+                activator.activate();
+            }
         }
     });
     let updates = packets.unary(Exchange::new(|packet: &Packet<T>| packet.to.into()), "Unpack", |_, _| {

@@ -62,7 +62,7 @@ pub fn render<H: Half>(
                 let is_here = Partition::index_of([], scope.peers() as u32) == scope.index() as u32;
                 is_here.then(|| ((H::gather(&[], &[]), H::gather(&[], &[])), 0, 1)).to_stream(scope).as_collection()
             }
-            Node::Exchange(rows, route) => exchange(outer.rows[rows].clone(), placed.layout, *route, context),
+            Node::Exchange(rows, route) => exchange(outer.rows[rows].clone(), placed.layout, *route, context, gauge),
             Node::Map(rows, logic) => outer.map(*rows, logic, gauge),
             Node::Join(left, right, logic) => {
                 join((outer.index(*left), circuit[*left].layout), outer.index(*right), logic, context, gauge)
@@ -117,7 +117,9 @@ fn render_loop<'s, H: Half>(
                     variables.insert(*relation, variable);
                     rows
                 }
-                Node::Exchange(rows, route) => exchange(inner.rows[rows].clone(), circuit[id].layout, *route, context),
+                Node::Exchange(rows, route) => {
+                    exchange(inner.rows[rows].clone(), circuit[id].layout, *route, context, gauge)
+                }
                 Node::Map(rows, logic) => inner.map(*rows, logic, gauge),
                 Node::Join(left, right, logic) => {
                     let left = (inner.index(*left), circuit[*left].layout);

@@ -1,7 +1,7 @@
 //! Runs the stories beside this file. `UPDATE_GOLDENFILES=1` writes what follows each `---` anew.
 //!
 //! ```text
-//! inputs NAME… [start=N]       a new multiplexer
+//! inputs NAME… [start=N] [early=true]    a new multiplexer
 //! begin NAME cut=N             the input's snapshot is of this cut
 //! rows NAME cut=N insert=ROW delete=ROW… [kib=N]    one chunk, padded to a size if one is given
 //! progress NAME cut=N          every cut up to this one has been sent whole
@@ -29,8 +29,11 @@ impl Runner for Story {
         let mut args = command.consume_args();
         if command.name == "inputs" {
             let start = Cut(args.take_key("start").unwrap_or("0").parse()?);
+            let is_taken_early = args.take_key("early").is_some();
             self.names = std::iter::from_fn(|| args.next_pos()).map(String::from).collect();
-            self.multiplexer.insert(Multiplexer::new(self.names.len())).resume_at(start);
+            self.multiplexer
+                .insert(Multiplexer { is_taken_early, ..Multiplexer::new(self.names.len()) })
+                .resume_at(start);
             return Ok(String::new());
         }
         let multiplexer = self.multiplexer.as_mut().ok_or("no inputs")?;
@@ -121,4 +124,9 @@ fn holdback_is_bounded_and_never_starves_the_next_cut() {
 #[test]
 fn rows_that_leave_early_are_released_once_or_withdrawn_together() {
     tell("early_release");
+}
+
+#[test]
+fn little_is_held_for_a_reader_that_takes_rows_early() {
+    tell("early_snapshot");
 }
