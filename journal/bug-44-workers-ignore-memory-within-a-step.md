@@ -18,6 +18,7 @@ for its texts as its rows arrive, and a worker that outgrows its memory neither 
 The cost: the texts of a worker's outputs count against `memory`, as those of an output that is not stored do without workers. The tests are in `engine/tests/peaks.rs`.
 
 The exchange had the same fault: a symbol of 64 KiB filled a packet, so each row went with a copy. A packet's longest value no longer counts towards its size.
-**Left:** rows that have two such symbols are still copied each, in one step and without a charge. The exchange would have to yield, as the join does.
+Rows with two such symbols were still copied each, in one step. Now the most that one row has added does not count, the exchange yields once it has copied 2 MiB, and the rows that wait count as memory
+and the copied bytes as work. The cost: a large cut of long symbols takes more steps. The test is `rows_with_two_long_symbols_are_sent_a_few_at_a_time`.
 
 It also ran a copy whose three workers were of both builds, through a rolling upgrade under writes, and compared its answers with a plain evaluation. They agreed.

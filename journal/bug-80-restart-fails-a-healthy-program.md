@@ -9,6 +9,28 @@ The profile and `cutwater_program_memory_bytes` include it.
 
 **Cost.** A program that could not have been loaded now fails at the write that makes it so.
 
-**Left.** A load and a step still count tables a little differently, and so do workers. A program at the very edge of its memory can fail at a load, and the gap can then begin at a served cut.
-
 **Test.** `an_output_that_is_not_stored_fails_as_it_grows_where_a_load_would`, in `engine/tests/delta/memory.rs`.
+
+## At the very edge
+
+**How it showed.** Both copies of a program near its `memory`, or its limit of work, started again, and failed at a cut that had been served.
+
+**Cause.** No two evaluations count quite alike, and a copy that starts did not know which cuts had been served. Nobody does: a copy may finish a cut and die before its next report.
+Workers also counted an output's rows only while they waited, which is all of them in a load, and blamed the first incomplete cut for the rows of later ones.
+
+**Fix.** Only a cut that is later than a process's first notice is held to the limits (`compute/src/program/limits.rs`). Earlier ones are replayed with a margin, and a load at a cut that is known
+to have been finished has a wide one. The floor is such a cut unless it is the first of its epoch. To tell that, an epoch's second cut now begins a branch.
+
+A gap needs either a failure of every copy, or one beyond the margin. So while a copy is silent, the leader has the other replay the cut at which it failed. That part needs format 8 in force.
+A first notice waits until no gap is about to be logged, or a copy could get past a cut for which its earlier failure is still on its way into the log.
+
+To record each finished cut in the log before it is served would be exact, and would add a commit to every hop.
+
+**Cost.** A runaway that is replayed takes half as much memory again, and twice the work. A copy that is to replay a cut of which it has sent a part restarts: without that, seed 51 of `--failures` had wrong rows. While a copy is silent, a runaway is named after two evaluations, and a program that
+stays within the margin is not named at all: it goes on, and loads again at each cut that is too much. With workers, outputs count for more. Reports have one more counter, and no format changes.
+
+**What the margins do not cover.** A load at the end of a gap or at the start of an epoch has only the replay's. That could be too little for an aggregate on workers over very many more rows than
+the program stores, or for a cut that took over 64 times the limit of work. And no margin helps a process whose `ulimit` has been lowered.
+
+**Tests.** `a_gap_begins_at_no_cut_that_was_served_however_the_copies_count`, `what_has_passed_fails_neither_by_garbage_nor_by_a_rebuild` and `nor_does_it_with_workers` in `sim/src/edges.rs`, and `while_a_copy_is_silent_only_a_final_failure_shows_that_its_cut_was_not_served`.
+The simulation no longer excuses a lost cursor where copies are short of memory. They are now short of it only for new cuts, as a copy that cannot replay what was served must lose it.

@@ -39,6 +39,15 @@ impl Reporter {
         }
     }
 
+    /// Closes its links, so that whatever comes on one from now on follows the next report.
+    pub fn reconnect(&mut self, io: &mut dyn Io) {
+        for replica in &mut self.replicas {
+            replica.link().into_iter().for_each(|link| io.close(link));
+            replica.on_closed();
+        }
+        self.expedite();
+    }
+
     /// Makes the next report due at once.
     pub fn expedite(&mut self) {
         self.due = Instant::START;

@@ -15,6 +15,9 @@ pub const INTERVAL: Duration = Duration::from_secs(1);
 /// The counter by which a log server says for how long its present sync has lasted.
 pub const DISK_WAIT: &str = "log_disk_wait_microseconds";
 
+/// A counter that a program's copy has while its failure is beyond what any evaluation may have taken for that cut.
+pub const FAILURE_IS_FINAL: &str = "program_failure_is_final";
+
 /// A node's progress and metrics.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {

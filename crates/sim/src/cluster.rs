@@ -152,7 +152,7 @@ impl Cluster {
                 let may_run_away = catalog.program(program).is_some_and(|it| it.memory == failures::MEMORY);
                 let node = ProgramNode::new(io, catalog, me)?;
                 let node = if may_run_away { node.with_work_of(failures::WORK) } else { node };
-                let node = if is_short_of_memory.get() { node.with_at_most(short_memory(draw)) } else { node };
+                let node = if is_short_of_memory.get() { node.with_new_cuts_within(short_memory(draw)) } else { node };
                 Ok(if is_small { node.with_steps_of(SMALL_STEP_BYTES) } else { node })
             }),
             NodeKind::Query { .. } => world.add_at(machine, name, move |io| {

@@ -5,7 +5,7 @@
 //! retention, and then deleted for good.
 //!
 //! In some of these runs a copy may also start with far too little memory, so that copies disagree on where they fail.
-//! A gap may then begin at a cut that has been served, and cost the cursors of what reads a program. Every answer must still be exact.
+//! That holds for the cuts that are new to it. Every answer must still be exact, and no cursor may be lost.
 
 use std::{cell::OnceCell, collections::BTreeSet, time::Duration};
 
@@ -133,7 +133,7 @@ async fn mend(writers: &mut [Writer<'_>], seq: u64) {
     }
 }
 
-fn symbol(text: &str) -> Constant {
+pub(crate) fn symbol(text: &str) -> Constant {
     Constant::Symbol(text.into())
 }
 

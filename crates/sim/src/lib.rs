@@ -16,6 +16,8 @@ mod cluster;
 mod cut_off;
 mod cut_recorder;
 #[cfg(test)]
+mod edges;
+#[cfg(test)]
 mod explanations;
 mod failures;
 mod history;

@@ -182,15 +182,16 @@ impl Record<'_> {
     fn cursors_last(&self, oracle: &mut Oracle, retention: Duration) {
         let crosses_a_gap = |oracle: &mut Oracle, expiry: &Expiry| {
             let merged = &self.history.events[expiry.next_event];
-            self.first_failure(oracle, &expiry.queries, expiry.cursor.cut, merged.after.event_header.cut).is_some()
-        };
-        let may_fail_anywhere = |queries| {
+            // The oracle does not know where copies were short of memory.
             let mut specs = self.history.revisions.in_force.iter().map(|revision| &revision.spec);
-            self.spec.failures == Failures::Erratic && specs.any(|spec| !spec.programs_of(queries).is_empty())
+            self.spec.failures == Failures::Erratic && specs.any(|spec| !spec.programs_of(&expiry.queries).is_empty())
+                || self
+                    .first_failure(oracle, &expiry.queries, expiry.cursor.cut, merged.after.event_header.cut)
+                    .is_some()
         };
         for expiry in self.history.expiries.iter().filter(|expiry| !self.history.is_void(expiry.cursor.cut)) {
-            // Promise 9 has merged diffs of its own, and an erratic failure may undo cuts that were served.
-            if may_fail_anywhere(&expiry.queries) || expiry.merged && crosses_a_gap(oracle, expiry) {
+            // Promise 9 has merged diffs of its own.
+            if expiry.merged && crosses_a_gap(oracle, expiry) {
                 continue;
             }
             assert!(expiry.acknowledged != Some(!expiry.merged), "promise 3: merged or refused wrongly: {expiry:?}");

@@ -12,7 +12,7 @@ use cutwater_rows::Changes;
 use cutwater_runtime::{Fatal, Instant, Io};
 use cutwater_stream::{Arrival, Delta, Payload, Sharding};
 
-use super::group::Group;
+use super::{group::Group, limits::Limits};
 
 /// Rows are compressed if they come to a step divided by this.
 const COMPRESSED_SHARE: usize = 16;
@@ -53,6 +53,9 @@ pub(super) trait Evaluation {
 
     /// The cut at which it has outgrown its memory or its work, once all that it made before has been taken.
     fn exhausted(&self) -> Option<(Cut, &Exhausted)>;
+
+    /// Changes its limits. That is done only between cuts, though some rows of the next may have come.
+    fn limit(&mut self, limits: Limits);
 
     /// How many times the limit of work its first cut may take.
     fn patience(&self) -> &Patience;

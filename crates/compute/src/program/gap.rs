@@ -12,6 +12,9 @@
 //! the copy tries the latest cut from scratch whenever its inputs have changed, and reports when one succeeds. The cut log
 //! then says where the gap ends. Trials publish nothing, and run beside the stream.
 //!
+//! A silent copy may have served the cut at which this one has failed. The cut log's leader then closes the link of the reports,
+//! and the copy replays that cut, so that it either gets past it or its failure is [final](super::limits).
+//!
 //! A cut that took too much work may only be long. So each trial that runs out of work gives the next more, and that is made
 //! whether the inputs have changed or not: whatever has an end gets there. A trial of unchanged inputs gives way to any change.
 
@@ -26,6 +29,7 @@ use super::{
     Pending, ProgramNode, Setup,
     evaluation::{Evaluation, Output},
     group::Group,
+    limits::Standing,
 };
 
 /// After a trial that has failed, the next waits for as long as that one took, and for this long times its patience at least.
@@ -42,7 +46,7 @@ pub(super) enum State {
     /// `after_gap` is the end of the gap in which the stream stands, if the copy is loading for that cut.
     Evaluating { after_gap: Option<(Epoch, Cut)> },
     /// It has failed at the cut `tried`, and waits for a gap. From scratch that cut may still succeed, unless it `is_sure`.
-    Failed { after_gap: Option<(Epoch, Cut)>, failure: Failure, tried: Cut, is_sure: bool },
+    Failed { after_gap: Option<(Epoch, Cut)>, failure: Failure, tried: Cut, is_sure: bool, is_final: bool },
     /// The gap is an input's, or else its own, in which it makes trials.
     InGap(Option<Trials>),
 }
@@ -75,6 +79,8 @@ pub(super) struct OwnGaps {
     notice: Option<GapNotice>,
     /// The link on which that came, while it is open.
     link: Option<Link>,
+    /// The cut of the first notice of that epoch.
+    first_cut: Cut,
 }
 
 impl OwnGaps {
@@ -87,6 +93,8 @@ impl OwnGaps {
         let notice: GapNotice = decode(&message)?;
         let is_late = self.notice.as_ref().is_some_and(|known| (notice.epoch, notice.cut) < (known.epoch, known.cut));
         if !(is_late && self.link.is_some()) {
+            let is_first = self.notice.as_ref().is_none_or(|known| known.epoch != notice.epoch);
+            self.first_cut = if is_first { notice.cut } else { notice.cut.min(self.first_cut) };
             (self.notice, self.link) = (Some(notice), Some(link));
         }
         Ok(())
@@ -109,6 +117,11 @@ impl OwnGaps {
         }
     }
 
+    /// The latest cut when they were first told. Nothing that ran before then can have published a later one.
+    pub(super) fn first_cut(&self, epoch: Epoch) -> Option<Cut> {
+        self.notice.as_ref().filter(|notice| notice.epoch == epoch).map(|_| self.first_cut)
+    }
+
     /// The cut up to which gaps have been forgotten.
     pub(super) fn floor(&self, epoch: Option<Epoch>) -> Cut {
         self.notice.as_ref().filter(|notice| Some(notice.epoch) == epoch).map_or(Cut(0), |notice| notice.floor)
@@ -122,6 +135,10 @@ impl OwnGaps {
 impl State {
     pub(super) fn failure(&self) -> Option<Failure> {
         if let State::Failed { failure, .. } = self { Some(failure.clone()) } else { None }
+    }
+
+    fn is_evaluating(&self) -> bool {
+        matches!(self, State::Evaluating { .. })
     }
 
     pub(super) fn evaluable(&self) -> Option<(Epoch, Cut)> {
@@ -162,7 +179,8 @@ impl ProgramNode {
         } else {
             tracing::warn!(%cut, relation, bytes, "outgrows its memory");
         }
-        // A step also holds what the cut has deleted, and garbage.
+        let is_final = self.standing() != Standing::New;
+        // A step also holds what the cut has deleted.
         let is_sure = self.cut.is_none() && !is_of_work;
         // If an earlier process has finished the cut at which this one loads, it stands.
         let is_finished = self.has_finished(cut) && self.group.is_kept_by_all(cut);
@@ -172,17 +190,17 @@ impl ProgramNode {
         let (memory, bytes) = (self.setup.program.memory, if is_of_work { Failure::WORK } else { bytes });
         let failure = Failure { epoch, cut: if is_finished { cut.next() } else { cut }, relation, bytes, memory };
         self.runner = self.setup.runner();
-        self.state = State::Failed { after_gap, failure, tried: cut, is_sure };
+        self.state = State::Failed { after_gap, failure, tried: cut, is_sure, is_final };
         self.reporter.expedite();
         Ok(AGAIN)
     }
 
     /// Waits for a gap to be logged. If the other copies go on instead, it starts again once the floor has passed it,
-    /// or at once if it has been replaced before it.
+    /// or at once if it has been replaced before it, or the cut log doubts its failure.
     pub(super) fn await_gap(&mut self, io: &mut dyn Io) -> Result<Pending, Fatal> {
-        let State::Failed { failure, .. } = &self.state else { unreachable!() };
+        let State::Failed { ref failure, is_final, .. } = self.state else { unreachable!() };
         let (failed, is_of_work) = (failure.cut, failure.is_of_work());
-        while self.release().is_some() {}
+        while self.release(self.last_cut()).is_some() {}
         self.follow_lineage()?;
         let gap = self.own_gaps.gaps().and_then(|gaps| gaps.first_within(self.cut.map_or(failed, Cut::next)));
         match gap.filter(|&gap| gap <= failed && Some(gap) <= self.inlet.released()) {
@@ -193,6 +211,11 @@ impl ProgramNode {
                 }
                 Ok(self.start_again(io))
             }
+            None if !is_final && self.own_gaps.link.is_none() && gap.is_none() => match self.is_mid_cut {
+                // The replay would send those rows twice. Only a restart takes them back, from the stream and from its readers.
+                true => Err(Fatal::FellBehind("this copy is to replay a cut of which it has sent a part".to_owned())),
+                false => Ok(self.start_again(io)),
+            },
             None => Ok(Pending { is_behind: false, deadline: Instant::NEVER }),
         }
     }
@@ -200,7 +223,8 @@ impl ProgramNode {
     pub(super) fn enter_gap(&mut self, io: &mut dyn Io, cut: Cut) -> Result<Pending, Fatal> {
         let is_own = self.own_gaps.gaps().is_some_and(|gaps| gaps.contains(cut));
         tracing::info!(%cut, is_own, "a gap begins");
-        if !is_own {
+        // Peers that have halted would wait for its first trial, which an input's gap may put off.
+        if !is_own || self.state.is_evaluating() {
             self.group.enter_input_gap(io, cut);
         }
         let (tried, is_sure) = match self.state {
@@ -224,7 +248,7 @@ impl ProgramNode {
     /// Takes the stream as far through the gap as that is known to last, and loads again at its end.
     pub(super) fn pass_gap(&mut self, io: &mut dyn Io) -> Result<Pending, Fatal> {
         let is_own = matches!(self.state, State::InGap(Some(_)));
-        while (is_own || self.inlet.is_in_gap()) && self.release().is_some() {}
+        while (is_own || self.inlet.is_in_gap()) && self.release(self.last_cut()).is_some() {}
         self.follow_lineage()?;
         let known = self.inlet.epoch().zip(self.inlet.released()).zip(self.cut);
         let ((epoch, released), written) = known.expect("a gap begins at a cut that was released");
@@ -261,15 +285,25 @@ impl ProgramNode {
     }
 
     /// The highest floor that it has heard of.
-    fn floor(&self) -> Cut {
+    pub(super) fn floor(&self) -> Cut {
         self.inlet.floor().max(self.own_gaps.floor(self.inlet.epoch()))
     }
 
     /// Begins to evaluate from scratch with a new group, at the stream's last cut unless the floor has passed that.
     pub(super) fn start_again(&mut self, io: &mut dyn Io) -> Pending {
         let kept = self.outlet.stream(self.publisher).extent().map(|kept| (kept.epoch, kept.upper));
+        let start = kept.max(self.inlet.epoch().map(|epoch| (epoch, self.floor()))).max(self.span.since);
+        self.published = self.published.max(kept);
+        self.retried = self.cut.zip(self.inlet.released()).map(|(written, released)| written.next()..=released);
+        // It may now get past a cut at which it has reported a failure. So it waits for a notice that follows its next report.
+        if matches!(self.state, State::Failed { .. })
+            || self.group.halts().flatten().next().is_some() && self.state.is_evaluating()
+        {
+            self.reporter.reconnect(io);
+            self.own_gaps = OwnGaps::default();
+        }
         self.group.dissolve(io);
-        self.load(io, kept.max(self.inlet.epoch().map(|epoch| (epoch, self.floor()))).max(self.span.since), None)
+        self.load(io, start, None)
     }
 
     /// Begins to evaluate from scratch, at a cut or as soon after it as the inputs allow.

@@ -31,7 +31,7 @@ enum Message {
     Dataflow(Bytes),
     /// Some worker has outgrown its memory or its work, so the sender takes no more steps.
     Halt(Halt),
-    /// An input of the sender is in a gap from this cut on.
+    /// The sender is in a gap from this cut on: that of an input, or its own without having failed.
     InputGap(Cut),
     /// Its version has been replaced, and the sender's stream has every cut that is needed of it.
     Finished,
@@ -178,7 +178,7 @@ impl Group {
         self.begin(EvaluationId::default());
     }
 
-    /// Says that this worker evaluates nothing from a cut on, as an input is in a gap.
+    /// Says that this worker evaluates nothing from a cut on, as it enters a gap without having failed.
     pub(super) fn enter_input_gap(&self, io: &mut dyn Io, cut: Cut) {
         self.broadcast(io, &Message::InputGap(cut));
     }
@@ -386,11 +386,12 @@ mod tests {
     use cutwater_rows::{ChangesBuilder, Partition, Sign, Value};
     use cutwater_runtime::{Role, record, simulated::World};
     use cutwater_stream::{Arrival, Delta};
-    use cutwater_topology::{Definition, Network, Program, ProgramId};
+    use cutwater_topology::{Definition, Network, ProgramId};
 
     use super::*;
     use crate::program::{
         evaluation::{Evaluation, Steps},
+        limits::Limits,
         worker::WorkerRunner,
     };
 
@@ -411,10 +412,10 @@ mod tests {
         let network = "sources.s.schema = 's.dl'\nprograms.p = { rules = 'p.dl', inputs.a = 's.a' }";
         let rules = ".decl a, b(x: symbol) .input a .output b b(x) :- a(x).";
         let network = Network::check(&Definition::new(network, [("s.dl", ".decl a(x: symbol)"), ("p.dl", rules)]));
-        let program = Program { memory: 1, ..network.unwrap().programs[&ProgramId(0)].clone() };
+        let program = network.unwrap().programs[&ProgramId(0)].clone();
         let (parallelism, shards) = (Parallelism::default(), Arc::new(1.into()));
         let steps = Steps { bytes: 1024, parallelism, tenant_columns: [None, None].into(), shards };
-        let mut runner = WorkerRunner::new(&program, Partition { index: 0, of: 2 }, steps);
+        let mut runner = WorkerRunner::new(&program, Partition { index: 0, of: 2 }, Limits::of_memory(1), steps);
         let mut rows = ChangesBuilder::default();
         (0..100).for_each(|number| rows.push_values(Sign::Insert, [Value::Symbol(format!("{number:50}").as_bytes())]));
         runner.push(Arrival::Cut(Delta { cut: Cut(1), changes: vec![(program.inputs[0].0.0, rows.finish().into())] }));

@@ -12,23 +12,24 @@
 //! A copy may be a [`group`] of workers, each a node like this with a partition of the inputs and of the stream. They load at
 //! the last cut that all their streams hold, and each passes over the results that its own has already.
 //!
-//! [`gap`] has what a copy does when it outgrows its memory or its work, or an input has, and [`span`] where a version begins and ends.
+//! [`gap`] has what a copy does when it outgrows its [`limits`] of memory or work, or an input has, and [`span`] where a version begins and ends.
 
 mod evaluation;
 mod gap;
 mod group;
+mod limits;
 mod runner;
 mod span;
 mod staging;
 mod worker;
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use cutwater_engine::{Parallelism, Patience, WorkLimit};
+use cutwater_engine::{Parallelism, Patience};
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
     Cut, Epoch, Gaps,
-    report::{Progress, Report},
+    report::{FAILURE_IS_FINAL, Progress, Report},
 };
 use cutwater_rows::Partition;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service};
@@ -39,6 +40,7 @@ use self::{
     evaluation::{Evaluation, Output, Steps},
     gap::{OwnGaps, State},
     group::Group,
+    limits::Standing,
     runner::Runner,
     staging::Staging,
     worker::WorkerRunner,
@@ -47,8 +49,6 @@ use crate::deferral::Deferral;
 
 /// A step is large from this size on, and this much of a result is written before its readers are served.
 const STEP_BYTES: usize = cutwater_runtime::kib(256);
-/// A load at a cut that has been finished before does end, if its joins are in as good an order. So it may take this much longer.
-const FINISHED_CUT_PATIENCE: u64 = 64;
 /// A report may be this late, so that it can share a wake-up with other work.
 const REPORT_LEEWAY: Duration = Duration::from_millis(250);
 
@@ -63,6 +63,9 @@ pub struct ProgramNode {
     is_superseded: bool,
     /// How many times the limit of work its next load may take.
     load_patience: u64,
+    /// The last cut of its stream when it last began to load, and the cuts that it had under way if its group was lost.
+    published: Option<(Epoch, Cut)>,
+    retried: Option<RangeInclusive<Cut>>,
     inlet: Inlet,
     runner: Box<dyn Evaluation>,
     group: Group,
@@ -73,6 +76,8 @@ pub struct ProgramNode {
     state: State,
     /// The rows of the next result that have not been written to the stream.
     result: Vec<(usize, Payload)>,
+    /// Whether others have, so that the stream ends in the middle of a cut.
+    is_mid_cut: bool,
     /// The last cut whose result has been written in full; `None` while it loads.
     cut: Option<Cut>,
     /// The last cut that the inlet has released with any rows.
@@ -90,6 +95,9 @@ struct Setup {
     program: Program,
     /// The base of its limit of work.
     work: u64,
+    /// Two more limits on its memory: for any moment, and for new cuts.
+    ceiling: u64,
+    new_cut_memory: u64,
     steps: Steps,
 }
 
@@ -105,12 +113,12 @@ impl Setup {
         Inlet::resuming(self.inputs.clone(), start).taken_early()
     }
 
-    /// Its patience is to be lowered before it runs.
+    /// It has the limits of a new cut, and its patience is to be lowered before it runs.
     fn runner(&self) -> Box<dyn Evaluation> {
-        let (work, steps) = (WorkLimit { base: self.work, patience: Patience::new(u64::MAX) }, self.steps.clone());
+        let (limits, steps) = (self.limits(Standing::New), self.steps.clone());
         let inner: Box<dyn Evaluation> = match self.kind.partition() {
-            Partition::WHOLE => Box::new(Runner::new(&self.program, work, steps)),
-            partition => Box::new(WorkerRunner::new(&self.program, partition, steps).with_work(work)),
+            Partition::WHOLE => Box::new(Runner::new(&self.program, limits, steps)),
+            partition => Box::new(WorkerRunner::new(&self.program, partition, limits, steps)),
         };
         Box::new(Staging::new(inner, self.program.memory))
     }
@@ -126,7 +134,7 @@ impl ProgramNode {
         let (publisher, span) = (Publisher::Program(program), catalog.span(program));
         let program = network.programs[&program].clone();
         let stream = Stream::recover(io.disk(), "stream")?;
-        let resume = stream.extent().map(|extent| (extent.epoch, extent.upper)).max(span.since);
+        let published = stream.extent().map(|extent| (extent.epoch, extent.upper));
         io.set_background(span.is_staged);
         let mut outlet = Outlet::default();
         outlet.offer(publisher, stream);
@@ -135,14 +143,17 @@ impl ProgramNode {
             (0..program.plan.relations.len()).map(|it| tenant_column(network, publisher, it)).collect();
         let steps = Steps { bytes: STEP_BYTES, parallelism, tenant_columns, shards: Arc::new(layout.shards.into()) };
         let work = program.work(&network.limits);
-        let setup = Setup { inputs: inputs(&program, layout, me), kind, program, work, steps };
+        let inputs = inputs(&program, layout, me);
+        let setup = Setup { inputs, kind, program, work, ceiling: u64::MAX, new_cut_memory: u64::MAX, steps };
         Ok(ProgramNode {
             publisher,
             span,
             is_finished: false,
             is_superseded,
             load_patience: Patience::LOAD,
-            inlet: setup.inlet(resume),
+            published,
+            retried: None,
+            inlet: setup.inlet(published.max(span.since)),
             runner: setup.runner(),
             group: Group::new(&layout.group(me), me),
             deferral: Deferral::default(),
@@ -151,6 +162,7 @@ impl ProgramNode {
             own_gaps: OwnGaps::default(),
             state: State::Evaluating { after_gap: None },
             result: Vec::new(),
+            is_mid_cut: false,
             cut: None,
             last_change: Cut(0),
             has_early_rows: false,
@@ -166,12 +178,18 @@ impl ProgramNode {
         self
     }
 
-    /// The same node, which fails beyond so many bytes even if its program may have more.
+    /// The same node, which fails beyond so many bytes even if its program may have more, and never takes over a quarter more.
     pub fn with_at_most(mut self, memory: u64) -> Self {
-        if memory < self.setup.program.memory {
-            self.setup.program.memory = memory;
-            self.runner = self.setup.runner();
-        }
+        self.setup.program.memory = memory.min(self.setup.program.memory);
+        self.setup.ceiling = memory.saturating_add(memory / 4);
+        self.runner = self.setup.runner();
+        self
+    }
+
+    /// The same node, which fails at a new cut beyond so many bytes, as if it counted them otherwise than the other copies.
+    pub fn with_new_cuts_within(mut self, memory: u64) -> Self {
+        self.setup.new_cut_memory = memory;
+        self.runner = self.setup.runner();
         self
     }
 
@@ -194,7 +212,7 @@ impl ProgramNode {
         while gap.is_none()
             && is_admitted
             && self.runner.has_room()
-            && let Some(arrival) = self.release()
+            && let Some(arrival) = self.admissible().and_then(|limit| self.release(limit))
         {
             gap = self.gap_start();
             self.has_skipped = gap.is_some();
@@ -206,8 +224,8 @@ impl ProgramNode {
         if let Some(next) = self.runner.next_cut().filter(|&next| gap.is_none_or(|gap| next < gap)) {
             self.group.awaits(next);
         }
-        self.limit_load();
-        let is_full = !self.runner.has_room();
+        self.apply_limits();
+        let (is_full, admissible) = (!self.runner.has_room(), self.admissible());
         // A copy that is still loading stands in for nobody yet, so it does not wait.
         let may_defer = self.cut.is_some() && self.runner.has_large_step();
         let deferred = if may_defer { self.deferral.defer(io) } else { None };
@@ -225,16 +243,9 @@ impl ProgramNode {
         if let Some((cut, exhausted)) = self.runner.exhausted() {
             return self.fail(cut, exhausted.clone());
         }
-        let has_made_room = is_full && self.runner.has_room();
+        let has_made_room = is_full && self.runner.has_room() || self.admissible() != admissible;
         let deadline = if self.runner.has_output() || has_made_room { Instant::START } else { deadline };
-        Ok(Pending { is_behind: is_full || self.runner.next_cut().is_some(), deadline })
-    }
-
-    /// Says how long the load may take, once its cut is known. A revision waits for the version that it replaces, or for its gap.
-    fn limit_load(&self) {
-        let Some(cut) = self.runner.next_cut().filter(|_| self.cut.is_none()) else { return };
-        let times = if self.has_finished(cut) { FINISHED_CUT_PATIENCE } else { 1 }.saturating_mul(self.load_patience);
-        self.runner.patience().lower_to(if self.is_superseded { 1 } else { times });
+        Ok(Pending { is_behind: is_full || has_made_room || self.runner.next_cut().is_some(), deadline })
     }
 
     /// Whether the stream has the rows of a cut already, from an earlier process or group.
@@ -242,14 +253,14 @@ impl ProgramNode {
         self.is_kept(cut) && !self.outlet.stream(self.publisher).gaps().is_some_and(|gaps| gaps.contains(cut))
     }
 
-    /// What the inlet has next. Nothing is taken before the program's gaps are known.
-    fn release(&mut self) -> Option<Arrival> {
+    /// What the inlet has next, up to a cut. Nothing is taken before the program's gaps are known.
+    fn release(&mut self, limit: Cut) -> Option<Arrival> {
         let notice = self.own_gaps.of(self.inlet.epoch()?)?;
         // An open gap may have ended since the notice, and before the cut at which the copy loads.
         if notice.gaps.is_open() && self.inlet.start().is_some_and(|start| start.wanted > notice.cut) {
             return None;
         }
-        let arrival = self.inlet.release_early(self.last_cut())?;
+        let arrival = self.inlet.release_early(limit)?;
         match &arrival {
             Arrival::Rows(..) => self.has_early_rows = true,
             Arrival::Withdrawn => self.has_early_rows = false,
@@ -278,6 +289,7 @@ impl ProgramNode {
             // A snapshot is written whole.
             if bytes >= self.setup.steps.bytes && self.cut.is_some() && !self.result.is_empty() && !self.is_kept(cut) {
                 let changes = std::mem::take(&mut self.result);
+                self.is_mid_cut = true;
                 return self.outlet.stream_mut(self.publisher).extend(Delta { cut, changes });
             }
         }
@@ -292,7 +304,7 @@ impl ProgramNode {
         }
         let ends_gap = self.cut.is_none()
             && matches!(self.state, State::Evaluating { after_gap } | State::Failed { after_gap, .. } if after_gap == Some((epoch, cut)));
-        self.load_patience = Patience::LOAD;
+        (self.load_patience, self.is_mid_cut) = (Patience::LOAD, false);
         let is_next = self.cut.replace(cut).is_some() || ends_gap;
         let follows_gap = ends_gap || matches!(self.state, State::InGap(_));
         let is_kept = self.is_kept(cut);
@@ -384,12 +396,13 @@ impl Role for ProgramNode {
             State::Failed { .. } => self.await_gap(io)?,
             State::InGap(_) => self.pass_gap(io)?,
         };
+        let is_final = matches!(self.state, State::Failed { is_final: true, .. }).then(|| (FAILURE_IS_FINAL.into(), 1));
         let report = || Report {
             progress: self.inlet.epoch().zip(self.cut).map(|(epoch, cut)| Progress { epoch, cut, needs: cut }),
             waiting_for: (!is_behind).then(|| self.inlet.slowest()),
             failure: self.state.failure(),
             evaluable: self.state.evaluable(),
-            counters: self.runner.counters(),
+            counters: self.runner.counters().into_iter().chain(is_final).collect(),
             ..Report::default()
         };
         let deadline = deadline

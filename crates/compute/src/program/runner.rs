@@ -18,6 +18,7 @@ use cutwater_topology::Program;
 use super::{
     evaluation::{Evaluation, Output, Steps},
     group::Group,
+    limits::Limits,
 };
 
 /// Inline, the evaluator takes in and puts out one step's worth of rows at a time. On a worker thread, this many.
@@ -29,6 +30,7 @@ pub(super) struct Runner {
     steps: Steps,
     /// Until its first result every step counts as large. That may take long, and the node may have to end it meanwhile.
     is_loading: bool,
+    limits: Limits,
     patience: Patience,
     /// `None` while a worker thread has it, and once it is exhausted.
     evaluator: Option<Box<DeltaRules>>,
@@ -54,13 +56,14 @@ pub(super) struct Runner {
 type Returned = (Box<DeltaRules>, Vec<Output>);
 
 impl Runner {
-    pub(super) fn new(program: &Program, work: WorkLimit, steps: Steps) -> Self {
+    pub(super) fn new(program: &Program, limits: Limits, steps: Steps) -> Self {
         let (patience, evaluator) =
-            (work.patience.clone(), DeltaRules::with_parallelism(&program.plan, steps.parallelism));
-        let evaluator = Box::new(evaluator.with_memory(program.memory).with_work(work));
+            (Patience::new(u64::MAX), DeltaRules::with_parallelism(&program.plan, steps.parallelism));
+        let evaluator = Box::new(evaluator.with_work(WorkLimit::until(patience.clone())));
         Runner {
             steps,
             is_loading: true,
+            limits,
             patience,
             evaluator: Some(evaluator),
             exhausted: None,
@@ -88,6 +91,7 @@ impl Runner {
             return;
         }
         let Some(mut evaluator) = self.evaluator.take() else { return };
+        evaluator.limit(self.limits.memory, self.limits.ceiling, self.limits.work);
         let is_large = self.is_large();
         let mut input = Vec::new();
         if self.unfinished == 0 {
@@ -189,6 +193,10 @@ impl Evaluation for Runner {
     fn exhausted(&self) -> Option<(Cut, &Exhausted)> {
         let exhausted = self.exhausted.as_ref().filter(|_| self.output.is_empty())?;
         Some((self.cuts[0], exhausted))
+    }
+
+    fn limit(&mut self, limits: Limits) {
+        self.limits = limits;
     }
 
     fn patience(&self) -> &Patience {

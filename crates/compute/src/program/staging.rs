@@ -19,6 +19,7 @@ use foldhash::quality::FixedState;
 use super::{
     evaluation::{Evaluation, Output},
     group::Group,
+    limits::Limits,
 };
 
 /// Rows go to the disk once they take the program's memory divided by this, or as much as these bounds allow.
@@ -59,7 +60,7 @@ struct Spill {
 impl Staging {
     /// For an evaluation of a program that has this much memory.
     pub(super) fn new(inner: Box<dyn Evaluation>, memory: u64) -> Staging {
-        let limit = ((memory / MEMORY_SHARE) as usize).min(MOST_HELD_BYTES).max(LEAST_HELD_BYTES);
+        let limit = ((memory / MEMORY_SHARE) as usize).clamp(LEAST_HELD_BYTES, MOST_HELD_BYTES);
         Staging { inner, is_loading: true, limit, held: Vec::new(), held_bytes: 0, spill: None, whole: None }
     }
 
@@ -219,6 +220,10 @@ impl Evaluation for Staging {
 
     fn exhausted(&self) -> Option<(Cut, &Exhausted)> {
         self.inner.exhausted()
+    }
+
+    fn limit(&mut self, limits: Limits) {
+        self.inner.limit(limits);
     }
 
     fn patience(&self) -> &Patience {

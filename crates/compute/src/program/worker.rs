@@ -10,6 +10,9 @@
 //!
 //! When one outgrows its memory or its work, all halt. Some may know of more complete cuts than others, and have published those. The
 //! others have then been sent all that it takes to know the same, so they catch up, and all fail at one cut.
+//!
+//! A worker's count includes the garbage of its indexes, which it cannot collect at will, and the rows of all the cuts that are under way.
+//! If it may have outgrown its memory only by those, the group starts again instead, and takes those cuts one at a time.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -24,6 +27,7 @@ use cutwater_topology::Program;
 use super::{
     evaluation::{Evaluation, Output, Steps},
     group::{Group, Halt},
+    limits::Limits,
 };
 
 /// How many cuts are in the dataflow at once. The work for a row in a loop grows with the square of the number that change it.
@@ -34,13 +38,18 @@ const LAST_TIME: Time = Time::MAX - 2;
 const INPUT_STEPS: usize = 4;
 /// A link is full with this many steps' worth.
 const LINK_STEPS: usize = 64;
+/// Garbage is not worth a load while all that a worker holds is less than its memory divided by this.
+const GARBAGE_SHARE: u64 = 16;
 /// How often a full link is looked at, if nothing else wakes the node.
 const FULL_LINK_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) struct WorkerRunner {
     plan: Arc<Plan>,
-    memory: u64,
-    work: WorkLimit,
+    limits: Limits,
+    patience: Patience,
+    /// What it held when its load was complete, and whether that has changed with a later cut, and was much.
+    loaded_bytes: u64,
+    has_garbage: bool,
     steps: Steps,
     worker: Worker,
     /// The first cut that has come, which is time 0, and the last.
@@ -56,16 +65,20 @@ pub(super) struct WorkerRunner {
     in_flight: VecDeque<Cut>,
     /// The first time that is not complete.
     upper: Time,
+    /// The last time that the dataflow has begun.
+    fed: Time,
     output: VecDeque<(Cut, Output)>,
     failure: Option<Halt>,
 }
 
 impl WorkerRunner {
-    pub(super) fn new(program: &Program, partition: Partition, steps: Steps) -> Self {
+    pub(super) fn new(program: &Program, partition: Partition, limits: Limits, steps: Steps) -> Self {
         WorkerRunner {
             plan: program.plan.clone(),
-            memory: program.memory,
-            work: WorkLimit::until(Patience::new(1)),
+            limits,
+            patience: Patience::new(u64::MAX),
+            loaded_bytes: 0,
+            has_garbage: false,
             steps,
             worker: Worker::new(&program.plan, &program.unions(), partition),
             cuts: None,
@@ -75,14 +88,10 @@ impl WorkerRunner {
             list: None,
             in_flight: VecDeque::new(),
             upper: 0,
+            fed: 0,
             output: VecDeque::new(),
             failure: None,
         }
-    }
-
-    /// The same worker, with a limit on its work for a cut.
-    pub(super) fn with_work(self, work: WorkLimit) -> Self {
-        WorkerRunner { work, ..self }
     }
 
     fn cut_at(&self, time: Time) -> Cut {
@@ -99,6 +108,10 @@ impl WorkerRunner {
         while budget > 0 && self.can_feed() {
             let cut = self.input[0].cut;
             self.worker.advance_to(self.time_of(cut));
+            self.fed = self.time_of(cut);
+            if self.awaits_earlier_cuts() {
+                return;
+            }
             if let Some((input, mut rows)) = self.list.take() {
                 let some = rows.split_front(budget);
                 self.worker.push(input, &some);
@@ -122,7 +135,27 @@ impl WorkerRunner {
     fn can_feed(&self) -> bool {
         let lacks_rows = self.is_open && self.list.is_none() && self.input.iter().all(|next| next.changes.is_empty());
         let has_input = self.input.len() > usize::from(lacks_rows);
-        has_input && self.in_flight.len() < MAX_CUTS_IN_FLIGHT && !self.is_out_of_times()
+        has_input && self.in_flight.len() < MAX_CUTS_IN_FLIGHT && !self.is_out_of_times() && !self.awaits_earlier_cuts()
+    }
+
+    /// Whether it has begun a cut that is to be under way alone, and those before it are not complete.
+    fn awaits_earlier_cuts(&self) -> bool {
+        self.input
+            .front()
+            .is_some_and(|next| self.is_retried(next.cut) && next.cut == self.cut_at(self.fed) && self.upper < self.fed)
+    }
+
+    /// The cut after those that were under way waits for them as well.
+    fn is_retried(&self, cut: Cut) -> bool {
+        self.limits.retried.as_ref().is_some_and(|cuts| (*cuts.start()..=cuts.end().next()).contains(&cut))
+    }
+
+    /// Whether a worker that has loaded just before its first incomplete cut, and has had that cut alone, might finish it.
+    fn may_fit_afresh(&self) -> bool {
+        let cut = self.cut_at(self.upper);
+        let has_just_failed = self.limits.retried.as_ref().is_some_and(|cuts| *cuts.start() == cut);
+        let may_blame_served_cut = self.limits.is_replay && !self.is_retried(cut);
+        self.upper > 0 && !has_just_failed && (self.has_garbage || may_blame_served_cut)
     }
 
     fn is_out_of_times(&self) -> bool {
@@ -136,6 +169,9 @@ impl WorkerRunner {
         if lower == upper {
             return Ok(());
         }
+        let bytes = self.worker.bytes();
+        self.loaded_bytes = if lower == 0 { bytes } else { self.loaded_bytes };
+        self.has_garbage |= bytes != self.loaded_bytes && bytes > self.limits.memory / GARBAGE_SHARE;
         let last = self.cut_at(upper - 1);
         group.check_history(last)?;
         self.in_flight.retain(|&cut| cut > last);
@@ -219,16 +255,21 @@ impl Evaluation for WorkerRunner {
             }
             self.feed();
             self.worker.step();
-            exhausted = self.worker.outgrows(&self.plan, self.memory);
+            exhausted = self.worker.outgrows(&self.plan, self.limits.memory);
+            if exhausted.is_some() && self.may_fit_afresh() {
+                group.give_up();
+                return Ok(Instant::START);
+            }
         }
         if let Some(exhausted) = exhausted {
             return self.halt(io, group, exhausted).map(|()| Instant::NEVER);
         }
         // Not before: with the messages of a step that was too much, another worker could complete its cut.
         self.worker.send(|partition, message| group.send(io, partition, message));
-        self.worker.keep_within(self.memory);
+        self.worker.keep_within(self.limits.memory);
         self.collect(group, Time::MAX)?;
-        if let Some(exhausted) = self.worker.overruns(&self.plan, &self.work) {
+        let work = WorkLimit { base: self.limits.work, patience: self.patience.clone() };
+        if let Some(exhausted) = self.worker.overruns(&self.plan, &work) {
             return self.halt(io, group, exhausted).map(|()| Instant::NEVER);
         }
         if self.is_behind() {
@@ -254,8 +295,12 @@ impl Evaluation for WorkerRunner {
         !self.output.is_empty()
     }
 
+    fn limit(&mut self, limits: Limits) {
+        self.limits = limits;
+    }
+
     fn patience(&self) -> &Patience {
-        &self.work.patience
+        &self.patience
     }
 
     fn has_large_step(&self) -> bool {
@@ -293,7 +338,7 @@ mod tests {
             tenant_columns: [None].into(),
             shards: Arc::new(1.into()),
         };
-        let mut runner = WorkerRunner::new(program, Partition { index: 0, of: 2 }, steps);
+        let mut runner = WorkerRunner::new(program, Partition { index: 0, of: 2 }, Limits::of_memory(u64::MAX), steps);
         for cut in [1, 1 << 31, u64::from(LAST_TIME) + 1, (1 << 32) + 1] {
             runner.push(Arrival::Cut(Delta { cut: Cut(cut), changes: Vec::new() }));
             runner.feed();

@@ -25,6 +25,8 @@ pub struct Meter(Rc<RefCell<Counts>>);
 #[derive(Default)]
 struct Counts {
     held: BTreeMap<RelationId, Held>,
+    /// How much the worker may hold, once it has been told.
+    memory: Option<u64>,
     /// For the operators from each id on: their relation, and the size of one of their updates.
     owners: BTreeMap<usize, (RelationId, isize)>,
     costs: BTreeMap<RelationId, Cost>,
@@ -111,6 +113,11 @@ impl Meter {
         Gauge { meter: self.clone(), relation, heap_bytes, held: Held::default() }
     }
 
+    /// Hears how much the worker may hold.
+    pub fn set_memory(&self, bytes: u64) {
+        self.0.borrow_mut().memory = Some(bytes);
+    }
+
     /// What the operators of each relation hold.
     pub fn by_relation(&self) -> BTreeMap<RelationId, Held> {
         self.0.borrow().held.clone()
@@ -138,6 +145,11 @@ impl Gauge {
     /// The same unused gauge, for another relation.
     pub fn for_relation(self, relation: RelationId) -> Gauge {
         Gauge { relation, ..self }
+    }
+
+    /// How much its worker may hold.
+    pub fn memory(&self) -> u64 {
+        self.meter.0.borrow().memory.unwrap_or(u64::MAX)
     }
 
     /// Counts work that the operator has done for a transaction.

@@ -156,6 +156,7 @@ impl Worker {
 
     /// Has the next pull collect garbage, if that might soon take it beyond so many bytes.
     pub fn keep_within(&mut self, memory: u64) {
+        self.context.borrow().meter.set_memory(memory);
         let headroom = memory.saturating_sub(self.bytes()) as usize;
         self.context.borrow_mut().dictionary.keep_within(headroom, self.ports.upper());
     }
@@ -179,7 +180,8 @@ impl Worker {
         Some(Exhausted::of_work(&plan.relations[relation.0].name))
     }
 
-    fn bytes(&self) -> u64 {
+    /// The memory that it counts, with its garbage.
+    pub fn bytes(&self) -> u64 {
         let context = self.context.borrow();
         context.dictionary.size() as u64
             + context.meter.by_relation().values().map(|held| held.bytes as u64).sum::<u64>()

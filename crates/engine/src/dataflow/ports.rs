@@ -1,7 +1,8 @@
 //! The edges of a dataflow, where encoded rows become tuples and tuples become encoded rows again.
 //!
 //! A tuple has one word for a symbol, and an encoded row has all its text. So an output is charged for those texts before it makes
-//! them: for those that wait, or for those of all its rows if they are more, as a load would hold them all.
+//! them: for those that wait, or for those of all its rows if they are more, as a load would hold them all. So it is for
+//! the tuples.
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
@@ -80,7 +81,8 @@ pub struct Output<H> {
 
 struct Arrived<H> {
     updates: BTreeMap<Time, Waiting<H>>,
-    /// The texts of all the rows that the output has, with those updates. A deletion may arrive before its insertion.
+    /// All the rows that the output has with those updates, and their texts. A deletion may arrive before its insertion.
+    rows: i64,
     text_bytes: i64,
     /// Nothing more will come before this time.
     upper: Time,
@@ -100,13 +102,15 @@ impl<H: Half> Arrived<H> {
         let waiting = self.updates.entry(time).or_insert(Waiting { updates: Vec::new(), inserted_text_bytes: 0 });
         waiting.updates.push(((first, second), diff));
         waiting.inserted_text_bytes += text_bytes.max(0);
+        self.rows += diff;
         self.text_bytes += text_bytes;
     }
 
     fn measure(&mut self) {
         let rows = self.updates.values().map(|waiting| waiting.updates.len()).sum();
+        let absent = (self.rows.max(0) as usize).saturating_sub(rows) * size_of::<(Tuple<H>, Diff)>();
         let text_bytes = self.text_bytes.max(self.updates.values().map(|waiting| waiting.inserted_text_bytes).sum());
-        self.gauge.set_with_texts([(rows, size_of::<(Tuple<H>, Diff)>())], text_bytes as usize);
+        self.gauge.set_with_texts([(rows, size_of::<(Tuple<H>, Diff)>())], text_bytes as usize + absent);
     }
 }
 
@@ -119,7 +123,8 @@ impl<H: Half> Output<H> {
         gauge: Gauge,
         context: SharedContext,
     ) -> Self {
-        let arrived = Rc::new(RefCell::new(Arrived { updates: BTreeMap::new(), text_bytes: 0, upper: 0, gauge }));
+        let arrived =
+            Rc::new(RefCell::new(Arrived { updates: BTreeMap::new(), rows: 0, text_bytes: 0, upper: 0, gauge }));
         let output = Output { relation, layout, arrived: arrived.clone() };
         rows.inner.sink(Pipeline, "Output", move |(input, frontier)| {
             let mut arrived = arrived.borrow_mut();

@@ -27,6 +27,8 @@ use super::{
 
 /// The updates that wait for one time are added up once there are this many, and again whenever they have doubled.
 const WAITING_UPDATES: usize = 1 << 22;
+/// Or at one for so many bytes of the worker's memory, or else a load could fail for the duplicates of rows that fit.
+const BYTES_PER_WAITING_UPDATE: u64 = 1024;
 /// How many rows are looked up ahead of their visits.
 const LOOK_AHEAD: usize = 32;
 /// A table with room for fewer rows is not worth shrinking.
@@ -83,7 +85,8 @@ pub struct Outcome<T, H> {
 
 struct Waiting<H> {
     updates: Vec<(Tuple<H>, Diff)>,
-    limit: usize,
+    /// How many there were when they had last been added up.
+    added_up: usize,
 }
 
 impl<T: Ord, H: Half> Outcome<T, H> {
@@ -93,7 +96,7 @@ impl<T: Ord, H: Half> Outcome<T, H> {
     }
 
     fn at(&mut self, time: T) -> &mut Waiting<H> {
-        self.waiting.entry(time).or_insert_with(|| Waiting { updates: Vec::new(), limit: WAITING_UPDATES })
+        self.waiting.entry(time).or_insert_with(|| Waiting { updates: Vec::new(), added_up: 0 })
     }
 }
 
@@ -105,7 +108,7 @@ impl<H: Half> Waiting<H> {
             *sum += if same { *diff } else { 0 };
             same
         });
-        self.limit = WAITING_UPDATES.max(2 * self.updates.len());
+        self.added_up = self.updates.len();
     }
 }
 
@@ -120,12 +123,13 @@ pub fn staged<'s, T: Timed, H: Half>(
         let mut outcome = Outcome { updates: Messages::default(), work: 0, waiting: BTreeMap::new() };
         let mut capabilities = CapabilitySet::new();
         move |(input, frontier), output| {
+            let limit = WAITING_UPDATES.min((gauge.memory() / BYTES_PER_WAITING_UPDATE) as usize);
             input.for_each(|stamp, updates| {
                 stamp.retain_stamp(0).iter().for_each(|capability| capabilities.insert(capability.clone()));
                 for run in updates.chunk_by(|(_, a, _), (_, b, _)| a == b) {
                     let waiting: &mut Waiting<H> = outcome.at(run[0].1.clone());
                     waiting.updates.extend(run.iter().map(|(row, _, diff)| (row.clone(), *diff)));
-                    if waiting.updates.len() > waiting.limit {
+                    if waiting.updates.len() > limit.max(2 * waiting.added_up) {
                         waiting.add_up();
                     }
                 }

@@ -210,7 +210,18 @@ impl Store {
         self.tables.iter_mut().for_each(|table| table.commit(parallelism));
     }
 
-    /// The same with the tables side by side, if many rows have changed.
+    /// Between steps: frees all garbage of the tables and the heaps, so that their size follows from the present rows alone.
+    pub fn compact(&mut self, symbols: &Symbols, parallelism: Parallelism) {
+        for summary in self.summaries.iter_mut().filter(|summary| summary.heaps().is_some()) {
+            let ids = [summary.shape.source as usize, summary.table as usize];
+            let [source, table] = self.tables.get_disjoint_mut(ids).expect("a summary is not its own source");
+            summary.rebuild_heaps(source, table, symbols);
+            table.commit(parallelism);
+        }
+        self.tables.iter_mut().for_each(|table| table.shrink_to_fit(parallelism));
+    }
+
+    /// The same as `commit` with the tables side by side, if many rows have changed.
     pub fn commit_in_parallel(&mut self, parallelism: Parallelism) {
         let all = self.tables.iter().map(|table| table.touched().len()).sum();
         if all <= parallelism.rows() {
@@ -279,19 +290,26 @@ impl Summary {
         match uncounted {
             Uncounted::Changes if source.touched().is_empty() => return Ok(()),
             Uncounted::Changes => self.count(source.changes(), source, table, symbols, meter, Accumulator::add)?,
-            Uncounted::All => self.count(all.clone(), source, table, symbols, meter, Accumulator::add)?,
+            Uncounted::All => self.count(all, source, table, symbols, meter, Accumulator::add)?,
         }
         if self.heaps().is_some_and(Heaps::is_stale) {
             // This is amortized over the changes that made them stale, so it is not metered.
-            let (before, unlimited) = (self.size(table), &mut Meter::unlimited());
-            self.accumulator.iter_mut().for_each(|accumulator| accumulator.clear(table));
-            self.count(all, source, table, symbols, unlimited, Accumulator::add_value)?;
+            let before = self.size(table);
+            self.rebuild_heaps(source, table, symbols);
             meter.grow(self.size(table) - before)?;
         }
         if let Some(accumulator) = &mut self.accumulator {
             accumulator.finish(table, symbols);
         }
         Ok(())
+    }
+
+    /// Makes the heaps anew, of the present members alone.
+    fn rebuild_heaps(&mut self, source: &Table, table: &mut Table, symbols: &Symbols) {
+        self.accumulator.iter_mut().for_each(|accumulator| accumulator.clear(table));
+        let all = source.ids().filter(|&id| source.flags(id) & NEW != 0).map(|id| (id, 1));
+        let counted = self.count(all, source, table, symbols, &mut Meter::unlimited(), Accumulator::add_value);
+        assert!(counted.is_ok(), "an unlimited meter ran out");
     }
 
     /// Counts very many rows of a projection's source.

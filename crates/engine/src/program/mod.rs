@@ -6,8 +6,9 @@
 //! has been pulled.
 //!
 //! Memory is counted as a tenant's is: that of the tables with their indexes, of the symbols, and of the outputs that are
-//! not stored, which a load holds. A step that outgrows it,
-//! or its [`WorkLimit`], is left half done, and the evaluator does nothing more.
+//! not stored, which a load holds. The limit is for what a step leaves, once all garbage is collected, so the verdict does not
+//! depend on how the program came to that cut. Meanwhile a step may add that much to what was there, all of which may be garbage or
+//! about to be deleted. A step that goes beyond either, or its [`WorkLimit`], is left half done, and the evaluator does nothing more.
 
 pub(crate) mod loader;
 mod profile;
@@ -35,8 +36,10 @@ use crate::{
     table::{Table, codec::Pieces, words::gather},
 };
 
-/// Input is counted, and garbage left to wait, up to the memory that is left divided by this.
+/// Input is counted up to the memory that is left divided by this.
 const HEADROOM_SHARE: i64 = 4;
+/// A load lists every row as touched, for which it may exceed the memory by itself divided by this.
+const LOAD_SHARE: i64 = 4;
 
 /// Keeps the outputs of a program up to date. The order of their rows depends on the whole history of the inputs.
 pub struct DeltaRules {
@@ -57,11 +60,14 @@ pub struct DeltaRules {
     work: u64,
     earlier_work: Option<u64>,
     work_limit: WorkLimit,
-    /// The limit of memory, and how much of it is left.
+    /// The limit on what a step leaves, and one that nothing may exceed.
     memory: i64,
-    headroom: i64,
-    /// About how much garbage may have come of the input and the rules since the symbols were last made to be swept.
-    churn: i64,
+    ceiling: i64,
+    /// What it held before this step, and by how much that has grown.
+    held: i64,
+    growth: i64,
+    /// Whether some input has been dropped, for lack of memory.
+    is_full: bool,
     /// The name of each relation.
     relations: Vec<Box<str>>,
 }
@@ -110,17 +116,24 @@ impl DeltaRules {
             earlier_work: None,
             work_limit: WorkLimit::until(Patience::new(1)),
             memory: Meter::UNLIMITED,
-            headroom: Meter::UNLIMITED,
-            churn: 0,
+            ceiling: Meter::UNLIMITED,
+            held: 0,
+            growth: 0,
+            is_full: false,
             relations: plan.relations.iter().map(|relation| relation.name.as_str().into()).collect(),
         }
     }
 
     /// The same evaluator, which is [exhausted](Evaluator::exhausted) once it needs more than so many bytes.
     pub fn with_memory(mut self, bytes: u64) -> DeltaRules {
-        self.memory = bytes.min(Meter::UNLIMITED as u64) as i64;
-        self.headroom = self.memory;
+        self.limit(bytes, u64::MAX, self.work_limit.base);
         self
+    }
+
+    /// Changes its memory, and the base of its limit of work. Not even within a step does it go beyond the `ceiling`.
+    pub fn limit(&mut self, memory: u64, ceiling: u64, work: u64) {
+        [self.memory, self.ceiling] = [memory, ceiling].map(|bytes| bytes.min(Meter::UNLIMITED as u64) as i64);
+        self.work_limit.base = work;
     }
 
     /// The same evaluator, which is also exhausted once a step takes more work than this allows.
@@ -136,59 +149,50 @@ impl DeltaRules {
 
     /// Counts the next rows of the input, as far as they are of one relation and there is ample room for them.
     fn count(&mut self, input: RelationId, first: Changes) {
-        if std::mem::take(&mut self.is_up_to_date) {
-            let rest =
-                self.input.iter().map_while(|part| if let Part::Rows(_, rows) = part { Some(rows) } else { None });
-            self.make_room(first.size() + rest.map(Changes::size).sum::<usize>());
-        }
+        self.is_up_to_date = false;
         // Nothing is freed before the step's end, so the step has failed.
-        if self.headroom < 0 {
+        self.is_full |= self.headroom() < 0;
+        if self.is_full {
             return;
         }
         let (mut bytes, mut lists): (_, SmallVec<[_; 4]>) = (first.size() as i64, smallvec![first]);
         let is_same = |part: &mut Part| matches!(part, Part::Rows(other, _) if *other == input);
-        while bytes < self.headroom / HEADROOM_SHARE
+        while bytes < self.headroom() / HEADROOM_SHARE
             && let Some(Part::Rows(_, changes)) = self.input.pop_front_if(is_same)
         {
             bytes += changes.size() as i64;
             lists.push(changes);
         }
-        self.churn += bytes;
         for loader in self.loaders.iter_mut().filter(|loader| loader.input == input) {
             let (store, context) = (&mut self.derived.store, &mut self.context);
-            self.headroom += size_of_table(&store.tables[loader.table as usize]).bytes + context.symbols.bytes() as i64;
+            self.growth -= size_of_table(&store.tables[loader.table as usize]).bytes + context.symbols.bytes() as i64;
             loader.count(&lists, store, &mut self.scratch.pending, context);
-            self.headroom -= size_of_table(&store.tables[loader.table as usize]).bytes + context.symbols.bytes() as i64;
+            self.growth += size_of_table(&store.tables[loader.table as usize]).bytes + context.symbols.bytes() as i64;
         }
     }
 
-    /// Before a step with so many bytes of input: sweeps the symbols, if their garbage might be what it fails by.
-    fn make_room(&mut self, input_bytes: usize) {
-        let unstored = self.scratch.unstored.iter().sum::<i64>();
-        if self.churn > 0 && self.churn + input_bytes as i64 > (self.headroom - unstored) / HEADROOM_SHARE {
-            // A new collector takes all symbols for growth.
-            (self.collector, self.churn) = (SymbolCollector::default(), 0);
-            self.sweep();
-        }
+    /// How much more this step may take.
+    fn headroom(&self) -> i64 {
+        let margin = if self.earlier_work.is_none() { self.memory / LOAD_SHARE } else { self.held };
+        (self.memory + margin).min(self.ceiling) - self.held - self.growth
     }
 
     /// Runs some rules within what is left of the memory and the work.
     fn metered<T>(&mut self, task: impl FnOnce(&mut Derived, Run) -> Metered<T>) -> Metered<T> {
+        let headroom = if self.is_full { -1 } else { self.headroom() };
         let DeltaRules { derived, context, scratch, .. } = self;
-        let meter = Meter::new(Meter::UNLIMITED, Size { rows: Meter::UNLIMITED, bytes: self.headroom });
+        let meter = Meter::new(Meter::UNLIMITED, Size { rows: Meter::UNLIMITED, bytes: headroom });
         let meter = &mut meter.watched_by(Watchdog {
             limit: self.work_limit.clone(),
             is_load: self.earlier_work.is_none(),
             work: Meter::UNLIMITED + (self.work - self.earlier_work.unwrap_or(0)) as i64,
-            memory: self.memory,
+            memory: self.held + self.growth + headroom,
         });
         // The input alone may have been too much.
         meter.grow(Size::default())?;
-        let symbol_bytes = context.symbols.bytes();
         let done = task(derived, Run { context, scratch, meter, reader: None, shared: None });
-        self.churn += (self.context.symbols.bytes() - symbol_bytes) as i64;
         self.work += (Meter::UNLIMITED - meter.work) as u64;
-        self.headroom = meter.headroom.bytes;
+        self.growth += headroom - meter.headroom.bytes;
         done
     }
 
@@ -205,10 +209,7 @@ impl DeltaRules {
     /// Runs the next morsel of the deferred joins.
     fn derive(&mut self) -> Metered<Phase> {
         if self.scratch.deferred.is_empty() {
-            // The step has been charged for the rows that it inserts in such outputs, and not for those that they had.
-            let unstored = self.scratch.unstored.iter().sum::<i64>();
-            let fits = unstored == 0 || self.stored_bytes() + unstored <= self.memory;
-            return if fits { Ok(self.encode_from(0)) } else { Err(Limit::Bytes) };
+            return Ok(self.encode_from(0));
         }
         let output = RelationId(self.metered(Derived::resume)? as usize);
         for piece in self.scratch.outputs[output.0].full.drain(..) {
@@ -218,10 +219,7 @@ impl DeltaRules {
     }
 
     fn encode_from(&mut self, place: usize) -> Phase {
-        let Some(output) = self.outputs.get(place) else {
-            self.result.push_back(Part::End);
-            return Phase::Committing;
-        };
+        let Some(output) = self.outputs.get(place) else { return self.end_step() };
         Phase::Encoding(
             place,
             Partitions::of_rows(self.derived.store.tables[output.0].touched().len(), self.context.parallelism),
@@ -248,6 +246,23 @@ impl DeltaRules {
         Phase::Encoding(place, partitions)
     }
 
+    /// Ends the result, unless the step leaves too much. Usually its commit can wait until the result has been pulled.
+    fn end_step(&mut self) -> Phase {
+        let mut next = Phase::Committing;
+        if !self.fits() {
+            self.commit();
+            self.derived.store.compact(&self.context.symbols, self.context.parallelism);
+            self.collector.hasten();
+            self.sweep();
+            if !self.fits() {
+                return Phase::Exhausted(Limit::Bytes);
+            }
+            next = Phase::Counting;
+        }
+        self.result.push_back(Part::End);
+        next
+    }
+
     fn commit(&mut self) {
         self.scratch.pending.fill(Vec::new());
         self.derived.store.commit(self.context.parallelism);
@@ -261,11 +276,12 @@ impl DeltaRules {
         let held = code.symbols.iter().chain(store.summary_symbols());
         let stored = store.size().bytes;
         collector.sweep(&mut context.symbols, stored as usize, store.tables.iter(), held);
-        self.headroom = self.memory - stored - context.symbols.bytes() as i64;
+        (self.held, self.growth) = (stored + context.symbols.bytes() as i64, 0);
     }
 
-    fn stored_bytes(&self) -> i64 {
-        self.derived.store.size().bytes + self.context.symbols.bytes() as i64
+    fn fits(&self) -> bool {
+        let unstored = self.scratch.unstored.iter().sum::<i64>();
+        self.derived.store.size().bytes + self.context.symbols.bytes() as i64 + unstored <= self.memory
     }
 }
 

@@ -302,6 +302,11 @@ impl Table {
         }
     }
 
+    /// Between steps: gives back the memory of the rows that have gone. Ids change.
+    pub fn shrink_to_fit(&mut self, parallelism: Parallelism) {
+        self.rebuild(self.stride, parallelism);
+    }
+
     /// Commits by moving the rows that are present into new records. After a mass deletion that is less work than
     /// removing the others, and it gives their memory back.
     fn rebuild(&mut self, stride: u32, parallelism: Parallelism) {

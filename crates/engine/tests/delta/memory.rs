@@ -122,5 +122,24 @@ fn no_more_of_an_input_is_taken_in_once_the_memory_is_full() {
     let (mut evaluator, note) = notes();
     let list = |list| (note, changes((0..50).map(|row| format!("+{:x<1000}", 50 * list + row))));
     evaluator.step(vec![(0..200).map(list).collect()]);
-    assert!(evaluator.exhausted().is_some() && evaluator.profile().bytes() < MEMORY * 5 / 4);
+    assert!(evaluator.exhausted().is_some() && evaluator.profile().bytes() < MEMORY * 3 / 2);
+}
+
+/// The most edges that fit when they come at once, to the nearest hundred.
+fn most_edges(rules: &str) -> usize {
+    100 * Vec::from_iter(1..1000).partition_point(|hundreds| fails_at(rules, [edges('+', 100 * hundreds)]).is_none())
+}
+
+#[test]
+fn neither_heaps_nor_deleted_rows_fail_a_program_that_fits_from_scratch() {
+    let rules = ".decl least(b: number) .output least least(n) :- n = min b : { edge(_, b) }.";
+    let most = most_edges(rules);
+    for replaced in [100, most / 2] {
+        let replace = |step: usize| {
+            let old = step * replaced..(step + 1) * replaced;
+            Vec::from_iter(old.flat_map(|n| [format!("-{n},{}", n + 1), format!("+{},{}", n + most, n + most + 1)]))
+        };
+        let steps = (0..3 * most / replaced).map(replace);
+        assert_eq!(fails_at(rules, [edges('+', most)].into_iter().chain(steps)), None, "{replaced} at a time");
+    }
 }

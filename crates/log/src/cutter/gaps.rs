@@ -4,6 +4,9 @@
 //! served must stay, so a gap begins only once every copy has failed, at the latest of their cuts. Until then a failed
 //! copy counts as one that is down. A silent copy is waited for only if it is known to have finished that cut.
 //!
+//! But it may have finished the cut without saying so. So while a copy is silent, only a failure counts that is *final*: one beyond
+//! a margin, which no copy can have stayed within. The leader closes the link of any other, and that copy replays its cut with the margin.
+//!
 //! A gap ends once any copy has evaluated a later cut from scratch, and it ends at the very cut that says so. No copy
 //! passes a cut of an open gap before it has been told of that cut, so all of them end it at the same one.
 
@@ -11,10 +14,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_protocol::{
     Cut, Epoch, GapNotice,
-    report::{Failure, Report},
+    report::{FAILURE_IS_FINAL, Failure, Report},
 };
 use cutwater_runtime::{Instant, Io, Link};
-use cutwater_topology::{Catalog, Layout, NodeKind, ProgramId, Publisher};
+use cutwater_topology::{Catalog, FORMAT_8, Layout, NodeKind, ProgramId, Publisher};
 
 use super::health::{FRESH, Health};
 use crate::machine::{Begins, Cuts};
@@ -33,6 +36,8 @@ pub(super) struct GapKeeper {
     told_cut: Cut,
     /// What the latest reports call for.
     verdicts: BTreeMap<ProgramId, Verdict>,
+    /// The links of the copies that are to replay the cut at which they have failed.
+    doubted: BTreeSet<Link>,
 }
 
 enum Verdict {
@@ -42,8 +47,8 @@ enum Verdict {
 
 impl GapKeeper {
     pub(super) fn new(now: Instant) -> Self {
-        let (links, owed, told, told_cut, verdicts) = Default::default();
-        GapKeeper { has_heard_all: now + FRESH, links, owed, told, told_cut, verdicts }
+        let (links, owed, told, told_cut, verdicts, doubted) = Default::default();
+        GapKeeper { has_heard_all: now + FRESH, links, owed, told, told_cut, verdicts, doubted }
     }
 
     /// A report has come on a link, and is in `health`.
@@ -56,10 +61,15 @@ impl GapKeeper {
         let verdict = match health.last_report(now, link.peer) {
             Some((&Report { evaluable: Some((epoch, cut)), .. }, _)) => Some(Verdict::Evaluable(epoch, cut)),
             // A staged program that fails has its revision refused instead.
-            Some((Report { failure: Some(_), .. }, _))
+            Some((report @ Report { failure: Some(_), .. }, _))
                 if now >= self.has_heard_all && !catalog.span(program).is_staged =>
             {
-                failure_of_all(now, program, layout, health).map(Verdict::Failed)
+                let failure = failure_of_all(now, program, layout, health);
+                // Copies of an earlier build have no final failures.
+                let is_sure = |it: &Failure| catalog.format < FORMAT_8 || is_unserved(now, program, it, layout, health);
+                let is_doubted = failure.as_ref().is_some_and(|failure| !is_sure(failure));
+                self.doubted.extend((is_doubted && !is_final(report)).then_some(link));
+                failure.filter(|_| !is_doubted).map(Verdict::Failed)
             }
             _ => None,
         };
@@ -74,10 +84,18 @@ impl GapKeeper {
     /// At any replica but the leader. Reports come again, so it need not keep what follows from them.
     pub(super) fn follow(&mut self) {
         self.verdicts.clear();
+        self.doubted.clear();
     }
 
     /// At the leader: tells each copy once, and at every cut while its program has gaps.
-    pub(super) fn lead(&mut self, io: &mut dyn Io, term: u64, epoch: Epoch, cuts: &Cuts) {
+    ///
+    /// A copy that starts may get past the cut at which it had failed. So it is told nothing while a gap may be about to begin: while
+    /// there is a verdict, or a cut `is_proposed`.
+    pub(super) fn lead(&mut self, io: &mut dyn Io, term: u64, epoch: Epoch, cuts: &Cuts, is_proposed: bool) {
+        for link in std::mem::take(&mut self.doubted) {
+            io.close(link);
+            self.on_closed(link);
+        }
         let now = Some((term, cuts.entry.term, epoch));
         if std::mem::replace(&mut self.told, now) != now {
             self.owed.clone_from(&self.links);
@@ -86,8 +104,9 @@ impl GapKeeper {
             self.owed.extend(self.links.iter().filter(|(program, _)| cuts.failed.contains_key(program)));
         }
         self.owed.retain(|&(program, link)| {
-            let is_full = io.unsent(link) >= UNSENT_BYTES;
-            if !is_full {
+            let may_fail = is_proposed || matches!(self.verdicts.get(&program), Some(Verdict::Failed(_)));
+            let waits = may_fail || io.unsent(link) >= UNSENT_BYTES;
+            if !waits {
                 io.send(
                     link,
                     &GapNotice {
@@ -99,7 +118,7 @@ impl GapKeeper {
                     },
                 );
             }
-            is_full
+            waits
         });
         self.verdicts.retain(|&program, verdict| {
             let gaps = cuts.gaps(program);
@@ -156,6 +175,23 @@ fn failure_of_all(now: Instant, program: ProgramId, layout: &Layout, health: &He
     nodes.iter().all(is_stopped).then_some(latest)
 }
 
+/// Whether nobody can have served the cut of a failure that has stopped all copies: each is heard to say so, or for one it is final.
+fn is_unserved(now: Instant, program: ProgramId, failure: &Failure, layout: &Layout, health: &Health) -> bool {
+    let failed = |node| {
+        let (report, is_fresh) = health.last_report(now, node)?;
+        Some((report, report.failure.as_ref().filter(|own| is_fresh && own.epoch == failure.epoch)?))
+    };
+    let copies = Vec::from_iter(layout.copies(Publisher::Program(program)).into_iter().map(|node| layout.group(node)));
+    let is_beyond_margin =
+        |&node: &_| failed(node).is_some_and(|(report, own)| is_final(report) && own.cut == failure.cut);
+    copies.iter().all(|workers| workers.iter().any(|&node| failed(node).is_some()))
+        || copies.iter().any(|workers| workers.iter().all(is_beyond_margin))
+}
+
+fn is_final(report: &Report) -> bool {
+    report.counters.iter().any(|(name, _)| name == FAILURE_IS_FINAL)
+}
+
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
@@ -197,6 +233,20 @@ mod tests {
     #[test]
     fn a_gap_begins_where_the_copy_that_came_furthest_has_failed() {
         assert_eq!([5, 10, 50].map(|cut| begins(failed_at(cut), Duration::ZERO)), [Some(10), Some(10), Some(50)]);
+    }
+
+    #[test]
+    fn while_a_copy_is_silent_only_a_final_failure_shows_that_its_cut_was_not_served() {
+        let definition = Definition::new("programs.p.rules = 'p.dl'", [("p.dl", ".decl r(x: number) .output r")]);
+        let layout = Layout::plan(&Network::check(&definition).unwrap(), &Placement::default()).unwrap();
+        let (mut health, now) = (Health::new(&layout), Instant::START + FRESH);
+        let copies = layout.copies(Publisher::Program(ProgramId(0)));
+        health.on_report(Instant::START, copies[0], at(9), Duration::ZERO);
+        let is_sure = [Vec::new(), vec![(FAILURE_IS_FINAL.into(), 1)]].map(|counters| {
+            health.on_report(now, copies[1], Report { counters, ..failed_at(10) }, Duration::ZERO);
+            is_unserved(now, ProgramId(0), &failed_at(10).failure.unwrap(), &layout, &health)
+        });
+        assert_eq!(is_sure, [false, true]);
     }
 
     #[test]

@@ -253,7 +253,7 @@ impl Cutter {
         match cuts.epoch.filter(|_| leads) {
             Some(epoch) => {
                 self.gaps.forget_removed(epoch, cuts, &self.rollout.catalog);
-                self.gaps.lead(io, replica.group.term(), epoch, cuts);
+                self.gaps.lead(io, replica.group.term(), epoch, cuts, replica.head().end < self.proposed);
             }
             None => self.gaps.follow(),
         }
@@ -325,8 +325,9 @@ impl Cutter {
             });
         }
         let floor = floor.to_publish(now, &self.health, cuts.floor);
-        let begins =
-            if term == cuts.entry.term { self.gaps.take_verdict() } else { Begins::Branch(BranchId(io.random())) };
+        // Only the first cut of an epoch has no branch, by which programs tell that the floor has not risen.
+        let has_branch = term == cuts.entry.term && cuts.lineage.branch_at(cuts.cut).is_some();
+        let begins = if has_branch { self.gaps.take_verdict() } else { Begins::Branch(BranchId(io.random())) };
         Some(CutEntry { begins, time, heads, floor, lagging: self.health.is_lagging(now) })
     }
 }
