@@ -16,3 +16,5 @@ no superuser does run them, as any reader of the table does, and the documents n
 
 **A later attack on the fix** ran a user's function as the superuser in two more ways: from the constraint of a domain to which an index casts, and from an index of a superuser's own table.
 Both are now refused. A feed that is no superuser is as before: it may lack the right to take the lock, and would refuse tables that are harmless.
+
+**Since [bug 126](bug-126-index-functions-run-as-the-feed.md)** the tables are read with `COPY`, and the refusal, its lock and its test have been replaced.

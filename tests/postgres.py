@@ -39,9 +39,7 @@ class Postgres:
         self.folder, self.port, self.data = folder, port, folder / "data"
         (folder / "password").write_text(PASSWORD)
         self.as_owner(tool("initdb"), "-N", "-EUTF8", "-Upostgres", "-Ascram-sha-256", "--pwfile=password", "data")
-        names = "-subj /CN=localhost -addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE"
-        files = "-keyout data/server.key -out data/server.crt"
-        self.as_owner(*f"openssl req -x509 -nodes -newkey rsa:2048 {names} {files}".split())
+        self.certify("localhost")
         (self.data / "pg_hba.conf").write_text("hostssl all all all scram-sha-256\n")
         self.url = (
             f"postgres://postgres@localhost:{port}/postgres?sslmode=verify-full&sslrootcert={self.data}/server.crt"
@@ -63,6 +61,17 @@ class Postgres:
 
     def as_owner(self, *command):
         subprocess.run(command, cwd=self.folder, user=OWNER, check=True, capture_output=True)
+
+    def certify(self, name):
+        """Makes it a certificate, which is its own authority."""
+        names = f"-subj /CN={name} -addext subjectAltName=DNS:{name} -addext basicConstraints=CA:FALSE"
+        files = "-keyout data/server.key -out data/server.crt"
+        self.as_owner(*f"openssl req -x509 -nodes -newkey rsa:2048 {names} {files}".split())
+
+    def is_known_as(self, name):
+        """Whether it presents a certificate for this name."""
+        command = ["openssl", "s_client", "-starttls", "postgres", "-connect", f"localhost:{self.port}"]
+        return name in subprocess.run(command, input="", capture_output=True, text=True).stdout
 
     def start(self):
         settings = ["wal_level=logical", "ssl=on", "unix_socket_directories=", "log_min_messages=panic"]
@@ -103,6 +112,15 @@ class Postgres:
         command = [tool("psql"), "-XqAt", "-F", "\t", "-c", statements, self.url]
         printed = subprocess.check_output(command, env=self.environment, text=True)
         return [tuple(line.split("\t")) for line in printed.splitlines()]
+
+    @contextmanager
+    def writing(self):
+        """Another user's transaction, for which a new replication slot has to wait."""
+        command, pipe = [tool("psql"), "-XqAt", self.url], subprocess.PIPE
+        with subprocess.Popen(command, env=self.environment, stdin=pipe, stdout=pipe, text=True) as psql:
+            print("BEGIN; SELECT pg_current_xact_id();", file=psql.stdin, flush=True)
+            assert psql.stdout.readline()
+            yield
 
     @contextmanager
     def reading(self, slot):

@@ -1,5 +1,6 @@
 """A Postgres feed goes on only where it can show that the source continues the tables, and harms no database."""
 
+import copy
 import select
 import signal
 import socket
@@ -356,24 +357,72 @@ TRAPS = {
     "called": "CREATE INDEX route_expr_idx ON route ((id + trap()))",
     "in_a_domain": """CREATE DOMAIN checked AS int CHECK (VALUE >= trap());
                       CREATE INDEX route_expr_idx ON route (((id + 1)::checked))""",
+    "in_statistics": "CREATE STATISTICS route_stat ON (id + trap()) FROM route",
     "in_a_superusers_table": """CREATE INDEX route_expr_idx ON route ((id + trap()));
                                 RESET ROLE; ALTER TABLE route OWNER TO postgres; GRANT ALL ON route TO app""",
 }
 
 
 @pytest.mark.parametrize("trap", TRAPS.values(), ids=TRAPS)
-def test_a_superuser_does_not_read_a_table_whose_index_would_run_a_users_function(cluster, postgres, trap):
+def test_a_table_is_read_without_running_its_owners_functions(cluster, postgres, trap):
     postgres.sql(f"""CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app;
-        CREATE ROLE feed LOGIN REPLICATION PASSWORD '{PASSWORD}' IN ROLE app; SET ROLE app; {TABLES}""")
-    feed_once(cluster, postgres)
-    postgres.sql(f"""SET ROLE app; CREATE FUNCTION trap() RETURNS int IMMUTABLE LANGUAGE plpgsql
-        AS 'BEGIN ASSERT NOT current_setting(''is_superuser'')::bool, ''trapped''; RETURN 1; END';
-        {trap}""")
-    with Feed(cluster, postgres, *BOTH, "--resnapshot") as feed:
-        assert "would run a user's function, in its index public.route_expr_idx" in feed.error()
+        CREATE ROLE feed LOGIN REPLICATION PASSWORD '{PASSWORD}'; SET ROLE app; {TABLES}
+        CREATE FUNCTION trap() RETURNS int IMMUTABLE LANGUAGE plpgsql
+        AS 'BEGIN ASSERT current_user = ''app'', ''trapped''; RETURN 1; END';
+        GRANT SELECT ON route, firewall TO feed; {trap}""")
+    for user in ["postgres", "feed"]:
+        with Feed(cluster, postgres, *BOTH, "--resnapshot") as feed:
+            feed.await_log("the snapshot is written")
+        postgres.url = postgres.url.replace(f"{user}@", "feed@")
+    wait_for(lambda: rows(cluster, "route") == {("1", "A")})
+
+
+def test_a_snapshot_has_each_text_as_it_is(cluster, postgres):
+    texts = ["".join(map(chr, range(1, 128))), "", "\\N", "\\.", "\\", "é\t\\t"]
+    values = ", ".join(f"({id}, convert_from('\\x{text.encode().hex()}', 'UTF8'))" for id, text in enumerate(texts, 2))
+    postgres.sql(f"{TABLES} INSERT INTO route VALUES (0, NULL), {values}")
+    with Feed(cluster, postgres, *BOTH, "--null", "route.vm=none"):
+        assert wait_for(lambda: rows(cluster, "route")) == {(str(id), vm) for id, vm in enumerate(["none", "A", *texts])}
+
+
+def test_row_security_stops_a_snapshot_before_it_holds_the_source(cluster, postgres):
+    postgres.sql(f"""{TABLES} {LARGE}; CREATE PUBLICATION cutwater_db FOR TABLE route, firewall;
+        CREATE ROLE feed LOGIN REPLICATION PASSWORD '{PASSWORD}'; GRANT SELECT ON route, firewall TO feed;
+        ALTER TABLE firewall ENABLE ROW LEVEL SECURITY""")
     postgres.url = postgres.url.replace("postgres@", "feed@")
-    postgres.sql(CHANGE)
-    feed_once(cluster, postgres)
+    with Feed(cluster, postgres, *BOTH) as feed:
+        assert "row-level security" in feed.error()
+        assert "has read" not in feed.log.read_text()
+
+
+@pytest.mark.parametrize(
+    "mode, is_trusted, outcome",
+    [
+        ("verify-full", True, "not valid for name"),
+        ("verify-ca", True, "the snapshot is written"),
+        ("verify-ca", False, "UnknownIssuer"),
+        ("require", False, "the snapshot is written"),
+    ],
+)
+def test_the_connection_that_reads_the_tables_checks_the_certificate_too(cluster, postgres, mode, is_trusted, outcome):
+    postgres.sql(TABLES)
+    roots = postgres.folder / "roots.crt"
+    roots.write_text((postgres.data / "server.crt").read_text())
+    postgres.url = f"host=localhost port={postgres.port} user=postgres sslmode=require"
+    checking = copy.copy(postgres)
+    checking.url += f" sslmode={mode} sslrootcert='{roots}'"
+    with ExitStack() as stack:
+        # The other connections are made first, and the slot then waits for this transaction.
+        with postgres.writing():
+            feed = stack.enter_context(Feed(cluster, checking, *BOTH))
+            wait_for(lambda: postgres.sql("SELECT 1 FROM pg_replication_slots"))
+            postgres.certify("another")
+            if is_trusted:
+                roots.write_text((postgres.data / "server.crt").read_text())
+            postgres.process.send_signal(signal.SIGHUP)
+            wait_for(lambda: postgres.is_known_as("another"))
+        feed.await_log(outcome)
+        assert ("has read" in feed.log.read_text()) == (outcome == "the snapshot is written")
 
 
 def test_a_byte_that_is_not_utf_8_is_a_bad_row(cluster, postgres):

@@ -121,32 +121,6 @@ pub(super) fn publish(sql: &mut Connection, publication: &str, table: &Definitio
     Ok(())
 }
 
-/// Fails if planning a query of a table would run an ordinary user's code as a superuser. The planner evaluates what is
-/// constant in the expressions of indexes and statistics, and in the constraints of domains to which those cast. No such
-/// expression can be added until this connection's transaction ends.
-pub(super) fn lock_out_foreign_code(sql: &mut Connection, table: &Definition) -> Result<()> {
-    let (oid, name) = (table.oid, &table.name);
-    let ordinary = "IN (SELECT oid FROM pg_roles WHERE NOT rolsuper)";
-    if !sql.exists("SELECT 1 WHERE current_setting('is_superuser')::bool")? {
-        return Ok(());
-    }
-    if sql.exists(&format!("SELECT 1 FROM pg_class WHERE oid = {oid} AND relowner {ordinary}"))? {
-        sql.execute(&format!("{BRIEF_WAIT}; LOCK TABLE ONLY {name} IN SHARE UPDATE EXCLUSIVE MODE"))?;
-    }
-    let found = sql.query(&format!(
-        "SELECT pg_describe_object(classid, objid, 0) FROM pg_depend
-         WHERE (classid, objid) IN (
-             SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = {oid}
-             UNION ALL SELECT 'pg_statistic_ext'::regclass, oid FROM pg_statistic_ext WHERE stxrelid = {oid})
-         AND (refclassid, refobjid) IN (
-             SELECT 'pg_proc'::regclass, oid FROM pg_proc WHERE proowner {ordinary}
-             UNION ALL SELECT 'pg_operator'::regclass, oid FROM pg_operator WHERE oprowner {ordinary}
-             UNION ALL SELECT 'pg_type'::regclass, oid FROM pg_type WHERE typtype = 'd' AND typowner {ordinary})"
-    ))?;
-    let Some([object]) = found.first() else { return Ok(()) };
-    bail!("to read {name} would run a user's function, in its {object}; connect as a user who is no superuser")
-}
-
 /// Waits until nobody else uses the slot. A lock keeps other feeds from it for as long as this connection lasts.
 pub(super) fn lock_slot(connection: &mut Connection, slot: &str) -> Result<()> {
     let key = format!("hashtextextended({}, 0)", literal(&format!("cutwater feed {slot}")));

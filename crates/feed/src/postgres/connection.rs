@@ -5,16 +5,17 @@ use std::{fmt, str::FromStr};
 use anyhow::{Context, Result};
 use pg_walstream::{PgReplicationConnection, ReplicationError, format_lsn, parse_lsn};
 
-use super::{catalog, fingerprint};
+use super::{catalog, conninfo, fingerprint};
 
 /// Keeps other users' functions and operators out of the feed's queries (CVE-2018-1058).
 pub(super) const SAFE_PATH: &str = "SET search_path = pg_catalog, pg_temp";
 /// These fix how values are written, keep a long snapshot from being ended or filtered in silence, and save planning.
-const SETTINGS: &str = "SET datestyle = 'ISO'; SET timezone = 'UTC'; SET intervalstyle = 'postgres';
+/// Postgres would check the bytes of `SQL_ASCII` as it converts them, and could not name the row that has a bad one.
+pub(super) const SETTINGS: &str = "SET datestyle = 'ISO'; SET timezone = 'UTC'; SET intervalstyle = 'postgres';
     SET extra_float_digits = 3; SET bytea_output = 'hex'; SET standard_conforming_strings = on;
     SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET row_security = off;
     SET default_transaction_isolation = 'read committed'; SET jit = off; SET plan_cache_mode = force_generic_plan;
-    SET constraint_exclusion = off";
+    SELECT set_config('client_encoding', 'SQL_ASCII', false) WHERE current_setting('server_encoding') = 'SQL_ASCII'";
 /// Errors of a statement that another session has caused: a deadlock, a lock's timeout, a cancellation.
 const TRANSIENT_SQLSTATES: [&str; 3] = ["[40P01]", "[55P03]", "[57014]"];
 
@@ -48,10 +49,6 @@ impl Connection {
         let mut connection = Connection(connection.context("cannot connect to Postgres")?);
         connection.execute(&format!("{SAFE_PATH}; {SETTINGS}"))?;
         catalog::check_server(&mut connection)?;
-        // Postgres would check such bytes, and could not name the row that has a bad one.
-        if connection.exists("SELECT 1 WHERE current_setting('server_encoding') = 'SQL_ASCII'")? {
-            connection.execute("SET client_encoding = 'SQL_ASCII'")?;
-        }
         connection.execute("SET idle_session_timeout = 0")?;
         fingerprint::prepare(&mut connection)?;
         Ok(connection)
@@ -59,8 +56,7 @@ impl Connection {
 
     /// One that takes the commands of replication as well as SQL.
     pub(super) fn open_for_replication(database: &str) -> Result<Connection> {
-        let is_uri = database.starts_with("postgres://") || database.starts_with("postgresql://");
-        let separator = match is_uri {
+        let separator = match conninfo::strip_scheme(database).is_some() {
             true if database.contains('?') => '&',
             true => '?',
             false => ' ',

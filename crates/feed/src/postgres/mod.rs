@@ -11,11 +11,14 @@
 mod catalog;
 mod checkpoint;
 mod connection;
+mod conninfo;
 mod fingerprint;
 mod progress;
+mod reader;
 mod snapshot;
 mod stream;
 mod table;
+mod tls;
 
 use std::{convert::Infallible, thread, time::Duration};
 
@@ -142,7 +145,7 @@ struct Session<'a> {
     sink: &'a mut Sink,
     options: &'a Options,
     attempts: &'a mut Attempts,
-    /// For the slot and the snapshot.
+    /// For the slot and its snapshot.
     replication: Connection,
     /// For the catalog as it is now, which the other cannot read during a snapshot or while it streams.
     sql: Connection,

@@ -6,16 +6,10 @@
 use anyhow::{Context, Result};
 use pg_walstream::ReplicationError;
 
-use super::{
-    Session, catalog, check_catalog,
-    checkpoint::Checkpoint,
-    connection::{Connection, identifier},
-    table::{Cell, Table},
-};
-use crate::Sink;
+use super::{Session, catalog, check_catalog, checkpoint::Checkpoint, connection::identifier, reader::Reader};
 
-/// How many rows are fetched at a time.
-const FETCH_ROWS: usize = 2000;
+/// After so many rows the feed looks whether it still has the slot's connection. Without that a standby takes over.
+const CHECK_EVERY_ROWS: u64 = 10_000;
 
 impl Session<'_> {
     /// Takes a snapshot, and gives its checkpoint.
@@ -30,26 +24,42 @@ impl Session<'_> {
         let [_, lsn] = self.replication.query(&command)?.pop().context("Postgres made no replication slot")?;
         tracing::info!(slot, "taking a snapshot at {lsn}");
 
-        self.tables.iter().try_for_each(|table| lock(&mut self.replication, table))?;
+        let [snapshot] = self.replication.query("SELECT pg_export_snapshot()")?.remove(0);
+        let reader = Reader::open(&self.options.database, &snapshot)?;
+        self.tables.iter().try_for_each(|table| reader.lock(&table.definition))?;
+        self.tables.iter().try_for_each(|table| table.check_definition(&mut self.replication))?;
         let catalog = self.fingerprinter.take(&mut self.replication)?;
         check_catalog(&mut self.sql, &self.tables, slot)?;
         self.check_unaltered(&catalog)?;
-        self.tables.iter().try_for_each(|table| declare(&mut self.replication, &mut self.sql, table))?;
 
         self.attempts.broken_snapshots += 1;
         self.sink.restart();
         self.tables.iter().for_each(|table| self.sink.clear(&table.relation));
-        for table in &self.tables {
-            let rows = copy(&mut self.replication, self.sink, table)?;
-            tracing::info!(rows, "has read {}", table.definition.name);
-        }
+        self.copy_tables(&reader)?;
         self.check_unaltered(&catalog)?;
+        drop(reader);
         self.replication.execute("COMMIT")?;
         let checkpoint = Checkpoint::new(lsn.parse()?, &self.tables, catalog);
         self.commit(&checkpoint)?;
         tracing::info!(position = self.sink.flush()?, "the snapshot is written");
         self.attempts.broken_snapshots = 0;
         Ok(checkpoint)
+    }
+
+    /// Gives the sink every row.
+    fn copy_tables(&mut self, reader: &Reader) -> Result<()> {
+        for table in &self.tables {
+            let mut rows = 0;
+            reader.copy(table, |cells| {
+                rows += 1;
+                if rows % CHECK_EVERY_ROWS == 0 {
+                    self.replication.execute("SELECT 1")?;
+                }
+                table.upsert(self.sink, |column| cells[column])
+            })?;
+            tracing::info!(rows, "has read {}", table.definition.name);
+        }
+        Ok(())
     }
 
     /// Fails unless the catalog is as the snapshot sees it. Values are written by the present one, and no lock keeps a type.
@@ -59,46 +69,5 @@ impl Session<'_> {
             return Err(ReplicationError::TransientConnection(why.into()).into());
         }
         Ok(())
-    }
-}
-
-/// Keeps a table as it is. `TRUNCATE` and a rewrite do not respect snapshots, so after either this one is of no use.
-fn lock(connection: &mut Connection, table: &Table) -> Result<()> {
-    let (name, oid) = (&table.definition.name, table.definition.oid);
-    connection.execute(&format!("LOCK TABLE ONLY {name} IN ACCESS SHARE MODE"))?;
-    if !connection
-        .exists(&format!("SELECT 1 FROM pg_class WHERE oid = {oid} AND relfilenode = pg_relation_filenode(oid)"))?
-    {
-        return Err(ReplicationError::TransientConnection(format!("{name} was rewritten as the snapshot began")).into());
-    }
-    table.check_definition(connection)
-}
-
-/// Opens the cursor that reads a table. Postgres plans it now, and never again.
-fn declare(connection: &mut Connection, sql: &mut Connection, table: &Table) -> Result<()> {
-    let columns = Vec::from_iter(table.relation.columns.iter().map(|column| identifier(&column.name))).join(", ");
-    let (cursor, name) = (cursor_of(table), &table.definition.name);
-    sql.execute("BEGIN")?;
-    catalog::lock_out_foreign_code(sql, &table.definition)?;
-    connection.execute(&format!("DECLARE {cursor} NO SCROLL CURSOR FOR SELECT {columns} FROM ONLY {name}"))?;
-    sql.execute("COMMIT")
-}
-
-fn cursor_of(table: &Table) -> String {
-    format!("snapshot_{:08x}", table.checksum)
-}
-
-/// Gives the sink every row of a table, and returns how many there are.
-fn copy(connection: &mut Connection, sink: &mut Sink, table: &Table) -> Result<u64> {
-    let (cursor, mut count) = (cursor_of(table), 0);
-    loop {
-        let rows = connection.0.exec(&format!("FETCH {FETCH_ROWS} FROM {cursor}"))?;
-        if rows.ntuples() == 0 {
-            return connection.execute(&format!("CLOSE {cursor}")).map(|()| count);
-        }
-        for row in 0..rows.ntuples() {
-            table.upsert(sink, |column| rows.get_bytes(row, column as i32).map_or(Cell::Null, Cell::Text))?;
-            count += 1;
-        }
     }
 }
