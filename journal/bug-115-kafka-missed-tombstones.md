@@ -14,3 +14,8 @@ Without the right to ask, nothing that a consumer sees tells a removed tombstone
 **Cost.** About 50 bytes of the checkpoint for each such topic (where they do not fit, a feed starts with a lapsed lease), a request for each every 3 s, and an empty write 16 times in a retention. A topic that keeps tombstones for only seconds cannot be followed through transactions.
 
 **Tests.** `a_feed_that_may_have_missed_a_tombstone_…` and `how_long_tombstones_are_kept_…` in `cli/tests/kafka.rs`.
+
+**A later attack on the fix** found that the guess of a day is wrong for a feed that may not ask, if the topic keeps tombstones for less. Such a feed now stops as it starts, or waits if it loses the right later, and names the right
+that it needs. The guess is left only for brokers that have no such request, where there would be no way on. The test is `a_feed_that_may_not_ask_…`.
+
+It also read the `unsafe` calls of `describe.rs`. Three gave a broker's error code as a Rust enum, which is undefined behaviour for a code that the enum lacks. They now give a number. The same test sends such a code.

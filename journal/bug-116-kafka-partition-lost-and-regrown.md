@@ -12,3 +12,7 @@ A loss within a shorter absence is left to librdkafka, which compares leader epo
 **Cost.** About 25 bytes of the checkpoint for each partition, and a connection for each at those times.
 
 **Tests.** `any_partition_that_has_lost_records_…` and `a_running_feed_that_was_cut_off_…` in `cli/tests/kafka.rs`.
+
+**A later attack on the fix** found that beyond about 110 partitions the bug was as before, in those that had been quiet for longest. Where room is short the witnesses are now packed, each as its distance from the
+next offset and 16 bits of its checksum, and if need be the offsets too. So every partition of a topic has one, though it takes one in 65,536 other records for its own. Feeds of earlier versions cannot read packed offsets,
+and stop. Only if that does not fit either, as with very many topics, are witnesses left out. The test is `every_partition_keeps_its_witness_…` in `feed/src/kafka/checkpoint.rs`.

@@ -19,3 +19,7 @@ through a gateway of 0.2.0 it is sent twice.
 
 **Tests.** `a_consecutive_batch_is_applied_only_directly_after_its_producers_latest` in `log/tests/logs/batches.rs`, and those about a restore in
 `tests/test_postgres_continuity.py` and `cli/tests/kafka.rs`.
+
+**A later attack on the fix** found that the comparison proves nothing among parts, whose checkpoint is that of before their transaction. A `write --replace` was stopped after its first part, the cluster was restored, and
+another wrote as much of another file. The first then added its own rest, and exited with 0: the relation had half of each file. Now a part's checkpoint ends in a random mark of its sink, which the next sink takes off.
+A feed of an earlier version cannot read that, and so cannot take over a source that is held. The test is the last of `tests/test_doubt.py`.

@@ -19,3 +19,6 @@ finished every transaction, but one always held the source. Or two holders each 
 the reason `Held`. Until it is in force, a deadlock stays `503`. A log may have twice as much in flight while it is held.
 
 **The tests.** The last four of `log/tests/logs/continued.rs`, `only_a_holder_that_waits_for_itself_is_deadlocked`, and a case in `gateway/src/http/decode/tests.rs`.
+
+**A later attack on the fix** killed a feed among its parts, and had a standby take over while `write --replace` and another producer held the source too. Nothing showed early, and every hold ended.
+But `write --file` waited its 10 s, 20 s and more in silence. It now says what it waits for (`test_a_load_that_has_to_wait_says_why`).

@@ -114,11 +114,11 @@ class Postgres:
         return [tuple(line.split("\t")) for line in printed.splitlines()]
 
     @contextmanager
-    def writing(self):
-        """Another user's transaction, for which a new replication slot has to wait."""
+    def transaction(self, statement):
+        """One that stays open after this statement, and is rolled back in the end."""
         command, pipe = [tool("psql"), "-XqAt", self.url], subprocess.PIPE
         with subprocess.Popen(command, env=self.environment, stdin=pipe, stdout=pipe, text=True) as psql:
-            print("BEGIN; SELECT pg_current_xact_id();", file=psql.stdin, flush=True)
+            print(f"BEGIN; {statement}; SELECT 1;", file=psql.stdin, flush=True)
             assert psql.stdout.readline()
             yield
 

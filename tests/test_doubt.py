@@ -1,15 +1,16 @@
 """What the Python client, and the Rust one behind the commands, do about attempts whose outcome they do not know."""
 
 import json
+import signal
 import subprocess
 import threading
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import cutwater
 import httpx
 import pytest
-from cluster import BINARY, wait_for
+from cluster import BINARY, Cluster, wait_for
 from cutwater import Client, Refused, Unavailable
 
 RULES = ".decl a(n: number) .output a a(1)."
@@ -244,3 +245,43 @@ def test_idle_clients_learn_where_the_gateways_have_moved():
         assert write.communicate("{}")[0] == "infra:1\n"
         with client:
             assert client.producer("infra").write() == 1
+
+
+def test_a_load_that_has_to_wait_says_why(demo, proxy, tmp_path):
+    (tmp_path / "listens.csv").write_text("acme,counter,2\n")
+    proxy.otherwise, flags = drop, ["--url", proxy.url, "--token", demo.token("source:infra")]
+    command = [BINARY, "write", "infra", "--file", tmp_path / "listens.csv", *flags]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as write:
+        try:
+            assert "waiting for the cluster" in write.stderr.readline()
+        finally:
+            write.kill()
+
+
+def test_a_replacement_does_not_go_on_from_the_parts_of_another_at_its_seq_after_a_restore(tmp_path, port):
+    files = {"db.dl": ".decl note(id: number, text: symbol)", "network.toml": '[sources.db]\nschema = "db.dl"'}
+
+    def replace_in_part(letter):
+        """A command that has made its claims and written one part, and is stopped as it sends the next."""
+        (tmp_path / "note.csv").write_text("".join(f"{id},{letter * 1000}\n" for id in range(6000)))
+        proxy = Proxy(cluster)
+
+        def stop(send):
+            write.send_signal(signal.SIGSTOP)
+            proxy.stall(send)
+
+        proxy.faults = [*[forward] * 4, stop]
+        flags = ["--url", stack.enter_context(serving(proxy.respond)), "--token", cluster.token("source:db")]
+        command = [BINARY, "write", "db", "--file", tmp_path / "note.csv", "--replace", *flags]
+        write = stack.enter_context(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+        stack.callback(write.kill)
+        wait_for(lambda: proxy.stalled)
+        return write
+
+    with Cluster.of(files, tmp_path, port) as cluster, ExitStack() as stack:
+        cluster.run("backup", "saved", check=True)
+        first = replace_in_part("a")
+        cluster.restore("saved")
+        replace_in_part("b")
+        first.send_signal(signal.SIGCONT)
+        assert "the source has lost writes" in first.stderr.read()

@@ -382,7 +382,9 @@ def test_a_snapshot_has_each_text_as_it_is(cluster, postgres):
     values = ", ".join(f"({id}, convert_from('\\x{text.encode().hex()}', 'UTF8'))" for id, text in enumerate(texts, 2))
     postgres.sql(f"{TABLES} INSERT INTO route VALUES (0, NULL), {values}")
     with Feed(cluster, postgres, *BOTH, "--null", "route.vm=none"):
-        assert wait_for(lambda: rows(cluster, "route")) == {(str(id), vm) for id, vm in enumerate(["none", "A", *texts])}
+        assert wait_for(lambda: rows(cluster, "route")) == {
+            (str(id), vm) for id, vm in enumerate(["none", "A", *texts])
+        }
 
 
 def test_row_security_stops_a_snapshot_before_it_holds_the_source(cluster, postgres):
@@ -412,10 +414,10 @@ def test_the_connection_that_reads_the_tables_checks_the_certificate_too(cluster
     checking = copy.copy(postgres)
     checking.url += f" sslmode={mode} sslrootcert='{roots}'"
     with ExitStack() as stack:
-        # The other connections are made first, and the slot then waits for this transaction.
-        with postgres.writing():
+        # The other connections are made first, and the publication then waits for this lock.
+        with postgres.transaction("LOCK route IN SHARE MODE"):
             feed = stack.enter_context(Feed(cluster, checking, *BOTH))
-            wait_for(lambda: postgres.sql("SELECT 1 FROM pg_replication_slots"))
+            wait_for(lambda: postgres.sql("SELECT 1 FROM pg_locks WHERE NOT granted"))
             postgres.certify("another")
             if is_trusted:
                 roots.write_text((postgres.data / "server.crt").read_text())
@@ -423,6 +425,18 @@ def test_the_connection_that_reads_the_tables_checks_the_certificate_too(cluster
             wait_for(lambda: postgres.is_known_as("another"))
         feed.await_log(outcome)
         assert ("has read" in feed.log.read_text()) == (outcome == "the snapshot is written")
+
+
+def test_a_feed_goes_on_if_postgres_reloads_its_settings_while_the_slot_is_made(cluster, postgres):
+    postgres.sql(TABLES)
+    with ExitStack() as stack:
+        with postgres.transaction(CHANGE):
+            feed = stack.enter_context(Feed(cluster, postgres, *BOTH))
+            wait_for(lambda: postgres.sql("SELECT 1 FROM pg_locks WHERE NOT granted"))
+            postgres.sql("ALTER SYSTEM SET work_mem = '5MB'")
+            postgres.process.send_signal(signal.SIGHUP)
+            wait_for(lambda: postgres.sql("SHOW work_mem") == [("5MB",)])
+        await_tables(cluster, postgres, feed)
 
 
 def test_a_byte_that_is_not_utf_8_is_a_bad_row(cluster, postgres):

@@ -21,6 +21,11 @@ pub struct Logging {
 }
 
 impl Logging {
+    /// For a command that has no flags for its log.
+    pub fn warnings() -> Logging {
+        Logging { log: Some("warn".into()), log_json: false }
+    }
+
     /// Starts this process's log.
     pub fn start(&self) {
         let is_terminal = io::stderr().is_terminal();

@@ -6,7 +6,9 @@
 //!
 //! Each write is `consecutive`, so it succeeds only if the sink's last write is still the producer's latest: a
 //! compare-and-set. Of two sinks with one producer's name, one is therefore fenced before their writes can interleave.
-//! And nothing is written on top of a log that has been put back, which lacks some of what the sink has written.
+//! And nothing is written on top of a log that has been put back, which lacks some of what the sink has written. In
+//! such a log another sink may come to the same `seq`. A checkpoint says what the source has only after a whole transaction,
+//! so that of a part also has a random *mark* of its sink.
 
 use std::{
     collections::VecDeque,
@@ -23,6 +25,11 @@ use crate::{PRODUCER, Relation, changeset::Changeset, hold};
 
 /// A write is closed at this size. Even if JSON must escape every byte, two such fit a request.
 pub(crate) const WRITE_BYTES: usize = 4 << 20;
+/// The longest checkpoint that a cluster keeps.
+pub(crate) const CHECKPOINT_BYTES: usize = 4096;
+/// What comes between a part's checkpoint and its mark, and the size of both that and the mark.
+const BEFORE_MARK: &str = " #";
+pub(crate) const MARK_BYTES: usize = BEFORE_MARK.len() + 16;
 /// The caller blocks while so many writes wait behind the one in flight.
 const QUEUED_WRITES: usize = 2;
 /// How often a new sink tries to take the producer over. A write of its dead predecessor may still be on its way.
@@ -287,6 +294,7 @@ struct Writer {
     client: Client,
     source: String,
     producer: String,
+    mark: u64,
     /// Its latest write, and when the source was last known to have that.
     latest: ProducerState,
     confirmed: Instant,
@@ -297,17 +305,17 @@ impl Writer {
         // It repeats its requests itself, as it may have to look at the log between two attempts.
         let client = client.with_timeout(Duration::ZERO);
         let (latest, confirmed) = (ProducerState::default(), Instant::now());
-        Writer { client, source: source.into(), producer: producer.into(), latest, confirmed }
+        Writer { client, source: source.into(), producer: producer.into(), mark: fastrand::u64(..), latest, confirmed }
     }
 
     /// Writes an empty transaction that leaves the checkpoint, and any hold on the source, as they are.
     fn take_over(&mut self) -> Result<ProducerState, SinkError> {
         for _ in 0..TAKEOVER_ATTEMPTS {
             (self.latest, self.confirmed) = (retry(|| self.state())?, Instant::now());
-            let (checkpoint, continued) = (self.latest.checkpoint.clone(), self.latest.continued);
-            match self.write(Transaction { checkpoint, continued, ..Transaction::default() }) {
+            let (checkpoint, continued) = (unmarked_checkpoint(&self.latest), self.latest.continued);
+            match self.write(Transaction { checkpoint: checkpoint.clone(), continued, ..Transaction::default() }) {
                 Err(SinkError::Fenced(_) | SinkError::Rewound) => {}
-                written => return written.map(|_| self.latest.clone()),
+                written => return written.map(|_| ProducerState { checkpoint, ..self.latest.clone() }),
             }
         }
         Err(SinkError::Fenced(self.producer.clone()))
@@ -341,6 +349,10 @@ impl Writer {
     fn write(&mut self, transaction: Transaction) -> Result<u64, SinkError> {
         let (producer, seq) = (Some(self.producer.clone()), Some(self.latest.seq + 1));
         let mut transaction = Transaction { producer, seq, ..transaction };
+        let checkpoint = transaction.checkpoint.as_deref().unwrap_or_default();
+        if transaction.continued && checkpoint.len() + MARK_BYTES <= CHECKPOINT_BYTES {
+            transaction.checkpoint = Some(format!("{checkpoint}{BEFORE_MARK}{:016x}", self.mark));
+        }
         if let Some(position) = retry(|| self.attempt(&mut transaction))? {
             let Transaction { checkpoint, continued, .. } = transaction;
             self.latest = ProducerState { seq: self.latest.seq + 1, position, checkpoint, continued };
@@ -384,6 +396,13 @@ impl Writer {
     fn state(&self) -> Result<ProducerState, Error> {
         Ok(self.client.producer_state(&self.source, &self.producer)?.unwrap_or_default())
     }
+}
+
+fn unmarked_checkpoint(state: &ProducerState) -> Option<String> {
+    let text = state.checkpoint.as_deref()?;
+    let is_mark = |mark: &str| state.continued && mark.len() + BEFORE_MARK.len() == MARK_BYTES;
+    let unmarked = text.rsplit_once(BEFORE_MARK).filter(|(_, mark)| is_mark(mark)).map_or(text, |(before, _)| before);
+    (!unmarked.is_empty()).then(|| unmarked.into())
 }
 
 /// Repeats a request for as long as the cluster is unavailable.

@@ -15,6 +15,7 @@ use cutwater_feed::{Relation, Sink, begin_replacement, file, file::Format};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use super::open;
+use crate::logging::Logging;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Files of rows")]
@@ -46,6 +47,8 @@ impl Load {
 
     /// Gives the position of the last transaction.
     pub fn run(&self, connect: impl Fn() -> Result<Client>, source: &str, paths: &[PathBuf]) -> Result<u64> {
+        // The sink waits for as long as it takes, and says for what.
+        Logging::warnings().start();
         let client = connect()?;
         let relations = Relation::list(&client, source)?;
         let inputs = paths.iter().map(|path| self.open(path, &relations)).collect::<Result<Vec<_>>>()?;

@@ -5,19 +5,19 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
+use base64::{Engine, prelude::BASE64_STANDARD_NO_PAD};
 use serde::{Deserialize, Serialize};
 
 use super::{
     RESNAPSHOT,
     boundary::{Offsets, Partition},
-    continuity::Witness,
+    continuity::{PackedWitness, Witness},
     describe::Description,
     tombstones::Lease,
     topic::Topic,
 };
+use crate::sink::{CHECKPOINT_BYTES, MARK_BYTES};
 
-/// The longest checkpoint that a cluster keeps.
-const CHECKPOINT_BYTES: usize = 4096;
 /// Room is left for every offset to grow to this, so that a feed with too many partitions fails at once and not some day.
 const LARGE_OFFSET: i64 = 999_999_999_999;
 
@@ -43,11 +43,50 @@ pub(super) struct TopicOffsets {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) lease: Option<Lease>,
     pub(super) offsets: Vec<i64>,
+    /// Only where room is short, and only as text: `earlier`, and if need be `offsets`, as a [`Packed`] in base 64.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    packed: Option<String>,
+}
+
+/// By the numbers of the partitions.
+#[derive(Serialize, Deserialize)]
+struct Packed {
+    earlier: Vec<PackedWitness>,
+    offsets: Vec<u64>,
+}
+
+/// What is packed, from the least to the most.
+#[derive(Clone, Copy, PartialEq)]
+enum Packing {
+    Witnesses,
+    Offsets,
 }
 
 impl TopicOffsets {
     pub(super) fn witnesses(&self) -> impl Iterator<Item = Witness> {
         self.earlier.iter().copied().chain(self.witness)
+    }
+
+    fn pack(&mut self, packing: Packing) {
+        if self.earlier.is_empty() {
+            return;
+        }
+        let mut earlier = vec![PackedWitness::default(); self.offsets.len()];
+        for witness in self.earlier.drain(..) {
+            earlier[witness.partition as usize] = witness.pack(self.offsets[witness.partition as usize]);
+        }
+        let offsets = if packing == Packing::Offsets { std::mem::take(&mut self.offsets) } else { Vec::new() };
+        let packed = Packed { earlier, offsets: offsets.into_iter().map(i64::cast_unsigned).collect() };
+        self.packed = Some(BASE64_STANDARD_NO_PAD.encode(postcard::to_stdvec(&packed).expect("it has only numbers")));
+    }
+
+    fn unpack(&mut self) -> Result<()> {
+        let Some(text) = self.packed.take() else { return Ok(()) };
+        let Packed { earlier, offsets } = postcard::from_bytes(&BASE64_STANDARD_NO_PAD.decode(text)?)?;
+        self.offsets.extend(offsets.into_iter().map(u64::cast_signed));
+        let partitions = (0..).zip(&self.offsets).zip(earlier);
+        self.earlier = partitions.filter_map(|((number, &next), witness)| witness.unpack(number, next)).collect();
+        Ok(())
     }
 }
 
@@ -61,30 +100,45 @@ impl Checkpoint {
             earlier: Vec::new(),
             lease: None,
             offsets: Vec::new(),
+            packed: None,
         };
         Checkpoint { cluster, topics: topics.iter().map(|(name, topic)| (name.clone(), unread(topic))).collect() }
     }
 
     /// Reads a stored checkpoint, which must be of the same cluster, topics and relations.
     pub(super) fn resumed(&self, text: &str) -> Result<Checkpoint> {
-        let stored: Checkpoint = (serde_json::from_str(text).ok()).with_context(|| {
+        let mut stored: Checkpoint = (serde_json::from_str(text).ok()).with_context(|| {
             format!("this source was fed from elsewhere, up to {text:?}; to replace that, {RESNAPSHOT}")
         })?;
         ensure!(stored.cluster == self.cluster, "this source was fed from another Kafka cluster; {RESNAPSHOT}");
         let (old, new) = (stored.mapping(), self.mapping());
         ensure!(old == new, "this source was fed from {old}, and not from {new}; {RESNAPSHOT}");
+        let unpacked = stored.topics.values_mut().try_for_each(TopicOffsets::unpack);
+        unpacked.with_context(|| format!("the checkpoint is damaged; {RESNAPSHOT}"))?;
         Ok(stored)
     }
 
-    /// Where room is short, it leaves out what it can do without.
+    /// Where room is short, it packs what it has, and then leaves out what it can do without.
     pub(super) fn to_json(&self) -> String {
         let mut short = self.clone();
         loop {
-            let text = serde_json::to_string(&short).expect("only strings are keys");
-            if text.len() <= CHECKPOINT_BYTES || short.shorten().is_none() {
+            let mut texts =
+                [None, Some(Packing::Witnesses), Some(Packing::Offsets)].into_iter().map(|it| short.text(it));
+            if let Some(text) = texts.find(|text| text.len() + MARK_BYTES <= CHECKPOINT_BYTES) {
                 return text;
             }
+            if short.shorten().is_none() {
+                return short.text(None);
+            }
         }
+    }
+
+    fn text(&self, packing: Option<Packing>) -> String {
+        let mut packed = self.clone();
+        if let Some(packing) = packing {
+            packed.topics.values_mut().for_each(|topic| topic.pack(packing));
+        }
+        serde_json::to_string(&packed).expect("only strings are keys")
     }
 
     /// The oldest witnesses go first, then the last of topics that have an id, and then leases, which will count as lapsed.
@@ -138,6 +192,7 @@ impl Checkpoint {
         let mut largest = self.clone();
         for topic in largest.topics.values_mut().filter(|topic| !topic.offsets.is_empty()) {
             topic.offsets.fill(LARGE_OFFSET);
+            topic.earlier.clear();
             topic.witness = Some(Witness::largest(LARGE_OFFSET));
         }
         let fits = largest.to_json().len() <= CHECKPOINT_BYTES;
@@ -162,21 +217,28 @@ mod tests {
     use super::*;
 
     #[test]
-    fn witnesses_and_leases_take_no_room_from_offsets() {
-        for (partitions, witnesses) in [(100, 100..=100), (200, 30..=99), (305, 0..=0)] {
+    fn every_partition_keeps_its_witness_whatever_its_offset() {
+        for (partitions, offset) in [(100, 99_999_999), (200, 99_999_999), (305, 999), (305, LARGE_OFFSET)] {
             let topics = json!({"topics": {"vms": {"relation": "vm", "offsets": []}}});
             let mut checkpoint: Checkpoint = serde_json::from_value(topics).unwrap();
             checkpoint.set_lease("vms", Some(Lease::from_now(u64::MAX)));
             checkpoint.update("vms", Description { id: Some("x".repeat(22)), partitions }).unwrap();
-            let offset = if partitions > 300 { LARGE_OFFSET } else { 99_999_999 };
+            let record = |number: i32, checksum: u32| {
+                let witness = json!([number, offset - 1 - i64::from(number % 3), checksum - number as u32]);
+                serde_json::from_value::<Witness>(witness).unwrap()
+            };
             for partition in checkpoint.offsets().into_keys() {
                 checkpoint.advance(&partition, offset);
-                let witness = json!([partition.number, offset - 1, u32::MAX]);
-                checkpoint.set_witness("vms", serde_json::from_value(witness).unwrap());
+                checkpoint.set_witness("vms", record(partition.number, u32::MAX));
             }
             let text = checkpoint.to_json();
-            let kept = checkpoint.resumed(&text).unwrap().topic("vms").witnesses().count();
-            assert!(text.len() <= CHECKPOINT_BYTES && witnesses.contains(&kept), "{partitions} partitions: {text}");
+            let resumed = checkpoint.resumed(&text).unwrap();
+            assert!(text.len() <= CHECKPOINT_BYTES && resumed.offsets() == checkpoint.offsets(), "{text}");
+            assert_eq!(resumed.topic("vms").witnesses().count(), partitions, "{text}");
+            for (number, witness) in (0..).zip(resumed.topic("vms").witnesses()) {
+                assert!(!witness.is_replaced_by(record(number, u32::MAX)));
+                assert!(witness.is_replaced_by(record(number, u32::MAX - 1)));
+            }
         }
     }
 }

@@ -28,8 +28,23 @@ pub(super) struct Unproven(pub(super) String);
 pub(super) struct Witness {
     pub(super) partition: i32,
     offset: i64,
-    /// Of its timestamp, key and value.
+    /// Of its timestamp, key and value. Only the lower half is left of one that has been packed.
     checksum: u32,
+}
+
+/// A witness in about three bytes: how far it is before its partition's next offset, and half of its checksum.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct PackedWitness {
+    /// 0 stands for none.
+    distance: u64,
+    checksum: [u8; 2],
+}
+
+impl PackedWitness {
+    pub(super) fn unpack(self, partition: i32, next: i64) -> Option<Witness> {
+        let (offset, checksum) = (next.wrapping_sub_unsigned(self.distance), u16::from_le_bytes(self.checksum).into());
+        (self.distance > 0).then_some(Witness { partition, offset, checksum })
+    }
 }
 
 impl From<Witness> for (i32, i64, u32) {
@@ -49,6 +64,15 @@ impl Witness {
     /// One that takes as much room in a checkpoint as any.
     pub(super) fn largest(offset: i64) -> Witness {
         Witness { partition: 999, offset, checksum: u32::MAX }
+    }
+
+    pub(super) fn pack(self, next: i64) -> PackedWitness {
+        PackedWitness { distance: next.abs_diff(self.offset), checksum: (self.checksum as u16).to_le_bytes() }
+    }
+
+    /// Whether this other record has taken its place.
+    pub(super) fn is_replaced_by(&self, found: Witness) -> bool {
+        found.offset == self.offset && ![found.checksum, found.checksum & 0xffff].contains(&self.checksum)
     }
 
     fn is_kept(&self, kept: &[Range<i64>]) -> bool {
@@ -107,7 +131,7 @@ fn check_witness(brokers: &Brokers, name: &str, witness: Witness) -> Result<()> 
         // Damage to a record that the feed has passed is no sign of another history.
         found => found.unwrap_or(None),
     };
-    let is_replaced = found.is_some_and(|found| found.offset == witness.offset && found != witness);
+    let is_replaced = found.is_some_and(|found| witness.is_replaced_by(found));
     ensure!(!is_replaced, "topic `{name}` has lost records that the feed had read; to take that, {RESNAPSHOT}");
     Ok(())
 }

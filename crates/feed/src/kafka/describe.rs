@@ -3,13 +3,20 @@
 
 use std::{
     collections::BTreeMap,
-    ffi::{CStr, CString},
+    ffi::{CStr, CString, c_int},
     ptr,
     time::Duration,
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use rdkafka::{ClientContext, bindings::*, client::Client, error::RDKafkaErrorCode as Code};
+
+// These pass on a broker's error code. The crate declares them to return an enum, which a code that it lacks would make invalid.
+unsafe extern "C" {
+    fn rd_kafka_event_error(event: *mut rd_kafka_event_t) -> c_int;
+    fn rd_kafka_error_code(error: *const rd_kafka_error_t) -> c_int;
+    fn rd_kafka_ConfigResource_error(resource: *const rd_kafka_ConfigResource_t) -> c_int;
+}
 
 #[derive(PartialEq)]
 pub(super) struct Description {
@@ -25,6 +32,8 @@ pub(super) fn describe(
     topic: &str,
     timeout: Duration,
 ) -> Result<Vec<Description>> {
+    // The library would refuse such an id, and ask the broker before it again.
+    ensure!(brokers.iter().all(|&id| id >= 0), "a broker has a negative id");
     let (name, client) = (CString::new(topic)?, client.native_ptr());
     // SAFETY: the client is borrowed throughout. The library copies the name, the collection and the options. Each object is
     // destroyed once, after its last use; a late answer to a destroyed queue is dropped.
@@ -44,7 +53,7 @@ pub(super) fn describe(
     }
 }
 
-/// It is empty if the brokers have no such request, or do not allow it.
+/// It is empty if the brokers have no such request.
 pub(super) fn configuration(
     client: &Client<impl ClientContext>,
     topic: &str,
@@ -63,7 +72,10 @@ pub(super) fn configuration(
         answer
     };
     answer.or_else(|error| match error.downcast_ref() {
-        Some(Code::UnsupportedFeature | Code::TopicAuthorizationFailed) => Ok(BTreeMap::new()),
+        Some(Code::UnsupportedFeature) => Ok(BTreeMap::new()),
+        Some(Code::TopicAuthorizationFailed) => {
+            Err(error.context("the feed must know for how long tombstones are kept; give it the right DescribeConfigs"))
+        }
         _ => Err(error),
     })
 }
@@ -86,8 +98,9 @@ unsafe fn await_answer<T>(
     }
 }
 
-fn check(error: rd_kafka_resp_err_t) -> Result<()> {
-    match Code::from(error) {
+fn check(error: c_int) -> Result<()> {
+    let known = rd_kafka_resp_err_t::try_from(error).ok().with_context(|| format!("the broker's error {error}"))?;
+    match Code::from(known) {
         Code::NoError => Ok(()),
         code => Err(code.into()),
     }
@@ -104,13 +117,15 @@ unsafe fn read_description(event: *mut rd_kafka_event_t) -> Result<Description> 
         ensure!(count == 1, "the broker has described {count} topics");
         let error = rd_kafka_TopicDescription_error(*topics);
         if !error.is_null() {
-            bail!("{}", Code::from(rd_kafka_error_code(error)));
+            check(rd_kafka_error_code(error))?;
         }
         let mut partitions = 0;
         rd_kafka_TopicDescription_partitions(*topics, &mut partitions);
         let id = rd_kafka_TopicDescription_topic_id(*topics);
         let has_id = rd_kafka_Uuid_most_significant_bits(id) != 0 || rd_kafka_Uuid_least_significant_bits(id) != 0;
-        let id = has_id.then(|| CStr::from_ptr(rd_kafka_Uuid_base64str(id)).to_string_lossy().into_owned());
+        let text = rd_kafka_Uuid_base64str(id);
+        ensure!(!text.is_null(), "the library cannot write a topic's id");
+        let id = has_id.then(|| CStr::from_ptr(text).to_string_lossy().into_owned());
         Ok(Description { id, partitions })
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::boundary::{Offsets, Partition, offset_in};
 
-/// Kafka's own default, which is assumed where the brokers do not tell.
+/// Kafka's own default, which is assumed where the brokers have no request for a configuration.
 const DEFAULT_RETENTION_MS: u64 = 24 * 60 * 60 * 1000;
 /// How often a lease is renewed in its term. Each time takes a write, though the topic be idle.
 const RENEWALS: u64 = 16;

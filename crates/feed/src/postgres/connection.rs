@@ -18,6 +18,8 @@ pub(super) const SETTINGS: &str = "SET datestyle = 'ISO'; SET timezone = 'UTC'; 
     SELECT set_config('client_encoding', 'SQL_ASCII', false) WHERE current_setting('server_encoding') = 'SQL_ASCII'";
 /// Errors of a statement that another session has caused: a deadlock, a lock's timeout, a cancellation.
 const TRANSIENT_SQLSTATES: [&str; 3] = ["[40P01]", "[55P03]", "[57014]"];
+/// What Postgres may say of a new slot, if it has reloaded its settings while it made that.
+const DISTURBED_SLOT: &str = "cannot build an initial slot snapshot";
 
 /// A place in Postgres's write-ahead log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,7 +88,7 @@ pub(super) fn is_transient(error: &ReplicationError) -> bool {
     use ReplicationError::{Backend, Io, Protocol, ReplicationConnection, Timeout, TransientConnection};
     match error {
         TransientConnection(_) | ReplicationConnection(_) | Timeout(_) | Io(_) | Backend(_) => true,
-        Protocol(why) => TRANSIENT_SQLSTATES.iter().any(|code| why.starts_with(code)),
+        Protocol(why) => TRANSIENT_SQLSTATES.iter().any(|code| why.starts_with(code)) || why.contains(DISTURBED_SLOT),
         _ => false,
     }
 }
