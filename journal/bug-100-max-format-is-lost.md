@@ -14,3 +14,6 @@ the last live host that holds the format. One that is dead must be drainable, so
 **The cost.** A dead host without nodes now delays the next format until it is drained. `status` says so.
 
 **The tests.** `a_host_without_nodes_keeps_the_format_while_it_is_silent_old_or_held` and `a_hold_outlasts_its_drained_host_until_it_is_ended` in `log/src/cutter/upgrade.rs`.
+
+A later attack on the fix found that only the command refused that drain. A gateway of this version now does too, so plain HTTP and an earlier command are covered
+(`a_gateway_does_not_drain_the_last_hold…` in `cli/tests/cluster/upgrades.rs`). An earlier command at an earlier gateway is beyond this version's reach.

@@ -133,3 +133,17 @@ A reviewer who wrote none of these read them, and ran none.
 | The hunt's spy may be refused when it registers | As strict as before d5ec7fb, which had passed that rule by. The statuses are the same, and no other habit is excused. |
 | The hunt takes the label off an old disk from before a move | As strict. The old logs are still put back, and no check changed. A copy from the same host keeps its label. |
 | `rules.py` fails on a failed program unless `--programs-may-fail` is given | Stricter by default, and the same in CI, which does not give that flag. |
+
+## The hunt from 8eb817c to 119e900, and `clients.py` since 4162ba9
+
+A reviewer who wrote none of these read each line, and ran `changes.py` and `record.py --disks --changes`.
+
+| change | verdict |
+|---|---|
+| The readers of `clients.py` and `record.py` change a query at its name's version | Stricter: a name is always used again, so the checks for `404`, `410` and a forgotten query no longer depend on a first attempt's luck. The statuses are the same but for `version_conflict`, after which the request is made again. Those readers send no plain `PUT` or `DELETE` from format 7 on; other clients of both checkers, and `rules.py`, still do. |
+| `may_end` excuses no drained host for its `--max-format` | Stricter. |
+| Every restart in `fleet.py` had `--max-format 1000` | **Weaker, and mended.** No host restarted without the flag, as the documents say to, and no drained host's hold outlasted a restart of another. A frozen host could also be failed for a hold that the hunt itself had ended. The flag is now given only once a host that held the format is gone, and no other holds it. |
+| `record.py` passes over a `nodes.json` that does not parse | **Weaker, and mended:** only with `--disks`, where hosts lose power. |
+| `drain` became `draining`, with the faults in a block | As strict: the same steps, times, random draws and checks. |
+| `restart`, `random_fault`, the bomber and `is_waiting` | The same without `--disks` and `long_failure`, which only add faults and checks. A reader pauses for 0.1 s only once it has complained. |
+| `swapped_folders` copies only plain files between file systems | As strict. What it leaves out are sockets. |

@@ -67,6 +67,7 @@ class Fleet(Cluster):
         self.spare = rng.sample(list(make_hosts(ADDRESSES).items()), ADDRESSES)
         self.hosts, self.exits, self.is_stopped = dict(self.spare.pop() for _ in range(rng.choice([3, 3, 4]))), [], False
         self.host_locks, self.first_hosts = defaultdict(threading.RLock), list(self.hosts)
+        self.held, self.is_hold_left = set(), False
         self.common = ["--secret-file", folder / "secret", "--move-after", f"{options.move_after}s"]
         self.first = [network, "--hosts", ",".join(self.hosts), "--port", str(options.port), "--retention", f"{options.retention}s",
                       "--shards", str(rng.choice([1, 2]))]
@@ -82,8 +83,10 @@ class Fleet(Cluster):
                 raise SystemExit(f"FAILED: the cluster did not start; see {folder}")
             time.sleep(0.05)
 
-    def start(self, host, flags=("--max-format", "1000")):
-        """By default it allows any format, which also ends the holds of the hosts that are drained and gone."""
+    def start(self, host, flags=()):
+        """A host that was drained and is gone may have left its hold on the format. That is ended once no other host has one."""
+        self.held.add(host) if flags else self.held.discard(host)
+        flags = flags or ["--max-format", "1000"] * (self.is_hold_left and not self.held)
         placing = self.first if host in self.first_hosts else ["--join", str(self.urls)]
         command = [self.binary, "up", *placing, *self.common, *flags, "--host", host, "--data", self.folder / host]
         with open(self.folder / f"up-{host}.log", "a") as log:
@@ -124,6 +127,8 @@ class Fleet(Cluster):
             self.hosts = {name: namespace for name, namespace in self.hosts.items() if name != host}
             self.ups[host].kill()
             self.ups[host].wait()
+            self.is_hold_left |= host in self.held
+            self.held.discard(host)
 
     @contextlib.contextmanager
     def absent(self, host, is_frozen):

@@ -65,7 +65,7 @@ const READABLE: u32 = 0o644;
 pub struct DataDir(pub PathBuf);
 
 /// What a cluster was last started from.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub struct ClusterRecord {
     /// The latest format that anything in the folder may have. It is durable before a node writes in that format.
     pub format: u32,
@@ -91,7 +91,7 @@ pub struct ClusterRecord {
 }
 
 /// What a later build could not work out again of a cluster's first catalog.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     /// The build that made the layout.
     pub planner: Build,
@@ -204,7 +204,8 @@ impl DataDir {
 
     /// The record with the layout by which `up` went last, in which gateways may have moved.
     pub fn with_latest_layout(&self, record: ClusterRecord) -> ClusterRecord {
-        let changed = self.0.join(CATALOG).exists().then(|| self.unpack().ok()).flatten();
+        let decode = || Catalog::decode(&self.catalog().ok()?.bytes, None).ok();
+        let changed = self.has_catalog().then(|| self.unpack().or_else(decode)).flatten();
         ClusterRecord { layout: changed.map_or(record.layout, |catalog| Layout::clone(&catalog.layout)), ..record }
     }
 
@@ -216,6 +217,16 @@ impl DataDir {
 
     pub fn save_record(&self, record: &ClusterRecord) -> Result<()> {
         self.replace(RECORD, &serde_json::to_vec(record)?[..], READABLE, File::sync_all)
+    }
+
+    /// Saves the record of a start. If the disk takes none, the last will do, unless it differs in more than the network that was given.
+    pub fn renew_record(&self, record: ClusterRecord) -> Result<()> {
+        let Err(error) = self.save_record(&record) else { return Ok(()) };
+        let last = self.record()?;
+        let given = last.as_ref().and_then(|last| last.given.clone());
+        ensure!(last == Some(ClusterRecord { given, ..record }), error);
+        tracing::warn!("{error:#}");
+        Ok(())
     }
 
     /// The latest catalog that this host has had from the registry. If there has been none, that with which the cluster began.
@@ -246,11 +257,9 @@ impl DataDir {
         self.replace(PACKED, &packed.0[..], READABLE, |_| Ok(()))
     }
 
-    /// The catalog that `up` has packed last.
-    fn unpack(&self) -> Result<Catalog> {
-        let path = self.0.join(PACKED);
-        let unpacked = fs::read(&path).ok().and_then(|bytes| PackedCatalog(bytes).unpack());
-        unpacked.with_context(|| format!("{} is gone or damaged", path.display()))
+    /// The catalog that `up` has packed last, unless that is gone or damaged.
+    fn unpack(&self) -> Option<Catalog> {
+        PackedCatalog(fs::read(self.0.join(PACKED)).ok()?).unpack()
     }
 
     pub fn listings(&self) -> Result<Vec<Listing>> {

@@ -16,6 +16,7 @@ mod node;
 mod plan;
 mod remote;
 mod restore;
+mod saver;
 mod shared_catalog;
 mod test;
 mod trust;

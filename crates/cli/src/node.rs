@@ -33,7 +33,8 @@ use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_sign
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Allocator, data_dir::DataDir, gateway::GatewayFlags, label::Label, logging::Logging, shared_catalog::SharedCatalog,
+    Allocator, data_dir::DataDir, gateway::GatewayFlags, label::Label, logging::Logging, saver::Saver,
+    shared_catalog::SharedCatalog,
 };
 
 /// Run one node, for `up`
@@ -229,11 +230,18 @@ fn read_catalogs(
     waker: Waker,
 ) -> io::Result<mpsc::Receiver<Catalog>> {
     let (sender, catalogs) = mpsc::channel();
+    let renew = |name: String| {
+        Saver::start(move |catalog| {
+            Label::renew(&data, &name, catalog);
+            Ok(())
+        })
+    };
+    let label = labelled.map(renew).transpose()?;
     thread::Builder::new().name("catalog".into()).spawn(move || {
         while io::stdin().read(&mut [0; 256]).is_ok_and(|read| read > 0) {
             let catalog = shared.read();
-            if let Some(name) = labelled.as_ref().filter(|_| !catalog.is_unsaved) {
-                Label::renew(&data, name, &catalog);
+            if let Some(label) = label.as_ref().filter(|_| !catalog.is_unsaved) {
+                label.save(catalog.clone());
             }
             if sender.send(catalog).is_err() {
                 return;

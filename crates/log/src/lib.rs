@@ -42,4 +42,4 @@ pub use backup::{Backup, Summary};
 pub use consensus::identify;
 pub use salvage::Salvage;
 pub use server::{LogServer, Settings};
-pub use startup::{has_run, make_room, registry_catalog, trust_disk};
+pub use startup::{has_run, last_registry_catalog, make_room, registry_catalog, trust_disk};

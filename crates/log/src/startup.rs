@@ -166,6 +166,16 @@ fn parked_under(log: Publisher, files: &LogFiles) -> Vec<LogFiles> {
 /// The latest catalog that the replica of the registry in this folder knows to be committed, or else the first that it has. Its
 /// server must not be running.
 pub fn registry_catalog(disk: Arc<dyn Disk>) -> io::Result<StoredCatalog> {
+    replay_registry(disk, LogStore::archived)
+}
+
+/// The same, but after all its entries, which may not be committed.
+pub fn last_registry_catalog(disk: Arc<dyn Disk>) -> io::Result<StoredCatalog> {
+    replay_registry(disk, |store| store.end().index)
+}
+
+/// The catalog at an index, or else the first after that.
+fn replay_registry(disk: Arc<dyn Disk>, index: fn(&LogStore) -> u64) -> io::Result<StoredCatalog> {
     if let Some(file) = survey::survey(&*disk)?.pop() {
         return Err(io::Error::other(file));
     }
@@ -180,10 +190,10 @@ pub fn registry_catalog(disk: Arc<dyn Disk>) -> io::Result<StoredCatalog> {
     loop {
         let StateMachine::Registry(registry) = &state.machine else { panic!("the registry's state is a registry") };
         let applied = state.head.end.index;
-        if applied == store.end().index || applied >= store.archived() && registry.catalog.stored.tag.version > 0 {
+        if applied == store.end().index || applied >= index(&store) && registry.catalog.stored.tag.version > 0 {
             return Ok(registry.catalog.stored.clone());
         }
-        let through = store.archived().max(applied + 1);
+        let through = index(&store).max(applied + 1);
         for (end, data) in store.read(applied, through, cutwater_runtime::mib(1))?.iter() {
             state.apply(end, data, &mut Effects::default());
         }

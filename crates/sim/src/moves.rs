@@ -2,7 +2,7 @@
 //!
 //! Most take the place of a run's faults, so they too have its writers, its subscribers and its checkers.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cutwater_datalog::plan::Constant;
 use cutwater_gateway::{Reply, Request, Watch, WatchStart};
@@ -157,6 +157,25 @@ fn a_replica_whose_host_cannot_save_the_catalog_takes_over_from_no_other_but_can
         record(cluster, rng, &HostChange::Drain(hosts[1].clone())).await;
         let are_empty = || hosts.iter().all(|host| cluster.catalog().layout.nodes_on(host).next().is_none());
         cluster.wait(Duration::MAX, || are_empty().then_some(())).await;
+    });
+}
+
+#[test]
+fn a_new_evaluator_that_hangs_on_a_host_that_cannot_save_the_catalog_starts_elsewhere() {
+    tell(3, async |cluster, rng| {
+        record(cluster, rng, &HostChange::Shards(2)).await;
+        let is_new = |id: &NodeId| cluster.catalog().layout.nodes.get(id).is_some_and(|it| it.kind.shards() == Some(2));
+        let hung = loop {
+            match cluster.nodes().iter().copied().find(is_new) {
+                Some(evaluator) => break evaluator,
+                None => cluster.sleep(SECOND / 10_000).await,
+            }
+        };
+        cluster.world().pause(hung);
+        let host = &cluster.hosts[index_of(&cluster.node(hung).host)];
+        Arc::make_mut(&mut host.borrow_mut().catalog).is_unsaved = true;
+        cluster.wait(Duration::MAX, || (cluster.catalog().layout.shards == 2).then_some(())).await;
+        assert!(cluster.catalog().layout.node(hung).incarnation > Incarnation(0));
     });
 }
 

@@ -86,7 +86,8 @@ impl Role for Supervisor {
             self.replies.borrow_mut().has_new = true;
         }
         let deadline = self.follower.poll(io)?;
-        let report = HostReport { build: io.build(), ..HostReport::default() };
+        let is_catalog_unsaved = self.host.borrow().catalog.is_unsaved;
+        let report = HostReport { build: io.build(), is_catalog_unsaved, ..HostReport::default() };
         Ok(self.name.as_ref().map_or(deadline, |name| deadline.min(self.follower.heartbeat(io, name, 0, &report))))
     }
 }

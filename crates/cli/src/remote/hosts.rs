@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, thread, time::Duration};
 use anyhow::{Context, Result, ensure};
 use cutwater_api::{
     Subject,
-    status::{Build, Health, Host, HostHealth, Status},
+    status::{Health, Host, HostHealth, Status},
 };
 use cutwater_client::Client;
 use cutwater_topology::FORMAT;
@@ -103,24 +103,15 @@ impl Reshard {
     }
 }
 
-/// Versions before 0.4.0 do not keep the hold of a drained host. So while one runs, the last host that holds the format is drained
-/// only if it is dead.
+/// A gateway of this version refuses the same, but one of an earlier version does not.
 fn check_hold(name: &str, hosts: &[Host], format: u32) -> Result<()> {
-    let builds = || hosts.iter().filter(|host| !host.draining).filter_map(|host| Some((host, host.build.as_ref()?)));
-    let is_earlier = |build: &Build| ["0.2.", "0.3."].iter().any(|minor| build.version.starts_with(minor));
-    let holds = |build: &Build| build.max_format <= format && format < FORMAT && !is_earlier(build);
-    let holders = Vec::from_iter(builds().filter(|(_, build)| holds(build)));
-    if let [(last, _)] = holders[..]
-        && last.name == name
-        && builds().any(|(_, build)| is_earlier(build))
-    {
-        let advice =
-            format!("{name} alone holds the cluster to format {format}, and an earlier version would forget that");
-        ensure!(
-            last.health == HostHealth::Silent,
-            "{advice}. First upgrade another host with --max-format {format}, or restart this one without it"
+    let last = hosts.iter().find(|host| host.name == name && format < FORMAT && host.has_last_hold(hosts, format));
+    if let Some(last) = last {
+        ensure!(last.health == HostHealth::Silent, last.explain_last_hold(format));
+        eprintln!(
+            "{name} alone holds the cluster to format {format}, and an earlier version would forget that; give --max-format \
+             {format} to the next host that you upgrade"
         );
-        eprintln!("{advice}; give --max-format {format} to the next host that you upgrade");
     }
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! Brings the supervisor each new catalog, from a thread that follows the registry.
 
 use std::{
+    io,
     path::PathBuf,
     sync::{Arc, Mutex},
     thread,
@@ -15,7 +16,7 @@ use cutwater_runtime::{
 };
 use cutwater_topology::{Catalog, NodeKind};
 
-use crate::data_dir::DataDir;
+use crate::{data_dir::DataDir, saver::Saver};
 
 /// A catalog with its stored form, or why no more will come.
 pub type News = Result<(Arc<Catalog>, StoredCatalog), Fatal>;
@@ -37,17 +38,45 @@ pub struct Heartbeat {
 
 struct Forwarder<F> {
     follower: CatalogFollower,
-    data: DataDir,
+    logs: LogsReader,
     host: String,
     heartbeat: Option<Arc<Mutex<Heartbeat>>>,
     deliver: F,
 }
 
+/// Looks at the folders of the log servers on a thread of its own, as catalogs must come though the disk hangs.
+struct LogsReader {
+    data: DataDir,
+    reader: Arc<Saver<Vec<PathBuf>>>,
+    found: Arc<Mutex<HostLogs>>,
+}
+
+impl LogsReader {
+    fn start(data: DataDir) -> io::Result<LogsReader> {
+        let found = Arc::new(Mutex::new(HostLogs::default()));
+        let latest = found.clone();
+        let reader = Saver::start(move |folders: &Vec<PathBuf>| {
+            let logs = host_logs(folders);
+            *latest.lock().expect("no thread panics") = logs;
+            Ok(())
+        })?;
+        Ok(LogsReader { data, reader, found })
+    }
+
+    /// If the disk does not answer, the logs are of the cluster that they were, and may have entries.
+    fn read(&self, catalog: &Catalog, host: &str) -> HostLogs {
+        let servers = catalog.layout.nodes_on(host).filter(|(_, node)| matches!(node.kind, NodeKind::Log { .. }));
+        self.reader.save(servers.map(|(_, node)| self.data.node_dir(&node.name)).collect());
+        let is_stale = !self.reader.is_saved();
+        let found = *self.found.lock().expect("no thread panics");
+        HostLogs { have_entries: found.have_entries || is_stale, ..found }
+    }
+}
+
 /// What the folders of a host's log servers hold. One that cannot be read is for its server to report.
-fn host_logs(data: &DataDir, catalog: &Catalog, host: &str) -> HostLogs {
-    let servers = catalog.layout.nodes_on(host).filter(|(_, node)| matches!(node.kind, NodeKind::Log { .. }));
-    let folders = servers.map(|(_, node)| data.node_dir(&node.name)).filter(|folder| folder.exists());
-    let identify = |folder: PathBuf| FileDisk::open(&folder).and_then(|disk| cutwater_log::identify(&disk));
+fn host_logs(folders: &[PathBuf]) -> HostLogs {
+    let folders = folders.iter().filter(|folder| folder.exists());
+    let identify = |folder: &PathBuf| FileDisk::open(folder).and_then(|disk| cutwater_log::identify(&disk));
     let found = Vec::from_iter(folders.map(|folder| identify(folder).unwrap_or((None, true))));
     let named = || found.iter().filter_map(|&(cluster, _)| cluster);
     HostLogs {
@@ -59,7 +88,7 @@ fn host_logs(data: &DataDir, catalog: &Catalog, host: &str) -> HostLogs {
 impl<F: FnMut(News) -> bool> Role for Forwarder<F> {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         if let Event::Received(_) = event {
-            self.follower.set_logs(host_logs(&self.data, self.follower.catalog(), &self.host));
+            self.follower.set_logs(self.logs.read(self.follower.catalog(), &self.host));
         }
         self.follower.handle(io, link, event)
     }
@@ -92,7 +121,8 @@ pub fn follow(
     let (fingerprint, build, format) = (ANY_CLUSTER, Build::default(), 0);
     let config = Config { me, addresses, listen: false, secrets, fingerprint, build, format, dir, sockets };
     let follower = CatalogFollower::new(first, catalog, tag, data.catalog().ok().and_then(|stored| stored.cluster));
-    let mut forwarder = Forwarder { follower, data: data.clone(), host: host.to_owned(), heartbeat, deliver };
+    let logs = LogsReader::start(data.clone()).context("cannot follow the catalog")?;
+    let mut forwarder = Forwarder { follower, logs, host: host.to_owned(), heartbeat, deliver };
     let run = move || {
         let stop = Process::new(config).map_or_else(Fatal::from, |mut process| process.run(&mut forwarder));
         (forwarder.deliver)(Err(stop));

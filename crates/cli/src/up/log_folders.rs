@@ -3,11 +3,11 @@
 //! They are enough to start the host: its other files are taken from their [labels](Label). A folder of another host, server or
 //! cluster is refused. Nothing here deletes or replaces a file.
 
-use std::{collections::BTreeSet, fs, sync::Arc};
+use std::{collections::BTreeSet, fs, io, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use cutwater_protocol::catalog::StoredCatalog;
-use cutwater_runtime::process::FileDisk;
+use cutwater_runtime::{Disk, process::FileDisk};
 use cutwater_topology::{Catalog, Network, NodeKind, Publisher};
 
 use super::{following::Known, preflight};
@@ -92,25 +92,37 @@ impl<'a> LogFolders<'a> {
         Ok(())
     }
 
+    /// The last catalog that a replica of the registry has here, if that can be read and follows from the `known` one. It may not be committed.
+    pub fn registry_catalog(&self, known: &Catalog) -> Option<Catalog> {
+        let stored = self.read_registries(cutwater_log::last_registry_catalog).ok()??;
+        Catalog::decode(&stored.bytes, Some(known)).ok().filter(|catalog| catalog.continues(known))
+    }
+
+    /// The latest catalog that they give, unless the registry has no replica here.
+    fn read_registries(&self, read: fn(Arc<dyn Disk>) -> io::Result<StoredCatalog>) -> Result<Option<StoredCatalog>> {
+        let mut registries = Vec::new();
+        for LogFolder { name, .. } in self.folders.iter().filter(|folder| folder.logs().contains("registry")) {
+            let path = self.data.node_dir(name);
+            let stored = FileDisk::open(&path).and_then(|disk| read(Arc::new(disk)));
+            registries.push(stored.with_context(|| format!("cannot read the registry in {}", path.display()))?);
+        }
+        Ok(registries.into_iter().max_by_key(|stored| stored.tag.version))
+    }
+
     fn labels(&self) -> impl Iterator<Item = (&str, &Label)> {
         self.folders.iter().filter_map(|folder| Some((&*folder.name, folder.label.as_ref()?)))
     }
 
     /// With no label, only the registry knows which source has which id. If it has no catalog, the cluster was never changed.
     fn recover_unlabelled(&self, host: &str, network: &Network, placement: &PlacementFlags) -> Result<()> {
-        let mut registries = Vec::new();
-        for LogFolder { name, .. } in self.folders.iter().filter(|folder| folder.logs().contains("registry")) {
-            let path = self.data.node_dir(name);
-            let stored = FileDisk::open(&path).and_then(|disk| cutwater_log::registry_catalog(Arc::new(disk)));
-            registries.push(stored.with_context(|| format!("cannot read the registry in {}", path.display()))?);
-        }
+        let stored = self.read_registries(cutwater_log::registry_catalog)?;
         ensure!(
-            !registries.is_empty() || network.sources.len() == 1,
+            stored.is_some() || network.sources.len() == 1,
             "{} has logs, but nothing that says which source has which id. Copy another host's `catalog` there; or, if none has \
              one, start this host with --join",
             self.data.0.display()
         );
-        let stored = registries.into_iter().max_by_key(|stored| stored.tag.version).filter(|it| it.tag.version > 0);
+        let stored = stored.filter(|it| it.tag.version > 0);
         let catalog = match &stored {
             Some(StoredCatalog { bytes, .. }) => Arc::new(Catalog::decode(bytes, None)?),
             None => Catalog::first(network.clone(), placement.layout(network, None)?),

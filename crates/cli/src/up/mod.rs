@@ -22,7 +22,7 @@ use anyhow::{Context, Result, bail, ensure};
 use cutwater_api::Subject;
 use cutwater_client::{Client, Credential};
 use cutwater_protocol::catalog::StoredCatalog;
-use cutwater_runtime::{Secrets, process::SocketFolder};
+use cutwater_runtime::Secrets;
 use cutwater_topology::{Catalog, Definition, Layout, Network, Node, NodeKind};
 use reqwest::Url;
 
@@ -98,7 +98,7 @@ impl Up {
                 network_file::announce(&network, catalog)?;
                 (Known { first: catalog.clone(), catalog: catalog.clone(), tag: StoredCatalog::new(catalog).tag }, None)
             }
-            (Some(network), None) => (self.know(&data, network, &host)?, None),
+            (Some(network), None) => (self.know(&data, &log_folders, network, &host)?, None),
             (None, Some(_)) => bail!("a restored folder starts a cluster, and cannot join one"),
             (None, None) => {
                 let newcomer =
@@ -121,7 +121,7 @@ impl Up {
         preflight::make_room(&data, &here);
         let (secrets, secret_file) = self.secrets(&data, elsewhere.is_empty())?;
         let has_joined = joining.is_some() || data.record()?.is_some_and(|record| record.unplanned.is_some());
-        data.save_record(&ClusterRecord {
+        data.renew_record(ClusterRecord {
             format,
             definition: Definition::clone(&known.first.network().definition),
             given: given.filter(|given| !given.has_texts_of(&known.first.network().definition)),
@@ -135,8 +135,7 @@ impl Up {
                 .then_some(known.catalog.cluster),
         })?;
         restoring.map_or(Ok(()), |restoring| restoring.finish(&data, &host))?;
-        let _sockets = SocketFolder::make(data.sockets(), here.iter().map(|node| node.port))
-            .with_context(|| format!("cannot make {}", data.sockets().display()))?;
+        let _sockets = preflight::make_sockets(&data, &here)?;
 
         let shared = SharedCatalog::new().context("cannot share the catalog")?;
         let node_config = NodeConfig::new(secrets.clone(), self.settings, &shared);
@@ -155,7 +154,7 @@ impl Up {
     }
 
     /// The catalog to start by. Until the cluster has been changed, that follows from the network and the flags.
-    fn know(&self, data: &DataDir, network: Network, host: &str) -> Result<Known> {
+    fn know(&self, data: &DataDir, log_folders: &LogFolders, network: Network, host: &str) -> Result<Known> {
         let (record, mut stored) = (data.record()?, data.catalog()?);
         let recorded = record.as_ref().map(|record| preflight::check_recorded(record, data)).transpose()?;
         let build = self.settings.build();
@@ -174,8 +173,8 @@ impl Up {
             && !network.changed_settings(&recorded).is_empty()
         {
             let first = upgrade::agree(Catalog::first(recorded, record.layout.clone()), Some(record), &build);
-            let known = Known { catalog: first.clone(), first, tag: stored.tag };
-            self.catch_up(data, host, known, |catalog| catalog.version > 0)?;
+            let mut known = Known { catalog: first.clone(), first, tag: stored.tag };
+            self.catch_up(data, host, &mut known, |catalog| catalog.version > 0)?;
             stored = data.catalog()?;
         }
         let is_as_planned = stored.tag.version == 0 && upgrade::inherited(record.as_ref(), &build).is_none();
@@ -194,22 +193,29 @@ impl Up {
         let catalog = upgrade::open_catalog(&stored, &first)?;
         // The other hosts may have gone on to this network while this one was down.
         let is_taken = |catalog: &Catalog| network_file::is_taken(&network, catalog, record.as_ref());
-        let known = self.catch_up(data, host, Known { first, catalog, tag: stored.tag }, is_taken)?;
-        network_file::check(&network, &known.catalog, data)?;
+        let mut known = Known { first, catalog, tag: stored.tag };
+        let mut latest = self.catch_up(data, host, &mut known, is_taken)?;
+        if !is_taken(&latest) {
+            // Or no host that is up could save its catalog. The supervisor gets that once the registry runs.
+            latest = log_folders.registry_catalog(&latest).filter(is_taken).map_or(latest, Arc::new);
+        }
+        network_file::check(&network, &latest, data)?;
         self.placement.check_against(&known.first, &known.catalog.layout)?;
         Ok(known)
     }
 
-    /// Takes and saves later catalogs from the other hosts, until one will do or no more comes.
+    /// Takes later catalogs from the other hosts, until one will do or no more comes, and gives the last. Those that can be saved
+    /// become `known`.
     fn catch_up(
         &self,
         data: &DataDir,
         host: &str,
-        mut known: Known,
+        known: &mut Known,
         will_do: impl Fn(&Catalog) -> bool,
-    ) -> Result<Known> {
-        if known.catalog.layout.nodes.values().all(|node| node.host == host) || will_do(&known.catalog) {
-            return Ok(known);
+    ) -> Result<Arc<Catalog>> {
+        let mut latest = known.catalog.clone();
+        if latest.layout.nodes.values().all(|node| node.host == host) || will_do(&latest) {
+            return Ok(latest);
         }
         let (sender, news) = mpsc::channel();
         following::follow(data, host, self.secrets(data, false)?.0, known.clone(), None, move |news| {
@@ -217,13 +223,17 @@ impl Up {
         })?;
         while let Ok(news) = news.recv_timeout(ASKING_TIME) {
             let (catalog, stored) = news?;
-            data.save_catalog(&stored)?;
-            (known.catalog, known.tag) = (catalog, stored.tag);
-            if will_do(&known.catalog) {
+            let raised = data.record()?.map_or(Ok(()), |_| data.raise_format(catalog.format));
+            match raised.and_then(|()| data.save_catalog(&stored)) {
+                Ok(()) => (known.catalog, known.tag) = (catalog.clone(), stored.tag),
+                Err(error) => tracing::warn!("{error:#}"),
+            }
+            latest = catalog;
+            if will_do(&latest) {
                 break;
             }
         }
-        Ok(known)
+        Ok(latest)
     }
 
     /// Gets the catalog from the other hosts, for one that has lost it and cannot work it out. The `guessed` one says where they are.

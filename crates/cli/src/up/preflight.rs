@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use cutwater_runtime::{
     Secrets,
-    process::{FileDisk, listening_address},
+    process::{FileDisk, SocketFolder, listening_address},
 };
 use cutwater_topology::{Layout, Network, Node, NodeKind};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -153,6 +153,17 @@ pub fn make_room(data: &DataDir, nodes: &[&Node]) {
         if let Err(error) = FileDisk::open(&folder).and_then(|disk| cutwater_log::make_room(&disk)) {
             tracing::warn!("cannot make room in {}: {error}", folder.display());
         }
+    }
+}
+
+/// On a disk that has no room even for their folder, the nodes do without Unix sockets.
+pub fn make_sockets(data: &DataDir, nodes: &[&Node]) -> Result<Option<SocketFolder>> {
+    match SocketFolder::make(data.sockets(), nodes.iter().map(|node| node.port)) {
+        Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+            tracing::warn!(%error, "no Unix sockets can be made, so the nodes of this host will dial one another by TCP");
+            Ok(None)
+        }
+        made => made.map(Some).with_context(|| format!("cannot make {}", data.sockets().display())),
     }
 }
 

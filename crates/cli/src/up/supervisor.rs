@@ -6,8 +6,8 @@
 //! A node waits for its configuration before it does anything, and gets it only once `nodes.json` names its process. So
 //! whoever reads that file knows of every process that may be using a node's folder.
 //!
-//! A new catalog is made durable before nodes start by it or hear of it. If that fails they go by it all the same, and it is tried
-//! again. After a restart the host is then like one that was down and has yet to hear. Only two things count on more, and wait:
+//! A new catalog is made durable before nodes start by it or hear of it. If that fails or hangs they go by it all the same, as
+//! other threads do all the writing. After a restart the host is then like one that was down and has yet to hear. Only two things count on more, and wait:
 //! a log server that is to start here or to take over from another, and a catalog that does not follow from the one before.
 //!
 //! A node whose port is in use waits, and the others run. Unless it has to keep that port, the cluster is asked for another.
@@ -20,7 +20,7 @@ use std::{
     process::{Child, Command, Stdio},
     sync::{
         Arc, Mutex, mpsc,
-        mpsc::{Receiver, Sender},
+        mpsc::{Receiver, RecvTimeoutError, Sender, TryRecvError},
     },
     thread,
     time::{Duration, Instant},
@@ -42,7 +42,13 @@ use super::{
     preflight::is_port_taken,
     upgrade,
 };
-use crate::{Allocator, Listing, data_dir::DataDir, node::NodeConfig, shared_catalog::SharedCatalog};
+use crate::{
+    Allocator, Listing,
+    data_dir::DataDir,
+    node::NodeConfig,
+    saver::{DISK_TIMEOUT, SAVE_RETRY, Saver},
+    shared_catalog::SharedCatalog,
+};
 
 /// A node that has run this long was not in a crash loop.
 const STABLE_AFTER: Duration = Duration::from_secs(5);
@@ -52,8 +58,6 @@ const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(3);
 /// The nodes that a catalog adds start this far apart, so that hundreds do not all load their snapshots at once.
 const START_INTERVAL: Duration = Duration::from_millis(20);
-/// A catalog or a `nodes.json` that could not be saved is tried again after this long.
-const SAVE_RETRY: Duration = Duration::from_secs(1);
 /// A port that is in use is tried again after this long, and given up once it has stayed so for the longer time.
 const PORT_RETRY: Duration = Duration::from_millis(200);
 const PORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -67,11 +71,36 @@ pub struct Supervisor {
     catalog: Arc<Catalog>,
     shared: SharedCatalog,
     /// The latest, while it has yet to be saved. The nodes may go by it already.
-    next_catalog: Option<(Arc<Catalog>, StoredCatalog)>,
+    next_catalog: Option<Arc<Catalog>>,
+    files: Files,
     nodes: BTreeMap<NodeId, Supervised>,
+    /// The names of stopped nodes whose folders are still in use, with a channel that closes once they are not.
+    clearing: Vec<(Vec<String>, Receiver<()>)>,
     heartbeat: Arc<Mutex<Heartbeat>>,
     node_config: Vec<u8>,
     wakeups: (Sender<Wakeup>, Receiver<Wakeup>),
+}
+
+/// What the supervisor writes in its folder.
+struct Files {
+    /// With its format.
+    catalog: Arc<Saver<(u32, StoredCatalog)>>,
+    packed: Arc<Saver<PackedCatalog>>,
+    listings: Arc<Saver<Vec<Listing>>>,
+}
+
+impl Files {
+    fn new(data: &DataDir) -> io::Result<Files> {
+        let [for_catalog, for_packed, for_listings] = [(); 3].map(|()| data.clone());
+        Ok(Files {
+            catalog: Saver::start(move |(format, stored)| {
+                for_catalog.raise_format(*format)?;
+                for_catalog.save_catalog(stored)
+            })?,
+            packed: Saver::start(move |packed| for_packed.save_packed(packed))?,
+            listings: Saver::start(move |listings: &Vec<Listing>| for_listings.save_listings(listings))?,
+        })
+    }
 }
 
 enum Wakeup {
@@ -102,9 +131,9 @@ impl Supervisor {
         shared: SharedCatalog,
         node_config: &NodeConfig,
     ) -> Result<Supervisor> {
-        let packed = PackedCatalog::new(&catalog);
-        data.save_packed(&packed)?;
+        let (packed, files) = (PackedCatalog::new(&catalog), Files::new(&data)?);
         shared.write(&packed, false).context("cannot share the catalog")?;
+        files.packed.save(packed);
         let report = node_config.host_report();
         let (node_config, wakeups) =
             (format!("{}\n", serde_json::to_string(node_config)?).into_bytes(), mpsc::channel());
@@ -117,7 +146,9 @@ impl Supervisor {
             catalog,
             shared,
             next_catalog: None,
+            files,
             nodes: BTreeMap::new(),
+            clearing: Vec::new(),
             heartbeat: Arc::new(Mutex::new(Heartbeat { processes: 0, report })),
             node_config,
             wakeups,
@@ -128,7 +159,7 @@ impl Supervisor {
         for node in supervisor.nodes.values_mut().progress_with(progress) {
             node.spawn(&supervisor.data).with_context(|| format!("cannot start {}", node.listing.name))?;
         }
-        supervisor.publish()?;
+        supervisor.publish();
         supervisor.send_config();
         Ok(supervisor)
     }
@@ -146,15 +177,14 @@ impl Supervisor {
 
     /// Restarts the nodes that die and follows the catalog, until SIGINT or SIGTERM.
     pub fn run(mut self) -> Result<()> {
-        let mut is_published = true;
         loop {
             let due = self.nodes.values().filter(|node| node.process.is_none()).map(|node| node.start);
-            let is_unsaved = self.next_catalog.is_some() || !is_published;
-            let due = due.chain(is_unsaved.then(|| Instant::now() + SAVE_RETRY)).min();
+            let due = due.chain(self.next_catalog.as_ref().map(|_| Instant::now() + SAVE_RETRY)).min();
             let first = self
                 .wakeups
                 .1
                 .recv_timeout(due.map_or(Duration::MAX, |due| due.saturating_duration_since(Instant::now())));
+            let mut latest = None;
             for wakeup in first.into_iter().chain(self.wakeups.1.try_iter()) {
                 match wakeup {
                     Wakeup::Signal(SIGCHLD) => {}
@@ -162,28 +192,43 @@ impl Supervisor {
                     Wakeup::Catalog(news) => {
                         let (catalog, stored) = news.context("cannot follow the catalog")?;
                         upgrade::check_format(catalog.format, &self.build)?;
-                        self.next_catalog = Some((catalog, stored));
+                        latest = Some((catalog, stored));
                     }
                 }
             }
-            let mut changed = self.take_catalog().inspect_err(|error| tracing::error!("{error:#}")).unwrap_or(false);
-            for node in self.nodes.values_mut() {
-                changed |= node.check_process(&self.data)?;
+            if let Some((catalog, stored)) = latest {
+                self.files.catalog.save((catalog.format, stored));
+                self.next_catalog = Some(catalog);
             }
+            let mut changed = self.take_catalog().inspect_err(|error| tracing::error!("{error:#}")).unwrap_or(false);
+            changed |= self.check_processes()?;
             self.report_troubles();
-            if changed || !is_published {
+            if changed {
                 // A full disk must not keep a node down: it may be the one that can free some.
-                is_published = self.publish().inspect_err(|error| tracing::error!("{error:#}")).is_ok();
+                self.publish();
                 self.send_config();
             }
         }
     }
 
-    /// Saves the next catalog, if one has come, and goes by it. Returns whether the nodes may have changed.
+    /// Restarts the nodes that are due, but none whose folder is being cleared. Returns whether any process has changed.
+    fn check_processes(&mut self) -> Result<bool> {
+        self.clearing.retain(|(_, cleared)| cleared.try_recv() == Err(TryRecvError::Empty));
+        let mut changed = false;
+        for node in self.nodes.values_mut() {
+            if self.clearing.iter().any(|(names, _)| names.contains(&node.listing.name)) {
+                node.start = Instant::now() + SAVE_RETRY;
+            } else {
+                changed |= node.check_process(&self.data)?;
+            }
+        }
+        Ok(changed)
+    }
+
+    /// Goes by the next catalog, if one has come, and tells the log servers once it is saved. Returns whether the nodes may have changed.
     fn take_catalog(&mut self) -> Result<bool> {
-        let Some((catalog, stored)) = self.next_catalog.clone() else { return Ok(false) };
-        let saved = self.data.raise_format(catalog.format).and_then(|()| self.data.save_catalog(&stored));
-        let is_saved = saved.inspect_err(|error| tracing::error!("{error:#}")).is_ok();
+        let Some(catalog) = self.next_catalog.clone() else { return Ok(false) };
+        let is_saved = self.files.catalog.is_saved();
         let (is_new, continues) = (!Arc::ptr_eq(&catalog, &self.catalog), catalog.continues(&self.catalog));
         if !(is_saved || continues) {
             return Ok(false);
@@ -196,7 +241,7 @@ impl Supervisor {
         }
         let packed = PackedCatalog::new(&catalog);
         self.shared.write(&packed, !is_saved).context("cannot share the catalog")?;
-        self.data.save_packed(&packed).unwrap_or_else(|error| tracing::error!("{error:#}"));
+        self.files.packed.save(packed);
         self.next_catalog.take_if(|_| is_saved);
         if is_new {
             self.go_by(catalog);
@@ -254,11 +299,23 @@ impl Supervisor {
     fn stop_nodes(&mut self, is_over: impl Fn(NodeId) -> bool) {
         let mut over = Vec::from_iter(self.nodes.extract_if(.., |&id, _| is_over(id)).map(|(_, node)| node));
         over.iter_mut().filter_map(|node| node.process.as_mut()).for_each(|process| drop(process.kill()));
-        for Supervised { listing, process, .. } in over {
-            process.map(|mut process| process.wait());
-            if listing.role != "log" {
-                fs::remove_dir_all(self.data.node_dir(&listing.name)).ok();
+        if over.is_empty() {
+            return;
+        }
+        let names = over.iter().map(|node| node.listing.name.clone()).collect();
+        let (data, (is_clearing, cleared)) = (self.data.clone(), mpsc::channel());
+        // Even a killed process waits for a disk that hangs.
+        thread::spawn(move || {
+            for Supervised { listing, process, .. } in over {
+                process.map(|mut process| process.wait());
+                if listing.role != "log" {
+                    fs::remove_dir_all(data.node_dir(&listing.name)).ok();
+                }
             }
+            drop(is_clearing);
+        });
+        if cleared.recv_timeout(DISK_TIMEOUT) == Err(RecvTimeoutError::Timeout) {
+            self.clearing.push((names, cleared));
         }
     }
 
@@ -287,10 +344,10 @@ impl Supervisor {
         Some(TakenPort { node: id, incarnation: node.incarnation, free })
     }
 
-    fn publish(&self) -> Result<()> {
+    fn publish(&self) {
         let processes = self.nodes.values().filter(|node| node.process.is_some()).count();
         self.heartbeat.lock().expect("no thread panics").processes = processes;
-        self.data.save_listings(self.nodes.values().map(|node| &node.listing))
+        self.files.listings.save(self.nodes.values().map(|node| node.listing.clone()).collect());
     }
 
     /// A configuration fits in a pipe, so this never waits. A node that has died meanwhile is found by `run`.
@@ -312,7 +369,7 @@ impl Drop for Supervisor {
             node.process.take().map(|mut process| process.wait());
             node.listing.pid = None;
         }
-        self.publish().ok();
+        self.publish();
     }
 }
 

@@ -166,6 +166,17 @@ fn a_host_whose_disk_takes_no_catalog_is_drained() {
 }
 
 #[test]
+fn a_host_that_has_joined_starts_again_without_its_record() {
+    let cluster = start();
+    let joined = join(&cluster, JOINING[0]);
+    wait_until(&cluster, "data", "nodes to come", |status| status.hosts.iter().filter(|it| it.nodes > 0).count() == 2);
+    drop(joined);
+    fs::remove_file(cluster.path(JOINING[0]).join("cluster.json")).unwrap();
+    let _joined = join(&cluster, JOINING[0]);
+    wait_until(&cluster, JOINING[0], "two copies of everything", has_two_copies);
+}
+
+#[test]
 fn tenants_are_divided_anew_while_they_watch_and_their_cursors_stay_good() {
     let cluster = start();
     let model = Model::new(&cluster);

@@ -7,7 +7,10 @@ use std::{
 };
 
 use cutwater::Listing;
-use rustix::process::Signal;
+use rustix::{
+    fs::{CWD, Mode, mkfifoat},
+    process::Signal,
+};
 use serde_json::{Map, Value};
 
 use crate::{
@@ -31,12 +34,21 @@ fn no_node_outlives_up_not_even_a_paused_one() {
     }
 }
 
+/// Only the latest catalog has those evaluators.
 #[test]
-fn a_node_comes_back_though_the_packed_catalog_is_damaged() {
+fn nodes_come_back_by_the_latest_catalog_though_its_files_are_damaged() {
     let cluster = Cluster::start();
-    fs::write(cluster.path("data/cluster.bin"), "damaged").unwrap();
-    cluster.restart(&["gateway-0"]);
-    cluster.client("operator", &["gateway-0"]).status().unwrap();
+    printed(&mut cluster.command(&["reshard", "3"]));
+    let nodes = wait_for("the old evaluators to stop", || {
+        Some(cluster.nodes()).filter(|nodes| nodes.iter().filter(|node| node.role == "query").count() == 8)
+    });
+    for file in ["data/cluster.bin", "data/catalog"] {
+        fs::write(cluster.path(file), "damaged").unwrap();
+    }
+    cluster.restart(&Vec::from_iter(nodes.iter().map(|node| &*node.name)));
+    let model = Model::new(&cluster);
+    model.write(&[], &[(1, 2), (2, 3)]);
+    model.subscribe().catch_up();
 }
 
 #[test]
@@ -156,6 +168,39 @@ fn the_nodes_of_a_host_that_cannot_save_a_catalog_go_by_it_and_start_again_witho
     cluster.edit("network.toml", "[sources.more]\nschema = 'more.dl'\n", "");
     cluster.up(&[]);
     assert_eq!(write(&cluster, "r(2)"), "more:2\n");
+}
+
+/// To open a named pipe waits for a reader, as a write waits for a disk that hangs.
+#[test]
+fn a_revision_comes_into_force_though_the_writes_of_up_hang_and_its_catalog_is_saved_once_they_end() {
+    let cluster = Cluster::start();
+    let drafts = [".catalog.draft", ".cluster.bin.draft", ".nodes.json.draft"].map(|it| cluster.path("data").join(it));
+    drafts.iter().for_each(|draft| wait_for("its last write", || mkfifoat(CWD, draft, Mode::RWXU).ok()));
+    cluster.edit("far.dl", "!edge(t, a, b)", "!edge(t, b, a)");
+    let mut apply = cluster.command(&["apply", "network.toml", "--timeout", "2m"]).spawn().unwrap();
+    assert!(wait_for("the apply", || apply.try_wait().unwrap()).success());
+
+    let _readers = drafts.map(|draft| {
+        fs::rename(draft, cluster.path("pipe")).unwrap();
+        fs::File::options().read(true).write(true).open(cluster.path("pipe")).unwrap()
+    });
+    wait_for("the catalog", || cluster.path("data/catalog").exists().then_some(()));
+}
+
+#[test]
+fn a_host_that_can_write_none_of_its_files_starts_again_with_the_network_that_was_applied_meanwhile() {
+    let mut cluster = Cluster::start();
+    printed(&mut cluster.command(&["reshard", "2"]));
+    for name in ["catalog", "cluster.bin", "cluster.json", "nodes.json"] {
+        wait_for("its last write", || symlink("/dev/full", cluster.path(&format!("data/.{name}.draft"))).ok());
+    }
+    fs::write(cluster.path("more.dl"), ".decl r(n: number)").unwrap();
+    cluster.edit("network.toml", "[programs.far]", "[sources.more]\nschema = 'more.dl'\n[programs.far]");
+    printed(&mut cluster.command(&["apply", "network.toml", "--timeout", "2m"]));
+    cluster.stop(Signal::TERM);
+    cluster.up(&[]);
+    let write = || cluster.command(&["write", "more", "-i", "r(1)"]).output().unwrap();
+    wait_for("the source", || write().status.success().then_some(()));
 }
 
 #[test]

@@ -5,11 +5,11 @@
 use std::{
     collections::BTreeMap,
     env, fs,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Command, Stdio},
 };
 
-use cutwater_api::status::{Health, Status};
+use cutwater_api::status::{Health, HostHealth, Status};
 use cutwater_runtime::record;
 use cutwater_topology::{FORMAT, VERSION};
 use rustix::process::Signal;
@@ -174,4 +174,27 @@ fn no_network_comes_into_force_that_a_host_of_an_earlier_version_may_not_take() 
     assert!(hosts[2].stop(Signal::TERM));
     hosts[0].edit("far.dl", "!edge(t, b, a)", unknown);
     refused(&mut apply(&hosts[0], ADDRESSES[0]), "127.0.0.3 runs version 0.0.");
+}
+
+#[test]
+fn a_gateway_does_not_drain_the_last_hold_while_a_version_runs_that_would_forget_it() {
+    let up = |host: &Cluster, binary: &Path, address: &str| {
+        let mut up = host.command_of(binary, &["up", "network.toml", "--data", "data", "--secret-file", "old"]);
+        up.args(["--port", &host.port.to_string(), "--hosts", &ADDRESSES.join(","), "--host", address]);
+        up
+    };
+    let this = Path::new(env!("CARGO_BIN_EXE_cutwater"));
+    let mut hosts =
+        start_hosts_by(|host, address| host.run(up(host, this, address).args(["--max-format", &EARLIER.to_string()])));
+    for (index, binary) in [(1, this), (2, &make_earlier_version(&hosts[2]))] {
+        let host = &mut hosts[index];
+        assert!(host.stop(Signal::TERM));
+        host.run(&mut up(host, binary, ADDRESSES[index]));
+    }
+    wait_for("the builds to be heard", || {
+        let Status { hosts, format, .. } = status(&hosts[0]);
+        (hosts[0].has_last_hold(&hosts, format) && hosts[0].health == HostHealth::Healthy).then_some(())
+    });
+    let refusal = client(hosts[0].port, &ADDRESSES[..1], "old", "operator").drain(ADDRESSES[0]).unwrap_err();
+    assert!(refusal.to_string().contains("alone holds the cluster"), "{refusal}");
 }

@@ -139,6 +139,12 @@ impl Hosts {
             && !self.is_avoided(now, host)
     }
 
+    /// Whether a node is silent on a host that lives and cannot save the catalog. Its disk may never let the node start.
+    pub(super) fn is_held_up_by_disk(&self, now: Instant, layout: &Layout, node: NodeId) -> bool {
+        let record = self.hosts.get(&layout.node(node).host).filter(|record| record.processes(now).is_some());
+        record.is_some_and(|record| record.report.is_catalog_unsaved) && self.seen(now, layout, node).is_none()
+    }
+
     /// Whether a node has lately been behind its other copies.
     pub(super) fn is_trailing(&self, node: NodeId) -> bool {
         self.trailing.contains_key(&node)

@@ -4,7 +4,8 @@
 //!
 //! 1. Every node leaves a host that is draining. Programs and evaluators leave one that is [avoided](super::hosts). A log
 //!    server leaves one that is dead, since its logs would stop at the next restart of another replica.
-//!    A node whose port something else has "moves" to another port of its host.
+//!    A node whose port something else has "moves" to another port of its host. A program or an evaluator that is silent
+//!    leaves a host that cannot save the catalog.
 //! 2. The evaluators of the wanted number of shards are added, are used once they have caught up, and the old ones are dropped.
 //! 3. Once all has been calm for a while, copies that share a host or a zone are parted, and spare hosts are filled.
 //!    If CPU has been short all that while, busy hosts are also relieved by the others. Otherwise uneven loads harm nobody.
@@ -192,7 +193,11 @@ impl<'a> Plan<'a> {
                     let lacks_port = self.hosts.wanted_port(self.now, self.layout, id).is_some();
                     let is_unsettled = unchanged_for < settling_time(kind);
                     let must_wait = has_another_moved || marked.map_or(is_unsettled, |marked| marked != id);
-                    let is_to_leave = draining.contains(&host) || self.leaves_unasked(kind, host) || lacks_port;
+                    let lacks_disk = kind.moves_by_itself()
+                        && unchanged_for >= FRESH
+                        && self.hosts.is_held_up_by_disk(self.now, self.layout, id);
+                    let is_to_leave =
+                        draining.contains(&host) || self.leaves_unasked(kind, host) || lacks_port || lacks_disk;
                     if is_to_leave && !must_wait && self.can_spare(copies, copy) {
                         match kind {
                             NodeKind::Log { .. } => self.hand_over(index, copies, is_unsettled),

@@ -1,0 +1,21 @@
+# Bug 133: an `apply` waited for a host that could not save the catalog
+
+**How it showed.** One host of three had a full disk, or syncs that failed or hung. Writes and reads went on, but no revision came into force until that disk was well or the host was dead.
+
+**The cause.** The rollout waits for every node that lives, and that host's nodes never heard of the revision. [Bug 67](bug-67-drain-of-a-full-host.md)'s fix tells them if the save fails.
+But the supervisor still wrote in its one loop, so a write that hung stopped it. So did a killed node that could not end, and a log server renewed its label before it took a catalog.
+
+**The fix.** Each of those files is written by a thread of its own (`cli/src/saver.rs`), which keeps trying the latest value. It is waited for for 2 s, and then not again until it has caught up.
+A catalog that is late counts as unsaved, with the same precautions as one that failed. Stopped nodes are cleared away on a thread too, and none starts in a folder that is still being cleared.
+
+A frozen file system then showed two more. The thread that follows the catalog hung as it looked at the log servers' folders, and now does that with the same limit. And a `reshard` waited for a new
+evaluator that could not make its folder. A program or an evaluator that is silent now leaves a host that cannot save the catalog.
+
+`up` could not start again on a full disk either. It now does without `cluster.bin`, `nodes.json` and the folder of sockets, and without a new `cluster.json` if only the given network differs.
+It takes a file that was applied while it could save nothing, by the other hosts' catalog or by its own replica of the registry.
+
+**The cost.** Four more threads in `up`, and one in each log server. A disk that begins to hang delays a change by 2 s for each file. A host that starts without the folder of sockets uses TCP until its next start.
+
+**The tests.** `a_revision_comes_into_force_though_the_writes_of_up_hang…` and `a_host_that_can_write_none_of_its_files_starts_again…` in `cli/tests/cluster/supervision.rs`, that of `saver.rs`, and
+`a_new_evaluator_that_hangs_on_a_host…` in `sim/src/moves.rs`.
+`tests/hunt/record.py --disks --changes` shows it on real file systems.
