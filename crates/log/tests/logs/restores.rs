@@ -278,6 +278,44 @@ fn a_log_that_gives_way_to_another_history_is_kept_and_can_be_put_back() {
     }
 }
 
+/// The same, once the cluster has compacted its log beyond the ends of the undone folders.
+fn restored_long_ago() -> (Cluster, [(NodeId, Image); 3]) {
+    let (mut cluster, undone) = restored(SECOND, 10 * SECOND);
+    (0..10).for_each(|_| _ = cluster.write(APART));
+    cluster.world.run_for(20 * SECOND);
+    cluster.world.kill(cluster.client);
+    (cluster, undone)
+}
+
+#[test]
+fn folders_of_an_undone_history_that_come_back_one_at_a_time_are_kept_though_only_a_snapshot_tells_of_the_other() {
+    let (mut cluster, undone) = restored_long_ago();
+    for (server, folder) in undone {
+        cluster.restart_on(server, Some(folder));
+        cluster.world.run_for(20 * SECOND);
+        assert!(is_set_aside(&cluster, server));
+    }
+}
+
+#[test]
+fn a_log_is_kept_though_its_server_stops_just_as_it_has_fetched_the_snapshot_of_another_history() {
+    let (mut cluster, [(server, folder), second, _]) = restored_long_ago();
+    cluster.world.delay_jobs(server, SECOND);
+    cluster.restart_on(server, Some(folder.clone()));
+    cluster.restart_on(second.0, Some(second.1));
+    cluster.world.run_until(|world| {
+        let is_fetched = |name: &String| name.starts_with("source-s3.") && name.contains(".state");
+        let disk = world.disk(server);
+        let mut names = disk.list().unwrap().into_iter().filter(is_fetched);
+        names.any(|name| !folder.contains_key(&name) && disk.open(&name).unwrap().size() > 0)
+    });
+    cluster.world.delay_jobs(server, Duration::ZERO);
+    cluster.world.restart(server);
+    cluster.world.run_for(20 * SECOND);
+    assert!(is_set_aside(&cluster, server));
+    assert!(!cluster.world.disk(server).list().unwrap().iter().any(|name| name.ends_with(".draft")));
+}
+
 #[test]
 fn rows_whose_index_another_relation_has_taken_stop_their_source_until_it_is_begun_anew() {
     let with_schema = |schema| {

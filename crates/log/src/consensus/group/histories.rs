@@ -8,7 +8,8 @@
 //!    therefore outvote the third: the log commits nothing, and they ask the operator.
 //! 2. A log that is given up is set aside, and never deleted.
 //!
-//! A snapshot does not show whether it follows from the log that it replaces. If only the leader had it, that log is set aside too.
+//! A snapshot does not show whether it follows from the log that it replaces. That log is set aside too if only the leader had the
+//! snapshot, or if the terms have leapt, as they do at every restore and for every trusted disk.
 
 use cutwater_protocol::EntryId;
 use cutwater_runtime::Fatal;
@@ -19,6 +20,8 @@ use crate::consensus::{Members, recovery::generation, transfer::offered_index};
 
 /// Raft may overwrite an entry that two replicas have, with one of a rival leader (§5.4.2). No rival's term is later by so many.
 const RIVAL_TERMS: u64 = 10;
+/// More than the elections that a replica misses while it is away, and fewer than a cold start adds for ten seconds since the last.
+const LEAP_TERMS: u64 = 100;
 /// A leader repeats its append at each heartbeat. The operator is told each time that so many have been refused.
 const REFUSALS_BETWEEN_COMPLAINTS: u32 = 50;
 
@@ -66,11 +69,13 @@ impl Group {
             || shared.is_some_and(|index| is_later_through(index, RIVAL_TERMS))
     }
 
-    /// Whether an offered snapshot has later terms than this log, and the third replica too lacked it when this one started.
+    /// Whether an offered snapshot has far later terms than this log; or later ones, and the third replica too lacked it when this
+    /// one started.
     pub(super) fn may_be_undone_by(&self, offer: &Message) -> bool {
         let (own, third) = (self.store().end(), Members::third(self.raft.id, offer.from));
         let later = offered(offer).filter(|end| own.index > 0 && end.term > own.term);
-        self.recovery.as_ref().zip(later).is_some_and(|(recovery, end)| recovery.is_beyond_only(third, end))
+        later.is_some_and(|end| end.term > own.term + LEAP_TERMS)
+            || self.recovery.as_ref().zip(later).is_some_and(|(recovery, end)| recovery.is_beyond_only(third, end))
     }
 }
 

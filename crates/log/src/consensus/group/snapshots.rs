@@ -26,14 +26,14 @@ impl Group {
     pub(crate) fn install(&mut self) -> io::Result<Option<State>> {
         let Some(transfer) = &mut self.transfer else { return Ok(None) };
         let Some(state) = transfer.finished()? else { return Ok(None) };
-        let Transfer { offer, snapshot, .. } = self.transfer.take().expect("a transfer that has finished");
-        let may_be_undone = self.may_be_undone_by(&offer);
+        let Transfer { offer, mut snapshot, .. } = self.transfer.take().expect("a transfer that has finished");
         self.step(offer);
         if self.raft.snap().is_none() {
             return snapshot.remove().map(|()| None);
         }
-        if may_be_undone {
+        if snapshot.is_draft() {
             self.store().set_aside_for(&snapshot)?;
+            snapshot.publish()?;
         }
         let base = state.head.end;
         self.store_mut().rebase(snapshot, base)?;
@@ -46,9 +46,10 @@ impl Group {
         if let Some(other) = self.transfer.take_if(|transfer| !transfer.matches(&offer)) {
             other.snapshot.remove()?;
         }
+        let is_kept = self.may_be_undone_by(&offer);
         match &mut self.transfer {
             Some(transfer) => transfer.offer = offer,
-            None => self.transfer = Some(Transfer::start(io, &self.store().files, offer)?),
+            None => self.transfer = Some(Transfer::start(io, &self.store().files, offer, is_kept)?),
         }
         self.fetch(peers);
         Ok(())
