@@ -21,3 +21,9 @@ A host that is down for a minute, as for a reboot, loses its log server to a spa
 ## The tests
 In `crates/sim/src/moves.rs`: `a_log_server_leaves_a_dead_host_…`, `a_dead_host_may_return_at_any_moment_…` and `a_log_server_stays_on_a_dead_host_…`. The seeds with `--hosts` now move log servers in long faults too.
 `workers_evaluators_and_examiners_leave_a_dead_host_…` had demanded that no log server move, and now allows those of the dead host.
+
+## A later attack on the fix
+It found that a log server which stayed dead on a living host, as on a failed disk, still left its logs one restart from an outage: the host's other nodes kept it from being silent.
+Such a server now moves too, after four times `--move-after`, since it may be only slow to start. `so_does_one_that_stays_dead_on_a_host_that_lives` shows it.
+
+The mover does not know how much room the spare host's disk has. If that is too little, the newcomer cannot catch up, and its host has to be drained.

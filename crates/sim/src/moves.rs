@@ -343,6 +343,18 @@ fn a_log_server_leaves_a_dead_host_so_that_the_restart_of_another_stops_nothing(
 }
 
 #[test]
+fn so_does_one_that_stays_dead_on_a_host_that_lives() {
+    tell(6, async |cluster, _| {
+        let [dead, restarted, _] = cluster.replicas(Publisher::Registry);
+        cluster.world().cut_power(dead);
+        cluster.sleep(LONG).await;
+        cluster.world().restart(restarted);
+        cluster.sleep(SECOND).await;
+        await_a_write(cluster).await;
+    });
+}
+
+#[test]
 fn a_dead_host_may_return_at_any_moment_of_its_log_servers_move_and_another_disk_be_lost() {
     for tenths in [0, 5, 12] {
         tell(6, async |cluster, _| {

@@ -3,7 +3,8 @@
 //! A host is *silent* while none of its nodes reports, and *slow* while a third of its programs and evaluators trail their
 //! other copies. One that stays so is *avoided*: those nodes leave it, and none comes for a while, twice as long each time.
 //!
-//! One that stays silent for twice as long is *dead*, and its log servers leave it too, however many hosts are unwell.
+//! One that stays silent for twice as long is *dead*, and its log servers leave it too, however many hosts are unwell. So does a
+//! log server that alone is silent, as on a failed disk, after twice as long again: it may be only slow to start.
 //!
 //! Time counts only while this replica leads and keeps looking, as one that was paused or cut off finds everybody silent. No
 //! host becomes avoided while a quarter of them are unwell: then the network or the load is at fault, and to rebuild so many
@@ -46,6 +47,8 @@ pub(super) struct Hosts {
     timeout: Duration,
     nodes: BTreeMap<NodeId, Seen>,
     hosts: BTreeMap<String, HostRecord>,
+    /// The log servers that are silent, and since when their present incarnations have been.
+    silent_logs: BTreeMap<(NodeId, Incarnation), Instant>,
     trailing: BTreeMap<NodeId, Trailing>,
     /// A moving average of each worker's lag.
     workers_lags: BTreeMap<NodeId, Duration>,
@@ -87,8 +90,8 @@ struct Trailing {
 
 impl Hosts {
     pub(super) fn new(timeout: Duration) -> Self {
-        let (nodes, hosts, trailing, workers_lags, held_up) = Default::default();
-        Hosts { timeout, nodes, hosts, trailing, workers_lags, held_up, last_look: Instant::START }
+        let (nodes, hosts, silent_logs, trailing, workers_lags, held_up) = Default::default();
+        Hosts { timeout, nodes, hosts, silent_logs, trailing, workers_lags, held_up, last_look: Instant::START }
     }
 
     pub(super) fn on_report(&mut self, node: NodeId, seen: Seen) {
@@ -126,10 +129,11 @@ impl Hosts {
         self.hosts.get(host).is_some_and(|record| record.penalty.is_in_force(now))
     }
 
-    /// Whether a host's log servers are to leave it.
-    pub(super) fn is_dead(&self, now: Instant, host: &str) -> bool {
-        let state = self.hosts.get(host).map(|record| record.state);
-        state.is_some_and(|(state, since)| state == HostState::Silent && now - since >= self.timeout * DEAD_FACTOR)
+    /// Whether a log server is to leave its host.
+    pub(super) fn is_dead(&self, now: Instant, id: NodeId, server: &Node) -> bool {
+        let (state, timeout) = (self.hosts.get(&server.host).map(|record| record.state), self.timeout * DEAD_FACTOR);
+        state.is_some_and(|(state, since)| state == HostState::Silent && now - since >= timeout)
+            || self.silent_logs.get(&(id, server.incarnation)).is_some_and(|&at| now - at >= timeout * DEAD_FACTOR)
     }
 
     /// Whether a host could start a node now, and would run it well.
@@ -163,6 +167,7 @@ impl Hosts {
     pub(super) fn look(&mut self, now: Instant, layout: &Layout, families: &[Family]) {
         let has_kept_looking = now - std::mem::replace(&mut self.last_look, now) < FRESH;
         self.nodes.retain(|node, _| layout.nodes.contains_key(node));
+        self.find_silent_logs(now, layout, has_kept_looking);
         self.find_trailing(now, layout, families);
         self.find_held_up(now, layout, families);
         let mut nodes = BTreeMap::<_, Vec<_>>::from_iter(layout.hosts.iter().map(|it| (&it.host.name, Vec::new())));
@@ -215,6 +220,16 @@ impl Hosts {
             false => HostState::Silent,
             true if slow > 0 && slow * 3 >= derived.count() => HostState::Slow,
             true => HostState::Healthy,
+        }
+    }
+
+    fn find_silent_logs(&mut self, now: Instant, layout: &Layout, has_kept_looking: bool) {
+        let earlier = std::mem::take(&mut self.silent_logs);
+        for (id, node) in layout.iter().filter(|(_, node)| matches!(node.kind, NodeKind::Log { .. })) {
+            if self.seen(now, layout, id).is_none() {
+                let since = earlier.get(&(id, node.incarnation)).filter(|_| has_kept_looking);
+                self.silent_logs.insert((id, node.incarnation), since.copied().unwrap_or(now));
+            }
         }
     }
 

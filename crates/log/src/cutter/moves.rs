@@ -3,7 +3,7 @@
 //! Like the [rollout](super::rollout) it is a reconciler, whose every step is a compare-and-swap of the catalog. Its order is:
 //!
 //! 1. Every node leaves a host that is draining. Programs and evaluators leave one that is [avoided](super::hosts). A log
-//!    server leaves one that is dead, since its logs would stop at the next restart of another replica.
+//!    server leaves if it or its host is dead, since its logs would stop at the next restart of another replica.
 //!    A node whose port something else has "moves" to another port of its host. A program or an evaluator that is silent
 //!    leaves a host that cannot save the catalog.
 //! 2. The evaluators of the wanted number of shards are added, are used once they have caught up, and the old ones are dropped.
@@ -196,8 +196,7 @@ impl<'a> Plan<'a> {
                     let lacks_disk = kind.moves_by_itself()
                         && unchanged_for >= FRESH
                         && self.hosts.is_held_up_by_disk(self.now, self.layout, id);
-                    let is_to_leave =
-                        draining.contains(&host) || self.leaves_unasked(kind, host) || lacks_port || lacks_disk;
+                    let is_to_leave = draining.contains(&host) || self.leaves_unasked(id) || lacks_port || lacks_disk;
                     if is_to_leave && !must_wait && self.can_spare(copies, copy) {
                         match kind {
                             NodeKind::Log { .. } => self.hand_over(index, copies, is_unsettled),
@@ -209,10 +208,11 @@ impl<'a> Plan<'a> {
         }
     }
 
-    fn leaves_unasked(&self, kind: &NodeKind, host: &str) -> bool {
+    fn leaves_unasked(&self, id: NodeId) -> bool {
+        let node @ Node { kind, host, .. } = self.layout.node(id);
         match kind {
             // Until format 7 is in force, a replica may run a build that takes nothing over.
-            NodeKind::Log { .. } => self.catalog.format >= FORMAT_7 && self.hosts.is_dead(self.now, host),
+            NodeKind::Log { .. } => self.catalog.format >= FORMAT_7 && self.hosts.is_dead(self.now, id, node),
             _ => kind.moves_by_itself() && self.hosts.is_avoided(self.now, host),
         }
     }
