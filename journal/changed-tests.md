@@ -147,3 +147,24 @@ A reviewer who wrote none of these read each line, and ran `changes.py` and `rec
 | `drain` became `draining`, with the faults in a block | As strict: the same steps, times, random draws and checks. |
 | `restart`, `random_fault`, the bomber and `is_waiting` | The same without `--disks` and `long_failure`, which only add faults and checks. A reader pauses for 0.1 s only once it has complained. |
 | `swapped_folders` copies only plain files between file systems | As strict. What it leaves out are sockets. |
+## The simulation's checkers and faults, from 4162ba9 to 119e900
+
+A reviewer who wrote none of these read each changed line of `crates/sim`.
+
+| change | verdict |
+|---|---|
+| [Bug 129](bug-129-a-simulated-client-sleeps-on.md): a gateway that ends wakes the clients | The old form was wrong, as a closed socket wakes a real client. It only sets the flag by which waiting tasks look again. No deadline, limit or check changed, and it gives no reply, so a gateway that runs and is silent still fails the run. |
+| `workers_evaluators_and_examiners_leave_a_dead_host…` lets a log server move | The old form demanded bug 55. Only a log server that began on the dead host may move. Every gateway and other log server must stay, as before, and a new story has one stay that has no host to go to. |
+| `the_registry_goes_on_if_power_fails…` shares `move_a_replica_unheard` | As strict: the same steps and the same assertion. |
+| Disks are lost in the same phases as drains; four new faults | Stricter, as two exemptions went. A run draws from 22 kinds of fault for 19, so each old one comes a little less often. |
+| An outage is not judged if a twin ran meanwhile | As strict in every run that was possible before, which had no twins. A twin may hold the seat that is thought to be down. |
+| `heal` follows the advice of a server that has stood aside | It wipes only the disk of a foreign cluster that the run has planted. But it removes a mark `replaced-…` from **any** folder, also where no twin ever ran. So a server that wrongly retired itself during a fault would be started again. No check from before is weaker, as the mark is new. |
+| A third of the lost hosts are replaced, and not drained | It adds a case. A loss for good, with the same checks, comes two thirds as often. |
+| The recorder passes over the cuts of an ended epoch | As strict: `ended_epoch` is set only by the new restore of some logs, and until then every epoch is beyond it. |
+| A subscriber registers and deletes at a version | Stricter: a query is excused for reappearing only if an unanswered attempt had no version. A conflict is retried, as the clients do, and one that never ends fails by the run's limit. |
+| Supervisors report a build, a cluster and an unsaved catalog | They follow the real ones. The assertion that each catalog continues the last is the same, and a host is full only in one story. |
+| Runaways, their limit of work, and the explanations' seeds | As found above. |
+| `no_healthy_query_is_ended_for_its_work` is expected to fail | It is new, and excuses no other seed. |
+
+The same reviewer changed the hunt's episode `dead_host`, which had three hosts and so demanded what promise 5 forbids. A spare host now joins, and the log server must leave for it
+unasked before the others restart. Its checks of writes and readers are the same.
