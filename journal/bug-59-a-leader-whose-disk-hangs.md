@@ -13,6 +13,4 @@ The server reports how long its sync has lasted, and beyond 2 s `status` has it 
 
 **The tests.** `a_server_whose_disk_hangs_says_so_and_leads_nothing_until_that_is_over` and `disks_that_are_all_slow_change_no_leader`, in `log/tests/logs/slowness.rs`.
 
-**What is left.** If another log server restarts while a disk hangs, their logs stop (`tests/bugs/open/059_hung_disk_and_one_restart_stop_writes.py`).
-From reading, the hung server blocks its loop on saving its mate's new tenure, and so never gives the answer that the mate's recovery needs. No fix has been tried:
-to answer before that is durable changes rule 1 of `log/src/consensus/tenure.rs`, which must first be shown to be safe.
+A mate's restart while the disk hung still stopped their logs: that is [bug 134](bug-134-a-hung-disk-and-one-restart.md).

@@ -26,8 +26,9 @@ const FILE: &str = "source-relations";
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct RelationRecord {
-    /// As on the disk: the encoded [`KnownRelations`], by the name of their log.
+    /// The encoded [`KnownRelations`], by the name of their log.
     recorded: BTreeMap<String, Vec<u8>>,
+    file: small_file::Writer<BTreeMap<String, Vec<u8>>>,
     /// The version of the catalog with which all of them agree.
     agreed: Option<u64>,
     client: Client<()>,
@@ -36,8 +37,9 @@ pub(crate) struct RelationRecord {
 
 impl RelationRecord {
     pub(crate) fn recover(io: &mut dyn Io, catalog: &Catalog) -> io::Result<Self> {
-        let recorded = small_file::read(&*io.disk(), FILE)?.unwrap_or_default();
-        Ok(RelationRecord { recorded, agreed: None, client: Client::new(io, catalog.layout.clone()), is_asking: false })
+        let recorded: BTreeMap<_, _> = small_file::read(&*io.disk(), FILE)?.unwrap_or_default();
+        let (file, client) = (small_file::Writer::new(FILE, recorded.clone()), Client::new(io, catalog.layout.clone()));
+        Ok(RelationRecord { recorded, file, agreed: None, client, is_asking: false })
     }
 
     /// Takes an event on a link of `Service::Log` that this node dialed.
@@ -55,6 +57,7 @@ impl RelationRecord {
         replicas: &mut [Replica],
     ) -> Result<(), Fatal> {
         self.client.poll(io);
+        self.file.poll(io, &self.recorded)?;
         self.is_asking &= self.client.take_reply().is_none();
         if self.agreed == Some(catalog.version) {
             return Ok(());
@@ -83,7 +86,7 @@ impl RelationRecord {
             replica.set_may_be_misread(indexes.iter().any(|&index| catalog.relation_name(source, index).is_some()));
         }
         if has_changed {
-            small_file::write(&*io.disk(), FILE, &self.recorded)?;
+            self.file.poll(io, &self.recorded)?;
         }
         if let Some((log, next)) = next.filter(|_| is_confirmed && !self.is_asking) {
             tracing::warn!("{log} has relations that the catalog has lost; it keeps their places");

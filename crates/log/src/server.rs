@@ -25,7 +25,9 @@ use cutwater_topology::{Catalog, FORMAT_8, Layout, Publisher, Reconfigure};
 
 use crate::{
     admission::DiskAdmission,
-    consensus::{Conditions, Envelope, Folder, Gossip, Identity, LogHead, Peers, SlowPeers, TICK, check_not_retired},
+    consensus::{
+        Conditions, Envelope, Folder, Gossip, Identity, LogHead, PeerMessage, Peers, SlowPeers, TICK, check_not_retired,
+    },
     cut_dispatcher::CutDispatcher,
     cutter::{CATALOG_UNSAVED, Cutter, FLOOR_STEPS, LOGS_TAKING_OVER},
     gateways::GatewayList,
@@ -78,6 +80,8 @@ pub struct LogServer {
     peers: Peers,
     /// What each peer that has a link said last, less its heads and suspects.
     gossip: BTreeMap<NodeId, Gossip>,
+    /// Those that wait for their senders' tenures to be saved: the latest by peer, log, and whether it is a request.
+    recovery_messages: BTreeMap<(NodeId, Publisher, bool), PeerMessage>,
     /// Whether it leads the cut log, as all its peers have been told.
     told_leads_cuts: Option<bool>,
     head_notifier: HeadNotifier,
@@ -127,6 +131,7 @@ impl LogServer {
             wal,
             peers,
             gossip: BTreeMap::new(),
+            recovery_messages: BTreeMap::new(),
             told_leads_cuts: None,
             head_notifier: HeadNotifier::new(&layout),
             outlet,
@@ -444,6 +449,8 @@ impl Role for LogServer {
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         self.wal.collect(io)?;
+        self.peers.save_tenures(io)?;
+        self.deliver_recovery_messages(io)?;
         let ticked = io.now() >= self.next_tick;
         if ticked {
             self.tick(io)?;

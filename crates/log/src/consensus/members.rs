@@ -42,7 +42,7 @@ impl Members {
     }
 
     /// The other two, for one of the three.
-    pub(super) fn other_than(self, node: NodeId) -> [NodeId; 2] {
+    pub(crate) fn other_than(self, node: NodeId) -> [NodeId; 2] {
         let at = self.0.iter().position(|&member| member == node).expect("a member");
         [1, 2].map(|step| self.0[(at + step) % 3])
     }

@@ -18,19 +18,19 @@ use std::{collections::BTreeMap, io};
 use bytes::Bytes;
 use cutwater_protocol::{EntryId, Epoch};
 use cutwater_runtime::{Address, AddressBook, Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service};
-use cutwater_topology::{FORMAT_7, Layout, NodeKind, Publisher};
+use cutwater_topology::{FORMAT_7, FORMAT_8, Layout, NodeKind, Publisher};
 use serde::{Deserialize, Serialize};
 
 use self::admission::{Greeted, Standing};
 use super::{
     fence::Fence,
     identity::Identity,
-    tenure::{Tenure, Tenures},
+    tenure::{self, Tenure, Tenures},
 };
 use crate::{
     admission::{Neighbours, Usage},
     machine::Head,
-    storage::SnapshotChunk,
+    storage::{SnapshotChunk, small_file::Writer},
 };
 
 /// Envelopes are sent together, in frames that end with the envelope that takes them to this size.
@@ -74,6 +74,8 @@ pub(crate) enum Envelope {
     Usage(Usage),
     /// The answer to that, from one of the cut log's servers.
     Neighbours(Neighbours),
+    /// Since format 8, to mates: the tenures that the sender's disk has.
+    Saved(Tenures),
 }
 
 /// From one replica of a log to another.
@@ -140,11 +142,13 @@ pub(crate) struct Peers {
     identity: Identity,
     /// That of this process, once its mates have let it take one.
     tenure: Option<Tenure>,
-    /// Those of its mates, as they are on the disk.
+    /// Those of its mates.
     tenures: Tenures,
+    tenures_file: Writer<Tenures>,
     /// Whether it is for this server to found the cluster.
     is_founder: bool,
     has_format_7: bool,
+    has_format_8: bool,
     /// Whether the operator has said to trust this disk.
     is_trusted: bool,
     /// Whether the disk had any at the start.
@@ -172,6 +176,8 @@ struct Peer {
     pending: Option<Greeted>,
     /// When anything last came on the admitted link.
     heard: Instant,
+    /// The tenures that it has said on that link to be on its disk.
+    saved: Tenures,
     frames: Vec<Vec<u8>>,
 }
 
@@ -197,11 +203,13 @@ impl Peers {
                 admitted: None,
                 pending: None,
                 heard: Instant::START,
+                saved: Tenures::default(),
                 frames: Vec::new(),
             };
             (id != me && (is_mate || holds_cuts || own.contains(&Publisher::Cuts))).then_some((id, peer))
         };
         let Folder { identity, has_entries, is_trusted } = folder;
+        let tenures = Tenures::recover(&*io.disk());
         let mut peers = Peers {
             peers: layout.nodes.keys().copied().filter_map(peer).collect(),
             me,
@@ -209,9 +217,11 @@ impl Peers {
             fence: Fence::recover(io)?,
             identity: identity.with_entries(has_entries),
             tenure: None,
-            tenures: Tenures::recover(&*io.disk()),
+            tenures_file: Writer::new(tenure::FILE, tenures.clone()),
+            tenures,
             is_founder: layout.copies(Publisher::Cuts).into_iter().min() == Some(me),
             has_format_7: false,
+            has_format_8: false,
             is_trusted,
             has_entries,
             is_confirmed: false,
@@ -233,7 +243,7 @@ impl Peers {
 
     /// Takes note of the format in force.
     pub(crate) fn set_format(&mut self, format: u32) {
-        self.has_format_7 = format >= FORMAT_7;
+        (self.has_format_7, self.has_format_8) = (format >= FORMAT_7, format >= FORMAT_8);
     }
 
     /// Takes an [`Envelope::Moved`].

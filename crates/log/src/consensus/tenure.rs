@@ -4,7 +4,8 @@
 //! run on or return, and the new one may have a copy of its folder, so neither an incarnation nor a folder's id tells them
 //! apart. Instead every process takes a *tenure* as it starts, above all that its mates know of. Three rules then hold:
 //!
-//! 1. A server writes a mate's later tenure to its disk, and drops its link to the earlier, before it acts on the news.
+//! 1. A server drops its link to a mate as soon as it knows of a later tenure. It exchanges no message of recovery with that
+//!    one until the tenure is on its disk, or, if its disk has stalled, on that of the third server.
 //! 2. Servers tell one another all the tenures that they know, ahead of any request for recovery and any answer.
 //! 3. A recovering replica forgets the answer of a process whose tenure is over.
 //!
@@ -12,17 +13,21 @@
 //! tenure only by restarting, and so by taking a new one itself. Its earlier answer is then void, so the [fence](super::fence)'s
 //! witness is not needed here.
 //!
+//! So a process that has recovered is known to both its mates' disks, unless one has stalled. That one acknowledges nothing, so all
+//! that is committed meanwhile is on the other two disks. For a predecessor to count again, the third server must lose its disk too.
+//! The predecessor is then a second old disk among three, which no log survives.
+//!
 //! That alone is safe, but two machines would take the seat from each other for ever. So a process takes no tenure while a mate
 //! still hears the one that has it. If that lasts, its folder is marked as replaced, and no server starts on it again.
 
-use std::{collections::BTreeMap, io, time::SystemTime};
+use std::{collections::BTreeMap, time::SystemTime};
 
 use cutwater_runtime::{Disk, Fatal, Incarnation, Io, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::storage::small_file;
 
-const FILE: &str = "tenures";
+pub(super) const FILE: &str = "tenures";
 
 /// One process's hold on a seat. Of two, the greater has it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,14 +63,10 @@ impl Tenures {
         self.0.get(&seat).copied()
     }
 
-    /// Takes a tenure, and returns whether it is news. That must be saved before anything is sent.
+    /// Takes a tenure, and returns whether it is news.
     pub(super) fn learn(&mut self, seat: NodeId, tenure: Option<Tenure>) -> bool {
         let news = tenure.filter(|_| tenure > self.of(seat));
         news.map(|tenure| self.0.insert(seat, tenure)).is_some()
-    }
-
-    pub(super) fn save(&self, disk: &dyn Disk) -> io::Result<()> {
-        small_file::write(disk, FILE, self)
     }
 }
 

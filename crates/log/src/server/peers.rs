@@ -29,7 +29,26 @@ impl LogServer {
         Ok(())
     }
 
+    /// Gives the logs those messages of recovery whose senders' tenures have been [saved](crate::consensus::Peers::is_saved).
+    pub(super) fn deliver_recovery_messages(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
+        for ((peer, log, is_request), message) in std::mem::take(&mut self.recovery_messages) {
+            let replica = self.find(log).expect("a server keeps its logs");
+            let [one, other] = self.replicas[replica].group.members.other_than(self.me);
+            let third = if one == peer { other } else { one };
+            if !self.peers.is_saved(io.now(), peer, third) {
+                self.recovery_messages.insert((peer, log, is_request), message);
+                continue;
+            }
+            if is_request {
+                self.vouch(peer, replica);
+            }
+            self.replicas[replica].group.on_message(io, peer, message, &self.wal, &mut self.peers)?;
+        }
+        Ok(())
+    }
+
     fn on_disconnect(&mut self, peer: NodeId) {
+        self.recovery_messages.retain(|&(from, ..), _| from != peer);
         self.gossip.remove(&peer);
         self.vouched.remove(&peer);
         self.slow_peers.on_link_change(peer, false);
@@ -69,6 +88,7 @@ impl LogServer {
             self.replicas.iter_mut().for_each(|replica| replica.group.on_shut_out(peer));
         }
         for peer in self.peers.take_admitted() {
+            self.recovery_messages.retain(|&(from, ..), _| from != peer);
             self.told_leads_cuts = None;
             self.vouched.remove(&peer);
             self.slow_peers.on_link_change(peer, true);
@@ -87,7 +107,11 @@ impl LogServer {
             Envelope::Log(log, message) => {
                 let Some(replica) = self.find(log) else { return Ok(()) };
                 match &message {
-                    PeerMessage::RecoveryRequest => self.vouch(peer, replica),
+                    PeerMessage::RecoveryRequest | PeerMessage::RecoveryState { .. } => {
+                        let is_request = matches!(message, PeerMessage::RecoveryRequest);
+                        self.recovery_messages.insert((peer, log, is_request), message);
+                        return self.deliver_recovery_messages(io);
+                    }
                     PeerMessage::Raft(bytes) if bytes.len() > HEARTBEAT_BYTES => {
                         self.disk.count_replicated(bytes.len())
                     }
@@ -124,6 +148,7 @@ impl LogServer {
                 }
             }
             Envelope::Neighbours(neighbours) => self.disk.space.on_neighbours(io.now(), peer, neighbours),
+            Envelope::Saved(tenures) => self.peers.on_saved(peer, tenures),
             Envelope::Ping => self.peers.send(peer, &Envelope::Pong),
             Envelope::Pong => self.slow_peers.on_pong(io.now(), peer),
         }

@@ -141,6 +141,32 @@ fn a_server_whose_disk_hangs_says_so_and_leads_nothing_until_that_is_over() {
 }
 
 #[test]
+fn a_server_whose_disk_hangs_lets_a_mate_recover_if_the_third_has_saved_its_tenure() {
+    for [hung, restarted] in [[0, 1], [1, 0], [1, 2], [2, 1]] {
+        let mut cluster = calm_cluster();
+        let servers = cluster.leader_first(LOG);
+        cluster.world.delay_jobs(servers[hung], 3600 * SECOND);
+        cluster.write(SOURCE);
+        cluster.world.restart(servers[restarted]);
+        cluster.world.run_for(10 * SECOND);
+        assert!(Cluster::has_recovered(&cluster.world, servers[restarted]));
+        assert_eq!(cluster.write(SOURCE), Position(2));
+    }
+}
+
+#[test]
+fn no_server_recovers_before_a_disk_has_its_tenure() {
+    let mut cluster = calm_cluster();
+    let [restarted, mates @ ..] = cluster.leader_first(LOG);
+    mates.into_iter().for_each(|mate| cluster.world.delay_jobs(mate, 30 * SECOND));
+    cluster.world.restart(restarted);
+    cluster.world.run_for(20 * SECOND);
+    assert!(!Cluster::has_recovered(&cluster.world, restarted));
+    mates.into_iter().for_each(|mate| cluster.world.delay_jobs(mate, Duration::ZERO));
+    cluster.world.run_until(|world| Cluster::has_recovered(world, restarted));
+}
+
+#[test]
 fn disks_that_are_all_slow_change_no_leader() {
     let mut cluster = calm_cluster();
     let before = term(&cluster, LOG);

@@ -7,7 +7,7 @@
 //!
 //! A build before format 7 reads no further than the hello, and sends no standing. It is admitted until the cluster is founded.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use cutwater_protocol::ClusterId;
 use cutwater_runtime::{Address, AddressBook, Fatal, Instant, Io, Link, NodeId};
@@ -23,6 +23,8 @@ use crate::consensus::{
 const SEAT_HELD: Duration = Duration::from_secs(2);
 /// A process that a mate turns away at this many ticks in a row has a rival, and not a predecessor that has just died.
 const TICKS_TURNED_AWAY: u32 = 100;
+/// A server whose disk has not saved a tenure within this time makes do with the third server's.
+const SAVE_STALLED: Duration = Duration::from_secs(2);
 /// What keeps a server waiting is logged once in this many ticks.
 const TICKS_BETWEEN_WARNINGS: u32 = 100;
 
@@ -93,6 +95,28 @@ impl Peers {
     /// Whether most of the cut log's servers have been found to be of this one's cluster. Until then its logs may be another's.
     pub(crate) fn is_confirmed(&self) -> bool {
         self.is_confirmed
+    }
+
+    /// Goes on saving the tenures, and tells the mates what has been saved.
+    pub(crate) fn save_tenures(&mut self, io: &mut dyn Io) -> io::Result<()> {
+        if self.tenures_file.poll(io, &self.tenures)? && self.has_format_8 {
+            let saved = Envelope::Saved(self.tenures_file.durable().clone());
+            self.peers.values_mut().filter(|peer| peer.is_mate).for_each(|mate| mate.send(&saved));
+        }
+        Ok(())
+    }
+
+    /// Takes an [`Envelope::Saved`].
+    pub(crate) fn on_saved(&mut self, peer: NodeId, saved: Tenures) {
+        self.peers.get_mut(&peer).expect("a peer").saved = saved;
+    }
+
+    /// Whether a mate's tenure is durable enough for recovery, by rule 1 of [tenures](crate::consensus::tenure).
+    pub(crate) fn is_saved(&self, now: Instant, mate: NodeId, third: NodeId) -> bool {
+        let has_it = |saved: &Tenures| saved.of(mate) >= self.tenures.of(mate);
+        let third = Some(&self.peers[&third]).filter(|third| third.admitted.is_some());
+        has_it(self.tenures_file.durable())
+            || self.tenures_file.waited(now) >= SAVE_STALLED && third.is_some_and(|third| has_it(&third.saved))
     }
 
     /// Lets one [`TICK`](crate::consensus::TICK) pass.
@@ -171,9 +195,6 @@ impl Peers {
                 succeeded.extend(mates.iter().filter(|&&seat| is_with && self.tenures.learn(seat, said(seat))));
             }
         }
-        if !succeeded.is_empty() {
-            self.tenures.save(&*io.disk())?;
-        }
         for node in succeeded {
             self.peers.get_mut(&node).expect("a mate").shut_out(io);
             self.newly_shut_out.push(node);
@@ -219,9 +240,12 @@ impl Peers {
         let is_fit = |it: &mut Greeted| it.is_with(identity) && it.standing.as_ref().is_none_or(has_seat);
         let Some(greeted) = peer.pending.take_if(is_fit) else { return };
         peer.shut_out(io);
-        (peer.admitted, peer.heard) = (Some(greeted), io.now());
+        (peer.admitted, peer.heard, peer.saved) = (Some(greeted), io.now(), Tenures::default());
         peer.frames.clear();
         peer.send(&Envelope::Moved(self.fence.moved().clone()));
+        if self.has_format_8 && peer.is_mate {
+            peer.send(&Envelope::Saved(self.tenures_file.durable().clone()));
+        }
         identity.is_blank = false;
         self.newly_admitted.push(node);
     }
