@@ -13,3 +13,7 @@ it may use the low watermark and what is reserved for compactions. So a disk tha
 
 **The tests.** `what_others_write_to_a_held_source_leaves_room_for_its_holder_and_for_other_sources` and
 `the_write_that_releases_a_source_is_taken_below_the_low_watermark`, in `log/tests/logs/admission.rs`.
+
+**A later attack on the fix** found that only the disk bounded a hold, while every replica also keeps in memory all that waits for a cut. With large disks, a holder that had died would
+have run all three out of memory, and again at each start. Others may now write 1 GiB to a held source, and then get `503` (`log/src/replica/holds.rs`). The count follows from the log, so
+it outlasts a change of leader. The test is `only_so_much_waits_behind_a_hold_and_it_can_still_be_ended`. A holder's own parts are still bounded only by the disk.

@@ -16,7 +16,7 @@ use cutwater_protocol::{
     Position,
     log::{
         LatestWrite, Reply,
-        batch::{Change, Preamble},
+        batch::{Change, Header, Preamble},
     },
 };
 use cutwater_rows::Sign;
@@ -49,15 +49,26 @@ pub(crate) struct Holders {
     pub(crate) names: Arc<BTreeSet<String>>,
     /// Whether another has ended its transaction since the source was last free.
     pub(crate) has_one_ended: bool,
+    /// What those that do not hold it have written since then.
+    pub(crate) bytes_behind: u64,
 }
 
 impl Holders {
+    /// Whether a write waits behind them, and is no part of any transaction that holds the source.
+    pub(crate) fn keep_out(&self, header: &Header) -> bool {
+        let is_by_holder = || header.idempotency_key.as_ref().is_some_and(|key| self.names.contains(&key.producer));
+        !self.names.is_empty() && !header.continued && !is_by_holder()
+    }
+
     fn on_write(&mut self, producer: &str, continued: bool) {
         match (self.names.contains(producer), continued) {
             (false, true) => _ = Arc::make_mut(&mut self.names).insert(producer.to_owned()),
             (true, false) => {
                 Arc::make_mut(&mut self.names).remove(producer);
-                self.has_one_ended = !self.names.is_empty();
+                self.has_one_ended = true;
+                if self.names.is_empty() {
+                    *self = Holders::default();
+                }
             }
             _ => {}
         }
@@ -96,6 +107,7 @@ impl Source {
     pub(super) fn apply(&mut self, entry: &[u8], position: &mut Position, effects: &mut Effects) -> Reply {
         let batch = Preamble::decode(entry).unwrap_or_else(|why| panic!("{}", unreadable("an entry of a log", why)));
         let end = Position(position.0 + batch.count as u64);
+        let is_behind = self.holders.keep_out(&batch.header);
         if let Some(idempotency_key) = &batch.header.idempotency_key {
             let producer = xxh3_128(idempotency_key.producer.as_bytes());
             let seq = idempotency_key.seq + (batch.count as u64 - 1);
@@ -113,6 +125,7 @@ impl Source {
             self.checkpoints.set(producer, batch.header.checkpoint.clone());
             self.holders.on_write(&idempotency_key.producer, batch.header.continued);
         }
+        self.holders.bytes_behind += if is_behind { entry.len() as u64 } else { 0 };
         self.apply_changes(&batch, entry, effects);
         *position = end;
         Reply::Written(end)

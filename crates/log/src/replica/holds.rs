@@ -5,21 +5,29 @@
 //! prefers writers does (Courtois et al., 1971). A holder may be dead, or waiting for the very producer that is refused. So after a
 //! while one newcomer is let in, and the next waits twice as long. In the end that outlasts any transaction.
 //!
+//! Every replica keeps in memory what waits for a cut, so others may write only [`BYTES_BEHIND`] to a source while it is held.
+//!
 //! A holder may also wait for positions that it follows. The leader remembers those, so that a gateway can find a deadlock.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_protocol::{
     Position,
-    log::{IdempotencyKey, batch::Header},
+    log::{
+        IdempotencyKey,
+        batch::{Batch, Header},
+    },
 };
 use cutwater_runtime::Instant;
 use cutwater_topology::SourceId;
 
+use super::reserve::has_rows;
 use crate::machine::Holders;
 
 /// For how long a source that drains refuses new holds, the first time.
 const FIRST_PATIENCE: Duration = Duration::from_secs(10);
+/// Once so much waits behind a hold, further rows are refused. A write without rows may be what lets the holder go on.
+const BYTES_BEHIND: u64 = 1 << 30;
 
 #[derive(Default)]
 pub(crate) struct Holds {
@@ -58,7 +66,11 @@ impl Holds {
     }
 
     /// Whether a write may go to the log now.
-    pub(crate) fn admit(&mut self, now: Instant, header: &Header) -> bool {
+    pub(crate) fn admit(&mut self, now: Instant, batch: &Batch) -> bool {
+        let header = batch.header();
+        if self.holders.keep_out(header) {
+            return self.holders.bytes_behind < BYTES_BEHIND || !has_rows(batch);
+        }
         if !header.continued || !self.holders.has_one_ended || self.holder_of(header).is_some() {
             return true;
         }
@@ -79,5 +91,47 @@ impl Holds {
 
     pub(super) fn awaited(&self) -> Vec<(SourceId, Position)> {
         self.awaited.values().flatten().copied().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_protocol::{EntryId, log::Transaction};
+    use cutwater_rows::{ChangesBuilder, Sign, Value};
+    use cutwater_topology::Publisher;
+
+    use super::*;
+    use crate::machine::{Effects, State};
+
+    const ROW_BYTES: u64 = 1 << 20;
+
+    /// A write that deletes so many large rows.
+    fn batch(producer: Option<(&str, u64)>, continued: bool, rows: usize) -> Batch {
+        let (mut changes, text) = (ChangesBuilder::default(), "x".repeat(ROW_BYTES as usize));
+        (0..rows).for_each(|_| changes.push_values(Sign::Delete, [Value::Symbol(text.as_ref())]));
+        let idempotency_key = producer.map(|(producer, seq)| IdempotencyKey { producer: producer.into(), seq });
+        Transaction { idempotency_key, continued, deletes: vec![(0, changes.finish())], ..Transaction::default() }
+            .into()
+    }
+
+    #[test]
+    fn only_so_much_waits_behind_a_hold_and_it_can_still_be_ended() {
+        let (mut state, mut holds) = (State::new(Publisher::Source(SourceId(0))), Holds::default());
+        let mut write = |batch: Batch| {
+            let is_admitted = holds.admit(Instant::START, &batch);
+            if is_admitted {
+                let end = EntryId { term: 1, index: state.head.end.index + 1 };
+                state.apply(end, &batch.into_parts().1, &mut Effects::default());
+                holds.update(state.holders().unwrap().clone(), state.is_stable());
+            }
+            is_admitted
+        };
+        let others = batch(None, false, 1);
+        assert!(write(batch(Some(("loader", 1)), true, 1)));
+        let taken = (0..2 * BYTES_BEHIND / ROW_BYTES).take_while(|_| write(others.clone())).count();
+        assert_eq!(taken as u64, BYTES_BEHIND / ROW_BYTES);
+        assert!(write(batch(None, false, 0)));
+        assert!(write(batch(Some(("loader", 2)), true, 1)) && write(batch(Some(("loader", 3)), false, 1)));
+        assert!(write(batch(Some(("loader", 4)), true, 1)) && write(others));
     }
 }

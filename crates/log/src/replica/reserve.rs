@@ -44,7 +44,7 @@ impl Replica {
     }
 }
 
-fn has_rows(batch: &Batch) -> bool {
+pub(super) fn has_rows(batch: &Batch) -> bool {
     let mut found = batch.size() > SMALL_WRITE_BYTES;
     if !found {
         batch.for_each_change(|_, _| found = true);

@@ -60,7 +60,7 @@ impl LogServer {
     fn admit(&mut self, now: Instant, at: usize, request: Request) -> Result<Request, Overload> {
         let replica = &mut self.replicas[at];
         if let Request::Write { batch, .. } = &request
-            && !replica.holds.admit(now, batch.header())
+            && !replica.holds.admit(now, batch)
         {
             return Err(if self.catalog.format >= FORMAT_8 { Overload::Held } else { Overload::InFlight });
         }
