@@ -18,3 +18,7 @@ where they needed eight. Servers on one disk also admit a third as much in two s
 
 **The tests.** In `log/tests/logs/admission.rs`: `rows_that_compress_well_are_taken_only_while_they_can_be_compacted_and_cleared`,
 `servers_on_one_volume_leave_room_for_one_another` and `a_compaction_without_room_is_put_off_until_there_is`.
+
+**A later attack on the fix** measured the cost on one machine with 10 GB free, with the sources of the workloads at scale 1 and none of their programs. The reference's load left 10.1 of 10.7 GB available and `ledger`'s 8.9.
+Each 30 s of their traffic took another 0.6 and 0.8 GB, so a whole default retention of it needs 12 to 16 GB. On 2 GB, the third `write --replace` of a 60 MB file within one retention
+had to wait, and [did not say why](bug-new-a-load-waits-in-silence.md).

@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import subprocess
 import threading
 
@@ -197,3 +198,15 @@ def test_a_small_replacement_holds_nothing_and_is_fenced_by_one_that_overtakes_i
             may_go_on.set()
     assert (is_held, first.returncode, second.returncode) == (False, 1, 0)
     assert (rows(cluster, "placed"), rows(cluster, "tag")) == ({("b", 2)}, set())
+
+
+def test_a_load_that_is_refused_says_what_it_waits_for(tmp_path):
+    (tmp_path / "tag.csv").write_text("x\n")
+    problem = {"title": "Service Unavailable", "status": 503, "code": "unavailable", "detail": "no disk space"}
+    with serving(lambda *_: httpx.Response(503, json=problem)) as url:
+        command = [BINARY, "write", "eu", "--replace", "-f", "tag.csv", "--url", url, "--token", "any"]
+        with subprocess.Popen(command, cwd=tmp_path, stderr=subprocess.PIPE, text=True) as load:
+            has_spoken = select.select([load.stderr], [], [], 60)[0]
+            load.kill()
+            said = load.stderr.read()
+    assert has_spoken and "waiting for the cluster" in said and "no disk space" in said
