@@ -1,5 +1,5 @@
 """A log needs two of its three replicas. One log server's fsync stops returning, and another is restarted on its own sound disk.
-The two whose disks are well must go on taking writes."""
+The two whose disks are well must go on taking writes, and revisions."""
 from kit import *
 
 SHIM = r"""
@@ -31,6 +31,13 @@ with cluster:
     cluster.write("s")
     os.kill(cluster.node("log-1")["pid"], 9)
     time.sleep(2)
-    if wait_for(lambda: post({})[0] == 200, 30, pause=1):
-        holds("the writes went on")
-    broken(f"for 30 s after the restart no write was taken: {post({})}")
+    if not wait_for(lambda: post({})[0] == 200, 30, pause=1):
+        broken(f"for 30 s after the restart no write was taken: {post({})}")
+    cluster.define({"s.dl": FILES["s.dl"] + ".decl more(key: number)\n"})
+    try:
+        applied = cluster.cli("apply", cluster.folder / "network.toml", timeout=60)
+    except subprocess.TimeoutExpired:
+        broken("no revision came into force")
+    if applied.returncode:
+        broken(f"the revision failed: {applied.stderr}")
+    holds("the writes went on, and a revision came into force")
