@@ -10,12 +10,11 @@ other queries of a tenant.
 Excepted are a version with the same rules as one that waits already, and any version of a program that has failed itself. So each of two failed programs can be mended alone. A copy that has yet
 to come out of a gap that has just ended is waited for.
 
-A preview leaves out the queries that would go on waiting. It compares the others' new answers with those at the cut before the gap, as their merged diffs will. If that cut is gone, only the evaluators
-have those answers, and the whole new answer is counted. It waits for a program that is stuck until that has failed, and then begins again.
+A preview leaves out the queries that would go on waiting. It compares the others' new answers with those at the cut before the gap, as their merged diffs will. If the streams have dropped that cut, it fetches the
+registry's [gap answers](bug-85-a-waiting-watch-loses-its-cursor.md). It waits for a program that is stuck until that has failed, and then begins again.
 
 **Cost.** New rules downstream of a failed program must wait until it is mended. A preview waits 10 minutes for a stream, and not 25 s. No format changes.
 
 **Tests.** `tests/bugs/092_*.py`, and those of `failures.rs`.
 
-**What is left.** Once the streams have dropped the cut before the gap, the counts for a query that waits are too high. To be exact, the examiner would have to fetch the registry's gap answers,
-which has not been tried. `tests/bugs/open/092_preview_after_a_long_failure_counts_the_whole_answer.py` shows it.
+**Later.** At first a preview counted the whole new answer once that cut was gone. It now does so only for an answer that the registry had no room for, and whose cursors are not promised either.

@@ -15,7 +15,8 @@ pub const RELATIONS: usize = 6;
 const QUERY: usize = 0;
 const ACKED: usize = 1;
 const FAILED: usize = 2;
-const SAVED: usize = 3;
+/// The relation that tells of saved answers.
+pub const SAVED: usize = 3;
 const SEAL: usize = 4;
 const REVISION: usize = 5;
 

@@ -10,7 +10,7 @@ use cutwater_protocol::{examine::Failure, log::RegisteredQuery};
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Tally, Value};
 use cutwater_topology::{Audience, Network, Shard, View, ViewId};
 
-use super::{broken, one_thread, owner, programs::Relations};
+use super::{broken, gaps::Earlier, one_thread, owner, programs::Relations};
 use crate::{
     scope::{budget, to_json},
     task::Cluster,
@@ -57,8 +57,8 @@ struct Views {
     differences: BTreeMap<ViewId, Shares>,
     /// Stored once, for all tenants.
     public: BTreeMap<ViewId, PublicView>,
-    /// Whether it is unknown what they had before, so that the answers count as new.
-    is_new: bool,
+    /// If it is unknown what they had before, the answers that the queries had. Any other's was empty.
+    last_answers: Option<BTreeMap<QueryId, Changes>>,
 }
 
 /// Adds the answers that would change, and the queries that would outgrow their quotas. `queries` are by tenant.
@@ -96,16 +96,19 @@ pub(super) async fn compare(
     Ok(())
 }
 
-/// The same for queries that wait for a failed program, given the rows of their views when they were last answered.
+/// The same for queries that wait for a failed program, given what there was when they were last answered.
 pub(super) async fn compare_across_gap(
     cluster: &Cluster,
     next: &Network,
-    (earlier, relations): (Option<BTreeMap<ViewId, Vec<Changes>>>, &mut Relations),
+    (earlier, relations): (Earlier, &mut Relations),
     queries: &[RegisteredQuery],
     preview: &mut Preview,
 ) -> Result<(), Failure> {
-    let mut views = Views { is_new: earlier.is_none(), ..Views::default() };
-    let mut earlier = earlier.unwrap_or_default();
+    let (mut earlier, last_answers) = match earlier {
+        Earlier::Rows(rows) => (rows, None),
+        Earlier::Answers(answers) => (BTreeMap::new(), Some(answers)),
+    };
+    let mut views = Views { last_answers, ..Views::default() };
     for id in views_of(queries) {
         let (view, before, mut tally) = (&next.views[&id], earlier.remove(&id).unwrap_or_default(), Tally::default());
         relations.load(cluster, &view.from).await?;
@@ -144,6 +147,7 @@ impl Views {
         for own in queries.chunk_by(|a, b| a.tenant == b.tenant).take_while(|_| cluster.patience.times() > 0) {
             for (place, outcome) in self.outcomes(&cluster.network, next, own) {
                 match outcome {
+                    Outcome::Changed(changes) if changes.iter().all(Changes::is_empty) => {}
                     Outcome::Changed(changes) => preview.queries.push(describe(own[place], &changes)),
                     Outcome::Failed(exceeded) => preview.broken.push(broken(own[place], exceeded.to_string())),
                 }
@@ -176,10 +180,21 @@ impl Views {
         };
         let has_failed = |(_, outcome): &(QueryId, Outcome)| matches!(outcome, Outcome::Failed(_));
         let mut tenant = load(budget(present, name), &BTreeSet::new());
-        let mut outcomes = if self.is_new { Vec::new() } else { commit(&mut tenant, BEFORE, &[&self.rows]) };
+        let mut outcomes =
+            if self.last_answers.is_some() { Vec::new() } else { commit(&mut tenant, BEFORE, &[&self.rows]) };
         outcomes.retain(has_failed);
         tenant.set_budget(budget(next, name));
         outcomes.extend(commit(&mut tenant, AFTER, &[&self.differences]));
+        if let Some(last_answers) = &self.last_answers {
+            outcomes.retain(has_failed);
+            let ended = BTreeSet::from_iter(outcomes.iter().map(|&(id, _)| id));
+            for &id in places.keys().filter(|id| !ended.contains(id)) {
+                let mut net = Tally::default();
+                net.add_all(&tenant.answer(id));
+                last_answers.get(&id).into_iter().for_each(|last| net.subtract_all(last));
+                outcomes.push((id, Outcome::Changed(vec![net.to_changes()])));
+            }
+        }
         drop(tenant);
         // One that is beyond a lowered quota outlasts that cut, but is ended when it next grows.
         if is_lowered(present, next, name) {

@@ -1,17 +1,19 @@
 //! What a preview does about programs that have failed at its cut.
 //!
 //! A query that would still wait for one gets no diff. One that would go on gets a merged diff from its last answer, which
-//! is that of the cut before the gap. If that cut is no longer kept, its whole answer is counted.
+//! is that of the cut before the gap. Once the streams have dropped that cut, the answer is the one that the registry has
+//! saved there. If it had no room for that, the whole new answer is counted.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cutwater_log_client::registry::{self, QueryAttribute, RegistryRow};
 use cutwater_protocol::{
-    Cut,
+    Cut, QueryId,
     examine::Failure,
-    log::{self, RegisteredQuery},
+    log::{self, AnswerId, RegisteredQuery},
 };
 use cutwater_rows::Changes;
-use cutwater_topology::{Catalog, Network, Outage, ProgramId, Shard, ViewId};
+use cutwater_topology::{Catalog, Network, Outage, Output, ProgramId, Publisher, Shard, ViewId};
 
 use crate::task::{Cluster, Wanted};
 
@@ -58,6 +60,51 @@ impl Failed {
         }
         groups
     }
+}
+
+/// What is known of some queries at the last cut at which they were answered.
+pub(super) enum Earlier {
+    /// The rows of their views.
+    Rows(BTreeMap<ViewId, Vec<Changes>>),
+    /// The answers, of those that had any and whose answers have been saved.
+    Answers(BTreeMap<QueryId, Changes>),
+}
+
+/// The gap answers of these queries up to a cut. Where two gaps overlap, a query's is from before the first.
+pub(super) async fn answers_at(
+    cluster: &Cluster,
+    queries: &[RegisteredQuery],
+    last: Cut,
+) -> BTreeMap<QueryId, Changes> {
+    let saved = Wanted { output: Output { publisher: Publisher::Registry, relation: registry::SAVED }, having: None };
+    let mut latest = BTreeMap::new();
+    for (_, row) in cluster.load([saved]).await[&saved].iter() {
+        if let RegistryRow::Query { id, about: QueryAttribute::GapAnswer { epoch, cut, size, .. }, .. } =
+            RegistryRow::decode(registry::SAVED, row)
+            && epoch == cluster.at.epoch
+            && cut <= last
+        {
+            latest.entry(id).and_modify(|it| *it = (cut, size).max(*it)).or_insert((cut, size));
+        }
+    }
+    let mut answers = BTreeMap::new();
+    for query in queries {
+        let Some(&(cut, size)) = latest.get(&query.known.id) else { continue };
+        let id = AnswerId { tenant: query.tenant.clone(), query: query.known.id, epoch: cluster.at.epoch, cut };
+        answers.extend(fetch(cluster, id, size).await.map(|answer| (query.known.id, answer)));
+    }
+    answers
+}
+
+/// A saved answer of this size, unless it has been dropped meanwhile.
+async fn fetch(cluster: &Cluster, answer: AnswerId, size: u64) -> Option<Changes> {
+    let mut bytes = Vec::new();
+    while (bytes.len() as u64) < size {
+        let request = log::Request::Fetch { answer: answer.clone(), offset: bytes.len() as u64 };
+        let log::Reply::Fetched(piece) = cluster.call(vec![request]).await.pop()? else { return None };
+        bytes.extend_from_slice(&piece);
+    }
+    Some(Changes::from_bytes(bytes.into()))
 }
 
 /// The rows that some views had at an earlier cut, if they are still known.

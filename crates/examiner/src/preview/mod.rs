@@ -20,7 +20,7 @@ use cutwater_protocol::{
 use cutwater_runtime::mib;
 use cutwater_topology::{Catalog, Definition, Network, Shard, ViewId};
 
-use self::gaps::Failed;
+use self::gaps::{Earlier, Failed};
 use crate::task::Cluster;
 
 /// The size of a page of the registry's queries.
@@ -70,7 +70,10 @@ async fn compare(
     let mut groups = failed.group(&cluster.network, (next, &outage), queries);
     let current = groups.remove(&None).unwrap_or_default();
     for (last, waiting) in groups.into_iter().filter_map(|(last, waiting)| Some((last?, waiting))) {
-        let earlier = gaps::rows_at((cluster, catalog), &answers::views_of(&waiting), last).await?;
+        let earlier = match gaps::rows_at((cluster, catalog), &answers::views_of(&waiting), last).await? {
+            Some(rows) => Earlier::Rows(rows),
+            None => Earlier::Answers(gaps::answers_at(cluster, &waiting, last).await),
+        };
         answers::compare_across_gap(cluster, next, (earlier, &mut relations), &waiting, &mut preview).await?;
     }
     answers::compare(cluster, next, relations, &current, &mut preview).await?;
