@@ -154,6 +154,12 @@ impl Record<'_> {
         self.states(after.next()..before).find(fails).map(|(cut, _)| cut)
     }
 
+    /// Whether any program has failed between a cursor and its use.
+    pub(crate) fn may_precede_a_gap(&self, oracle: &mut Oracle, Expiry { cursor, latest, .. }: &Expiry) -> bool {
+        let mut later = self.states(cursor.cut.next()..).take_while(|(cut, _)| cut <= latest);
+        self.spec.failures == Failures::Erratic || later.any(|(_, state)| !oracle.failed(&state).is_empty())
+    }
+
     /// Whether a refused cursor was the last before a gap that was still open, or had been over for less than it had lasted and
     /// less than the retention.
     pub(crate) fn was_waiting(&self, oracle: &mut Oracle, expiry: &Expiry, retention: Duration) -> bool {
@@ -179,7 +185,10 @@ impl Record<'_> {
                 continue;
             }
             let Some(begin) = self.first_failure(oracle, queries, before.cut, end) else {
-                panic!("promise 9: a merged diff from cut {} to {end}, and nothing failed", before.cut)
+                // The quota `history` may have left a gap answer of queries that did not wait.
+                let is_saved = self.spec.history.is_some() && self.may_precede_a_gap(oracle, merged);
+                assert!(is_saved, "promise 9: a merged diff from cut {} to {end}, and nothing failed", before.cut);
+                continue;
             };
             // Another revision has other programs, and the quota `history` may have taken diffs after the gap too.
             if before.revision != after.event_header.revision || self.spec.history.is_some() {

@@ -194,11 +194,15 @@ impl Record<'_> {
             if expiry.merged && crosses_a_gap(oracle, expiry) {
                 continue;
             }
+            let is_old = expiry.at - self.last_write_in(&expiry.cursor.vector) >= retention;
+            // A cursor that might have been refused is served from a gap answer, even if none of its own queries had the gap.
+            if expiry.merged && (is_old || self.spec.history.is_some()) && self.may_precede_a_gap(oracle, expiry) {
+                continue;
+            }
             assert!(expiry.acknowledged != Some(!expiry.merged), "promise 3: merged or refused wrongly: {expiry:?}");
             let is_lost = !expiry.merged && !expiry.is_of_ack;
             let was_waiting = is_lost && self.was_waiting(oracle, expiry, retention);
             assert!(!was_waiting, "promise 9: a cursor is lost while it waits for a failed program: {expiry:?}");
-            let is_old = expiry.at - self.last_write_in(&expiry.cursor.vector) >= retention;
             assert!(
                 is_old || self.may_be_trimmed(expiry),
                 "promise 3: history is gone within the retention: {expiry:?}"
