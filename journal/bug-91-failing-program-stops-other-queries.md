@@ -16,3 +16,15 @@ So the fork is simply dropped when the tenant has caught up, or made anew when o
 are evaluated twice. That also happens in a storm in which a program takes more than a second. No format changes.
 
 **Tests.** `crates/compute/tests/query/forks.rs`, and `the_same_holds_while_views_lag_for_long_enough_that_tenants_are_forked`, which checks every event of random runs against a model.
+
+**A later attack on the fix** found no wrong event, and these faults. Each but the last has a test.
+
+- Every tenant that waited was forked at once. The reference storms make views lag for longer than a second, so thousands of tenants would have been copied and rebuilt just as their
+  storm arrived. Forks are now made out of an allowance of rows that doubles while the lag lasts. That costs a large tenant's other queries a few seconds more.
+- A fork's diffs counted against `history`, and could not be trimmed. So the older diffs of the tenant's other queries were, and their cursors answered `410`.
+- A read that had been given to a fork stayed there while that was rebuilt, though its tenant had come to the cut.
+- A fork forgot that its tenant's quotas had once been higher, and so let go of a query that resumed after a gap.
+- A fork that was slower than its views had a backlog without a bound, as it cannot skip. It is now dropped once its tenant and the floor have passed it.
+
+The simulation made two forks in 120 runs, and the random test passed without any. Both now count their forks. `crates/sim/src/forks.rs` has runs that make many, and
+`the_same_holds_of_forks_while_views_have_gaps_and_the_floor_rises` adds gaps and the floor to the random test. The tests of `forks.rs` were seen to fail without forks.

@@ -168,3 +168,18 @@ A reviewer who wrote none of these read each changed line of `crates/sim`.
 
 The same reviewer changed the hunt's episode `dead_host`, which had three hosts and so demanded what promise 5 forbids. A spare host now joins, and the log server must leave for it
 unasked before the others restart. Its checks of writes and readers are the same.
+## The forks of tenants (6e257d5, 23a90fb)
+
+A reviewer who wrote neither read these, and ran them.
+
+| change | verdict |
+|---|---|
+| `deleting_the_query_that_reads_a_lagging_view_frees_its_tenant` gets its diff before the deletion | The old form asserted [bug 91](bug-91-failing-program-stops-other-queries.md). The new one is as strict: a fork is dropped only once its tenant has caught up, so the count of 0 and the next diff show that the tenant is free. It fails without forks. |
+| The planted bug in which progress tells how far the registry has been read | The same fault on the moved line. Planted by hand, it fails seed 0 of its test. |
+| The planted bug in which the floor drops diffs during a failure | The same fault on the moved line. Planted by hand, it fails its test. |
+
+That reviewer also changed two checkers.
+
+- The simulation allowed a merged diff only after an acknowledged cursor or across a gap of the watch's own queries. But gap answers are saved for all of a tenant's queries, and serve a cursor
+  that would otherwise be refused, as in seed 9200043 of `--failures` at 93dccb5. Such a diff is now allowed if the cursor might have been refused, and a program has failed since it. Its rows are checked as before.
+- The fake gateway of `crates/compute/tests/query` takes an empty merged diff, which the end of a gap brings. Those tests had no gaps before.

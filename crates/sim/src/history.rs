@@ -49,6 +49,8 @@ pub(crate) struct History {
     pub(crate) faults: usize,
     pub(crate) restores: usize,
     pub(crate) partial_restores: usize,
+    /// The most forks of tenants that the evaluators have told of at once. A restart forgets them.
+    pub(crate) forks: usize,
     /// The epoch that a restore of some logs has ended. No more of its cuts are recorded.
     pub(crate) ended_epoch: Option<Epoch>,
     /// A cut of a cluster at rest, and the programs that its status named as failed.
@@ -207,6 +209,7 @@ impl History {
                 self.expiries.iter().filter(|it| it.merged && it.acknowledged == Some(false)).count(),
             ),
             ("cursors too old", self.expiries.iter().filter(|expiry| !expiry.merged).count()),
+            ("forks", self.forks),
             ("queries given up", self.failures.len()),
         ];
         counts.into_iter().chain(self.revisions.counts()).map(|(name, count)| (name, count as u64))

@@ -20,6 +20,8 @@ mod edges;
 #[cfg(test)]
 mod explanations;
 mod failures;
+#[cfg(test)]
+mod forks;
 mod history;
 mod hosts;
 mod impostors;

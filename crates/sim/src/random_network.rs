@@ -58,6 +58,8 @@ pub(crate) struct RandomNetwork {
     pub(crate) has_hosts: bool,
     /// Whether writers do as feeds do: they use keys, clear relations, and send transactions in parts.
     pub(crate) has_feeds: bool,
+    /// Whether all subscribers are of one tenant.
+    pub(crate) has_one_tenant: bool,
     pub(crate) failures: Failures,
     /// Each tenant's quota `history`, if that is so small that its diffs reach it.
     pub(crate) history: Option<u64>,

@@ -130,9 +130,13 @@ async fn run_scenario(cluster: &Cluster, mut rng: Rng, disturb: impl AsyncFnOnce
         producer: producer.map(String::from),
         symbols: &symbols,
     };
-    let owners = [TENANTS[0], TENANTS[0], TENANTS[1], TENANTS[2], Shard::OPERATOR];
-    let subscriber = |(index, tenant)| Subscriber::new(cluster, rng.fork(), tenant, usize::from(index == 1));
-    let mut subscribers = Vec::from_iter(owners.into_iter().enumerate().map(subscriber));
+    // The indexes 2 and 3 are those of the subscribers that come afterwards.
+    let owners = if cluster.spec.has_one_tenant {
+        [0, 1, 4, 5, 6].map(|index| (TENANTS[0], index))
+    } else {
+        [(TENANTS[0], 0), (TENANTS[0], 1), (TENANTS[1], 0), (TENANTS[2], 0), (Shard::OPERATOR, 0)]
+    };
+    let mut subscribers = Vec::from(owners.map(|(tenant, index)| Subscriber::new(cluster, rng.fork(), tenant, index)));
     rng.shuffle(&mut subscribers);
     subscribers.truncate(rng.usize(2..=4));
 
@@ -178,7 +182,7 @@ async fn run_scenario(cluster: &Cluster, mut rng: Rng, disturb: impl AsyncFnOnce
     }
 }
 
-async fn run_fault_phases(cluster: &Cluster, mut rng: Rng) {
+pub(crate) async fn run_fault_phases(cluster: &Cluster, mut rng: Rng) {
     let kinds = rng.usize(1..=Fault::ALL.len());
     let mut faults = rng.choose_multiple(Fault::ALL, kinds);
     if cluster.spec.has_hosts && rng.bool() {
@@ -266,7 +270,11 @@ pub(crate) async fn recover(cluster: &Cluster, rng: &mut Rng) {
     }
     settle(cluster).await;
     fail_on_timeout(cluster, "the cut log does not answer");
-    let cut = status().await.cut;
+    let Status { cut, nodes, .. } = status().await;
+    let counters = nodes.values().flatten().flat_map(|node| &node.report.counters);
+    let forks = counters.filter(|(name, _)| name == "forks_total").map(|&(_, made)| made as usize).sum::<usize>();
+    let most = cluster.history().forks.max(forks);
+    cluster.history().forks = most;
     fail_on_timeout(cluster, "a node does not catch up");
     let passed = |node: &NodeStatus| node.report.progress.is_some_and(|progress| progress.needs > cut);
     let straggler = |Status { nodes, .. }| nodes.into_iter().find(|(_, node)| !node.as_ref().is_some_and(passed));

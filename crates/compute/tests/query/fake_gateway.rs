@@ -47,7 +47,7 @@ impl WatchLog {
         assert!(self.pieces.iter().all(|piece| (piece.cut, piece.kind) == (cut, kind)));
         let lists = RowRun::join(self.pieces.drain(..));
         assert!(lists.is_sorted_by_key(|&(query, sign, _)| (query, -sign)));
-        assert!(!lists.is_empty() || matches!(kind, PieceKind::Snapshot | PieceKind::Progress));
+        assert!(!lists.is_empty() || kind != PieceKind::Diff);
         let mut words = Vec::new();
         for (query, sign, rows) in lists {
             assert!(rows.iter().all(|(own, _)| own == sign));

@@ -1,5 +1,7 @@
 //! A view that lags holds back the queries that read it, and no others of their tenant.
 
+use std::time::Duration;
+
 use cutwater_protocol::{
     Cut,
     watch::{Start, Subscription},
@@ -66,4 +68,46 @@ fn a_runaway_in_a_fork_is_judged_only_by_its_tenant() {
     harness.write(LINKS, "+ann:a").cut().expect(tame, &["accepted", "diff 3 +0:a"]);
     harness.expect(wild, &["accepted"]);
     assert!(harness.release(TAGS).settle().lines(wild)[0].starts_with("Failed"));
+}
+
+#[test]
+fn the_diffs_that_a_fork_has_made_ahead_cost_no_cursor() {
+    let mut harness = Harness::with_quotas(5, Quotas { history: 100_000, ..Quotas::default() });
+    let [free, held] = ["links(_, x)", "tags(_, x)"].map(|body| harness.register("ann", body));
+    harness.cut().write(TAGS, "+ann:t").cut().cut().settle().hold(TAGS);
+    let ahead = harness.watch("ann", &[free], Start::After(Cut(4)));
+    harness.write(LINKS, &format!("+ann:{}", "x".repeat(150_000))).cut().settle().settle();
+    assert_eq!(harness.lines(ahead).len(), 2);
+
+    let behind = harness.watch("ann", &[held], Start::After(Cut(2)));
+    harness.expect(behind, &["accepted", "diff 3 +0:t"]);
+}
+
+#[test]
+fn a_storm_forks_only_the_smaller_tenants_and_a_longer_lag_all() {
+    let mut harness = Harness::new(6);
+    let tenants = [("ann", 1), ("bob", 2500)].map(|(tenant, count)| {
+        harness.register(tenant, "tags(_, x)");
+        (tenant, (0..count).map(|_| harness.register(tenant, "links(_, x)")).last().unwrap())
+    });
+    harness.cut().settle().hold(TAGS);
+    let [small, large] = tenants.map(|(tenant, query)| harness.watch(tenant, &[query], Start::After(Cut(2))));
+    harness.write(LINKS, "+ann:a +bob:b").cut().world.run_for(Duration::from_secs(2));
+    assert_eq!(harness.lines(small), ["accepted", "diff 3 +0:a"]);
+    assert_eq!(harness.lines(large), ["accepted"]);
+    harness.expect(large, &["diff 3 +0:b"]);
+}
+
+#[test]
+fn no_read_waits_for_a_fork_that_its_tenant_has_overtaken() {
+    let mut harness = Harness::new(7);
+    let [free, _] = ["links(_, x)", "tags(_, x)"].map(|body| harness.register("ann", body));
+    harness.cut().settle().hold(TAGS).write(LINKS, "+ann:a").cut().cut();
+    // To copy the tenant's rows is one job, and to compile the fork's queries another.
+    harness.world.delay_jobs(COPIES[0], Duration::from_secs(10));
+    let latest = Subscription { not_before: Cut(3), ..harness.subscription("ann", &[free], Start::Answer) };
+    let answer = harness.subscribe(COPIES[0], latest);
+    harness.world.run_for(Duration::from_secs(13));
+    assert_eq!(harness.counter(COPIES[0], "forked_tenants"), 1);
+    harness.release_one(TAGS).expect(answer, &["accepted", "snapshot 3 +0:a"]);
 }

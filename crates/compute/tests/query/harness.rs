@@ -92,6 +92,8 @@ pub struct Harness {
     next: BTreeMap<Publisher, Vec<(usize, Changes)>>,
     /// The streams that lag, with what they have yet to say.
     held: BTreeMap<Publisher, Vec<Delta>>,
+    /// The cuts at which gaps begin (true) and end.
+    bounds: BTreeMap<(Publisher, Cut), bool>,
     texts: Vec<String>,
 }
 
@@ -146,8 +148,8 @@ impl Harness {
             });
         }
         world.add("gateway", |_| Ok(FakeGateway::default()));
-        let mut harness =
-            Harness { world, cut: Cut(0), next: BTreeMap::new(), held: BTreeMap::new(), texts: Vec::new() };
+        let (next, held, bounds, texts) = Default::default();
+        let mut harness = Harness { world, cut: Cut(0), next, held, bounds, texts };
         harness.cut();
         harness
     }
@@ -204,10 +206,20 @@ impl Harness {
             let delta = Delta { cut: self.cut, changes: self.next.remove(&publisher).unwrap_or_default() };
             match self.held.get_mut(&publisher) {
                 Some(held) => held.push(delta),
-                None => self.with_stream(publisher, |stream| stream.append(delta)),
+                None => self.append(publisher, delta),
             }
         }
         self
+    }
+
+    /// Begins or ends a gap of a stream with the next cut. One that ends it must be given all the rows.
+    pub fn set_gap(&mut self, publisher: Publisher, is_in_gap: bool) {
+        self.bounds.insert((publisher, self.cut.next()), is_in_gap);
+    }
+
+    /// The last cut that every stream has said.
+    pub fn upper(&self) -> Cut {
+        self.held.values().filter_map(|held| Some(held.first()?.cut.previous())).fold(self.cut, Cut::min)
     }
 
     /// Makes a stream lag: it says nothing more until it is released.
@@ -219,15 +231,27 @@ impl Harness {
     /// Lets a stream catch up.
     pub fn release(&mut self, publisher: Publisher) -> &mut Self {
         for delta in self.held.remove(&publisher).unwrap_or_default() {
-            self.with_stream(publisher, |stream| stream.append(delta));
+            self.append(publisher, delta);
         }
+        self
+    }
+
+    /// Lets a stream that lags say one more cut.
+    pub fn release_one(&mut self, publisher: Publisher) -> &mut Self {
+        let delta = self.held.get_mut(&publisher).unwrap().remove(0);
+        self.append(publisher, delta);
         self
     }
 
     /// Raises the floor, and takes the cut with which that travels.
     pub fn raise_floor(&mut self, floor: Cut) -> &mut Self {
-        STREAMS.into_iter().for_each(|publisher| self.with_stream(publisher, |stream| stream.raise_floor(floor)));
+        self.set_floor(floor);
         self.cut()
+    }
+
+    /// Raises the floor with the next cut.
+    pub fn set_floor(&mut self, floor: Cut) {
+        STREAMS.into_iter().for_each(|publisher| self.with_stream(publisher, |stream| stream.raise_floor(floor)));
     }
 
     /// Restarts an evaluator. Further watches go to its new life.
@@ -314,6 +338,17 @@ impl Harness {
 
     fn with_watch<T>(&mut self, watch: WatchId, call: impl FnOnce(&mut WatchLog, &mut dyn Io) -> T) -> T {
         self.world.with(GATEWAY, |gateway: &mut FakeGateway, io| call(&mut gateway.watches[watch.0 as usize], io))
+    }
+
+    fn append(&mut self, publisher: Publisher, Delta { cut, changes }: Delta) {
+        let delta =
+            Delta { cut, changes: changes.into_iter().map(|(relation, rows)| (relation, rows.into())).collect() };
+        let bound = self.bounds.remove(&(publisher, cut));
+        self.with_stream(publisher, |stream| match bound {
+            Some(true) => stream.open_gap(cut),
+            Some(false) => stream.close_gap(delta),
+            None => stream.append(delta),
+        });
     }
 
     fn with_stream(&mut self, publisher: Publisher, write: impl FnOnce(&mut Stream) -> Result<(), Fatal>) {

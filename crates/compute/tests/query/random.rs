@@ -1,4 +1,4 @@
-//! Random traffic, lags, registrations and restarts, checked against answers worked out from scratch at every cut.
+//! Random traffic, lags, gaps, registrations and restarts, checked against answers worked out from scratch at every cut.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -14,6 +14,9 @@ use crate::harness::*;
 
 const TENANTS: [&str; 4] = ["ann", "bob", "cat", ""];
 const VALUES: [&str; 4] = ["a", "b", "c", "d"];
+
+/// Long enough for a tenant to be forked.
+const LAG: Duration = Duration::from_millis(1300);
 
 type Rows = BTreeSet<(Publisher, &'static str, &'static str)>;
 
@@ -50,6 +53,11 @@ struct Run {
     rng: Rng,
     /// The rows at each cut.
     rows: Vec<Rows>,
+    /// The streams that are in a gap at each cut.
+    gaps: Vec<BTreeSet<Publisher>>,
+    /// Whether streams have gaps, and the floor rises.
+    has_gaps: bool,
+    floor: Cut,
     queries: Vec<Query>,
     watches: Vec<Watch>,
 }
@@ -64,12 +72,28 @@ impl Run {
         let toggled: Rows = (0..self.rng.usize(..5))
             .map(|_| (self.pick(&STREAMS[..4]), self.pick(&TENANTS), self.pick(&VALUES)))
             .collect();
-        for row @ (publisher, tenant, value) in &toggled {
-            self.harness
-                .write(*publisher, &format!("{}{tenant}:{value}", if before.contains(row) { '-' } else { '+' }));
+        let (after, earlier_gaps) = (&before ^ &toggled, self.gaps.last().unwrap().clone());
+        let mut gaps = earlier_gaps.clone();
+        if self.has_gaps {
+            gaps.retain(|_| self.rng.usize(..8) > 0);
+            gaps.extend(STREAMS[..4].iter().filter(|_| self.rng.usize(..40) == 0));
         }
-        self.rows.push(&before ^ &toggled);
+        gaps.symmetric_difference(&earlier_gaps).for_each(|&it| self.harness.set_gap(it, gaps.contains(&it)));
+        let changed = toggled.iter().filter(|row| !earlier_gaps.contains(&row.0));
+        let returned = after.iter().filter(|row| earlier_gaps.contains(&row.0));
+        for row @ (publisher, tenant, value) in changed.chain(returned).filter(|row| !gaps.contains(&row.0)) {
+            self.harness.write(*publisher, &format!("{}{tenant}:{value}", if after.contains(row) { '+' } else { '-' }));
+        }
+        self.rows.push(after);
+        self.gaps.push(gaps);
         self.harness.cut();
+    }
+
+    /// Whether any of these queries has no answer at a cut.
+    fn is_in_gap(&self, queries: &[Query], Cut(cut): Cut) -> bool {
+        let views = [(LINKS, "links"), (MORE_LINKS, "links"), (TAGS, "tags"), (NOTES, "notes")];
+        let mut lacking = views.into_iter().filter(|(stream, _)| self.gaps[cut as usize].contains(stream));
+        lacking.any(|(_, view)| queries.iter().any(|query| BODIES[query.body].0.contains(view)))
     }
 
     fn act(&mut self) {
@@ -94,6 +118,12 @@ impl Run {
                 self.harness.restart(COPIES[copy]);
                 self.watches.iter_mut().for_each(|watch| watch.is_sound &= watch.evaluator != COPIES[copy].0);
             }
+            31 if self.has_gaps => {
+                // The floor waits until the evaluators have taken what the streams have said.
+                self.harness.world.run_for(Duration::from_secs(2));
+                self.floor = Cut(self.rng.u64(self.floor.0..=self.harness.upper().0));
+                self.harness.set_floor(self.floor);
+            }
             _ => {}
         }
     }
@@ -109,6 +139,9 @@ impl Run {
         } else {
             Start::After(Cut(self.rng.u64(youngest.0..=self.harness.cut.0)))
         };
+        if matches!(start, Start::After(cursor) if self.is_in_gap(&queries, cursor)) {
+            return;
+        }
         let ids: Vec<_> = queries.iter().map(|query| query.id).collect();
         let progress = Duration::from_millis(self.rng.u64(10..2000));
         let evaluator = if tenant.is_empty() { OPERATOR } else { COPIES[copy] };
@@ -147,13 +180,20 @@ impl Run {
         let mut place = if let Start::After(cut) = watch.start { Some(cut) } else { None };
         let lines = self.harness.lines(watch.id);
         for line in lines.iter().filter(|line| *line != "accepted" && !line.starts_with("Deleted")) {
+            if line == "Gone" && place.is_some_and(|place| place < self.floor) {
+                return;
+            }
             let (kind, cut) = line.split_once(' ').unwrap_or_else(|| panic!("{line}"));
             let cut = Cut(cut.split(' ').next().unwrap().parse().unwrap());
             let before = place.map(|place| self.answers(watch, place)).unwrap_or_default();
             assert_eq!(*line, self.line(watch, kind, &before, cut));
             assert!(place < Some(cut) && (kind == "snapshot") == place.is_none(), "{lines:?}");
-            let mut skipped = place.into_iter().flat_map(|place| place.0..cut.0);
-            assert!(skipped.all(|skipped| self.answers(watch, Cut(skipped)) == before), "a diff is missing: {lines:?}");
+            let is_in_gap = |&cut: &Cut| self.is_in_gap(&watch.queries, cut);
+            let mut skipped = Vec::from_iter(place.into_iter().flat_map(|place| place.0..cut.0).map(Cut));
+            let merged = std::iter::from_fn(|| skipped.pop_if(|cut| is_in_gap(cut))).count();
+            assert!(!is_in_gap(&cut) && (kind == "merged") == (merged > 0), "{line} of {lines:?}");
+            let is_unchanged = |cut: &Cut| !is_in_gap(cut) && self.answers(watch, *cut) == before;
+            assert!(skipped.iter().all(is_unchanged), "a diff is missing before {line}: {lines:?}");
             place = Some(cut);
         }
         assert!(!watch.is_sound || place == Some(self.harness.cut), "it never came to the last cut: {lines:?}");
@@ -163,20 +203,30 @@ impl Run {
 #[test]
 fn every_event_is_the_exact_change_of_the_answers() {
     let usual = (0..60).map(|seed| (seed, Harness::new(seed)));
-    check_runs(usual.chain((60..90).map(|seed| (seed, Harness::with_large_cuts(seed)))), None);
+    check_runs(usual.chain((60..90).map(|seed| (seed, Harness::with_large_cuts(seed)))), None, false);
 }
 
 #[test]
 fn the_same_holds_while_views_lag_for_long_enough_that_tenants_are_forked() {
-    let harness = |seed| if seed % 3 == 0 { Harness::with_large_cuts(seed) } else { Harness::new(seed) };
-    check_runs((100..130).map(|seed| (seed, harness(seed))), Some(Duration::from_millis(1300)));
+    assert!(check_runs((100..130).map(any_harness), Some(LAG), false) > 100);
 }
 
-/// With a `pause`, so much time passes after every sixth cut or so.
-fn check_runs(harnesses: impl Iterator<Item = (u64, Harness)>, pause: Option<Duration>) {
+#[test]
+fn the_same_holds_of_forks_while_views_have_gaps_and_the_floor_rises() {
+    assert!(check_runs((200..230).map(any_harness), Some(LAG), true) > 100);
+}
+
+fn any_harness(seed: u64) -> (u64, Harness) {
+    (seed, if seed.is_multiple_of(3) { Harness::with_large_cuts(seed) } else { Harness::new(seed) })
+}
+
+/// With a `pause`, so much time passes after every sixth cut or so. Returns how many forks the evaluators know of in the end.
+fn check_runs(harnesses: impl Iterator<Item = (u64, Harness)>, pause: Option<Duration>, has_gaps: bool) -> u64 {
+    let mut forks = 0;
     for (seed, harness) in harnesses {
-        let rows = vec![Rows::new(); 2];
-        let mut run = Run { harness, rng: Rng::with_seed(seed), rows, queries: Vec::new(), watches: Vec::new() };
+        let (rng, rows, gaps) = (Rng::with_seed(seed), vec![Rows::new(); 2], vec![BTreeSet::new(); 2]);
+        let (queries, watches) = Default::default();
+        let mut run = Run { harness, rng, rows, gaps, has_gaps, floor: Cut(0), queries, watches };
         run.harness.world.set_latencies(if seed % 2 == 0 { Latencies::CALM } else { Latencies::ROUGH });
         for _ in 0..300 {
             run.act();
@@ -186,10 +236,15 @@ fn check_runs(harnesses: impl Iterator<Item = (u64, Harness)>, pause: Option<Dur
                 run.harness.world.run_for(pause);
             }
         }
+        while !run.gaps.last().unwrap().is_empty() {
+            run.cut();
+        }
         STREAMS.into_iter().for_each(|stream| _ = run.harness.release(stream));
         run.harness.world.run_for(Duration::from_secs(30));
         std::mem::take(&mut run.watches).iter().for_each(|watch| run.check(watch));
         assert_eq!(run.harness.world.fatal_errors(), []);
         assert_eq!(COPIES.map(|copy| run.harness.counter(copy, "forked_tenants")), [0, 0]);
+        forks += COPIES.iter().map(|&copy| run.harness.counter(copy, "forks_total")).sum::<u64>();
     }
+    forks
 }

@@ -171,7 +171,7 @@ impl Tenant {
     /// A tenant with the same budget and no queries, in which the rows of some of its own views are staged. They include
     /// what is staged here.
     pub fn copy_views(&self, views: impl IntoIterator<Item = usize>) -> Tenant {
-        let mut copy = Tenant::with_parallelism(self.budget, self.parallelism);
+        let mut copy = Tenant { highest: self.highest, ..Tenant::with_parallelism(self.budget, self.parallelism) };
         copy.highest = self.highest;
         for (view, table) in views.into_iter().filter_map(|view| Some((view, self.views.own_table(view)?))) {
             let mut rows = ChangesBuilder::default();

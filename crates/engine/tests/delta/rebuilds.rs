@@ -102,6 +102,16 @@ fn a_lowered_budget_ends_only_a_query_that_grows_however_it_is_rebuilt() {
 }
 
 #[test]
+fn a_copy_of_the_views_remembers_the_budget_from_before_it_was_lowered() {
+    let mut tenant = Tenant::new(SMALL);
+    write(&mut tenant, STEP, (0..500).map(|n| format!("+{n},0")));
+    tenant.set_budget(Budget { rows: 100, ..SMALL });
+    let mut copy = tenant.copy_views([STEP]);
+    restore(&mut copy, 0, ("a: number", "answer(a) :- step(a, _)."), Basis::Merged);
+    assert!(commit(&mut copy)[0].starts_with("0: +"));
+}
+
+#[test]
 fn the_garbage_of_a_heap_counts_against_nothing() {
     let row = |n: usize| format!("{n:0100},{n}");
     for (columns, value) in [("n: number", "n"), ("s: symbol", "s")] {

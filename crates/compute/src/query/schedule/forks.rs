@@ -3,6 +3,9 @@
 //! A program may take minutes to fail, and nothing tells it from a slow one until then. So the rule is about any view that
 //! lags: a tenant that waits for one is forked, if it has a watch that reads no such view.
 //!
+//! A storm makes views lag too, for a second or two, and needs the cores that forks would take. So forks are made out of an
+//! allowance of rows, the smallest first. It starts small and doubles while the lag lasts, like TCP's window in slow start.
+//!
 //! A watch sees one cut for all its queries. That is the fork's if the fork has them all and is ahead, and else the tenant's.
 
 use std::{
@@ -26,18 +29,40 @@ const VIEW_LAG: Duration = Duration::from_secs(1);
 /// A fork's diffs are beyond its tenant's cut, where none can be trimmed. So it goes on only until the tenant has this many
 /// times its quota of history.
 const HISTORY_FACTOR: u64 = 2;
+/// How many rows forks may copy and derive as soon as a view lags, and the time in which that allowance doubles.
+const FIRST_ALLOWANCE: u64 = 1 << 17;
+const DOUBLING_TIME: Duration = Duration::from_millis(500);
 
 pub(super) struct Forks {
     /// By their own ids. A tenant has at most one.
     pub(super) all: BTreeMap<TenantId, Fork>,
+    /// How many have been made.
+    pub(super) made: u64,
     lag: LagLimit,
     /// For each view that has no snapshot yet, the registry's cut when that was first seen.
     loading: BTreeMap<ViewId, Cut>,
+    /// While any view is awaited.
+    allowance: Option<Allowance>,
+}
+
+struct Allowance {
+    since: Instant,
+    spent: u64,
+}
+
+impl Allowance {
+    /// Spends so many rows, if it has them by now.
+    fn spend(&mut self, now: Instant, rows: u64) -> bool {
+        let doublings = (now - self.since).as_millis() / DOUBLING_TIME.as_millis();
+        let has_them = self.spent + rows <= FIRST_ALLOWANCE << doublings.min(40);
+        self.spent += if has_them { rows } else { 0 };
+        has_them
+    }
 }
 
 impl Forks {
     pub(super) fn new() -> Self {
-        Forks { all: BTreeMap::new(), lag: LagLimit::new(VIEW_LAG), loading: BTreeMap::new() }
+        Forks { all: BTreeMap::new(), made: 0, lag: LagLimit::new(VIEW_LAG), loading: BTreeMap::new(), allowance: None }
     }
 
     pub(super) fn tenants(&self) -> impl Iterator<Item = &Tenant> {
@@ -70,10 +95,14 @@ impl Tenants {
         for id in Vec::from_iter(self.forks.all.keys().map(|id| id.parent())) {
             if !self.needs_its_fork(id, &lagging, recent) {
                 self.drop_fork(id);
+            } else if self.forks.all[&id.fork()].tenant.cut <= self.tenants[&id].cut {
+                // It may be long at its rebuild, and its tenant has perhaps come to some of its reads.
+                self.route_reads(id);
             }
         }
         let awaited = BTreeSet::from_iter(lagging.iter().copied().filter(|&view| is_awaited(self, view)));
         if awaited.is_empty() {
+            self.forks.allowance = None;
             return;
         }
         let waits =
@@ -90,14 +119,20 @@ impl Tenants {
                 held_back.insert(id);
             }
         }
-        for id in held_back {
-            if self.forks.all.contains_key(&id.fork()) {
-                self.drop_fork(id);
-            } else if self.has_room_in_history(id)
-                && let Some(tenant) = self.schedule(id)
-            {
-                tenant.to_fork = Some(lagging.iter().copied().filter(|&view| tenant.reads(view)).collect());
-            }
+        let (forked, unforked) =
+            held_back.into_iter().partition::<Vec<_>, _>(|id| self.forks.all.contains_key(&id.fork()));
+        forked.into_iter().for_each(|id| self.drop_fork(id));
+        self.make_forks(now, unforked, &lagging);
+    }
+
+    /// Has as many of these tenants forked as the allowance pays for.
+    fn make_forks(&mut self, now: Instant, ids: Vec<TenantId>, lagging: &BTreeSet<ViewId>) {
+        let with_room = ids.into_iter().filter(|&id| self.has_room_in_history(id));
+        let by_size = BTreeSet::from_iter(with_room.map(|id| (self.tenants[&id].rows_to_fork(lagging), id)));
+        let allowance = self.forks.allowance.get_or_insert(Allowance { since: now, spent: 0 });
+        for (_, id) in Vec::from_iter(by_size.into_iter().take_while(|&(rows, _)| allowance.spend(now, rows))) {
+            let tenant = self.schedule(id).expect("a tenant that waits");
+            tenant.to_fork = Some(lagging.iter().copied().filter(|&view| tenant.reads(view)).collect());
         }
     }
 
@@ -176,7 +211,9 @@ impl Tenants {
         let Some((fork, tenant)) = self.forks.of(id).zip(self.tenants.get_mut(&id)) else { return false };
         tenant.catch_up(&self.backlog);
         let is_behind = tenant.cut < fork.tenant.cut.min(recent) || lagging.iter().any(|&view| tenant.reads(view));
-        is_behind && self.has_room_in_history(id)
+        // It cannot skip to the floor as its tenant has, so nothing else would bound its backlog.
+        let is_left_behind = fork.tenant.cut.next() < tenant.cut.min(self.history.floor);
+        is_behind && !is_left_behind && self.has_room_in_history(id)
     }
 
     fn has_room_in_history(&self, id: TenantId) -> bool {

@@ -391,6 +391,7 @@ impl Tenants {
             ("busy_tenants", self.pool.tenants().count() as u64),
             ("queued_tenants", self.pool.waiting() as u64),
             ("forked_tenants", self.forks.all.len() as u64),
+            ("forks_total", self.forks.made),
             ("history_bytes", self.history.diffs.size() as u64),
             ("history_is_full", self.history.is_full().into()),
             ("queries", sum(|tenant| tenant.queries.len() as u64)),
@@ -461,6 +462,7 @@ impl Tenants {
         }
         if let Some(fork) = forked.map(|forked| tenant.fork(forked, &mut self.backlog)) {
             self.forks.all.insert(id.fork(), fork);
+            self.forks.made += 1;
             self.route_reads(id);
         }
         self.reconcile_fork(id, earlier_events);

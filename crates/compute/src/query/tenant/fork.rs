@@ -19,6 +19,8 @@ use crate::query::{history::History, ingest::Backlog, spool::SpoolReader};
 
 /// The bit in which a fork's id differs from its tenant's.
 const FORK_BIT: u64 = 1 << 62;
+/// To compile and start a query takes about as long as to derive so many rows.
+const QUERY_ROWS: u64 = 256;
 
 /// What a task needs to make the engine of a fork.
 pub(crate) struct ForkInput {
@@ -70,6 +72,13 @@ impl Tenant {
         let Some(query) = self.queries.get(&id) else { return false };
         let mut states = views.iter().filter_map(|view| self.views.get(view));
         states.any(|state| state.readers.contains(&(query.registered, id)))
+    }
+
+    /// At most about how many rows a fork without these views has to copy and to derive.
+    pub(crate) fn rows_to_fork(&self, without: &BTreeSet<ViewId>) -> u64 {
+        let copied = self.views.iter().filter(|(view, _)| !without.contains(view));
+        let copied = copied.map(|(_, state)| state.rows.unsigned_abs()).sum::<u64>();
+        copied + self.usage.rows + self.usage.reads + QUERY_ROWS * self.queries.len() as u64
     }
 
     pub(super) fn fork_input(&self, without: BTreeSet<ViewId>, backlog: &Backlog) -> ForkInput {

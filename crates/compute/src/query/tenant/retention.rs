@@ -54,10 +54,12 @@ impl Tenant {
     }
 
     /// Up to which cut each query is to lose its diffs, for the tenant's quota. Those that the floor has passed go first, and
-    /// then the oldest of the longest histories. Those of its own cut stay.
+    /// then the oldest of the longest histories. Those of its own cut stay, and those that a fork has made ahead do not count.
     pub(crate) fn excess_history(&self, history: &History) -> Vec<(QueryId, Cut)> {
         let diffs = &history.diffs;
-        let mut sizes = Vec::from_iter(self.queries.keys().map(|&id| (diffs.size_of(id), id)));
+        let size =
+            |id| if diffs.end(id) > Some(self.cut) { diffs.size_through(id, self.cut) } else { diffs.size_of(id) };
+        let mut sizes = Vec::from_iter(self.queries.keys().map(|&id| (size(id), id)));
         let total = sizes.iter().map(|&(size, _)| size).sum::<usize>();
         let mut excess = total.saturating_sub(self.quotas.history as usize);
         if excess == 0 {

@@ -45,6 +45,7 @@ const REPORTED: &[(&str, &str)] = &[
     ("suspended_queries", "Queries on a query evaluator that wait for a failed program."),
     ("watches", "Watches that gateways have open at a query evaluator."),
     ("forked_tenants", "Tenants whose other queries a query evaluator takes ahead of those that read a lagging view."),
+    ("forks_total", "Forks of tenants that a query evaluator has made."),
     ("public_rows", "Rows of public views that a query evaluator holds, of all versions together."),
     ("view_rows", "Rows of views that a query evaluator holds for its tenants."),
     ("derived_rows", "Rows that the queries on a query evaluator have derived."),
