@@ -16,8 +16,20 @@ Siblings: a run that was short of fuel, or of its share of memory, started from 
 **Cost.** A query may grow until its rebuild takes hours, for which its own tenant waits, and an upgrade or a reshard up to `tenant_lag`. Failed attempts can double that time.
 A runaway that comes while both copies are down gets 12 quotas. A rewind adds a step to each run from scratch. No format changes.
 
-**Left.** No count tells a long rebuild from a runaway, so [the attempts have an end](../docs/limits.md#how-a-query-is-judged). It is nearer where nobody has judged the cut, as at the end of a gap.
-It is far for a runaway whose tenant has let the floor pass, if both copies then restart.
+**A later attack** on the fix found four faults, which are mended.
+- A query that had grown by dear rows was still ended at the end of a gap, or by a skip. It now also has twice the work of its steps there.
+- Four tenants' runaways could keep all four threads for hours, and every long rebuild waited. Each order of magnitude now has four.
+- After a tenant's long rebuild, its next query made the evaluator tell the gateways again that it had not loaded.
+- The plans of restored queries had no limit at all, though a tenant that has let the floor pass has them unjudged. They have that of a rebuild's memory. No test comes near those 2 GiB.
+
+Each mechanism was then disabled in turn. No test needed the work of a replay, or that a deletion reaches the run. Both now have one, in `compute/tests/query`.
+
+**Left.** No count tells a long rebuild from a runaway, so [the attempts have an end](../docs/limits.md#how-a-query-is-judged). It is nearer where nobody has judged the cut and the evaluator has not seen the query grow:
+after a restore, or a start within a gap. `a_query_that_grew_slowly_outlives_a_start_at_a_cut_that_nobody_has_judged` shows that, and is expected to fail.
+The limit of a passed cut would let a runaway stop its tenant for days after any gap, so it is not used there.
+It is far for a runaway whose tenant has let the floor pass, if both copies then restart. That tenant may then keep twice the default of `rows` and `memory`.
+And an evaluator that starts while the logs are down is not told their last cut, and so replays with no margin of work. That can end only a query that was near its quota.
+`a_cut_that_is_replayed_has_that_margin_though_the_logs_start_last` is expected to fail. The survey of the registry's replicas should be repeated until one answers, which has not been tried.
 
 **Tests.** `engine/tests/delta/rebuilds.rs`, whose last test grows random queries to their very limits, and `a_long_rebuild_at_both_copies_ends_no_query` in `compute/tests/query/isolation.rs`.
 Two tests of `budgets.rs` expected trials, and now expect none. The runaway of `the_symbols_of_a_runaway_are_freed_however_full_its_tenant_is` now stores its symbols.

@@ -183,3 +183,14 @@ That reviewer also changed two checkers.
 - The simulation allowed a merged diff only after an acknowledged cursor or across a gap of the watch's own queries. But gap answers are saved for all of a tenant's queries, and serve a cursor
   that would otherwise be refused, as in seed 9200043 of `--failures` at 93dccb5. Such a diff is now allowed if the cursor might have been refused, and a program has failed since it. Its rows are checked as before.
 - The fake gateway of `crates/compute/tests/query` takes an empty merged diff, which the end of a gap brings. Those tests had no gaps before.
+## The verdict on queries (1892640)
+
+A reviewer who wrote none of these read and ran them.
+
+| change | verdict |
+|---|---|
+| The simulation's `work` went from 20,000 to 200,000 ([bug 130](bug-130-small-query-ended-for-its-work.md)) | The old form was wrong for long symbols. A fetch copies and hashes each row, and is charged the unit for 32 bytes that searching and sending always cost. At the default that is 16 GB of text in one cut, so `memory` or the machine ends such a query first. **Weaker for the other nine runs in ten, and mended:** they have 20,000 and their old queries again. |
+| `a_query_that_grows_slowly…` in `budgets.rs` no longer expects the query to be ended | The old form required bug 79. Stricter: the query now comes to 20 budgets, for 3, and is still restored. It fails without the further attempts. |
+| `trial_rebuilds_change_no_diff…` calls for its rebuilds | As strict. There are no trials left to cause them, and the limits and diffs are the same. |
+| The runaway of `the_symbols_of_a_runaway_are_freed…` stores its symbols | The old form required bug 79, as symbols that are only tested now take no memory. As strict: the budget, the full tenant and both outcomes are the same. |
+| The evaluators' harness has a branch from cut 1 | Sound: a cut log has one, and subscriptions now name it. No check changed. But no test there starts an evaluator at the first cut of an epoch with queries registered. |

@@ -19,10 +19,11 @@ pub(crate) const COLUMNS: &str = "(tenant: symbol, a: symbol, b: symbol)";
 pub(crate) const KEYED: usize = 1;
 pub(crate) const KEY: [usize; 2] = [0, 1];
 
-/// The work that one query may do in one cut: more than an honest one needs, and yet cheap to use up. With long symbols,
-/// each of a view's rows costs some 600 units whenever it is fetched, searched for or sent.
-const WORK: u64 = 200_000;
-/// Added to the first of the [`RULES`], this takes seven tenths of that from scratch, and the rows up to a quarter.
+/// The work that one query may do in one cut: far more than an honest one needs, and yet cheap to use up.
+const WORK: u64 = 20_000;
+/// The same with long symbols, when a row costs some 600 units whenever it is fetched, searched for or sent.
+const WORK_WITH_TEXTS: u64 = 200_000;
+/// Then added to the first of the [`RULES`], this takes seven tenths of that from scratch, and the rows up to a quarter.
 const BALLAST: &str = r#"OUT("", "", "") :- n = range(0, 70000), n * n < 0."#;
 
 /// Ways to derive `OUT` from `LEFT` and `RIGHT`.
@@ -63,8 +64,8 @@ pub(crate) struct RandomNetwork {
     pub(crate) failures: Failures,
     /// Each tenant's quota `history`, if that is so small that its diffs reach it.
     pub(crate) history: Option<u64>,
-    /// The quota of work, if it is not [`WORK`].
-    pub(crate) work: Option<u64>,
+    /// Whether its writers use a long symbol, which its quota of work has to allow for.
+    pub(crate) has_long_symbols: bool,
     /// Each reads only sources and earlier programs.
     pub(crate) programs: Vec<Program>,
     pub(crate) views: Vec<View>,
@@ -94,6 +95,7 @@ pub(crate) struct Query {
     pub(crate) views: [usize; 2],
     pub(crate) runaway: bool,
     rule: usize,
+    has_ballast: bool,
 }
 
 impl RandomNetwork {
@@ -124,7 +126,8 @@ impl RandomNetwork {
 
     pub(crate) fn query(&self, rng: &mut Rng, tenant: &'static str) -> Query {
         let views = [(); 2].map(|()| rng.usize(..self.views.len()));
-        Query { tenant, views, runaway: rng.u8(..16) == 0, rule: rng.usize(..RULES.len()) }
+        let (runaway, rule) = (rng.u8(..16) == 0, rng.usize(..RULES.len()));
+        Query { tenant, views, runaway, rule, has_ballast: self.has_long_symbols && rule == 0 }
     }
 
     /// The sources on which a query depends.
@@ -182,7 +185,8 @@ impl RandomNetwork {
             let audience = if view.public { "public = true" } else { "tenant_column = 'tenant'" };
             lines.push(format!("[views.v{index}]\nfrom = {}\n{audience}", names(&view.from)));
         }
-        lines.push(format!("[quotas.default]\nwork = {}", self.work.unwrap_or(WORK)));
+        let work = if self.has_long_symbols { WORK_WITH_TEXTS } else { WORK };
+        lines.push(format!("[quotas.default]\nwork = {work}"));
         lines.extend(self.history.map(|bytes| format!("history = '{}'", ByteSize(bytes))));
         lines.join("\n")
     }
@@ -223,7 +227,7 @@ impl Program {
 impl Query {
     /// Its text, which tells whose it is.
     pub(crate) fn text(&self) -> String {
-        self.text_with(RUNAWAY, if self.rule == 0 { BALLAST } else { "" })
+        self.text_with(RUNAWAY, if self.has_ballast { BALLAST } else { "" })
     }
 
     /// The same, for the reference evaluator, which has no budget.

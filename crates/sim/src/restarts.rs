@@ -58,7 +58,6 @@ fn restart_with((workers, has_small_steps): (u32, bool), replay_steps: u32) {
     let spec = RandomNetwork {
         sources: 1,
         programs,
-        work: Some(20_000),
         views: vec![View { from: vec![(1, 0)], public: true }],
         ..RandomNetwork::default()
     };

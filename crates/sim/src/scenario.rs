@@ -74,7 +74,7 @@ pub fn run_with_hosts(seed: u64) -> Summary {
 fn run_seed(seed: u64, network: fn(&mut Rng) -> RandomNetwork) -> Summary {
     let mut rng = Rng::with_seed(seed);
     let history = Rng::with_seed(!seed).choice([None, None, None, None, Some(1 << 10), Some(8 << 10)]).flatten();
-    let spec = RandomNetwork { history, ..network(&mut rng) };
+    let mut spec = RandomNetwork { history, ..network(&mut rng) };
     let mut placement = Placement {
         replicas: if rng.u8(..6) == 0 { 1 } else { 2 },
         log_servers: Some(if rng.u8(..5) == 0 { 6 } else { 3 }),
@@ -85,13 +85,16 @@ fn run_seed(seed: u64, network: fn(&mut Rng) -> RandomNetwork) -> Summary {
         placement.hosts = (0..rng.usize(1..hosts::HOSTS)).map(hosts::host).collect();
     }
     let retention = Duration::from_secs([1, 2, 3, 5, 600][rng.usize(..5)]);
+    // The quotas are set before the clients start, so this looks ahead at their first draw.
+    let mut clients = if is_supervised(&spec) { rng.clone().fork() } else { rng.clone() };
+    spec.has_long_symbols = padding(&mut clients) > 0;
     tracing::info!("{placement:?}, a retention of {retention:?}, and\n{}", spec.manifest());
     run_and_check(&Cluster::new(World::new(seed), spec, &placement, retention), rng, run_fault_phases)
 }
 
 /// Runs the clients while `disturb` does, which in the end has them close. Then checks what they have recorded.
 pub(crate) fn run_and_check(cluster: &Cluster, mut rng: Rng, disturb: impl AsyncFnOnce(&Cluster, Rng)) -> Summary {
-    if cluster.spec.is_revised || cluster.spec.has_hosts {
+    if is_supervised(&cluster.spec) {
         let scenario = run_scenario(cluster, rng.fork(), disturb);
         cluster.block_on(alongside(scenario, supervise(cluster, rng)));
     } else {
@@ -109,6 +112,15 @@ pub(crate) fn run_and_check(cluster: &Cluster, mut rng: Rng, disturb: impl Async
     Summary { digest: world.digest(), counts: counts.chain(changes).collect() }
 }
 
+fn is_supervised(spec: &RandomNetwork) -> bool {
+    spec.is_revised || spec.has_hosts
+}
+
+/// How many bytes are added to one of a run's symbols.
+fn padding(rng: &mut Rng) -> usize {
+    if rng.u8(..10) == 0 { LONG_SYMBOL_BYTES } else { 0 }
+}
+
 /// A duration up to `longest`, of any of eight binary orders of magnitude with the same chance.
 pub(crate) fn random_duration(rng: &mut Rng, longest: Duration) -> Duration {
     (longest / (1 << rng.u8(..8))).mul_f64(0.5 + rng.f64() / 2.0)
@@ -120,7 +132,7 @@ pub(crate) fn any_window(rng: &mut Rng) -> usize {
 }
 
 async fn run_scenario(cluster: &Cluster, mut rng: Rng, disturb: impl AsyncFnOnce(&Cluster, Rng)) {
-    let padding = "x".repeat(if rng.u8(..10) == 0 { LONG_SYMBOL_BYTES } else { 0 });
+    let padding = "x".repeat(padding(&mut rng));
     let symbols = ["0", "1", &format!("2{padding}")].map(|symbol| Constant::Symbol(symbol.into()));
     let sources = Vec::from_iter((0..cluster.spec.sources).map(SourceId));
     let writer = |rng: &mut Rng, source, producer: Option<&str>| Writer {

@@ -237,3 +237,17 @@ fn a_network_that_has_been_collected_is_known_whatever_its_comments_but_not_with
     }
     assert!(!catalog.has_had(&network(5, "")));
 }
+
+#[test]
+fn a_catalog_remembers_the_highest_quotas_of_the_revisions_that_are_gone() {
+    use cutwater_topology::{Cut, Epoch, Placement, StageOptions};
+    let first = network("quotas.ann.rows = 900\nquotas.default.rows = 10");
+    let layout = Layout::plan(&first, &Placement::default()).unwrap();
+    let mut catalog = Catalog::clone(&Catalog::first(first, layout));
+    let options = StageOptions { breaks_queries: true, timeout: std::time::Duration::MAX };
+    for (cut, rows) in [(1, 50), (2, 20), (3, 5)] {
+        let (at, next) = ((Epoch { began: 1, nonce: 1 }, Cut(cut)), network(&format!("quotas.default.rows = {rows}")));
+        catalog = catalog.stage(&next, at, options).unwrap().commit().record_cut(at).collect(at).unwrap();
+    }
+    assert_eq!(["ann", "bob"].map(|tenant| catalog.former_quotas().unwrap().of(tenant).rows), [900, 50]);
+}

@@ -366,6 +366,51 @@ fn a_long_rebuild_at_both_copies_ends_no_query() {
     }
 }
 
+/// Restarts the first copy at the present cut. No failure is logged here, so every query counts as having passed that.
+fn restart_at_floor(harness: &mut Harness, latencies: Latencies) {
+    let floor = harness.cut().settle().cut;
+    harness.raise_floor(floor).settle().world.set_latencies(latencies);
+    harness.restart(COPIES[0]);
+}
+
+#[test]
+fn a_rebuild_does_not_wait_for_the_longer_attempts_of_runaways() {
+    let mut harness = Harness::with_quotas(11, Quotas { work: 500, ..Quotas::default() });
+    let names = Vec::from_iter((0..16).map(|n| format!("t{n}")));
+    let queries = [(); 4].map(|()| harness.register("ann", "links(_, x), i = range(strlen(x), 100), i * i = 4"));
+    for link in 0..60 {
+        names.iter().for_each(|name| _ = harness.write(LINKS, &format!("+{name}:link{link}")));
+        harness.write(LINKS, &format!("+ann:link{link}")).cut();
+    }
+    names.iter().for_each(|name| _ = harness.register(name, LONG));
+    restart_at_floor(&mut harness, SLOW_JOBS);
+    let watch = harness.settle().watch("ann", &queries[..1], Start::Answer);
+    // Behind all 48 further attempts of the runaways, it would take 18 jobs.
+    harness.world.run_for(13 * SLOW_JOBS.job.end);
+    harness.expect(watch, &["accepted", "snapshot 63"]);
+}
+
+#[test]
+fn an_evaluator_stays_ready_after_the_long_rebuild_of_one_of_a_tenants_queries() {
+    let mut harness = Harness::with_quotas(11, Quotas { work: 1_000_000, ..Quotas::default() });
+    harness.register("ann", "links(_, x), i = range(strlen(x), 11000000), i * i = 4");
+    harness.register("ann", "links(_, x)");
+    restart_at_floor(harness.write(LINKS, "+ann:x"), SLOW_JOBS);
+    harness.settle().greet(COPIES[0]);
+    let mut readiness = Vec::from_iter((0..50).map(|_| harness.settle().heartbeat(COPIES[0]).epoch.is_some()));
+    readiness.dedup();
+    assert_eq!(readiness, [false, true]);
+}
+
+#[test]
+fn a_restart_ends_no_query_whose_plan_is_beyond_a_lowered_quota() {
+    let mut harness = Harness::with_quotas(11, Quotas { memory: 50_000, ..Quotas::default() });
+    let query = harness.register("ann", &format!("links(_, x) /* {} */", "long ".repeat(12_000)));
+    restart_at_floor(harness.write(LINKS, "+ann:x"), Latencies::CALM);
+    let watch = harness.settle().watch("ann", &[query], Start::Answer);
+    harness.expect(watch, &["accepted", "snapshot 3 +0:x"]);
+}
+
 #[test]
 fn tenants_queries_and_watches_that_come_and_go_leave_nothing_behind() {
     let mut harness = Harness::new(7);
@@ -439,6 +484,18 @@ fn runaways_that_are_deleted_while_they_wait_in_a_commit_do_not_run() {
     assert_eq!(harness.settle().counter(COPIES[0], "failed_queries_total"), 1);
     runaways.into_iter().for_each(|query| _ = harness.delete("ann", query));
     harness.cut().world.run_for(2 * SLOW_JOBS.job.end);
+    harness.expect(watch, &["accepted", "diff 3 +0:x"]);
+}
+
+#[test]
+fn deleting_a_query_stops_its_run() {
+    let mut harness = Harness::with_quotas(14, Quotas { work: 21_000_000, ..Quotas::default() });
+    let [runaway, calm] = [LONG, "links(_, x)"].map(|body| harness.register("ann", body));
+    let watch = harness.cut().watch("ann", &[calm], Start::After(Cut(2)));
+    harness.settle().world.set_latencies(SLOW_JOBS);
+    harness.write(LINKS, "+ann:x").cut().settle();
+    // Had it used up its work, the turn would have ended, and the other query would need a second job.
+    harness.delete("ann", runaway).cut().world.run_for(SLOW_JOBS.job.end);
     harness.expect(watch, &["accepted", "diff 3 +0:x"]);
 }
 

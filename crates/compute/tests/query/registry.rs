@@ -275,6 +275,34 @@ fn a_tenant_that_is_stuck_in_a_task_holds_the_floor_only_so_long_with_its_cursor
     assert_eq!((cluster.query().failure, cluster.world.fatal_errors()), (None, &[][..]));
 }
 
+/// Why a query has failed whose one cut takes a few quotas of work, and is taken while the evaluators are down. They cannot
+/// tell it from a cut that they had passed with another past.
+fn failure_after_a_replay(do_logs_start_last: bool) -> Option<String> {
+    let rules = "answer(x) :- notes(x), i = range(strlen(x), 100000), i * i = 4.";
+    let mut cluster = Cluster::with_quotas(rules, Quotas { work: 100_000, ..Quotas::default() });
+    let logs = if do_logs_start_last { cluster.servers.clone() } else { Vec::new() };
+    cluster.evaluators.iter().for_each(|&copy| cluster.world.kill(copy));
+    cluster.write(&[], &["x".into()]);
+    logs.iter().for_each(|&server| cluster.world.kill(server));
+    for node in cluster.evaluators.iter().chain(&logs) {
+        cluster.world.start(*node);
+        cluster.world.run_for(Duration::from_millis(100));
+    }
+    cluster.world.run_for(2 * RETENTION);
+    cluster.query().failure.map(|reason| reason.to_string())
+}
+
+#[test]
+fn a_cut_that_is_replayed_has_a_margin_of_work() {
+    assert_eq!(failure_after_a_replay(false), None);
+}
+
+#[test]
+#[ignore = "expected to fail: known issue 79"]
+fn a_cut_that_is_replayed_has_that_margin_though_the_logs_start_last() {
+    assert_eq!(failure_after_a_replay(true), None);
+}
+
 #[test]
 fn an_answer_is_saved_while_other_tenants_have_every_thread() {
     let mut cluster = Cluster::new("answer(x) :- notes(x).");

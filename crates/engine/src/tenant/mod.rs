@@ -30,7 +30,7 @@ use self::{
     public::PublicView,
     query::{Query, Registration},
     read_set::{QuerySlot, ReadSet},
-    rebuild::{Basis, FIRST_BUDGETS, Rebuild},
+    rebuild::{Basis, FIRST_BUDGETS, KnownWork, Rebuild},
     routing::{Reader, Routes},
     verdict::{Growth, Need},
     views::Views,
@@ -87,6 +87,8 @@ pub struct Tenant {
     slot_of: BTreeMap<QueryId, QuerySlot>,
     added: BTreeMap<QueryId, Registration>,
     removed: Vec<QueryId>,
+    /// What is remembered of the queries that are expected back.
+    suspended: BTreeMap<QueryId, KnownWork>,
     /// The queries that have failed while the next commit was staged.
     failed: Vec<(QueryId, Outcome)>,
     /// The commit that ran out of fuel, or whose turn has ended.
@@ -171,8 +173,8 @@ impl Tenant {
     /// A tenant with the same budget and no queries, in which the rows of some of its own views are staged. They include
     /// what is staged here.
     pub fn copy_views(&self, views: impl IntoIterator<Item = usize>) -> Tenant {
-        let mut copy = Tenant { highest: self.highest, ..Tenant::with_parallelism(self.budget, self.parallelism) };
-        copy.highest = self.highest;
+        let mut copy = Tenant::with_parallelism(self.budget, self.parallelism);
+        (copy.highest, copy.suspended) = (self.highest, self.suspended.clone());
         for (view, table) in views.into_iter().filter_map(|view| Some((view, self.views.own_table(view)?))) {
             let mut rows = ChangesBuilder::default();
             for id in table.ids() {
@@ -232,9 +234,9 @@ impl Tenant {
     /// i-th input. Its first outcome is its whole answer; if that is empty, it has no outcome.
     pub fn add(&mut self, query: QueryId, plan: &Plan, views: &[usize]) {
         self.assert_finished();
+        let (plan, known_work) = (plan.clone(), self.suspended.get(&query).copied().unwrap_or_default());
         self.remove(query);
-        let plan = plan.clone();
-        self.added.insert(query, Registration { plan, views: views.into(), rebuild: None, patience: None });
+        self.added.insert(query, Registration { plan, views: views.into(), rebuild: None, known_work, patience: None });
     }
 
     /// The same for a query that has run before. It may do at once the work that it then did over many commits.
@@ -264,9 +266,17 @@ impl Tenant {
     /// Removes a query, if there is one, with the next commit or the rest of an unfinished one.
     pub fn remove(&mut self, query: QueryId) {
         self.added.remove(&query);
+        self.suspended.remove(&query);
         if self.slot_of.contains_key(&query) {
             self.removed.push(query);
         }
+    }
+
+    /// The same for one that is to be restored. Its rebuild may then do again the work with which it has grown.
+    pub fn suspend(&mut self, query: QueryId) {
+        let known = self.slot_of.get(&query).and_then(|&slot| Some(self.slots[slot as usize].as_ref()?.known_work));
+        self.remove(query);
+        self.suspended.extend(known.map(|known| (query, known)));
     }
 
     /// Applies what was staged. Returns the outcomes of the queries whose answer changed or that failed, by number.
@@ -299,11 +309,11 @@ impl Tenant {
         Some(commit.outcomes)
     }
 
-    /// Whether the next turn goes on with a rebuild that takes longer than any query may for one cut.
-    pub fn has_long_rebuild(&self) -> bool {
-        let next = self.unfinished.as_ref().and_then(|commit| self.slots[*commit.waiting.last()? as usize].as_ref());
-        let is_long = |query: &Query| query.rebuild.is_some_and(|rebuild| rebuild.attempts > 0);
-        next.is_some_and(|query| is_long(query) && !self.removed.contains(&query.id))
+    /// If the next turn goes on with a rebuild that takes longer than any query may for one cut, the most work of that turn.
+    pub fn long_rebuild(&self) -> Option<u64> {
+        let next = self.slots[*self.unfinished.as_ref()?.waiting.last()? as usize].as_ref()?;
+        let rebuild = next.rebuild.filter(|rebuild| rebuild.attempts > 0 && !self.removed.contains(&next.id))?;
+        Some(rebuild.attempt(self.budget))
     }
 
     /// The failures of a commit that is being staged or is unfinished, which are then left out of its outcomes.
@@ -413,7 +423,7 @@ impl Tenant {
 
     /// Rewrites a query's rules and compiles them. Each has the work of its first run.
     fn compile(&mut self, commit: &mut Commit, id: QueryId, new: &Registration) -> Result<Option<Query>, Interrupted> {
-        let work = new.rebuild.map_or(self.step_work(), |it| it.limit(self.highest, self.views.held() as u64));
+        let work = new.rebuild.map_or(self.step_work(), |rebuild| self.rebuild_limit(rebuild, new.known_work));
         let allowance = Allowance { work, headroom: self.headroom(commit.basis, None), patience: &new.patience };
         let bytes = self.limit(commit.basis).size.bytes;
         self.views.budget = self.ceiling(commit.basis).size.bytes as usize;
@@ -428,6 +438,11 @@ impl Tenant {
     /// The work that one query may do for one cut.
     fn step_work(&self) -> u64 {
         if self.is_replaying { self.highest.work.saturating_mul(FIRST_BUDGETS) } else { self.budget.work }
+    }
+
+    /// That of the last attempt at a rebuild.
+    fn rebuild_limit(&self, rebuild: Rebuild, known: KnownWork) -> u64 {
+        rebuild.limit(self.highest, self.views.held() as u64, known)
     }
 
     /// Brings the summaries up to date, the oldest first. One that outgrows the budget fails the queries that read it.
@@ -508,11 +523,8 @@ impl Tenant {
 
     /// Makes a query's next run, or the next attempt at its rebuild.
     fn try_run(&mut self, query: &mut Query, slot: QuerySlot, commit: &mut Commit) -> Result<Metered, Interrupted> {
-        let (rebuild, known, patience) = (query.rebuild, query.rebuild_work, query.patience.clone());
-        let limit = |tenant: &Tenant, rebuild: Rebuild| {
-            rebuild.limit(tenant.highest, tenant.views.held() as u64).saturating_add(known.saturating_mul(2))
-        };
-        let work = rebuild.map_or(self.step_work(), |rebuild| rebuild.attempt(self.budget).min(limit(self, rebuild)));
+        let (rebuild, known, patience) = (query.rebuild, query.known_work, query.patience.clone());
+        let work = rebuild.map_or(self.step_work(), |it| it.attempt(self.budget).min(self.rebuild_limit(it, known)));
         let headroom = self.headroom(rebuild.map(|rebuild| rebuild.basis), Some(query));
         let before = self.work;
         let ran =
@@ -521,9 +533,12 @@ impl Tenant {
             })?;
         let is_wanted = patience.is_none_or(|patience| patience.times() > 0);
         match (ran, &mut query.rebuild) {
-            (Ok(()), Some(_)) => (query.rebuild, query.rebuild_work) = (None, self.work - before),
+            (Ok(()), None) => query.known_work.steps += self.work - before,
+            (Ok(()), Some(_)) => {
+                (query.rebuild, query.known_work) = (None, KnownWork { rebuild: self.work - before, steps: 0 });
+            }
             // It may have fetched more rows, which raises its limit.
-            (Err(Limit::Work), Some(rebuild)) if is_wanted && work < limit(self, *rebuild) => {
+            (Err(Limit::Work), Some(rebuild)) if is_wanted && work < self.rebuild_limit(*rebuild, known) => {
                 rebuild.attempts += 1;
                 return Err(Interrupted);
             }

@@ -210,6 +210,8 @@ impl Tenant {
         if ran.result.is_err() {
             member.query.restart();
             ran.reads = Vec::new();
+        } else {
+            member.query.known_work.steps += ran.work;
         }
         ran
     }

@@ -19,7 +19,7 @@ use crate::{
         words::gather,
     },
     tenant::{
-        rebuild::Rebuild,
+        rebuild::{KnownWork, Rebuild},
         views::{PathRefs, Views},
     },
 };
@@ -35,6 +35,7 @@ pub(crate) struct Registration {
     /// The view of each input.
     pub views: Box<[usize]>,
     pub rebuild: Option<Rebuild>,
+    pub known_work: KnownWork,
     pub patience: Option<Patience>,
 }
 
@@ -52,9 +53,9 @@ pub(crate) struct Query {
     pub derived: Derived,
     pub refs: PathRefs,
     pub uncounted: Uncounted,
-    /// If its next run is a rebuild, that. And the work of its last one.
+    /// If its next run is a rebuild, that.
     pub rebuild: Option<Rebuild>,
-    pub rebuild_work: u64,
+    pub known_work: KnownWork,
     /// What ends its run from another thread.
     pub patience: Option<Patience>,
     /// The factor on the work of each step of its joins, set by the table whose rows cost most.
@@ -75,7 +76,7 @@ impl Query {
         symbols: &mut Symbols,
         meter: &mut Meter,
     ) -> Metered<Query> {
-        let Registration { views: of_inputs, rebuild, patience, .. } = registration;
+        let Registration { views: of_inputs, rebuild, known_work, patience, .. } = registration;
         let mut refs = PathRefs::default();
         let inputs = Inputs::Query { views, of_inputs, refs: &mut refs };
         let derived = match planner::compile(plan, inputs, symbols, meter) {
@@ -93,7 +94,7 @@ impl Query {
             refs,
             uncounted: Uncounted::All,
             rebuild: *rebuild,
-            rebuild_work: 0,
+            known_work: *known_work,
             patience: patience.clone(),
             weight,
             size: Size::default(),

@@ -14,9 +14,12 @@ pub(super) const FIRST_BUDGETS: u64 = 12;
 const GROWTH: u64 = 8;
 /// At a cut that it has passed, a query has this many budgets for each row of the views: each may have had its own cut.
 const BUDGETS_PER_ROW: u64 = 16;
-/// At any other it has this much more than a first attempt for each pair of those rows, up to so many budgets.
+/// At any other it has more than a first attempt: this much for each pair of those rows, and what its steps have earned.
 const WORK_PER_PAIR: u64 = 8;
-const MAX_PAIR_BUDGETS: u64 = 1024;
+/// Those two come to at most so many budgets.
+const MAX_MERGED_BUDGETS: u64 = 1024;
+/// A query has this many times the work that it is known to have needed.
+const KNOWN_FACTOR: u64 = 2;
 
 /// What is known of the cut at which a query is rebuilt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +28,15 @@ pub enum Basis {
     Passed,
     /// It stands for many cuts, at which the query has not been evaluated.
     Merged,
+}
+
+/// The work that it took to bring a query to where it is.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct KnownWork {
+    /// That of its last rebuild.
+    pub rebuild: u64,
+    /// That of all its runs since.
+    pub steps: u64,
 }
 
 /// A rebuild that is due.
@@ -51,12 +63,14 @@ impl Rebuild {
     }
 
     /// The work of its last attempt, given the highest budget that the tenant has had and the rows of its views.
-    pub fn limit(self, highest: Budget, rows: u64) -> u64 {
+    pub fn limit(self, highest: Budget, rows: u64, known: KnownWork) -> u64 {
         let budgets = |count: u64| highest.work.saturating_mul(count);
         let pairs = rows.saturating_mul(rows).saturating_mul(WORK_PER_PAIR);
-        match self.basis {
+        let earned = pairs.saturating_add(known.steps.saturating_mul(KNOWN_FACTOR));
+        let allowed = match self.basis {
             Basis::Passed => budgets(BUDGETS_PER_ROW * (1 + rows)),
-            Basis::Merged => budgets(FIRST_BUDGETS).saturating_add(pairs.min(budgets(MAX_PAIR_BUDGETS))),
-        }
+            Basis::Merged => budgets(FIRST_BUDGETS).saturating_add(earned.min(budgets(MAX_MERGED_BUDGETS))),
+        };
+        allowed.saturating_add(known.rebuild.saturating_mul(KNOWN_FACTOR))
     }
 }

@@ -82,6 +82,11 @@ impl Tenant {
         }
     }
 
+    /// The memory to which a rebuild on this basis is held, in place of the budget's.
+    pub fn rebuild_bytes(&self, basis: Basis) -> usize {
+        self.limit(Some(basis)).size.bytes as usize
+    }
+
     /// By how much the tenant may still grow for good.
     pub(super) fn room(&self) -> Size {
         let Size { rows, bytes } = self.limit(self.rebuilding).size - self.need().size;

@@ -36,7 +36,7 @@ fn a_rebuild_may_take_the_square_of_the_work_of_growing() {
         let mut tenant = Tenant::new(SMALL);
         restore(&mut tenant, 0, LOPSIDED, basis);
         lopsided_rows().into_iter().for_each(|(view, rows)| tenant.change(view, &changes(rows)));
-        assert!(tenant.commit_in_turns(u64::MAX, u64::MAX).is_none() && tenant.has_long_rebuild());
+        assert!(tenant.commit_in_turns(u64::MAX, u64::MAX).is_none() && tenant.long_rebuild().is_some());
         assert!(tenant.usage().work < 15 * SMALL.work, "the first turn is no longer for that");
         assert_eq!(commit(&mut tenant), ["0: +-1"]);
         assert!(tenant.usage().work > 100 * SMALL.work);
@@ -63,6 +63,36 @@ fn a_runaway_that_was_never_judged_is_ended_by_its_rebuild() {
         assert_eq!(write(&mut tenant, STEP, ["+0,0"]), ["0: Work(50000)"]);
         assert!(tenant.usage().work < 50 * SMALL.work);
     }
+}
+
+/// Each row of `step` takes most of a budget, so a few hundred take far more than their pairs allow.
+const DEAR: (&str, &str) = ("a: number", "answer(a) :- step(a, b), x = range(b, 9000), x * (x + a) = b.");
+
+#[test]
+fn a_query_that_grew_slowly_outlives_a_skip_and_a_gap() {
+    for is_gap in [false, true] {
+        let mut tenant = tenant_with(SMALL, DEAR.0, DEAR.1);
+        (0..60).for_each(|row| assert_eq!(write(&mut tenant, STEP, [format!("+{row},0")]), [format!("0: +{row}")]));
+        if is_gap {
+            tenant.suspend(QueryId(0));
+            commit(&mut tenant);
+            restore(&mut tenant, 0, DEAR, Basis::Merged);
+        } else {
+            tenant.rebuild(Basis::Merged);
+        }
+        write(&mut tenant, STEP, ["+60,0"]);
+        assert_eq!(tenant.answer(QueryId(0)).iter().count(), 61);
+    }
+}
+
+/// As after a restore from a backup, or if the evaluator has started within a gap.
+#[test]
+#[ignore = "expected to fail: known issue 79"]
+fn a_query_that_grew_slowly_outlives_a_start_at_a_cut_that_nobody_has_judged() {
+    let mut tenant = Tenant::new(SMALL);
+    restore(&mut tenant, 0, DEAR, Basis::Merged);
+    write(&mut tenant, STEP, (0..60).map(|row| format!("+{row},0")));
+    assert_eq!(tenant.answer(QueryId(0)).iter().count(), 60);
 }
 
 #[test]

@@ -14,8 +14,8 @@
 //! A long task returns to the role after each *turn*, and is queued again. One that reads an answer to be saved does
 //! nothing else in that turn, and has workers of its own: the floor waits for it, so it must wait for no runaway.
 //!
-//! A rebuild can take far longer than any runaway. Its attempts after the first have workers of their own too, so they
-//! delay nothing but one another.
+//! A rebuild can take far longer than any runaway. Its attempts after the first have workers of their own too, in a
+//! *lane* for each order of magnitude. So an attempt waits only for others that are about as short.
 //!
 //! A tenant has at most one task here. The order changes no diff and no verdict of a quota.
 
@@ -45,8 +45,10 @@ const DEFERRABLE_COST: u64 = cutwater_runtime::mib(1) as u64;
 const MAX_QUEUED: usize = 512;
 /// How many workers read answers to be saved, beyond `Limits::evaluator_threads`.
 const SAVERS: usize = 2;
-/// How many go on with long rebuilds, likewise.
+/// How many go on with long rebuilds in each lane, likewise.
 const REBUILDERS: usize = 4;
+/// The attempts in one lane have this many times the work of those in the one before.
+const LANE_FACTOR: u64 = 8;
 
 pub(crate) struct WorkerPool {
     /// The tasks of this poll, which no worker may take before the critical ones are known.
@@ -58,12 +60,11 @@ pub(crate) struct WorkerPool {
     tenants: BTreeSet<TenantId>,
     /// By their serials.
     workers: BTreeMap<u64, Worker>,
-    /// The tasks that read answers to be saved and wait for a worker, and the workers of the others.
-    saves: VecDeque<Task>,
-    savers: Vec<Job<()>>,
-    /// The same of the long rebuilds, and the tenants of all those.
-    rebuilds: VecDeque<Task>,
-    rebuilders: Vec<Job<()>>,
+    /// The tasks that read answers to be saved.
+    saves: Lane,
+    /// The long rebuilds, by the logarithm of their next attempt's work.
+    rebuilds: BTreeMap<u32, Lane>,
+    /// The tenants whose tasks have had such a turn.
     rebuilding: BTreeSet<TenantId>,
     next_serial: u64,
     /// The most workers: `cores` not counting those with long-running tasks, and `threads` in all.
@@ -71,6 +72,13 @@ pub(crate) struct WorkerPool {
     threads: usize,
     /// Whether a worker may finish a task and take another without waking the role.
     needs_collection: bool,
+}
+
+/// Tasks with workers of their own, which take them in order.
+#[derive(Default)]
+struct Lane {
+    waiting: VecDeque<Task>,
+    workers: Vec<Job<()>>,
 }
 
 struct Worker {
@@ -103,7 +111,7 @@ type Tag = (u64, TenantId);
 impl WorkerPool {
     pub(crate) fn new(cores: usize, threads: usize) -> WorkerPool {
         let (sender, receiver) = mpsc::channel();
-        let (arrivals, queue, tenants, workers, saves, savers, rebuilds, rebuilders, rebuilding) = Default::default();
+        let (arrivals, queue, tenants, workers, saves, rebuilds, rebuilding) = Default::default();
         WorkerPool {
             arrivals,
             queue,
@@ -112,9 +120,7 @@ impl WorkerPool {
             tenants,
             workers,
             saves,
-            savers,
             rebuilds,
-            rebuilders,
             rebuilding,
             next_serial: 0,
             cores,
@@ -138,20 +144,22 @@ impl WorkerPool {
         self.workers.len() < self.threads && self.waiting() < MAX_QUEUED
     }
 
-    pub(crate) fn push(&mut self, task: Task) {
+    pub(crate) fn push(&mut self, mut task: Task) {
+        let attempt = task.engine.long_rebuild();
+        task.has_long_rebuild |= attempt.is_some();
         self.tenants.insert(task.tenant);
+        self.rebuilding.extend(task.has_long_rebuild.then_some(task.tenant));
         if task.saves() {
-            self.saves.push_back(task)
-        } else if task.engine.has_long_rebuild() {
-            self.rebuilding.insert(task.tenant);
-            self.rebuilds.push_back(task)
+            self.saves.waiting.push_back(task)
+        } else if let Some(work) = attempt {
+            self.rebuilds.entry(work.ilog(LANE_FACTOR)).or_default().waiting.push_back(task)
         } else {
             self.arrivals.push(task)
         }
         self.needs_collection = true;
     }
 
-    /// Whether a tenant's task goes on with a long rebuild, or waits to.
+    /// Whether a tenant's task has come to a long rebuild. Its other queries' turns may follow that.
     pub(crate) fn is_rebuilding(&self, tenant: TenantId) -> bool {
         self.rebuilding.contains(&tenant)
     }
@@ -166,6 +174,7 @@ impl WorkerPool {
         let mut queue = lock(&self.queue);
         let tag = *queue.tags.get(&tenant)?;
         self.tenants.remove(&tenant);
+        self.rebuilding.remove(&tenant);
         let mut task = queue.remove(tag)?;
         task.is_paused = true;
         Some(task)
@@ -176,8 +185,9 @@ impl WorkerPool {
         // In this order, no task is missed: a worker sends its result before it takes the next task, or exits.
         self.needs_collection = self.waiting() > 0;
         self.workers.retain(|_, worker| worker.job.finished().is_none());
-        self.savers.retain_mut(|saver| saver.finished().is_none());
-        self.rebuilders.retain_mut(|rebuilder| rebuilder.finished().is_none());
+        for lane in self.rebuilds.values_mut().chain([&mut self.saves]) {
+            lane.workers.retain_mut(|worker| worker.finished().is_none());
+        }
         let collect = |Finished { worker, task }| {
             if let Some(worker) = worker.and_then(|serial| self.workers.get_mut(&serial)) {
                 worker.since = now;
@@ -189,10 +199,9 @@ impl WorkerPool {
 
     /// Starts as many workers as the queue needs and the limits allow. Returns by when to collect.
     pub(crate) fn start(&mut self, io: &mut dyn Io, deferral: &mut Deferral) -> Instant {
-        let lanes =
-            [(&mut self.saves, &mut self.savers, SAVERS), (&mut self.rebuilds, &mut self.rebuilders, REBUILDERS)];
-        for (tasks, workers, most) in lanes {
-            while let Some(task) = tasks.pop_front_if(|_| workers.len() < most) {
+        let rebuilds = self.rebuilds.values_mut().map(|lane| (lane, REBUILDERS));
+        for (Lane { waiting, workers }, most) in [(&mut self.saves, SAVERS)].into_iter().chain(rebuilds) {
+            while let Some(task) = waiting.pop_front_if(|_| workers.len() < most) {
                 let sender = self.sender.clone();
                 workers.push(Job::start(io, move || run(task, None, &sender)));
             }

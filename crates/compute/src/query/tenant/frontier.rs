@@ -88,7 +88,7 @@ impl Tenant {
         }
         self.take_reads(false, history, &mut input, &mut output, events);
         input.texts = self.uncompiled.iter().map(|(&(_, query), text)| (query, text.clone())).collect();
-        input.plan_budget = (self.quotas.memory as usize).saturating_sub(self.plan_bytes);
+        (input.plan_bytes, input.plan_quota) = (self.plan_bytes, self.quotas.memory as usize);
         let has_other_work = input.reads.len() + input.sums.len() + input.texts.len() > 0;
         let wants_commit = has_other_work || !self.removed.is_empty() || pending.is_some_and(|it| it <= limit);
         let commits = wants_commit && self.staged_ahead <= Some(limit);

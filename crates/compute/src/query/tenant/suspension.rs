@@ -144,11 +144,11 @@ impl Switch {
     pub(super) fn stage(&mut self, engine: &mut Engine, failures: &mut Vec<(QueryId, Failure)>) {
         for (&query, answer) in &mut self.suspended {
             *answer = Arc::new(engine.answer(query));
-            engine.remove(query);
+            engine.suspend(query);
         }
         for (&query, (text, _)) in &self.resumed {
             // Its plan has been counted all along.
-            match text.compile(&mut { usize::MAX }) {
+            match text.compile(usize::MAX) {
                 Ok(compiled) => compiled.start(engine, query, Some(Basis::Merged)),
                 Err(failure) => failures.push((query, failure)),
             }

@@ -67,6 +67,8 @@ pub(crate) struct Task {
     staged: Option<Cut>,
     /// The queries that start with that commit.
     starting: BTreeSet<QueryId>,
+    /// Whether any of its turns has been part of a long rebuild.
+    pub(crate) has_long_rebuild: bool,
     /// Whether a turn has ended before it was done.
     pub(crate) is_paused: bool,
 }
@@ -93,8 +95,10 @@ pub(crate) struct TaskInput {
     /// If given, it only makes the engine of a fork.
     pub(crate) fork: Option<Box<ForkInput>>,
     pub(crate) texts: Vec<(QueryId, QueryText)>,
-    /// How many bytes they and their plans may take together.
-    pub(crate) plan_budget: usize,
+    /// How many bytes the texts and plans of all its queries may take, unless these are restored.
+    pub(crate) plan_quota: usize,
+    /// The size of those that it has.
+    pub(crate) plan_bytes: usize,
     pub(crate) reads: Vec<AsOfRead>,
     /// The reads of a sum of diffs, each with its cut.
     pub(crate) sums: Vec<(Requester, Cut, Vec<SpoolReader>)>,
@@ -197,7 +201,8 @@ impl Task {
         input: TaskInput,
         output: TaskOutput,
     ) -> Self {
-        Task { tenant, engine, interests, input, output, staged: None, starting: BTreeSet::new(), is_paused: false }
+        let (staged, starting, has_long_rebuild, is_paused) = Default::default();
+        Task { tenant, engine, interests, input, output, staged, starting, has_long_rebuild, is_paused }
     }
 
     /// Runs the task if it is light. Returns whether it has finished.
@@ -279,8 +284,12 @@ impl Task {
     fn run(&mut self, fuel: u64, enough: u64) -> io::Result<bool> {
         let texts = &mut self.input.texts;
         for (query, text) in Vec::from_iter(texts.drain(..texts.len().min(TURN_TEXTS))) {
-            match text.compile(&mut self.input.plan_budget) {
-                Ok(compiled) => self.output.compiled.push((query, compiled)),
+            let limit = text.restored.map_or(self.input.plan_quota, |basis| self.engine.rebuild_bytes(basis));
+            match text.compile(limit.saturating_sub(self.input.plan_bytes)) {
+                Ok(compiled) => {
+                    self.input.plan_bytes += compiled.plan_bytes;
+                    self.output.compiled.push((query, compiled));
+                }
                 Err(reason) => self.output.failures.push((query, reason)),
             }
         }
@@ -520,14 +529,13 @@ impl From<OverBudget> for Failure {
 
 impl QueryText {
     /// The gateway has checked the rules, but what a tenant may read is decided here as well.
-    pub(super) fn compile(&self, room: &mut usize) -> Result<CompiledQuery, Failure> {
+    pub(super) fn compile(&self, room: usize) -> Result<CompiledQuery, Failure> {
         let (plan, views) = (self.network.compile_query(&self.rules, self.is_operator))
             .map_err(|errors| Failure::Other(format!("the query does not compile: {errors}")))?;
         let plan_bytes = plan.bytes() + self.rules.len();
-        if plan_bytes > *room && self.restored != Some(Basis::Passed) {
+        if plan_bytes > room {
             return Err(Failure::Quota(Quota::Memory));
         }
-        *room = room.saturating_sub(plan_bytes);
         let mut unread_views = self.network.views_named_in(&self.rules, self.is_operator);
         unread_views.retain(|view| !views.contains(view));
         Ok(CompiledQuery {
