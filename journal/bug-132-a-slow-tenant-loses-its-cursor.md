@@ -11,3 +11,4 @@ the acknowledged cut, and saves the answer there. Answers that wait for their te
 That cannot be helped while the floor is to pass: the rows of that cut are then gone from every log.
 
 **The test.** `an_answer_that_its_tenant_comes_to_late_is_saved_after_the_floor_has_passed_it` in `crates/compute/tests/query/registry.rs`.
+`a_postponed_answer_is_saved_although_both_copies_restart`, beside it, shows what is still open, and is expected to fail.

@@ -11,3 +11,10 @@ delays nobody. If the history is at its quota, and so loses its oldest diffs eve
 lives only as long as its stream and its copy of the evaluator. After that the client resumes from the acknowledged cursor again.
 
 **The test.** `the_floor_does_not_overtake_a_reader_that_takes_long_over_its_merged_diff` in `crates/gateway/tests/gateway/cursors.rs`.
+
+**A later attack on the fix** found that a client which acknowledges each event was still stranded: the stream goes on below the floor, but its ids answer `410`.
+`cutwater watch --ack` ended there, and the quarantine agent skipped to a snapshot. Both now go on until an id is taken, as `tests/test_catching_up.py` shows.
+
+**Still open.** Such an id cannot be acknowledged, nor resumed from by a new stream. To take it unsaved would put a cursor that one restart loses in place of a good one. To save it
+first would write the whole answer for each event. What is left to try is to hold the floor for such a reader, for a bounded time.
+`a_merged_diff_that_took_long_to_read_can_be_acknowledged` is expected to fail.

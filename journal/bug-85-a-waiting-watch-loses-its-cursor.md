@@ -14,3 +14,6 @@ Found by reading: at a gap's end each waiting watch listed the blocks of history
 A cursor that is gone is refused after a second round of requests.
 
 **The test.** `crates/sim/src/waiting.rs`. The simulation's `cursors_last` no longer excuses such a loss, and half its runs have faults during their long failure.
+
+**Still open.** If the gap answers do not fit `saved_answers`, a restart of both copies beyond the retention loses the cursor. Those of all the tenant's queries count, and those of
+an earlier gap that has not been dropped. `without_room_for_gap_answers_a_cursor_outlasts_both_copies` is expected to fail.

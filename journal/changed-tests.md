@@ -194,3 +194,18 @@ A reviewer who wrote none of these read and ran them.
 | `trial_rebuilds_change_no_diff…` calls for its rebuilds | As strict. There are no trials left to cause them, and the limits and diffs are the same. |
 | The runaway of `the_symbols_of_a_runaway_are_freed…` stores its symbols | The old form required bug 79, as symbols that are only tested now take no memory. As strict: the budget, the full tenant and both outcomes are the same. |
 | The evaluators' harness has a branch from cut 1 | Sound: a cut log has one, and subscriptions now name it. No check changed. But no test there starts an evaluator at the first cut of an epoch with queries registered. |
+## Cursors that last (3953c24, ef29aa4)
+
+A reviewer who wrote neither read these, and ran the planted bugs.
+
+| change | verdict |
+|---|---|
+| A third of the simulation's runs had a tiny `history`, and skipped three checks | **Weaker, and mended.** Those seeds no longer checked that a cursor lasts the retention, nor where a merged diff ends. They do again, as the tiny `history` is now a kind of its own, `--trimming`, with 30 more seeds. |
+| Of those, that a merged diff ends with its gap, which a seed had failed | By reading, the check is wrong for such runs: the quota may take diffs after the gap, so a watch that resumes from a gap answer has to merge further. The rows of that diff are still checked. |
+| With a tiny `history`, a merged diff needed an acknowledgement or a gap of its own queries | A new seed failed that, and the check was wrong. A trimmed cursor is served from a gap answer also where only another query of the tenant has the gap. Such a diff is now allowed in those runs, if some program failed within it. |
+| Half the runs with failures have faults during their long failure | Stricter in that the cursor must outlast them. That a healthy cluster never ends the watch is checked by the other half. |
+| `a_slow_reader_delays_only_itself…` expects every line, and no `Stalled` | Stricter. The old end was bug 84. The disk must still be empty after the floor's next step, and `a_slow_reader_keeps_diffs_below_the_floor_only_within…` has the stall. |
+| `an_answer_that_a_quota_keeps…` makes its trimmed answer too large to save as well | As strict. The old form asserted bug 86. The checks are the same. |
+| `an_acknowledged_cursor_below_the_floor…` gives the floor in `not_before` | As strict. A gateway always has, and the evaluator now keeps an unsaved answer's diffs, so nothing else leads to the wait. What it expects is the same. |
+| `resuming-from-another-cursors-answer`, `dropping-diffs-that-a-gap-will-merge` | As strict: the same faults at their new lines. Both are caught. |
+| `dropping-gap-answers-within-the-gap` replaces `forgetting-a-short-gap-within-a-long-one` | It is caught. The old line is gone: one cut now bounds both diffs and gaps, and the entry above plants its bug there. |

@@ -40,16 +40,25 @@ def apply(db: sqlite3.Connection, event: Event) -> None:
         print(f"cut {event.cut}:", *action, flush=True)
 
 
+def acknowledge(client: Client, cursor: str) -> None:
+    """An event from beyond the retention cannot be acknowledged. Its stream goes on all the same, to those that can."""
+    try:
+        client.acknowledge(QUERY, cursor=cursor)
+    except Refused as refusal:
+        if refusal.code != "cursor_gone":
+            raise
+
+
 def follow(client: Client, db: sqlite3.Connection) -> None:
     (cursor,) = db.execute("SELECT cursor FROM applied").fetchone() or (None,)
     if cursor:
         # It may have been killed between storing this and saying so.
-        client.acknowledge(QUERY, cursor=cursor)
+        acknowledge(client, cursor)
     for event in client.watch(QUERY, after=cursor):
         if event.kind != "progress":
             apply(db, event)
             # Now the cursor stays good however long the agent is away.
-            client.acknowledge(QUERY, cursor=event.cursor)
+            acknowledge(client, event.cursor)
 
 
 def run(client: Client, db: sqlite3.Connection) -> None:

@@ -172,6 +172,14 @@ impl Record<'_> {
             })
     }
 
+    /// Whether trimmed diffs may have come merged from a gap answer. Every query has one, whichever of its tenant's has the gap.
+    pub(crate) fn may_be_from_a_gap_answer(&self, oracle: &mut Oracle, expiry: &Expiry) -> bool {
+        let end = || self.history.events[expiry.next_event].after.event_header.cut;
+        self.spec.history.is_some()
+            && expiry.merged
+            && self.states(expiry.cursor.cut.next()..=end()).any(|(_, state)| !oracle.failed(&state).is_empty())
+    }
+
     /// Promise 9. That no event is of a cut at which a program failed, and that none passes over one unless it is merged,
     /// is a case of promise 2.
     pub(crate) fn gaps_are_crossed_alike(&self, oracle: &mut Oracle, retention: Duration) {
@@ -185,10 +193,10 @@ impl Record<'_> {
                 continue;
             }
             let Some(begin) = self.first_failure(oracle, queries, before.cut, end) else {
-                // The quota `history` may have left a gap answer of queries that did not wait.
-                let is_saved = self.spec.history.is_some() && self.may_precede_a_gap(oracle, merged);
-                assert!(is_saved, "promise 9: a merged diff from cut {} to {end}, and nothing failed", before.cut);
-                continue;
+                if self.may_be_from_a_gap_answer(oracle, merged) {
+                    continue;
+                }
+                panic!("promise 9: a merged diff from cut {} to {end}, and nothing failed", before.cut)
             };
             // Another revision has other programs, and the quota `history` may have taken diffs after the gap too.
             if before.revision != after.event_header.revision || self.spec.history.is_some() {

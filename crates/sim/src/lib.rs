@@ -50,4 +50,6 @@ mod waiting;
 mod writer;
 
 pub use history::Summary;
-pub use scenario::{run, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions, run_with_workers};
+pub use scenario::{
+    run, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions, run_with_trimming, run_with_workers,
+};

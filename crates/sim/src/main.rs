@@ -13,7 +13,8 @@ use std::{
 
 use clap::Parser;
 use cutwater_sim::{
-    Summary, run, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions, run_with_workers,
+    Summary, run, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions, run_with_trimming,
+    run_with_workers,
 };
 use tracing_subscriber::EnvFilter;
 
@@ -47,6 +48,9 @@ struct Arguments {
     /// Has hosts join, drain and die, nodes move, and the tenants divided anew, in runs of all those kinds.
     #[arg(long, conflicts_with_all = ["feeds", "failures", "workers", "revisions"])]
     hosts: bool,
+    /// Gives tenants a quota `history` of a few diffs, in runs of several of those kinds.
+    #[arg(long, conflicts_with_all = ["feeds", "failures", "workers", "revisions", "hosts"])]
+    trimming: bool,
     /// Goes on after a seed has failed.
     #[arg(long)]
     keep_going: bool,
@@ -66,8 +70,20 @@ struct Outcome {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, threads, feeds, failures, workers, revisions, hosts, keep_going, digests, trace } =
-        Arguments::parse();
+    let Arguments {
+        seed,
+        count,
+        threads,
+        feeds,
+        failures,
+        workers,
+        revisions,
+        hosts,
+        trimming,
+        keep_going,
+        digests,
+        trace,
+    } = Arguments::parse();
     if let Some(filter) = trace {
         tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::new(filter))
@@ -88,6 +104,7 @@ fn main() -> ExitCode {
         _ if workers => run_with_workers,
         _ if revisions => run_with_revisions,
         _ if hosts => run_with_hosts,
+        _ if trimming => run_with_trimming,
         _ => run,
     };
     let (next, outcome) = (AtomicU64::new(seed), Mutex::new(Outcome::default()));

@@ -71,10 +71,18 @@ pub fn run_with_hosts(seed: u64) -> Summary {
     run_seed(seed, RandomNetwork::with_hosts)
 }
 
+/// Some of those, with a quota `history` of a few diffs. Only acknowledged cursors are then sure to last the retention.
+pub fn run_with_trimming(seed: u64) -> Summary {
+    run_seed(seed, |rng| {
+        let kinds = [RandomNetwork::new, RandomNetwork::with_failures, RandomNetwork::with_hosts];
+        let kind = kinds[rng.usize(..kinds.len())];
+        RandomNetwork { history: rng.choice([1 << 10, 8 << 10]), ..kind(rng) }
+    })
+}
+
 fn run_seed(seed: u64, network: fn(&mut Rng) -> RandomNetwork) -> Summary {
     let mut rng = Rng::with_seed(seed);
-    let history = Rng::with_seed(!seed).choice([None, None, None, None, Some(1 << 10), Some(8 << 10)]).flatten();
-    let mut spec = RandomNetwork { history, ..network(&mut rng) };
+    let mut spec = network(&mut rng);
     let mut placement = Placement {
         replicas: if rng.u8(..6) == 0 { 1 } else { 2 },
         log_servers: Some(if rng.u8(..5) == 0 { 6 } else { 3 }),

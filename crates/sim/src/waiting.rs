@@ -90,6 +90,20 @@ fn without_room_for_gap_answers_a_cursor_lasts_while_the_evaluators_do() {
 }
 
 #[test]
+#[should_panic(expected = "bug 85 is open")]
+fn without_room_for_gap_answers_a_cursor_outlasts_both_copies() {
+    tell(0, async |cluster, before| {
+        cluster.sleep(4 * RETENTION).await;
+        let is_copy = |&node: &_| matches!(cluster.node(node).kind, NodeKind::Query { .. });
+        cluster.nodes().into_iter().filter(is_copy).for_each(|node| cluster.world().restart(node));
+        write(cluster, Sign::Delete, &[TRIGGER]).await;
+        let resume = watch(&QUERIES, WatchStart::After(before.cursor.parse().unwrap()));
+        let (reply, _) = retry(cluster, &mut Rng::with_seed(0), resume).await;
+        assert_ne!(code(&reply), Some(ErrorCode::CursorGone), "bug 85 is open");
+    });
+}
+
+#[test]
 fn a_stale_answer_does_not_wait_for_a_gap_to_end() {
     tell(ROOM, async |cluster, _| {
         cluster.sleep(4 * RETENTION).await;

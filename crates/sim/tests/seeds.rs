@@ -1,6 +1,8 @@
 //! A share of the simulation's seeds. The `cutwater-sim` command runs any number.
 
-use cutwater_sim::{run, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions, run_with_workers};
+use cutwater_sim::{
+    run, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions, run_with_trimming, run_with_workers,
+};
 
 /// Each of the two tests below runs so many, so that two cores share them.
 const SEEDS: u64 = 60;
@@ -49,6 +51,11 @@ fn seeds_with_hosts_that_change_keep_every_promise() {
         assert!(summaries.iter().any(|summary| summary.counts[count] > 0), "no {count}");
     }
     assert_eq!(run_with_hosts(0), summaries[0], "a seed replays its run exactly");
+}
+
+#[test]
+fn seeds_with_a_small_history_keep_every_promise() {
+    (0..SEEDS / 2).for_each(|seed| _ = run_with_trimming(seed));
 }
 
 #[test]

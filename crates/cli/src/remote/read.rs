@@ -7,7 +7,8 @@ use std::{
 
 use anstyle::{AnsiColor, Style};
 use anyhow::Result;
-use cutwater_client::{Error, Event, EventKind, Row, Start};
+use cutwater_api::ErrorCode;
+use cutwater_client::{Client, Error, Event, EventKind, Row, Start};
 
 use super::{
     access::Owner,
@@ -98,16 +99,27 @@ impl Watch {
                 } else {
                     print_event(&event)?
                 }
-                if self.ack {
-                    retry_while_unavailable(|| client.acknowledge(&self.queries, &event.cursor))?;
-                }
                 printed += 1;
+                if self.ack {
+                    self.acknowledge(&client, &event, self.count == Some(printed))?;
+                }
             }
             if self.count.is_some_and(|count| printed >= count) {
                 return Ok(());
             }
             event = retry_while_unavailable(|| watch.next_event())?;
         }
+    }
+
+    /// An event from beyond the retention cannot be acknowledged. Its stream goes on all the same, to those that can.
+    fn acknowledge(&self, client: &Client, event: &Event, is_last: bool) -> Result<()> {
+        retry_while_unavailable(|| match client.acknowledge(&self.queries, &event.cursor) {
+            Err(Error::Refused(problem)) if problem.code == ErrorCode::CursorGone && !is_last => {
+                eprintln!("warning: an event is not acknowledged, and the watch goes on: {problem}");
+                Ok(())
+            }
+            outcome => outcome,
+        })
     }
 }
 

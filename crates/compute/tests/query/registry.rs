@@ -335,8 +335,8 @@ fn an_answer_is_saved_between_the_runaways_of_its_own_tenant() {
     assert!(cluster.saved(cut).is_some_and(|bytes| bytes.ends_with(b"old") && bytes.len() == 5));
 }
 
-#[test]
-fn an_answer_that_its_tenant_comes_to_late_is_saved_after_the_floor_has_passed_it() {
+/// A cluster with an acknowledged cut that the floor has passed, and that its tenant will reach within `tenant_lag`.
+fn with_a_postponed_answer() -> (Cluster, Cut) {
     let mut cluster = Cluster::new("answer(x) :- notes(x), n = range(0, 300000 * strlen(x)), n * n = 1.");
     let lag = Limits::default().tenant_lag;
     cluster.delay_jobs(3 * lag);
@@ -347,6 +347,23 @@ fn an_answer_that_its_tenant_comes_to_late_is_saved_after_the_floor_has_passed_i
     cluster.write(&["old".into()], &["new".into()]);
     cluster.world.run_for(2 * lag + 10 * RETENTION);
     assert!(cluster.status().floor > cut.next() && cluster.saved(cut).is_none());
-    cluster.world.run_for(lag);
+    (cluster, cut)
+}
+
+#[test]
+fn an_answer_that_its_tenant_comes_to_late_is_saved_after_the_floor_has_passed_it() {
+    let (mut cluster, cut) = with_a_postponed_answer();
+    cluster.world.run_for(Limits::default().tenant_lag);
     assert!(cluster.saved(cut).is_some_and(|bytes| bytes.ends_with(b"old") && bytes.len() == 5));
+}
+
+#[test]
+#[should_panic(expected = "bug 132 is open")]
+fn a_postponed_answer_is_saved_although_both_copies_restart() {
+    let (mut cluster, cut) = with_a_postponed_answer();
+    cluster.evaluators.iter().for_each(|&copy| cluster.world.restart(copy));
+    cluster.world.run_for(10 * RETENTION);
+    let saved = cluster.saved(cut);
+    assert!(saved.as_ref().is_none_or(|bytes| bytes.ends_with(b"old")), "another cut's answer is saved");
+    assert!(saved.is_some(), "bug 132 is open");
 }

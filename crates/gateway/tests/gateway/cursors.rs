@@ -122,3 +122,16 @@ fn an_acknowledged_cursor_of_an_earlier_epoch_is_gone_however_long_ago_that_was(
     cluster.await_readiness(true);
     assert!(is_gone(cluster.call(watch("ann", WatchStart::Acked))));
 }
+
+#[test]
+#[should_panic(expected = "bug 84 is open")]
+fn a_merged_diff_that_took_long_to_read_can_be_acknowledged() {
+    let (mut cluster, cursor) = start("ann");
+    assert_eq!(cluster.call(acknowledge("ann", cursor)), Reply::Done);
+    cluster.insert("ann", 0..3);
+    cluster.world.run_for(3 * RETENTION);
+    let request_id = resume(&mut cluster, "ann");
+    let Reply::Piece(merged, _) = cluster.next(request_id) else { panic!("no merged diff") };
+    cluster.world.run_for(RETENTION / 2);
+    assert_eq!(cluster.call(acknowledge("ann", merged.cursor.parse().unwrap())), Reply::Done, "bug 84 is open");
+}
