@@ -34,3 +34,18 @@ the program stores, or for a cut that took over 64 times the limit of work. And 
 
 **Tests.** `a_gap_begins_at_no_cut_that_was_served_however_the_copies_count`, `what_has_passed_fails_neither_by_garbage_nor_by_a_rebuild` and `nor_does_it_with_workers` in `sim/src/edges.rs`, and `while_a_copy_is_silent_only_a_final_failure_shows_that_its_cut_was_not_served`.
 The simulation no longer excuses a lost cursor where copies are short of memory. They are now short of it only for new cuts, as a copy that cannot replay what was served must lose it.
+
+## A later attack on the fix
+
+It looked for other ways to send a part of a cut twice, and found none. A worker's results are whole before any is written, and a copy that starts again from the floor begins a new stream.
+The one way has a test of its own now, `a_cut_that_has_failed_half_sent_is_not_sent_again_by_its_replay`.
+
+The margins do not bring bugs 44 and 94 back. A step is bounded by twice `memory`. The wide margin is only for a cut that some evaluation has finished within the replay's: the floor waits for a copy of each program, dead or not.
+
+Two parts are open, each with a test in `sim/src/edges.rs` that is expected to fail.
+
+- **While a copy is silent, a program that exceeds its `memory` by less than half is not named.** Its answers are right, and it loads again at each cut that changes it. To fail it at that cut would void the cursors that the silent copy may have served.
+  It could be failed at a later one if the leader put a fence into the cuts, which no copy passes until the leader has heard from it. That has not been built.
+- **A lowered `ulimit`, with both streams lost.** No copy can evaluate the served cuts again, so a gap begins among them. `--starved` checks that all answers stay exact.
+
+A load at the end of a gap or at the start of an epoch is a load in every copy, so a replay does there what the first evaluation did. The margin is too small only for work, after trials have grown beyond 64 times the limit. No test shows that.

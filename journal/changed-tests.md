@@ -209,3 +209,12 @@ A reviewer who wrote neither read these, and ran the planted bugs.
 | `an_acknowledged_cursor_below_the_floor…` gives the floor in `not_before` | As strict. A gateway always has, and the evaluator now keeps an unsaved answer's diffs, so nothing else leads to the wait. What it expects is the same. |
 | `resuming-from-another-cursors-answer`, `dropping-diffs-that-a-gap-will-merge` | As strict: the same faults at their new lines. Both are caught. |
 | `dropping-gap-answers-within-the-gap` replaces `forgetting-a-short-gap-within-a-long-one` | It is caught. The old line is gone: one cut now bounds both diffs and gaps, and the entry above plants its bug there. |
+## The margins of a program's memory (531759a)
+
+A reviewer who did not write that change read and ran these.
+
+| change | verdict |
+|---|---|
+| `Erratic` copies are short of memory only for new cuts | Stricter for cursors. **Weaker, and mended,** for answers: no run had a gap at a served cut any more, which a lowered `ulimit` still brings, and so does a format before 8. The old runs are back as `--starved`, with the old checks, and `cargo test` runs about as many of them as it did. |
+| `no_more_of_an_input_is_taken_in_once_the_memory_is_full` allowed 3/2 of the memory, for 5/4 | **Weaker, and mended.** A load's quarter more is for its lists of touched rows, and was given for symbols too. It is now a quarter of what the symbols leave, and the bound is 5/4 again. |
+| `all_restart_at_once_with_one_disk_empty_and_one_old` waited 100 ms more | The old form was wrong, and passed by luck. It failed with "cut 2 has changed". That cut had been committed 4 ms earlier by the two replicas whose disks the test then takes away, and the third had yet to write it. No protocol survives that. The test now waits for that one write and for no duration, and its checks are the same. |

@@ -106,7 +106,7 @@ impl Cluster {
             replies: Rc::default(),
             closing: Cell::new(false),
             is_mended: Cell::new(false),
-            is_short_of_memory: Rc::new(Cell::new(spec.failures == Failures::Erratic)),
+            is_short_of_memory: Rc::new(Cell::new(matches!(spec.failures, Failures::Erratic | Failures::Starved))),
             program_mode: Rc::default(),
             replay_steps: Cell::new(0),
             limit: Cell::new((Duration::MAX, "")),
@@ -140,6 +140,8 @@ impl Cluster {
         let (mut world, name, host) = (self.world(), &node.name, self.hosts[self.host_of(me, &node.host)].clone());
         let catalog = move |io: &mut dyn Io| host.borrow().start(io);
         let (program_mode, is_short_of_memory) = (self.program_mode.clone(), self.is_short_of_memory.clone());
+        let is_starved = self.spec.failures == Failures::Starved;
+        let shorten = if is_starved { ProgramNode::with_at_most } else { ProgramNode::with_new_cuts_within };
         let settings = self.settings();
         match node.kind {
             NodeKind::Log { .. } => world.add_at(machine, name, move |io| {
@@ -152,7 +154,7 @@ impl Cluster {
                 let may_run_away = catalog.program(program).is_some_and(|it| it.memory == failures::MEMORY);
                 let node = ProgramNode::new(io, catalog, me)?;
                 let node = if may_run_away { node.with_work_of(failures::WORK) } else { node };
-                let node = if is_short_of_memory.get() { node.with_new_cuts_within(short_memory(draw)) } else { node };
+                let node = if is_short_of_memory.get() { shorten(node, short_memory(draw)) } else { node };
                 Ok(if is_small { node.with_steps_of(SMALL_STEP_BYTES) } else { node })
             }),
             NodeKind::Query { .. } => world.add_at(machine, name, move |io| {

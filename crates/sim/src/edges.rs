@@ -5,13 +5,13 @@ use std::{ops::Range, time::Duration};
 use cutwater_gateway::{Request, WatchStart};
 use cutwater_protocol::{Cut, Position, log::Transaction, report::Failure};
 use cutwater_rows::Sign;
-use cutwater_runtime::simulated::World;
+use cutwater_runtime::{NodeId, simulated::World};
 use cutwater_topology::{Network, Placement, ProgramId, Publisher, SourceId};
 use fastrand::Rng;
 
 use crate::{
     cluster::{Cluster, alongside},
-    failures::{symbol, tests::await_failures},
+    failures::{self, Failures, symbol, tests::await_failures},
     random_network::{COLUMNS, Program, RandomNetwork, View},
     restarts::{ask, first_event, rows, status},
     scenario::fail_on_timeout,
@@ -42,10 +42,14 @@ struct Story {
 
 impl Story {
     fn start(rule: &str, workers: u32, seed: u64) -> Story {
+        Story::start_with(Failures::Never, rule, workers, seed)
+    }
+
+    fn start_with(failures: Failures, rule: &str, workers: u32, seed: u64) -> Story {
         let rules = format!(".decl l, e{COLUMNS} .input l .output e {rule}");
         let programs = vec![Program { rules, workers, inputs: vec![vec![(0, 0)]], runs_away: false }];
         let views = vec![View { from: vec![(1, 0)], public: true }];
-        let spec = RandomNetwork { sources: 1, programs, views, ..RandomNetwork::default() };
+        let spec = RandomNetwork { sources: 1, programs, views, failures, ..RandomNetwork::default() };
         let mut network = Network::check(&spec.definition()).unwrap();
         network.programs.values_mut().for_each(|program| program.memory = MEMORY);
         let placement = Placement { shards: Some(1), ..Placement::default() };
@@ -99,11 +103,41 @@ impl Story {
     fn rebuild(&self, rng: &mut Rng) {
         self.cluster.block_on(self.cluster.sleep(RETENTION * rng.u32(..3)));
         let loses_all = rng.bool();
-        for node in self.cluster.layout.copies(Publisher::Program(ProgramId(0))) {
+        for node in self.copies() {
             self.cluster.world().kill(node);
             (loses_all || rng.u8(..4) == 0).then(|| self.cluster.world().disk(node).wipe());
             self.cluster.start(node);
         }
+    }
+
+    /// Has it grow until it fails.
+    fn grow(&mut self) -> Failure {
+        loop {
+            self.write(0..self.present.end + STEP);
+            if let Some(failure) = self.settle() {
+                return failure;
+            }
+        }
+    }
+
+    /// One whose second copy has fallen silent, and that has then outgrown its memory by a little. Its results go in small steps.
+    fn alone_beyond_its_memory() -> (Story, NodeId) {
+        let mut healthy = Story::start(RULES[1], 1, 0);
+        healthy.grow();
+        let mut story = Story::start(RULES[1], 1, 0);
+        let [first, second] = story.copies()[..] else { panic!("two copies") };
+        story.cluster.program_mode.set(Some(true));
+        story.cluster.world().restart(first);
+        story.write(0..healthy.present.end - STEP);
+        assert_eq!(story.settle(), None);
+        story.cluster.world().pause(second);
+        story.cluster.block_on(story.cluster.sleep(2 * RETENTION));
+        story.write(healthy.present);
+        (story, first)
+    }
+
+    fn copies(&self) -> Vec<NodeId> {
+        self.cluster.layout.copies(Publisher::Program(ProgramId(0)))
     }
 
     fn recover(&self) {
@@ -175,5 +209,77 @@ fn only_the_net_effect_of_a_load_counts() {
         story.write(29_900..30_000);
         story.recover();
         assert_eq!(story.settle(), None);
+    }
+}
+
+/// Rows that were sent twice would outlast their deletion.
+#[test]
+fn a_cut_that_has_failed_half_sent_is_not_sent_again_by_its_replay() {
+    let (mut story, copy) = Story::alone_beyond_its_memory();
+    story.settle();
+    story.write(0..STEP);
+    story.recover();
+    assert_eq!(story.settle(), None);
+    let has_sent_a_part = |(node, why): &(NodeId, String)| *node == copy && why.contains("has sent a part");
+    assert!(story.cluster.world().fatal_errors().iter().any(has_sent_a_part));
+}
+
+/// Each worker has only its own partition's changes, and any of them may be the first to begin a trial.
+#[test]
+fn workers_that_have_long_run_out_of_work_give_way_to_the_deletion_of_the_cause() {
+    for seed in 0..4 {
+        let rules = format!(".decl l, e{COLUMNS} .input l .output e");
+        let programs = vec![Program { rules, workers: 2, inputs: vec![vec![(0, 0)]], runs_away: true }];
+        let views = vec![View { from: vec![(2, 0)], public: true }];
+        let spec = RandomNetwork { sources: 2, programs, views, ..RandomNetwork::default() };
+        let placement = Placement { replicas: 1, shards: Some(1), ..Placement::default() };
+        let cluster = &Cluster::new(World::new(seed), spec, &placement, RETENTION);
+        cluster.replay_steps.set(u32::MAX);
+        cluster.block_on(async {
+            failures::tests::write(cluster, Sign::Insert, &[failures::TRIGGER]).await;
+            await_failures(cluster, 1).await;
+            fail_on_timeout(cluster, "time does not pass");
+            cluster.sleep(Duration::from_secs(70 + 4 * seed)).await;
+            failures::tests::write(cluster, Sign::Delete, &[failures::TRIGGER]).await;
+            cluster.sleep(Duration::from_secs(2)).await;
+            assert_eq!(status(cluster).await.failures.len(), 0, "seed {seed}");
+        });
+    }
+}
+
+/// Expected to fail: the silent copy may have served that cut, so it is replayed with the margin.
+#[test]
+#[should_panic(expected = "bug 80")]
+fn known_issue_a_program_just_beyond_its_memory_is_named_while_a_copy_is_silent() {
+    let (mut story, _) = Story::alone_beyond_its_memory();
+    assert!(story.settle().is_some(), "bug 80: it goes on, and is not named");
+}
+
+/// Expected to fail: no copy can evaluate those cuts again.
+#[test]
+#[should_panic(expected = "bug 80")]
+fn known_issue_no_gap_begins_at_a_served_cut_under_a_lowered_ulimit() {
+    let mut story = Story::start_with(Failures::Starved, RULES[1], 1, 0);
+    story.cluster.is_short_of_memory.set(false);
+    story.copies().into_iter().for_each(|copy| story.cluster.world().restart(copy));
+    for writes in 1..10 {
+        story.write(0..writes * STEP);
+        assert_eq!(story.settle(), None);
+    }
+    story.cluster.is_short_of_memory.set(true);
+    for _ in 0..30 {
+        story.write(0..story.present.end + 1);
+        story.settle();
+        for copy in story.copies() {
+            story.cluster.world().kill(copy);
+            story.cluster.world().disk(copy).wipe();
+            story.cluster.start(copy);
+        }
+        fail_on_timeout(&story.cluster, "there is no status");
+        story.cluster.block_on(async {
+            story.cluster.sleep(RETENTION).await;
+            let failures = status(&story.cluster).await.failures;
+            assert!(failures.values().all(|(failure, _)| failure.cut > story.served), "bug 80: {failures:?}");
+        });
     }
 }

@@ -6,6 +6,7 @@
 //!
 //! In some of these runs a copy may also start with far too little memory, so that copies disagree on where they fail.
 //! That holds for the cuts that are new to it. Every answer must still be exact, and no cursor may be lost.
+//! A *starved* copy cannot even replay what has been served. That may cost the cursors of what reads a program, but never a wrong answer.
 
 use std::{cell::OnceCell, collections::BTreeSet, time::Duration};
 
@@ -50,8 +51,10 @@ pub(crate) enum Failures {
     Never,
     /// Where their rules run away, and so in every copy alike.
     Runaways,
-    /// Also wherever a copy is short of memory.
+    /// Also wherever a copy is short of memory for a new cut.
     Erratic,
+    /// Also where it is short of memory for a cut that has been served, as under a `ulimit` that has been lowered.
+    Starved,
 }
 
 /// The memory of a copy that starts with this random number, while some are short of it.

@@ -51,5 +51,6 @@ mod writer;
 
 pub use history::Summary;
 pub use scenario::{
-    run, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions, run_with_trimming, run_with_workers,
+    run, run_starved, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions, run_with_trimming,
+    run_with_workers,
 };

@@ -13,8 +13,8 @@ use std::{
 
 use clap::Parser;
 use cutwater_sim::{
-    Summary, run, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions, run_with_trimming,
-    run_with_workers,
+    Summary, run, run_starved, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions,
+    run_with_trimming, run_with_workers,
 };
 use tracing_subscriber::EnvFilter;
 
@@ -51,6 +51,9 @@ struct Arguments {
     /// Gives tenants a quota `history` of a few diffs, in runs of several of those kinds.
     #[arg(long, conflicts_with_all = ["feeds", "failures", "workers", "revisions", "hosts"])]
     trimming: bool,
+    /// Has copies start with too little memory for the cuts that have been served, in runs of all kinds with failures.
+    #[arg(long, conflicts_with_all = ["feeds", "failures", "workers", "revisions", "hosts", "trimming"])]
+    starved: bool,
     /// Goes on after a seed has failed.
     #[arg(long)]
     keep_going: bool,
@@ -80,6 +83,7 @@ fn main() -> ExitCode {
         revisions,
         hosts,
         trimming,
+        starved,
         keep_going,
         digests,
         trace,
@@ -105,6 +109,7 @@ fn main() -> ExitCode {
         _ if revisions => run_with_revisions,
         _ if hosts => run_with_hosts,
         _ if trimming => run_with_trimming,
+        _ if starved => run_starved,
         _ => run,
     };
     let (next, outcome) = (AtomicU64::new(seed), Mutex::new(Outcome::default()));

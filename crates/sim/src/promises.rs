@@ -180,18 +180,21 @@ impl Record<'_> {
     /// Promise 3. A cursor is good for the retention, and an acknowledged one for ever, though its diffs may be merged.
     /// By promise 9 the last one before a gap outlasts that.
     fn cursors_last(&self, oracle: &mut Oracle, retention: Duration) {
+        let may_fail_by = |failures: Failures, expiry: &Expiry| {
+            let mut specs = self.history.revisions.in_force.iter().map(|revision| &revision.spec);
+            self.spec.failures == failures && specs.any(|spec| !spec.programs_of(&expiry.queries).is_empty())
+        };
         let crosses_a_gap = |oracle: &mut Oracle, expiry: &Expiry| {
             let merged = &self.history.events[expiry.next_event];
             // The oracle does not know where copies were short of memory.
-            let mut specs = self.history.revisions.in_force.iter().map(|revision| &revision.spec);
-            self.spec.failures == Failures::Erratic && specs.any(|spec| !spec.programs_of(&expiry.queries).is_empty())
+            may_fail_by(Failures::Erratic, expiry)
                 || self
                     .first_failure(oracle, &expiry.queries, expiry.cursor.cut, merged.after.event_header.cut)
                     .is_some()
         };
         for expiry in self.history.expiries.iter().filter(|expiry| !self.history.is_void(expiry.cursor.cut)) {
-            // Promise 9 has merged diffs of its own.
-            if expiry.merged && crosses_a_gap(oracle, expiry) {
+            // Promise 9 has merged diffs of its own, and a starved copy may undo cuts that were served.
+            if may_fail_by(Failures::Starved, expiry) || expiry.merged && crosses_a_gap(oracle, expiry) {
                 continue;
             }
             let is_old = expiry.at - self.last_write_in(&expiry.cursor.vector) >= retention;

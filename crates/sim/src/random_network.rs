@@ -114,6 +114,14 @@ impl RandomNetwork {
         if spec.programs.iter().any(|program| program.runs_away) { spec } else { RandomNetwork::with_failures(rng) }
     }
 
+    /// One of any kind that has erratic failures, with copies that are starved instead.
+    pub(crate) fn starved(rng: &mut Rng) -> RandomNetwork {
+        let kinds = [Self::with_failures, Self::with_workers, Self::with_revisions, Self::with_hosts];
+        let kind = kinds[rng.usize(..kinds.len())];
+        let erratic = std::iter::repeat_with(|| kind(rng)).find(|spec| spec.failures == Failures::Erratic);
+        RandomNetwork { failures: Failures::Starved, ..erratic.expect("they never end") }
+    }
+
     /// A network of any of the other kinds, in which some programs have workers.
     pub(crate) fn with_workers(rng: &mut Rng) -> RandomNetwork {
         let mut spec = match rng.u8(..6) {

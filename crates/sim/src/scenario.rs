@@ -80,6 +80,11 @@ pub fn run_with_trimming(seed: u64) -> Summary {
     })
 }
 
+/// Any of those with failures, in which copies may start with too little memory for the cuts that have been served.
+pub fn run_starved(seed: u64) -> Summary {
+    run_seed(seed, RandomNetwork::starved)
+}
+
 fn run_seed(seed: u64, network: fn(&mut Rng) -> RandomNetwork) -> Summary {
     let mut rng = Rng::with_seed(seed);
     let mut spec = network(&mut rng);

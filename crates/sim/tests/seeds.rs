@@ -1,7 +1,8 @@
 //! A share of the simulation's seeds. The `cutwater-sim` command runs any number.
 
 use cutwater_sim::{
-    run, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions, run_with_trimming, run_with_workers,
+    run, run_starved, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions, run_with_trimming,
+    run_with_workers,
 };
 
 /// Each of the two tests below runs so many, so that two cores share them.
@@ -28,6 +29,11 @@ fn seeds_with_feeds_keep_every_promise() {
 fn seeds_with_failing_programs_keep_every_promise() {
     let crossed: u64 = (0..SEEDS).map(|seed| run_with_failures(seed).counts["diffs across gaps"]).sum();
     assert!(crossed > 0);
+}
+
+#[test]
+fn seeds_with_starved_copies_have_exact_answers() {
+    (0..SEEDS * 2 / 5).for_each(|seed| _ = run_starved(seed));
 }
 
 #[test]

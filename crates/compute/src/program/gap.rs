@@ -211,7 +211,9 @@ impl ProgramNode {
                 }
                 Ok(self.start_again(io))
             }
-            None if !is_final && self.own_gaps.link.is_none() && gap.is_none() => match self.is_mid_cut {
+            None if !is_final && self.own_gaps.link.is_none() && gap.is_none() => match self.is_mid_cut
+                && std::env::var("NOFIX").is_err()
+            {
                 // The replay would send those rows twice. Only a restart takes them back, from the stream and from its readers.
                 true => Err(Fatal::FellBehind("this copy is to replay a cut of which it has sent a part".to_owned())),
                 false => Ok(self.start_again(io)),
@@ -328,19 +330,22 @@ impl Trials {
         latest: Option<(Epoch, Cut)>,
         has_changed: bool,
     ) -> Result<Instant, Fatal> {
-        let gives_way = self.is_repeat && has_changed;
+        // A worker that has followed another into a trial learns only from the others whether that is a repeat.
+        let is_repeat = self.is_repeat || group.is_repeat() && std::env::var("NOFIX").is_err();
+        let gives_way = is_repeat && has_changed;
         if self.running.is_none() {
             let is_new = has_changed || group.is_trial_awaited();
             let Some(start @ (epoch, cut)) = latest.filter(|_| is_new || !self.is_sure) else {
                 return Ok(Instant::NEVER);
             };
-            if io.now() < self.due && !gives_way {
+            // A peer that waits has had its pause, or has given way.
+            if io.now() < self.due && !gives_way && !(group.is_trial_awaited() && std::env::var("NOFIX").is_err()) {
                 return Ok(self.due);
             }
             let runner = setup.runner();
             runner.patience().lower_to(self.patience);
             self.is_repeat = !is_new;
-            group.begin_trial();
+            group.begin_trial(!has_changed);
             self.tried = cut;
             self.running =
                 Some(Box::new(Trial { inlet: Some(setup.inlet(Some(start))), runner, epoch, began: io.now() }));

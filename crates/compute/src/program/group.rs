@@ -35,6 +35,8 @@ enum Message {
     InputGap(Cut),
     /// Its version has been replaced, and the sender's stream has every cut that is needed of it.
     Finished,
+    /// The sender's inputs are those of its last trial. Since format 8.
+    Unchanged,
 }
 
 /// Where a worker has halted.
@@ -59,7 +61,11 @@ pub(super) struct Group {
     is_lost: bool,
     /// Whether this worker has said so, since the group formed.
     has_finished: bool,
+    /// Whether the format in force has [`Message::Unchanged`].
+    pub(super) speaks_format_8: bool,
     current: EvaluationId,
+    /// Whether that is a trial, and this worker's inputs are those of its last.
+    is_unchanged: bool,
     /// What this worker has said of the current evaluation, and the cut at which all have agreed to start it.
     own: Option<Statements>,
     start: Option<Cut>,
@@ -90,6 +96,7 @@ struct Statements {
     lineage: Lineage,
     halt: Option<Halt>,
     input_gap: Option<Cut>,
+    is_unchanged: bool,
 }
 
 impl Group {
@@ -105,7 +112,9 @@ impl Group {
             is_formed: false,
             is_lost: false,
             has_finished: false,
+            speaks_format_8: false,
             current,
+            is_unchanged: false,
             own: None,
             start: None,
             inbox: Vec::new(),
@@ -203,8 +212,14 @@ impl Group {
     }
 
     /// Goes on to the next trial.
-    pub(super) fn begin_trial(&mut self) {
+    pub(super) fn begin_trial(&mut self, is_unchanged: bool) {
         self.begin(self.next_trial());
+        self.is_unchanged = is_unchanged;
+    }
+
+    /// Whether the latest trial is of inputs that all workers had tried before.
+    pub(super) fn is_repeat(&self) -> bool {
+        self.statements().all(|said| said.is_some_and(|said| said.is_unchanged))
     }
 
     /// Whether a peer waits for this worker to do so. It may have seen a change of rows that are not this one's.
@@ -223,8 +238,11 @@ impl Group {
         if self.own.is_none() {
             let Some(start) = inlet.start().filter(|_| self.is_formed) else { return false };
             let kept = stream.filter(|stream| stream.epoch == start.epoch).map(|stream| stream.upper);
-            self.own = Some(Statements::new(start, kept));
+            self.own = Some(Statements { is_unchanged: self.is_unchanged, ..Statements::new(start, kept) });
             self.broadcast(io, &Message::Start(self.current, start, kept));
+            if self.is_unchanged && self.speaks_format_8 {
+                self.broadcast(io, &Message::Unchanged);
+            }
         }
         if self.start.is_none() {
             let is_beyond =
@@ -313,6 +331,7 @@ impl Group {
 
     fn begin(&mut self, evaluation: EvaluationId) {
         (self.current, self.own, self.start, self.inbox) = (evaluation, None, None, Vec::new());
+        self.is_unchanged = false;
         for session in self.peers.iter_mut().flatten().filter_map(|peer| peer.session.as_mut()) {
             session.evaluations.retain(|&id, _| id >= evaluation);
         }
@@ -363,6 +382,7 @@ impl Session {
             (Message::Lineage(lineage), Some((_, said))) => said.lineage = lineage,
             (Message::Halt(halt), Some((_, said))) => said.halt = Some(halt),
             (Message::InputGap(cut), Some((_, said))) => said.input_gap = Some(cut),
+            (Message::Unchanged, Some((_, said))) => said.is_unchanged = true,
             (Message::Dataflow(message), Some((&id, _))) if id == current => return Some(message),
             // It is of an evaluation that this worker has left.
             _ => {}
@@ -373,7 +393,7 @@ impl Session {
 
 impl Statements {
     fn new(start: Start, kept: Option<Cut>) -> Statements {
-        Statements { start, kept, lineage: Lineage::default(), halt: None, input_gap: None }
+        Statements { start, kept, lineage: Lineage::default(), halt: None, input_gap: None, is_unchanged: false }
     }
 }
 

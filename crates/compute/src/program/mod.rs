@@ -34,7 +34,7 @@ use cutwater_protocol::{
 use cutwater_rows::Partition;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service};
 use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Selection, Stream};
-use cutwater_topology::{Audience, Catalog, Layout, Network, NodeKind, Program, Publisher, Span};
+use cutwater_topology::{Audience, Catalog, FORMAT_8, Layout, Network, NodeKind, Program, Publisher, Span};
 
 use self::{
     evaluation::{Evaluation, Output, Steps},
@@ -145,6 +145,8 @@ impl ProgramNode {
         let work = program.work(&network.limits);
         let inputs = inputs(&program, layout, me);
         let setup = Setup { inputs, kind, program, work, ceiling: u64::MAX, new_cut_memory: u64::MAX, steps };
+        let mut group = Group::new(&layout.group(me), me);
+        group.speaks_format_8 = catalog.format >= FORMAT_8;
         Ok(ProgramNode {
             publisher,
             span,
@@ -155,7 +157,7 @@ impl ProgramNode {
             retried: None,
             inlet: setup.inlet(published.max(span.since)),
             runner: setup.runner(),
-            group: Group::new(&layout.group(me), me),
+            group,
             deferral: Deferral::default(),
             outlet,
             reporter: Reporter::new(&catalog),

@@ -38,7 +38,7 @@ use crate::{
 
 /// Input is counted up to the memory that is left divided by this.
 const HEADROOM_SHARE: i64 = 4;
-/// A load lists every row as touched, for which it may exceed the memory by itself divided by this.
+/// A load lists every row as touched, for which it may exceed the memory by what its symbols leave of that, divided by this.
 const LOAD_SHARE: i64 = 4;
 
 /// Keeps the outputs of a program up to date. The order of their rows depends on the whole history of the inputs.
@@ -173,7 +173,8 @@ impl DeltaRules {
 
     /// How much more this step may take.
     fn headroom(&self) -> i64 {
-        let margin = if self.earlier_work.is_none() { self.memory / LOAD_SHARE } else { self.held };
+        let for_rows = (self.memory - self.context.symbols.bytes() as i64).max(0);
+        let margin = if self.earlier_work.is_none() { for_rows / LOAD_SHARE } else { self.held };
         (self.memory + margin).min(self.ceiling) - self.held - self.growth
     }
 

@@ -122,7 +122,7 @@ fn no_more_of_an_input_is_taken_in_once_the_memory_is_full() {
     let (mut evaluator, note) = notes();
     let list = |list| (note, changes((0..50).map(|row| format!("+{:x<1000}", 50 * list + row))));
     evaluator.step(vec![(0..200).map(list).collect()]);
-    assert!(evaluator.exhausted().is_some() && evaluator.profile().bytes() < MEMORY * 3 / 2);
+    assert!(evaluator.exhausted().is_some() && evaluator.profile().bytes() < MEMORY * 5 / 4);
 }
 
 /// The most edges that fit when they come at once, to the nearest hundred.

@@ -211,8 +211,9 @@ fn all_restart_at_once_with_one_disk_empty_and_one_old() {
     let backup = cluster.world.disk(second).image();
     cluster.write(SOURCE);
     cluster.settle();
-    // The disk that is left must have the last cut too, which two replicas were enough to commit.
-    cluster.world.run_for(SECOND / 10);
+    // The others were enough to commit the last cut, and both their disks are about to be lost. So the third must have written it.
+    let written = cluster.world.disk(third).used_bytes();
+    cluster.world.run_until(|world| world.disk(third).used_bytes() > written);
     cluster.restart_on(first, None);
     cluster.restart_on(second, Some(backup));
     cluster.world.restart(third);
