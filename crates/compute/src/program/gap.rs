@@ -211,9 +211,7 @@ impl ProgramNode {
                 }
                 Ok(self.start_again(io))
             }
-            None if !is_final && self.own_gaps.link.is_none() && gap.is_none() => match self.is_mid_cut
-                && std::env::var("NOFIX").is_err()
-            {
+            None if !is_final && self.own_gaps.link.is_none() && gap.is_none() => match self.is_mid_cut {
                 // The replay would send those rows twice. Only a restart takes them back, from the stream and from its readers.
                 true => Err(Fatal::FellBehind("this copy is to replay a cut of which it has sent a part".to_owned())),
                 false => Ok(self.start_again(io)),
@@ -331,7 +329,7 @@ impl Trials {
         has_changed: bool,
     ) -> Result<Instant, Fatal> {
         // A worker that has followed another into a trial learns only from the others whether that is a repeat.
-        let is_repeat = self.is_repeat || group.is_repeat() && std::env::var("NOFIX").is_err();
+        let is_repeat = self.is_repeat || group.is_repeat();
         let gives_way = is_repeat && has_changed;
         if self.running.is_none() {
             let is_new = has_changed || group.is_trial_awaited();
@@ -339,7 +337,7 @@ impl Trials {
                 return Ok(Instant::NEVER);
             };
             // A peer that waits has had its pause, or has given way.
-            if io.now() < self.due && !gives_way && !(group.is_trial_awaited() && std::env::var("NOFIX").is_err()) {
+            if io.now() < self.due && !gives_way && !group.is_trial_awaited() {
                 return Ok(self.due);
             }
             let runner = setup.runner();
