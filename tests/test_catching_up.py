@@ -1,4 +1,4 @@
-"""A subscriber that acknowledges each event goes on with its stream, although the first are too old to be acknowledged."""
+"""A subscriber that acknowledges each event goes on, although the first are too old to be acknowledged."""
 
 import json
 import os
@@ -22,7 +22,7 @@ def diff(cut):
 
 @contextmanager
 def gateway():
-    """Its address, and the cursors that it is sent. Its stream has two diffs, and only the second can be acknowledged."""
+    """Its address, and the cursors that it is sent. Of its two diffs, only the second can be acknowledged."""
     acks = []
 
     def respond(_method, path, _headers, body):
