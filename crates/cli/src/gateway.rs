@@ -8,12 +8,18 @@ use serde::{Deserialize, Serialize};
 #[derive(clap::Args, Serialize, Deserialize)]
 #[command(next_help_heading = "Gateways")]
 pub struct GatewayFlags {
+    // Hides tokens and rows from the network; neither gain nor cost was measured. Off, as it needs a certificate that
+    // clients trust. Turn it on if clients come over an untrusted network and no proxy ends TLS. See
+    // journal/authentication-and-monitoring.md.
     /// Serve HTTPS with this certificate and its chain, in PEM. To renew it, replace the two files
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
     /// The certificate's private key, in PEM
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
+    // Lets users have tokens without anybody using the cluster's secret; the gain was not measured. Off, as it needs a
+    // provider, and no claim is safe as a default. Turn it on if you have one. See
+    // journal/authentication-and-monitoring.md.
     /// Also accept the tokens of the identity provider that has this `iss`
     #[arg(long, value_name = "URL", requires_all = ["oidc_audience", "oidc_subject_claim"])]
     oidc_issuer: Option<String>,
@@ -29,6 +35,8 @@ pub struct GatewayFlags {
     /// The provider's public keys [default: found by OpenID Connect discovery at the issuer]
     #[arg(long, value_name = "URL|FILE", requires = "oidc_issuer")]
     oidc_jwks: Option<String>,
+    // Records who did what; neither gain nor cost was measured. Off, as a file without a bound would share a disk with
+    // the logs. Turn it on if you need that record, and rotate the file. See journal/authentication-and-monitoring.md.
     /// Append a line of JSON to this file for each query that is registered or deleted, and each request that is denied
     #[arg(long, value_name = "FILE")]
     audit_log: Option<PathBuf>,

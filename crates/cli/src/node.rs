@@ -54,9 +54,14 @@ pub struct Settings {
     /// Programs and query evaluators leave a host that has been silent for this long, or slow for twice as long. A log server leaves one that has been silent for twice as long
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
     move_after: Duration,
+    // A fixed pace can save CPU: on five small hosts 100 ms took 3.3 cores with a p99 of 412 ms, and 37 ms took 3.9
+    // with 548 ms. Off, as the pace now follows the wait for CPU by itself. Fix it for measuring. See
+    // journal/adaptive-pace.md.
     /// The least time between two cuts. A longer one costs less CPU, and delays diffs [default: by the size of the network, and longer while CPU is short]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pace: Option<Duration>,
+    // Keeps the way back from an upgrade open; there is no gain to measure. Off, as whatever needs the new format,
+    // fixes too, waits meanwhile. Give it while a new version is on trial. See journal/rolling-upgrades.md.
     /// Keep the cluster from going on to a later format than this, so that hosts can still go back to the version before [default: the latest]
     #[arg(long, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u32).range(i64::from(OLDEST_SPOKEN_FORMAT)..))]

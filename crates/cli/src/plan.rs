@@ -55,6 +55,9 @@ pub struct PlacementFlags {
     /// Gateways [default: as before, or by the network and machines]
     #[arg(long, value_name = "N")]
     gateways: Option<u16>,
+    // Keeps distant nodes from being taken for dead. With it, zones up to 80 ms apart had a p99 of 600 to 800 ms; the
+    // gain itself was not measured. Off, as each failover then takes longer. Give it above 20 ms. See
+    // journal/zones-and-round-trips.md and journal/many-machines.md.
     /// The longest round trip between two hosts, if over 20ms. Nodes wait longer before they pass over a silent one
     #[arg(long, value_name = "DURATION", default_value = "0ms", value_parser = humantime::parse_duration)]
     round_trip: Duration,

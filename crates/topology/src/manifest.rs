@@ -48,6 +48,8 @@ pub struct ProgramEntry {
     pub rules: Vec<Text>,
     /// The name of each input, and its patterns.
     pub inputs: Vec<(Text, Vec<Text>)>,
+    // More than one lets a program outgrow a machine: one of 22 GiB ran on 12 workers of at most 3.6 GiB. Off, as
+    // workers take two and a half times the CPU. Use them when a copy does not fit one host. See journal/workers.md.
     pub workers: u32,
     pub memory: u64,
 }
@@ -57,6 +59,8 @@ pub struct ViewEntry {
     pub name: Text,
     pub from: Vec<Text>,
     pub tenant_column: Option<Text>,
+    // Shows all rows to every tenant, from one shared copy; the gain was not measured for this switch alone. Off, so
+    // that no row is shown unasked. Set it for views that hold no secret. See journal/public-views.md.
     pub public: bool,
 }
 

@@ -43,6 +43,9 @@ struct Terms {
     /// Change nothing, and say what would be rebuilt, what would break, and how each answer would change
     #[arg(long)]
     preview: bool,
+    // Lets a view go or change although it is read; there is no gain to measure. Off, as it ends tenants' queries for
+    // good. Give it once `--preview` has named only queries that may end. No journal entry weighs it;
+    // journal/revisions.md has the design of revisions.
     /// End the queries that read a view which goes, or gets other column types or another audience
     #[arg(long)]
     break_queries: bool,

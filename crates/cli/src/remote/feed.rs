@@ -55,6 +55,9 @@ struct Kafka {
     /// Properties of librdkafka, as for TLS and SASL: a NAME=VALUE on each line
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
+    // Keeps a feed moving under transactions that always overlap; the gain was not measured. Off, as a diff may then
+    // show half a transaction. Turn it on only if no subscriber relies on them. See
+    // journal/bug-28-half-a-kafka-transaction.md.
     /// Let subscribers see part of a Kafka transaction, instead of waiting for as long as transactions overlap
     #[arg(long)]
     split_transactions: bool,
@@ -70,9 +73,15 @@ struct Common {
     /// Let this value stand for null in a column. Without it, a null there is a bad row
     #[arg(long = "null", value_name = "RELATION.COLUMN=VALUE", value_parser = parse_null)]
     nulls: Vec<(String, String)>,
+    // Keeps a feed moving past a row that does not fit; the gain was not measured. Off, as answers then lack that row.
+    // Turn it on where a missing row does less harm than a stale source. No journal entry weighs it; journal/feeds.md
+    // has the feeds' design.
     /// Leave out rows that do not fit their relation, with a warning, instead of stopping
     #[arg(long)]
     skip_bad_rows: bool,
+    // Mends a source whose feed cannot go on from its checkpoint; the gain was not measured. Off, as it reads
+    // everything at each start, which took 7.2 s for 5 million rows of Postgres. Give it once, when a feed stops and
+    // asks for it. See journal/feeds.md.
     /// Read everything again. Subscribers see only the net change
     #[arg(long)]
     resnapshot: bool,

@@ -20,6 +20,9 @@ use crate::logging::Logging;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Files of rows")]
 pub struct Load {
+    // Deletes what the file lacks, in the same change; the gain was not measured. Off, as it deletes rows, and holds
+    // the source until it is done. Give it when the file is the whole relation. See
+    // journal/bug-36-two-replacements-mix-their-files.md.
     /// Make each file's relation equal to it. However large the files are, subscribers see one change
     #[arg(long, requires = "file")]
     replace: bool,

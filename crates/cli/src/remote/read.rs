@@ -27,6 +27,9 @@ struct ReadFlags {
     /// Wait until the answer includes these positions
     #[arg(long, value_name = "SOURCE:N,…", value_delimiter = ',', value_parser = parse_position)]
     at_least: Vec<(String, u64)>,
+    // Saves the wait for a view that is behind, of up to 30 s; the gain was not measured. Off, as the answer may be
+    // older than one that was served before. Give it to look, and not to act. See
+    // journal/cursors-name-their-history.md.
     /// Take the latest answer that is ready, and do not wait for a view that is behind
     #[arg(long)]
     stale: bool,
@@ -68,6 +71,9 @@ pub struct Watch {
     /// Print only the changes after this cursor, or after `acked`
     #[arg(long, value_name = "CURSOR", conflicts_with = "at_least", allow_hyphen_values = true)]
     after: Option<String>,
+    // Lets a watch resume after the retention; the gain was not measured. Off, as a query has one acknowledged cursor,
+    // which a mere look would move for its real subscriber. Give it if this is that subscriber. See
+    // journal/saved-answers.md.
     /// Acknowledge each event once it is printed, for a later `--after acked`
     #[arg(long)]
     ack: bool,

@@ -60,6 +60,8 @@ pub struct Up {
     /// The secret that signs tokens and that nodes prove to one another [default: DIR/secret, made on first start]
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
+    // Lets the secret change without an outage; the gain was not measured. Off, as a second secret is a second way in.
+    // Give it only during such a change. See journal/changing-the-secret.md.
     /// Also accept this secret from nodes, and in tokens and cursors, while the secret is being changed. An empty file has none
     #[arg(long, value_name = "FILE")]
     accept_secret_file: Option<PathBuf>,
