@@ -135,7 +135,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 
 ## Bugs
 
-Each says how the bug showed, what caused it, how it was fixed and at what cost, and which test shows it.
+Each says how the bug showed, who found it, what caused it, how it was fixed and at what cost, and which test shows it.
 
 - [Bug 1: a quiet source used up the open files](bug-1-quiet-sources-use-up-open-files.md)
 - [Bug 2: a failed writeback lost acknowledged writes at the next reboot](bug-2-failed-writeback-loses-writes.md)
@@ -179,11 +179,11 @@ Each says how the bug showed, what caused it, how it was fixed and at what cost,
 - [Bug 40: lasting errors of Postgres were retried for ever](bug-40-lasting-errors-of-postgres.md)
 - [Bug 41: a standby feed stopped `VACUUM` and `CREATE INDEX CONCURRENTLY`](bug-41-standby-stops-vacuum.md)
 - [Bug 42: an idle client never found gateways that had moved](bug-42-idle-client-never-finds-moved-gateways.md)
-- [43. One row hangs a program for good](bug-43-a-row-hangs-a-program.md)
-- [44. With workers, one hot key or `range` is a crash loop](bug-44-workers-ignore-memory-within-a-step.md)
-- [45. With workers, a `range` runs on pairs of rows that never held together](bug-45-range-between-rows-that-never-held.md)
-- [46. An evaluator waits for ever for a program that has been collected](bug-46-evaluator-waits-for-a-collected-program.md)
-- [47. A failed program never tries again, if the rows that mend it were released early](bug-47-no-trial-after-early-rows.md)
+- [Bug 43: one row hangs a program for good](bug-43-a-row-hangs-a-program.md)
+- [Bug 44: with workers, one hot key or `range` is a crash loop](bug-44-workers-ignore-memory-within-a-step.md)
+- [Bug 45: with workers, a `range` runs on pairs of rows that never held together](bug-45-range-between-rows-that-never-held.md)
+- [Bug 46: an evaluator waits for ever for a program that has been collected](bug-46-evaluator-waits-for-a-collected-program.md)
+- [Bug 47: a failed program never tries again, if the rows that mend it were released early](bug-47-no-trial-after-early-rows.md)
 - [Bug 48: evaluators kept every change of every public view while a tenant lagged](bug-48-public-versions-fill-the-evaluators.md)
 - [Bug 49: while the floor was held, every cut stayed in memory](bug-49-every-cut-in-memory.md)
 - [Bug 50: frequent restarts kept the floor from rising](bug-50-restarts-keep-the-floor-down.md)
@@ -191,12 +191,20 @@ Each says how the bug showed, what caused it, how it was fixed and at what cost,
 - [Bug 52: `trust-disk` missed a log server that had moved](bug-52-trust-disk-misses-a-moved-log-server.md)
 - [Bug 53: No cut was taken after `trust-disk`, if a source had a backlog](bug-53-no-cuts-after-trust-disk.md)
 - [Bug 54: The readers of a cut-off replica crashed again and again](bug-54-readers-of-a-cut-off-replica.md)
+- [Bug 55: with one log host dead, however long, a restart of another stopped everything](bug-55-dead-log-host.md)
+- [Bug 56: admitted writes overflowed the logs' disks](bug-56-admitted-writes-overflow-the-disk.md)
+- [Bug 57: a held source filled the disk, and could not be released](bug-57-a-held-source-fills-the-disk.md)
+- [Bug 58: a hold could never end](bug-58-a-hold-that-never-ends.md)
+- [Bug 59: a leader whose fsync hung kept leading](bug-59-a-leader-whose-disk-hangs.md)
 - [Bug 60: starts that failed filled the disk for good](bug-60-failed-starts-fill-the-disk.md)
+- [Bug 61: an `apply` during an upgrade took down the hosts of the old version](bug-61-apply-during-an-upgrade.md)
 - [Bug 62: a low `[quotas.default]` locked the operator out](bug-62-default-quota-locks-the-operator-out.md)
 - [Bug 63: a full gateway ran out of files, and exited](bug-63-full-gateway-runs-out-of-files.md)
+- [Bug 64: a port that another service had kept the whole host from restarting](bug-64-a-taken-port-kept-a-host-down.md)
 - [Bug 65: a supervisor that had refused a catalog never asked that replica again](bug-65-refused-catalog-deafens-the-supervisor.md)
 - [Bug 66: with a damaged `cluster.bin`, no node came back](bug-66-damaged-packed-catalog-keeps-nodes-down.md)
-- [68. Workers abort 2^32 cuts after they have loaded](bug-68-workers-abort-after-four-billion-cuts.md)
+- [Bug 67: the drain of a host whose disk was full never returned](bug-67-drain-of-a-full-host.md)
+- [Bug 68: workers abort 2^32 cuts after they have loaded](bug-68-workers-abort-after-four-billion-cuts.md)
 - [Bug 69: a short query took an evaluator to gigabytes](bug-69-wide-answer-overshoots-the-quota.md)
 - [Bug 70: the indexes of a public view were charged to nobody](bug-70-public-indexes-are-charged-to-nobody.md)
 - [Bug 71: a tenant kept every row of a public view that it had looked up](bug-71-public-rows-pile-up-in-a-tenant.md)
@@ -207,18 +215,37 @@ Each says how the bug showed, what caused it, how it was fixed and at what cost,
 - [Bug 76: a secret of two characters was accepted](bug-76-short-secret-is-accepted.md)
 - [Bug 77: a key for encryption verified tokens, and a new key under an old id did not](bug-77-identity-providers-keys.md)
 - [Bug 78: other tenants' runaways expired an acknowledged cursor](bug-78-runaways-expire-a-cursor.md)
+- [79. A rebuild ended a healthy query](bug-79-rebuild-ends-a-healthy-query.md)
 - [80. A restart fails a program that reports 2% of its `memory`](bug-80-restart-fails-a-healthy-program.md)
-- [82. Garbage fails a program at 60% of its memory](bug-82-garbage-fails-a-program.md)
+- [Bug 81: a lowered quota ended a query that never grew](bug-81-lowered-quota-ends-a-query.md)
+- [Bug 82: garbage ended a query at 40% of its quota](bug-82-garbage-ends-a-query.md)
+- [Bug 82: garbage fails a program at 60% of its memory](bug-82-garbage-fails-a-program.md)
+- [Bug 83: `apply` removes a view that a query names in an unneeded rule](bug-83-view-in-an-unneeded-rule.md)
+- [Bug 84: the floor overtook a reader that resumed from an acknowledged cursor](bug-84-the-floor-overtakes-a-resuming-reader.md)
+- [Bug 85: a watch that waited for a failed program lost its cursor at a restart](bug-85-a-waiting-watch-loses-its-cursor.md)
+- [Bug 86: the quota `history` expired an acknowledged cursor](bug-86-history-expires-an-acknowledged-cursor.md)
+- [Bug 87: an acknowledgement within a gap replaced the good one](bug-87-an-acknowledgement-within-a-gap.md)
 - [Bug 88: A held source began a second epoch at its release](bug-88-second-epoch-at-a-release.md)
 - [Bug 89: symbols that no query needed ended a tenant's small queries](bug-89-symbols-end-small-queries.md)
 - [Bug 90: the operator's evaluator kept every view that was ever queried](bug-90-operator-keeps-every-view.md)
+- [Bug 91: a failing program stops its readers' unrelated queries](bug-91-failing-program-stops-other-queries.md)
+- [Bug 92: a runaway rule comes into force untried behind a failed program, and a mending rule cannot be previewed](bug-92-untried-behind-a-failed-program.md)
 - [Bug 93: a gateway that had missed a revision answered `400` to sound requests](bug-93-stale-gateway-answers-400.md)
-- [94. A program's input is not held to its `memory`](bug-94-input-is-not-held-to-memory.md)
+- [Bug 94: a program's input is not held to its `memory`](bug-94-input-is-not-held-to-memory.md)
 - [Bug 95: a quota `memory` of 8 EiB failed every query](bug-95-huge-memory-quota.md)
+- [Bug 96: an acknowledgement that was in no cut yet got `410`](bug-96-an-acknowledgement-in-no-cut-yet.md)
 - [Bug 97: `drain`, run again, returned before the log server had any data](bug-97-drain-run-again-returns-early.md)
+- [Bug 98: after `restore`, `up` refused a network that was applied after the backup](bug-98-restore-refused-a-later-network.md)
 - [Bug 99: the advice of an interrupted `rollback` undid it](bug-99-advice-of-a-rollback-undoes-it.md)
+- [Bug 100: `--max-format` was lost when its host was down or drained](bug-100-max-format-is-lost.md)
 - [Bug 101: a drain could leave two replicas of a log in one zone](bug-101-two-replicas-in-one-zone.md)
+- [Bug 102: a retention after an `apply`, a host was refused the file that it had always run with](bug-102-own-network-file-refused.md)
+- [Bug 103: after any move or change, `up` ignored an edited quota or `memory` in silence](bug-103-edited-settings-were-ignored.md)
+- [Bug 104: a clock that was ahead for a moment set every lag to zero](bug-104-a-clock-that-was-ahead-hid-every-lag.md)
+- [Bug 105: a gateway that could not serve said that it was ready](bug-105-a-gateway-that-could-not-serve-was-ready.md)
 - [Bug 106: `nodes.json` stayed stale after one failed write](bug-106-list-of-nodes-stays-stale.md)
+- [Bug 107: a retention after a restore, `after=acked` answered `409`](bug-107-acked-after-a-restore-is-409.md)
+- [Bug 108: `why` does not always take the fewest steps](bug-108-why-takes-a-longer-way.md)
 - [Bug 109: a `414` had no CORS header and no problem document](bug-109-bare-refusal-of-a-long-target.md)
 - [Bug 110: small edges of the interface](bug-110-small-edges-of-the-interface.md)
 - [Bug 111: one folder of an undone history made the replicas differ for good](bug-111-a-folder-of-an-undone-history.md)
@@ -235,5 +262,19 @@ Each says how the bug showed, what caused it, how it was fixed and at what cost,
 - [Bug 122: the indexes on a tenant's own views were charged to nobody](bug-122-indexes-of-own-views.md)
 - [Bug 123: the texts of a tenant's queries were charged to nobody](bug-123-query-texts-are-charged-to-nobody.md)
 - [Bug 124: a worker that had halted waited for ever for peers that had entered a gap](bug-124-halted-worker-waits-for-ever.md)
+- [Bug 125: until format 7 was in force, a late request still undid a later one](bug-125-late-attempt-before-format-7.md)
+- [Bug 126: a Postgres feed ran the functions in a table's indexes](bug-126-index-functions-run-as-the-feed.md)
 - [Bug 127: the epoch after a restore named a position that was undone](bug-127-epoch-names-an-undone-position.md)
 - [Bug 128: a disk that was lost just as a replica moved stopped the registry](bug-128-lost-disk-during-a-move-stops-the-registry.md)
+- [Bug 129: a simulated client did not notice that its gateway had stopped](bug-129-a-simulated-client-sleeps-on.md)
+- [Bug 130: the simulation ended a small query for its work](bug-130-small-query-ended-for-its-work.md)
+- [Bug 131: a restore that was undone on two hosts lost both their folders](bug-131-a-restore-undone-on-two-hosts.md)
+- [Bug 132: a tenant that was slow to reach an acknowledged cut lost the cursor](bug-132-a-slow-tenant-loses-its-cursor.md)
+- [Bug 133: an `apply` waited for a host that could not save the catalog](bug-133-apply-waits-for-a-bad-disk.md)
+- [Bug 134: a hung disk and one restart stopped a log](bug-134-a-hung-disk-and-one-restart.md)
+- [Bug 135: a request that a deposed leader gave back timed out early](bug-135-a-returned-request-times-out-early.md)
+- [Bug 136: a tenant that registered and deleted queries filled the logs' disks](bug-136-a-tenant-fills-the-logs-disks.md)
+- [Bug 137: a source's small bodies were not bounded in a gateway's memory](bug-137-small-writes-in-a-gateways-memory.md)
+- [Bug 138: a reload of Postgres's settings stopped a feed](bug-138-a-reload-of-postgres-stops-a-feed.md)
+- [Bug 139: `cutwater write` waited for a full disk without a word](bug-139-a-load-waits-in-silence.md)
+- [Bug 140: workers wait out a repeated trial though the bad row is gone](bug-140-workers-wait-out-a-repeated-trial.md)

@@ -1,5 +1,7 @@
 # Bug 1: a quiet source used up the open files
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** With 24 sources that were loaded once and a limit of 1,024 files, every log server died of `Too many open files` within a minute, and again at each start.
 
 **The cause.** A stream closed its segment at each step of the floor, and each segment is an open file until it is compacted. A compaction needs deltas of a sixteenth of the snapshot,

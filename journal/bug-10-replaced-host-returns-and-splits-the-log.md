@@ -1,5 +1,7 @@
 # Bug 10: a replaced host that returned split the log
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A host was cut off, and replaced under its name. The old machine came back, and in a partition both halves acknowledged a write at one position.
 
 **The cause.** A replacement keeps the incarnation, so a server took whichever machine had said hello last.

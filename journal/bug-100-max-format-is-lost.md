@@ -1,5 +1,7 @@
 # Bug 100: `--max-format` was lost when its host was down or drained
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** The one host with the flag was stopped. Its nodes moved away, the format went on, and the host could not start again.
 
 **The cause.** The cut log's leader asked the nodes for their builds, and not the hosts.

@@ -1,5 +1,7 @@
 # Bug 101: a drain could leave two replicas of a log in one zone
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A log host was drained while the other host of its zone was down for some seconds. The replica went to another zone for good, whose loss then stopped all writes.
 
 **Cause.** The mover waited for a silent host only to keep replicas off one host, and not out of one zone.

@@ -1,5 +1,7 @@
 # Bug 102: a retention after an `apply`, a host was refused the file that it had always run with
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** One host's file had a comment that the others lacked. Once its revision was collected, that host could not restart.
 
 **The cause.** Of a collected revision the catalog kept only the digest of one host's exact text.

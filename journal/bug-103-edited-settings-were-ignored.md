@@ -1,5 +1,7 @@
 # Bug 103: after any move or change, `up` ignored an edited quota or `memory` in silence
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A quota was lowered in the file, as docs/limits.md said, and all hosts were restarted. The old one stayed in force.
 
 **The cause.** From its first change on, a cluster goes by its catalog, and `up` compared a file with that without these settings.

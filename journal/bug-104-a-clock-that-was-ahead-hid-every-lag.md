@@ -1,5 +1,7 @@
 # Bug 104: a clock that was ahead for a moment set every lag to zero
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** The clock was an hour ahead for three seconds. For the next hour a stalled program was `healthy` with a lag of 0, and backpressure was off.
 The leap itself gave a node that was one cut behind a lag of an hour.
 

@@ -1,5 +1,7 @@
 # Bug 105: a gateway that could not serve said that it was ready
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** With the link between two of three hosts down, a gateway refused every answer, or every write to a source, and `/readyz` stayed `200`.
 
 **The cause.** Once a gateway had found every leader and evaluator, readiness asked only whether cuts came. They come from any replica.

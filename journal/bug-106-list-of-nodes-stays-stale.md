@@ -1,5 +1,7 @@
 # Bug 106: `nodes.json` stayed stale after one failed write
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A node was restarted while the file could not be written. It named the dead process for good.
 
 **The cause.** The supervisor wrote it only when a process changed.

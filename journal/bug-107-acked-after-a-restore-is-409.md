@@ -1,5 +1,7 @@
 # Bug 107: a retention after a restore, `after=acked` answered `409`
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** Right after a restore it answered `410`, as promised. After the floor's first step it answered `409`.
 
 **The cause.** The first seal of an epoch forgot the acknowledgements of earlier ones.

@@ -1,4 +1,6 @@
-# 108. `why` does not always take the fewest steps
+# Bug 108: `why` does not always take the fewest steps
+
+**Found by.** The review of 0.2.0.
 
 **How it showed.** A machine was 4 hops away by one rule and 6 by another, and `why` showed the 6.
 

@@ -1,5 +1,7 @@
 # Bug 11: The log servers' folders alone lost writes
 
+**Found by.** The review of 0.2.0.
+
 ## How it showed
 A cluster had gained a source by `apply`. Only its log servers' folders were kept, and all three replicas dropped the last writes.
 

@@ -1,5 +1,7 @@
 # Bug 110: small edges of the interface
 
+**Found by.** The review of 0.2.0.
+
 | what showed | fix | test |
 |---|---|---|
 | A producer named `""` read as `404`, as no variable of a path matches nothing. | The name is refused, unless it has been written under already: that producer may hold its source. | `a_producer_whose_name_is_empty…` in `gateway/tests/gateway/api.rs` |

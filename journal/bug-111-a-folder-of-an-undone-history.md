@@ -1,5 +1,7 @@
 # Bug 111: one folder of an undone history made the replicas differ for good
 
+**Found by.** A second developer, in an attack on the fix of bug 14.
+
 ## How it showed
 An attack on the fix of [bug 14](bug-14-restored-source-logs.md) found it. All log servers' folders were put back from a copy, and the cluster took three writes. Then one
 server was given the folder that it had had before the restore. Queries showed the undone writes in place of those three, and the log showed either, by who led it.

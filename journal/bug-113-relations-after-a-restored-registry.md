@@ -1,5 +1,7 @@
 # Bug 113: a new relation got the rows of one that a restore had undone
 
+**Found by.** A developer, by reading.
+
 ## How it showed
 It was found by reading, beside [bug 15](bug-15-restored-cut-log.md). The registry is put back from before an `apply` that added a relation, and the sources are not.
 The next relation that is added has the first one's rows.

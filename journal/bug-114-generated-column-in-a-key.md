@@ -1,5 +1,7 @@
 # Bug 114: rows became one where a table's key had a generated column
 
+**Found by.** The developers who mended the feeds, or attacked those fixes. Which of them was not recorded.
+
 **How it showed.** A table's primary key was `(id, low)`, and `low` was generated. The feed asked for `id` as the relation's key, and of the rows with one `id` the source kept one.
 
 **Cause.** A table's definition leaves generated columns out, as Postgres does not send them, and its key was taken from what was left.

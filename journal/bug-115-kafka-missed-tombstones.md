@@ -1,5 +1,7 @@
 # Bug 115: a Kafka feed that had been away kept rows whose tombstones were gone
 
+**Found by.** The developers who mended the feeds, or attacked those fixes. Which of them was not recorded.
+
 **How it showed.** A key was deleted while no feed ran, and compaction removed its record and then its tombstone. The next feed went on at its offsets, and the row stayed for good.
 
 **Cause.** A removed tombstone leaves only a missing offset, as a transaction's marker or a replaced record does. The feed passed over all of them.

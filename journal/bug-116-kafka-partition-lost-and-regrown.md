@@ -1,5 +1,7 @@
 # Bug 116: a Kafka partition that lost records and grew again was not noticed
 
+**Found by.** The developers who mended the feeds, or attacked those fixes. Which of them was not recorded.
+
 **How it showed.** One partition was put back, and grew beyond the feed's offset. The feed kept the rows of the lost records, and skipped the first new ones.
 
 **Cause.** The checkpoint had one witness for each topic, and that was in another partition. And only a feed that started looked at it, not one that had been cut off.

@@ -1,5 +1,7 @@
 # Bug 117: a broker that was behind could hide a new partition or topic from the Kafka feed
 
+**Found by.** The developers who mended the feeds, or attacked those fixes. Which of them was not recorded.
+
 **How it showed.** One broker knew of a fourth partition, and the feed wrote on the word of another that there were three. A cut could so have half of a transaction, or records of a topic that was made anew.
 
 **Cause.** The feed asked one broker for a topic's id and partitions, and Kafka's brokers learn of changes one by one.

@@ -1,5 +1,7 @@
 # Bug 118: one tenant's diffs outran the disk, and took an evaluator to 2 GiB
 
+**Found by.** The developers who mended bugs 69 to 78, or attacked those fixes. Which of them was not recorded.
+
 **How it showed.** A tenant with 16 MiB had an answer of 13 MB, all of which changed at each of 50 cuts a second. The evaluator went from 71 to 1,984 MiB.
 
 **The cause.** Each task added 26 MB to the history, and the evaluator wrote at most 8 MiB of it to the disk before the next. Only `unspilled_bytes` stood in the way. That is

@@ -1,5 +1,7 @@
 # Bug 119: a tenant's unread responses took a gateway to gigabytes
 
+**Found by.** The developers who mended bugs 69 to 78, or attacked those fixes. Which of them was not recorded.
+
 **How it showed.** A tenant with 16 MiB opened 9,500 streams, read none, and got a diff of 300 KB. The gateway went to 1.9 GiB.
 
 **Cause.** Each response had a window of 64 KiB, and as much again in frames that waited for its socket, whatever its tenant's `memory`. From reading, a short

@@ -1,5 +1,7 @@
 # Bug 12: Deleting a damaged catalog stopped the cluster for good
 
+**Found by.** The review of 0.2.0.
+
 ## How it showed
 `up` said to delete a damaged `DIR/catalog`. If a source had been added, no log server started after that.
 

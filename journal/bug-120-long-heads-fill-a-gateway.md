@@ -1,5 +1,7 @@
 # Bug 120: long requests took a gateway to 1 GiB
 
+**Found by.** The developers who mended bugs 69 to 78, or attacked those fixes. Which of them was not recorded.
+
 **How it showed.** A tenant with 16 MiB opened its 12,000 connections, each with a header of 80 KB, and read no response. The gateway went from 36 to 994 MiB.
 
 **The cause.** A connection's buffer grows with the longest head or body that it has read, and stays so. That was charged to nobody.

@@ -1,5 +1,7 @@
 # Bug 121: watches of thousands of queries froze the evaluator's own thread
 
+**Found by.** The developers who mended bugs 69 to 78, or attacked those fixes. Which of them was not recorded.
+
 **How it showed.** A tenant with 16 MiB resumed 70 watches of 2,500 queries from an old cursor. Another tenant of the shard waited 7.5 s for an answer.
 
 **The cause.** For each event, a watch looked for the next diff of each of its queries twice, which reads a block from the disk if the history is there. And the evaluator examined 256

@@ -1,5 +1,7 @@
 # Bug 122: the indexes on a tenant's own views were charged to nobody
 
+**Found by.** A developer, by reading.
+
 **How it showed.** It was found by reading, as a sibling of bug 70. Thirty indexes take about 400 bytes for each row of a view, whatever the quota.
 
 **The cause.** Only their number was limited.

@@ -1,5 +1,7 @@
 # Bug 123: the texts of a tenant's queries were charged to nobody
 
+**Found by.** A developer, by reading.
+
 **How it showed.** By reading: a tenant with 16 MiB may have 10,000 queries of 64 KiB, which is 640 MB in the memory of each of the registry's log servers, and again at every restart.
 
 **Cause.** The registry counted only the number of queries.

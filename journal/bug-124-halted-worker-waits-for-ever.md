@@ -1,5 +1,7 @@
 # Bug 124: a worker that had halted waited for ever for peers that had entered a gap
 
+**Found by.** The simulation.
+
 **How it showed.** In a seed of the simulation with `--workers`, three workers of a copy entered their program's gap at cut 118. The fourth stayed at cut 116 for good, and held the floor.
 
 **The cause.** A worker that outgrows its memory or its work halts, and waits until all the others have. But its last step may already have told them all that they need to finish the cut.

@@ -1,5 +1,7 @@
 # Bug 126: a Postgres feed ran the functions in a table's indexes
 
+**Found by.** The developers who mended the feeds, or attacked those fixes. Which of them was not recorded.
+
 **How it showed.** A table's owner put a function of theirs in an index. It ran as the feed's user when that took a snapshot. Only a superuser's feed refused such a table.
 
 **Cause.** The snapshot was a `SELECT`. To plan one, Postgres evaluates what is constant in the expressions of the table's indexes and statistics.

@@ -1,5 +1,7 @@
 # Bug 127: the epoch after a restore named a position that was undone
 
+**Found by.** The simulation.
+
 **How it showed.** In about one seed of 250, the sources' logs were put back, and the first cut of the new epoch still had one source at its old position. A second epoch followed within a second.
 
 **The cause.** One source had found that it was put back, and asked for an epoch. Another had a leader, and had yet to find out. The cutter took no earlier position from it.

@@ -1,5 +1,7 @@
 # Bug 129: a simulated client did not notice that its gateway had stopped
 
+**Found by.** The simulation.
+
 ## How it showed
 In seed 9400288 with `--workers`, at 8eb817c, no write was notified after the cut log had been put back from a copy. It was taken for a stall of the queries.
 

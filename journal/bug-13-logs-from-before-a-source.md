@@ -1,5 +1,7 @@
 # Bug 13: Logs from before a source was added never started again
 
+**Found by.** The review of 0.2.0.
+
 ## How it showed
 The log servers' folders were put back from a copy that was older than an `apply` which added a source. The servers then died at every start.
 

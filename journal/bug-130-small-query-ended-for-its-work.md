@@ -1,4 +1,6 @@
-# 130. The simulation ended a small query for its work
+# Bug 130: the simulation ended a small query for its work
+
+**Found by.** The simulation.
 
 **How it showed.** In two seeds a new query over a few dozen rows exceeded the simulation's `work` of 20,000, at its first run.
 

@@ -1,5 +1,7 @@
 # Bug 131: a restore that was undone on two hosts lost both their folders
 
+**Found by.** A developer, by reading.
+
 ## How it showed
 From reading the fix of [bug 111](bug-111-a-folder-of-an-undone-history.md). A log was put back from a copy, and two of its replicas were then given their newer folders again.
 The third had the later terms and won. The two deleted their logs, which were the only copies of the writes that the operator wanted back.

@@ -1,5 +1,7 @@
 # Bug 133: an `apply` waited for a host that could not save the catalog
 
+**Found by.** A developer, while mending or checking bug 67.
+
 **How it showed.** One host of three had a full disk, or syncs that failed or hung. Writes and reads went on, but no revision came into force until that disk was well or the host was dead.
 
 **The cause.** The rollout waits for every node that lives, and that host's nodes never heard of the revision. [Bug 67](bug-67-drain-of-a-full-host.md)'s fix tells them if the save fails.

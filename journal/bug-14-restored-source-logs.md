@@ -1,5 +1,7 @@
 # Bug 14: Putting back only the sources' logs gave wrong answers
 
+**Found by.** The review of 0.2.0.
+
 ## How it showed
 The three folders of a source's log were put back from a copy, and those of the cut log were not. Positions were used again, and a subscriber's cursor was accepted, with wrong rows.
 

@@ -1,5 +1,7 @@
 # Bug 15: Putting back only the cut log stopped every query
 
+**Found by.** The review of 0.2.0.
+
 ## How it showed
 The cut log's three folders were put back from a copy. The sources went on acknowledging writes, which never appeared.
 

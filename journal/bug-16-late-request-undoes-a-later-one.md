@@ -1,5 +1,7 @@
 # Bug 16: a late `DELETE` or `PUT` undid a later request
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A client gave up on a partitioned gateway, deleted its query at another, and registered the name anew. When the link healed, the first attempt deleted the new query. A late `PUT` brought a deleted one back.
 
 **Cause.** The registry's entries had no condition.
@@ -8,7 +10,7 @@
 
 For a client that sends no version, the gateway reads one first. A request that stalls before that answer is dropped when its client hangs up, and one that stalls later is stale. Nothing can protect such a client from a request that stalls on its way to the gateway: it cannot be told from a new one.
 
-**Cost.** Format 7: two entries, one read, and at most 20 KiB for each tenant in the registry. Each `PUT` and `DELETE` takes one more round trip. Of two plain requests for one name at once, one may get `503`. Until format 7 is in force nothing is protected.
+**Cost.** Format 7: two entries, one read, and at most 20 KiB for each tenant in the registry. Each `PUT` and `DELETE` takes one more round trip. Of two plain requests for one name at once, one may get `503`. Until format 7 is in force [less is protected](bug-125-late-attempt-before-format-7.md).
 
 **Test.** `an_attempt_that_comes_late_undoes_no_request_that_was_answered_since` in `log/tests/logs/registry.rs`; `test_a_late_attempt_…` in `tests/test_doubt.py`, and its twin in `clients/typescript/test/doubt.test.ts`. The simulation and the hunt now use a name again after an unanswered request.
 

@@ -1,5 +1,7 @@
 # Bug 17: a relation with the name of a test was never read
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A program declared `contains` as an input and negated it. `check` found nothing, and the answer was that of the built-in test. A program of 0.1.0 with a relation `cidr_contains`
 changed its answer at the upgrade, with no diff.
 

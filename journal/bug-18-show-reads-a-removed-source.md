@@ -1,5 +1,7 @@
 # Bug 18: `show` read a removed source in place of a program
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A revision removed the source `hosts` and added a program of that name. `show hosts.e` gave the source's old rows.
 
 **The cause.** `show` looked among the sources first, and a network keeps those that have been removed.

@@ -1,5 +1,7 @@
 # Bug 19: a preview missed a query that `apply` then ended
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A tenant with a quota of 1,000 rows had 700 in one query. A revision gave another 500. The preview listed a diff and no broken query.
 
 **The cause.** The trial evaluated only the queries whose views would differ, with the tenant's whole quota, and in the order of their names.

@@ -1,5 +1,7 @@
 # Bug 2: a failed writeback lost acknowledged writes at the next reboot
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** An ext4 volume refused writes for two seconds. The cluster recovered and went on. After a clean reboot, half of the log was gone at all three replicas.
 
 **The cause.** Linux marks pages clean when their writeback fails, and reports that once. The next start read the archive from those pages, synced it without an error,

@@ -1,5 +1,7 @@
 # Bug 20: a feed that ran through a restore skipped all that the restore undid
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** The cluster was restored while its feed kept running. The feed's next write was accepted, and the changes between the backup and
 the restore never came again. `write --replace` likewise lost its first parts, and exited with 0.
 

@@ -1,5 +1,7 @@
 # Bug 21: after a revision, a feed wrote rows into another relation
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A revision removed a relation that was not fed, and Postgres restarted. The rows of `blocked` then went to `allowed`, or the feed aborted.
 
 **Cause.** Changes named a relation by its index in the list from the feed's start, and a new sink looked that up in a newer list.

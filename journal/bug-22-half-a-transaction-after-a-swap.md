@@ -1,5 +1,7 @@
 # Bug 22: after a table was swapped, cuts held half of each transaction
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A fed table was replaced by a copy. For up to 10 s, a transaction's route arrived without its firewall.
 
 **Cause.** The stream says nothing of a table that is not published, and the catalog was checked every 10 s, after the writes.

@@ -1,5 +1,7 @@
 # Bug 23: changes were lost while a table was out of the publication
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A table left the publication, was changed, and was added again. The feed went on without those changes. So it did under `SET (publish = 'insert')`.
 
 **Cause.** Only the present state of the catalog was checked.

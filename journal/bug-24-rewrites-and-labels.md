@@ -1,5 +1,7 @@
 # Bug 24: a rewrite, a renamed label and a spell as `UNLOGGED` were missed
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** After `ALTER … TYPE text USING lower(vm)`, or `ALTER TYPE … RENAME VALUE`, the source kept the old texts, and a delete by a renamed key missed its row.
 
 **Cause.** Neither is in the stream, and a table's definition was only names and type ids.

@@ -1,5 +1,7 @@
 # Bug 25: going on without a table showed the half transaction that was held
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A large transaction stopped the feed at a bad row. The operator went on without that table, and subscribers saw the parts that had arrived.
 
 **Cause.** A snapshot clears only the relations that are fed now, and its commit ends the hold. The Kafka feed did the same.

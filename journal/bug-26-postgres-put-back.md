@@ -1,5 +1,7 @@
 # Bug 26: a Postgres that was put back was taken for the same history
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** Postgres was put back from a copy, and wrote past the feed's LSN. The source kept what had been undone, and missed what came in its place.
 
 **Cause.** Only LSNs were compared.

@@ -1,5 +1,7 @@
 # Bug 27: two text keys became one in a number column
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A table had the keys `7` and `007`. To delete the second deleted the first from the source.
 
 **Cause.** Any text that parses as an integer was taken for it.

@@ -1,5 +1,7 @@
 # Bug 28: a cut held half of a Kafka transaction
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A transaction wrote to two partitions, and one broker was slower. A cut had the first record without the second.
 
 **Cause.** The feed committed whenever a poll was empty.

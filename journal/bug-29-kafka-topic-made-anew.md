@@ -1,5 +1,7 @@
 # Bug 29: a Kafka topic that was made anew was not noticed
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A topic was deleted and made again, and grew as long as the old one. The feed went on at its old offsets, so the source kept the old rows and lacked the first new ones.
 
 **Cause.** The checkpoint knew a topic only by its name.

@@ -1,5 +1,7 @@
 # Bug 3: a file that could not be read stopped every start
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** With a bad sector in one archive, that log server died at each start with a bare `Input/output error`, and was never refilled. A volume's outage left such files at all three.
 
 **The cause.** Only a wrong checksum counted as damage.

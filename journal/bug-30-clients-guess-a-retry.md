@@ -1,5 +1,7 @@
 # Bug 30: the clients guessed a retry from equal content
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** After `Unavailable`, Python confirmed an insert that the program had deleted since, and wrote nothing. Python and TypeScript both wrote twice when another write came before the retry.
 
 **Cause.** Each remembered only the latest write that was given up, and took any equal call for its retry.

@@ -1,5 +1,7 @@
 # Bug 31: the refusal of a retry was taken for the outcome
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A write was logged, its answer was lost, and a revision removed its relation. The retry got `400`. Python and TypeScript said that nothing had changed, and `cutwater write` logged half of its batch again.
 
 **Cause.** No client remembered that an attempt had gone unanswered, and Rust gave the halves of a batch new `seq`s.

@@ -1,5 +1,7 @@
 # Bug 32: `close` dropped what was sent during an outage
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A transaction that was sent during an outage was never tried again, and `close` returned without an error.
 
 **Cause.** The sender ended at its timeout, and only a later call started it again. `close` waited for the sender, and not for the queue.

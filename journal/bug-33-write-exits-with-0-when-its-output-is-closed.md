@@ -1,5 +1,7 @@
 # Bug 33: `write` exited with 0 when its output was closed
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** `cutwater write … | head -1` exited with 0, with most of its input unwritten.
 
 **Cause.** `main` took a broken pipe for success, whatever the command. So `test` or `apply` could also stop half way, with 0.

@@ -1,5 +1,7 @@
 # Bug 34: an unclosed quote swallowed the rest of a CSV file
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** One stray quote made all later lines one value, and `--replace` deleted their rows.
 
 **Cause.** The crate `csv` accepts a file that ends within quotes, and text after a closing quote.

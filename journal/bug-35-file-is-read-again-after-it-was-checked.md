@@ -1,5 +1,7 @@
 # Bug 35: a file was read again after it was checked
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** An export that began anew while `write --replace` waited for the cluster left ten rows of a thousand. And `--file -` loaded a line that the shell had already read.
 
 **Cause.** A regular file was read twice in place, and standard input was opened anew as `/dev/stdin`.

@@ -1,5 +1,7 @@
 # Bug 36: two `--replace`s mixed their files
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** Two commands replaced one relation at once, and one of them named a second relation too. Both exited with 0, and the relation had rows of both files.
 
 **Cause.** A replacement was fenced by its producer's name, which lists its relations, and so only by one of the very same.

@@ -1,5 +1,7 @@
 # Bug 38: `watch("a,b")` gave empty events
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** In Python and TypeScript the snapshot had no rows, though both queries had some.
 
 **Cause.** The gateway took the text for two names, and the client looked for the changes of one.

@@ -1,5 +1,7 @@
 # Bug 39: a database user could run code as the feed's user
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A user who could create a function made a `format` that fit the feed's query better than the built-in one, and became a superuser.
 
 **Cause.** The feed's queries ran under the user's `search_path`.

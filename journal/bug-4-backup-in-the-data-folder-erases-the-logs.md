@@ -1,5 +1,7 @@
 # Bug 4: a backup saved as `DIR/backup` erased the logs
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** After `cutwater backup DIR/backup` and more writes, an ordinary restart went back to the backup, and deleted it.
 
 **The cause.** `restore` left its copy under that name, and `up` took any file of that name for an order to restore.

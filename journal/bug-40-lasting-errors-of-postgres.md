@@ -1,5 +1,7 @@
 # Bug 40: lasting errors of Postgres were retried for ever
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** One byte that was not UTF-8 had the snapshot begun again and again, and its parts filled the logs' disks. A row of 70 MB, or a publication that was made anew, had the feed connect for ever.
 
 **Cause.** Nearly every error was taken for one of the connection.

@@ -1,5 +1,7 @@
 # Bug 42: an idle client never found gateways that had moved
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** The gateways' hosts were drained one by one while a producer had nothing to write. It never wrote again.
 
 **Cause.** A client checked its gateway, and so heard of moves, only while a request waited.

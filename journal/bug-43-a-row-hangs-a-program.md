@@ -1,4 +1,6 @@
-# 43. One row hangs a program for good
+# Bug 43: one row hangs a program for good
+
+**Found by.** The review of 0.2.0.
 
 **How it showed.** A huge `range`, a cycle under a non-linear rule, or a negative cycle on workers took time and hardly any memory. No delete, `apply` or
 restart helped, and the floor stood still. Four previews of such a rule blocked the examiner for good.

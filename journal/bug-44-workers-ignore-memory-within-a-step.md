@@ -1,4 +1,6 @@
-# 44. With workers, one hot key or `range` is a crash loop
+# Bug 44: with workers, one hot key or `range` is a crash loop
+
+**Found by.** The review of 0.2.0.
 
 **How it showed.** Two workers with 64 MiB joined 12,000 rows of one key. Each grew until the system ended it, started again, and met the same cut.
 

@@ -1,4 +1,6 @@
-# 45. With workers, a `range` runs on pairs of rows that never held together
+# Bug 45: with workers, a `range` runs on pairs of rows that never held together
+
+**Found by.** The review of 0.2.0.
 
 **How it showed.** One transaction moved both ends of a range of three numbers, which were in two relations. The workers enumerated all from the old start to the new end.
 

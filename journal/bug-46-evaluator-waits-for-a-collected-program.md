@@ -1,4 +1,6 @@
-# 46. An evaluator waits for ever for a program that has been collected
+# Bug 46: an evaluator waits for ever for a program that has been collected
+
+**Found by.** The review of 0.2.0.
 
 **How it showed.** A copy of a query evaluator heard of a revision that added a program to a view, and was paused before it had any row of that.
 The next revision removed the program, and it was collected. The copy then waited for it for good, so the floor stood still and no revision came into force.

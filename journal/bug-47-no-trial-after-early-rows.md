@@ -1,4 +1,6 @@
-# 47. A failed program never tries again, if the rows that mend it were released early
+# Bug 47: a failed program never tries again, if the rows that mend it were released early
+
+**Found by.** The review of 0.2.0.
 
 **How it showed.** On 4162ba9, seed 7214422 of `--hosts` with the feature `cramped`: a program stayed in its gap after its input had been mended.
 

@@ -1,5 +1,7 @@
 # Bug 48: evaluators kept every change of every public view while a tenant lagged
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** With one arm of a diamond stopped, an evaluator went from 34 to 1,161 MiB. A tenant with 300 runaways did the same, though it read no public view and had deleted them.
 
 **The cause.** All versions since the slowest tenant stayed in memory, and so did a list of cuts for each tenant. A task could not be interrupted.

@@ -1,5 +1,7 @@
 # Bug 49: while the floor was held, every cut stayed in memory
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** With both copies of one program paused, each cut left 0.8 to 2 KB in a log server and 0.6 KB in a gateway.
 
 **Cause.** Five things grew from the floor on: each cut's time and positions, in both; and in a log server, for each log, where each cut ends, which entries did not take

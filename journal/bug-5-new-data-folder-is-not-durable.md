@@ -1,5 +1,7 @@
 # Bug 5: the name of a new data folder was not durable
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A trace of `restore` into a new folder showed no sync of that folder's parent. A loss of power could have left nothing, and `up` would have started an empty cluster.
 
 **The cause.** `DataDir::make` only made the folders. A log server syncs three of its folder's parents, which is too few for `--data a/b/c`, and `restore` starts none.

@@ -1,5 +1,7 @@
 # Bug 50: frequent restarts kept the floor from rising
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A cluster that was restarted more often than once in a retention never dropped any history.
 
 **Cause.** The samples by which the cut log's servers know the age of a cut were only in memory.

@@ -1,5 +1,7 @@
 # Bug 51: a joined log host could not be replaced while the logs waited for it
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A joined host with a log server was lost, and another replica restarted. `up --join` on an empty machine of that name gave up each time.
 
 **The cause.** A gateway answered a join only after a read of the registry and of the cut log's status, and both waited for that very host.

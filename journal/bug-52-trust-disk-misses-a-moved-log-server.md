@@ -1,5 +1,7 @@
 # Bug 52: `trust-disk` missed a log server that had moved
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** After a drain it refused the log server on its new host, and reported success on the one that it had left.
 
 **The cause.** It went by the first layout, in `cluster.json`.

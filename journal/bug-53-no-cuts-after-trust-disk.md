@@ -1,5 +1,7 @@
 # Bug 53: No cut was taken after `trust-disk`, if a source had a backlog
 
+**Found by.** The review of 0.2.0.
+
 ## How it showed
 While the cut log was down, a source took 20 MB and changed its leader. After `trust-disk`, no cut was ever taken again.
 

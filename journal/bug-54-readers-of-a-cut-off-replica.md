@@ -1,5 +1,7 @@
 # Bug 54: The readers of a cut-off replica crashed again and again
 
+**Found by.** The review of 0.2.0.
+
 ## How it showed
 A replica was cut off from the other two alone, and one of those had its disk trusted. The nodes that preferred the first restarted without end.
 

@@ -1,5 +1,7 @@
 # Bug 55: with one log host dead, however long, a restart of another stopped everything
 
+**Found by.** The review of 0.2.0.
+
 ## How it showed
 Of four hosts, one with a log server died. Long afterwards another log server restarted on its sound disk. No write was taken again, and no drain could be recorded.
 

@@ -1,5 +1,7 @@
 # Bug 56: admitted writes overflowed the logs' disks
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A source was filled with rows that compress well, or three servers shared a disk, and the source was then cleared. The servers died of
 full disks at every start, and no cut was taken again.
 
@@ -21,4 +23,4 @@ where they needed eight. Servers on one disk also admit a third as much in two s
 
 **A later attack on the fix** measured the cost on one machine with 10 GB free, with the sources of the workloads at scale 1 and none of their programs. The reference's load left 10.1 of 10.7 GB available and `ledger`'s 8.9.
 Each 30 s of their traffic took another 0.6 and 0.8 GB, so a whole default retention of it needs 12 to 16 GB. On 2 GB, the third `write --replace` of a 60 MB file within one retention
-had to wait, and [did not say why](bug-new-a-load-waits-in-silence.md).
+had to wait, and [did not say why](bug-139-a-load-waits-in-silence.md).

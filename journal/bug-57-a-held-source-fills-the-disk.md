@@ -1,5 +1,7 @@
 # Bug 57: a held source filled the disk, and could not be released
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** One producer paused after a `continued` write while another went on. The disk fell below its low watermark, and from then on the write that would
 have released the source was refused, as were all others.
 

@@ -1,5 +1,7 @@
 # Bug 58: a hold could never end
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** Acknowledged writes stayed out of every cut for good, in three ways. A `continued` write had the highest `seq`. Two producers each
 finished every transaction, but one always held the source. Or two holders each followed a position of the other's source.
 

@@ -1,5 +1,7 @@
 # Bug 59: a leader whose fsync hung kept leading
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** One log server's fsync stopped returning. Its logs took 256 MiB more and then refused every write, while `status` had all as healthy.
 
 **The cause.** Two followers commit without the leader's disk, and its loop went on answering heartbeats and pings. So nothing deposed it, and what waited for

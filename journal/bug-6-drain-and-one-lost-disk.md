@@ -1,5 +1,7 @@
 # Bug 6: a drain turned one lost disk into lost writes
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A replica was paused just before another was moved by a drain, and the third then lost its disk. The writes of the pause were gone,
 though the drained host was up all along. In the registry the move itself was lost, and the cluster stopped for good.
 

@@ -1,5 +1,7 @@
 # Bug 60: starts that failed filled the disk for good
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** While every sync failed, each start left one more copy of the write-ahead log's tail. When the fault was over, no start had room for its own.
 
 **The cause.** A start wrote its first checkpoint to a file with the next number, and only one that succeeded removed any.

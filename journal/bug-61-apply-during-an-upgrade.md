@@ -1,5 +1,7 @@
 # Bug 61: an `apply` during an upgrade took down the hosts of the old version
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** One host of three was upgraded, and its gateway staged rules that only its version understood. `up` ended on both others, and again at every start.
 
 **The cause.** A gateway checked a text by its own version alone, and a supervisor ended at a catalog that it could not compile.

@@ -1,5 +1,7 @@
 # Bug 63: a full gateway ran out of files, and exited
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A full gateway had 64 `why`s waiting, or more evaluators to dial after a `reshard`. It could not read the next catalog, and exited with all its connections.
 
 **Cause.** Its reserve of files was worked out once, without links to examiners, which had no bound. A failed read of the catalog was fatal.

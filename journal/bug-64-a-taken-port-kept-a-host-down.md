@@ -1,5 +1,7 @@
 # Bug 64: a port that another service had kept the whole host from restarting
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** `apply` gave such a port to a new node. From then on `up` asked for another `--port`, and refused any other.
 
 **The cause.** Ports are handed out by the catalog alone, and `up` treated every port that was in use as a mistake in its flags.

@@ -1,5 +1,7 @@
 # Bug 65: a supervisor that had refused a catalog never asked that replica again
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** One host of a restored cluster was first started on its old folder. Later, when that host died, `drain` never returned.
 
 **The cause.** The replicas passed the old cluster's catalog on. The supervisors refused it and sent no new `Follow`, and each `Follow` gets only one answer.

@@ -1,5 +1,7 @@
 # Bug 66: with a damaged `cluster.bin`, no node came back
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** One bit of the file was flipped, and a gateway was killed. Each new process failed to read it.
 
 **The cause.** The supervisor wrote the file only at its start and for a new catalog.

@@ -1,5 +1,7 @@
 # Bug 67: the drain of a host whose disk was full never returned
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** All its nodes served elsewhere, and their old processes stayed. Its gateway kept the old catalog, and acknowledged a write to a removed relation.
 
 **The cause.** A supervisor acted on no catalog that it had not saved, and its nodes read theirs from the same disk.

@@ -1,4 +1,6 @@
-# 68. Workers abort 2^32 cuts after they have loaded
+# Bug 68: workers abort 2^32 cuts after they have loaded
+
+**Found by.** The review of 0.2.0.
 
 **How it showed.** In a test only: it takes 904 days at 55 cuts a second.
 

@@ -1,5 +1,7 @@
 # Bug 69: a short query took an evaluator to gigabytes
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A query of 1.5 KB, whose rows repeat a symbol of 1 MiB, took an evaluator to 1.4 GiB under a quota of 16 MiB.
 
 **The cause.** Sixteen partitions each encoded a row before any was charged. The same shape was in three more places. A parallel join buffered 160 MB of

@@ -1,5 +1,7 @@
 # Bug 7: the folder of an earlier cluster overwrote the logs
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A cluster was started afresh on the same hosts, with the same network and secret. One host came back on its earlier folder, and its log replaced acknowledged writes at all three replicas.
 
 **The cause.** A cluster was known only by a digest of its network and layout. Raft takes entries with one term and index for the same, and the earlier cluster had used the same ones.

@@ -1,5 +1,7 @@
 # Bug 70: the indexes of a public view were charged to nobody
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** One query that searched a public view by 500 sets of columns added 1.3 GiB to both copies, which stayed after its deletion.
 
 **The cause.** An index cost its reader only work. Unused ones were dropped only when the view changed. Also, an index was built under the view's lock, for which

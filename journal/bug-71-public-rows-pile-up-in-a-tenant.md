@@ -1,5 +1,7 @@
 # Bug 71: a tenant kept every row of a public view that it had looked up
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** Forty tenants of 1 MiB took 440 MiB. With symbols, a query that used 1% of its quota was ended.
 
 **The cause.** A cached row went only when the view lost it, and only its symbols were charged, afterwards.

@@ -1,5 +1,7 @@
 # Bug 72: one tenant's work froze the evaluator's own thread
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** Sixteen recursive queries of 2 KB, or the deletion of one that had read 20 million keys, kept every other tenant of the shard waiting for 8 to 16 s.
 
 **The cause.** Rules were rewritten without a meter when a query was added. And a task counted as light by its rows alone.

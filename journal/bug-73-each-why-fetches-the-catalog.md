@@ -1,5 +1,7 @@
 # Bug 73: each `why` had the registry's leader send the whole catalog
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A tenant sent 1,500 `why`s at once, within its quotas. A log server grew by hundreds of megabytes, and another tenant's writes waited.
 
 **Cause.** The gateway wanted only the catalog's version, and asked before the examiner's limits applied. The leader did not bound those replies.

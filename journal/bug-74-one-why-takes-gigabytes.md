@@ -1,5 +1,7 @@
 # Bug 74: one `why` took the examiner to gigabytes
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A tenant with 16 MiB asked about a rule that negates wide atoms of one long symbol, or about one that copies a view into 600 tables.
 
 **Cause.** Inputs were loaded without the meter. The search for a step took the quota of *work* for a bound on memory, which by default is 500 MB before any copy.

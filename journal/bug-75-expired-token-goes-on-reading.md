@@ -1,5 +1,7 @@
 # Bug 75: an expired token went on reading, and kept its streams
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A slow reader of a source's log got transactions that were written after its token had expired. A watch that was not read kept its tenant's quota of streams for ever.
 
 **Cause.** The expiry was checked when a request came, and by a watch only when its socket had room.

@@ -1,5 +1,7 @@
 # Bug 76: a secret of two characters was accepted
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A tenant guessed the secret from its own token, and signed the operator's.
 
 **Cause.** `up` refused only an empty secret.

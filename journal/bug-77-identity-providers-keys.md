@@ -1,5 +1,7 @@
 # Bug 77: a key for encryption verified tokens, and a new key under an old id did not
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A key with `"key_ops": ["encrypt"]` was used. After a provider replaced a key and kept its `kid`, tokens got `401` for up to five minutes.
 
 **Cause.** Only `use` was looked at. Keys were fetched early only for a `kid` that was not known.

@@ -1,5 +1,7 @@
 # Bug 78: other tenants' runaways expired an acknowledged cursor
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** While 32 runaways had all of an evaluator's threads for five minutes, a tenant with one plain query lost its cursor.
 
 **The cause.** The answer to be saved was read by an ordinary task, and all the time that this waited counted towards `tenant_lag`: for a thread, or for the tenant's own earlier task.

@@ -1,5 +1,7 @@
 # Bug 8: a forgotten machine of an earlier cluster took the present one over
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A trial's host was still running when the real cluster restarted. The real hosts took its catalog, and ran the trial's network on their logs.
 
 **The cause.** A recovering replica asked any supervisor for a later catalog, and passed it on. A supervisor took any catalog, unless one of the two clusters had been restored.

@@ -1,4 +1,6 @@
-# 81. A lowered quota ended a query that never grew
+# Bug 81: a lowered quota ended a query that never grew
+
+**Found by.** The review of 0.2.0.
 
 **How it showed.** `rows` was lowered below what a query had. It went on until an evaluator restarted, and was then ended at both copies.
 

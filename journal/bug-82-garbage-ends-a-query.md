@@ -1,4 +1,6 @@
-# 82. Garbage ended a query at 40% of its quota
+# Bug 82: garbage ended a query at 40% of its quota
+
+**Found by.** The review of 0.2.0.
 
 [Programs](bug-82-garbage-fails-a-program.md) have an entry of their own.
 

@@ -1,4 +1,6 @@
-# 82. Garbage fails a program at 60% of its memory
+# Bug 82: garbage fails a program at 60% of its memory
+
+**Found by.** The review of 0.2.0.
 
 **How it showed.** Each cut replaced 1% of a program's texts. It failed though its data never grew, and made no trial until an input changed again.
 

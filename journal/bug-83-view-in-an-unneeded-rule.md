@@ -1,4 +1,6 @@
-# 83. `apply` removes a view that a query names in an unneeded rule
+# Bug 83: `apply` removes a view that a query names in an unneeded rule
+
+**Found by.** The review of 0.2.0.
 
 **How it showed.** `apply` reported no broken query. Then `why` failed, and the next restart ended the query, whose text no longer compiled.
 

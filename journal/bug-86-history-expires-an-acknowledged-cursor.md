@@ -1,5 +1,7 @@
 # Bug 86: the quota `history` expired an acknowledged cursor
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A cursor of one row, acknowledged 3 s before, answered `410`. A cursor that had been trimmed could also be acknowledged, with `204`, in place of a good one.
 
 **The cause.** An evaluator dropped diffs beyond the quota without saving the answers that depend on them, and the registry knew nothing of it.

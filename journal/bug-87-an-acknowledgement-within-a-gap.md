@@ -1,5 +1,7 @@
 # Bug 87: an acknowledgement within a gap replaced the good one
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A tenant acknowledged two queries at the cursor of the one that went on. That got `204`, and `after=acked` then `410`.
 
 **The cause.** The registry knows nothing of gaps, and nobody else was asked.

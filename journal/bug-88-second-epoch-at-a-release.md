@@ -1,5 +1,7 @@
 # Bug 88: A held source began a second epoch at its release
 
+**Found by.** The review of 0.2.0.
+
 ## How it showed
 A source was held during `trust-disk`. Long afterwards its producer ended the transaction, and every cursor became void again.
 

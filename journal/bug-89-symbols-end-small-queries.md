@@ -1,5 +1,7 @@
 # Bug 89: symbols that no query needed ended a tenant's small queries
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** After a runaway had been ended, or once a view that nothing read had 20 MB of texts, a tenant with 16 MiB could not run `q(1).`
 
 **The cause.** All symbols counted against the quota, though the rows of views do not. And a sweep waited until they had grown by half, which a tenant that is two thirds full never reaches.

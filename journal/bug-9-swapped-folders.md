@@ -1,5 +1,7 @@
 # Bug 9: `up` took another host's folder
 
+**Found by.** The review of 0.2.0.
+
 ## How it showed
 After one `apply`, three hosts were given one another's volumes. All started with empty logs, and acknowledged position 1 again.
 

@@ -1,5 +1,7 @@
 # Bug 90: the operator's evaluator kept every view that was ever queried
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** After a few deleted queries, each new one read as `409`, and `cutwater_view_rows` never fell.
 
 **The cause.** A view was opened for its first reader, and closed only by a revision.

@@ -1,4 +1,6 @@
-# 91. A failing program stops its readers' unrelated queries
+# Bug 91: a failing program stops its readers' unrelated queries
+
+**Found by.** The review of 0.2.0.
 
 **How it showed.** A tenant had one query over a program that ran away, and one over a source. The second got no diff until the program had filled its memory: 25 s at 2 GiB.
 

@@ -1,4 +1,6 @@
-# 92. A runaway rule comes into force untried behind a failed program, and a mending rule cannot be previewed
+# Bug 92: a runaway rule comes into force untried behind a failed program, and a mending rule cannot be previewed
+
+**Found by.** The review of 0.2.0.
 
 **How it showed.** A revision moved a healthy view to a new program, which read a failed one and ran away on any row. It came into force, and failed as soon as the first was mended.
 And while any program had failed, previews were refused.

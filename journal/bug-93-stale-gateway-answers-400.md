@@ -1,5 +1,7 @@
 # Bug 93: a gateway that had missed a revision answered `400` to sound requests
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A gateway was paused while a revision added a relation and a view. It then refused a write and a query that used them, for good.
 
 **Cause.** It judged them by the catalog that it had.

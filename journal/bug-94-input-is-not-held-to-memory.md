@@ -1,4 +1,6 @@
-# 94. A program's input is not held to its `memory`
+# Bug 94: a program's input is not held to its `memory`
+
+**Found by.** The review of 0.2.0.
 
 **How it showed.** A program with 16 MiB and an input of 300 MB took 400 MiB at each trial.
 

@@ -1,5 +1,7 @@
 # Bug 96: an acknowledgement that was in no cut yet got `410`
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** It had come [from reading](acked-cursors-during-a-replay.md), and is now reproduced. A subscription waits at an evaluator that is behind, while its cursor is acknowledged and the floor passes it.
 The evaluator then works through a backlog of the registry, whose stream tells of the present floor long before it comes to the acknowledgement.
 

@@ -1,5 +1,7 @@
 # Bug 97: `drain`, run again, returned before the log server had any data
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** The command was interrupted once the log server had left, and its new host had yet to start it. Run again, it reported success at once.
 
 **Cause.** It waited only for the nodes that it had itself seen on the host.

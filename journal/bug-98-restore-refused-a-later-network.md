@@ -1,5 +1,7 @@
 # Bug 98: after `restore`, `up` refused a network that was applied after the backup
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** After a disaster, the only network file left was later than the backup.
 
 **The cause.** `up` asked the backup's catalog whether the cluster had had the file. A backup cannot know what came after it.

@@ -1,5 +1,7 @@
 # Bug 99: the advice of an interrupted `rollback` undid it
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A `rollback` lost the cluster and said to run it again. The cluster had completed it by then, so the second put the bad rules back.
 
 **The cause.** It shared its advice with `apply`, which names its network and so is safe to repeat. A rollback is relative to the present revision.

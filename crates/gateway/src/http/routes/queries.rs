@@ -31,6 +31,8 @@ use crate::{
 
 /// A query's text is written in parts of this size.
 const TEXT_BYTES: usize = 1 << 10;
+/// It sorts after any name that a query may have.
+const AFTER_EVERY_NAME: &str = "~";
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -92,6 +94,13 @@ async fn change(
         return Ok(app.role.call(request.at(Some(given))).await);
     }
     let present = version(app, tenant, name).await?;
+    if present.is_none() {
+        // Before format 7 there is no version to read. Another read finds a stall that has begun, if not one that is to come.
+        let nothing = Request::List { tenant: tenant.into(), after: Some(AFTER_EVERY_NAME.into()), bytes: 0 };
+        if let Reply::Refused(refusal) = app.role.call(nothing).await {
+            return Err(refusal);
+        }
+    }
     match app.role.call(request.at(present)).await {
         // Only the client can tell whether it still means it.
         Reply::Refused(refusal) if refusal.code == ErrorCode::VersionConflict => {

@@ -1,4 +1,6 @@
-# Workers wait out a repeated trial though the bad row is gone
+# Bug 140: workers wait out a repeated trial though the bad row is gone
+
+**Found by.** A second developer, in an attack on the fixes of bugs 44 and 80.
 
 **How it showed.** A program on two workers had run out of work for a minute. The row that caused it was deleted, and the program stayed failed until the pause after its last trial was over. Trials and pauses grow with the time for which it has been failing.
 

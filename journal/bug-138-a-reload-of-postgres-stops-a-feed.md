@@ -1,4 +1,6 @@
-# A reload of Postgres's settings stopped a feed
+# Bug 138: a reload of Postgres's settings stopped a feed
+
+**Found by.** A second developer, in an attack on the fixes of the feeds.
 
 **How it showed.** Postgres reloaded its settings while a feed's new slot waited for a transaction. The feed exited with "cannot build an initial slot snapshot".
 

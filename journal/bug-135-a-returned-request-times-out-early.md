@@ -1,4 +1,6 @@
-# A request that a deposed leader gave back timed out early
+# Bug 135: a request that a deposed leader gave back timed out early
+
+**Found by.** A developer, while mending other bugs.
 
 **How it showed.** A write without a producer was answered as of unknown outcome a second after a change of leader, though the new leader had it and would have answered.
 

@@ -1,4 +1,6 @@
-# A source's small bodies were not bounded in a gateway's memory
+# Bug 137: a source's small bodies were not bounded in a gateway's memory
+
+**Found by.** A developer, while mending other bugs.
 
 **How it showed.** A gateway read any number of one source's bodies of up to 256 KiB at a time, so only the quota on connections bounded what it held.
 

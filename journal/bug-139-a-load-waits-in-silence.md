@@ -1,4 +1,6 @@
-# `cutwater write` waited for a full disk without a word
+# Bug 139: `cutwater write` waited for a full disk without a word
+
+**Found by.** A second developer, in an attack on the fix of bug 56.
 
 **How it showed.** A `write --replace` of a large file found no room for its next part. It held its source and printed nothing, for as long as it was left to run.
 

@@ -1,4 +1,6 @@
-# A tenant that registered and deleted queries filled the logs' disks
+# Bug 136: a tenant that registered and deleted queries filled the logs' disks
+
+**Found by.** A developer, while mending other bugs.
 
 **How it showed.** A tenant registered and deleted a large query again and again, within its quotas. The disks fell to their low watermark, and sources' writes were refused.
 
