@@ -15,6 +15,13 @@ lives only as long as its stream and its copy of the evaluator. After that the c
 **A later attack on the fix** found that a client which acknowledges each event was still stranded: the stream goes on below the floor, but its ids answer `410`.
 `cutwater watch --ack` ended there, and the quarantine agent skipped to a snapshot. Both now go on until an id is taken, as `tests/test_catching_up.py` shows.
 
-**Still open.** Such an id cannot be acknowledged, nor resumed from by a new stream. To take it unsaved would put a cursor that one restart loses in place of a good one. To save it
-first would write the whole answer for each event. What is left to try is to hold the floor for such a reader, for a bounded time.
-`a_merged_diff_that_took_long_to_read_can_be_acknowledged` is expected to fail.
+**The second fix.** Such an id could not be acknowledged, nor resumed from by a new stream. To take it unsaved would put a cursor that one restart loses in place of a good one. To save it
+first would write the whole answer for each event. So the floor is now held for such a reader (`log/src/cutter/floor.rs`). Its gateway asks the cut log's leader for a hold, and the merged diff ends
+at that cut, which no seal has passed. For `tenant_lag` its reports renew the hold at each event that it sends. A hold lasts one retention, so these ids last as long as those of a live stream.
+
+A hold begins where the floor is due, and not where it is. Otherwise readers that overlap would hold it for good or, under a common limit, the later ones would get no time.
+
+**Its cost.** Format 8, and one more request when such a watch opens. The floor may trail by two retentions and `tenant_lag`, with the disk and the longer replay that this takes.
+A reader that is still behind after that has ids that are older than the retention, and goes on by the first fix. So does one whose hold is lost with the cut log's leader in the second before the gateway's next report.
+
+**Its tests.** `a_merged_diff_that_took_long_to_read_can_be_acknowledged`, and the three after it.

@@ -96,7 +96,8 @@ pub struct Progress {
     pub epoch: Epoch,
     /// The last cut that it has dealt with. Its lag is measured from here.
     pub cut: Cut,
-    /// The floor must not pass this: for a query evaluator the cut of its slowest tenant, and otherwise `cut`.
+    /// The floor must not pass this: for a query evaluator the cut of its slowest tenant, and otherwise `cut`. From
+    /// format 8 a gateway names the earliest cut that it has just sent to a watch that is catching up, which holds for one retention.
     pub needs: Cut,
 }
 

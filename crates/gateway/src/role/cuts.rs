@@ -61,12 +61,20 @@ pub(super) struct Cuts {
     headers: Vec<Option<Arc<EventHeader>>>,
     /// Those that the catalog has dropped, each with the latest cut at that time.
     revisions: BTreeMap<RevisionId, (Cut, Revision)>,
+    /// The earliest cut at which the next report is to hold the floor.
+    pub(super) held: Option<Cut>,
 }
 
 impl Cuts {
     pub(super) fn new(mut follower: CutFollower, secrets: &Secrets) -> Self {
         follower.kept_from = Cut(0);
-        Cuts { follower, key: CursorKey::new(secrets), headers: vec![None; CACHED_HEADERS], revisions: BTreeMap::new() }
+        let (key, headers) = (CursorKey::new(secrets), vec![None; CACHED_HEADERS]);
+        Cuts { follower, key, headers, revisions: BTreeMap::new(), held: None }
+    }
+
+    /// Has the floor held at a cut for one retention, from the next report on.
+    pub(super) fn hold_floor(&mut self, cut: Cut) {
+        self.held = Some(self.held.map_or(cut, |held| held.min(cut)));
     }
 
     /// Forgets what lies below the floor, but for what the watches need from a cut on.

@@ -380,9 +380,10 @@ impl Shared {
         self.logs.has_leader(Publisher::Source(source))
     }
 
-    fn report(&self) -> Report {
-        let follower = &self.cuts.follower;
-        let progress = follower.epoch().zip(follower.latest()).map(|(epoch, cut)| Progress { epoch, cut, needs: cut });
+    fn report(&mut self) -> Report {
+        let (held, follower) = (self.cuts.held.take(), &self.cuts.follower);
+        let progress = follower.epoch().zip(follower.latest());
+        let progress = progress.map(|(epoch, cut)| Progress { epoch, cut, needs: held.unwrap_or(cut) });
         Report { progress, waiting_for: Some(Publisher::Cuts), ..Report::default() }
     }
 }

@@ -1,8 +1,8 @@
 //! One watch, from its lookup to its last event.
 //!
 //! ```text
-//!   LookingUp ──▶ Confirming ──▶ Resolved ──▶ Subscribed ──▶ Failing
-//!                                   ▲────────────┘ to another copy, after the last whole event
+//!   LookingUp ──▶ Confirming ──▶ (Holding) ──▶ Resolved ──▶ Subscribed ──▶ Failing
+//!                                                 ▲────────────┘ to another copy, after the last whole event
 //! ```
 //!
 //! No piece goes to the client before the gateway has its cut and its revision, and none goes twice. A watch that has passed on part of
@@ -10,6 +10,9 @@
 //!
 //! One copy's refusal of a cursor is not final. That copy may have restarted, or may have yet to read the acknowledgement. So the
 //! watch begins again with its lookup, which gives it a later tip, and asks the other copy.
+//!
+//! A watch that resumes from an acknowledged cursor below the floor is *catching up*. Its merged diff ends where the floor is due, and
+//! it holds the floor at each event that it sends. So those ids are good for a retention, like the ids of a live stream.
 //!
 //! An acknowledgement's cursor is checked by a watch without events, because the registry knows neither branches nor gaps.
 
@@ -87,6 +90,8 @@ enum Stage {
     /// It asks the cut log for its tip, which shows whether the gateway's history is still the present one, and so
     /// that of these queries.
     Confirming(Vec<Option<Query>>),
+    /// It is to catch up, and asks the cut log to hold the floor.
+    Holding,
     /// It waits for the cuts to reach that tip, its queries and its `at_least`.
     Resolved,
     /// Without a handle, it has waited since then for a copy to answer.
@@ -110,6 +115,8 @@ pub(super) struct WatchState {
     start: Start,
     /// The earliest cut that its next event can have, once it has subscribed. The gateway keeps the cuts from there on.
     pub(super) needs_cuts_from: Option<Cut>,
+    /// If it is catching up, the cut at which the floor was first held for it. No event is of an earlier one.
+    catches_up_from: Option<Cut>,
     /// The copy that has refused its cursor, until it has come to the tip at another.
     refused_by: Option<NodeId>,
     /// The evaluator's replies that wait for their cut, or for the next poll.
@@ -139,6 +146,7 @@ impl WatchState {
             tip: Cut(0),
             start,
             needs_cuts_from: None,
+            catches_up_from: None,
             refused_by: None,
             inbox: VecDeque::new(),
             outstanding: 0,
@@ -176,9 +184,20 @@ impl WatchState {
                 }
                 self.start = Start::After(cut);
             }
-            return self.adopt(context.shared, &self.check(found)?);
+            let queries = self.check(found)?;
+            self.adopt(context.shared, &queries)?;
+            if self.has_to_catch_up(context.shared, &queries) {
+                self.stage = Stage::Holding;
+                context.shared.call(context.io, self.request_id, Purpose::Lookup, log::Request::HoldFloor);
+            }
+            return Ok(());
         }
         match (reply, &self.stage) {
+            (log::Reply::FloorHeld(cut), Stage::Holding) => {
+                // Only the leader knows of it so far.
+                context.shared.cuts.hold_floor(cut);
+                (self.catches_up_from, self.stage) = (Some(cut.min(self.tip)), Stage::Resolved);
+            }
             (reply, &Stage::Failing { since, .. }) => {
                 if let log::Reply::Found(found) = reply {
                     self.check(found)?;
@@ -322,6 +341,13 @@ impl WatchState {
         Ok(())
     }
 
+    /// Whether it begins below the floor, at the acknowledged cursor of all its queries.
+    fn has_to_catch_up(&self, Shared { catalog, cuts, .. }: &Shared, queries: &[Query]) -> bool {
+        let Start::After(cut) = self.start else { return false };
+        let is_acked = queries.iter().all(|query| query.acked == Some((cuts.epoch(), cut)));
+        catalog.format >= FORMAT_8 && !self.opened && is_acked && cut < cuts.follower.floor()
+    }
+
     /// Records which of an acknowledgement's queries may be in a gap at its cut. Only an evaluator can tell whether they are.
     fn adopt_for_check(&mut self, Shared { catalog, cuts, .. }: &Shared, cut: Cut, found: Vec<Option<Query>>) {
         let reads_a_program = |view: &ViewId| {
@@ -370,6 +396,7 @@ impl WatchState {
         let floor = cuts.follower.floor();
         let kept = self.needs_cuts_from.filter(|_| self.is_between_events());
         let kept = kept.map_or(floor, |cut| cut.max(cuts.follower.kept_from).min(floor));
+        let kept = kept.max(self.catches_up_from.unwrap_or_default());
         let mut not_before = kept.max(if self.needs_tip() { self.tip } else { Cut(0) });
         for &(source, position) in self.at_least() {
             let reached = cuts.follower.first_where(|vector| vector.position(source) >= position);
@@ -465,6 +492,9 @@ impl WatchState {
             return Ok(());
         }
         self.last_event = now;
+        if self.catches_up_from.is_some() && now - self.began < context.shared.catalog.network().limits.tenant_lag {
+            context.shared.cuts.hold_floor(piece.cut);
+        }
         context.shared.replies.push((self.request_id, Reply::Piece(event_header, piece)));
         if answered { Err(WatchEnd::Answered) } else { Ok(()) }
     }

@@ -3,10 +3,13 @@
 use std::{ops::Range, time::Duration};
 
 use cutwater_api::ErrorCode;
-use cutwater_gateway::{Cursor, Reply, Request, RequestId, WatchStart};
+use cutwater_gateway::{Cursor, Reply, Request, RequestId, Watch, WatchStart};
 use cutwater_log::trust_disk;
-use cutwater_protocol::watch::PieceKind;
-use cutwater_topology::Publisher;
+use cutwater_protocol::{
+    Cut,
+    watch::{PIECE_BYTES, PieceKind},
+};
+use cutwater_topology::{Limits, Publisher};
 
 use crate::{
     ITEMS,
@@ -124,7 +127,6 @@ fn an_acknowledged_cursor_of_an_earlier_epoch_is_gone_however_long_ago_that_was(
 }
 
 #[test]
-#[should_panic(expected = "bug 84 is open")]
 fn a_merged_diff_that_took_long_to_read_can_be_acknowledged() {
     let (mut cluster, cursor) = start("ann");
     assert_eq!(cluster.call(acknowledge("ann", cursor)), Reply::Done);
@@ -133,5 +135,89 @@ fn a_merged_diff_that_took_long_to_read_can_be_acknowledged() {
     let request_id = resume(&mut cluster, "ann");
     let Reply::Piece(merged, _) = cluster.next(request_id) else { panic!("no merged diff") };
     cluster.world.run_for(RETENTION / 2);
-    assert_eq!(cluster.call(acknowledge("ann", merged.cursor.parse().unwrap())), Reply::Done, "bug 84 is open");
+    assert_eq!(cluster.call(acknowledge("ann", merged.cursor.parse().unwrap())), Reply::Done);
+}
+
+/// A cluster in which `ann` has been away for several retentions, while her answer gained so many rows.
+fn after_an_absence(rows: i64) -> Cluster {
+    let (mut cluster, cursor) = start("ann");
+    assert_eq!(cluster.call(acknowledge("ann", cursor)), Reply::Done);
+    cluster.insert("ann", 0..rows);
+    cluster.world.run_for(3 * RETENTION);
+    cluster
+}
+
+/// Reads the next event with a pause after each piece, and gives its kind and its id.
+fn read_slowly(cluster: &mut Cluster, request_id: RequestId, pause: Duration) -> (PieceKind, Cursor) {
+    loop {
+        let Reply::Piece(header, piece) = cluster.next(request_id) else { panic!("the stream has ended") };
+        cluster.world.run_for(pause);
+        if piece.last {
+            return (piece.kind, header.cursor.parse().unwrap());
+        }
+    }
+}
+
+/// Resumes `ann` with a window so small that little is sent before she reads it.
+fn resume_within(cluster: &mut Cluster, window: usize) -> RequestId {
+    let Request::Watch(watch) = watch("ann", WatchStart::Acked) else { unreachable!() };
+    let request_id = cluster.submit(Request::Watch(Watch { window, ..watch }));
+    assert_eq!(cluster.next(request_id), Reply::Opened(vec![NORTH]));
+    request_id
+}
+
+fn floor(cluster: &mut Cluster) -> Cut {
+    let Reply::Status(status) = cluster.call(Request::Status) else { panic!("no status") };
+    status.floor
+}
+
+fn tip(cluster: &mut Cluster) -> Cut {
+    let Reply::Tip(tip) = cluster.call(Request::Tip) else { panic!("no tip") };
+    tip.cut
+}
+
+#[test]
+fn a_reader_that_takes_retentions_over_its_merged_diff_goes_on_from_each_id_after_restarts() {
+    let mut cluster = after_an_absence(MANY);
+    (1..=3).for_each(|item| cluster.insert("ann", -item..1 - item));
+    let (request_id, began) = (resume_within(&mut cluster, PIECE_BYTES), cluster.world.now());
+    let (kind, mut cursor) = read_slowly(&mut cluster, request_id, RETENTION / 16);
+    assert!(kind == PieceKind::Merged && cluster.world.now() - began > 2 * RETENTION);
+    cluster.cancel(request_id);
+    cluster.evaluators().into_iter().for_each(|copy| cluster.world.restart(copy));
+    for _ in 1..=3 {
+        let request_id = cluster.submit(watch("ann", WatchStart::After(cursor)));
+        assert_eq!(cluster.next(request_id), Reply::Opened(vec![NORTH]));
+        let (kind, next) = read_slowly(&mut cluster, request_id, RETENTION / 16);
+        cursor = next;
+        assert_eq!((kind, cluster.call(acknowledge("ann", cursor))), (PieceKind::Diff, Reply::Done));
+        cluster.cancel(request_id);
+    }
+}
+
+#[test]
+fn readers_that_catch_up_one_after_another_hold_the_floor_back_by_one_retention_in_all() {
+    let (mut cluster, mut tips, mut merged) = (after_an_absence(3), Vec::new(), None);
+    for _ in 0..20 {
+        tips.push(tip(&mut cluster));
+        let request_id = resume(&mut cluster, "ann");
+        merged = Some(read_slowly(&mut cluster, request_id, RETENTION / 2).1);
+        cluster.cancel(request_id);
+    }
+    assert!(floor(&mut cluster) > tips[tips.len() - 7]);
+    // The last has had as long as the first.
+    assert_eq!(cluster.call(acknowledge("ann", merged.unwrap())), Reply::Done);
+}
+
+#[test]
+fn a_reader_that_never_catches_up_holds_the_floor_only_so_long() {
+    let mut cluster = after_an_absence(MANY);
+    let (present, request_id) = (tip(&mut cluster), resume_within(&mut cluster, 1));
+    let end = cluster.world.now() + Limits::default().tenant_lag + 2 * RETENTION;
+    while cluster.world.now() < end {
+        let Reply::Piece(_, piece) = cluster.next(request_id) else { panic!("the stream has ended") };
+        assert!(!piece.last);
+        cluster.world.run_for(RETENTION / 2);
+    }
+    assert!(floor(&mut cluster) > present);
 }

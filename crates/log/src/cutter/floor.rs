@@ -6,8 +6,12 @@
 //! The floor is a cut that every unit had reached one retention ago. That [age](super::ages) is measured on this node's monotonic
 //! clock and never by the cuts' own times, which a jump of the calendar would make a day old at once. All three replicas keep
 //! the samples, so that a new leader need not wait a whole retention.
+//!
+//! A subscriber that resumes from a saved answer gets events that are a retention old already. So that it can acknowledge them, or
+//! resume from them, the floor is *held* at each for one retention after it was sent. A hold begins where the floor is due, and not
+//! where it is, so the holds of many subscribers do not add up. A gateway renews one for at most `Limits::tenant_lag`.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use cutwater_log_client::Client;
 use cutwater_protocol::{
@@ -36,6 +40,8 @@ pub(super) struct Floor {
     asking: bool,
     /// The highest cut at which the registry is known to have settled.
     settled: Cut,
+    /// The holds, each with its end. Both rise.
+    holds: VecDeque<(Cut, Instant)>,
 }
 
 impl Floor {
@@ -49,6 +55,7 @@ impl Floor {
             candidate: Cut(0),
             asking: false,
             settled: Cut(0),
+            holds: VecDeque::new(),
         }
     }
 
@@ -59,6 +66,19 @@ impl Floor {
     /// The floor that the next cut may publish, if it is above the `current` one.
     pub(super) fn to_publish(&self, now: Instant, health: &Health, current: Cut) -> Cut {
         if self.settled > current && health.allows(now, self.epoch, self.settled) { self.settled } else { current }
+    }
+
+    /// Chooses no floor above a cut for one retention.
+    pub(super) fn hold(&mut self, now: Instant, cut: Cut) {
+        self.holds.truncate(self.holds.partition_point(|&(held, _)| held < cut));
+        self.holds.push_back((cut, now + self.retention));
+    }
+
+    /// At the leader: holds the floor where it is due, or where it has been sealed already, and returns that cut.
+    pub(super) fn hold_where_due(&mut self, now: Instant, current: Cut) -> Cut {
+        let cut = self.due(now).unwrap_or_default().max(self.candidate).max(current);
+        self.hold(now, cut);
+        cut
     }
 
     /// The registry has answered the seal of a cut, or has failed to.
@@ -75,6 +95,7 @@ impl Floor {
             return false;
         }
         self.next_sample = now + INTERVAL;
+        self.holds.retain(|&(_, end)| now < end);
         self.ages.note(disk, now, cuts, health.reached(now, self.epoch, cuts.cut));
         true
     }
@@ -86,8 +107,8 @@ impl Floor {
 
     /// The highest cut that could be the floor. A copy that stays behind the other holds it back, but does not stop it.
     pub(super) fn highest(&self, now: Instant, health: &Health) -> Option<Cut> {
-        let reached = self.due(now)?;
-        health.allowed(now, self.epoch, reached)
+        let due = self.due(now)?;
+        health.allowed(now, self.epoch, self.holds.front().map_or(due, |&(held, _)| held.min(due)))
     }
 
     /// At the leader: whether the next step is late because the seal of this one has not settled.

@@ -36,7 +36,7 @@ use cutwater_protocol::{
     report::{Progress, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
-use cutwater_topology::{Catalog, Node, Publisher, SourceId};
+use cutwater_topology::{Catalog, Node, NodeKind, Publisher, SourceId};
 
 use self::{
     contention::Contention, floor::Floor, gaps::GapKeeper, health::Health, hosts::Seen, moves::Mover, pace::Pace,
@@ -174,6 +174,13 @@ impl Cutter {
         }
         let lag = progress.map(|progress| cuts.lag(progress)).unwrap_or_default();
         let lag_of_need = progress.map(|progress| cuts.lag(Progress { cut: progress.needs, ..progress }));
+        if let (Some(floor), Some(Progress { epoch, cut, needs })) = (&mut self.floor, *progress)
+            && catalog.layout.nodes.get(&node).is_some_and(|node| node.kind == NodeKind::Gateway)
+            && epoch == floor.epoch()
+            && needs < cut
+        {
+            floor.hold(now, needs);
+        }
         let has_any = |counter| report.counters.iter().any(|(name, count)| name == counter && *count > 0);
         let (is_taking_over, saved) =
             (has_any(LOGS_TAKING_OVER), if has_any(CATALOG_UNSAVED) { 0 } else { report.catalog });
@@ -207,6 +214,16 @@ impl Cutter {
     /// The least time between two cuts, at present.
     pub(crate) fn interval(&self) -> Duration {
         self.pace.interval()
+    }
+
+    /// The reply to [`Request::HoldFloor`](cutwater_protocol::log::Request::HoldFloor).
+    pub(crate) fn hold_floor(&mut self, now: Instant, replica: &Replica) -> Reply {
+        match (&mut self.floor, replica.machine()) {
+            (Some(floor), Some(StateMachine::Cuts(cuts))) if cuts.epoch == Some(floor.epoch()) => {
+                Reply::FloorHeld(floor.hold_where_due(now, cuts.floor))
+            }
+            _ => Reply::Unknown,
+        }
     }
 
     pub(crate) fn status(&self, now: Instant, replica: &Replica, cut_dispatcher: &CutDispatcher) -> Reply {

@@ -40,6 +40,9 @@ impl LogServer {
         if let (Request::Status, Some(cutter)) = (&request, &self.cutter) {
             let status = cutter.status(io.now(), &self.replicas[at], &self.cut_dispatcher);
             reply_to.reply(io, status);
+        } else if let (Request::HoldFloor, Some(cutter)) = (&request, &mut self.cutter) {
+            let held = cutter.hold_floor(io.now(), &self.replicas[at]);
+            reply_to.reply(io, held);
         } else {
             match self.admit(io.now(), at, request) {
                 Ok(request) => {

@@ -119,6 +119,8 @@ pub enum Request {
     CatalogVersion,
     /// From format 8: asks what the producers that hold a source wait for: [`Reply::Hold`].
     Hold(SourceId),
+    /// From format 8: keeps the floor, for one retention, from passing the cut at which it is due now: [`Reply::FloorHeld`].
+    HoldFloor,
 }
 
 /// A tenant, and the name of one of its queries.
@@ -141,7 +143,7 @@ impl Request {
             | Request::Catalog
             | Request::CatalogVersion
             | Request::Fetch { .. } => Publisher::Registry,
-            Request::Status | Request::Tip => Publisher::Cuts,
+            Request::Status | Request::Tip | Request::HoldFloor => Publisher::Cuts,
             Request::Export(export) => export.log,
         }
     }
@@ -399,7 +401,8 @@ pub enum Command {
         /// Each query, with the last cut whose diff it is to lose.
         cuts: Vec<(QueryId, Cut)>,
     },
-    /// From format 8: lets the floor pass an answer that is to be saved later: [`Reply::Done`].
+    /// From format 8: lets the floor pass an answer that is to be saved later: [`Reply::Done`]. The leader refuses it, with
+    /// [`Reply::Overloaded`], while the logs have room for the floor to wait.
     Postpone(AnswerId),
     /// From format 8: saves the next piece of an answer at the last cut before a gap, with the replies of [`Command::Save`].
     /// A first piece that has come before is answered with where to go on.
@@ -490,6 +493,8 @@ pub enum Reply {
     CatalogVersion(u64),
     /// What the producers that hold a source wait for.
     Hold(Hold),
+    /// The cut at which the floor is held. It is at least one retention old, and is not sealed.
+    FloorHeld(Cut),
 }
 
 /// How far a source can be cut, and what must be in a cut before it can be cut further.
