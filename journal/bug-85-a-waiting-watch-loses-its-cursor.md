@@ -15,5 +15,9 @@ A cursor that is gone is refused after a second round of requests.
 
 **The test.** `crates/sim/src/waiting.rs`. The simulation's `cursors_last` no longer excuses such a loss, and half its runs have faults during their long failure.
 
-**Still open.** If the gap answers do not fit `saved_answers`, a restart of both copies beyond the retention loses the cursor. Those of all the tenant's queries count, and those of
-an earlier gap that has not been dropped. `without_room_for_gap_answers_a_cursor_outlasts_both_copies` is expected to fail.
+**Beyond the quota.** If a watch's gap answers do not fit `saved_answers`, a restart of both copies beyond the retention loses its cursor. That is the contract: even an acknowledged cursor outlasts the retention only
+"as long as the answers at such cursors fit the tenant's `saved_answers` and the logs have room; else the cursor expires, and the query lives on". To keep it would take room beyond the quota, or a floor that stands for as long as the failure lasts.
+`beyond_the_quota_of_saved_answers_a_cursor_that_waits_expires_and_its_queries_live_on` checks what is promised.
+
+But the answers were saved in the order of their queries' ages, so those that do not read the program could take the room of one that waits. Those of the suspended queries now go first, which delays the floor
+by one more second. The test is `queries_that_go_on_take_no_room_from_the_gap_answer_of_one_that_waits`. The answers of an earlier gap count until they are dropped, as subscribers may still resume from them.

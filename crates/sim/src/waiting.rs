@@ -24,12 +24,19 @@ use crate::{
 
 const RETENTION: Duration = Duration::from_secs(3);
 const ROOM: u64 = 1 << 20;
+const ROOM_FOR_ONE: u64 = 100;
 const TENANT: &str = "ada";
 /// The first reads the program that can fail, and the second its source.
 const QUERIES: [&str; 2] = ["waits", "goes-on"];
 
-/// Runs a story in a cluster whose queries have one row each. It is given the header of the last cut before a failure.
+/// Runs a story in a cluster whose queries have one row each. It is given the header of the last cut before a failure,
+/// at which the first query is acknowledged.
 fn tell(saved_answers: u64, story: impl AsyncFnOnce(&Cluster, Arc<EventHeader>)) {
+    tell_among(0, &QUERIES[..1], saved_answers, story);
+}
+
+/// The same with these queries acknowledged, and so many older ones that read the source.
+fn tell_among(older: usize, acked: &[&str], saved_answers: u64, story: impl AsyncFnOnce(&Cluster, Arc<EventHeader>)) {
     let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).");
     let programs = vec![Program { rules, workers: 1, inputs: vec![vec![(0, 0)]], runs_away: true }];
     let views = Vec::from([1, 0].map(|producer| View { from: vec![(producer, 0)], public: true }));
@@ -38,11 +45,16 @@ fn tell(saved_answers: u64, story: impl AsyncFnOnce(&Cluster, Arc<EventHeader>))
     network.quotas.default.saved_answers = saved_answers;
     let cluster = &Cluster::of(World::new(0), network, spec, &Placement::default(), RETENTION);
     cluster.block_on(async {
+        for name in 0..older {
+            register_one(cluster, &name.to_string(), 1).await;
+        }
         register(cluster).await;
         write(cluster, Sign::Insert, &[["an", "old", "row"]]).await;
         cluster.sleep(RETENTION).await;
         let (before, _) = first_event(cluster, &QUERIES, WatchStart::Answer { at_least: Vec::new() }).await;
-        assert_eq!(acknowledge(cluster, &QUERIES[..1], &before).await, Reply::Done);
+        for &query in acked {
+            assert_eq!(acknowledge(cluster, &[query], &before).await, Reply::Done);
+        }
         write(cluster, Sign::Insert, &[TRIGGER]).await;
         await_failures(cluster, 1).await;
         story(cluster, before).await;
@@ -89,17 +101,33 @@ fn without_room_for_gap_answers_a_cursor_lasts_while_the_evaluators_do() {
     });
 }
 
+/// Waits beyond the retention, restarts every evaluator, and mends the program.
+async fn outlast_both_copies(cluster: &Cluster) {
+    cluster.sleep(4 * RETENTION).await;
+    let is_copy = |&node: &_| matches!(cluster.node(node).kind, NodeKind::Query { .. });
+    cluster.nodes().into_iter().filter(is_copy).for_each(|node| cluster.world().restart(node));
+    write(cluster, Sign::Delete, &[TRIGGER]).await;
+}
+
 #[test]
-#[should_panic(expected = "bug 85 is open")]
-fn without_room_for_gap_answers_a_cursor_outlasts_both_copies() {
+fn queries_that_go_on_take_no_room_from_the_gap_answer_of_one_that_waits() {
+    tell_among(40, &[], ROOM_FOR_ONE, async |cluster, before| {
+        outlast_both_copies(cluster).await;
+        let cursor = WatchStart::After(before.cursor.parse().unwrap());
+        assert_eq!(first_event(cluster, &QUERIES[..1], cursor).await.1[0].kind, PieceKind::Merged);
+    });
+}
+
+#[test]
+fn beyond_the_quota_of_saved_answers_a_cursor_that_waits_expires_and_its_queries_live_on() {
     tell(0, async |cluster, before| {
-        cluster.sleep(4 * RETENTION).await;
-        let is_copy = |&node: &_| matches!(cluster.node(node).kind, NodeKind::Query { .. });
-        cluster.nodes().into_iter().filter(is_copy).for_each(|node| cluster.world().restart(node));
-        write(cluster, Sign::Delete, &[TRIGGER]).await;
+        outlast_both_copies(cluster).await;
         let resume = watch(&QUERIES, WatchStart::After(before.cursor.parse().unwrap()));
         let (reply, _) = retry(cluster, &mut Rng::with_seed(0), resume).await;
-        assert_ne!(code(&reply), Some(ErrorCode::CursorGone), "bug 85 is open");
+        let Reply::Refused(refusal) = reply else { panic!("{reply:?}") };
+        assert!(refusal.code == ErrorCode::CursorGone && refusal.detail.contains("`saved_answers`"), "{refusal:?}");
+        let (_, snapshot) = first_event(cluster, &QUERIES, WatchStart::Snapshot { at_least: Vec::new() }).await;
+        assert_eq!(snapshot[0].kind, PieceKind::Snapshot);
     });
 }
 
@@ -146,9 +174,13 @@ fn two_queries_resume_together_when_the_quota_of_history_has_trimmed_only_one() 
 /// Each query is all of one view.
 async fn register(cluster: &Cluster) {
     for (view, name) in QUERIES.into_iter().enumerate() {
-        let text = format!(".decl answer{COLUMNS} .output answer answer(t, a, b) :- v{view}(t, a, b).");
-        ask(cluster, Request::register(&cluster.network, TENANT.into(), name.into(), text).unwrap()).await;
+        register_one(cluster, name, view).await;
     }
+}
+
+async fn register_one(cluster: &Cluster, name: &str, view: usize) {
+    let text = format!(".decl answer{COLUMNS} .output answer answer(t, a, b) :- v{view}(t, a, b).");
+    ask(cluster, Request::register(&cluster.network, TENANT.into(), name.into(), text).unwrap()).await;
 }
 
 fn watch(queries: &[&str], begin: WatchStart) -> Request {

@@ -4,7 +4,8 @@
 //! Beyond the quota `history` the oldest go in any case, but only once the answers that outlast them have been saved.
 //!
 //! Those are the acknowledged answers, and the *gap answers*: those of all the tenant's queries at the last cut before a gap, where
-//! subscribers wait. The evaluator holds the floor until the registry has the gap answers, or has refused them.
+//! subscribers wait. The evaluator holds the floor until the registry has the gap answers, or has refused them. Those of the
+//! queries that are suspended go first, as every subscriber that waits has one of them, and the quota may not do for all.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -130,6 +131,7 @@ impl Tenant {
         let before_gaps = self.suspensions.cuts_before_gaps().filter(|&(id, cut)| cut >= self.queries[&id].since);
         let cuts = BTreeSet::from_iter(before_gaps.map(|(_, cut)| cut));
         for cut in cuts.into_iter().filter(|&cut| cut >= floor && !is_over(cut)) {
+            let (mut suspended, mut others) = (Vec::new(), Vec::new());
             for (&id, query) in self.queries.iter().filter(|(_, query)| query.failure.is_none() && query.since <= cut) {
                 let own = self.suspensions.gaps_of(&[id]);
                 if own.contains(cut)
@@ -144,8 +146,9 @@ impl Tenant {
                         history.diffs.last_cut(id, cut)?.max(last_bound(&own, cut)).unwrap_or_default().max(query.since)
                     }
                 };
-                self.gap_answers.due.insert((cut, id), since);
+                if own.contains(cut.next()) { &mut suspended } else { &mut others }.push(((cut, id), since));
             }
+            self.gap_answers.due.extend(if suspended.is_empty() { others } else { suspended });
         }
         let due = Vec::from_iter(self.gap_answers.due.keys().map(|&(cut, query)| SavedAnswer {
             tenant: self.id,
