@@ -2,7 +2,8 @@
 //! diffs, and fetches one back when a watch resumes there. It also has a query sealed before its history is trimmed.
 //!
 //! The floor waits for each acknowledged answer below it. So if a tenant's own queries keep it from coming to such a cut for
-//! `Limits::tenant_lag`, the answer is postponed: the floor goes on, and the tenant saves the answer when it gets there.
+//! `Limits::tenant_lag`, it asks for the answer to be postponed, which the registry grants only when the logs lack room. The floor
+//! then goes on, and the tenant saves the answer when it gets there.
 //!
 //! Every copy writes the same, and the commands are idempotent. So nothing is remembered across a restart, and each
 //! command is retried until it succeeds or is no longer needed. The registry says at which offset of an answer to go
@@ -37,6 +38,8 @@ const MAX_FETCHES: usize = 16;
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// The wait before a request is sent again.
 const RETRY: Duration = Duration::from_millis(200);
+/// The same for a postponement, which is refused for as long as the logs have room.
+const POSTPONE_RETRY: Duration = Duration::from_secs(10);
 
 pub(crate) struct RegistryClient {
     client: Client<PendingRequest>,
@@ -159,7 +162,7 @@ impl RegistryClient {
         self.schedule(Instant::START, pending);
     }
 
-    /// Queues the answers whose tenants have come to their cuts, and postpones those that a tenant has owed for `limit`. The
+    /// Queues the answers whose tenants have come to their cuts, and asks to postpone those that a tenant has owed for `limit`. The
     /// streams were at `ingested` that long ago, so an answer up to there has waited only for its tenant, and the other copy has
     /// had as long to save it.
     pub(crate) fn review_awaited(&mut self, now: Instant, limit: Duration, ingested: Cut, tenants: &mut Tenants) {
@@ -174,7 +177,7 @@ impl RegistryClient {
                 since = now;
             } else if answer.cut <= ingested && now - since >= limit && !is_postponed {
                 self.schedule(now, PendingRequest::Postpone(answer));
-                since = now;
+                since = since + POSTPONE_RETRY;
             }
             self.awaited.insert(answer, since);
         }
@@ -293,7 +296,9 @@ impl RegistryClient {
                 }
                 self.complete(&pending);
             }
-            (pending, Reply::Done | Reply::Gone) => self.complete(&pending),
+            (pending, Reply::Done | Reply::Gone) | (pending @ PendingRequest::Postpone(_), _) => {
+                self.complete(&pending)
+            }
             (PendingRequest::Save(reason, answer, bytes, _), Reply::Saving(offset)) => {
                 self.schedule(Instant::START, PendingRequest::Save(reason, answer, bytes, Some(offset)));
             }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use cutwater_log_client::registry::QueryAttribute;
+use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{
     Cut, QueryId,
+    report::Progress,
     watch::{Start, Subscription, WatchId},
 };
 use cutwater_rows::Sign;
@@ -107,6 +108,24 @@ fn a_tenant_that_keeps_falling_behind_holds_the_floor_only_so_long_and_loses_no_
     }
     let resumed = harness.watch("ann", &[QueryId(2)], Start::After(floor));
     replace_link(&mut harness, 600).expect(resumed, &["accepted", "diff 604 +0:600 -0:599"]);
+}
+
+/// The floor cannot rise before the answer there has been saved.
+#[test]
+fn a_tenant_that_keeps_falling_behind_skips_to_an_acknowledged_cut_once_that_is_sealed() {
+    let (mut harness, _) = with_heavy_tenant();
+    for row in 0..600 {
+        replace_link(&mut harness, row).world.run_for(Duration::from_millis(50));
+    }
+    let Progress { epoch, needs: seal, .. } = harness.report(COPIES[0]).progress.unwrap();
+    let acked = Cut(seal.0 - 10);
+    assert!(harness.heartbeat(COPIES[0]).tenants.0 + 100 < acked.0);
+    harness.write_attribute(Sign::Insert, "ann", QueryId(2), QueryAttribute::Acked(epoch, acked));
+    harness.write_registry(Sign::Insert, RegistryRow::Seal(seal)).cut().world.run_for(Duration::from_secs(4));
+    assert!(harness.heartbeat(COPIES[0]).tenants >= acked);
+    let resumed = harness.watch("ann", &[QueryId(2)], Start::After(acked));
+    let diff = format!("diff {} +0:{} -0:{}", acked.0 + 1, acked.0 - 2, acked.0 - 3);
+    assert_eq!(harness.settle().lines(resumed)[..2], ["accepted", &diff]);
 }
 
 #[test]

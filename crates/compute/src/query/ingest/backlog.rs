@@ -47,6 +47,8 @@ pub(crate) struct Backlog {
     pub(crate) replayed: Cut,
     /// A tenant before this cut is too slow to hold the floor.
     pub(crate) released: Cut,
+    /// The cut to which the floor is about to rise, or has risen.
+    pub(crate) sealed: Cut,
     /// The upper of each view that is followed; `None` until its snapshot.
     pub(crate) views: HashMap<ViewId, Option<Cut>>,
     /// The gaps of each view that has any which a tenant has yet to pass.
@@ -73,6 +75,7 @@ impl Backlog {
             registry: Cut(0),
             replayed: Cut(0),
             released: Cut(0),
+            sealed: Cut(0),
             views: HashMap::default(),
             gaps: BTreeMap::new(),
             public_views: BTreeMap::new(),

@@ -5,7 +5,8 @@
 //! tenant that is more than `Limits::tenant_lag` behind the streams. When the floor then passes the tenant, it skips to the floor
 //! in one commit, as after a restart, and its cursors from before that have expired like anybody's.
 //!
-//! The floor also waits for the answers at acknowledged cursors. The registry client holds a tenant to the same limit for those.
+//! The floor also waits for the answers that are acknowledged below its next step, the seal. So such a tenant skips as soon as that is
+//! sealed, to each of those cuts in turn. The wait is then one commit for each, however many cuts lie between.
 
 use std::{collections::VecDeque, time::Duration};
 

@@ -278,7 +278,7 @@ impl Tenants {
             for (relation, changes) in &changes {
                 for (sign, row) in changes.iter().filter(|&(sign, _)| sign == wanted) {
                     match (sign, RegistryRow::decode(*relation, row)) {
-                        (Sign::Insert, RegistryRow::Seal(seal)) => self.seal(seal),
+                        (Sign::Insert, RegistryRow::Seal(seal)) => self.seal(seal, cut),
                         (Sign::Delete, RegistryRow::Seal(_)) | (_, RegistryRow::Revision(_)) => {}
                         (
                             _,
@@ -518,8 +518,12 @@ impl Tenants {
         }
     }
 
-    /// The floor is to rise to `seal`, once the answers that are acknowledged below it have been saved.
-    fn seal(&mut self, seal: Cut) {
+    /// The floor is to rise to `seal`, once the answers that are acknowledged below it have been saved. The registry says so at `cut`.
+    fn seal(&mut self, seal: Cut, cut: Cut) {
+        // Only the seal of an earlier epoch can lie ahead.
+        if seal <= cut {
+            self.backlog.sealed = seal;
+        }
         let mut unsaved = Vec::new();
         for (&id, tenant) in &self.tenants {
             for (&query, state) in &tenant.queries {

@@ -93,8 +93,10 @@ impl Tenant {
         let wants_commit = has_other_work || !self.removed.is_empty() || pending.is_some_and(|it| it <= limit);
         let commits = wants_commit && self.staged_ahead <= Some(limit);
         if commits {
+            // The floor may be waiting for an answer of a tenant that is too slow to hold it otherwise.
+            let floor = history.floor.max(backlog.sealed.min(backlog.released));
             // A fork makes every diff, as it cannot let cursors expire.
-            let floor = if self.id.is_fork() { Cut(0) } else { history.floor.min(limit) };
+            let floor = if self.id.is_fork() { Cut(0) } else { floor.min(limit) };
             self.choose_cuts(pending, limit, floor, backlog, &mut input);
             self.close_unread_views(backlog, &mut input, events);
             self.take_cuts(backlog, &mut input);
