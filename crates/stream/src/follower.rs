@@ -111,7 +111,7 @@ pub(crate) struct Follower {
     disconnects: u32,
     survey: Survey,
     /// The latest epoch that the survey has found, and its last cut.
-    pub(crate) surveyed: Option<(Epoch, Cut)>,
+    surveyed: Option<(Epoch, Cut)>,
 }
 
 /// At most one copy is left behind, so two answers are enough.

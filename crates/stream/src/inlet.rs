@@ -235,12 +235,6 @@ impl Inlet {
         self.floor
     }
 
-    /// The last cut that a log among its inputs had when it began, as far as any replica has said.
-    pub fn surveyed(&self) -> Option<Cut> {
-        let surveyed = self.followers.iter().filter_map(|follower| follower.surveyed);
-        surveyed.filter(|&(epoch, _)| Some(epoch) == self.epoch).map(|(_, cut)| cut).max()
-    }
-
     /// The last cut that it has released.
     pub fn released(&self) -> Option<Cut> {
         self.multiplexer.released()

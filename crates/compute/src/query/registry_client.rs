@@ -1,5 +1,6 @@
 //! An evaluator's client of the registry. It logs the queries that have failed, saves the answers that are to outlast their
 //! diffs, and fetches one back when a watch resumes there. It also has a query sealed before its history is trimmed.
+//! At the start it asks the cut log for the latest cut, up to which the evaluator replays.
 //!
 //! The floor waits for each acknowledged answer below it. So if a tenant's own queries keep it from coming to such a cut for
 //! `Limits::tenant_lag`, it asks for the answer to be postponed, which the registry grants only when the logs lack room. The floor
@@ -74,6 +75,7 @@ struct Fetches {
 
 /// A request to the registry that has not been completed.
 enum PendingRequest {
+    Tip,
     Fail(Command),
     /// Sends the piece of these bytes at an offset, or without one, asks where to go on.
     Save(Reason, SavedAnswer, Bytes, Option<u64>),
@@ -93,7 +95,7 @@ impl RegistryClient {
         let client = Client::new(io, catalog.layout.clone());
         RegistryClient {
             client,
-            queue: VecDeque::new(),
+            queue: [(Instant::START, PendingRequest::Tip)].into(),
             has_format_8: catalog.format >= FORMAT_8,
             unsaved: BTreeSet::new(),
             awaited: BTreeMap::new(),
@@ -245,6 +247,7 @@ impl RegistryClient {
             bytes.slice(offset as usize..end.min(bytes.len()))
         };
         Some(Request::Change(match *pending {
+            PendingRequest::Tip => return Some(Request::Tip),
             PendingRequest::Fail(ref command) => command.clone(),
             PendingRequest::Save(Reason::Acked, answer, ref bytes, None) => {
                 return Some(Request::BeginSaving { answer: acked(answer, Query::unsaved)?, size: bytes.len() as u64 });
@@ -296,6 +299,7 @@ impl RegistryClient {
                 }
                 self.complete(&pending);
             }
+            (PendingRequest::Tip, Reply::Tip(tip)) => tenants.backlog.replayed = tip.cut,
             (pending, Reply::Done | Reply::Gone) | (pending @ PendingRequest::Postpone(_), _) => {
                 self.complete(&pending)
             }
@@ -333,7 +337,7 @@ impl RegistryClient {
     /// A request is complete, which frees its slot.
     fn complete(&mut self, pending: &PendingRequest) {
         match pending {
-            PendingRequest::Fail(_) | PendingRequest::Postpone(_) => {}
+            PendingRequest::Tip | PendingRequest::Fail(_) | PendingRequest::Postpone(_) => {}
             &PendingRequest::Save(reason, answer, ..) => _ = self.sending.remove(&(reason, answer)),
             &PendingRequest::Expire(answer) => _ = self.sending.remove(&(Reason::Acked, answer)),
             PendingRequest::Seal(tenant, _) => _ = self.sealing.remove(tenant),

@@ -55,7 +55,7 @@ fn lineage() -> Lineage {
     Arc::new(vec![(Cut(1), BranchId(1))]).into()
 }
 
-/// Offers every stream, and hears the reports. As the registry, it only seals queries.
+/// Offers every stream, and hears the reports. As the registry, it only seals queries. As the cut log, it has nothing replayed.
 #[derive(Default)]
 struct Upstream {
     outlet: Outlet,
@@ -68,9 +68,13 @@ impl Role for Upstream {
             (Service::Stream, event) => self.outlet.handle(io, link, event)?,
             (Service::Report, Event::Received(report)) => _ = self.reports.insert(link.peer, decode(&report)?),
             (Service::Log, Event::Received(call)) => match decode(&call)? {
-                Call::Hello { .. } => io.send(link, &Notice::Leading(vec![(Publisher::Registry, 1)])),
+                Call::Hello { .. } => io.send(link, &Notice::Leading(vec![(Publisher::Registry, 1), (Publisher::Cuts, 1)])),
                 Call::Ask { id, request: log::Request::Change(Command::SealQueries { .. }), .. } => {
                     io.send(link, &Notice::Reply { id, reply: log::Reply::Sealed { settled: true } });
+                }
+                Call::Ask { id, request: log::Request::Tip, .. } => {
+                    let tip = log::Tip { epoch: EPOCH, cut: Cut(0), lineage: lineage() };
+                    io.send(link, &Notice::Reply { id, reply: log::Reply::Tip(tip) });
                 }
                 Call::Ask { .. } => {}
             },

@@ -301,7 +301,6 @@ fn a_cut_that_is_replayed_has_a_margin_of_work() {
 }
 
 #[test]
-#[ignore = "expected to fail: known issue 79"]
 fn a_cut_that_is_replayed_has_that_margin_though_the_logs_start_last() {
     assert_eq!(failure_after_a_replay(true), None);
 }

@@ -43,7 +43,7 @@ pub(crate) struct Backlog {
     pub(crate) is_operators: bool,
     /// The registry's upper: the last cut ingested.
     pub(crate) registry: Cut,
-    /// The last cut that had been taken when the evaluator started.
+    /// The last cut that may have been taken before the evaluator started. Until the cut log has said, any may.
     pub(crate) replayed: Cut,
     /// A tenant before this cut is too slow to hold the floor.
     pub(crate) released: Cut,
@@ -73,7 +73,7 @@ impl Backlog {
             spool: Spool::new(disk, "backlog", limits),
             is_operators: false,
             registry: Cut(0),
-            replayed: Cut(0),
+            replayed: Cut(u64::MAX),
             released: Cut(0),
             sealed: Cut(0),
             views: HashMap::default(),

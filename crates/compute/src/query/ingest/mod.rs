@@ -229,7 +229,6 @@ impl InputStreams {
         let inlet = &self.registry.inlet;
         let has_risen = cut <= inlet.floor() && inlet.lineage().branch_at(cut).is_some();
         let basis = if has_risen { Basis::Passed } else { Basis::Merged };
-        tenants.backlog.replayed = inlet.surveyed().unwrap_or_default();
         self.origin = Some(Origin { epoch: inlet.epoch().expect("known by the first release"), cut, basis });
         Ok(self.origin)
     }
