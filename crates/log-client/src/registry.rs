@@ -70,6 +70,8 @@ pub enum QueryAttribute<'a> {
     Failed(&'a str),
     /// Its answer at its acknowledged cut has been saved whole, and has so many bytes.
     Saved(Cut, u64),
+    /// From format 8: it has grown with so much work, which a rebuild may do again.
+    Work(u64),
     /// From format 8: the floor does not wait for its answer at its acknowledged cut, which has yet to be saved.
     Postponed(Cut),
     /// From format 8: its answer at the last cut before a gap has been saved whole.
@@ -101,8 +103,9 @@ impl<'a> RegistryRow<'a> {
             ACKED => {
                 QueryAttribute::Acked(Epoch { began: columns.number(), nonce: columns.number() }, Cut(columns.number()))
             }
+            // Some share a relation, so that a reader asks for the same relations in every format.
+            FAILED if matches!(row.values().last(), Some(Value::Number(_))) => QueryAttribute::Work(columns.number()),
             FAILED => QueryAttribute::Failed(columns.text()),
-            // These share a relation, so that a reader asks for the same relations in every format.
             SAVED => match (Cut(columns.number()), row.values().count() - 3) {
                 (cut, 0) => QueryAttribute::Postponed(cut),
                 (cut, 1) => QueryAttribute::Saved(cut, columns.number()),
@@ -128,6 +131,7 @@ impl<'a> RegistryRow<'a> {
             QueryAttribute::Registered { name, text } => (QUERY, &[name.into(), text.into()]),
             QueryAttribute::Acked(epoch, cut) => (ACKED, &[number(epoch.began), number(epoch.nonce), number(cut.0)]),
             QueryAttribute::Failed(reason) => (FAILED, &[reason.into()]),
+            QueryAttribute::Work(work) => (FAILED, &[number(work)]),
             QueryAttribute::Saved(cut, size) => (SAVED, &[number(cut.0), number(size)]),
             QueryAttribute::Postponed(cut) => (SAVED, &[number(cut.0)]),
             QueryAttribute::GapAnswer { epoch, since, cut, size } => {

@@ -1,9 +1,10 @@
-//! Stories of a program's copy that is rebuilt at a bad moment, which one seed in ten thousand would tell.
+//! Stories of a program's copy or a query that is rebuilt at a bad moment, which one seed in ten thousand would tell.
 
 use std::{sync::Arc, time::Duration};
 
 use cutwater_compute::ProgramNode;
 use cutwater_gateway::{Reply, Request, WatchStart};
+use cutwater_log::trust_disk;
 use cutwater_protocol::{Position, log::NodeStatus, report::Progress};
 use cutwater_rows::Sign;
 use cutwater_runtime::{NodeId, simulated::World};
@@ -134,4 +135,58 @@ async fn replaced(cluster: &Cluster) -> Arc<Catalog> {
     let (network, at) = (Network::check(&next.definition()).unwrap(), (tip.epoch, tip.cut));
     let options = StageOptions { breaks_queries: false, timeout: Duration::MAX };
     Arc::new(cluster.catalog().stage(&network, at, options).unwrap().commit().record_cut(at))
+}
+
+/// How many rows a query has grown by, each with most of a quota of work, before it is rebuilt.
+const DEAR_ROWS: u64 = 60;
+
+/// Has a query grow slowly over the program's view, and expects its answer after `rebuild`, which makes so many writes.
+fn grow_slowly_and(writes: u64, rebuild: impl AsyncFnOnce(&Cluster, &[NodeId])) {
+    let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).");
+    let programs = vec![Program { rules, workers: 1, inputs: vec![vec![(0, 0)]], runs_away: true }];
+    let views = vec![View { from: vec![(1, 0)], public: true }];
+    let spec = RandomNetwork { sources: 1, programs, views, ..RandomNetwork::default() };
+    let mut network = Network::check(&spec.definition()).unwrap();
+    network.quotas.default.work = 100_000;
+    let cluster = &Cluster::of(World::new(0), network, spec, &Placement::default(), RETENTION);
+    cluster.block_on(async {
+        let text = ".decl answer(a: symbol) .output answer
+            answer(a) :- v0(_, a, b), x = range(strlen(b), 4000), x * (x + strlen(a)) = strlen(b).";
+        ask(cluster, Request::register(&cluster.network, "ada".into(), "q".into(), text.into()).unwrap()).await;
+        let answer = async |position| {
+            fail_on_timeout(cluster, "there is no answer");
+            let at_least = vec![(SourceId(0), Position(position))];
+            rows(first_event(cluster, "ada", WatchStart::Answer { at_least }).await.1).len() as u64
+        };
+        for row in 1..=DEAR_ROWS {
+            write(cluster, Sign::Insert, &[["ada", &row.to_string(), ""]]).await;
+            assert_eq!(answer(row).await, row);
+        }
+        cluster.sleep(10 * MOMENT).await;
+        let is_evaluator = |&node: &NodeId| cluster.node(node).kind.shards().is_some();
+        rebuild(cluster, &Vec::from_iter(cluster.nodes().into_iter().filter(is_evaluator))).await;
+        assert_eq!(answer(DEAR_ROWS + writes).await, DEAR_ROWS);
+    });
+}
+
+#[test]
+fn a_query_that_grew_slowly_outlives_a_start_within_a_gap() {
+    grow_slowly_and(2, async |cluster, evaluators| {
+        write(cluster, Sign::Insert, &[TRIGGER]).await;
+        await_failures(cluster, 1).await;
+        cluster.sleep(3 * RETENTION).await;
+        evaluators.iter().for_each(|&node| cluster.world().restart(node));
+        cluster.sleep(RETENTION).await;
+        write(cluster, Sign::Delete, &[TRIGGER]).await;
+    });
+}
+
+/// As after a restore from a backup.
+#[test]
+fn a_query_that_grew_slowly_outlives_a_new_epoch() {
+    grow_slowly_and(0, async |cluster, _| {
+        cluster.history().forced_epochs += 1;
+        trust_disk(cluster.world().disk(cluster.replicas(Publisher::Cuts)[0])).unwrap();
+        cluster.sleep(3 * RETENTION).await;
+    });
 }

@@ -118,6 +118,7 @@ impl QueryEvaluator {
                     registry_client.forget(query);
                 }
                 TenantEvent::Failed { tenant, query, reason } => registry_client.fail(&tenant, query, reason),
+                TenantEvent::RecordWork(tenant, query, work) => registry_client.record_work(tenant, query, work),
                 TenantEvent::SaveAnswers(reason, answers) => registry_client.queue_saves(reason, answers),
                 TenantEvent::DropGapAnswers(tenant, cut) => registry_client.drop_gap_answers(tenant, cut),
                 TenantEvent::Trim(tenant, cuts) => registry_client.trim(tenant, cuts, tenants),

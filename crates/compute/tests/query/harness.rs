@@ -68,7 +68,9 @@ impl Role for Upstream {
             (Service::Stream, event) => self.outlet.handle(io, link, event)?,
             (Service::Report, Event::Received(report)) => _ = self.reports.insert(link.peer, decode(&report)?),
             (Service::Log, Event::Received(call)) => match decode(&call)? {
-                Call::Hello { .. } => io.send(link, &Notice::Leading(vec![(Publisher::Registry, 1), (Publisher::Cuts, 1)])),
+                Call::Hello { .. } => {
+                    io.send(link, &Notice::Leading(vec![(Publisher::Registry, 1), (Publisher::Cuts, 1)]))
+                }
                 Call::Ask { id, request: log::Request::Change(Command::SealQueries { .. }), .. } => {
                     io.send(link, &Notice::Reply { id, reply: log::Reply::Sealed { settled: true } });
                 }

@@ -245,6 +245,16 @@ impl Tenant {
         self.added.entry(query).and_modify(|added| added.rebuild = Some(Rebuild::new(basis)));
     }
 
+    /// Lets the rebuild of a query that has just been restored do again the work that has been recorded of it.
+    pub fn credit(&mut self, query: QueryId, recorded: u64) {
+        self.added.entry(query).and_modify(|added| added.known_work.recorded = recorded);
+    }
+
+    /// The queries that have grown with more work than any rebuild has, each with what another tenant is to [credit](Tenant::credit) it.
+    pub fn work_to_record(&self) -> impl Iterator<Item = (QueryId, u64)> {
+        self.slots.iter().flatten().filter_map(|query| Some((query.id, query.known_work.to_record(self.budget)?)))
+    }
+
     /// Lets any thread end the runs of a query that has just been added. It then fails for its work.
     pub fn run_until(&mut self, query: QueryId, patience: Patience) {
         self.added.entry(query).and_modify(|added| added.patience = Some(patience));
@@ -535,7 +545,8 @@ impl Tenant {
         match (ran, &mut query.rebuild) {
             (Ok(()), None) => query.known_work.steps += self.work - before,
             (Ok(()), Some(_)) => {
-                (query.rebuild, query.known_work) = (None, KnownWork { rebuild: self.work - before, steps: 0 });
+                query.known_work = KnownWork { rebuild: self.work - before, ..KnownWork::default() };
+                query.rebuild = None;
             }
             // It may have fetched more rows, which raises its limit.
             (Err(Limit::Work), Some(rebuild)) if is_wanted && work < self.rebuild_limit(*rebuild, known) => {

@@ -4,7 +4,8 @@
 //! it can need any multiple of that, and is not held to it. It makes *attempts* with ever more work instead, and a turn
 //! ends after each. So its caller can keep a long one out of the way of other tenants.
 //!
-//! The attempts have an end all the same, since a runaway may never have been judged.
+//! The attempts have an end all the same, since a runaway may never have been judged. Where nobody has judged the cut, only a
+//! query's past tells it from one. So the work with which it has grown is *recorded*, for an evaluator that has not seen that.
 
 use crate::budget::Budget;
 
@@ -37,6 +38,17 @@ pub(crate) struct KnownWork {
     pub rebuild: u64,
     /// That of all its runs since.
     pub steps: u64,
+    /// What other evaluators have recorded of both.
+    pub recorded: u64,
+}
+
+impl KnownWork {
+    /// What to record of it, unless any rebuild has enough. It is rounded up to a power of two, and so seldom changes.
+    pub fn to_record(self, budget: Budget) -> Option<u64> {
+        let budgets = |count: u64| budget.work.saturating_mul(count / KNOWN_FACTOR);
+        let work = self.rebuild.saturating_add(self.steps.min(budgets(MAX_MERGED_BUDGETS)));
+        (work > budgets(FIRST_BUDGETS)).then(|| work.checked_next_power_of_two().unwrap_or(u64::MAX))
+    }
 }
 
 /// A rebuild that is due.
@@ -71,6 +83,7 @@ impl Rebuild {
             Basis::Passed => budgets(BUDGETS_PER_ROW * (1 + rows)),
             Basis::Merged => budgets(FIRST_BUDGETS).saturating_add(earned.min(budgets(MAX_MERGED_BUDGETS))),
         };
-        allowed.saturating_add(known.rebuild.saturating_mul(KNOWN_FACTOR))
+        let recorded = budgets(FIRST_BUDGETS).saturating_add(known.recorded.saturating_mul(KNOWN_FACTOR));
+        allowed.saturating_add(known.rebuild.saturating_mul(KNOWN_FACTOR)).max(recorded)
     }
 }

@@ -87,12 +87,39 @@ fn a_query_that_grew_slowly_outlives_a_skip_and_a_gap() {
 
 /// As after a restore from a backup, or if the evaluator has started within a gap.
 #[test]
-#[ignore = "expected to fail: known issue 79"]
 fn a_query_that_grew_slowly_outlives_a_start_at_a_cut_that_nobody_has_judged() {
+    let mut grown = tenant_with(SMALL, DEAR.0, DEAR.1);
+    (0..60).for_each(|row| _ = write(&mut grown, STEP, [format!("+{row},0")]));
     let mut tenant = Tenant::new(SMALL);
     restore(&mut tenant, 0, DEAR, Basis::Merged);
+    grown.work_to_record().for_each(|(query, work)| tenant.credit(query, work));
     write(&mut tenant, STEP, (0..60).map(|row| format!("+{row},0")));
     assert_eq!(tenant.answer(QueryId(0)).iter().count(), 60);
+}
+
+/// Expected to fail: what a query has earned by its steps is bounded, as the same steps may only have churned.
+#[test]
+#[should_panic(expected = "bug 79")]
+fn known_issue_a_query_that_grew_with_thousands_of_quotas_outlives_such_a_start() {
+    let (budget, query) = (Budget { work: 10_000, ..SMALL }, (DEAR.0, &*DEAR.1.replace("9000", "1700")));
+    let mut grown = tenant_with(budget, query.0, query.1);
+    (0..5000).for_each(|row| assert_eq!(write(&mut grown, STEP, [format!("+{row},0")]), [format!("0: +{row}")]));
+    let mut tenant = Tenant::new(budget);
+    restore(&mut tenant, 0, query, Basis::Merged);
+    grown.work_to_record().for_each(|(query, work)| tenant.credit(query, work));
+    write(&mut tenant, STEP, (0..5000).map(|row| format!("+{row},0")));
+    assert_eq!(tenant.answer(QueryId(0)).iter().count(), 5000, "bug 79: it is ended");
+}
+
+#[test]
+fn a_query_that_has_come_to_run_away_gets_only_a_few_times_the_work_that_it_grew_with() {
+    let mut grown = tenant_with(SMALL, DEAR.0, DEAR.1);
+    (0..60).for_each(|row| _ = write(&mut grown, STEP, [format!("+{row},0")]));
+    let mut tenant = Tenant::new(SMALL);
+    restore(&mut tenant, 0, DEAR, Basis::Merged);
+    grown.work_to_record().for_each(|(query, work)| tenant.credit(query, work));
+    assert_eq!(write(&mut tenant, STEP, ["+0,-2000000000"]), ["0: Work(50000)"]);
+    assert!(tenant.usage().work < 8 * grown.usage().work);
 }
 
 #[test]

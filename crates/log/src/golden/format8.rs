@@ -25,7 +25,8 @@ pub(super) fn commands() -> Vec<Command> {
         Command::SealQueries { tenant: tenant.clone(), epoch, cuts: vec![(query, Cut(810))] },
         Command::Postpone(answer),
         Command::SaveGapAnswer(piece),
-        Command::DropGapAnswers { tenant, cut: Cut(899) },
+        Command::DropGapAnswers { tenant: tenant.clone(), cut: Cut(899) },
+        Command::RecordWork { tenant, id: query, work: 1 << 33 },
     ]
 }
 

@@ -2,6 +2,9 @@
 //!
 //! Only an entry of format 8 may give one of their fields another value than its default.
 
+use std::collections::BTreeMap;
+
+use cutwater_protocol::QueryId;
 use cutwater_topology::{FORMAT_7, FORMAT_8};
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +14,7 @@ use super::{State, StateMachine, format7, registry::LastingCursors};
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Additions {
     cursors: LastingCursors,
+    work: BTreeMap<QueryId, u64>,
 }
 
 impl Additions {
@@ -18,6 +22,7 @@ impl Additions {
         let mut additions = Additions::default();
         if let StateMachine::Registry(registry) = &state.machine {
             additions.cursors = registry.lasting.clone();
+            additions.work = registry.work.clone();
         }
         additions
     }
@@ -25,6 +30,7 @@ impl Additions {
     fn put_into(self, state: &mut State) {
         if let StateMachine::Registry(registry) = &mut state.machine {
             registry.lasting = self.cursors;
+            registry.work = self.work;
         }
     }
 }

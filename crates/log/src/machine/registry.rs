@@ -57,6 +57,9 @@ pub(crate) struct Registry {
     texts: Option<Usage>,
     #[serde(skip)]
     pub(super) lasting: LastingCursors,
+    /// The work with which some queries have grown. It is new in format 8.
+    #[serde(skip)]
+    pub(super) work: BTreeMap<QueryId, u64>,
 }
 
 /// What keeps cursors good through a trimmed history, a slow tenant and a gap. It is new in format 8.
@@ -127,6 +130,7 @@ impl Registry {
                 }
                 Reply::Done
             }
+            Command::RecordWork { tenant, id, work } => self.record_work(&tenant, id, work, effects),
             Command::SetCatalog(change) => self.set_catalog(change, effects),
             // Only logs of format 3 have these two.
             Command::Register(registration) => self.register(next, registration, format3_limits::QUERIES, effects),
@@ -215,6 +219,7 @@ impl Registry {
         }
         self.lasting.postponed.iter().for_each(|id| self.queries[id].emit_postponed(rows, Sign::Insert));
         self.lasting.gap_answers.list_rows(rows);
+        self.work.iter().for_each(|(id, &work)| self.queries[id].emit(rows, Sign::Insert, QueryAttribute::Work(work)));
     }
 
     fn find(&self, tenant: &str, name: &str) -> Option<&Registered> {
@@ -331,6 +336,9 @@ impl Registry {
         self.lasting.gap_answers.drop_of(id, |_| true, effects);
         let query = self.queries.remove(&id).expect("a query that has a name");
         query.emit_all(effects, Sign::Delete);
+        if let Some(work) = self.work.remove(&id) {
+            query.emit(effects, Sign::Delete, QueryAttribute::Work(work));
+        }
         self.query_bytes -= query.bytes();
         if let Some(texts) = &mut self.texts {
             texts.subtract(tenant, query.text.len() as u64);
@@ -369,6 +377,17 @@ impl Registry {
             let acked = query.known.acked;
             self.move_cursor(id, acked, effects);
             self.lasting.gap_answers.drop_of(id, |_| true, effects);
+        }
+        Reply::Done
+    }
+
+    fn record_work(&mut self, tenant: &str, id: QueryId, work: u64, effects: &mut Effects) -> Reply {
+        let is_more = self.work.get(&id).is_none_or(|&known| known < work);
+        if let Some(query) = self.queries.get(&id).filter(|query| is_more && query.is_live_for(tenant)) {
+            if let Some(less) = self.work.insert(id, work) {
+                query.emit(effects, Sign::Delete, QueryAttribute::Work(less));
+            }
+            query.emit(effects, Sign::Insert, QueryAttribute::Work(work));
         }
         Reply::Done
     }

@@ -414,6 +414,15 @@ pub enum Command {
         /// The last cut before their gap.
         cut: Cut,
     },
+    /// From format 8: records the work with which a live query has grown, unless more is known: [`Reply::Done`].
+    RecordWork {
+        /// Whose.
+        tenant: String,
+        /// Which.
+        id: QueryId,
+        /// How much.
+        work: u64,
+    },
 }
 
 /// The answer to a [`Request`].

@@ -194,8 +194,12 @@ impl Tenant {
         input.removed = std::mem::take(&mut self.removed);
         let starts = self.unstarted.iter().take_while(|((cut, _), _)| *cut <= input.through);
         let starts = starts.filter(|((_, query), _)| input.switch.as_ref().is_none_or(|it| !it.suspends(*query)));
-        input.starts =
-            starts.map(|(&(cut, query), compiled)| QueryStart { cut, query, compiled: compiled.clone() }).collect();
+        input.starts.extend(starts.map(|(&(cut, query), compiled)| QueryStart {
+            cut,
+            query,
+            compiled: compiled.clone(),
+            recorded_work: self.queries[&query].recorded_work,
+        }));
         for (&view, state) in &mut self.views {
             state.taken = backlog.upper(view).map(|upper| upper.min(input.through));
             if let Some(public) = backlog.public_views.get(&view) {

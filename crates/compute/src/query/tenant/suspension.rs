@@ -39,8 +39,8 @@ pub(crate) struct Suspensions {
 pub(crate) struct Switch {
     /// Each with its last answer, which the task fills in.
     suspended: BTreeMap<QueryId, Arc<Changes>>,
-    /// Each with its rules, and its last answer.
-    resumed: BTreeMap<QueryId, (QueryText, Arc<Changes>)>,
+    /// Each with its rules, its recorded work, and its last answer.
+    resumed: BTreeMap<QueryId, (QueryText, u64, Arc<Changes>)>,
 }
 
 impl Suspensions {
@@ -112,7 +112,7 @@ impl Tenant {
         for (&id, answer) in &self.suspensions.answers {
             if switch.suspended.remove(&id).is_none() {
                 let text = self.queries[&id].text.clone().expect("a live query has rules");
-                switch.resumed.insert(id, (text, answer.clone()));
+                switch.resumed.insert(id, (text, self.queries[&id].recorded_work, answer.clone()));
             }
         }
         switch
@@ -146,12 +146,13 @@ impl Switch {
             *answer = Arc::new(engine.answer(query));
             engine.suspend(query);
         }
-        for (&query, (text, _)) in &self.resumed {
+        for (&query, (text, recorded_work, _)) in &self.resumed {
             // Its plan has been counted all along.
             match text.compile(usize::MAX) {
                 Ok(compiled) => compiled.start(engine, query, Some(Basis::Merged)),
                 Err(failure) => failures.push((query, failure)),
             }
+            engine.credit(query, *recorded_work);
         }
     }
 
@@ -171,7 +172,7 @@ impl Switch {
 
     /// After that commit, the diffs of the queries that have come back.
     pub(super) fn diffs(&self, engine: &Engine, cut: Cut) -> impl Iterator<Item = Diff> {
-        self.resumed.iter().map(move |(&query, (_, last))| {
+        self.resumed.iter().map(move |(&query, (.., last))| {
             let mut net = Tally::default();
             net.add_all(&engine.answer(query));
             net.subtract_all(last);

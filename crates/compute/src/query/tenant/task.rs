@@ -173,6 +173,7 @@ pub(crate) struct QueryStart {
     pub(crate) cut: Cut,
     pub(crate) query: QueryId,
     pub(crate) compiled: Arc<CompiledQuery>,
+    pub(crate) recorded_work: u64,
 }
 
 /// A read of some answers as of one cut. They are computed by undoing the later diffs on the present answers.
@@ -426,8 +427,11 @@ impl Task {
         engine.advance_public(cut.0);
         self.stage_rows(cut)?;
         let Task { engine, input, output, .. } = self;
-        while let Some(QueryStart { query, compiled, .. }) = input.starts.pop_front_if(|start| start.cut <= cut) {
+        while let Some(QueryStart { query, compiled, recorded_work, .. }) =
+            input.starts.pop_front_if(|start| start.cut <= cut)
+        {
             compiled.start(engine, query, skip.or(compiled.restored));
+            engine.credit(query, recorded_work);
             self.starting.insert(query);
         }
         if let Some(switch) = &mut input.switch {
