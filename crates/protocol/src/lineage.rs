@@ -5,9 +5,13 @@
 //! timeline. The restored logs go on in a branch that the undone history never had.
 //!
 //! Two cuts of one epoch with the same number and the same branch are the same cut, and so are all cuts before them.
+//!
+//! Every stream tells of a branch before any of its cuts. So one can also be a *fence* for a program, which reaches even a
+//! copy that the leader cannot: no copy takes that cut in until the leader has told it of the cut.
 
 use std::sync::Arc;
 
+use cutwater_topology::ProgramId;
 use serde::{Deserialize, Serialize};
 
 use crate::Cut;
@@ -15,6 +19,18 @@ use crate::Cut;
 /// The random id of the cuts that one leader took in one term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BranchId(pub u64);
+
+impl BranchId {
+    /// That of a fence. Its upper half names the program. Any other id has that by chance once in four billion times, which at
+    /// worst has a copy wait for the next leader.
+    pub fn fence(program: ProgramId, random: u32) -> BranchId {
+        BranchId(!(program.0 as u64) << 32 | u64::from(random))
+    }
+
+    fn fences(self, program: ProgramId) -> bool {
+        self == BranchId::fence(program, self.0 as u32)
+    }
+}
 
 /// The branches of an epoch as far as they are known, each with its first cut, in order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -56,6 +72,12 @@ impl Lineage {
     /// The branch of a cut; `None` before the first, where the epoch alone names the history.
     pub fn branch_at(&self, cut: Cut) -> Option<BranchId> {
         self.branches[..self.branches.partition_point(|&(first, _)| first <= cut)].last().map(|&(_, id)| id)
+    }
+
+    /// The first of a program's fences after a cut.
+    pub fn fence_after(&self, program: ProgramId, cut: Cut) -> Option<Cut> {
+        let later = self.branches.iter().rev().take_while(|&&(first, _)| first > cut);
+        later.filter(|(_, id)| id.fences(program)).map(|&(first, _)| first).last()
     }
 
     /// Whether it has all the branches of another, and perhaps later ones.

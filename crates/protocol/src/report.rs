@@ -17,6 +17,8 @@ pub const DISK_WAIT: &str = "log_disk_wait_microseconds";
 
 /// A counter that a program's copy has while its failure is beyond what any evaluation may have taken for that cut.
 pub const FAILURE_IS_FINAL: &str = "program_failure_is_final";
+/// The memory that a process of a program may count, if its `ulimit` makes that less than the program's.
+pub const PROCESS_MEMORY: &str = "program_process_limit_bytes";
 
 /// A node's progress and metrics.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -22,6 +22,8 @@ const MEMORY: u64 = 128 << 10;
 const RETENTION: Duration = Duration::from_secs(3);
 /// How many rows one write has.
 const STEP: usize = 20;
+/// Enough for a few rows, and not for a hundred.
+const LOW_ULIMIT: u64 = 12 << 10;
 
 /// Each has a row for the view for each row of its input, and a kind of state of its own.
 const RULES: [&str; 4] = [
@@ -46,13 +48,17 @@ impl Story {
     }
 
     fn start_with(failures: Failures, rule: &str, workers: u32, seed: u64) -> Story {
+        Story::start_on(None, failures, rule, workers, seed)
+    }
+
+    fn start_on(log_servers: Option<usize>, failures: Failures, rule: &str, workers: u32, seed: u64) -> Story {
         let rules = format!(".decl l, e{COLUMNS} .input l .output e {rule}");
         let programs = vec![Program { rules, workers, inputs: vec![vec![(0, 0)]], runs_away: false }];
         let views = vec![View { from: vec![(1, 0)], public: true }];
         let spec = RandomNetwork { sources: 1, programs, views, failures, ..RandomNetwork::default() };
         let mut network = Network::check(&spec.definition()).unwrap();
         network.programs.values_mut().for_each(|program| program.memory = MEMORY);
-        let placement = Placement { shards: Some(1), ..Placement::default() };
+        let placement = Placement { shards: Some(1), log_servers, ..Placement::default() };
         let cluster = Cluster::of(World::new(seed), network, spec, &placement, RETENTION);
         cluster.program_mode.set(Some(false));
         cluster.replay_steps.set(u32::MAX);
@@ -134,6 +140,49 @@ impl Story {
         story.cluster.block_on(story.cluster.sleep(2 * RETENTION));
         story.write(healthy.present);
         (story, first)
+    }
+
+    /// Starts some processes again with empty disks, and with at most so much memory.
+    fn starve(&self, nodes: &[NodeId], memory: u64) {
+        self.cluster.ulimit.set(memory);
+        for &node in nodes {
+            self.cluster.world().kill(node);
+            self.cluster.world().disk(node).wipe();
+            self.cluster.start(node);
+        }
+        self.sleep(Duration::from_millis(100));
+        self.cluster.ulimit.set(u64::MAX);
+    }
+
+    fn sleep(&self, duration: Duration) {
+        fail_on_timeout(&self.cluster, "time does not pass");
+        self.cluster.block_on(self.cluster.sleep(duration));
+    }
+
+    /// The program's failure, once it is named.
+    fn failure(&self) -> Failure {
+        let mut failures = Default::default();
+        self.cluster.block_on(async {
+            await_failures(&self.cluster, 1).await;
+            failures = status(&self.cluster).await.failures;
+        });
+        failures.pop_first().unwrap().1.0
+    }
+
+    /// One that has served many rows under this `ulimit`. The floor is at a cut with as many, or else with few.
+    fn grown(workers: u32, ulimit: u64, has_floor_followed: bool) -> Story {
+        let mut story = Story::start(RULES[1], workers, 0);
+        story.starve(&story.copies(), ulimit);
+        story.write(0..1);
+        story.sleep(3 * RETENTION);
+        story.write(0..10 * STEP);
+        assert_eq!(story.settle(), None);
+        story.sleep(3 * RETENTION * u32::from(has_floor_followed));
+        story
+    }
+
+    fn restart_logs(&self) {
+        self.cluster.replicas(Publisher::Cuts).into_iter().for_each(|replica| self.cluster.world().restart(replica));
     }
 
     fn copies(&self) -> Vec<NodeId> {
@@ -247,18 +296,14 @@ fn workers_that_have_long_run_out_of_work_give_way_to_the_deletion_of_the_cause(
     }
 }
 
-/// Expected to fail: the silent copy may have served that cut, so it is replayed with the margin.
 #[test]
-#[should_panic(expected = "bug 80")]
-fn known_issue_a_program_just_beyond_its_memory_is_named_while_a_copy_is_silent() {
+fn a_program_just_beyond_its_memory_is_named_while_a_copy_is_silent() {
     let (mut story, _) = Story::alone_beyond_its_memory();
     assert!(story.settle().is_some(), "bug 80: it goes on, and is not named");
 }
 
-/// Expected to fail: no copy can evaluate those cuts again.
 #[test]
-#[should_panic(expected = "bug 80")]
-fn known_issue_no_gap_begins_at_a_served_cut_under_a_lowered_ulimit() {
+fn no_gap_begins_at_a_served_cut_under_a_lowered_ulimit() {
     let mut story = Story::start_with(Failures::Starved, RULES[1], 1, 0);
     story.cluster.is_short_of_memory.set(false);
     story.copies().into_iter().for_each(|copy| story.cluster.world().restart(copy));
@@ -282,4 +327,71 @@ fn known_issue_no_gap_begins_at_a_served_cut_under_a_lowered_ulimit() {
             assert!(failures.values().all(|(failure, _)| failure.cut > story.served), "bug 80: {failures:?}");
         });
     }
+}
+
+/// The second copy has its inputs and its readers, and does not hear of the gap.
+#[test]
+fn a_copy_that_is_cut_off_from_the_cut_log_serves_nothing_beyond_a_fence() {
+    for workers in [1, 2] {
+        let mut story = Story::start_on(Some(6), Failures::Never, RULES[1], workers, 0);
+        let (first, second) =
+            story.copies().into_iter().partition::<Vec<_>, _>(|&it| !story.cluster.node(it).kind.is_standby());
+        story.starve(&first, LOW_ULIMIT);
+        story.write(0..1);
+        assert_eq!(story.settle(), None);
+        for (&node, replica) in second.iter().flat_map(|it| story.cluster.replicas(Publisher::Cuts).map(|to| (it, to)))
+        {
+            story.cluster.world().block(node, replica);
+            story.cluster.world().block(replica, node);
+        }
+        story.write(0..10 * STEP);
+        assert_eq!(story.settle(), None);
+        assert!(story.failure().cut > story.served);
+
+        story.write(0..11 * STEP);
+        story.sleep(RETENTION);
+        story.cluster.world().heal();
+        story.recover();
+        assert_eq!(story.settle(), None);
+        assert_eq!(story.cluster.world().fatal_errors(), []);
+    }
+}
+
+#[test]
+fn starved_copies_are_named_and_wait_for_more_memory() {
+    for (workers, do_logs_restart) in [(1, false), (2, false), (1, true), (2, true)] {
+        let mut story = Story::grown(workers, u64::MAX, do_logs_restart);
+        do_logs_restart.then(|| story.restart_logs());
+        story.starve(&story.copies(), LOW_ULIMIT);
+        story.sleep(5 * RETENTION);
+        assert!(story.failure().cut > story.served);
+
+        story.starve(&story.copies(), u64::MAX);
+        story.recover();
+        assert_eq!(story.settle(), None);
+        assert_eq!(story.cluster.world().fatal_errors(), []);
+    }
+}
+
+#[test]
+fn under_a_ulimit_that_has_not_changed_a_replay_fails_as_ever() {
+    let mut story = Story::grown(1, MEMORY / 2, true);
+    story.copies().into_iter().for_each(|copy| story.cluster.world().kill(copy));
+    story.write(0..100 * STEP);
+    story.starve(&story.copies(), MEMORY / 2);
+    story.failure();
+    story.write(0..STEP);
+    story.recover();
+    assert_eq!(story.settle(), None);
+}
+
+/// Expected to fail: the rows of the floor fit, and nobody is left who knows that there was more memory for the later ones.
+#[test]
+#[should_panic(expected = "bug 80")]
+fn known_issue_no_gap_begins_at_a_served_cut_if_the_logs_restart_as_a_ulimit_is_lowered() {
+    let story = Story::grown(1, u64::MAX, false);
+    story.copies().into_iter().for_each(|copy| story.cluster.world().kill(copy));
+    story.restart_logs();
+    story.starve(&story.copies(), LOW_ULIMIT);
+    assert!(story.failure().cut > story.served, "bug 80: a gap at a served cut");
 }

@@ -13,7 +13,8 @@
 //! then says where the gap ends. Trials publish nothing, and run beside the stream.
 //!
 //! A silent copy may have served the cut at which this one has failed. The cut log's leader then closes the link of the reports,
-//! and the copy replays that cut, so that it either gets past it or its failure is [final](super::limits).
+//! and the copy replays that cut, so that it either gets past it or its failure is [final](super::limits). Its gap then begins at a later
+//! cut, which is a *fence*: no copy takes that in before it has been told of it.
 //!
 //! A cut that took too much work may only be long. So each trial that runs out of work gives the next more, and that is made
 //! whether the inputs have changed or not: whatever has an end gets there. A trial of unchanged inputs gives way to any change.
@@ -211,7 +212,9 @@ impl ProgramNode {
                 }
                 Ok(self.start_again(io))
             }
-            None if !is_final && self.own_gaps.link.is_none() && gap.is_none() => match self.is_mid_cut {
+            None if !is_final && self.own_gaps.link.is_none() && gap.is_none_or(|gap| gap > failed) => match self
+                .is_mid_cut
+            {
                 // The replay would send those rows twice. Only a restart takes them back, from the stream and from its readers.
                 true => Err(Fatal::FellBehind("this copy is to replay a cut of which it has sent a part".to_owned())),
                 false => Ok(self.start_again(io)),

@@ -29,7 +29,7 @@ use cutwater_engine::{Parallelism, Patience};
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
     Cut, Epoch, Gaps,
-    report::{FAILURE_IS_FINAL, Progress, Report},
+    report::{FAILURE_IS_FINAL, PROCESS_MEMORY, Progress, Report},
 };
 use cutwater_rows::Partition;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service};
@@ -98,6 +98,8 @@ struct Setup {
     /// Two more limits on its memory: for any moment, and for new cuts.
     ceiling: u64,
     new_cut_memory: u64,
+    /// Whether the program's `memory` has been lowered to what the process can hold.
+    is_ulimited: bool,
     steps: Steps,
 }
 
@@ -130,7 +132,7 @@ impl ProgramNode {
         let (layout, kind) = (&catalog.layout, catalog.layout.node(me).kind.clone());
         let NodeKind::Program { program, .. } = kind else { panic!("{me:?} is no program") };
         let network = catalog.network_of(program).expect("a program that has nodes");
-        let is_superseded = span::is_superseded(&catalog, program);
+        let is_superseded = catalog.is_superseded(program);
         let (publisher, span) = (Publisher::Program(program), catalog.span(program));
         let program = network.programs[&program].clone();
         let stream = Stream::recover(io.disk(), "stream")?;
@@ -144,7 +146,16 @@ impl ProgramNode {
         let steps = Steps { bytes: STEP_BYTES, parallelism, tenant_columns, shards: Arc::new(layout.shards.into()) };
         let work = program.work(&network.limits);
         let inputs = inputs(&program, layout, me);
-        let setup = Setup { inputs, kind, program, work, ceiling: u64::MAX, new_cut_memory: u64::MAX, steps };
+        let setup = Setup {
+            inputs,
+            kind,
+            program,
+            work,
+            ceiling: u64::MAX,
+            new_cut_memory: u64::MAX,
+            is_ulimited: false,
+            steps,
+        };
         let mut group = Group::new(&layout.group(me), me);
         group.speaks_format_8 = catalog.format >= FORMAT_8;
         Ok(ProgramNode {
@@ -182,6 +193,7 @@ impl ProgramNode {
 
     /// The same node, which fails beyond so many bytes even if its program may have more, and never takes over a quarter more.
     pub fn with_at_most(mut self, memory: u64) -> Self {
+        self.setup.is_ulimited = memory < self.setup.program.memory;
         self.setup.program.memory = memory.min(self.setup.program.memory);
         self.setup.ceiling = memory.saturating_add(memory / 4);
         self.runner = self.setup.runner();
@@ -262,7 +274,13 @@ impl ProgramNode {
         if notice.gaps.is_open() && self.inlet.start().is_some_and(|start| start.wanted > notice.cut) {
             return None;
         }
-        let arrival = self.inlet.release_early(limit)?;
+        // A gap begins at a fence.
+        let Publisher::Program(program) = self.publisher else { unreachable!("it publishes a program's stream") };
+        let fence = self.inlet.lineage().fence_after(program, notice.cut);
+        if fence.zip(self.inlet.start()).is_some_and(|(fence, start)| start.wanted >= fence) {
+            return None;
+        }
+        let arrival = self.inlet.release_early(fence.map_or(limit, |fence| limit.min(fence.previous())))?;
         match &arrival {
             Arrival::Rows(..) => self.has_early_rows = true,
             Arrival::Withdrawn => self.has_early_rows = false,
@@ -399,12 +417,13 @@ impl Role for ProgramNode {
             State::InGap(_) => self.pass_gap(io)?,
         };
         let is_final = matches!(self.state, State::Failed { is_final: true, .. }).then(|| (FAILURE_IS_FINAL.into(), 1));
+        let ulimit = || self.setup.is_ulimited.then(|| (PROCESS_MEMORY.into(), self.setup.program.memory));
         let report = || Report {
             progress: self.inlet.epoch().zip(self.cut).map(|(epoch, cut)| Progress { epoch, cut, needs: cut }),
             waiting_for: (!is_behind).then(|| self.inlet.slowest()),
             failure: self.state.failure(),
             evaluable: self.state.evaluable(),
-            counters: self.runner.counters().into_iter().chain(is_final).collect(),
+            counters: self.runner.counters().into_iter().chain(is_final).chain(ulimit()).collect(),
             ..Report::default()
         };
         let deadline = deadline

@@ -11,13 +11,9 @@ use cutwater_protocol::{
     report::{Progress, Report},
 };
 use cutwater_runtime::{Fatal, Instant, Io};
-use cutwater_topology::{Catalog, FORMAT_8, ProgramId, Publisher, Reconfigure};
+use cutwater_topology::{Catalog, FORMAT_8, Publisher, Reconfigure};
 
 use super::ProgramNode;
-
-pub(super) fn is_superseded(catalog: &Catalog, program: ProgramId) -> bool {
-    catalog.all_revisions().last().is_some_and(|latest| !latest.network.programs.contains_key(&program))
-}
 
 impl ProgramNode {
     /// Nobody waits for a staged version, nor for a standby that no first copy reads.
@@ -66,7 +62,7 @@ impl Reconfigure for ProgramNode {
         if let Publisher::Program(program) = self.publisher
             && catalog.program(program).is_some()
         {
-            (self.span, self.is_superseded) = (catalog.span(program), is_superseded(catalog, program));
+            (self.span, self.is_superseded) = (catalog.span(program), catalog.is_superseded(program));
             self.set_priority(io);
         }
         Ok(())

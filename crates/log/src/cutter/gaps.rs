@@ -6,24 +6,37 @@
 //!
 //! But it may have finished the cut without saying so. So while a copy is silent, only a failure counts that is *final*: one beyond
 //! a margin, which no copy can have stayed within. The leader closes the link of any other, and that copy replays its cut with the margin.
+//! The program is beyond its limits all the same, so a gap begins at the next cut. A *fence* in the lineage keeps the silent copy out of that.
+//!
+//! A failure that only a [lowered `ulimit`](super::ulimits) has caused is not final either, and gets a fence too. The cuts
+//! before it then wait for a process that can evaluate them.
 //!
 //! A gap ends once any copy has evaluated a later cut from scratch, and it ends at the very cut that says so. No copy
 //! passes a cut of an open gap before it has been told of that cut, so all of them end it at the same one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cutwater_protocol::{
-    Cut, Epoch, GapNotice,
+    BranchId, Cut, Epoch, GapNotice,
     report::{FAILURE_IS_FINAL, Failure, Report},
 };
 use cutwater_runtime::{Instant, Io, Link};
 use cutwater_topology::{Catalog, FORMAT_8, Layout, NodeKind, ProgramId, Publisher};
 
-use super::health::{FRESH, Health};
+use super::{
+    health::{FRESH, Health},
+    ulimits::Ulimits,
+};
 use crate::machine::{Begins, Cuts};
 
 /// No notice is queued behind this many bytes that a copy has not taken.
 const UNSENT_BYTES: usize = cutwater_runtime::kib(16);
+/// A fence stays in the lineage for the rest of the epoch. So a program may have a burst of them, and then one in each interval.
+const FENCE_BURST: u32 = 16;
+const FENCE_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(super) struct GapKeeper {
     /// By then every live node has been heard.
@@ -38,17 +51,22 @@ pub(super) struct GapKeeper {
     verdicts: BTreeMap<ProgramId, Verdict>,
     /// The links of the copies that are to replay the cut at which they have failed.
     doubted: BTreeSet<Link>,
+    /// When each program has its whole burst of fences again.
+    refilled: BTreeMap<ProgramId, Instant>,
+    pub(super) ulimits: Ulimits,
 }
 
 enum Verdict {
     Failed(Failure),
+    /// It has failed at a cut that may have been served.
+    Fenced(Failure),
     Evaluable(Epoch, Cut),
 }
 
 impl GapKeeper {
     pub(super) fn new(now: Instant) -> Self {
-        let (links, owed, told, told_cut, verdicts, doubted) = Default::default();
-        GapKeeper { has_heard_all: now + FRESH, links, owed, told, told_cut, verdicts, doubted }
+        let (links, owed, told, told_cut, verdicts, doubted, refilled, ulimits) = Default::default();
+        GapKeeper { has_heard_all: now + FRESH, links, owed, told, told_cut, verdicts, doubted, refilled, ulimits }
     }
 
     /// A report has come on a link, and is in `health`.
@@ -58,22 +76,45 @@ impl GapKeeper {
         if self.links.insert((program, link)) {
             self.owed.insert((program, link));
         }
-        let verdict = match health.last_report(now, link.peer) {
+        let last = health.last_report(now, link.peer);
+        last.into_iter().for_each(|(report, _)| self.ulimits.on_report(program, link.peer, report));
+        let verdict = match last {
             Some((&Report { evaluable: Some((epoch, cut)), .. }, _)) => Some(Verdict::Evaluable(epoch, cut)),
             // A staged program that fails has its revision refused instead.
             Some((report @ Report { failure: Some(_), .. }, _))
                 if now >= self.has_heard_all && !catalog.span(program).is_staged =>
             {
-                let failure = failure_of_all(now, program, layout, health);
-                // Copies of an earlier build have no final failures.
-                let is_sure = |it: &Failure| catalog.format < FORMAT_8 || is_unserved(now, program, it, layout, health);
-                let is_doubted = failure.as_ref().is_some_and(|failure| !is_sure(failure));
-                self.doubted.extend((is_doubted && !is_final(report)).then_some(link));
-                failure.filter(|_| !is_doubted).map(Verdict::Failed)
+                self.judge(now, (program, link), report, catalog, health)
             }
             _ => None,
         };
         self.verdicts.extend(verdict.map(|verdict| (program, verdict)));
+    }
+
+    /// What follows from the report of a copy that has failed.
+    fn judge(
+        &mut self,
+        now: Instant,
+        (program, link): (ProgramId, Link),
+        report: &Report,
+        catalog: &Catalog,
+        health: &Health,
+    ) -> Option<Verdict> {
+        let failure = failure_of_all(now, program, &catalog.layout, health)?;
+        // Copies of an earlier build have no final failures, and know no fences.
+        if catalog.format < FORMAT_8 {
+            return Some(Verdict::Failed(failure));
+        }
+        // A revision waits for the version that it replaces, or for its gap. That is the way on if a `ulimit` cannot be raised.
+        let is_superseded = catalog.is_superseded(program);
+        let is_starved = !is_superseded && self.ulimits.is_starved(now, program, &failure, catalog, health);
+        if !is_starved && is_unserved(now, program, &failure, &catalog.layout, health) {
+            return Some(Verdict::Failed(failure));
+        }
+        self.doubted.extend((!is_final(report)).then_some(link));
+        let may_fence =
+            !is_superseded && self.refilled.get(&program).is_none_or(|&at| at < now + FENCE_BURST * FENCE_INTERVAL);
+        (may_fence && (is_starved || !is_final(report))).then_some(Verdict::Fenced(failure))
     }
 
     pub(super) fn on_closed(&mut self, link: Link) {
@@ -104,7 +145,8 @@ impl GapKeeper {
             self.owed.extend(self.links.iter().filter(|(program, _)| cuts.failed.contains_key(program)));
         }
         self.owed.retain(|&(program, link)| {
-            let may_fail = is_proposed || matches!(self.verdicts.get(&program), Some(Verdict::Failed(_)));
+            let may_fail =
+                is_proposed || matches!(self.verdicts.get(&program), Some(Verdict::Failed(_) | Verdict::Fenced(_)));
             let waits = may_fail || io.unsent(link) >= UNSENT_BYTES;
             if !waits {
                 io.send(
@@ -127,6 +169,12 @@ impl GapKeeper {
                 Verdict::Failed(ref failure) => {
                     failure.epoch == epoch && failure.cut >= cuts.floor && !gaps.contains(failure.cut)
                 }
+                Verdict::Fenced(ref failure) => {
+                    failure.epoch == epoch
+                        && failure.cut >= cuts.floor
+                        && !gaps.contains(failure.cut)
+                        && !gaps.is_open()
+                }
                 Verdict::Evaluable(of, cut) => of == epoch && gaps.first_outside(cut).is_none(),
             }
         });
@@ -144,9 +192,15 @@ impl GapKeeper {
     }
 
     /// What the next cut is to say of that.
-    pub(super) fn take_verdict(&mut self) -> Begins {
+    pub(super) fn take_verdict(&mut self, io: &mut dyn Io) -> Begins {
         match self.verdicts.pop_first() {
             Some((program, Verdict::Failed(failure))) => Begins::Failure(program, failure),
+            Some((program, Verdict::Fenced(failure))) => {
+                self.refilled.retain(|_, at| *at > io.now());
+                let at = self.refilled.entry(program).or_insert(io.now());
+                *at = *at + FENCE_INTERVAL;
+                Begins::Fence(program, failure, BranchId::fence(program, io.random() as u32))
+            }
             Some((program, Verdict::Evaluable(..))) => Begins::Recovery(program),
             None => Begins::Nothing,
         }
@@ -162,7 +216,7 @@ fn failure_of_all(now: Instant, program: ProgramId, layout: &Layout, health: &He
     let nodes = layout.copies(Publisher::Program(program));
     let reports = |nodes: &[_]| Vec::from_iter(nodes.iter().filter_map(|&node| health.last_report(now, node)));
     let failures = reports(&nodes).into_iter().filter_map(|(report, _)| report.failure.clone());
-    let latest = failures.max_by_key(|failure| (failure.epoch, failure.cut))?;
+    let latest = failures.max_by_key(|failure| (failure.epoch, failure.cut, failure.memory))?;
     let has_finished = |report: &Report| {
         report.progress.is_some_and(|progress| (progress.epoch, progress.cut) >= (latest.epoch, latest.cut))
     };

@@ -20,6 +20,7 @@ mod hosts;
 mod moves;
 mod pace;
 mod rollout;
+mod ulimits;
 mod upgrade;
 
 use std::{
@@ -134,6 +135,7 @@ impl Cutter {
             |program| !network.programs.contains_key(&program) && catalog.program(program).is_some();
         self.health.reconfigure(layout, is_of_another_revision);
         self.contention.reconfigure(network, layout);
+        self.gaps.ulimits.reconfigure(layout);
         self.pace.reconfigure(Pace::new(self.settings.pace, network, layout));
         self.rollout.reconfigure(catalog.clone());
     }
@@ -266,6 +268,7 @@ impl Cutter {
         let leads = replica.is_established();
         if let Some(epoch) = cuts.epoch {
             self.advance_floor(io, epoch, cuts, leads);
+            self.gaps.ulimits.on_cut(cuts);
         }
         match cuts.epoch.filter(|_| leads) {
             Some(epoch) => {
@@ -344,7 +347,7 @@ impl Cutter {
         let floor = floor.to_publish(now, &self.health, cuts.floor);
         // Only the first cut of an epoch has no branch, by which programs tell that the floor has not risen.
         let has_branch = term == cuts.entry.term && cuts.lineage.branch_at(cuts.cut).is_some();
-        let begins = if has_branch { self.gaps.take_verdict() } else { Begins::Branch(BranchId(io.random())) };
+        let begins = if has_branch { self.gaps.take_verdict(io) } else { Begins::Branch(BranchId(io.random())) };
         Some(CutEntry { begins, time, heads, floor, lagging: self.health.is_lagging(now) })
     }
 }

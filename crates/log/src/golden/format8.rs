@@ -1,12 +1,14 @@
 //! Samples of the entries that format 8 adds. They follow those of the earlier formats.
 
 use cutwater_protocol::{
-    Cut, QueryId,
+    BranchId, Cut, QueryId,
     log::{AnswerId, Command, GapAnswerPiece, IdempotencyKey, Transaction, batch::Batch},
+    report::Failure,
 };
+use cutwater_topology::ProgramId;
 
 use super::EPOCH;
-use crate::machine::CutEntry;
+use crate::machine::{Begins, CutEntry};
 
 pub(super) fn batches() -> Vec<Batch> {
     let idempotency_key = Some(IdempotencyKey { producer: "exhausted".into(), seq: u64::MAX });
@@ -31,5 +33,7 @@ pub(super) fn commands() -> Vec<Command> {
 }
 
 pub(super) fn cuts() -> Vec<CutEntry> {
-    Vec::new()
+    let failure = Failure { epoch: EPOCH, cut: Cut(3), relation: "depth".into(), bytes: 1 << 31, memory: 1 << 30 };
+    let begins = Begins::Fence(ProgramId(301), failure, BranchId::fence(ProgramId(301), 7));
+    vec![CutEntry { begins, ..CutEntry::default() }]
 }

@@ -46,6 +46,8 @@ pub(crate) enum Begins {
     Recovery(ProgramId),
     /// Since format 7: an epoch, and the generations of the sources that are held at a head of an earlier one, by slot.
     EpochWhileHeld(u64, BTreeMap<usize, u64>),
+    /// Since format 8: the gap of a program that has failed at a cut which may have been served, and a branch that is its fence.
+    Fence(ProgramId, Failure, BranchId),
 }
 
 /// A program's own gaps, while one of them ends above the floor.
@@ -102,13 +104,10 @@ impl Cuts {
             Begins::Epoch(nonce) => self.begin_epoch(nonce, entry.time, BTreeMap::new()),
             Begins::EpochWhileHeld(nonce, generations) => self.begin_epoch(nonce, entry.time, generations),
             Begins::Branch(id) => self.lineage.push(self.cut, id),
-            Begins::Failure(program, failure) => {
-                let (mut gaps, cut) = (self.gaps(program), failure.cut);
-                // A program that fails again just where its gap ended has never recovered.
-                let earlier = self.failed.remove(&program).filter(|_| gaps.contains(cut.previous()));
-                let failure = earlier.map_or((failure, self.time.max(entry.time)), |earlier| earlier.failure);
-                gaps.set(cut, true);
-                self.failed.insert(program, ProgramGaps { gaps, failure });
+            Begins::Failure(program, failure) => self.begin_gap(program, failure, entry.time),
+            Begins::Fence(program, failure, id) => {
+                self.lineage.push(self.cut, id);
+                self.begin_gap(program, Failure { cut: self.cut, ..failure }, entry.time);
             }
             Begins::Recovery(program) => {
                 self.failed.entry(program).and_modify(|failed| failed.gaps.set(self.cut, false));
@@ -132,6 +131,15 @@ impl Cuts {
         self.lagging = entry.lagging;
         self.emit_time(effects, Sign::Insert);
         Reply::Done
+    }
+
+    fn begin_gap(&mut self, program: ProgramId, failure: Failure, time: u64) {
+        let (mut gaps, cut) = (self.gaps(program), failure.cut);
+        // A program that fails again just where its gap ended has never recovered.
+        let earlier = self.failed.remove(&program).filter(|_| gaps.contains(cut.previous()));
+        let failure = earlier.map_or((failure, self.time.max(time)), |earlier| earlier.failure);
+        gaps.set(cut, true);
+        self.failed.insert(program, ProgramGaps { gaps, failure });
     }
 
     fn begin_epoch(&mut self, nonce: u64, time: u64, held_generations: BTreeMap<usize, u64>) {

@@ -270,6 +270,11 @@ impl Catalog {
         program.0 < self.past.next.program && self.program(program).is_none()
     }
 
+    /// Whether the latest revision, staged or not, lacks a version of a program.
+    pub fn is_superseded(&self, program: ProgramId) -> bool {
+        self.all_revisions().last().is_some_and(|latest| !latest.network.programs.contains_key(&program))
+    }
+
     /// The cuts for which a version of a program is needed.
     pub fn span(&self, program: ProgramId) -> Span {
         let has = |revision: &Revision| revision.network.programs.contains_key(&program);
