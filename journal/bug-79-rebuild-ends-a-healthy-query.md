@@ -24,12 +24,19 @@ A runaway that comes while both copies are down gets 12 quotas. A rewind adds a 
 
 Each mechanism was then disabled in turn. No test needed the work of a replay, or that a deletion reaches the run. Both now have one, in `compute/tests/query`.
 
-**Left.** No count tells a long rebuild from a runaway, so [the attempts have an end](../docs/limits.md#how-a-query-is-judged). It is nearer where nobody has judged the cut and the evaluator has not seen the query grow:
-after a restore, or a start within a gap. `a_query_that_grew_slowly_outlives_a_start_at_a_cut_that_nobody_has_judged` shows that, and is expected to fail.
-The limit of a passed cut would let a runaway stop its tenant for days after any gap, so it is not used there.
-It is far for a runaway whose tenant has let the floor pass, if both copies then restart. That tenant may then keep twice the default of `rows` and `memory`.
-And an evaluator that starts while the logs are down is not told their last cut, and so replays with no margin of work. That can end only a query that was near its quota.
-`a_cut_that_is_replayed_has_that_margin_though_the_logs_start_last` is expected to fail. The survey of the registry's replicas should be repeated until one answers, which has not been tried.
+**Two more ways in** were mended later.
+- An evaluator that started while the logs were down found no replica to survey, and so replayed with no margin of work. To repeat the survey would not do, as a replica that has just started may offer less than was served.
+  It now asks the cut log's leader for the latest cut, and has the margin until that answers. So one that cannot reach the leader gives a runaway 12 quotas.
+  The test is `a_cut_that_is_replayed_has_that_margin_though_the_logs_start_last`.
+- After a restore, or a start within a gap, nobody has judged the cut and the evaluator has not seen the query grow, so a dear query was ended. That it was healthy before does not tell it from one that has since
+  come to run away, and the limit of a passed cut would let that stop its tenant for days. So what is carried over is a number: from format 8 the registry records the work with which a query has grown, and a backup has that.
+  It costs an entry each time that work doubles, from 6 quotas on, and a runaway at such a cut may take up to twice as long as at an evaluator that has seen it grow.
+  The tests are `a_query_that_grew_slowly_outlives_a_start_within_a_gap` and `…_a_new_epoch` in `sim/src/rebuilds.rs`. The engine's `…_a_start_at_a_cut_that_nobody_has_judged` now passes the record on.
+
+**Left.** No count tells a long rebuild from a runaway, so [the attempts have an end](../docs/limits.md#how-a-query-is-judged). Where nobody has judged the cut, that is at 1,024 to 2,048 quotas for what a query's steps have earned,
+which is hours at the default. Steps that only churn earn as much as those that grow, so without that end an old query that runs away would stop its tenant for twice all the time that it has ever run.
+`known_issue_a_query_that_grew_with_thousands_of_quotas_outlives_such_a_start` is expected to fail. A backup of an earlier format has no records, and a preview uses none.
+The end is far for a runaway whose tenant has let the floor pass, if both copies then restart. That tenant may then keep twice the default of `rows` and `memory`.
 
 **Tests.** `engine/tests/delta/rebuilds.rs`, whose last test grows random queries to their very limits, and `a_long_rebuild_at_both_copies_ends_no_query` in `compute/tests/query/isolation.rs`.
 Two tests of `budgets.rs` expected trials, and now expect none. The runaway of `the_symbols_of_a_runaway_are_freed_however_full_its_tenant_is` now stores its symbols.

@@ -42,10 +42,25 @@ The one way has a test of its own now, `a_cut_that_has_failed_half_sent_is_not_s
 
 The margins do not bring bugs 44 and 94 back. A step is bounded by twice `memory`. The wide margin is only for a cut that some evaluation has finished within the replay's: the floor waits for a copy of each program, dead or not.
 
-Two parts are open, each with a test in `sim/src/edges.rs` that is expected to fail.
-
-- **While a copy is silent, a program that exceeds its `memory` by less than half is not named.** Its answers are right, and it loads again at each cut that changes it. To fail it at that cut would void the cursors that the silent copy may have served.
-  It could be failed at a later one if the leader put a fence into the cuts, which no copy passes until the leader has heard from it. That has not been built.
-- **A lowered `ulimit`, with both streams lost.** No copy can evaluate the served cuts again, so a gap begins among them. `--starved` checks that all answers stay exact.
-
 A load at the end of a gap or at the start of an epoch is a load in every copy, so a replay does there what the first evaluation did. The margin is too small only for work, after trials have grown beyond 64 times the limit. No test shows that.
+
+## Fences
+
+**How it showed.** While a copy was silent, a program that exceeded its `memory` by less than half was never named. And under a lowered `ulimit`, with both streams lost, a gap began among the served cuts.
+
+**The cause.** A gap could begin only at the cut of the failure. A later one would not do, as a silent copy may pass it without hearing of the gap.
+
+**The fix.** The leader logs a gap that begins at the very cut which records it, and begins a branch there whose id names the program. Every stream tells of a branch before its cuts, so the silent copy learns of this *fence* from its
+own inputs, and stops before it until it has a notice. The failed copy replays the cuts up to the fence with its margin.
+
+No fix can evaluate served cuts in too little memory, so a starved copy counts as one that is down: the program gets a fence, which names it, and the cuts before that wait. A runaway under a `ulimit` that was always low must not
+wait, as only a gap gets past it. So it takes evidence (`log/src/cutter/ulimits.rs`): the report of a process that had more, or a failure at a floor that has risen. A revision that replaces the program ends the wait with a gap.
+
+**The cost.** A starved program holds the floor until the operator acts, where it used to void cursors and go on. So does a runaway that meets a lowered `ulimit`, or whose copy with the higher limit is silent.
+A fence stays in the lineage for its epoch, so a program gets 16 and then one a minute. It is a new entry of format 8, and reports have one more counter.
+
+**The tests.** In `sim/src/edges.rs`: `a_program_just_beyond_its_memory_is_named_while_a_copy_is_silent`, `no_gap_begins_at_a_served_cut_under_a_lowered_ulimit`, `a_copy_that_is_cut_off_from_the_cut_log_serves_nothing_beyond_a_fence`,
+`starved_copies_are_named_and_wait_for_more_memory` and `under_a_ulimit_that_has_not_changed_a_replay_fails_as_ever`.
+
+**Left.** The reports are kept only in memory. If the cut log's leader has restarted too, both streams are lost, and the rows fit the lower limit at the floor but not at a later cut, the gap still begins there.
+`known_issue_no_gap_begins_at_a_served_cut_if_the_logs_restart_as_a_ulimit_is_lowered` is expected to fail. Each program's limit would have to be logged before its first notice, which has not been built.
