@@ -218,3 +218,8 @@ A reviewer who did not write that change read and ran these.
 | `Erratic` copies are short of memory only for new cuts | Stricter for cursors. **Weaker, and mended,** for answers: no run had a gap at a served cut any more, which a lowered `ulimit` still brings, and so does a format before 8. The old runs are back as `--starved`, with the old checks, and `cargo test` runs about as many of them as it did. |
 | `no_more_of_an_input_is_taken_in_once_the_memory_is_full` allowed 3/2 of the memory, for 5/4 | **Weaker, and mended.** A load's quarter more is for its lists of touched rows, and was given for symbols too. It is now a quarter of what the symbols leave, and the bound is 5/4 again. |
 | `all_restart_at_once_with_one_disk_empty_and_one_old` waited 100 ms more | The old form was wrong, and passed by luck. It failed with "cut 2 has changed". That cut had been committed 4 ms earlier by the two replicas whose disks the test then takes away, and the third had yet to write it. No protocol survives that. The test now waits for that one write and for no duration, and its checks are the same. |
+
+## The relays of `stream/tests/streams/graph.rs`
+
+A relay that takes rows early now says so when it makes its inlet (`taken_early`), as programs have done since bug 94. Without that, rows overtook those that had been folded, and two random tests failed.
+`release_early` now refuses such an inlet. The seeds, faults and checks are the same.

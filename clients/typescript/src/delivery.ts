@@ -4,6 +4,9 @@
  * An attempt without an answer is *in doubt*: it may have been written, or may yet be. The refusal of a retry does not
  * settle that, as a revision may have removed a relation in between. The producer's latest `seq` shows whether it has been
  * written. If not, it is *fenced*: any other write with its first `seq`, if only an empty one, keeps it out for good.
+ *
+ * Nothing is written on a log that has lost what was acknowledged, as by a restore. A batch that directly follows that is
+ * `consecutive`. Before any other, the producer's latest `seq` is read.
  */
 
 import type { LatestWrite, Positions, Value } from "./documents.js";
@@ -41,6 +44,17 @@ export interface Batch {
   readonly transactions: readonly Encoded[];
 }
 
+/** A producer, as its deliveries know it. */
+export interface Writer {
+  readonly name: string;
+  /** A name that its caller chose may have other writers, so its `seq` does not prove what was written. */
+  readonly isOnlyWriter: boolean;
+  /** The latest `seq` that it has seen written. */
+  written: number;
+  /** Whether a gateway of version 0.2.0 has refused `consecutive`. */
+  hasOldGateway: boolean;
+}
+
 export type Outcome = number | Refused | InDoubt;
 
 /** What is known of one batch, until some of it has an outcome. Each request goes once to each gateway at most. */
@@ -48,8 +62,7 @@ export class Delivery {
   readonly #gateways: Gateways;
   readonly #source: string;
   readonly #name: string;
-  /** A name that its caller chose may have other writers, so its `seq` does not prove what was written. */
-  readonly #isOnlyWriter: boolean;
+  readonly #writer: Writer;
   readonly #seq: number;
   /** What the next attempt has. */
   #transactions: readonly Encoded[];
@@ -59,11 +72,11 @@ export class Delivery {
   /** One that has been sent, and the refusal that it will make final. */
   #fence: [Encoded, Refused] | undefined;
 
-  constructor(gateways: Gateways, source: string, name: string, isOnlyWriter: boolean, batch: Batch) {
+  constructor(gateways: Gateways, source: string, writer: Writer, batch: Batch) {
     this.#gateways = gateways;
     this.#source = source;
-    this.#name = name;
-    this.#isOnlyWriter = isOnlyWriter;
+    this.#name = writer.name;
+    this.#writer = writer;
     this.#seq = batch.seq;
     this.#transactions = batch.transactions;
   }
@@ -86,8 +99,16 @@ export class Delivery {
   /** Nothing, if something else is to be tried next. */
   async #attemptBatch(): Promise<Outcome[]> {
     const batch = this.#transactions;
-    const answer = await this.#post(batch);
+    const isConsecutive = this.#isConsecutive();
+    let rewound = isConsecutive ? undefined : await this.#rewound();
+    const answer = rewound ?? (await this.#post(batch));
     if (typeof answer === "number") return positions(batch.length, answer);
+    if (isConsecutive && answer.message.includes("unknown field `consecutive`")) {
+      this.#writer.hasOldGateway = true;
+      return [];
+    }
+    if (answer.code === "seq_conflict") rewound ??= await this.#rewound();
+    if (rewound) return Array<Outcome>(batch.length).fill(rewound);
     if (answer.code === "token_expired" || answer.status === 429) throw answer;
     const latest = this.#doubted > 0 ? await this.#latest() : undefined;
     if (latest && latest.seq >= this.#seq) return this.#writtenUpTo(latest, answer);
@@ -102,6 +123,25 @@ export class Delivery {
     return [];
   }
 
+  #isConsecutive(): boolean {
+    const { written, hasOldGateway } = this.#writer;
+    return written > 0 && written === this.#seq - 1 && !hasOldGateway;
+  }
+
+  /** The refusal of all further writes, if the log has lost some that were acknowledged. */
+  async #rewound(): Promise<Refused | undefined> {
+    const { written } = this.#writer;
+    try {
+      if (written === 0 || (await this.#latest()).seq >= written) return undefined;
+    } catch (error) {
+      if (!(error instanceof Refused) || error.code === "token_expired" || error.status === 429) throw error;
+      return this.#doubted > 0 ? undefined : error;
+    }
+    const loss = `${this.#source} has been put back to before seq ${written} of the producer ${this.#name}`;
+    const detail = `${loss}; make a new producer, and go on from what latestWrite gives`;
+    return new Refused({ code: "seq_conflict", status: 409, detail });
+  }
+
   /** The refusal, unless an attempt that was in doubt has come first. */
   async #fenceOff(fence: Encoded, refusal: Refused): Promise<Outcome[]> {
     const answer = await this.#post([fence]);
@@ -112,8 +152,10 @@ export class Delivery {
 
   #writtenUpTo(latest: LatestWrite, refusal: Refused): Outcome[] {
     const count = latest.seq + 1 - this.#seq;
-    if (this.#isOnlyWriter && count > 0 && count <= this.#doubted) return positions(count, latest.position);
-    return this.#giveUp(`its retry was refused: ${refusal.message}`);
+    const isOwn = this.#writer.isOnlyWriter && count > 0 && count <= this.#doubted;
+    if (!isOwn) return this.#giveUp(`its retry was refused: ${refusal.message}`);
+    this.#writer.written = latest.seq;
+    return positions(count, latest.position);
   }
 
   /** The outcomes of the transactions that may have been written. */
@@ -131,7 +173,8 @@ export class Delivery {
   async #post(batch: readonly Encoded[]): Promise<number | Refused> {
     const [first, last] = [batch[0], batch.at(-1)] as [Encoded, Encoded];
     const producer = `"producer":${JSON.stringify(this.#name)},"seq":${this.#seq}`;
-    const header = `${producer},"follows":${first.follows},"checkpoint":${last.checkpoint}`;
+    const condition = this.#isConsecutive() ? `"consecutive":true,` : "";
+    const header = `${producer},${condition}"follows":${first.follows},"checkpoint":${last.checkpoint}`;
     const [endpoint, changes] =
       first === last
         ? ["transactions", first.changes]
@@ -141,7 +184,9 @@ export class Delivery {
     try {
       const answer = await this.#gateways.send({ method: "POST", path, body, timeoutMs: 0, doubt: this.#doubt });
       this.#doubt.attempts++;
-      return (JSON.parse(answer) as { position: number }).position;
+      const { position } = JSON.parse(answer) as { position: number };
+      this.#writer.written = this.#seq + batch.length - 1;
+      return position;
     } catch (error) {
       if (error instanceof Refused) return error;
       throw error;

@@ -5,7 +5,15 @@
  * outage, for as long as something is queued. Whoever waits for it hears of an outage that has lasted the timeout.
  */
 
-import { Delivery, encode, type Encoded, type Outcome, type Transaction } from "./delivery.js";
+import {
+  Delivery,
+  encode,
+  type Encoded,
+  latestWrite,
+  type Outcome,
+  type Transaction,
+  type Writer,
+} from "./delivery.js";
 import { Aborted, Ambiguous, InDoubt, Refused, Unavailable } from "./errors.js";
 import { type Gateways, MAX_PAUSE_MS } from "./gateways.js";
 import { unref } from "./health.js";
@@ -27,7 +35,10 @@ export interface ProducerOptions {
 
 /** What becomes of a transaction that was sent. */
 export interface Receipt {
-  /** Waits until it is written. Rejects with `Refused`, `Aborted`, `InDoubt`, or `Unavailable`, after which wait again. */
+  /**
+   * Waits until it is written. Rejects with `Refused`, `Aborted`, `InDoubt`, or `Unavailable`, after which wait again.
+   * For a `write` that equalled an earlier one it rejects with `Ambiguous`, unless that still stood.
+   */
   position(): Promise<number>;
 }
 
@@ -51,10 +62,12 @@ interface Waiter<T> {
  *
  * A transaction from `send` that is refused stops the producer: all before it are written, and none after it. So does any
  * that ends `InDoubt`. `Unavailable` drops nothing that was queued: it is tried until the client is closed.
+ *
+ * Once a restore has undone some of its writes, all further ones are refused.
  */
 export class Producer {
   readonly name: string;
-  readonly #isOnlyWriter: boolean;
+  readonly #writer: Writer;
   readonly #gateways: Gateways;
   readonly #source: string;
   /** The client's. It has `#close` while something is queued, or nobody has heard of a failure. */
@@ -69,6 +82,8 @@ export class Producer {
   #delivery: Delivery | undefined;
   /** By `seq`, those whose `write` has ended without their outcome, until a caller has that. */
   readonly #unheard = new Map<number, Entry>();
+  /** Those that an equal `write` has repeated before anybody could tell whether they stand, and the `seq` at that call. */
+  readonly #repeats = new Map<Entry, number>();
   /** Keeps later calls in their order, while it is open whether a `write` is new. */
   #deciding: Promise<void> | undefined;
   #isSending = false;
@@ -83,7 +98,7 @@ export class Producer {
   /** See `Client.producer`. */
   constructor(gateways: Gateways, unfinished: Set<() => Promise<void>>, source: string, options: ProducerOptions) {
     this.name = options.name ?? `typescript-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
-    this.#isOnlyWriter = options.name === undefined;
+    this.#writer = { name: this.name, isOnlyWriter: options.name === undefined, written: 0, hasOldGateway: false };
     this.#gateways = gateways;
     this.#unfinished = unfinished;
     this.#source = source;
@@ -109,13 +124,16 @@ export class Producer {
    *
    * After `Unavailable` it is still being tried: wait for the error's `receipt`. An equal call in its place gives the
    * first one's position, if nothing has undone that since. If this producer has, it is a new transaction, and if
-   * another may have, it rejects with `Ambiguous`.
+   * another may have, it rejects with `Ambiguous`. While the outage lasts, that is left to the receipt and to `flush`.
    */
   async write(transaction: Transaction): Promise<number> {
     const [fresh, began] = [{ ...encode(transaction), stopsProducer: false, seq: 0, waiters: [] }, performance.now()];
     while (this.#deciding) await this.#deciding;
     let entry: Entry = Array.from(this.#unheard.values()).find((other) => isEqual(other, fresh)) ?? fresh;
     this.#unheard.delete(entry.seq);
+    this.#repeats.delete(entry);
+    const last = this.#seq + this.#blocked.length;
+    const isAwaited = entry.seq === last && entry.outcome === undefined;
     try {
       if (entry !== fresh) {
         let decide = () => {};
@@ -132,8 +150,10 @@ export class Producer {
     } catch (error) {
       if (entry.seq > 0 && entry.outcome !== error) {
         this.#unheard.set(entry.seq, entry);
-        if (entry.outcome instanceof Refused) this.#unfinished.add(this.#close);
-        if (error instanceof Unavailable) error.receipt = this.#receipt(entry);
+        const isUndecided = entry !== fresh && !isAwaited && !(error instanceof Ambiguous);
+        if (isUndecided) this.#repeats.set(entry, last);
+        if (isUndecided || entry.outcome instanceof Refused) this.#unfinished.add(this.#close);
+        if (error instanceof Unavailable) error.receipt = this.#receipt(entry, isUndecided ? last : undefined);
       }
       throw error;
     }
@@ -142,7 +162,8 @@ export class Producer {
   /**
    * Waits until all that was sent so far is written.
    *
-   * Rejects with the failure that has stopped the producer, or the refusal of a `write` that ended without its outcome.
+   * Rejects with the failure that has stopped the producer, or the refusal of a `write` that ended without its outcome,
+   * or with `Ambiguous` for one that has queued nothing.
    */
   async flush(): Promise<void> {
     while (this.#deciding) await this.#deciding;
@@ -153,6 +174,7 @@ export class Producer {
     }
     const refused = this.#unheardRefusal();
     if (refused) await this.#position(refused, performance.now());
+    for (const [earlier, last] of Array.from(this.#repeats)) await this.#confirmRepeat(earlier, last);
     this.#noteIfFinished();
   }
 
@@ -172,8 +194,13 @@ export class Producer {
     }
   };
 
-  #receipt(entry: Entry): Receipt {
-    return { position: () => this.#position(entry, performance.now()) };
+  /** `repeatedAfter` is for an equal `write` that has queued nothing. */
+  #receipt(entry: Entry, repeatedAfter?: number): Receipt {
+    const position = async () => {
+      if (repeatedAfter !== undefined) await this.#confirmRepeat(entry, repeatedAfter);
+      return this.#position(entry, performance.now());
+    };
+    return { position };
   }
 
   /** Whether an equal `write` has the outcome of this one, or is a new transaction. */
@@ -181,17 +208,38 @@ export class Producer {
     await this.#waitForAll(began);
     if (typeof earlier.outcome !== "number") return !(earlier.outcome instanceof Refused);
     let isAmbiguous = false;
-    try {
-      for await (const { producer, seq } of undoers(this.#gateways, this.#source, earlier, earlier.outcome)) {
-        if (producer === this.name && !this.#unheard.has(seq ?? 0)) return false;
-        isAmbiguous = true;
-      }
-    } catch (error) {
-      if (!(error instanceof Refused)) throw error;
+    for await (const { producer, seq } of this.#undoers(earlier, earlier.outcome)) {
+      if (producer === this.name && !this.#unheard.has(seq ?? 0)) return false;
       isAmbiguous = true;
     }
     if (isAmbiguous) throw new Ambiguous(this.#receipt(earlier));
     return true;
+  }
+
+  /** Rejects with `Ambiguous` if it may have been undone before an equal `write`, which came after the `seq` `last`. */
+  async #confirmRepeat(earlier: Entry, last: number): Promise<void> {
+    await this.#waitForAll(performance.now());
+    let isUndone = false;
+    if (typeof earlier.outcome === "number") {
+      for await (const { producer, seq } of this.#undoers(earlier, earlier.outcome)) {
+        isUndone ||= producer !== this.name || (seq ?? 0) <= last;
+      }
+    }
+    if (this.#repeats.get(earlier) === last) this.#repeats.delete(earlier);
+    this.#noteIfFinished();
+    if (isUndone) throw new Ambiguous(this.#receipt(earlier));
+  }
+
+  /** As `undoers`. A restore counts as this producer's own doing, so that an equal `write` is sent. */
+  async *#undoers(written: Entry, position: number): ReturnType<typeof undoers> {
+    try {
+      const latest = await latestWrite(this.#gateways, this.#source, this.name, {});
+      if ((latest?.seq ?? 0) < written.seq) yield { producer: this.name };
+      else yield* undoers(this.#gateways, this.#source, written, position);
+    } catch (error) {
+      if (!(error instanceof Refused)) throw error;
+      yield {};
+    }
   }
 
   #enqueue(entry: Entry, began: number): Promise<void> {
@@ -242,7 +290,8 @@ export class Producer {
   }
 
   #noteIfFinished(): void {
-    if (this.#queue.length === 0 && !this.#failure && !this.#unheardRefusal()) this.#unfinished.delete(this.#close);
+    const isAllHeard = !this.#failure && this.#repeats.size === 0 && !this.#unheardRefusal();
+    if (this.#queue.length === 0 && isAllHeard) this.#unfinished.delete(this.#close);
   }
 
   async #waitForAll(began: number): Promise<void> {
@@ -296,7 +345,7 @@ export class Producer {
       seq: this.#seq + 1 - this.#queue.length,
       transactions: this.#queue.slice(0, end < 0 ? undefined : end),
     };
-    return new Delivery(this.#gateways, this.#source, this.name, this.#isOnlyWriter, batch);
+    return new Delivery(this.#gateways, this.#source, this.#writer, batch);
   }
 
   /** Tells those who have waited long enough, and has the sender start again. */

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Ambiguous, Client, InDoubt, Refused, Unavailable } from "cutwater";
+import { Ambiguous, Client, InDoubt, Refused, type Transaction, Unavailable } from "cutwater";
 import { Cluster, item, ITEMS, waitFor } from "./cluster.js";
 
 type Send = () => Promise<Response>;
@@ -66,6 +66,42 @@ test("an equal write is a retry while the first stands, new if its producer has 
   await assert.rejects(producer.write({ insert: item(7) }), Ambiguous);
   assert.equal(await receipt?.position(), 7);
   assert.equal(await producer.write({ insert: item(7) }), 9);
+});
+
+test("an equal write within an outage is not confirmed, if the first was undone before it", async (t) => {
+  const [cluster, network] = [await Cluster.start(t), faulty()];
+  const producer = cluster.client("source:shop", { fetch: network.fetch, timeoutMs: 0 }).producer("shop");
+  const giveUp = async (...transactions: Transaction[]) => {
+    const receipts = [];
+    network.otherwise = drop;
+    for (const transaction of transactions) receipts.push((await failure(producer.write(transaction))).receipt);
+    network.otherwise = pass;
+    return receipts;
+  };
+  const retried = await giveUp({ insert: item(1) }, { insert: item(2) }, { insert: item(1) }, { delete: item(1) });
+  assert.deepEqual(await Promise.all(retried.map((receipt) => receipt?.position())), [1, 2, 1, 3]);
+
+  const [, , last] = await giveUp({ insert: item(4) }, { delete: item(4) }, { insert: item(4) });
+  await assert.rejects(async () => last?.position(), Ambiguous);
+  await giveUp({ insert: item(6) }, { delete: item(6) }, { insert: item(6) });
+  await assert.rejects(producer.flush(), Ambiguous);
+});
+
+test("a producer writes nothing on a log that has lost its earlier writes", async (t) => {
+  const [before, after] = [await Cluster.start(t), await Cluster.start(t)];
+  let cluster = before;
+  const moved = ((url, options) => {
+    const { pathname, search } = new URL(url as string);
+    const headers = new Headers(options?.headers);
+    headers.set("authorization", `Bearer ${cluster.token("source:shop")}`);
+    return faulty().fetch(cluster.gateways[0] + pathname + search, { ...options, headers });
+  }) as typeof fetch;
+  const producer = before.client("source:shop", { fetch: moved }).producer("shop");
+  await producer.write({ insert: item(1) });
+  cluster = after;
+  // The second does not directly follow what was written.
+  for (const n of [2, 3]) await assert.rejects(producer.write({ insert: item(n) }), { code: "seq_conflict" });
+  assert.deepEqual(await after.log(), []);
 });
 
 test("the refusal of a retry is not the outcome, until the first attempt is fenced", async (t) => {

@@ -3,9 +3,12 @@
 //! An attempt without an answer is *in doubt*: it may have been written, or may yet be. The refusal of a retry does not
 //! settle that, as a revision may have removed a relation in between. The producer's latest `seq` shows whether it has been
 //! written. If not, it is *fenced*: any other write with its first `seq`, if only an empty one, keeps it out for good.
+//!
+//! A batch may depend on an earlier write, and is then not written on a log that has lost that, as by a restore. If it
+//! directly follows that write it is `consecutive`, and otherwise the producer's latest `seq` is read first.
 
 use bytes::Bytes;
-use cutwater_api::{ErrorCode, ProducerState, Written};
+use cutwater_api::{ErrorCode, ProducerState, StreamError, Written};
 use reqwest::{Method, header::CONTENT_TYPE};
 use serde::Serialize;
 
@@ -72,6 +75,10 @@ pub(crate) struct Delivery<'a> {
     source: &'a str,
     /// That of the first transaction that is not known to be written. `None` if that has its own.
     seq: Option<u64>,
+    /// The latest `seq` that the log must have, if any. It moves on with each delivery.
+    pub(crate) after: Option<u64>,
+    /// Whether a gateway of version 0.2.0 has refused `consecutive`.
+    has_old_gateway: bool,
     /// How many transactions an attempt may have, while the cause of a refusal is sought.
     most: usize,
     /// The attempts with that `seq`.
@@ -81,9 +88,10 @@ pub(crate) struct Delivery<'a> {
 }
 
 impl<'a> Delivery<'a> {
-    pub(crate) fn new(client: &'a Client, source: &'a str, batch: &[&Encoded]) -> Delivery<'a> {
+    pub(crate) fn new(client: &'a Client, source: &'a str, batch: &[&Encoded], after: Option<u64>) -> Delivery<'a> {
         let seq = (!batch[0].has_own_idempotency_key()).then(|| client.reserve_seqs(batch.len()));
-        Delivery { client, source, seq, most: batch.len(), trail: Trail::default(), fence: None }
+        let (most, trail) = (batch.len(), Trail::default());
+        Delivery { client, source, seq, after, has_old_gateway: false, most, trail, fence: None }
     }
 
     /// Writes all that is left of the batch, or some from its front. [`Error::Refused`] means that none of it ever will be.
@@ -102,6 +110,7 @@ impl<'a> Delivery<'a> {
             });
             if let Some(delivered) = outcome? {
                 self.seq = self.seq.map(|seq| seq + delivered.count as u64);
+                self.after = self.seq.map(|next| next - 1).or(self.after);
                 self.trail = Trail::default();
                 return Ok(delivered);
             }
@@ -129,10 +138,20 @@ impl<'a> Delivery<'a> {
 
     /// `None` if something else is to be tried next.
     fn attempt_front(&mut self, front: &[&Encoded]) -> Result<Option<Delivered>, Error> {
+        if !self.is_consecutive() {
+            self.check_not_rewound()?;
+        }
         let refusal = match self.post(front) {
             Err(Error::Refused(refusal)) => refusal,
             outcome => return outcome.map(|last| Some(Delivered { count: front.len(), last })),
         };
+        if self.is_consecutive() && refusal.detail.contains("unknown field `consecutive`") {
+            self.has_old_gateway = true;
+            return Ok(None);
+        }
+        if refusal.code == ErrorCode::SeqConflict {
+            self.check_not_rewound()?;
+        }
         let mut latest = None;
         if self.trail.in_doubt > 0 {
             // A producer that its caller names may have other writers, so its `seq` proves nothing.
@@ -152,6 +171,31 @@ impl<'a> Delivery<'a> {
         let Some(ProducerState { checkpoint, continued, .. }) = latest else { return Err(Error::Refused(refusal)) };
         self.fence = Some((Transaction { checkpoint, continued, ..Transaction::default() }.into(), refusal));
         Ok(None)
+    }
+
+    fn is_consecutive(&self) -> bool {
+        self.seq.is_some_and(|seq| Some(seq - 1) == self.after) && !self.has_old_gateway
+    }
+
+    /// Refuses the batch if the log has lost the write that it depends on.
+    fn check_not_rewound(&self) -> Result<(), Error> {
+        let Some(after) = self.seq.and(self.after) else { return Ok(()) };
+        let latest = match self.client.producer_state(self.source, &self.client.producer) {
+            Err(Error::Refused(why)) if self.trail.in_doubt > 0 => {
+                return if is_passing(&why) { Err(self.client.unsettled(&why)) } else { Ok(()) };
+            }
+            state => state?.map_or(0, |state| state.seq),
+        };
+        if latest >= after {
+            return Ok(());
+        }
+        let (source, producer) = (self.source, &self.client.producer);
+        let why = format!(
+            "`{source}` has been put back to before `seq` {after} of the producer `{producer}`; \
+             see what its log has, and go on from there with a new producer"
+        );
+        let problem = StreamError { code: ErrorCode::SeqConflict, detail: why, limit: None }.into();
+        Err(Error::Refused(Box::new(Problem { title: "Conflict".into(), status: 409, ..problem })))
     }
 
     /// Gives the refusal, unless an attempt that was in doubt has come first.
@@ -190,7 +234,10 @@ impl<'a> Delivery<'a> {
     fn header(&self, batch: &[&Encoded]) -> Header {
         let header = Header { checkpoint: batch[batch.len() - 1].header.checkpoint.clone(), ..batch[0].header.clone() };
         match self.seq {
-            Some(seq) => Header { producer: Some(self.client.producer.clone()), seq: Some(seq), ..header },
+            Some(seq) => {
+                let consecutive = header.consecutive || self.is_consecutive();
+                Header { producer: Some(self.client.producer.clone()), seq: Some(seq), consecutive, ..header }
+            }
             None => header,
         }
     }

@@ -131,6 +131,8 @@ pub struct Client {
     seq: Cell<u64>,
     /// By source and producer, the greatest `seq` that a caller chose and whose write has ended in doubt.
     doubted: RefCell<BTreeMap<(String, String), u64>>,
+    /// By source, the `seq` of its own latest write if that was `continued`. The rest must not be written without it.
+    parts: RefCell<BTreeMap<String, u64>>,
 }
 
 impl Client {
@@ -163,6 +165,7 @@ impl Client {
             producer: format!("client-{random:016x}"),
             seq: Cell::new(0),
             doubted: RefCell::default(),
+            parts: RefCell::default(),
         })
     }
 
@@ -182,14 +185,21 @@ impl Client {
     /// to try again, [`number`](Client::number) it first, or use a [`Producer`].
     pub fn write(&self, source: &str, transaction: Transaction) -> Result<u64, Error> {
         let key = transaction.producer.clone().map(|producer| (source.to_owned(), producer)).zip(transaction.seq);
-        let batch = [&Encoded::from(transaction)];
-        let (mut delivery, mut doubted) = (Delivery::new(self, source, &batch), self.doubted.borrow_mut());
+        let (is_own, is_part) = (transaction.producer.is_none() && transaction.seq.is_none(), transaction.continued);
+        let (batch, mut parts) = ([&Encoded::from(transaction)], self.parts.borrow_mut());
+        let mut delivery = Delivery::new(self, source, &batch, parts.get(source).copied());
+        let mut doubted = self.doubted.borrow_mut();
         delivery.trail.in_doubt += usize::from(key.as_ref().is_some_and(|(key, seq)| doubted.get(key) >= Some(seq)));
         let outcome = delivery.attempt(&batch);
         if let Some((key, seq)) = key.filter(|_| delivery.trail.in_doubt > 0) {
             doubted.entry(key).and_modify(|greatest| *greatest = seq.max(*greatest)).or_insert(seq);
         }
-        Ok(outcome?.last)
+        let position = outcome?.last;
+        if is_own {
+            parts.remove(source);
+            parts.extend(delivery.after.filter(|_| is_part).map(|seq| (source.to_owned(), seq)));
+        }
+        Ok(position)
     }
 
     /// Gives a transaction this client's `producer` and next `seq`, unless it has its own. Until the client writes another,

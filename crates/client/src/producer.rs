@@ -4,7 +4,8 @@
 //! any outage, until the producer is dropped. Those who wait hear of the outage each time that the client's timeout is over.
 //!
 //! Any other failure stops the producer, as a later transaction may depend on an earlier one. So the log always has a
-//! prefix of what was sent: all that precedes a refused transaction, and nothing that follows it.
+//! prefix of what was sent: all that precedes a refused transaction, and nothing that follows it. Once a restore has
+//! undone some of its writes, the next is refused.
 
 use std::{
     collections::VecDeque,
@@ -177,8 +178,9 @@ struct Sender {
 
 impl Sender {
     fn run(self) -> Result<(), Error> {
+        let mut after = None;
         while let Some(batch) = self.next_batch() {
-            let outcome = self.write(&batch);
+            let outcome = self.write(&batch, after).map(|latest| after = latest);
             let mut queue = self.shared.lock();
             queue.bytes -= batch.iter().map(Pending::weight).sum::<usize>();
             if outcome.is_err() {
@@ -221,10 +223,10 @@ impl Sender {
         }
     }
 
-    /// Writes a batch, or as much of it as precedes a bad transaction.
-    fn write(&self, batch: &[Pending]) -> Result<(), Error> {
+    /// Writes a batch, or as much of it as precedes a bad transaction, after a `seq` of its own. Gives the latest of those.
+    fn write(&self, batch: &[Pending], after: Option<u64>) -> Result<Option<u64>, Error> {
         let transactions = Vec::from_iter(batch.iter().map(|pending| &pending.transaction));
-        let (mut delivery, mut done) = (Delivery::new(&self.client, &self.source, &transactions), 0);
+        let (mut delivery, mut done) = (Delivery::new(&self.client, &self.source, &transactions, after), 0);
         while let rest @ [first, ..] = &batch[done..] {
             let is_last_try = self.shared.lock().is_closed;
             match delivery.attempt(&transactions[done..]).map_err(|error| self.outage_if_passing(error)) {
@@ -249,6 +251,6 @@ impl Sender {
                 }
             }
         }
-        Ok(())
+        Ok(delivery.after)
     }
 }

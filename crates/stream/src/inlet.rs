@@ -338,6 +338,7 @@ impl Inlet {
 
     /// In place of [`Inlet::release_through`]: the same deltas, but the rows of a large one as they come, and as they were sent.
     pub fn release_early(&mut self, limit: Cut) -> Option<Arrival> {
+        assert!(self.multiplexer.is_taken_early, "rows would overtake those that have been folded");
         if std::mem::take(&mut self.withdrawn) {
             return Some(Arrival::Withdrawn);
         }

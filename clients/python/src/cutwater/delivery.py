@@ -3,6 +3,9 @@
 An attempt without an answer is *in doubt*: it may have been written, or may yet be. The refusal of a retry does not
 settle that, as a revision may have removed a relation in between. The producer's latest `seq` shows whether it has been
 written. If not, it is *fenced*: any other write with its first `seq`, if only an empty one, keeps it out for good.
+
+Nothing is written on a log that has lost what was acknowledged, as by a restore. A batch that directly follows that is
+`consecutive`. Before any other, the producer's latest `seq` is read.
 """
 
 import json
@@ -49,6 +52,10 @@ class Delivery:
         """The attempts that begin with its first `seq`, and how many transactions the largest in doubt has."""
         self._fence: tuple[Transaction, Refused] | None = None
         """One that has been sent, and the refusal that it will make final."""
+        self._written = 0
+        """The latest `seq` that it has seen written."""
+        self._has_old_gateway = False
+        """Whether one of version 0.2.0 has refused `consecutive`."""
 
     def attempt(self, front: list[Transaction]) -> Sequence[int | Error]:
         """The outcomes of some transactions from the front of the queue. If it raises, call it again."""
@@ -71,10 +78,17 @@ class Delivery:
     def _attempt_batch(self) -> Sequence[int | Error]:
         """Nothing, if something else is to be tried next."""
         batch = self._batch
+        if not self._is_consecutive(batch) and (rewound := self._rewound()):
+            return [rewound] * len(batch)
         try:
             return _positions(len(batch), self._post(batch))
         except Refused as error:
             refusal = error
+        if self._is_consecutive(batch) and "unknown field `consecutive`" in str(refusal):
+            self._has_old_gateway = True
+            return []
+        if refusal.code == "seq_conflict" and (rewound := self._rewound()):
+            return [rewound] * len(batch)
         if refusal.code == "token_expired" or refusal.status == HTTPStatus.TOO_MANY_REQUESTS:
             raise refusal
         latest = self._latest() if self._doubted else None
@@ -90,6 +104,24 @@ class Delivery:
             return [refusal] * len(batch)
         return []
 
+    def _is_consecutive(self, batch: list[Transaction]) -> bool:
+        return 0 < self._written == batch[0].seq - 1 and not self._has_old_gateway
+
+    def _rewound(self) -> Refused | None:
+        """The refusal of all further writes, if the log has lost some that were acknowledged."""
+        try:
+            if not self._written or self._latest().seq >= self._written:
+                return None
+        except Refused as refusal:
+            if refusal.code == "token_expired" or refusal.status == HTTPStatus.TOO_MANY_REQUESTS:
+                raise
+            return refusal if not self._doubted else None
+        detail = (
+            f"`{self._source}` has been put back to before `seq` {self._written} of the producer `{self.name}`; "
+            "make a new producer, and go on from what `latest_write` gives"
+        )
+        return Refused({"code": "seq_conflict", "status": HTTPStatus.CONFLICT.value, "detail": detail})
+
     def _fence_off(self, fence: Transaction, refusal: Refused) -> Sequence[int | Error]:
         """The refusal, unless an attempt that was in doubt has come first."""
         try:
@@ -103,6 +135,7 @@ class Delivery:
     def _written_up_to(self, latest: LatestWrite, refusal: Refused) -> Sequence[int | Error]:
         count = latest.seq + 1 - self._batch[0].seq
         if self._is_only_writer and 0 < count <= self._doubted:
+            self._written = latest.seq
             return _positions(count, latest.position)
         return self._give_up(f"its retry was refused: {refusal}")
 
@@ -120,6 +153,8 @@ class Delivery:
         header = {"producer": self.name, "seq": first.seq, "follows": first.follows, "checkpoint": last.checkpoint}
         if last.continued:
             header["continued"] = True
+        if self._is_consecutive(batch):
+            header["consecutive"] = True
         if first is last:
             endpoint, changes = "transactions", first.changes
         else:
@@ -131,7 +166,8 @@ class Delivery:
         finally:
             if self._doubt.attempts:
                 self._doubted = max(self._doubted, len(batch))
-        return int(written.json()["position"])
+        position, self._written = int(written.json()["position"]), last.seq
+        return position
 
 
 def latest_write(gateways: Gateways, source: str, producer: str, **options: Any) -> LatestWrite | None:

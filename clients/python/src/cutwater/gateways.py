@@ -4,8 +4,10 @@ Every request of the interface can be repeated. So one whose outcome is unknown 
 answers or the timeout is over. While such an attempt is *in doubt*, the refusal of another is not the outcome.
 """
 
+import os
 import random
 import ssl
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
@@ -28,6 +30,8 @@ LONGEST_PAUSE = 0.25
 """Pauses are random, so that the clients of a gateway that has died do not all come to the next at once."""
 VERDICTS = {"cursor_gone", "query_conflict", "too_many_queries", "unknown_query"}
 """The refusals that the registry itself gives, knowing of all attempts that have taken effect."""
+AFTER_FORK = threading.Lock()
+"""Held while a forked process makes its own of what it has inherited."""
 
 
 @dataclass
@@ -41,17 +45,30 @@ class Gateways:
     def __init__(self, urls: Sequence[str], token: Callable[[], str], timeout: float, tls: ssl.SSLContext | None):
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError("give the gateways' addresses, such as http://127.0.0.1:7400")
-        self._count = len(urls)
+        self._urls, self._count = urls, len(urls)
         self._token = token
         self.patience = timeout
-        verify, limits = tls or httpx.create_ssl_context(), httpx.Limits(max_connections=None)
-        self._http = httpx.Client(verify=verify, limits=limits)
-        self._health = Health(urls, httpx.Client(verify=verify, limits=limits), token)
+        self._tls = tls or httpx.create_ssl_context()
+        self._connect()
+
+    def _connect(self) -> None:
+        limits = httpx.Limits(max_connections=None)
+        self._http = httpx.Client(verify=self._tls, limits=limits)
+        self._health = Health(self._urls, httpx.Client(verify=self._tls, limits=limits), self._token)
+        self._process = os.getpid()
+
+    def _leave_parents_connections(self) -> None:
+        """After a fork. On a socket that two processes share, each may get the other's response."""
+        if self._process != os.getpid() and not self.is_closed():
+            with AFTER_FORK:
+                if self._process != os.getpid():
+                    self._connect()
 
     def is_closed(self) -> bool:
         return self._http.is_closed
 
     def close(self) -> None:
+        self._leave_parents_connections()
         self._http.close()
         self._health.close()
 
@@ -90,6 +107,7 @@ class Gateways:
         self, method: str, path: str, stream: bool, within: float, parts: dict[str, Any], doubt: Doubt, patience: float
     ) -> tuple[Gateway, httpx.Response]:
         """Makes at least as many attempts as gateways were named. The gateway that answers is yet to be released."""
+        self._leave_parents_connections()
         began, attempts, location = time.monotonic(), 0, ""
         while True:
             attempts += 1

@@ -85,7 +85,6 @@ class Health:
     def acquire(self) -> Gateway:
         """The current gateway, which is checked until it is released."""
         with self._lock:
-            # A process that was forked has lost the thread.
             if not self._monitor.is_alive():
                 self._monitor = self._start_monitor()
             self._current.waiting += 1

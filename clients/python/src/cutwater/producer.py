@@ -4,16 +4,17 @@ A producer has one batch in flight, and the next is whatever has come up meanwhi
 outage, for as long as something is queued. Whoever waits for it hears of an outage that has lasted the timeout.
 """
 
+import os
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
-from .delivery import Delivery, Rows, Transaction, encode
+from .delivery import Delivery, Rows, Transaction, encode, latest_write
 from .documents import Positions
 from .errors import Aborted, Ambiguous, Error, InDoubt, Refused, Unavailable
-from .gateways import Gateways, pause
+from .gateways import AFTER_FORK, Gateways, pause
 from .undoing import undoers
 
 BATCH_BYTES = 4 << 20
@@ -41,17 +42,25 @@ class _Outage:
 class Receipt:
     """What has become of a transaction that was sent."""
 
-    def __init__(self, producer: "Producer", transaction: Transaction) -> None:
+    def __init__(self, producer: "Producer", transaction: Transaction, repeated_after: int = 0) -> None:
         self._producer = producer
         self._transaction = transaction
+        self._repeated_after = repeated_after
+        """If this is for an equal `write` that has queued nothing: the producer's `seq` at that call."""
 
     def done(self) -> bool:
         """Whether `result` would answer at once."""
         return self._transaction.outcome is not None
 
     def result(self) -> int:
-        """Waits for its position. Raises `Refused`, `Aborted`, `InDoubt`, or `Unavailable`, after which wait again."""
-        return self._producer._position(self._transaction, time.monotonic())
+        """Waits for its position. Raises `Refused`, `Aborted`, `InDoubt`, or `Unavailable`, after which wait again.
+
+        For a `write` that equalled an earlier one it raises `Ambiguous`, unless that still stood.
+        """
+        began = time.monotonic()
+        if self._repeated_after:
+            self._producer._confirm_repeat(self._transaction, self._repeated_after, began)
+        return self._producer._position(self._transaction, began)
 
 
 class Producer:
@@ -59,28 +68,52 @@ class Producer:
 
     A transaction from `send` that is refused stops the producer: all before it are written, and none after it. So does
     any that ends `InDoubt`. `Unavailable` drops nothing: whatever is queued is tried until the client is closed.
+
+    Once a restore has undone some of its writes, all further ones are refused. In a forked process it begins anew under
+    another name, or is stopped if its name was given or it is between parts.
     """
 
     def __init__(
         self, gateways: Gateways, source: str, name: str | None, seq: int, room: int, unfinished: set["Producer"]
     ) -> None:
-        self._delivery = Delivery(gateways, source, name)
+        self._gateways, self._source, self._unfinished = gateways, source, unfinished
+        self._given_name, self._buffer_bytes = name, room
+        self._begin(seq, None)
+
+    def _begin(self, seq: int, failure: Error | None) -> None:
+        self._delivery = Delivery(self._gateways, self._source, self._given_name)
         self.name = self._delivery.name
         self.seq = seq
         """The number of the latest transaction that it was given."""
-        self._gateways, self._source, self._unfinished = gateways, source, unfinished
-        self._changed = threading.Condition()
+        self._condition = threading.Condition()
         self._queue: deque[Transaction] = deque()
         """All that have no outcome yet. Their `seq`s are consecutive."""
-        self._room = room
+        self._room = self._buffer_bytes
         self._unheard: dict[int, Transaction] = {}
         """By `seq`, those whose `write` has ended without their outcome, until a caller has that."""
+        self._repeats: dict[int, tuple[Transaction, int]] = {}
+        """By `seq`, those that an equal `write` has repeated before anybody could tell whether they stand, and when."""
         self._last_part = 0
         """The `seq` of the latest that is `continued`."""
         self._is_sending = False
         self._outage: _Outage | None = None
-        self._failure: Error | None = None
+        self._failure = failure
         """Why it has stopped for good."""
+        self._process = os.getpid()
+
+    @property
+    def _changed(self) -> threading.Condition:
+        """The lock. Every call begins by taking it, so a fork is noticed here. What was queued is the parent's."""
+        if self._process != os.getpid():
+            with AFTER_FORK:
+                if self._process != os.getpid():
+                    for transaction in self._queue:
+                        transaction.outcome = InDoubt("only the process that sent it learns its outcome")
+                    is_bound = self._given_name or 0 < self._last_part == self.seq
+                    forked = Error("it belongs to the process from which this one was forked; make another here")
+                    self._unfinished.discard(self)
+                    self._begin(0, self._failure or (forked if is_bound else None))
+        return self._condition
 
     def __enter__(self) -> "Producer":
         return self
@@ -124,7 +157,7 @@ class Producer:
 
         After `Unavailable` it is still being tried: wait for the error's `receipt`. An equal call in its place gives
         the first one's position, if nothing has undone that since. If this producer has, it is a new transaction, and
-        if another may have, it raises `Ambiguous`.
+        if another may have, it raises `Ambiguous`. While the outage lasts, that is left to the receipt and to `flush`.
         """
         transaction = Transaction(encode(insert, delete, clear), dict(follows or {}), checkpoint, continued)
         began = time.monotonic()
@@ -132,6 +165,8 @@ class Producer:
             earlier = next((other for other in self._unheard.values() if other == transaction), None)
             if earlier:
                 del self._unheard[earlier.seq]
+                self._repeats.pop(earlier.seq, None)
+            seq, is_awaited = self.seq, bool(self._queue) and self._queue[-1] is earlier
         try:
             if earlier and self._stands_for_its_equal(earlier, began):
                 return self._position(earlier, began)
@@ -141,18 +176,22 @@ class Producer:
         except BaseException as error:
             queued = earlier or transaction
             if queued.seq and error is not queued.outcome:
+                is_undecided = earlier and not is_awaited and not isinstance(error, Ambiguous)
                 with self._changed:
                     self._unheard[queued.seq] = queued
-                    if self._unheard_refusal():
+                    if is_undecided:
+                        self._repeats[queued.seq] = queued, seq
+                    if is_undecided or self._unheard_refusal():
                         self._unfinished.add(self)
                 if isinstance(error, Unavailable):
-                    error.receipt = Receipt(self, queued)
+                    error.receipt = Receipt(self, queued, seq if is_undecided else 0)
             raise
 
     def flush(self) -> None:
         """Waits until all that was sent so far is written.
 
-        Raises the failure that has stopped the producer, or the refusal of a `write` that ended without its outcome.
+        Raises the failure that has stopped the producer, or the refusal of a `write` that ended without its outcome,
+        or `Ambiguous` for one that has queued nothing.
         """
         with self._changed:
             self._wait_for_all(time.monotonic())
@@ -161,12 +200,16 @@ class Producer:
                 raise self._failure
             if refused := self._unheard_refusal():
                 self._position(refused, time.monotonic())
+            repeats = list(self._repeats.values())
+        for earlier, seq in repeats:
+            self._confirm_repeat(earlier, seq, time.monotonic())
 
     def _close(self) -> Exception | None:
         """Flushes it, or gives up what is left and says why."""
         with self._changed:
             try:
-                self.flush()
+                if self in self._unfinished:
+                    self.flush()
             except Exception as error:
                 if not self._queue:
                     return error
@@ -181,22 +224,43 @@ class Producer:
     def _stands_for_its_equal(self, earlier: Transaction, began: float) -> bool:
         """Whether an equal `write` has the outcome of this one, or is a new transaction."""
         with self._changed:
+            if self._last_part > earlier.seq and not earlier.continued and not self._failure:
+                return False
             self._wait_for_all(began)
         if isinstance(earlier.outcome, Error):
             return not isinstance(earlier.outcome, Refused)
-        if self._last_part > earlier.seq and not earlier.continued:
-            return False
         is_ambiguous = False
-        try:
-            for producer, seq in undoers(self._gateways, self._source, earlier):
-                if producer == self.name and seq not in self._unheard:
-                    return False
-                is_ambiguous = True
-        except Refused as refusal:
-            raise Ambiguous(Receipt(self, earlier)) from refusal
+        for producer, seq in self._undoers(earlier):
+            if producer == self.name and seq not in self._unheard:
+                return False
+            is_ambiguous = True
         if is_ambiguous:
             raise Ambiguous(Receipt(self, earlier))
         return True
+
+    def _confirm_repeat(self, earlier: Transaction, last: int, began: float) -> None:
+        """Raises `Ambiguous` if it may have been undone before an equal `write`, which came after the `seq` `last`."""
+        with self._changed:
+            self._wait(lambda: not self._queue or self._queue[0].seq > last, began)
+        others = self._undoers(earlier) if isinstance(earlier.outcome, int) else ()
+        is_undone = any(producer != self.name or (seq or 0) <= last for producer, seq in others)
+        with self._changed:
+            if self._repeats.get(earlier.seq) == (earlier, last):
+                del self._repeats[earlier.seq]
+            self._note_if_finished()
+        if is_undone:
+            raise Ambiguous(Receipt(self, earlier))
+
+    def _undoers(self, written: Transaction) -> Iterator[tuple[str | None, int | None]]:
+        """As `undoers`. A restore counts as this producer's own doing, so that an equal `write` is sent."""
+        try:
+            latest = latest_write(self._gateways, self._source, self.name)
+            if not latest or latest.seq < written.seq:
+                yield self.name, None
+            else:
+                yield from undoers(self._gateways, self._source, written)
+        except Refused:
+            yield None, None
 
     def _enqueue(self, transaction: Transaction, began: float) -> None:
         size = TRANSACTION_BYTES + len(transaction.changes)
@@ -263,7 +327,7 @@ class Producer:
         return next((each for each in self._unheard.values() if isinstance(each.outcome, Refused)), None)
 
     def _note_if_finished(self) -> None:
-        if not self._queue and not self._failure and not self._unheard_refusal():
+        if not self._queue and not self._failure and not self._repeats and not self._unheard_refusal():
             self._unfinished.discard(self)
 
     def _run(self) -> None:

@@ -3,7 +3,7 @@
 use std::{fs, io, thread};
 
 use cutwater_api::ErrorCode;
-use cutwater_client::{Client, Start};
+use cutwater_client::{Client, Start, Transaction};
 use fastrand::Rng;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -77,6 +77,23 @@ fn a_backup_under_writes_has_every_earlier_one_and_no_cursor_outlives_its_restor
     fs::remove_file(cluster.path("data/catalog")).ok();
     cluster.up(&[]);
     model.subscribe().catch_up();
+}
+
+#[test]
+fn neither_a_producer_nor_the_rest_of_a_transaction_goes_on_from_what_a_restore_has_undone() {
+    let mut cluster = Cluster::start();
+    let [kept, undone] = [(); 2].map(|()| cluster.client("source:cloud", &GATEWAYS).into_producer("cloud"));
+    let loader = cluster.client("source:cloud", &GATEWAYS);
+    kept.send(Transaction::default()).wait().unwrap();
+    printed(&mut cluster.command(&BACKUP));
+    undone.send(Transaction::default()).wait().unwrap();
+    loader.write("cloud", Transaction { continued: true, ..Transaction::default() }).unwrap();
+    restore(&mut cluster);
+    cluster.up(&[]);
+    assert_eq!(code(undone.send(Transaction::default()).wait()), ErrorCode::SeqConflict);
+    // The second attempt does not directly follow the part.
+    (0..2).for_each(|_| assert_eq!(code(loader.write("cloud", Transaction::default())), ErrorCode::SeqConflict));
+    assert_eq!(kept.send(Transaction::default()).wait().unwrap(), 2);
 }
 
 #[test]

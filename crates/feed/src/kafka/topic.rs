@@ -83,6 +83,12 @@ impl Topic {
         let columns = &self.relation.columns;
         let is_single = columns.iter().filter(|column| column.is_key).count() == 1;
         let json = serde_json::from_slice(key).ok();
+        let is_foreign = |field: &&String| !columns.iter().any(|column| column.is_key && column.name == **field);
+        if let Some(field) = json.as_ref().and_then(Value::as_object).and_then(|it| it.keys().find(is_foreign)) {
+            bail!(
+                "the key has the field `{field:.60}`, so two keys could become one row; add it to the relation's key"
+            );
+        }
         let convert = |(index, column): (usize, &Column)| match &json {
             _ if !column.is_key => Ok(Value::Null),
             Some(Value::Object(fields)) => self.convert_field(index, fields.get(&column.name)),
@@ -155,6 +161,14 @@ mod tests {
     fn two_keys_never_become_one_number() {
         for key in ["022", "+22", "22 ", r#""022""#, r#"{"port": "022"}"#] {
             assert!(convert(&["port"], Some(key), None).ends_with("must be written as 22"), "{key}");
+        }
+    }
+
+    #[test]
+    fn nor_do_two_keys_that_differ_in_a_field_which_the_relations_key_lacks() {
+        for value in [None, Some(r#"{"port": 22}"#)] {
+            let said = convert(&["name"], Some(r#"{"name": "a", "zone": "eu"}"#), value);
+            assert!(said.starts_with("the key has the field `zone`"), "{said}");
         }
     }
 

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, env, str::FromStr, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use percent_encoding::percent_decode_str;
 use tokio_postgres::{
     Config,
@@ -29,6 +29,16 @@ struct Parameters(BTreeMap<String, String>);
 /// What follows the scheme, if it is a URI.
 pub(super) fn strip_scheme(text: &str) -> Option<&str> {
     text.strip_prefix("postgresql://").or(text.strip_prefix("postgres://"))
+}
+
+/// No connection passes `options` on. They may set the `search_path`, so that a table's name would mean another table.
+pub(super) fn refuse_options(text: &str) -> Result<()> {
+    let parameters = strip_scheme(text).map_or_else(|| Parameters::of_keywords(text), Parameters::of_uri);
+    let advice = "name the schema with --table RELATION=SCHEMA.TABLE, and make other settings with ALTER ROLE";
+    ensure!(parameters.nonempty("options").is_none(), "the feed cannot take `options` in --database; {advice}");
+    let has_path = env::var("PGOPTIONS").is_ok_and(|options| options.contains("search_path"));
+    ensure!(!has_path, "the feed cannot take a `search_path` from PGOPTIONS; unset that, {advice}");
+    Ok(())
 }
 
 impl Conninfo {

@@ -26,6 +26,8 @@ use super::{
 const FEEDBACK_EVERY: Duration = Duration::from_secs(1);
 /// How often an idle checkpoint is moved, so that the slot does not keep other tables' log.
 const HEARTBEAT_EVERY: Duration = Duration::from_secs(10);
+/// For how long Postgres may ask in vain that all be confirmed, before it is let go without that.
+const SHUTDOWN_WAIT: Duration = Duration::from_secs(3);
 /// The first bytes of the replication protocol's two messages.
 const XLOG_DATA: u8 = b'w';
 const KEEPALIVE: u8 = b'k';
@@ -49,8 +51,9 @@ impl Session<'_> {
     async fn follow(&mut self, mut progress: Progress) -> Result<Infallible> {
         let (mut parser, never) = (LogicalReplicationParser::with_protocol_version(1), CancellationToken::new());
         let (mut last_feedback, mut last_heartbeat) = (Instant::now(), Instant::now());
+        let mut asked_since = None;
         loop {
-            let mut is_asked = false;
+            let mut asked = None;
             let next = tokio::time::timeout(FEEDBACK_EVERY, self.replication.0.get_copy_data_async(&never)).await;
             match next.ok().transpose().map_err(explain)? {
                 Some(data) if data.first() == Some(&XLOG_DATA) && data.len() > XLOG_HEADER_BYTES => {
@@ -60,20 +63,28 @@ impl Session<'_> {
                 Some(data) if data.first() == Some(&KEEPALIVE) => {
                     let keepalive = parse_keepalive_message(&data)?;
                     progress.keep_alive(Lsn(keepalive.wal_end))?;
-                    is_asked = keepalive.reply_requested;
+                    asked = keepalive.reply_requested.then_some(keepalive.wal_end);
                 }
                 _ => {}
             }
             // Postgres does not shut down until all that it has sent is confirmed, and asks until then.
-            if (is_asked || last_heartbeat.elapsed() >= HEARTBEAT_EVERY) && progress.advance_idle() {
+            if (asked.is_some() || last_heartbeat.elapsed() >= HEARTBEAT_EVERY) && progress.advance_idle() {
                 self.commit(progress.checkpoint())?;
                 last_heartbeat = Instant::now();
             }
-            if is_asked || last_feedback.elapsed() >= FEEDBACK_EVERY {
+            if asked.is_some() || last_feedback.elapsed() >= FEEDBACK_EVERY {
                 let durable = self.sink.durable_checkpoint()?.context("a stream begins at a checkpoint")?;
                 let Lsn(lsn) = progress.confirmable(Checkpoint::parse(&durable)?.lsn);
                 self.replication.0.send_standby_status_update(lsn, lsn, lsn, false).await?;
                 last_feedback = Instant::now();
+                match asked.filter(|&sent| sent > lsn) {
+                    // Without a flushed position the received one will do for a shutdown, and the slot keeps the rest.
+                    Some(sent) if asked_since.get_or_insert(last_feedback).elapsed() >= SHUTDOWN_WAIT => {
+                        self.replication.0.send_standby_status_update(sent, 0, 0, false).await?;
+                    }
+                    Some(_) => {}
+                    None => asked_since = None,
+                }
             }
         }
     }

@@ -156,11 +156,15 @@ impl Node {
             slack: Duration::ZERO,
         };
         let resume = stream.extent().map(|extent| (extent.epoch, extent.upper));
-        let relay = (!inputs.is_empty()).then(|| Relay {
-            inlet: Inlet::resuming(inputs.iter().enumerate().map(input).collect(), resume),
-            inputs: inputs.iter().map(|input| (input.clone(), Rows::new())).collect(),
-            released: None,
-            early: mode.is_early(io).then(Vec::new),
+        let relay = (!inputs.is_empty()).then(|| {
+            let inlet = Inlet::resuming(inputs.iter().enumerate().map(input).collect(), resume);
+            let early = mode.is_early(io).then(Vec::new);
+            Relay {
+                inlet: if early.is_some() { inlet.taken_early() } else { inlet },
+                inputs: inputs.iter().map(|input| (input.clone(), Rows::new())).collect(),
+                released: None,
+                early,
+            }
         });
         let mut outlet = Outlet::default();
         outlet.offer(me.publisher, stream);

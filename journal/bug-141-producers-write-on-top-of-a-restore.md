@@ -1,0 +1,14 @@
+# Bug 141: the clients' producers wrote on top of a restored log
+
+**Found by.** A tester of the clients and connectors.
+
+**How it showed.** A producer kept trying while the cluster was restored. The last part of its transaction was then written without the first, and a cut showed half of it. Another's checkpoint passed over writes that were undone.
+
+**The cause.** The fix of [bug 20](bug-20-feed-through-a-restore.md) reached only the feeds' sink.
+
+**The fix.** In all three clients a batch that directly follows the producer's latest acknowledged write is `consecutive`. After a refused write, which leaves a gap, or at a gateway of 0.2.0, the latest `seq` is read before each attempt instead.
+If the log lacks what was acknowledged, every further write is refused, with the way on. Rust's `Client::write`, whose calls are independent, does so only between the parts of a transaction.
+
+**The cost.** A program must make a new producer after a restore that undid some of its writes. One more round trip after a refused write, and for each write until format 7 is in force.
+
+**The test.** `tests/bugs/141_producers_write_on_top_of_a_restore.py`; `neither_a_producer_nor_the_rest_of_a_transaction_…` in `cli/tests/cluster/backups.rs`; `a producer writes nothing on a log that has lost…` in TypeScript's `doubt.test.ts`.

@@ -1,0 +1,13 @@
+# Bug 146: `options` in a connection string was ignored, and another schema's table was fed
+
+**Found by.** A tester of the clients and connectors.
+
+**How it showed.** With `options=-csearch_path=prod`, psql read `prod.rule` and the feed `public.rule`.
+
+**The cause.** `pg_walstream` takes that keyword, and sends nothing of it.
+
+**The fix.** The feed refuses `options`, and a `search_path` in `PGOPTIONS`. It says to name the schema with `--table`, and to make other settings with `ALTER ROLE`.
+
+**The cost.** A feed that has such a string no longer starts until that is mended.
+
+**The test.** `tests/bugs/146_search_path_of_the_url_is_ignored.py`.

@@ -1,0 +1,13 @@
+# Bug 147: two Kafka keys that differed in a further field became one row
+
+**Found by.** A tester of the clients and connectors.
+
+**How it showed.** The keys had `id` and `region`, and the relation's key only `id`. A tombstone for one region deleted the row of the other.
+
+**The cause.** The feed ignored a key's other fields.
+
+**The fix.** A record with such a key does not fit. The error says to add the field to the relation's key.
+
+**The cost.** A feed of such a topic stops until the relation is revised, even if the field never tells two keys apart. With `--skip-bad-rows` it leaves all those records out.
+
+**The test.** `nor_do_two_keys_that_differ_in_a_field_…` in `feed/src/kafka/topic.rs`.
