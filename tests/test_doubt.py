@@ -156,6 +156,13 @@ def test_a_producer_writes_through_a_gateway_that_does_not_know_consecutive(prox
     assert [producer.write(insert=row(number)) for number in (2, 3, 4)] == [2, 3, 4]
 
 
+def test_a_row_that_is_no_sequence_of_values_is_not_written_as_one(proxy):
+    producer = proxy.client("source:infra").producer("infra")
+    for mistake in ({"tenant": "acme", "vm": "a", "port": 1}, {"acme", "a", 1}, b"abc"):
+        with pytest.raises(TypeError):
+            producer.write(insert={"listens": [mistake]})
+
+
 def test_the_refusal_of_a_retry_is_not_the_outcome_until_the_first_attempt_is_fenced(proxy):
     client = proxy.client("source:infra")
     producer, proxy.faults = client.producer("infra"), [mute, refuse]

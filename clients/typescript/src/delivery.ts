@@ -30,6 +30,9 @@ export interface Transaction {
   checkpoint?: string;
 }
 
+/** Plain JavaScript has no compiler to refuse others. */
+const MEMBERS = ["clear", "delete", "insert", "follows", "checkpoint"];
+
 /** A transaction as JSON. */
 export interface Encoded {
   /** The members that a transaction of a batch has. */
@@ -212,6 +215,11 @@ function positions(count: number, last: number): number[] {
 }
 
 export function encode(transaction: Transaction): Encoded {
+  const unknown = Object.keys(transaction).find((member) => !MEMBERS.includes(member));
+  if (unknown) throw new TypeError(`a transaction has no member ${unknown}, only ${MEMBERS.join(", ")}`);
+  if ([transaction.delete, transaction.insert, transaction.follows].some((it) => Symbol.iterator in Object(it))) {
+    throw new TypeError("delete, insert and follows are plain objects, with a member for each relation or source");
+  }
   const clear = transaction.clear?.length ? `"clear":${JSON.stringify(transaction.clear)},` : "";
   return {
     changes: `${clear}"delete":${encodeRows(transaction.delete)},"insert":${encodeRows(transaction.insert)}`,

@@ -104,6 +104,13 @@ test("a producer writes nothing on a log that has lost its earlier writes", asyn
   assert.deepEqual(await after.log(), []);
 });
 
+test("a mistaken transaction is not written as something else", async (t) => {
+  const producer = (await Cluster.start(t)).client("source:shop").producer("shop");
+  for (const mistake of [{ inserts: item(1) }, { insert: new Map(Object.entries(item(1))) }, { continued: true }]) {
+    await assert.rejects(producer.write(mistake as Transaction), TypeError);
+  }
+});
+
 test("the refusal of a retry is not the outcome, until the first attempt is fenced", async (t) => {
   const [cluster, network] = [await Cluster.start(t), faulty()];
   const client = cluster.client("source:shop", { fetch: network.fetch });

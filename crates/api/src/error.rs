@@ -56,7 +56,7 @@ pub enum ErrorCode {
     Deadlock,
     /// A query of this name has another text.
     QueryConflict,
-    /// Another request for a query's name has been answered since the `version` was read.
+    /// Another request for a query's name has been answered, or the catalog has changed, since the `version` was read.
     VersionConflict,
     /// Another network is being applied, or a host runs an earlier version than the gateway.
     RevisionConflict,

@@ -289,7 +289,7 @@ impl Client {
 
     /// Has a host join the cluster. Like the next three, it is for the operator.
     pub fn join(&self, host: &str, join: &Join) -> Result<Membership, Error> {
-        parse(self.call(Method::PUT, &["hosts", host], |request| request.json(join))?)
+        parse(self.change_catalog(Method::PUT, &["hosts", host], |request| request.json(join))?)
     }
 
     /// What a host that has joined needs to run its nodes.
@@ -299,12 +299,12 @@ impl Client {
 
     /// Has every node leave a host. [`Client::status`] shows when they have.
     pub fn drain(&self, host: &str) -> Result<(), Error> {
-        self.call(Method::POST, &["hosts", host, "drain"], |request| request).map(drop)
+        self.change_catalog(Method::POST, &["hosts", host, "drain"], |request| request).map(drop)
     }
 
     /// Has the tenants divided among so many shards. [`Client::status`] shows when they are.
     pub fn set_shards(&self, shards: u32) -> Result<(), Error> {
-        self.call(Method::PUT, &["shards"], |request| request.json(&Shards { shards })).map(drop)
+        self.change_catalog(Method::PUT, &["shards"], |request| request.json(&Shards { shards })).map(drop)
     }
 
     /// Each node's health, cut and lag. It is for the operator.
@@ -382,8 +382,13 @@ impl Client {
         complete: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Bytes, Error> {
         let request = |url| complete(self.http.request(method.clone(), url));
-        let read = async |attempt: &Attempt, response: Response| {
-            response.bytes().await.map_err(|error| attempt.unavailable(root_cause(&error)))
+        // Only a silence is timed, as a body may be of any length.
+        let read = async |attempt: &Attempt, mut response: Response| {
+            let (mut body, broken) = (Vec::new(), |error| attempt.unavailable(root_cause(&error)));
+            while let Some(chunk) = attempt.wait(within, response.chunk()).await?.map_err(broken)? {
+                body.extend_from_slice(&chunk);
+            }
+            Ok(Bytes::from(body))
         };
         self.retry(path, within, trail, request, read).map(|(_, body)| body)
     }
@@ -402,8 +407,8 @@ impl Client {
             let attempt = self.gateways.attempt();
             let redirected = trail.location.take().filter(|location| location.origin() == attempt.url.origin());
             let url = redirected.unwrap_or_else(|| below(&below(&attempt.url, &["v1"]), path));
-            let answer = async { read(&attempt, self.send(&attempt, request(url), trail).await?).await };
-            let error = match self.runtime.block_on(attempt.wait(within, answer)).flatten() {
+            let head = attempt.wait(within, self.send(&attempt, request(url), trail));
+            let error = match self.runtime.block_on(async { read(&attempt, head.await??).await }) {
                 Err(error @ Error::Unavailable { .. }) => error,
                 outcome => return outcome.map(|answer| (attempt, answer)),
             };

@@ -10,7 +10,7 @@ Nothing is written on a log that has lost what was acknowledged, as by a restore
 
 import json
 import uuid
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from http import HTTPStatus
 from typing import Any
@@ -182,7 +182,7 @@ def latest_write(gateways: Gateways, source: str, producer: str, **options: Any)
 
 def encode(insert: Rows | None, delete: Rows | None, clear: Sequence[str]) -> bytes:
     def values(row: Sequence[str | int]) -> list[str | int]:
-        if isinstance(row, str):
+        if isinstance(row, str | bytes | Mapping | Set):
             raise TypeError(f"a row is a list or a tuple of values, unlike {row!r}")
         return list(row)
 

@@ -11,10 +11,12 @@ use super::{catalog, conninfo, fingerprint};
 pub(super) const SAFE_PATH: &str = "SET search_path = pg_catalog, pg_temp";
 /// These fix how values are written, keep a long snapshot from being ended or filtered in silence, and save planning.
 /// Postgres would check the bytes of `SQL_ASCII` as it converts them, and could not name the row that has a bad one.
+/// The keepalives have it drop a feed whose machine has died, and so free the slot's lock, in half a minute.
 pub(super) const SETTINGS: &str = "SET datestyle = 'ISO'; SET timezone = 'UTC'; SET intervalstyle = 'postgres';
     SET extra_float_digits = 3; SET bytea_output = 'hex'; SET standard_conforming_strings = on;
     SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET row_security = off;
     SET default_transaction_isolation = 'read committed'; SET jit = off; SET plan_cache_mode = force_generic_plan;
+    SET tcp_keepalives_idle = 15; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3;
     SELECT set_config('client_encoding', 'SQL_ASCII', false) WHERE current_setting('server_encoding') = 'SQL_ASCII'";
 /// Errors of a statement that another session has caused: a deadlock, a lock's timeout, a cancellation.
 const TRANSIENT_SQLSTATES: [&str; 3] = ["[40P01]", "[55P03]", "[57014]"];

@@ -14,12 +14,12 @@ use cutwater_topology::{Catalog, FORMAT, Host, HostChange, HostError, Layout, Me
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use super::revisions::{ATTEMPTS, keeps_changing, latest_catalog};
+use super::revisions::{ATTEMPTS, Condition, keeps_changing, latest_catalog};
 use crate::{
     Refusal, Reply, Request,
     http::{
         AppState,
-        extract::{Operator, PathParameter},
+        extract::{Operator, PathParameter, QueryString},
         problem::HttpError,
     },
 };
@@ -33,13 +33,14 @@ const LOG_TIMEOUT: Duration = Duration::from_secs(2);
 /// `cutwater up --join` sends this. A host that was draining takes nodes again.
 #[utoipa::path(
     put, path = "/v1/hosts/{name}", tag = "hosts", request_body = Join,
-    params(("name" = String, Path, description = "The name or address by which the other hosts reach it")),
+    params(("name" = String, Path, description = "The name or address by which the other hosts reach it"), Condition),
     responses((status = OK, description = "It has joined", body = Membership)),
 )]
 pub(super) async fn join(
     State(app): State<Arc<AppState>>,
     operator: Operator,
     PathParameter(name): PathParameter<String>,
+    QueryString(condition): QueryString<Condition>,
     body: Body,
 ) -> Result<Json<Membership>, HttpError> {
     let Join { zone, port } = read(&operator, body).await?;
@@ -55,7 +56,7 @@ pub(super) async fn join(
     let own = app.catalog();
     let has_its_place =
         own.layout.nodes_on(&host.name).next().is_some() && own.change_hosts(&joining(&own.layout)).is_ok();
-    let catalog = unless_stopped(change(&app, &operator, joining), has_its_place.then_some(own)).await?;
+    let catalog = unless_stopped(change(&app, &operator, condition, joining), has_its_place.then_some(own)).await?;
     membership(&app, &operator, catalog).await
 }
 
@@ -83,13 +84,14 @@ pub(super) async fn read_membership(
 /// Its nodes move to other hosts, each when another copy can do its work meanwhile. `/v1/status` shows how many are left.
 #[utoipa::path(
     post, path = "/v1/hosts/{name}/drain", tag = "hosts",
-    params(("name" = String, Path, description = "Its name")),
+    params(("name" = String, Path, description = "Its name"), Condition),
     responses((status = NO_CONTENT, description = "It is draining, or was already")),
 )]
 pub(super) async fn drain(
     State(app): State<Arc<AppState>>,
     operator: Operator,
     PathParameter(name): PathParameter<String>,
+    QueryString(condition): QueryString<Condition>,
 ) -> Result<StatusCode, HttpError> {
     let catalog = app.catalog();
     if catalog.format < FORMAT {
@@ -99,7 +101,7 @@ pub(super) async fn drain(
             return Err(Refusal::new(ErrorCode::HostConflict, last.explain_last_hold(catalog.format)).into());
         }
     }
-    change(&app, &operator, |_| HostChange::Drain(name.clone())).await?;
+    change(&app, &operator, condition, |_| HostChange::Drain(name.clone())).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -107,16 +109,17 @@ pub(super) async fn drain(
 ///
 /// New evaluators are built beside the present ones, and watches then go over to them. `/v1/status` shows the number in use.
 #[utoipa::path(
-    put, path = "/v1/shards", tag = "hosts", request_body = Shards,
+    put, path = "/v1/shards", tag = "hosts", request_body = Shards, params(Condition),
     responses((status = NO_CONTENT, description = "That number is wanted from now on")),
 )]
 pub(super) async fn set_shards(
     State(app): State<Arc<AppState>>,
     operator: Operator,
+    QueryString(condition): QueryString<Condition>,
     body: Body,
 ) -> Result<StatusCode, HttpError> {
     let Shards { shards } = read(&operator, body).await?;
-    change(&app, &operator, |_| HostChange::Shards(shards)).await?;
+    change(&app, &operator, condition, |_| HostChange::Shards(shards)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -165,11 +168,13 @@ async fn read<T: DeserializeOwned>(Operator(account): &Operator, body: Body) -> 
 async fn change(
     app: &AppState,
     Operator(account): &Operator,
+    condition: Condition,
     wanted: impl Fn(&Layout) -> HostChange,
 ) -> Result<Arc<Catalog>, Refusal> {
     for _ in 0..ATTEMPTS {
         let catalog = latest_catalog(app).await?;
         let Some(next) = catalog.change_hosts(&wanted(&catalog.layout)).map_err(refusal)? else { return Ok(catalog) };
+        condition.check(&catalog)?;
         let (change, next) = account.run_blocking(move || (CatalogChange::to(&next), next)).await;
         match app.role.call(Request::SetCatalog(change)).await {
             Reply::Done => return Ok(Arc::new(next)),

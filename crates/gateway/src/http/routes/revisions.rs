@@ -16,6 +16,8 @@ use cutwater_topology::{
     Catalog, Definition, FORMAT, Network, NodeKind, Outcome, Publisher, Revision, RevisionId, Shard, StageError,
     StageOptions, VERSION,
 };
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::{
     hosts,
@@ -26,7 +28,7 @@ use crate::{
     Refusal, Reply, Request,
     http::{
         AppState,
-        extract::{Expiry, Operator, PathParameter},
+        extract::{Expiry, Operator, PathParameter, QueryString},
         limits::Account,
         problem::HttpError,
     },
@@ -47,18 +49,36 @@ const PAGE_BYTES: usize = 256 << 10;
 /// How often a change of the catalog is made again because another has come first.
 pub(super) const ATTEMPTS: usize = 10;
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Condition {
+    /// What `GET /v1/network` gave. With it, an attempt that arrives late undoes no later request.
+    version: Option<u64>,
+}
+
+impl Condition {
+    /// Refuses to change any other catalog than the client has meant.
+    pub(super) fn check(&self, catalog: &Catalog) -> Result<(), Refusal> {
+        if self.version.is_none_or(|version| version == catalog.version) {
+            return Ok(());
+        }
+        Err(Refusal::new(ErrorCode::VersionConflict, "the catalog has changed since that `version`; read it anew"))
+    }
+}
+
 /// Apply a network
 ///
 /// Its programs are built beside the present ones, and it then comes into force at one cut. Ask for its rollout until that has
 /// ended. The text that is being built, or else is in force, changes nothing: so a request can be sent again.
 #[utoipa::path(
-    post, path = "/v1/revisions", tag = "revisions", request_body = Apply,
+    post, path = "/v1/revisions", tag = "revisions", request_body = Apply, params(Condition),
     responses((status = OK, description = "The network is staged, or was already", body = Rollout)),
 )]
 pub(super) async fn apply(
     State(app): State<Arc<AppState>>,
     Operator(account): Operator,
     expiry: Expiry,
+    QueryString(condition): QueryString<Condition>,
     body: Body,
 ) -> Result<Json<Rollout>, HttpError> {
     let (body, _reservation) = account.read_body(body, BODY_BYTES).await?;
@@ -75,6 +95,7 @@ pub(super) async fn apply(
         if let Some(revision) = catalog.repeated_by(&network.definition) {
             return Ok(Json(describe(&app, &catalog, revision.id).await?));
         }
+        condition.check(&catalog)?;
         let tip = match app.role.call(Request::Tip).await {
             Reply::Tip(tip) => tip,
             other => return Err(other.into_refusal().into()),
@@ -244,7 +265,7 @@ pub(super) async fn read_network(State(app): State<Arc<AppState>>, _: Operator) 
         files: definition.files().map(|(path, text)| (path.to_owned(), text.to_owned())).collect(),
     };
     let (present, previous) = (text(&catalog.network().definition), catalog.previous_definition().map(text));
-    Ok(Json(Networks { revision: catalog.present().number, present, previous }))
+    Ok(Json(Networks { revision: catalog.present().number, present, previous, version: Some(catalog.version) }))
 }
 
 /// The catalog with every change that was answered before, at any gateway.

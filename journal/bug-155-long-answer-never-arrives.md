@@ -1,0 +1,13 @@
+# Bug 155: `cutwater answer` failed whenever the response took over 35 s
+
+**Found by.** A tester of the clients and connectors.
+
+**How it showed.** 12 MB at a steady 250 kB/s timed out at each attempt.
+
+**The cause.** The Rust client's time for a response included all of its body.
+
+**The fix.** It times the head, and then each piece of the body.
+
+**The cost.** None.
+
+**The test.** `tests/bugs/155_long_answer_never_arrives.py`.

@@ -1,0 +1,15 @@
+# Bug 157: an abandoned attempt of `apply` brought rolled-back rules into force again
+
+**Found by.** A tester of the operator's tools.
+
+**How it showed.** A gateway behind a proxy was paused. `apply` left it and succeeded at another, and `rollback` succeeded. The gateway resumed, read the first attempt, and the bad rules were in force again. A late `reshard` did the same.
+
+**The cause.** Changes of the catalog had no condition. The fix of [bug 16](bug-16-late-request-undoes-a-later-one.md) covered only queries.
+
+**The fix.** An `apply`, a join, a drain and a `reshard` may name the catalog's version, and the commands always do. A gateway makes the change only on that version, by the registry's compare-and-swap.
+The command reads the version anew when it is refused; an attempt that it has given up cannot. It needs no format, but a gateway before 0.4.0 ignores it.
+A command that has itself ended without an outcome may still take effect, as it says, until the catalog next changes.
+
+**The cost.** Up to two more requests for each change, and an `apply` sends its text twice. `GET /v1/network` has a member `version`.
+
+**The test.** `tests/bugs/157_late_apply_undoes_a_rollback.py`.
