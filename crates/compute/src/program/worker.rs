@@ -255,7 +255,8 @@ impl Evaluation for WorkerRunner {
             }
             self.feed();
             self.worker.step();
-            exhausted = self.worker.outgrows(&self.plan, self.limits.memory);
+            let allowance = self.worker.allowance(self.limits.memory).min(self.limits.ceiling);
+            exhausted = self.worker.outgrows(&self.plan, allowance);
             if exhausted.is_some() && self.may_fit_afresh() {
                 group.give_up();
                 return Ok(Instant::START);

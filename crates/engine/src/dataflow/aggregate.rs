@@ -18,6 +18,9 @@ use super::{
     tuple::{Diff, Half, Rows, Time, Tuple},
 };
 
+/// Fewer waiting updates of a group take no more than their total would.
+const ABSORBED_UPDATES: usize = 4;
+
 /// How a group is summed up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Summary {
@@ -40,9 +43,12 @@ pub fn summarise<'s, H: Half>(
 ) -> Rows<'s, Time, H> {
     let context = context.clone();
     match summary {
-        Summary::Count | Summary::Sum => {
-            staged(rows, "Totals", gauge, Totals { summary, groups: Table::default(), context })
-        }
+        Summary::Count | Summary::Sum => staged(
+            rows,
+            "Totals",
+            gauge,
+            Totals { summary, groups: Table::default(), early: Table::default(), context },
+        ),
         Summary::Min | Summary::Max => staged(
             rows,
             "Extremes",
@@ -63,6 +69,8 @@ fn summary_row<H: Half>(group: &H, summary: Word) -> Tuple<H> {
 struct Totals<H> {
     summary: Summary,
     groups: Table<H, Total>,
+    /// What has been absorbed of times that are not complete. A load may have far more updates than the state has groups.
+    early: Table<(Time, H), Total>,
     context: SharedContext,
 }
 
@@ -72,18 +80,38 @@ struct Total {
     sum: i128,
 }
 
+impl Total {
+    fn plus<H: Half>(self, updates: &[(Tuple<H>, Diff)], summary: Summary, dictionary: &Dictionary) -> Total {
+        updates.iter().fold(self, |Total { rows, sum }, ((_, value), diff)| {
+            let term = if summary == Summary::Sum { number(dictionary.value(value.words()[0])) } else { 1 };
+            Total { rows: rows + diff, sum: sum + i128::from(term) * i128::from(*diff) }
+        })
+    }
+}
+
 impl<H: Half> Stage<Time, H> for Totals<H> {
+    fn absorb(&mut self, &time: &Time, updates: &mut Vec<(Tuple<H>, Diff)>) {
+        let (dictionary, mut left) = (&self.context.borrow().dictionary, Vec::new());
+        for (group, updates) in groups(updates) {
+            if updates.len() < ABSORBED_UPDATES {
+                left.extend_from_slice(updates);
+                continue;
+            }
+            let total = self.early.entry((time, group.clone())).or_default();
+            *total = total.plus(updates, self.summary, dictionary);
+            left.push((updates[0].0.clone(), 0));
+        }
+        *updates = left;
+    }
+
     fn apply(&mut self, now: Time, updates: &[(Tuple<H>, Diff)], output: &mut Outcome<Time, H>) {
         let context = &mut *self.context.borrow_mut();
         let zero = context.dictionary.constant(0.into());
         for (group, updates) in groups(updates) {
             let old = self.groups.get(group).copied().unwrap_or_default();
-            let mut new = old;
-            for ((_, value), diff) in updates {
-                let term =
-                    if self.summary == Summary::Sum { number(context.dictionary.value(value.words()[0])) } else { 1 };
-                new = Total { rows: new.rows + diff, sum: new.sum + i128::from(term) * i128::from(*diff) };
-            }
+            let early = self.early.remove(&(now, group.clone())).unwrap_or_default();
+            let new = Total { rows: old.rows + early.rows, sum: old.sum + early.sum };
+            let new = new.plus(updates, self.summary, &context.dictionary);
             for (total, diff) in [(old, -1), (new, 1)].into_iter().filter(|(total, _)| old != new && total.rows != 0) {
                 match i64::try_from(total.sum) {
                     Ok(sum) => {
@@ -105,10 +133,12 @@ impl<H: Half> Stage<Time, H> for Totals<H> {
 
     fn settle(&mut self, _: &[Time]) {
         shrink(&mut self.groups);
+        shrink(&mut self.early);
     }
 
     fn size(&self) -> (usize, usize) {
-        size(&self.groups)
+        let (rows, bytes) = size(&self.groups);
+        (rows + self.early.len(), bytes)
     }
 }
 

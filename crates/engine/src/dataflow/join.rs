@@ -49,6 +49,7 @@ where
     let (scope, mut lefts, mut rights) = (left.stream.scope(), Side::new(left.trace), Side::new(right.trace));
     let stream = left.stream.binary_frontier(right.stream, Pipeline, Pipeline, "Join", |_, operator| {
         let mut rule = Rule::new(logic, context, gauge, scope.activator_for(operator.address));
+        rule.is_of_join = true;
         let (mut tasks, mut pairs) = (VecDeque::new(), Pairs::new(left_layout));
         move |(left, left_frontier), (right, right_frontier), output| {
             left.for_each(|stamp, spans| {
@@ -67,6 +68,7 @@ where
             });
             rule.overrun().into_iter().for_each(|overrun| pairs.drop_from(overrun));
             while rule.has_fuel()
+                && !rule.is_full()
                 && let Some(task) = tasks.front_mut()
             {
                 if pairs.are_done(&mut rule) && !task.advance(&mut pairs, &mut rule) {

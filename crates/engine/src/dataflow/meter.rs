@@ -25,6 +25,8 @@ pub struct Meter(Rc<RefCell<Counts>>);
 #[derive(Default)]
 struct Counts {
     held: BTreeMap<RelationId, Held>,
+    /// How many of those bytes are of updates that wait for their time.
+    waiting_bytes: usize,
     /// How much the worker may hold, once it has been told.
     memory: Option<u64>,
     /// For the operators from each id on: their relation, and the size of one of their updates.
@@ -84,6 +86,7 @@ pub struct Gauge {
     relation: RelationId,
     heap_bytes: usize,
     held: Held,
+    waiting_bytes: usize,
 }
 
 impl Meter {
@@ -110,7 +113,7 @@ impl Meter {
         let (relation, heap_bytes) = (placed.relation, placed.layout.heap_bytes::<H>());
         let update_bytes = size_of::<Update<Round, H>>() + heap_bytes;
         self.0.borrow_mut().owners.insert(worker.peek_identifier(), (relation, update_bytes as isize));
-        Gauge { meter: self.clone(), relation, heap_bytes, held: Held::default() }
+        Gauge { meter: self.clone(), relation, heap_bytes, held: Held::default(), waiting_bytes: 0 }
     }
 
     /// Hears how much the worker may hold.
@@ -121,6 +124,11 @@ impl Meter {
     /// What the operators of each relation hold.
     pub fn by_relation(&self) -> BTreeMap<RelationId, Held> {
         self.0.borrow().held.clone()
+    }
+
+    /// How much of that waits until its time is complete.
+    pub fn waiting_bytes(&self) -> usize {
+        self.0.borrow().waiting_bytes
     }
 
     /// Each transaction that is not complete, with its work so far and the relation that has had the latest.
@@ -172,7 +180,15 @@ impl Gauge {
         self.set_with_texts(held, 0);
     }
 
-    /// The same, with so many bytes more.
+    /// The same for an operator's state, and the updates that wait.
+    pub fn set_with_waiting(&mut self, state: (usize, usize), waiting @ (updates, size): (usize, usize)) {
+        self.set([state, waiting]);
+        let before = std::mem::replace(&mut self.waiting_bytes, updates * (size + self.heap_bytes));
+        let mut counts = self.meter.0.borrow_mut();
+        counts.waiting_bytes = counts.waiting_bytes + self.waiting_bytes - before;
+    }
+
+    /// As [`Gauge::set`], with so many bytes more.
     pub fn set_with_texts<const N: usize>(&mut self, held: [(usize, usize); N], text_bytes: usize) {
         let rows = held.iter().map(|&(rows, _)| rows as isize).sum();
         let bytes = held.iter().map(|&(rows, size)| (rows * (size + self.heap_bytes)) as isize).sum::<isize>();

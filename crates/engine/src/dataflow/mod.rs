@@ -169,6 +169,13 @@ impl Worker {
         (self.bytes() > memory).then(|| Exhausted::largest_of(named))
     }
 
+    /// How much it may count now, if so much is what a transaction may leave. In a load all updates wait at once, and not
+    /// only those of one step, so they may take as much again.
+    pub fn allowance(&self, memory: u64) -> u64 {
+        let waiting = if self.ports.upper() == 0 { self.context.borrow().meter.waiting_bytes() } else { 0 };
+        memory.saturating_add(memory.min(waiting as u64))
+    }
+
     /// What a transaction was busy with when it had taken more work than it may, once all before it have been pulled. From
     /// that moment on nothing is done for it or for a later one, so none of them is ever complete. Time 0 is the load.
     pub fn overruns(&mut self, plan: &Plan, limit: &WorkLimit) -> Option<Exhausted> {

@@ -4,7 +4,8 @@
 //! Between steps the worker checks its memory and its work, and its node serves its readers.
 //!
 //! A join's output has pairs that never held together, each with an update that takes it away again. So a row waits before its
-//! first `range` until its time is complete, and only the rows that then remain are enumerated.
+//! first `range` until its time is complete, and only the rows that then remain are enumerated. The pairs of a load all hold, and are
+//! enumerated as they come.
 //!
 //! Once a transaction has taken too much work, its updates and all later ones are dropped, so that the earlier ones get their turn.
 //! The operator keeps its capabilities for what it drops, and nobody takes the rest for a whole result.
@@ -64,6 +65,8 @@ pub struct Rule<T: Timed, H> {
     waiting: BTreeMap<T, Vec<Waiting>>,
     complete: VecDeque<(T, Vec<Waiting>)>,
     enumeration: Option<Enumeration<T>>,
+    /// Whether its rows are the pairs of a join, whose sides have been added up.
+    pub is_of_join: bool,
 }
 
 /// A row whose ranges are being enumerated.
@@ -94,6 +97,7 @@ impl<T: Timed, H: Half> Rule<T, H> {
             waiting: BTreeMap::new(),
             complete: VecDeque::new(),
             enumeration: None,
+            is_of_join: false,
         }
     }
 
@@ -107,6 +111,11 @@ impl<T: Timed, H: Half> Rule<T, H> {
     #[inline]
     pub fn has_fuel(&self) -> bool {
         self.work < self.turn_work
+    }
+
+    /// Whether rows of the load are yet to be enumerated. To take more meanwhile could hold all of them at once.
+    pub fn is_full(&self) -> bool {
+        self.complete.iter().any(|(time, _)| *time == T::minimum())
     }
 
     /// The first transaction whose updates are dropped, if any are.
@@ -171,7 +180,8 @@ impl<T: Timed, H: Half> Rule<T, H> {
         }
         if !self.waiting.is_empty() {
             let incomplete = Antichain::from_iter(needed.iter().cloned().chain(frontier.cloned()));
-            for (time, mut rows) in self.waiting.extract_if(.., |time, _| !incomplete.less_equal(time)) {
+            let is_due = |time: &T, _: &mut _| !incomplete.less_equal(time) || self.is_of_join && *time == T::minimum();
+            for (time, mut rows) in self.waiting.extract_if(.., is_due) {
                 consolidate(&mut rows);
                 self.complete.extend((!rows.is_empty()).then_some((time, rows)));
             }
@@ -191,7 +201,7 @@ impl<T: Timed, H: Half> Rule<T, H> {
         }
         let held = self.waiting.values().chain(self.complete.iter().map(|(_, rows)| rows)).map(Vec::len).sum();
         let row_bytes = size_of::<Waiting>() + self.logic.registers * size_of::<Word>();
-        self.gauge.set([(held, row_bytes)]);
+        self.gauge.set_with_waiting((0, 0), (held, row_bytes));
     }
 
     /// Takes the next number of a range through the steps after it, or the next row. Returns whether there was either.

@@ -67,6 +67,10 @@ pub trait Stage<T, H>: 'static {
     /// Takes the updates of one time, which are sorted, with each row once. A diff may be zero.
     fn apply(&mut self, now: T, updates: &[(Tuple<H>, Diff)], output: &mut Outcome<T, H>);
 
+    /// Takes what it can of the updates of a time that is not complete, which are as for [`Stage::apply`]. It leaves one of
+    /// those rows, so that it comes to see that time.
+    fn absorb(&mut self, _time: &T, _updates: &mut Vec<(Tuple<H>, Diff)>) {}
+
     /// Hears that every time to come is at or after one of these.
     fn settle(&mut self, frontier: &[T]);
 
@@ -108,7 +112,6 @@ impl<H: Half> Waiting<H> {
             *sum += if same { *diff } else { 0 };
             same
         });
-        self.added_up = self.updates.len();
     }
 }
 
@@ -131,6 +134,8 @@ pub fn staged<'s, T: Timed, H: Half>(
                     waiting.updates.extend(run.iter().map(|(row, _, diff)| (row.clone(), *diff)));
                     if waiting.updates.len() > limit.max(2 * waiting.added_up) {
                         waiting.add_up();
+                        stage.absorb(&run[0].1, &mut waiting.updates);
+                        waiting.added_up = waiting.updates.len();
                     }
                 }
                 updates.clear();
@@ -156,7 +161,7 @@ pub fn staged<'s, T: Timed, H: Half>(
             }
             stage.settle(&frontier.frontier());
             let waiting = outcome.waiting.values().map(|waiting| waiting.updates.len()).sum();
-            gauge.set([stage.size(), (waiting, size_of::<(Tuple<H>, Diff)>())]);
+            gauge.set_with_waiting(stage.size(), (waiting, size_of::<(Tuple<H>, Diff)>()));
         }
     });
     stream.as_collection()

@@ -244,6 +244,25 @@ fn no_step_goes_far_beyond_the_memory_for_one_key_or_one_range() {
 }
 
 #[test]
+fn a_load_needs_no_room_for_all_the_pairs_that_are_summed_or_enumerated() {
+    let groups = Vec::from_iter((0..1500).map(|n| format!("+edge({},{n})", n / 500))).join(" ");
+    for rule in [
+        "path(0, s) :- s = sum a * 2000 + b : { edge(x, a), edge(x, b) }.",
+        "path(x, n) :- edge(x, a), edge(x, b), n = range(0, (a + b) % 2).",
+    ] {
+        let program = Program::new(&format!("{EDGES} {rule}"));
+        let mut worker = Worker::new(&program.plan, &[], Partition::WHOLE);
+        groups.split(' ').map(|change| program.parse(change)).for_each(|(id, rows)| worker.push(id, &rows));
+        worker.advance_to(1);
+        while worker.pull().1 == 0 {
+            worker.keep_within(8 << 20);
+            worker.step();
+            assert_eq!(worker.outgrows(&program.plan, worker.allowance(8 << 20)), None, "{rule}");
+        }
+    }
+}
+
+#[test]
 fn work_that_takes_little_memory_is_ended() {
     let star = Vec::from_iter((0..100_000).map(|n| format!("+edge(0,{n})"))).join(" ");
     let shortest = "path(0, 0). path(b, d - 1) :- path(a, d), edge(a, b). path(a, x) <= path(a, y) :- y <= x.";

@@ -1,14 +1,18 @@
 //! The programs that a network would rebuild, evaluated in turn at the cut.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use cutwater_engine::{DeltaRules, Evaluator, Part, WorkLimit};
+use cutwater_datalog::plan::RelationId;
+use cutwater_engine::{DeltaRules, Evaluator, Exhausted, Part, Transaction, WorkLimit, Worker};
 use cutwater_protocol::examine::Failure;
-use cutwater_rows::Changes;
+use cutwater_rows::{Changes, Partition};
 use cutwater_topology::{ByteSize, Network, Outage, Output, Program, ProgramId, Publisher};
 
 use super::one_thread;
 use crate::task::{Cluster, Wanted};
+
+/// How much input a worker is given for each step.
+const STEP_BYTES: usize = 64 << 10;
 
 /// The rows of some relations of the present network and of the next. What both have is the same in both.
 #[derive(Default)]
@@ -59,16 +63,21 @@ fn inputs(program: &Program) -> impl Iterator<Item = &Output> {
 /// With the evaluator that its copies would have, and within their memory and work.
 fn run(id: ProgramId, program: &Program, work: WorkLimit, relations: &mut Relations) -> Result<(), Failure> {
     let memory = program.memory.saturating_mul(program.workers.into());
-    let mut evaluator = DeltaRules::with_parallelism(&program.plan, one_thread()).with_memory(memory).with_work(work);
-    for (input, from) in &program.inputs {
-        relations.rows(from).for_each(|rows| evaluator.push(Part::Rows(*input, rows.clone())));
-    }
-    evaluator.push(Part::End);
-    while let Some(Part::Rows(relation, rows)) = evaluator.pull() {
-        let output = Output { publisher: Publisher::Program(id), relation: relation.0 };
-        relations.0.entry(output).or_default().push(rows);
-    }
-    let Some(exhausted) = evaluator.exhausted() else { return Ok(()) };
+    let rows = |(input, from): &(RelationId, Vec<Output>)| {
+        Vec::from_iter(relations.rows(from).map(|rows| (*input, rows.clone())))
+    };
+    let input = Vec::from_iter(program.inputs.iter().flat_map(rows));
+    let load = if program.workers > 1 { load_on_a_worker } else { load_by_delta_rules };
+    let exhausted = match load(program, (memory, work), input) {
+        Ok(result) => {
+            for (relation, rows) in result {
+                let output = Output { publisher: Publisher::Program(id), relation: relation.0 };
+                relations.0.entry(output).or_default().push(rows);
+            }
+            return Ok(());
+        }
+        Err(exhausted) => exhausted,
+    };
     let (name, memory, relation) = (&program.name, ByteSize(memory), &exhausted.relation);
     if exhausted.is_of_work() {
         return Err(Failure::TooLarge(format!("the program `{name}` would take too much work, in `{relation}`")));
@@ -76,4 +85,45 @@ fn run(id: ProgramId, program: &Program, work: WorkLimit, relations: &mut Relati
     Err(Failure::TooLarge(format!(
         "the program `{name}` would outgrow its memory of {memory}, most of all in `{relation}`"
     )))
+}
+
+fn load_by_delta_rules(
+    program: &Program,
+    (memory, work): (u64, WorkLimit),
+    input: Transaction,
+) -> Result<Transaction, Exhausted> {
+    let mut evaluator = DeltaRules::with_parallelism(&program.plan, one_thread()).with_memory(memory).with_work(work);
+    input.into_iter().for_each(|(input, rows)| evaluator.push(Part::Rows(input, rows)));
+    evaluator.push(Part::End);
+    let mut result = Transaction::new();
+    while let Some(Part::Rows(relation, rows)) = evaluator.pull() {
+        result.push((relation, rows));
+    }
+    evaluator.exhausted().map_or(Ok(result), Err)
+}
+
+/// One worker does what all would. Delta rules need quite another amount of memory for some programs.
+fn load_on_a_worker(
+    program: &Program,
+    (memory, work): (u64, WorkLimit),
+    input: Transaction,
+) -> Result<Transaction, Exhausted> {
+    let mut worker = Worker::new(&program.plan, &program.unions(), Partition::WHOLE);
+    let mut input = VecDeque::from(input);
+    loop {
+        match input.front_mut() {
+            Some((relation, rows)) if !rows.is_empty() => worker.push(*relation, &rows.split_front(STEP_BYTES)),
+            Some(_) => _ = input.pop_front(),
+            None => worker.advance_to(1),
+        }
+        worker.keep_within(memory);
+        worker.step();
+        let outgrown = worker.outgrows(&program.plan, worker.allowance(memory));
+        if let Some(exhausted) = outgrown.or_else(|| worker.overruns(&program.plan, &work)) {
+            return Err(exhausted);
+        }
+        if let (mut results, 1) = worker.pull() {
+            return Ok(results.remove(&0).unwrap_or_default());
+        }
+    }
 }
