@@ -20,6 +20,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [What failures cost at the full load](failures-at-full-load.md)
 - [What showed on 400 machines, and what would limit 1,000](a-thousand-machines.md)
 - [Scaling from 102 machines to 399](scaling-runs.md)
+- [The operator's procedures, followed to the letter](procedures-followed.md)
 
 ## Logs and cuts
 
