@@ -9,7 +9,7 @@
 //! not later.
 //!
 //! A log whose disk was trusted by force, or that has noticed a restore, shows up with a new generation of terms, and may have used positions again. No
-//! cut is then taken until every log's leader has confirmed its head, and the next begins a new epoch.
+//! cut is then taken until every log's leader has confirmed its head since, and the next begins a new epoch.
 
 mod ages;
 mod contention;
@@ -85,11 +85,17 @@ struct Observed {
     confirmed: Option<Instant>,
 }
 
-impl Observed {
-    fn observe(&mut self, generation: u64, head: Head) {
-        (self.generation, self.furthest) = (generation, head).max((self.generation, self.furthest));
+/// Records how far one log has come. If it has a new generation, what the others confirmed before that counts no more. They may have
+/// noticed the same restore and be electing their leaders, and each would then begin another epoch.
+fn observe(logs: &mut [Observed], slot: usize, generation: u64, head: Head) {
+    if generation > logs[slot].generation {
+        logs.iter_mut().for_each(|log| log.confirmed = None);
     }
+    let log = &mut logs[slot];
+    (log.generation, log.furthest) = (generation, head).max((log.generation, log.furthest));
+}
 
+impl Observed {
     /// Whether the log has left the generation that the cuts have had it in.
     fn needs_epoch(&self, cuts: &Cuts, slot: usize) -> bool {
         self.generation > cuts.generation(slot) && cuts.head(slot) > Head::default()
@@ -148,12 +154,13 @@ impl Cutter {
 
     /// A replica of a source or of the registry has applied this much.
     pub(crate) fn observe(&mut self, log: Publisher, head: Head) {
-        self.observed_at(slot(log)).observe(generation(head.end.term), head);
+        self.observe_held(log, head, generation(head.end.term));
     }
 
     /// A source is in a later generation than the head at which it is held.
     pub(crate) fn observe_held(&mut self, log: Publisher, head: Head, generation: u64) {
-        self.observed_at(slot(log)).observe(generation, head);
+        self.observed_at(slot(log));
+        observe(&mut self.observed, slot(log), generation, head);
     }
 
     /// A log's leader knows that no replica is further than what has been observed.
@@ -363,8 +370,17 @@ mod tests {
     fn only_an_epoch_takes_the_earlier_position_of_a_log_that_was_put_back() {
         let head = |term, index| Head { end: EntryId { term, index }, position: Position(index - 1) };
         let cuts = Cuts { heads: vec![head(5, 20)], ..Cuts::default() };
-        let mut log = Observed::default();
-        log.observe(0, head(9, 15));
-        assert_eq!([false, true].map(|begins_epoch| log.is_taken(&cuts, 0, begins_epoch)), [false, true]);
+        let mut logs = [Observed::default()];
+        observe(&mut logs, 0, 0, head(9, 15));
+        assert_eq!([false, true].map(|begins_epoch| logs[0].is_taken(&cuts, 0, begins_epoch)), [false, true]);
+    }
+
+    #[test]
+    fn every_log_confirms_its_head_anew_once_one_has_a_new_generation() {
+        let mut logs = [Observed { confirmed: Some(Instant::START), ..Observed::default() }; 2];
+        for (generation, confirmed) in [(0, Some(Instant::START)), (1, None)] {
+            observe(&mut logs, 0, generation, Head::default());
+            assert_eq!(logs[1].confirmed, confirmed);
+        }
     }
 }
