@@ -2,6 +2,7 @@
 //!
 //! Raft assumes that a disk never goes back (dissertation §3.8), and a replica cannot tell an old disk from a plain
 //! restart. So after any start it takes no part until both others have sent it their term and their last entry.
+//! (One with a slow disk leaves out what is neither durable nor committed.)
 //! Whatever it had promised, one of them knows. The more up to date of their logs is its *target*. Five guards make
 //! that safe:
 //!

@@ -14,11 +14,14 @@ use crate::{
     storage::{LogFiles, Snapshot, SnapshotChunk},
 };
 
+/// Makes a whole snapshot durable, and decodes it.
+pub(super) type Loading = Job<io::Result<State>>;
+
 pub(super) struct Transfer {
     /// The leader's latest offer of this snapshot.
     pub(super) offer: Message,
     pub(super) snapshot: Snapshot,
-    loading: Option<Job<io::Result<State>>>,
+    pub(super) loading: Option<Loading>,
 }
 
 impl Transfer {

@@ -1,6 +1,6 @@
 //! Leaders that are slow, but never silent for long.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use cutwater_log::LogServer;
 use cutwater_protocol::{
@@ -152,6 +152,46 @@ fn a_server_whose_disk_hangs_lets_a_mate_recover_if_the_third_has_saved_its_tenu
         assert!(Cluster::has_recovered(&cluster.world, servers[restarted]));
         assert_eq!(cluster.write(SOURCE), Position(2));
     }
+}
+
+#[test]
+fn two_that_restart_do_not_wait_for_an_entry_that_only_the_memory_of_a_hung_leader_has() {
+    let mut cluster = calm_cluster();
+    cluster.write(SOURCE);
+    cluster.world.run_for(SECOND);
+    let [hung, mates @ ..] = cluster.leader_first(LOG);
+    cluster.world.delay_jobs(hung, 3600 * SECOND);
+    mates.into_iter().for_each(|mate| cluster.world.kill(mate));
+    let request_id = cluster.send_write(SOURCE, 0);
+    cluster.world.run_for(3 * SECOND);
+    mates.into_iter().for_each(|mate| cluster.world.start(mate));
+    cluster.world.run_for(15 * SECOND);
+    assert!(mates.into_iter().all(|mate| Cluster::has_recovered(&cluster.world, mate)));
+    cluster.reply(request_id);
+    cluster.write(SOURCE);
+}
+
+#[test]
+fn a_follower_whose_disk_hangs_fetches_no_snapshot_while_it_is_syncing_another() {
+    let mut cluster = Cluster::keeping(2 * SECOND);
+    cluster.world.run_for(10 * SECOND);
+    let [_, hung, _] = cluster.leader_first(LOG);
+    cluster.world.delay_jobs(hung, 200 * SECOND);
+    let mut fetched = BTreeSet::new();
+    for second in 0..120 {
+        if second % 20 == 19 {
+            cluster.world.break_links(hung, 1.0);
+        }
+        cluster.send_write(SOURCE, 20_000);
+        cluster.world.run_for(SECOND);
+        let files = cluster.world.disk(hung).image().into_keys();
+        fetched.extend(files.filter(|name| name.starts_with("source-") && name.ends_with(".state")));
+    }
+    // One may be of its own compaction.
+    assert!((1..=2).contains(&fetched.len()), "{fetched:?}");
+    cluster.world.delay_jobs(hung, Duration::ZERO);
+    cluster.world.run_for(200 * SECOND);
+    cluster.settle();
 }
 
 #[test]

@@ -55,7 +55,7 @@ use super::{
     preference::Preference,
     raft_store::RaftStore,
     recovery::{ColdStart, Recovery},
-    transfer::{Transfer, offered_index},
+    transfer::{Loading, Transfer, offered_index},
 };
 use crate::storage::{Entry, EntryRange, LogStore, Lsn, Vote, Wal};
 
@@ -87,6 +87,8 @@ pub(crate) struct Group {
     /// Messages that wait for a write to be durable.
     held_messages: VecDeque<(Lsn, Message)>,
     transfer: Option<Transfer>,
+    /// The job of a transfer that was abandoned, which keeps its file open.
+    abandoned: Option<Loading>,
     /// The ticks for which the snapshot still counts as being fetched by a follower.
     snapshot_in_flight_ticks: u32,
     /// The commit index in the leader's latest append.
@@ -160,6 +162,7 @@ impl Group {
             writes: VecDeque::new(),
             held_messages: VecDeque::new(),
             transfer: None,
+            abandoned: None,
             snapshot_in_flight_ticks: 0,
             leader_commit: 0,
             preference: Preference::new(Members::FIRST),
@@ -266,10 +269,7 @@ impl Group {
         if self.is_recovering() {
             self.send_to(peers, peer, PeerMessage::RecoveryRequest);
         }
-        if let Some(transfer) = self.transfer.take_if(|transfer| transfer.offer.from == peer) {
-            transfer.snapshot.remove()?;
-        }
-        Ok(())
+        self.abandon_transfer_if(|transfer| transfer.offer.from == peer)
     }
 
     /// Another process has a server's seat, so its answer is void, as after a move.
@@ -306,7 +306,7 @@ impl Group {
             }
             PeerMessage::RecoveryRequest => {
                 self.check_cold_start(from, io.wall_clock());
-                let end = EntryId { term: self.raft.raft_log.last_term(), index: self.raft.raft_log.last_index() };
+                let end = self.end_to_recover(wal.is_slow(io.now()));
                 let third = self.members.node(Members::third(self.raft.id, from));
                 let is_witnessed = peers.is_witnessed(node, third);
                 self.send_to(peers, from, PeerMessage::RecoveryState { term: self.raft.term, end, is_witnessed });
@@ -395,6 +395,14 @@ impl Group {
         }
         self.step(message);
         Ok(())
+    }
+
+    /// How far a peer must [recover](super::recovery) for this replica's sake. What is only in memory, and not known to be
+    /// committed, has been promised to nobody. A slow disk leaves that out, as it may never let this replica lead and send it.
+    fn end_to_recover(&self, disk_is_slow: bool) -> EntryId {
+        let log = &self.raft.raft_log;
+        let promised = self.store().at(log.persisted.max(log.committed)).filter(|_| disk_is_slow);
+        promised.unwrap_or_else(|| EntryId { term: log.last_term(), index: log.last_index() })
     }
 
     /// A peer has asked to recover.

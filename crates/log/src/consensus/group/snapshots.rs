@@ -1,6 +1,7 @@
 //! A group's part in a [`Transfer`]: serving its snapshot to a follower, and installing a leader's.
 //!
-//! A replica fetches one snapshot at a time. Its own log stays as it is until all of that is durable.
+//! A replica fetches one snapshot at a time. Its own log stays as it is until all of that is durable. A transfer that is
+//! abandoned counts until its sync has ended, or a disk that hangs would be filled with one snapshot after another.
 
 use std::io;
 
@@ -24,6 +25,9 @@ impl Group {
 
     /// The state in a snapshot that has just replaced the log, if one has.
     pub(crate) fn install(&mut self) -> io::Result<Option<State>> {
+        if self.has_abandoned_job() {
+            return Ok(None);
+        }
         let Some(transfer) = &mut self.transfer else { return Ok(None) };
         let Some(state) = transfer.finished()? else { return Ok(None) };
         let Transfer { offer, mut snapshot, .. } = self.transfer.take().expect("a transfer that has finished");
@@ -43,8 +47,9 @@ impl Group {
     }
 
     pub(super) fn accept_offer(&mut self, io: &mut dyn Io, offer: Message, peers: &mut Peers) -> io::Result<()> {
-        if let Some(other) = self.transfer.take_if(|transfer| !transfer.matches(&offer)) {
-            other.snapshot.remove()?;
+        self.abandon_transfer_if(|transfer| !transfer.matches(&offer))?;
+        if self.has_abandoned_job() {
+            return Ok(());
         }
         let is_kept = self.may_be_undone_by(&offer);
         match &mut self.transfer {
@@ -53,6 +58,18 @@ impl Group {
         }
         self.fetch(peers);
         Ok(())
+    }
+
+    pub(super) fn abandon_transfer_if(&mut self, is_over: impl Fn(&Transfer) -> bool) -> io::Result<()> {
+        let Some(transfer) = self.transfer.take_if(|transfer| is_over(transfer)) else { return Ok(()) };
+        self.abandoned = transfer.loading;
+        transfer.snapshot.remove()
+    }
+
+    /// Whether that is still running. Its result is dropped as soon as it comes.
+    fn has_abandoned_job(&mut self) -> bool {
+        self.abandoned.take_if(|job| job.finished().is_some());
+        self.abandoned.is_some()
     }
 
     pub(super) fn fetch(&self, peers: &mut Peers) {
