@@ -44,8 +44,8 @@ struct Replica {
 
 /// Keeps a link to each replica of the registry, and takes whichever catalog comes first.
 pub struct CatalogFollower {
-    /// What the cluster runs while the registry has no catalog.
-    first: Arc<Catalog>,
+    /// What the cluster runs while the registry has no catalog, if this host knows that.
+    first: Option<Arc<Catalog>>,
     catalog: Arc<Catalog>,
     /// Its id rises with each catalog, so that an answer to an earlier one is ignored.
     follow: Follow,
@@ -68,7 +68,7 @@ impl CatalogFollower {
         };
         let replicas = catalog.layout.copies(Publisher::Registry).into_iter().map(link).collect();
         CatalogFollower {
-            first,
+            first: Some(first).filter(|_| !catalog.is_restored()),
             catalog,
             follow: Follow { id: 0, has },
             cluster,
@@ -77,6 +77,12 @@ impl CatalogFollower {
             news: None,
             next_heartbeat: Instant::START,
         }
+    }
+
+    /// The same for a host that has joined, and cannot work out version 0. If the registry goes back to that, it keeps its nodes
+    /// running until a catalog has been stored, as the registry may need one of them for that.
+    pub fn without_first(self) -> Self {
+        CatalogFollower { first: None, ..self }
     }
 
     /// The latest catalog.
@@ -136,7 +142,7 @@ impl CatalogFollower {
             return Ok(None);
         }
         let catalog = match stored.tag.version {
-            0 => (!self.catalog.is_restored()).then(|| Arc::new(self.first.with_log_servers_of(&self.catalog))),
+            0 => self.first.as_ref().map(|first| Arc::new(first.with_log_servers_of(&self.catalog))),
             _ => Some(Arc::new(Catalog::decode_unless_staged(&stored.bytes, Some(&self.catalog))?)),
         };
         Ok(catalog.filter(|catalog| !self.catalog.is_foreign_to(catalog)))
@@ -188,6 +194,9 @@ impl Role for CatalogFollower {
                 let stored = StoredCatalog { cluster: replica.cluster, ..stored };
                 match self.accept(&stored)? {
                     Some(catalog) => self.adopt(io, catalog, stored),
+                    None if stored.tag.version == 0 && stored.cluster.is_some() && stored.cluster == self.cluster => {
+                        self.replicas[at].retry = io.now() + REFUSAL_LASTS;
+                    }
                     None => self.refuse(io.now(), at, link),
                 }
             }

@@ -3,18 +3,23 @@
 //! The registry can lose entries, as when a disk is trusted by force, and the catalog then goes back. The fence never does, so a host
 //! that went back to before a log server's move would stop the one that counts, and start one that is shut out. So the registry's
 //! leader first puts such a move back into the catalog.
+//!
+//! Version 0 is not stored, and a host that has joined or been restored cannot work it out. Such a host keeps its catalog until
+//! the leader has stored one. If the leader's own host is one of them, it asks the others for version 0. If none has that, as
+//! after a restore or once all the first hosts are gone, a registry that has lost its catalog takes the host's as it is.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_protocol::{
     ClusterId,
-    catalog::{CatalogTag, Follow, FromSupervisor, StoredCatalog},
+    catalog::{CatalogChange, CatalogTag, Follow, FromSupervisor, StoredCatalog},
     log::{Command, Reply, Request, envelope::Notice},
 };
 use cutwater_runtime::{AddressBook, Event, Fatal, Instant, Io, Link, decode};
-use cutwater_topology::Catalog;
+use cutwater_topology::{Catalog, FORMAT_8};
 
 use crate::{
+    consensus::generation,
     cutter::Cutter,
     machine::StateMachine,
     replica::{Replica, ReplyTo},
@@ -22,6 +27,8 @@ use crate::{
 
 /// A replica that is recovering, or has no leader, asks one supervisor for a later catalog this often. An ordinary restart is over by then.
 const ASKING_INTERVAL: Duration = Duration::from_secs(5);
+/// For how long a leader waits for some host to send version 0.
+const FIRST_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Supervisors {
@@ -39,6 +46,10 @@ pub(crate) struct Supervisors {
     relayed: StoredCatalog,
     /// A catalog of the registry that was found to have all of some moves.
     checked: (CatalogTag, AddressBook),
+    /// Version 0, if a supervisor has sent it.
+    first: Option<Catalog>,
+    /// In which term, and since when, it has led a registry that needs a catalog.
+    lacking_since: Option<(u64, Instant)>,
 }
 
 #[derive(Default)]
@@ -49,6 +60,10 @@ struct Introduction {
     wants_cluster: bool,
     /// Whether it has offered the catalog of another network or layout.
     is_foreign: bool,
+    /// Whether it has been told to go back to version 0.
+    is_sent_back: bool,
+    /// Whether it has been asked for version 0.
+    is_asked_for_first: bool,
 }
 
 impl Supervisors {
@@ -76,6 +91,9 @@ impl Supervisors {
             }
             (FromSupervisor::Heartbeat { host, processes }, Some(cutter)) => {
                 cutter.on_heartbeat(now, &host, processes, (!rest.is_empty()).then(|| decode(rest)).transpose()?);
+            }
+            (FromSupervisor::Catalog(first), _) if first.tag.version == 0 && self.first.is_none() => {
+                self.first = Catalog::decode(&first.bytes, Some(own)).ok().filter(|first| first.cluster == own.cluster);
             }
             (FromSupervisor::Catalog(later), _) if later.tag.version > self.relayed.tag.version => {
                 let Some(sender) = self.introduced.get_mut(&link) else { return Ok(()) };
@@ -116,21 +134,32 @@ impl Supervisors {
         if std::mem::replace(&mut self.compared, state.catalog.stored.tag) == self.compared && !ticked {
             return;
         }
-        if registry.serving_term().is_some() && (self.checked.0, &self.checked.1) != (self.compared, moved) {
+        let (has_moves, is_first) = (moved.iter().next().is_some(), self.compared.version == 0);
+        let needs_catalog = is_first && (has_moves || own.is_restored() || self.is_first_refused());
+        if registry.serving_term().is_some()
+            && (needs_catalog || (self.checked.0, &self.checked.1) != (self.compared, moved))
+        {
             if !registry.is_established() {
                 return;
             }
-            let bytes = moved.iter().next().and_then(|_| own.restore_moves(&state.catalog.stored.bytes, moved));
-            if let Some(bytes) = bytes {
-                let change = state.catalog.change_to(bytes, || own.network().views.keys().copied().collect());
+            let known = self.first.as_ref().filter(|_| is_first).unwrap_or(own);
+            let bytes =
+                (needs_catalog || has_moves).then(|| known.restore_moves(&state.catalog.stored.bytes, moved)).flatten();
+            let views = || known.network().views.keys().copied().collect();
+            let command = bytes.map(|bytes| Command::SetCatalog(state.catalog.change_to(bytes, views)));
+            let command = command.or_else(|| self.resume(io.now(), registry.group.term(), own, needs_catalog));
+            if let Some(command) = command {
                 // The supervisor that gets the answer asks again.
                 if let Some((link, Follow { id, .. })) = self.waiting.pop_first() {
-                    tracing::warn!("the registry's catalog lacks the move of a log server, which is put back into it");
-                    registry.accept(io, ReplyTo { link, id }, Request::Change(Command::SetCatalog(change)), None);
+                    tracing::warn!("the registry's catalog has gone back, and is stored anew");
+                    registry.accept(io, ReplyTo { link, id }, Request::Change(command), None);
                 }
                 return;
             }
             self.checked = (self.compared, moved.clone());
+            if needs_catalog {
+                self.ask_for_first(io);
+            }
         }
         if !registry.group.is_recovering() && registry.group.knows_leader() {
             (self.next_asking, self.relayed) = (None, StoredCatalog::default());
@@ -142,6 +171,7 @@ impl Supervisors {
             if has.version < stored.tag.version {
                 ReplyTo { link, id }.reply(io, Reply::Catalog(stored.clone()));
             } else if has != stored.tag && registry.serving_term().is_some() {
+                self.introduced.entry(link).and_modify(|it| it.is_sent_back = stored.tag.version == 0);
                 registry.accept(io, ReplyTo { link, id }, Request::Catalog, None);
             } else if has.version > stored.tag.version && is_ours && io.now() >= *next_asking {
                 *next_asking = io.now() + ASKING_INTERVAL;
@@ -151,5 +181,33 @@ impl Supervisors {
             }
             false
         });
+    }
+
+    /// Whether a host of this cluster has kept a later catalog, though it was told to go back to version 0.
+    fn is_first_refused(&self) -> bool {
+        let was_told =
+            |it: &Introduction| it.is_sent_back && it.cluster.is_none_or(|named| Some(named) == self.cluster);
+        self.waiting.iter().any(|(link, it)| it.has.version > 0 && self.introduced.get(link).is_some_and(was_told))
+    }
+
+    /// Once nobody has sent version 0 for long, the change to the host's catalog. Only in a new generation, whose epoch is after all the
+    /// cuts that the catalog names.
+    fn resume(&mut self, now: Instant, term: u64, own: &Catalog, needs_catalog: bool) -> Option<Command> {
+        let is_possible = needs_catalog && own.format >= FORMAT_8 && generation(term) > 0;
+        let since = self.lacking_since.filter(|&(earlier, _)| earlier == term).map_or(now, |(_, since)| since);
+        self.lacking_since = is_possible.then_some((term, since));
+        let is_due = is_possible && (own.is_restored() || now - since >= FIRST_TIMEOUT);
+        is_due.then(|| Command::ResumeCatalog(CatalogChange::to(&own.next())))
+    }
+
+    /// Asks each supervisor that has version 0 for it, once.
+    fn ask_for_first(&mut self, io: &mut dyn Io) {
+        for (&link, supervisor) in self.introduced.iter_mut().filter(|(_, it)| !it.is_asked_for_first) {
+            if let Some(&Follow { id, .. }) = self.waiting.get(&link).filter(|follow| follow.has.version == 0) {
+                supervisor.is_asked_for_first = true;
+                self.waiting.remove(&link);
+                ReplyTo { link, id }.reply(io, Reply::CatalogWanted);
+            }
+        }
     }
 }

@@ -120,7 +120,10 @@ pub fn follow(
     // Any build may follow the catalog, in any format.
     let (fingerprint, build, format) = (ANY_CLUSTER, Build::default(), 0);
     let config = Config { me, addresses, listen: false, secrets, fingerprint, build, format, dir, sockets };
+    let unplanned = data.record().ok().flatten().and_then(|record| record.unplanned);
+    let knows_first = unplanned.is_none_or(|cluster| first.is_first_of(cluster));
     let follower = CatalogFollower::new(first, catalog, tag, data.catalog().ok().and_then(|stored| stored.cluster));
+    let follower = if knows_first { follower } else { follower.without_first() };
     let logs = LogsReader::start(data.clone()).context("cannot follow the catalog")?;
     let mut forwarder = Forwarder { follower, logs, host: host.to_owned(), heartbeat, deliver };
     let run = move || {

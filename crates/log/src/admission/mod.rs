@@ -242,7 +242,7 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
             Some(piece.size.min(piece.quota).saturating_sub(piece.offset))
         }
         // It may be what lets programs stop, or the floor rise.
-        Request::Change(Command::SetCatalog(_)) => None,
+        Request::Change(Command::SetCatalog(_) | Command::ResumeCatalog(_)) => None,
         Request::Change(Command::Delete { tenant, name } | Command::DeleteAt { tenant, name, .. })
             if registry.is_some_and(|all| all.has(tenant, name)) =>
         {

@@ -2,6 +2,7 @@
 
 use cutwater_protocol::{
     BranchId, Cut, QueryId,
+    catalog::CatalogChange,
     log::{AnswerId, Command, GapAnswerPiece, IdempotencyKey, Transaction, batch::Batch},
     report::Failure,
 };
@@ -29,6 +30,12 @@ pub(super) fn commands() -> Vec<Command> {
         Command::SaveGapAnswer(piece),
         Command::DropGapAnswers { tenant: tenant.clone(), cut: Cut(899) },
         Command::RecordWork { tenant, id: query, work: 1 << 33 },
+        Command::ResumeCatalog(CatalogChange {
+            catalog: Default::default(),
+            revision: Default::default(),
+            views: Vec::new(),
+            spares_queries_of: None,
+        }),
     ]
 }
 

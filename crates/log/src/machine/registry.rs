@@ -131,7 +131,9 @@ impl Registry {
                 Reply::Done
             }
             Command::RecordWork { tenant, id, work } => self.record_work(&tenant, id, work, effects),
-            Command::SetCatalog(change) => self.set_catalog(change, effects),
+            Command::SetCatalog(change) if self.catalog.is_followed_by(&change) => self.set_catalog(change, effects),
+            Command::ResumeCatalog(change) if self.catalog.stored.tag.version == 0 => self.set_catalog(change, effects),
+            Command::SetCatalog(_) | Command::ResumeCatalog(_) => Reply::Conflict,
             // Only logs of format 3 have these two.
             Command::Register(registration) => self.register(next, registration, format3_limits::QUERIES, effects),
             Command::Grant { answer, size, allowance } => {
@@ -278,9 +280,6 @@ impl Registry {
 
     /// A new revision and the failures of the queries that it breaks are one entry, and so take effect at one cut.
     fn set_catalog(&mut self, change: CatalogChange, effects: &mut Effects) -> Reply {
-        if !self.catalog.is_followed_by(&change) {
-            return Reply::Conflict;
-        }
         if let Some(views) = &change.spares_queries_of
             && let count @ 1.. = self.broken_by(views).count()
         {

@@ -423,6 +423,8 @@ pub enum Command {
         /// How much.
         work: u64,
     },
+    /// From format 8: as [`Command::SetCatalog`], but of any version, and only for a registry that has no catalog.
+    ResumeCatalog(CatalogChange),
 }
 
 /// The answer to a [`Request`].

@@ -228,6 +228,11 @@ impl Catalog {
         })
     }
 
+    /// Whether it is the version 0 of the cluster that has this digest, and not just made from a later network or layout.
+    pub fn is_first_of(&self, cluster: [u8; 32]) -> bool {
+        self.version == 0 && packed::digest(self.network(), &self.layout) == cluster
+    }
+
     /// The last revision that has been committed.
     pub fn present(&self) -> &Revision {
         self.revisions.last().expect("a catalog has a revision")

@@ -39,15 +39,17 @@ impl Catalog {
     }
 
     /// The stored form of the version after a `stored` one that lacks some log server's move, with all that have `moved`. This
-    /// catalog is the host's. Nothing is compiled.
+    /// catalog is a host's. Nothing is compiled.
     pub fn restore_moves(&self, stored: &[u8], moved: &AddressBook) -> Option<Vec<u8>> {
         if stored.is_empty() {
             // Version 0 is not stored, and has no move. This one will do in its place if it has no other revision. Otherwise
-            // the hosts first go back to version 0, and keep the moves.
-            let is_first = self.present().id == RevisionId::FIRST && self.staged.is_none();
+            // the hosts that know version 0 first go back to that, and keep the moves.
+            if self.present().id != RevisionId::FIRST || self.staged.is_some() {
+                return None;
+            }
             let mut next = Catalog { version: 1, leaving: Default::default(), ..self.clone() };
             Arc::make_mut(&mut next.layout).restore_moves(moved, &self.layout).ok()?;
-            return (is_first && moved.iter().next().is_some()).then(|| next.encode());
+            return Some(next.encode());
         }
         let mut next = Catalog::decompress(stored).ok().filter(|stored| stored.cluster == self.cluster)?;
         next.version += 1;

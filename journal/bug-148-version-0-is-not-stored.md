@@ -1,0 +1,22 @@
+# Bug 148: hosts that could not work out version 0 stopped the cluster when the registry went back to it
+
+**How it showed.** After a revision, a join and a drain, the cut log's three folders were lost and one was trusted, or copies from before the first change were put back.
+The host that had joined stopped its log servers for good. A cluster that began with a backup took no write and no `apply` after the same `trust-disk`.
+
+**Found by.** A tester of the operator's tools.
+
+**The cause.** Version 0 of the catalog is not stored: each host works it out. One that has joined took the catalog of its join for it, which has none of its nodes. A restored
+one refused it, and nobody gave the registry another.
+
+**The fix.** A host that cannot work out version 0 keeps its catalog and its nodes, until the registry has a stored one. The registry's leader stores one whenever a log
+server has moved, the cluster is restored, or a host has refused version 0 (`log/src/supervisors.rs`):
+
+- its own host's, if that has only the first revision;
+- or else version 0, which it asks the hosts for, with the log servers' moves;
+- or else, if none has sent that in 10 s or the cluster is restored, its own host's as it is, with its version and its revisions. That is done only in a new
+  generation, whose epoch is after every cut that the catalog names.
+
+**The cost.** Format 8 has the entry `ResumeCatalog`, for the last case. Until it is in force, such a cluster has to be restored from a backup. So has one whose registry
+is put back from a copy of version 0 when no first host is left, as that is no new generation. Which rules are in force afterwards depends on whether a first host is up.
+
+**The test.** `tests/bugs/148_*.py`, and `a_move_that_the_registry_has_lost_…` in `sim/src/moves.rs`. A simulated host that joins no longer knows version 0.
