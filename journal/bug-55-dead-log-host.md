@@ -28,4 +28,4 @@ In `crates/sim/src/moves.rs`: `a_log_server_leaves_a_dead_host_…`, `a_dead_hos
 It found that a log server which stayed dead on a living host, as on a failed disk, still left its logs one restart from an outage: the host's other nodes kept it from being silent.
 Such a server now moves too, after four times `--move-after`, since it may be only slow to start. `so_does_one_that_stays_dead_on_a_host_that_lives` shows it.
 
-The mover does not know how much room the spare host's disk has. If that is too little, the newcomer cannot catch up, and its host has to be drained.
+The mover did not know how much room the spare host's disk has: that is [bug 151](bug-151-a-move-to-a-disk-without-room.md).

@@ -24,12 +24,12 @@ use cutwater_stream::Outlet;
 use cutwater_topology::{Catalog, FORMAT_8, Layout, Publisher, Reconfigure};
 
 use crate::{
-    admission::DiskAdmission,
+    admission::{DiskAdmission, Reserve},
     consensus::{
         Conditions, Envelope, Folder, Gossip, Identity, LogHead, PeerMessage, Peers, SlowPeers, TICK, check_not_retired,
     },
     cut_dispatcher::CutDispatcher,
-    cutter::{CATALOG_UNSAVED, Cutter, FLOOR_STEPS, LOGS_TAKING_OVER},
+    cutter::{CATALOG_UNSAVED, Cutter, DISK_HUNG, DISK_NEEDED, FLOOR_STEPS, LOGS_CATCHING_UP, LOGS_TAKING_OVER},
     gateways::GatewayList,
     head_notifier::HeadNotifier,
     machine::StateMachine,
@@ -105,6 +105,8 @@ pub struct LogServer {
     /// The next replica to archive its entries ahead of a checkpoint.
     archiving: usize,
     disk: DiskAdmission,
+    /// What its logs take of a disk, with their reserve.
+    bytes_needed: u64,
     next_tick: Instant,
     next_disk_check: Instant,
     next_checkpoint: Instant,
@@ -148,6 +150,7 @@ impl LogServer {
             clients: BTreeMap::new(),
             compacting: 0,
             archiving: 0,
+            bytes_needed: 0,
             next_tick: Instant::START,
             next_disk_check: Instant::START,
             next_checkpoint: Instant::START,
@@ -209,7 +212,8 @@ impl LogServer {
         }
         self.tick_histories(io.now())?;
         self.check_relations(io)?;
-        let could_lead = server_is_caught_up && !disk_is_slow && !self.is_recovering();
+        let is_recovering = self.replicas_in_use().any(|replica| replica.group.is_recovering());
+        let could_lead = server_is_caught_up && !disk_is_slow && !is_recovering;
         let suspects = self.slow_peers.tick(io.now(), could_lead, &mut self.peers);
         self.avoid_slow_replicas();
         let (cuts, others) = self.replicas.split_at(usize::from(self.cutter.is_some()));
@@ -242,7 +246,8 @@ impl LogServer {
         if !self.is_recovering() {
             survey::finish_refilling(&*io.disk())?;
         }
-        let reserve = self.replicas.iter_mut().map(Replica::reserve).sum();
+        let reserve: Reserve = self.replicas.iter_mut().map(Replica::reserve).sum();
+        self.bytes_needed = reserve.total + self.replicas.iter().map(Replica::bytes_stored).sum::<u64>();
         let in_flight = self.replicas.iter().map(Replica::bytes_in_flight).sum::<usize>();
         self.disk.update(io.now(), io.disk().free_bytes()?, reserve, in_flight as u64);
         if self.catalog.format >= FORMAT_8 {
@@ -366,19 +371,24 @@ impl LogServer {
 
     fn report(&mut self, io: &mut dyn Io) -> Instant {
         let count = |test: fn(&Replica) -> bool| self.replicas.iter().filter(|replica| test(replica)).count();
+        let in_use = || self.replicas.iter().filter(|replica| replica.is_in_use(&self.catalog));
         let now = io.now();
         self.reporter.poll(io, || {
-            let behind = count(|replica| replica.group.is_recovering() || replica.is_replaying());
+            let is_behind = |replica: &Replica| replica.group.is_recovering() || replica.is_replaying();
             // What is taken over by a mark that is unsaved would not outlast a restart.
             let unsaved = usize::from(self.catalog.is_unsaved);
-            let taking_over =
-                count(|replica| replica.group.is_taking_over()).max(unsaved.min(self.catalog.leaving.len()));
+            let taking_over = in_use()
+                .filter(|replica| replica.group.is_taking_over())
+                .count()
+                .max(unsaved.min(self.catalog.leaving.len()));
             let counters = [
                 ("logs_led", count(|replica| replica.serving_term().is_some())),
-                ("logs_catching_up", behind),
+                (LOGS_CATCHING_UP, count(is_behind)),
                 (LOGS_TAKING_OVER, taking_over),
                 (CATALOG_UNSAVED, unsaved),
                 ("log_disk_available_bytes", self.disk.space.available() as usize),
+                (DISK_NEEDED, self.bytes_needed as usize),
+                (DISK_HUNG, usize::from(self.wal.is_hung(now))),
                 (DISK_WAIT, self.wal.waited(now).as_micros() as usize),
                 ("request_bytes_in_flight", self.replicas.iter().map(Replica::bytes_in_flight).sum()),
             ];
@@ -386,7 +396,7 @@ impl LogServer {
             let counters =
                 counters.into_iter().chain(pace).map(|(name, value)| (name.to_owned(), value as u64)).collect();
             let sources = self.replicas.iter().filter_map(Replica::report).collect();
-            let progress = self.cut_dispatcher.progress().filter(|_| behind == 0);
+            let progress = self.cut_dispatcher.progress().filter(|_| !in_use().any(is_behind));
             Report { progress, counters, sources, ..Report::default() }
         })
     }

@@ -65,6 +65,8 @@ pub struct HostReport {
     pub is_catalog_unsaved: bool,
     /// The nodes that need another port.
     pub taken_ports: Vec<TakenPort>,
+    /// What is free on the disk of its data folder, if that is known.
+    pub free_bytes: Option<u64>,
 }
 
 /// A node cannot start, as something else has its port.

@@ -16,7 +16,7 @@ use cutwater_runtime::{
     Incarnation, NodeId,
     simulated::{Image, World},
 };
-use cutwater_topology::{HostChange, Node, NodeKind, Placement, Publisher, SourceId};
+use cutwater_topology::{HostChange, Node, NodeKind, Outcome, Placement, Publisher, SourceId, StageOptions};
 use fastrand::Rng;
 
 use crate::{
@@ -213,11 +213,15 @@ fn a_replica_waits_for_the_other_host_of_its_zone_rather_than_share_a_zone() {
 /// The hosts would otherwise stop the replica that counts, and start one that the fence shuts out.
 #[test]
 fn a_move_that_the_registry_has_lost_is_put_back_into_its_catalog() {
-    for (has_catalog, is_revised) in [(false, false), (false, true), (true, true)] {
+    // The newcomer's host does not know version 0, and one of the three leads the registry.
+    let stories = [(false, false, 0), (false, true, 0), (false, true, 1), (false, true, 2), (true, true, 0)];
+    for (has_catalog, is_revised, seat) in stories {
         let cluster = &start(6, RandomNetwork { sources: 1, is_revised, ..RandomNetwork::default() }, 3);
         fail_on_timeout(cluster, "the registry stays down");
         let story = async {
-            let (rng, [leaving, stayers @ ..]) = (&mut Rng::with_seed(0), cluster.replicas(Publisher::Registry));
+            let mut replicas = cluster.replicas(Publisher::Registry);
+            replicas.rotate_left(seat);
+            let (rng, [leaving, stayers @ ..]) = (&mut Rng::with_seed(0), replicas);
             if has_catalog {
                 record(cluster, rng, &joining(4)).await;
             }
@@ -233,7 +237,7 @@ fn a_move_that_the_registry_has_lost_is_put_back_into_its_catalog() {
             settle(cluster).await;
             cluster.sleep(LONG).await;
 
-            let [newcomer, ..] = cluster.replicas(Publisher::Registry);
+            let newcomer = cluster.replicas(Publisher::Registry)[seat];
             let moved = cluster.catalog().layout.node(leaving).address();
             cluster.history().restores += 1;
             cluster.world().kill(RECORDER);
@@ -244,6 +248,7 @@ fn a_move_that_the_registry_has_lost_is_put_back_into_its_catalog() {
             cluster.replicas(Publisher::Registry).into_iter().for_each(|server| cluster.start(server));
             let gone_back = || cluster.catalogs().iter().position(|it| it.layout.node(leaving).address() != moved);
             assert_eq!(cluster.wait(cluster.now() + LONG, gone_back).await, None, "a host has undone the move");
+            assert!(cluster.catalogs().iter().all(|it| it.present().number == 1), "a host has kept the revision");
             write(cluster, Sign::Insert).await;
         };
         cluster.block_on(alongside(story, supervise(cluster, Rng::with_seed(0))));
@@ -370,6 +375,63 @@ fn a_dead_host_may_return_at_any_moment_of_its_log_servers_move_and_another_disk
             await_a_write(cluster).await;
         });
     }
+}
+
+#[test]
+fn a_source_that_is_staged_while_a_log_host_is_dead_does_not_keep_its_log_server_there() {
+    for timeout in [SECOND, 100 * LONG] {
+        let spec = RandomNetwork { sources: 2, lacks_last_source: true, is_revised: true, ..RandomNetwork::default() };
+        let cluster = &start(0, spec, 6);
+        fail_on_timeout(cluster, "the log server stays on the dead host");
+        let story = async {
+            cluster.sleep(LONG).await;
+            let [dead, restarted, _] = cluster.replicas(Publisher::Registry);
+            kill_host_of(cluster, dead);
+            let next = RandomNetwork { lacks_last_source: false, ..RandomNetwork::clone(&cluster.spec) };
+            let (mut operator, options) =
+                (Operator { cluster, rng: Rng::with_seed(0) }, StageOptions { breaks_queries: false, timeout });
+            let id = operator.stage(&cluster.catalog(), next.into(), options).await.expect("no other change");
+            assert!(cluster.catalog().leaving.is_empty() && cluster.nodes().contains(&dead));
+            cluster.sleep(2 * LONG).await;
+            let outcome = cluster.catalog().outcome(id).expect("the revision is decided");
+            assert_eq!(matches!(outcome, Outcome::InForce { .. }), timeout > SECOND);
+            cluster.world().restart(restarted);
+            write(cluster, Sign::Insert).await;
+        };
+        cluster.block_on(alongside(story, supervise(cluster, Rng::with_seed(0))));
+    }
+}
+
+#[test]
+fn no_replica_is_to_leave_while_the_disk_of_another_hangs() {
+    for (leaving, hung) in [(0, 1), (2, 0)] {
+        tell(4, async |cluster, rng| {
+            let replicas = cluster.replicas(Publisher::Registry);
+            cluster.world().delay_jobs(replicas[hung], 2 * LONG);
+            cluster.sleep(6 * SECOND).await;
+            record(cluster, rng, &HostChange::Drain(cluster.node(replicas[leaving]).host)).await;
+            let is_marked = || (!cluster.catalog().leaving.is_empty()).then_some(());
+            assert_eq!(cluster.wait(cluster.now() + LONG, is_marked).await, None);
+            await_a_write(cluster).await;
+            cluster.world().delay_jobs(replicas[hung], Duration::ZERO);
+            settle(cluster).await;
+        });
+    }
+}
+
+#[test]
+fn a_log_server_goes_only_to_a_host_that_has_room_for_its_logs() {
+    tell(6, async |cluster, _| {
+        let replicas @ [dead, ..] = cluster.replicas(Publisher::Registry);
+        let spare = &cluster.hosts[(index_of(&cluster.node(dead).host) + 3) % 6];
+        spare.borrow_mut().free_bytes = Some(cluster.network.limits.log_low_watermark + 1);
+        let machines = kill_host_of(cluster, dead);
+        cluster.sleep(LONG).await;
+        assert_eq!(cluster.replicas(Publisher::Registry), replicas);
+        spare.borrow_mut().free_bytes = Some(1 << 30);
+        cluster.wait(Duration::MAX, || (cluster.replicas(Publisher::Registry) != replicas).then_some(())).await;
+        machines.iter().for_each(|&machine| cluster.start(machine));
+    });
 }
 
 #[test]

@@ -76,7 +76,12 @@ impl Operator<'_> {
     }
 
     /// Gives the revision's id, if it is known to have been staged.
-    async fn stage(&mut self, catalog: &Catalog, spec: Rc<RandomNetwork>, options: StageOptions) -> Option<RevisionId> {
+    pub(crate) async fn stage(
+        &mut self,
+        catalog: &Catalog,
+        spec: Rc<RandomNetwork>,
+        options: StageOptions,
+    ) -> Option<RevisionId> {
         let network = Network::check(&spec.definition()).unwrap_or_else(|errors| panic!("{errors}"));
         let Reply::Tip(tip) = retry(self.cluster, &mut self.rng, Request::Tip).await.0 else { panic!("no tip") };
         let next = match catalog.stage(&network, (tip.epoch, tip.cut), options) {

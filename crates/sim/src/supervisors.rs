@@ -53,11 +53,21 @@ pub(crate) struct Host {
     pub(crate) is_lost: bool,
     /// Whether its nodes are told that each new catalog is unsaved.
     pub(crate) is_full: bool,
+    /// What its supervisor says is free on its disk.
+    pub(crate) free_bytes: Option<u64>,
 }
 
 impl Host {
     pub(crate) fn new(first: Arc<Catalog>) -> Host {
-        Host { catalog: first, tag: CatalogTag::default(), cluster: None, news: None, is_lost: false, is_full: false }
+        Host {
+            catalog: first,
+            tag: CatalogTag::default(),
+            cluster: None,
+            news: None,
+            is_lost: false,
+            is_full: false,
+            free_bytes: None,
+        }
     }
 
     /// Tells a process that starts where the nodes are, and gives it its catalog.
@@ -86,8 +96,8 @@ impl Role for Supervisor {
             self.replies.borrow_mut().has_new = true;
         }
         let deadline = self.follower.poll(io)?;
-        let is_catalog_unsaved = self.host.borrow().catalog.is_unsaved;
-        let report = HostReport { build: io.build(), is_catalog_unsaved, ..HostReport::default() };
+        let (is_catalog_unsaved, free_bytes) = (self.host.borrow().catalog.is_unsaved, self.host.borrow().free_bytes);
+        let report = HostReport { build: io.build(), is_catalog_unsaved, free_bytes, ..HostReport::default() };
         Ok(self.name.as_ref().map_or(deadline, |name| deadline.min(self.follower.heartbeat(io, name, 0, &report))))
     }
 }
@@ -101,9 +111,11 @@ pub(crate) async fn supervise(cluster: &Cluster, rng: Rng) {
     for (index, host) in cluster.hosts.iter().enumerate() {
         let (first, host, replies) = (host.borrow().catalog.clone(), host.clone(), cluster.replies.clone());
         let name = cluster.spec.has_hosts.then(|| hosts::host(index).name);
+        let has_joined = name.as_ref().is_some_and(|name| cluster.layout.host_index(name).is_none());
         cluster.world().add_at(supervisor_of(index), &format!("supervisor-{index}"), move |io| {
             let follower =
                 CatalogFollower::new(first.clone(), host.borrow().start(io), host.borrow().tag, host.borrow().cluster);
+            let follower = if has_joined { follower.without_first() } else { follower };
             Ok(Supervisor { name: name.clone(), follower, host: host.clone(), replies: replies.clone() })
         });
     }
@@ -134,6 +146,7 @@ async fn act_on_catalogs(cluster: &Cluster, mut rng: Rng) {
 /// Has a host go by a new catalog, and stops the nodes that it lacks. Gives those that it concerns.
 fn take_catalog(cluster: &Cluster, host: usize, mut catalog: Arc<Catalog>, stored: StoredCatalog) -> BTreeSet<NodeId> {
     let (tag, is_full) = (stored.tag, cluster.hosts[host].borrow().is_full);
+    let free_bytes = cluster.hosts[host].borrow().free_bytes;
     if is_full {
         Arc::make_mut(&mut catalog).is_unsaved = true;
     }
@@ -144,7 +157,15 @@ fn take_catalog(cluster: &Cluster, host: usize, mut catalog: Arc<Catalog>, store
         catalog.present().number
     );
     let earlier = cluster.hosts[host]
-        .replace(Host { catalog: catalog.clone(), tag, cluster: stored.cluster, news: None, is_lost: false, is_full })
+        .replace(Host {
+            catalog: catalog.clone(),
+            tag,
+            cluster: stored.cluster,
+            news: None,
+            is_lost: false,
+            is_full,
+            free_bytes,
+        })
         .catalog;
     let continues = catalog.continues(&earlier);
     assert!(continues || cluster.history().restores > 0, "catalog {} follows {}", catalog.version, earlier.version);

@@ -28,7 +28,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use cutwater_protocol::catalog::{StoredCatalog, TakenPort};
-use cutwater_runtime::{Build, Incarnation, NodeId, process::FileDisk};
+use cutwater_runtime::{Build, Disk, Incarnation, NodeId, process::FileDisk};
 use cutwater_topology::{Catalog, NodeKind, PackedCatalog};
 use indicatif::{ProgressBar, ProgressIterator, ProgressStyle};
 use signal_hook::{
@@ -61,6 +61,8 @@ const START_INTERVAL: Duration = Duration::from_millis(20);
 /// A port that is in use is tried again after this long, and given up once it has stayed so for the longer time.
 const PORT_RETRY: Duration = Duration::from_millis(200);
 const PORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often the disk's free space is looked at.
+const MEASURING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The processes of one host. Dropping it ends them.
 pub struct Supervisor {
@@ -153,6 +155,7 @@ impl Supervisor {
             node_config,
             wakeups,
         };
+        measure_disk(&supervisor.data, &supervisor.heartbeat)?;
         supervisor.add_nodes(Duration::ZERO);
         let style = ProgressStyle::with_template("starting nodes {bar:30} {pos}/{len}")?;
         let progress = ProgressBar::new(supervisor.nodes.len() as u64).with_style(style);
@@ -445,6 +448,20 @@ impl Supervised {
 fn backoff_after(deaths_in_a_row: u32) -> Duration {
     let doubled = |times| MIN_BACKOFF.saturating_mul(2u32.saturating_pow(times)).min(MAX_BACKOFF);
     deaths_in_a_row.checked_sub(IMMEDIATE_RESTARTS + 1).map_or(Duration::ZERO, doubled)
+}
+
+/// Keeps the free space in the heartbeat up to date, on a thread of its own, as the disk may hang. One that does not say has none.
+fn measure_disk(data: &DataDir, heartbeat: &Arc<Mutex<Heartbeat>>) -> io::Result<()> {
+    heartbeat.lock().expect("no thread panics").report.free_bytes = Some(0);
+    let (disk, heartbeat) = (FileDisk::open(&data.0)?, Arc::downgrade(heartbeat));
+    let measure = move || {
+        while let Some(heartbeat) = heartbeat.upgrade() {
+            let free = disk.free_bytes().unwrap_or(0);
+            heartbeat.lock().expect("no thread panics").report.free_bytes = Some(free);
+            thread::sleep(MEASURING_INTERVAL);
+        }
+    };
+    thread::Builder::new().name("free-space".into()).spawn(measure).map(drop)
 }
 
 /// Sends the signals that this process gets from now on.

@@ -68,6 +68,15 @@ pub(super) struct Seen {
     pub(super) lag: Option<Duration>,
     /// Whether it is a log server that has yet to take over from one which that catalog marks as leaving.
     pub(super) is_taking_over: bool,
+    pub(super) disk: LogDisk,
+}
+
+/// What a log server says of its disk.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LogDisk {
+    pub(super) is_hung: bool,
+    /// The bytes that its logs take, with their reserve.
+    pub(super) needed: u64,
 }
 
 struct HostRecord {
@@ -141,6 +150,11 @@ impl Hosts {
         let is_well = |record: &HostRecord| record.state.0 == HostState::Healthy && record.processes(now).is_some();
         self.hosts.get(host).filter(|record| !record.report.is_catalog_unsaved).is_some_and(is_well)
             && !self.is_avoided(now, host)
+    }
+
+    /// What is free on a host's disk, if its supervisor says.
+    pub(super) fn free_bytes(&self, host: &str) -> Option<u64> {
+        self.hosts.get(host)?.report.free_bytes
     }
 
     /// Whether a node is silent on a host that lives and cannot save the catalog. Its disk may never let the node start.
@@ -302,7 +316,8 @@ mod tests {
         let definition = Definition::new("[sources.s]\nschema = 's.dl'", [("s.dl", ".decl r(x: number)")]);
         let mut layout = Layout::plan(&Network::check(&definition).unwrap(), &Placement::default()).unwrap();
         let (mut hosts, node, at) = (Hosts::new(FRESH), NodeId(0), Instant::START);
-        hosts.on_report(node, Seen { at, incarnation: Incarnation(0), catalog: 0, lag: None, is_taking_over: false });
+        let (incarnation, disk) = (Incarnation(0), LogDisk::default());
+        hosts.on_report(node, Seen { at, incarnation, catalog: 0, lag: None, is_taking_over: false, disk });
         assert!(hosts.seen(at, &layout, node).is_some());
         layout.nodes.get_mut(&node).unwrap().incarnation = Incarnation(1);
         assert!(hosts.seen(at, &layout, node).is_none());

@@ -40,12 +40,18 @@ use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
 use cutwater_topology::{Catalog, Node, NodeKind, Publisher, SourceId};
 
 use self::{
-    contention::Contention, floor::Floor, gaps::GapKeeper, health::Health, hosts::Seen, moves::Mover, pace::Pace,
+    contention::Contention,
+    floor::Floor,
+    gaps::GapKeeper,
+    health::Health,
+    hosts::{LogDisk, Seen},
+    moves::Mover,
+    pace::Pace,
     rollout::Rollout,
 };
 pub(crate) use self::{
     floor::FLOOR_STEPS,
-    moves::{CATALOG_UNSAVED, LOGS_TAKING_OVER},
+    moves::{CATALOG_UNSAVED, DISK_HUNG, DISK_NEEDED, LOGS_TAKING_OVER},
 };
 use crate::{
     Settings,
@@ -55,6 +61,8 @@ use crate::{
     replica::Replica,
 };
 
+/// The counter by which a log server reports how many of its replicas are recovering or replaying.
+pub(crate) const LOGS_CATCHING_UP: &str = "logs_catching_up";
 /// For how long a leader's confirmation of its log's head is good for the start of an epoch.
 const CONFIRMATION_LASTS: Duration = Duration::from_secs(1);
 
@@ -190,10 +198,11 @@ impl Cutter {
         {
             floor.hold(now, needs);
         }
-        let has_any = |counter| report.counters.iter().any(|(name, count)| name == counter && *count > 0);
+        let has_any = |name| counter(&report, name) > 0;
         let (is_taking_over, saved) =
             (has_any(LOGS_TAKING_OVER), if has_any(CATALOG_UNSAVED) { 0 } else { report.catalog });
-        let seen = Seen { at: now, incarnation: *incarnation, catalog: saved, lag: lag_of_need, is_taking_over };
+        let disk = LogDisk { is_hung: has_any(DISK_HUNG), needed: counter(&report, DISK_NEEDED) };
+        let seen = Seen { at: now, incarnation: *incarnation, catalog: saved, lag: lag_of_need, is_taking_over, disk };
         self.mover.hosts.on_report(node, seen);
         if let Some(Node { host, .. }) = catalog.layout.nodes.get(&node).filter(|it| it.incarnation == *incarnation) {
             self.rollout.builds.on_node(now, host, &report.build);
@@ -357,6 +366,11 @@ impl Cutter {
         let begins = if has_branch { self.gaps.take_verdict(io) } else { Begins::Branch(BranchId(io.random())) };
         Some(CutEntry { begins, time, heads, floor, lagging: self.health.is_lagging(now) })
     }
+}
+
+/// One of a report's counters, or 0 if it has none of that name.
+fn counter(report: &Report, name: &str) -> u64 {
+    report.counters.iter().find(|(own, _)| own == name).map_or(0, |&(_, count)| count)
 }
 
 #[cfg(test)]

@@ -16,6 +16,7 @@
 //!
 //! A log server moves in two steps. It is marked as leaving, and moves once both others report that they have taken over from it, so
 //! that it has no write's second copy. The mark is taken back as soon as it could not move, as its logs may be doing without it.
+//! So it is while another replica's disk hangs. It goes only to a disk with room for it, as one that is short refuses all its logs' writes.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -24,12 +25,16 @@ use cutwater_topology::{
     Balancer, Catalog, FORMAT_7, Family, Host, Layout, Node, NodeKind, Placed, PlacementError, Shard,
 };
 
-use super::hosts::{FRESH, Hosts};
+use super::hosts::{FRESH, Hosts, LogDisk};
 
 /// The counter by which a log server reports how many of its replicas have yet to take over from one that is leaving.
 pub(crate) const LOGS_TAKING_OVER: &str = "logs_taking_over";
 /// And that by which it reports that its host has failed to save its catalog.
 pub(crate) const CATALOG_UNSAVED: &str = "catalog_unsaved";
+/// That a sync does not end.
+pub(crate) const DISK_HUNG: &str = "log_disk_is_hung";
+/// How much of a disk its logs take, with their reserve.
+pub(crate) const DISK_NEEDED: &str = "log_disk_needed_bytes";
 
 /// The time between two looks at the reports.
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -55,6 +60,8 @@ pub(super) struct Mover {
     /// The version of the catalog, and since when it has been that.
     version: (u64, Instant),
     next_look: Instant,
+    /// The log servers that were last found to wait for a disk with room.
+    unfitting: BTreeSet<NodeId>,
 }
 
 impl Mover {
@@ -67,6 +74,7 @@ impl Mover {
             last_ample: Instant::START,
             version: (0, Instant::START),
             next_look: Instant::START,
+            unfitting: BTreeSet::new(),
         }
     }
 
@@ -97,6 +105,15 @@ impl Mover {
             self.last_ample = now;
         }
         plan.evacuate(&families, unchanged_for);
+        for &server in plan.unfitting.difference(&self.unfitting) {
+            let (node, needed) = (&layout.node(server).name, plan.bytes_needed_by(server));
+            tracing::warn!(
+                node,
+                needed,
+                "a log server waits for a host that has so many bytes free above the low watermark"
+            );
+        }
+        self.unfitting = std::mem::take(&mut plan.unfitting);
         if plan.moves.is_empty() && plan.leaving == catalog.leaving {
             if let Some(step) = plan.reshard(unchanged_for) {
                 return or_log(step);
@@ -142,6 +159,8 @@ struct Plan<'a> {
     moves: Vec<(NodeId, usize)>,
     /// The log servers that are to be marked as leaving, or to stay so.
     leaving: BTreeSet<NodeId>,
+    /// Those that would be, if a disk had room for them.
+    unfitting: BTreeSet<NodeId>,
 }
 
 impl<'a> Plan<'a> {
@@ -176,8 +195,8 @@ impl<'a> Plan<'a> {
         let is_open =
             layout.hosts.iter().map(|it| !it.is_draining && hosts.can_take_nodes(now, &it.host.name)).collect();
         let balancer = Balancer::new(machines, placed);
-        let (moves, leaving) = Default::default();
-        Some(Plan { now, catalog, layout, hosts, balancer, nodes, is_open, rebuilding, moves, leaving })
+        let (moves, leaving, unfitting) = Default::default();
+        Some(Plan { now, catalog, layout, hosts, balancer, nodes, is_open, rebuilding, moves, leaving, unfitting })
     }
 
     fn evacuate(&mut self, families: &[Family], unchanged_for: Duration) {
@@ -236,12 +255,37 @@ impl<'a> Plan<'a> {
         let lag = |copy: usize| self.hosts.lag(self.now, self.layout, &copies[copy]);
         let mut others = (0..copies.len()).filter(|&other| other != copy).map(lag);
         match (&self.layout.node(copies[copy][0]).kind, lag(copy)) {
-            (NodeKind::Log { .. }, _) => others.all(|lag| lag.is_some()),
+            (NodeKind::Log { .. }, _) => {
+                let is_hung = |other: usize| other != copy && self.disk_of(copies[other][0]).is_hung;
+                others.all(|lag| lag.is_some()) && !(0..copies.len()).any(is_hung)
+            }
             (_, None) => true,
             (_, Some(own)) => {
                 self.has_room() && (copies.len() == 1 || others.flatten().any(|lag| lag <= own + CAUGHT_UP))
             }
         }
+    }
+
+    fn disk_of(&self, server: NodeId) -> LogDisk {
+        self.hosts.seen(self.now, self.layout, server).map(|seen| seen.disk).unwrap_or_default()
+    }
+
+    /// What a log server will need once it has caught up, going by the other replicas of its logs.
+    fn bytes_needed_by(&self, server: NodeId) -> u64 {
+        let NodeKind::Log { logs } = &self.layout.node(server).kind else { return 0 };
+        let others = logs.first().into_iter().flat_map(|&log| self.layout.copies(log)).filter(|&other| other != server);
+        others.map(|other| self.disk_of(other).needed).min().unwrap_or(0)
+    }
+
+    /// Whether a host's disk would stay above the low watermark with a log server, and with those that are on their way there.
+    fn fits(&self, server: NodeId, host: usize) -> bool {
+        let name = &self.layout.hosts[host].host.name;
+        let filling = self.layout.nodes_on(name).map(|(id, _)| id);
+        let filling = filling.filter(|&id| self.hosts.lag(self.now, self.layout, &[id]).is_none());
+        let planned = self.moves.iter().filter(|&&(_, to)| to == host).map(|&(id, _)| id);
+        let needed = || filling.chain(planned).chain([server]).map(|id| self.bytes_needed_by(id)).sum::<u64>();
+        let watermark = self.catalog.network().limits.log_low_watermark;
+        self.hosts.free_bytes(name).is_none_or(|free| free >= watermark.saturating_add(needed()))
     }
 
     fn move_away(&mut self, index: usize, copies: &[Vec<NodeId>]) {
@@ -263,7 +307,11 @@ impl<'a> Plan<'a> {
         };
         let least = (0..layout.hosts.len()).filter(|&host| !layout.hosts[host].is_draining).map(shares).min();
         let is_log = matches!(layout.node(id).kind, NodeKind::Log { .. });
-        self.balancer.destination(index, |host| self.is_open[host] && (!is_log || Some(shares(host)) == least))
+        let is_apart = |&host: &usize| self.is_open[host] && (!is_log || Some(shares(host)) == least);
+        let (suited, small): (BTreeSet<_>, _) =
+            (0..layout.hosts.len()).filter(is_apart).partition(|&host| !is_log || self.fits(id, host));
+        self.unfitting.extend((suited.is_empty() && !small.is_empty()).then_some(id));
+        self.balancer.destination(index, |host| suited.contains(&host))
     }
 
     fn balance(&mut self, is_short_of_cpu: bool) {

@@ -11,11 +11,13 @@ use cutwater_protocol::{
     Cut, Epoch,
     catalog::CatalogChange,
     log::{Command, Reply, Request},
+    report::Report,
 };
 use cutwater_runtime::{Instant, Io, NodeId};
 use cutwater_topology::{ByteSize, Catalog, NodeKind, Publisher, RevisionId, SourceId, Staged};
 
 use super::{
+    LOGS_CATCHING_UP, counter,
     health::{Health, LastReport},
     upgrade::{self, Builds},
 };
@@ -189,7 +191,9 @@ impl Reports<'_> {
                 }
                 // A log takes no write until all its replicas have heard of one another.
                 NodeKind::Log { ref logs } if logs.iter().any(|&log| self.is_new_log(staged, log)) => {
-                    (None, last.is_some_and(|last| last.report.catalog >= id.0 && last.report.progress.is_some()))
+                    let has_recovered =
+                        |report: &Report| report.progress.is_some() && counter(report, LOGS_CATCHING_UP) == 0;
+                    (None, last.is_some_and(|last| last.report.catalog >= id.0 && has_recovered(&last.report)))
                 }
                 NodeKind::Log { .. } | NodeKind::Gateway => (None, last.is_none_or(|last| last.report.catalog >= id.0)),
                 _ => continue,

@@ -32,7 +32,7 @@ use cutwater_protocol::{
 };
 use cutwater_runtime::{Fatal, Instant, Io, Job};
 use cutwater_stream::Outlet;
-use cutwater_topology::{FORMAT_7, Publisher, SourceId};
+use cutwater_topology::{Catalog, FORMAT_7, Publisher, SourceId};
 pub(crate) use requests::ReplyTo;
 
 use self::{
@@ -169,6 +169,14 @@ impl Replica {
 
     pub(crate) fn is_replaying(&self) -> bool {
         self.group.committed() - self.head().end.index > BACKLOG_ENTRIES
+    }
+
+    /// Not so if its source has only been staged. Such a log has nothing to lose by a move, and cannot begin without its third
+    /// replica, so it must not keep that from moving. The catalog that brings the source into force voids a move that was planned before.
+    pub(crate) fn is_in_use(&self, catalog: &Catalog) -> bool {
+        // A restore of the registry leaves the writes of a source that may be staged again. A leader's first entry is no write.
+        let has_writes = self.head().position.0 > 0 || self.group.store().end().index > self.head().end.index + 1;
+        has_writes || !matches!(self.log, Publisher::Source(source) if catalog.is_only_staged(source))
     }
 
     /// Whether it is replaying on another thread.

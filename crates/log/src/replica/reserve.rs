@@ -34,6 +34,11 @@ impl Replica {
         Reserve { total: due + snapshots + deletions, due }
     }
 
+    /// About what it has on its disk: its snapshot and archive, and the same in its stream.
+    pub(crate) fn bytes_stored(&self) -> u64 {
+        self.group.store().bytes() + self.group.store().plain_bytes()
+    }
+
     /// What a write has to do with a hold. One without rows may be what lets the holder go on, as by emptying a relation.
     pub(crate) fn hold_part(&self, batch: &Batch) -> HoldPart {
         match (self.holds.holder_of(batch.header()), batch.header().continued) {

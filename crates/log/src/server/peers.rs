@@ -77,7 +77,11 @@ impl LogServer {
     }
 
     pub(super) fn is_taking_over(&self) -> bool {
-        self.replicas.iter().any(|replica| replica.group.is_taking_over())
+        self.replicas_in_use().any(|replica| replica.group.is_taking_over())
+    }
+
+    pub(super) fn replicas_in_use(&self) -> impl Iterator<Item = &Replica> {
+        self.replicas.iter().filter(|replica| replica.is_in_use(&self.catalog))
     }
 
     /// Tells the logs of the peers that no longer count, and then of those that have a new link.

@@ -170,6 +170,11 @@ impl Wal {
         if self.syncing.is_some() { now - self.started } else { Duration::ZERO }
     }
 
+    /// Whether a batch has been under way for far longer than the one before it.
+    pub(crate) fn is_hung(&self, now: Instant) -> bool {
+        self.waited(now) >= STALLED.max(2 * self.last_took)
+    }
+
     /// Whether the disk has stalled, given whether it `is_outrun`: whether two other servers have committed what it lacks.
     /// Disks that are all slow outrun one another by as long as a batch takes, so that does not count.
     pub(crate) fn has_stalled(&mut self, now: Instant, is_outrun: bool) -> bool {

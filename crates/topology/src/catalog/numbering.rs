@@ -68,6 +68,12 @@ impl KnownRelations {
 }
 
 impl Catalog {
+    /// Whether a source has only ever been staged, and so has taken no write.
+    pub fn is_only_staged(&self, source: SourceId) -> bool {
+        let was_discarded = |it: &Source| it.is_removed && it.relations.iter().all(|relation| relation.name.is_empty());
+        self.network().sources.get(source.0).is_none_or(was_discarded)
+    }
+
     /// The relations that a source has had.
     pub fn known_relations(&self, source: SourceId) -> KnownRelations {
         KnownRelations(self.past.sources.0[source.0].relations.clone())

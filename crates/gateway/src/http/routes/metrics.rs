@@ -32,6 +32,8 @@ const REPORTED: &[(&str, &str)] = &[
     ("logs_taking_over", "Replicas on a log server that have yet to take over from one that is to move."),
     ("logs_catching_up", "Replicas on a log server that are still recovering or replaying."),
     ("log_disk_available_bytes", "Free space on a log server's disk."),
+    ("log_disk_needed_bytes", "Space that a log server's logs take, with their reserve."),
+    ("log_disk_is_hung", "Whether a log server's present sync has lasted far longer than its last (1 or 0)."),
     ("log_disk_wait_microseconds", "Time for which a log server's present sync has lasted."),
     ("request_bytes_in_flight", "Bytes of the requests that a log server has accepted and not yet answered."),
     ("pace_microseconds", "Least time between two cuts, at the cut log's leader. It grows while CPU is short."),

@@ -1,0 +1,15 @@
+# Bug 151: a log server moved to a disk without room, and all writes were refused
+
+**How it showed.** A log host was down for a reboot, and its server [moved](bug-55-dead-log-host.md) to a spare host with a small disk. Every write then got `log_low_watermark`, also once the old host was back.
+
+**Found by.** A tester of the fixes of the logs.
+
+**The cause.** A log admits a write only if all three disks have room, and the mover knew nothing of disks.
+
+**The fix.** Supervisors report what is free on their disks, and log servers what their logs take, with the reserve. A log server goes only to a host that has that much above
+the low watermark, beside what other log servers on their way there need. That holds for a drain too. Otherwise it stays, and the cut log's leader logs what it waits for.
+
+**The cost.** A drain waits while no host has room. The heartbeat of format 8 has a new field; a host of an earlier version does not say, and is taken to have room. The size is an
+estimate, which leaves out the reserves of log servers that already serve on that disk.
+
+**The test.** `a_log_server_goes_only_to_a_host_that_has_room_for_its_logs`, in `sim/src/moves.rs`.
