@@ -55,8 +55,9 @@ def test_the_metrics_pass_promtool_and_are_those_that_the_guide_and_the_rules_na
     served = set(re.findall(rf"# HELP ({METRIC})", text))
     documented = set(re.findall(METRIC, (ROOT / "docs/monitoring.md").read_text()))
     with_flags = {"identity_provider_up", "tls_reload_successful", "audit_log_lost_lines_total"}
-    after_a_failure = {"program_failure_cut"}
-    assert documented == served | {f"cutwater_{name}" for name in with_flags | after_a_failure}
+    after_a_failure = {"program_failure_cut", "program_failure_is_final"}
+    under_a_ulimit = {"program_process_limit_bytes"}
+    assert documented == served | {f"cutwater_{name}" for name in with_flags | after_a_failure | under_a_ulimit}
     used = re.findall(METRIC, (FILES / "alerts.yml").read_text())
     assert {re.sub("_(bucket|count)$", "", name) for name in used} <= documented
 

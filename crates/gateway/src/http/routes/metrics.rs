@@ -30,7 +30,7 @@ const REPORTED: &[(&str, &str)] = &[
     ("logs_led", "Logs of which a log server is the leader."),
     ("catalog_unsaved", "Whether the host of a log server has failed to save its catalog."),
     ("logs_taking_over", "Replicas on a log server that have yet to take over from one that is to move."),
-    ("logs_catching_up", "Replicas on a log server that are still recovering or replaying."),
+    ("logs_catching_up", "Replicas on a log server that are still recovering or replaying; 1 if it is silent."),
     ("log_disk_available_bytes", "Free space on a log server's disk."),
     ("log_disk_needed_bytes", "Space that a log server's logs take, with their reserve."),
     ("log_disk_is_hung", "Whether a log server's present sync has lasted far longer than its last (1 or 0)."),
@@ -177,6 +177,10 @@ fn add_reported<'a>(
         let values = reports().filter_map(|(node, report)| {
             report.counters.iter().find(|(own, _)| own == name).map(|&(_, value)| (node, value as f64))
         });
+        // Hosts are replaced by this one, so a dead machine's last word must not stand. The later value of a node counts.
+        let is_unknown =
+            |node: &&Node| name == "logs_catching_up" && node.role == "log" && node.health == Health::Silent;
+        let values = values.chain(nodes.clone().map(|(_, node)| node).filter(is_unknown).map(|node| (node, 1.0)));
         if name.ends_with("_total") {
             let family = register(registry, CounterVec::new(Opts::new(name, help), &NODE_LABELS));
             values.for_each(|(node, value)| family.with_label_values(&[&node.name, &node.role]).inc_by(value));
