@@ -185,3 +185,57 @@ fn a_slow_reader_keeps_diffs_below_the_floor_only_within_the_quota_and_the_disk(
         harness.expect(stuck, &["accepted", "Stalled"]);
     }
 }
+
+/// The floor rises no further than the first copy needs, and the cut with which it does so changes no view.
+fn follow_with_floor(harness: &mut Harness) {
+    let needs = harness.report(COPIES[0]).progress.unwrap().needs;
+    harness.raise_floor(needs).settle();
+}
+
+#[test]
+fn a_full_history_takes_in_the_view_that_holds_the_floor() {
+    let mut harness = harness(100 * MIB, 20 * MIB);
+    let (_, busy) = register(&mut harness, "mal", 500);
+    harness.settle().hold(TAGS);
+    churn(&mut harness, 0..40);
+    assert_eq!(harness.counter(COPIES[0], "history_is_full"), 1);
+    harness.release(TAGS).settle();
+    (0..10).for_each(|_| follow_with_floor(&mut harness));
+    churn(&mut harness, 40..41);
+    assert!(is_current(&mut harness, busy));
+}
+
+#[test]
+fn a_view_that_catches_up_overfills_a_full_history_only_by_its_reserve() {
+    let mut harness = harness(500 * MIB, 20 * MIB);
+    register(&mut harness, "mal", 100);
+    harness.settle().hold(NOTES);
+    harness.write(NOTES, "+all:0_").cut();
+    for note in 0..1000 {
+        harness.write(NOTES, &format!("-all:{note}_ +all:{}_", note + 1)).cut();
+    }
+    harness.world.kill(COPIES[1]);
+    harness.settle().release(NOTES).settle();
+    for _ in 0..3 {
+        follow_with_floor(&mut harness);
+        harness.settle().settle();
+        assert!(harness.counter(COPIES[0], "history_bytes") < 64 * MIB);
+    }
+}
+
+#[test]
+fn the_diffs_that_are_kept_for_a_gap_do_not_fill_the_history() {
+    let mut harness = harness(100 * MIB, 20 * MIB);
+    let waits = harness.register("ann", "tags(_, x)");
+    let (_, busy) = register(&mut harness, "ann", 500);
+    let waiting = harness.watch("ann", &[waits], Start::After(harness.cut));
+    harness.settle().set_gap(TAGS, true);
+    for note in 0..50 {
+        churn(&mut harness, note..note + 1);
+        assert!(is_current(&mut harness, busy), "at note {note}");
+        harness.raise_floor(harness.cut);
+    }
+    harness.set_gap(TAGS, false);
+    let end = harness.write(TAGS, "+ann:a").cut().cut;
+    harness.expect(waiting, &["accepted", &format!("merged {end} +0:a")]);
+}

@@ -254,9 +254,10 @@ impl ViewStream {
     }
 
     /// Backpressure from a full history. A snapshot is exempt: the floor waits for it, and only a rising floor frees
-    /// space.
+    /// space. For the same reason the slowest view has a reserve.
     fn is_paused(&self, tenants: &Tenants) -> bool {
-        tenants.history.is_full() && tenants.backlog.upper(self.view).is_some()
+        let (history, upper) = (&tenants.history, || tenants.backlog.upper(self.view));
+        history.is_full() && upper().is_some() && !(history.has_reserve() && upper() == tenants.backlog.slowest().0)
     }
 
     /// Takes the relations of the next revision, if the view and its difference have both come to the cut before that.

@@ -316,6 +316,7 @@ impl Tenants {
             let unsent = unsent();
             self.tenants.values_mut().for_each(|tenant| tenant.raise_floor(&unsent, &mut self.history));
         }
+        self.history.review_reserve(|| self.backlog.slowest().0);
     }
 
     /// Drops some queries' diffs up to these cuts, ahead of the floor. From format 8 the registry has sealed those.
@@ -363,9 +364,9 @@ impl Tenants {
     pub(crate) fn maintain(&mut self) -> io::Result<()> {
         self.backlog.spool.age();
         self.history.diffs.age();
-        // What is kept for slow readers must not hold anybody else back.
+        // What is kept for slow readers, and for those that wait for a gap to end, must not hold anybody else back.
         if self.history.lacks_room()? {
-            self.tenants.values_mut().for_each(|tenant| tenant.raise_floor(&BTreeMap::new(), &mut self.history));
+            self.tenants.values_mut().for_each(|tenant| tenant.make_room(&mut self.history));
         }
         for tenant in self.tenants.values().filter(|tenant| self.history.diffs.size() as u64 > tenant.quotas.history) {
             let cuts = tenant.excess_history(&self.history);

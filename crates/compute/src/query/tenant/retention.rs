@@ -41,6 +41,15 @@ impl Tenant {
         let floor = history.floor.min(self.cut);
         // A watch crosses the gaps of all its queries as one, so a short gap stays for as long as any that overlaps it.
         let floor = self.suspensions.all_gaps().last_outside(floor);
+        self.drop_history(floor, unsent, history);
+    }
+
+    /// Drops all that the floor has passed. A watch that needed any of it resumes from saved answers, if there are some.
+    pub(crate) fn make_room(&mut self, history: &mut History) {
+        self.drop_history(history.floor.min(self.cut), &BTreeMap::new(), history);
+    }
+
+    fn drop_history(&mut self, floor: Cut, unsent: &BTreeMap<QueryId, Cut>, history: &mut History) {
         for (&id, query) in &mut self.queries {
             let through = unsent.get(&id).copied().into_iter().chain(query.savable()).fold(floor, Cut::min);
             // The end of a gap is a diff, even if it has no rows.

@@ -5,7 +5,8 @@
 //! scratch, and the difference from that answer is its one diff. A query that starts within a gap has kept no rows.
 //!
 //! A watch has the gaps of all its queries, and no event of it is of a cut within one. Its other queries' diffs are merged
-//! across the gap, so a tenant's history reaches back to the last cut up to the floor that is in none of its gaps.
+//! across the gap, so a tenant's history reaches back to the last cut up to the floor that is in none of its gaps,
+//! while the disk has room.
 
 use std::{collections::BTreeMap, sync::Arc};
 
