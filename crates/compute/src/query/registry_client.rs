@@ -6,6 +6,9 @@
 //! `Limits::tenant_lag`, it asks for the answer to be postponed, which the registry grants only when the logs lack room. The floor
 //! then goes on, and the tenant saves the answer when it gets there.
 //!
+//! A tenant that has come to the cut reads the answer between two turns of its task. While one of those lasts, it is *stalled*: its
+//! reads take no slot from others, and are postponed by the same rule. Its gap answers are given up instead.
+//!
 //! Every copy writes the same, and the commands are idempotent. So nothing is remembered across a restart, and each
 //! command is retried until it succeeds or is no longer needed. The registry says at which offset of an answer to go
 //! on. A copy whose piece arrives second backs off, which leaves the work to the other.
@@ -28,13 +31,15 @@ use cutwater_topology::{Catalog, FORMAT_8};
 use super::{
     events::{ReadRequest, Reason, Requester, SavedAnswer, SignedRows},
     schedule::Tenants,
-    tenant::{Query, TenantId},
+    tenant::{Query, Tenant, TenantId},
 };
 
 /// How many answers are being saved at once, each a piece at a time.
 const MAX_SAVES: usize = 16;
 /// How many of one tenant's are being fetched at once.
 const MAX_FETCHES: usize = 16;
+/// A tenant is stalled once a read has waited so long for its turn to end.
+const STALL: Duration = Duration::from_secs(1);
 /// How long a request may go unanswered.
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// The wait before a request is sent again.
@@ -55,7 +60,9 @@ pub(crate) struct RegistryClient {
     /// The acknowledged ones whose tenants have yet to reach their cuts, and since when those have been working towards them.
     awaited: BTreeMap<SavedAnswer, Instant>,
     /// Those that are being read from their tenants.
-    reading: BTreeMap<(QueryId, Cut), (Reason, TenantId)>,
+    reading: BTreeMap<(QueryId, Cut), Reading>,
+    /// The tenants that were stalled at the last review, each with the time of its oldest read.
+    stalled: BTreeMap<TenantId, Instant>,
     /// Those that are being sent.
     sending: BTreeSet<(Reason, SavedAnswer)>,
     /// The tenants whose queries are being sealed, and the gap answers that are being dropped.
@@ -67,6 +74,13 @@ pub(crate) struct RegistryClient {
     pub(crate) pieces: usize,
     /// How many queries this evaluator has given up.
     pub(crate) given_up: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Reading {
+    reason: Reason,
+    tenant: TenantId,
+    since: Instant,
 }
 
 #[derive(Default)]
@@ -86,6 +100,8 @@ enum PendingRequest {
     Expire(SavedAnswer),
     /// Lets it pass one whose tenant is too slow.
     Postpone(SavedAnswer),
+    /// Asks the same for a gap answer. If that is granted, those that its tenant owes are given up.
+    Forgo(SavedAnswer),
     /// Asks for the piece after these bytes.
     Fetch(SavedAnswer, Vec<u8>),
     /// Seals some queries, until the answers that are acknowledged below those cuts have been saved.
@@ -104,6 +120,7 @@ impl RegistryClient {
             unsaved: BTreeSet::new(),
             awaited: BTreeMap::new(),
             reading: BTreeMap::new(),
+            stalled: BTreeMap::new(),
             sending: BTreeSet::new(),
             sealing: BTreeSet::new(),
             dropping: BTreeSet::new(),
@@ -160,7 +177,8 @@ impl RegistryClient {
 
     /// Saves the answer that was requested at `cut`, and has been read as of `as_of`.
     pub(crate) fn save(&mut self, query: QueryId, cut: Cut, as_of: Cut, parts: &[SignedRows]) {
-        let Some((reason, tenant)) = self.reading.remove(&(query, cut)) else { return };
+        let Some(Reading { reason, tenant, .. }) = self.reading.remove(&(query, cut)) else { return };
+        self.stalled.remove(&tenant);
         let answer = SavedAnswer { tenant, query, cut };
         let pending = if as_of == cut {
             let bytes = parts.first().map(|part| Changes::clone(&part.rows).into_bytes()).unwrap_or_default();
@@ -178,20 +196,42 @@ impl RegistryClient {
     /// streams were at `ingested` that long ago, so an answer up to there has waited only for its tenant, and the other copy has
     /// had as long to save it.
     pub(crate) fn review_awaited(&mut self, now: Instant, limit: Duration, ingested: Cut, tenants: &mut Tenants) {
+        self.review_stalled(now, limit, tenants);
         for (answer, mut since) in std::mem::take(&mut self.awaited) {
             let Some(query) = tenants.query(answer.tenant, answer.query) else { continue };
-            let is_postponed = query.is_postponed;
-            if query.unsaved() != Some(answer.cut) || tenants.cut(answer.tenant) >= answer.cut {
+            let (is_postponed, is_stalled) = (query.is_postponed, self.stalled.contains_key(&answer.tenant));
+            if query.unsaved() != Some(answer.cut) || !is_stalled && tenants.cut(answer.tenant) >= answer.cut {
                 self.unsaved.insert((Reason::Acked, answer));
                 continue;
             }
-            if !tenants.is_working_towards(answer.tenant, answer.cut) {
+            if !is_stalled && !tenants.is_working_towards(answer.tenant, answer.cut) {
                 since = now;
             } else if answer.cut <= ingested && now - since >= limit && !is_postponed {
                 self.schedule(now, PendingRequest::Postpone(answer));
                 since = since + POSTPONE_RETRY;
             }
             self.awaited.insert(answer, since);
+        }
+    }
+
+    /// Finds the stalled tenants, and has their acknowledged answers awaited. One that has been for `limit` may forgo its gap answers.
+    fn review_stalled(&mut self, now: Instant, limit: Duration, tenants: &Tenants) {
+        self.stalled.clear();
+        for (&(query, cut), &Reading { reason, tenant, since }) in &self.reading {
+            if now - since >= STALL && tenants.get(tenant).is_some_and(Tenant::owes_an_answer) {
+                self.stalled.entry(tenant).and_modify(|oldest| *oldest = since.min(*oldest)).or_insert(since);
+                if reason == Reason::Acked {
+                    self.awaited.entry(SavedAnswer { tenant, query, cut }).or_insert(since);
+                }
+            }
+        }
+        let overdue = self.stalled.iter().filter(|&(_, &since)| now - since >= limit);
+        let first_due = |(&tenant, _)| {
+            let &(cut, query) = tenants.get(tenant)?.gap_answers.due.keys().next()?;
+            Some(SavedAnswer { tenant, query, cut })
+        };
+        for answer in Vec::from_iter(overdue.filter_map(first_due)) {
+            self.schedule(now, PendingRequest::Forgo(answer));
         }
     }
 
@@ -228,10 +268,11 @@ impl RegistryClient {
     /// Asks the tenants for the next answers to be saved.
     fn request_reads(&mut self, now: Instant, tenants: &mut Tenants) {
         let mut later = Vec::new();
-        while self.reading.len() + self.sending.len() < MAX_SAVES
+        let without_slots = self.reading.values().filter(|read| self.stalled.contains_key(&read.tenant)).count();
+        while self.reading.len() + self.sending.len() < MAX_SAVES + without_slots
             && let Some((reason, answer @ SavedAnswer { tenant, query, cut })) = self.unsaved.pop_first()
         {
-            let reading = self.reading.get(&(query, cut)).map(|&(reason, _)| reason);
+            let reading = self.reading.get(&(query, cut)).map(|reading| reading.reason);
             let is_needed = match reason {
                 Reason::Acked => is_still_needed(answer, tenants, |query| query.savable().or(query.unsavable())),
                 Reason::Gap => gap_answer_since(answer, tenants).is_some(),
@@ -239,12 +280,17 @@ impl RegistryClient {
             if !is_needed || reading == Some(reason) || self.sending.contains(&(reason, answer)) {
                 continue;
             }
-            if reading.is_some() {
+            if self.stalled.contains_key(&tenant) {
+                // Each review queues the gap answers again.
+                if reason == Reason::Acked {
+                    self.awaited.entry(answer).or_insert(now);
+                }
+            } else if reading.is_some() {
                 later.push((reason, answer));
             } else if tenants.cut(tenant) < cut {
                 self.awaited.entry(answer).or_insert(now);
             } else {
-                self.reading.insert((query, cut), (reason, tenant));
+                self.reading.insert((query, cut), Reading { reason, tenant, since: now });
                 let request = ReadRequest::AsOf([query].into(), Vec::new());
                 tenants.request_read(tenant, cut, Requester::Save(query, cut), request);
             }
@@ -284,6 +330,7 @@ impl RegistryClient {
             PendingRequest::Expire(answer) => Command::Expire(acked(answer, Query::unsavable)?),
             PendingRequest::Postpone(answer) if self.has_format_8 => Command::Postpone(acked(answer, Query::unsaved)?),
             PendingRequest::Postpone(answer) => Command::Expire(acked(answer, Query::unsaved)?),
+            PendingRequest::Forgo(answer) => Command::Postpone(id(answer)?),
             PendingRequest::Fetch(answer, ref bytes) => {
                 tenants.query(answer.tenant, answer.query)?.unfetched(answer.cut)?;
                 return Some(Request::Fetch { answer: id(answer)?, offset: bytes.len() as u64 });
@@ -319,6 +366,8 @@ impl RegistryClient {
                 self.complete(&pending);
             }
             (PendingRequest::Tip, Reply::Tip(tip)) => tenants.backlog.replayed = tip.cut,
+            (PendingRequest::Forgo(answer), Reply::Done) => tenants.give_up_gap_answers(answer.tenant),
+            (PendingRequest::Forgo(_), _) => {}
             (pending, Reply::Done | Reply::Gone) | (pending @ PendingRequest::Postpone(_), _) => {
                 self.complete(&pending)
             }
@@ -359,7 +408,8 @@ impl RegistryClient {
             PendingRequest::Tip
             | PendingRequest::Fail(_)
             | PendingRequest::RecordWork(..)
-            | PendingRequest::Postpone(_) => {}
+            | PendingRequest::Postpone(_)
+            | PendingRequest::Forgo(_) => {}
             &PendingRequest::Save(reason, answer, ..) => _ = self.sending.remove(&(reason, answer)),
             &PendingRequest::Expire(answer) => _ = self.sending.remove(&(Reason::Acked, answer)),
             PendingRequest::Seal(tenant, _) => _ = self.sealing.remove(tenant),

@@ -55,7 +55,8 @@ fn lineage() -> Lineage {
     Arc::new(vec![(Cut(1), BranchId(1))]).into()
 }
 
-/// Offers every stream, and hears the reports. As the registry, it only seals queries. As the cut log, it has nothing replayed.
+/// Offers every stream, and hears the reports. As the registry, it only seals queries and grants postponements.
+/// As the cut log, it has nothing replayed.
 #[derive(Default)]
 struct Upstream {
     outlet: Outlet,
@@ -77,6 +78,9 @@ impl Role for Upstream {
                 Call::Ask { id, request: log::Request::Tip, .. } => {
                     let tip = log::Tip { epoch: EPOCH, cut: Cut(0), lineage: lineage() };
                     io.send(link, &Notice::Reply { id, reply: log::Reply::Tip(tip) });
+                }
+                Call::Ask { id, request: log::Request::Change(Command::Postpone(_)), .. } => {
+                    io.send(link, &Notice::Reply { id, reply: log::Reply::Done });
                 }
                 Call::Ask { .. } => {}
             },

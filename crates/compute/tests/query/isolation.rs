@@ -554,3 +554,18 @@ fn a_quota_of_memory_may_be_the_greatest_number() {
     let watch = harness.write(LINKS, "+ann:x").cut().watch("ann", &[query], Start::Answer);
     harness.expect(watch, &["accepted", "snapshot 2 +0:x"]);
 }
+
+#[test]
+fn a_tenant_that_is_stuck_with_its_gap_answers_unread_lets_the_floor_go_when_the_registry_agrees() {
+    let (mut harness, lag) = (Harness::new(21), Limits::default().tenant_lag);
+    harness.register("ann", "tags(_, x)");
+    let before = harness.cut().settle().cut;
+    harness.set_gap(TAGS, true);
+    harness.cut().world.run_for(Duration::from_millis(100));
+    harness.world.delay_jobs(COPIES[0], Duration::from_secs(1 << 20));
+    harness.register("ann", "links(_, x)");
+    let needs = |harness: &mut Harness| harness.settle().report(COPIES[0]).progress.unwrap().needs;
+    assert_eq!(needs(harness.cut()), before);
+    harness.world.run_for(lag);
+    assert!(needs(harness.settle()) > before);
+}

@@ -310,8 +310,7 @@ fn an_answer_is_saved_while_other_tenants_have_every_thread() {
     let mut cluster = Cluster::new("answer(x) :- notes(x).");
     cluster.write(&[], &bulk(100));
     cluster.delay_jobs(Duration::from_secs(1 << 20));
-    let shards = |name: &String| (1..=4).all(|of| Shard::of(name.as_bytes(), of) == Shard::of(b"ann", of));
-    for other in (0..).map(|n| format!("t{n}")).filter(shards).take(Limits::default().evaluator_threads) {
+    for other in neighbours().take(Limits::default().evaluator_threads) {
         cluster.register(&other, "q", "notes(x)");
     }
     cluster.delay_jobs(Duration::ZERO);
@@ -369,4 +368,50 @@ fn a_late_answer_is_saved_although_both_copies_restart() {
     cluster.world.run_for(10 * RETENTION);
     assert!(cluster.saved(cut).is_some_and(|bytes| bytes.ends_with(b"old") && bytes.len() == 5));
     assert!(cluster.status().floor > cut.next());
+}
+
+/// A cluster whose tenant has acknowledged many queries at a cut that it has reached, and has then begun a turn that does not end.
+fn with_an_endless_turn() -> (Cluster, Cut) {
+    let mut cluster = Cluster::new("answer(x) :- notes(x).");
+    let names = Vec::from_iter((0..20).map(|name| name.to_string()));
+    names.iter().for_each(|name| cluster.register("ann", name, r#"notes(x), x = "old""#));
+    let other = neighbours().next().unwrap();
+    cluster.register(&other, "q", r#"notes(x), x = "old""#);
+    cluster.write(&[], &["old".into()]);
+    let Status { epoch, cut, .. } = cluster.status();
+    for (tenant, names) in [("ann".into(), names), (other, vec!["q".into()])] {
+        let ack = Command::Acknowledge { tenant, names, epoch, cut, registry: QueryId(u64::MAX).into() };
+        assert_eq!(cluster.ask(Request::Change(ack)), Reply::Done);
+    }
+    cluster.delay_jobs(Duration::from_secs(1 << 20));
+    cluster.register("ann", "slow", "notes(x)");
+    cluster.delay_jobs(Duration::ZERO);
+    (cluster, cut)
+}
+
+#[test]
+fn a_tenant_that_is_stuck_after_its_cursor_holds_the_floor_only_while_the_logs_have_room() {
+    let ((mut cluster, cut), lag) = (with_an_endless_turn(), Limits::default().tenant_lag);
+    cluster.world.run_for(lag + 10 * RETENTION);
+    assert!(cluster.status().floor <= cut);
+    cluster.leave_free(Some(LITTLE_ROOM));
+    cluster.world.run_for(10 * RETENTION);
+    assert!(cluster.status().floor > cut);
+}
+
+#[test]
+fn a_tenant_that_is_stuck_after_its_cursor_keeps_no_other_answer_from_being_saved() {
+    let (mut cluster, cut) = with_an_endless_turn();
+    cluster.world.run_for(4 * RETENTION);
+    let (tenant, epoch) = (neighbours().next().unwrap(), cluster.status().epoch);
+    let lookup = Request::Lookup { tenant: tenant.clone(), names: vec!["q".into()] };
+    let Reply::Found(found) = cluster.ask(lookup) else { panic!("no lookup") };
+    let answer = AnswerId { tenant, query: found[0].as_ref().unwrap().id, epoch, cut };
+    assert!(matches!(cluster.ask(Request::Fetch { answer, offset: 0 }), Reply::Fetched(_)));
+}
+
+/// The names of other tenants of `ann`'s shard.
+fn neighbours() -> impl Iterator<Item = String> {
+    let shards = |name: &String| (1..=4).all(|of| Shard::of(name.as_bytes(), of) == Shard::of(b"ann", of));
+    (0..).map(|n| format!("t{n}")).filter(shards)
 }

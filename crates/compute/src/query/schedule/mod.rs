@@ -193,6 +193,17 @@ impl Tenants {
         }
     }
 
+    /// The floor can wait no longer for those that a tenant owes.
+    pub(crate) fn give_up_gap_answers(&mut self, id: TenantId) {
+        if let Some(Tenant { name, gap_answers, .. }) = self.tenants.get_mut(&id) {
+            tracing::info!(
+                tenant = &**name,
+                "the answers before a gap are not saved, as a task has outlasted `tenant_lag`"
+            );
+            gap_answers.refused.extend(gap_answers.due.keys());
+        }
+    }
+
     /// Whether the last round is over.
     pub(crate) fn is_between_rounds(&self) -> bool {
         self.round == 0
