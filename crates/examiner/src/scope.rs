@@ -13,7 +13,7 @@ use cutwater_datalog::{
 use cutwater_engine::{Budget, OverBudget, evaluate_ranked};
 use cutwater_protocol::examine::Failure;
 use cutwater_rows::{Changes, Row, Sign, Tally, Value};
-use cutwater_topology::{Audience, Network, Output, ProgramId, Quota, QuotaExceeded, Shard};
+use cutwater_topology::{Audience, Network, Output, ProgramId, Quota, QuotaExceeded, Quotas, Shard};
 
 use crate::task::{Cluster, Wanted};
 
@@ -163,7 +163,10 @@ impl Evaluated {
 }
 
 pub(crate) fn budget(network: &Network, tenant: &str) -> Budget {
-    let quotas = network.quotas.of(tenant);
+    budget_of(network.quotas.of(tenant))
+}
+
+pub(crate) fn budget_of(quotas: Quotas) -> Budget {
     Budget { rows: quotas.rows, bytes: quotas.memory, work: quotas.work }
 }
 

@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_api::{AnswerPreview, Change, Preview};
 use cutwater_datalog::QueryId;
-use cutwater_engine::{Basis, Outcome, PublicView, Tenant};
+use cutwater_engine::{Basis, Budget, Outcome, PublicView, Tenant};
 use cutwater_protocol::{examine::Failure, log::RegisteredQuery};
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Tally, Value};
-use cutwater_topology::{Audience, Network, Shard, View, ViewId};
+use cutwater_topology::{Audience, Catalog, Network, Shard, View, ViewId};
 
 use super::{broken, gaps::Earlier, one_thread, owner, programs::Relations};
 use crate::{
-    scope::{budget, to_json},
+    scope::{budget, budget_of, to_json},
     task::Cluster,
 };
 
@@ -59,11 +59,13 @@ struct Views {
     public: BTreeMap<ViewId, PublicView>,
     /// If it is unknown what they had before, the answers that the queries had. Any other's was empty.
     last_answers: Option<BTreeMap<QueryId, Changes>>,
+    /// Whether their queries wait for a failed program, so that some may never have been evaluated.
+    is_in_gap: bool,
 }
 
 /// Adds the answers that would change, and the queries that would outgrow their quotas. `queries` are by tenant.
 pub(super) async fn compare(
-    cluster: &Cluster,
+    (cluster, catalog): (&Cluster, &Catalog),
     next: &Network,
     mut relations: Relations,
     queries: &[RegisteredQuery],
@@ -92,13 +94,13 @@ pub(super) async fn compare(
         views.add_rows((id, view), relations.rows(&view.from).cloned().collect());
     }
     drop(relations);
-    views.report(cluster, next, &affected, preview);
+    views.report((cluster, catalog), next, &affected, preview);
     Ok(())
 }
 
 /// The same for queries that wait for a failed program, given what there was when they were last answered.
 pub(super) async fn compare_across_gap(
-    cluster: &Cluster,
+    (cluster, catalog): (&Cluster, &Catalog),
     next: &Network,
     (earlier, relations): (Earlier, &mut Relations),
     queries: &[RegisteredQuery],
@@ -108,7 +110,7 @@ pub(super) async fn compare_across_gap(
         Earlier::Rows(rows) => (rows, None),
         Earlier::Answers(answers) => (BTreeMap::new(), Some(answers)),
     };
-    let mut views = Views { last_answers, ..Views::default() };
+    let mut views = Views { last_answers, is_in_gap: true, ..Views::default() };
     for id in views_of(queries) {
         let (view, before, mut tally) = (&next.views[&id], earlier.remove(&id).unwrap_or_default(), Tally::default());
         relations.load(cluster, &view.from).await?;
@@ -117,7 +119,7 @@ pub(super) async fn compare_across_gap(
         views.differences.insert(id, Shares::new(view, vec![tally.to_changes()]));
         views.add_rows((id, view), before);
     }
-    views.report(cluster, next, &Vec::from_iter(queries), preview);
+    views.report((cluster, catalog), next, &Vec::from_iter(queries), preview);
     Ok(())
 }
 
@@ -143,9 +145,15 @@ impl Views {
     }
 
     /// Evaluates some queries, which are by tenant, and adds their outcomes to a preview.
-    fn report(&self, cluster: &Cluster, next: &Network, queries: &[&RegisteredQuery], preview: &mut Preview) {
+    fn report(
+        &self,
+        (cluster, catalog): (&Cluster, &Catalog),
+        next: &Network,
+        queries: &[&RegisteredQuery],
+        preview: &mut Preview,
+    ) {
         for own in queries.chunk_by(|a, b| a.tenant == b.tenant).take_while(|_| cluster.patience.times() > 0) {
-            for (place, outcome) in self.outcomes(&cluster.network, next, own) {
+            for (place, outcome) in self.outcomes((cluster, catalog), next, own) {
                 match outcome {
                     Outcome::Changed(changes) if changes.iter().all(Changes::is_empty) => {}
                     Outcome::Changed(changes) => preview.queries.push(describe(own[place], &changes)),
@@ -156,17 +164,23 @@ impl Views {
     }
 
     /// What the revision's cut would do to some queries of one tenant, each by its place among them.
-    fn outcomes(&self, present: &Network, next: &Network, queries: &[&RegisteredQuery]) -> Vec<(usize, Outcome)> {
-        let (name, read) = (&queries[0].tenant, views_of(queries.iter().copied()));
+    fn outcomes(
+        &self,
+        (cluster, catalog): (&Cluster, &Catalog),
+        next: &Network,
+        queries: &[&RegisteredQuery],
+    ) -> Vec<(usize, Outcome)> {
+        let (present, name, read) = (&*cluster.network, &queries[0].tenant, views_of(queries.iter().copied()));
         // An evaluator takes them by their ids, which decides the one that is ended for a quota.
         let places = BTreeMap::from_iter(queries.iter().enumerate().map(|(place, query)| (query.known.id, place)));
-        let load = |budget, ended: &BTreeSet<QueryId>| {
+        let load = |budget, basis, ended: &BTreeSet<QueryId>| {
             let mut tenant = Tenant::with_parallelism(budget, one_thread());
             self.public.iter().filter(|(id, _)| read.contains(id)).for_each(|(id, rows)| tenant.share(id.0, rows));
             for (&id, &place) in places.iter().filter(|(id, _)| !ended.contains(id)) {
                 // One that no longer compiles is ended by its evaluator, whatever is applied.
                 if let Ok((plan, views)) = present.compile_query(&queries[place].text, name == Shard::OPERATOR) {
-                    tenant.restore(id, &plan, &Vec::from_iter(views.iter().map(|view| view.0)), Basis::Merged);
+                    tenant.restore(id, &plan, &Vec::from_iter(views.iter().map(|view| view.0)), basis);
+                    tenant.run_until(id, cluster.patience.clone());
                 }
             }
             tenant
@@ -179,11 +193,15 @@ impl Views {
             tenant.commit(u64::MAX).expect("the fuel is unlimited")
         };
         let has_failed = |(_, outcome): &(QueryId, Outcome)| matches!(outcome, Outcome::Failed(_));
-        let mut tenant = load(budget(present, name), &BTreeSet::new());
+        // They are loaded as after a restart, so only the revision's own step is held to the quotas.
+        let (before, after) = (budget(present, name), budget(next, name));
+        let highest =
+            catalog.former_quotas().map_or(before, |former| budget_of(former.of(name).max(present.quotas.of(name))));
+        let mut tenant = load(highest, if self.is_in_gap { Basis::Merged } else { Basis::Passed }, &BTreeSet::new());
         let mut outcomes =
             if self.last_answers.is_some() { Vec::new() } else { commit(&mut tenant, BEFORE, &[&self.rows]) };
         outcomes.retain(has_failed);
-        tenant.set_budget(budget(next, name));
+        tenant.set_budget(after);
         outcomes.extend(commit(&mut tenant, AFTER, &[&self.differences]));
         if let Some(last_answers) = &self.last_answers {
             outcomes.retain(has_failed);
@@ -199,7 +217,14 @@ impl Views {
         // One that is beyond a lowered quota outlasts that cut, but is ended when it next grows.
         if is_lowered(present, next, name) {
             let ended = outcomes.iter().filter(|it| has_failed(it)).map(|&(id, _)| id).collect();
-            let loaded = commit(&mut load(budget(next, name), &ended), AFTER, &[&self.rows, &self.differences]);
+            let only_lowered = Budget {
+                rows: if after.rows < before.rows { after.rows } else { highest.rows.max(after.rows) },
+                bytes: if after.bytes < before.bytes { after.bytes } else { highest.bytes.max(after.bytes) },
+                // Those that are left have just been evaluated, so their work has an end.
+                work: if after.work < before.work { after.work } else { u64::MAX },
+            };
+            let loaded =
+                commit(&mut load(only_lowered, Basis::Merged, &ended), AFTER, &[&self.rows, &self.differences]);
             outcomes.extend(loaded.into_iter().filter(has_failed));
         }
         let mut outcomes = Vec::from_iter(outcomes.into_iter().map(|(query, outcome)| (places[&query], outcome)));

@@ -74,9 +74,10 @@ async fn compare(
             Some(rows) => Earlier::Rows(rows),
             None => Earlier::Answers(gaps::answers_at(cluster, &waiting, last).await),
         };
-        answers::compare_across_gap(cluster, next, (earlier, &mut relations), &waiting, &mut preview).await?;
+        answers::compare_across_gap((cluster, catalog), next, (earlier, &mut relations), &waiting, &mut preview)
+            .await?;
     }
-    answers::compare(cluster, next, relations, &current, &mut preview).await?;
+    answers::compare((cluster, catalog), next, relations, &current, &mut preview).await?;
     Ok(preview)
 }
 
