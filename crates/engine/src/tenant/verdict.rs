@@ -3,6 +3,8 @@
 //! The verdict comes when the queries have run, and counts no garbage. So it depends neither on their order nor on the
 //! tenant's past. If they need more than the budget, and more than before, those that have grown most fail.
 //!
+//! A suspended query counts with what it last needed. When it comes back, only what it has gained since is growth.
+//!
 //! Until then the meter only has to stop a runaway. It leaves room for all that the commit may be about to free.
 
 use std::ops::{Add, Sub};
@@ -63,7 +65,27 @@ impl Tenant {
     pub(super) fn need(&self) -> Need {
         let fetched = self.fetched_bytes().saturating_sub(self.abandoned_bytes);
         let shared = self.summary_bytes as usize + self.reads.bytes() + fetched;
-        Need { size: self.queries_size + Size::of_bytes(shared), answers: self.answer_bytes }
+        Need { size: self.queries_size + Size::of_bytes(shared), answers: self.answer_bytes } + self.reserved
+    }
+
+    /// Keeps room for a query that has been suspended.
+    pub(super) fn reserve(&mut self, query: QueryId, need: Need) {
+        self.reservations.insert(query, need);
+        self.reserved = self.reserved + need;
+    }
+
+    /// Gives up that room, and returns it.
+    pub(super) fn release(&mut self, query: QueryId) -> Option<Need> {
+        self.reservations.remove(&query).inspect(|&need| self.reserved = self.reserved - need)
+    }
+
+    /// The same for the queries that come back with a commit. It is taken off their growth.
+    pub(super) fn release_returning(&mut self, commit: &mut Commit) {
+        for query in Vec::from_iter(self.added.keys().copied().filter(|query| self.reservations.contains_key(query))) {
+            let need = Need::default() - self.release(query).expect("just seen");
+            commit.growths.push(Growth { query, need, symbols: 0 });
+            commit.returning.push(query);
+        }
     }
 
     /// The most that they may need after a rebuild on this basis, or else after any other run.
@@ -107,8 +129,11 @@ impl Tenant {
         Need { size, answers: left.answers.min(limit.answers - answer).max(0) }
     }
 
-    /// Gives the verdict on the queries that have run. Only between steps.
+    /// Gives the verdict on the queries that have run. Only between steps. It waits for all that come back, as any may have shrunk.
     pub(super) fn settle(&mut self, commit: &mut Commit) {
+        if commit.returning.iter().rev().any(|query| self.added.contains_key(query)) {
+            return;
+        }
         let limit = self.limit(commit.basis.take());
         while let Some((slot, exceeded)) = self.culprit(limit, commit) {
             let id = self.slots[slot as usize].as_ref().expect("a query in its slot").id;

@@ -320,3 +320,57 @@ fn queries_at_their_very_limits_outlive_any_churn_and_any_rebuild() {
         }
     }
 }
+
+/// Each is all the rows of `step` that have its number.
+const PARTS: [(&str, &str); 2] = [("x: number", "answer(x) :- step(0, x)."), ("x: number", "answer(x) :- step(1, x).")];
+
+/// Adds or removes rows of one of those, with the next commit.
+fn stage_part(tenant: &mut Tenant, sign: char, part: usize, rows: std::ops::Range<usize>) {
+    tenant.change(STEP, &changes(rows.map(|row| format!("{sign}{part},{row}"))));
+}
+
+/// A tenant with room for 1,000 rows, whose queries have 100 and 600. These of them are suspended.
+fn with_suspended(queries: &[u64]) -> Tenant {
+    let mut tenant = Tenant::new(Budget { rows: 1000, ..Budget::default() });
+    for (part, rows) in [100, 600].into_iter().enumerate() {
+        restore(&mut tenant, part as u64, PARTS[part], Basis::Merged);
+        stage_part(&mut tenant, '+', part, 0..rows);
+    }
+    assert_eq!(failures(&mut tenant), []);
+    queries.iter().for_each(|&query| tenant.suspend(QueryId(query)));
+    assert_eq!(failures(&mut tenant), []);
+    tenant
+}
+
+/// The queries that the next commit ends.
+fn failures(tenant: &mut Tenant) -> Vec<QueryId> {
+    let outcomes = tenant.commit(u64::MAX).unwrap().into_iter();
+    outcomes.filter(|(_, outcome)| matches!(outcome, Outcome::Failed(_))).map(|(query, _)| query).collect()
+}
+
+#[test]
+fn a_suspended_query_keeps_its_room_until_it_is_removed() {
+    for is_removed in [false, true] {
+        let mut tenant = with_suspended(&[1]);
+        if is_removed {
+            tenant.remove(QueryId(1));
+        }
+        stage_part(&mut tenant, '+', 0, 100..700);
+        assert_eq!(failures(&mut tenant), Vec::from_iter((!is_removed).then_some(QueryId(0))));
+    }
+}
+
+#[test]
+fn the_end_of_a_gap_is_judged_as_one_step_by_what_each_query_has_gained() {
+    for suspended in [&[1][..], &[0, 1]] {
+        for has_shrunk in [false, true] {
+            let mut tenant = with_suspended(suspended);
+            suspended.iter().for_each(|&query| restore(&mut tenant, query, PARTS[query as usize], Basis::Merged));
+            stage_part(&mut tenant, '+', 0, 100..650);
+            if has_shrunk {
+                stage_part(&mut tenant, '-', 1, 0..500);
+            }
+            assert_eq!(failures(&mut tenant), Vec::from_iter((!has_shrunk).then_some(QueryId(0))));
+        }
+    }
+}
