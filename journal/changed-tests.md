@@ -223,3 +223,29 @@ A reviewer who did not write that change read and ran these.
 
 A relay that takes rows early now says so when it makes its inlet (`taken_early`), as programs have done since bug 94. Without that, rows overtook those that had been folded, and two random tests failed.
 `release_early` now refuses such an inlet. The seeds, faults and checks are the same.
+## The checkers of cursors and gaps (7d0aceb, 2208920, 1f93a39, b6ccd9a, af81616)
+
+A reviewer who wrote none of these read them as they stood at af81616, against 8eb817c, and ran none.
+
+| change | verdict |
+|---|---|
+| `cursors_last` allows a merged diff where `may_precede_a_gap` (7d0aceb) | The old form was wrong: a gap answer serves every query of its tenant. **Weaker than it needed to be, and mended.** It took a failure of any program, at any cut up to the latest, whether or not that tenant read it and whether or not the merged diff reached it; under `Erratic` it took none at all. So in runs with failures, "an old cursor that was never acknowledged is not served merged" was all but unchecked, also for queries that read no program. Within the retention it is as strict, but for `--trimming`, and the rows are always checked. |
+| `gaps_are_crossed_alike` allows a merged diff without a gap of its own queries (7d0aceb, b6ccd9a) | As strict on every old seed: it needs a tiny `history`, which only `--trimming` has. b6ccd9a narrowed it to a failure within the diff. That could still be of a program which the tenant does not read, and no longer can. |
+| The same check skips where a merged diff ends, and `may_be_trimmed` excuses a young cursor | As strict on every old seed, since b6ccd9a took the tiny `history` out of them. Within `--trimming` any refusal of an unacknowledged cursor passes, whether or not the quota was reached. That is a loose new check, and no loss. An acknowledged cursor and one that waits for a gap are still held. |
+| `outlast_a_failure` may resume, with faults or a tiny `history` | Stricter for the cursor. "A healthy cluster ends no waiting watch" is asserted as before, but by half as many seeds. |
+| `Erratic` no longer excuses a lost cursor; `Starved` does (af81616) | Stricter for `Erratic`, as far as refusals go. `Starved` has the old fault (`with_at_most`) and exactly the old excuse, so the old check is back, on 24 other seeds. |
+| `was_waiting` | New, and stricter: a cursor that waits for a failed program may not be refused. |
+| `work` is 20,000 again, and 200,000 with ballast for long symbols (1f93a39) | As strict as at 8eb817c for nine runs in ten. The tenth has ten times the quota, with ballast in one rule only; bug 130 explains why the old one was wrong. `restarts.rs` keeps its 20,000. The look-ahead draws from a clone, so no seed changes. Nothing asserts that it agrees with the clients' own draw. |
+| The owners of the simulation's subscribers, and the count of forks (2208920) | As strict. Without `has_one_tenant` they and their draws are the same. |
+| `random.rs` of the evaluator has gaps and a floor (2208920) | As strict for the two old tests: no draw is added without `has_gaps`, the floor stays 0 so no `Gone` is excused, and a `merged` event now fails them. Stricter by the count of forks. The new test excuses a `Gone` for any watch below the floor, an open one too, so it cannot see bug 84. |
+| The fake gateway takes an empty merged diff | The old form was wrong, by promise 9. An empty plain diff is still refused. |
+| `a_rebuild_may_take_the_square…` calls `long_rebuild().is_some()`; the test of a postponed answer is split in two | As strict: the same conditions, times and assertions. |
+| `no_more_of_an_input_is_taken_in…` has 5/4 for 3/2 (af81616) | Stricter than before that commit. |
+| `all_restart_at_once_with_one_disk_empty_and_one_old` waits for the third disk to grow, and not 100 ms | The same checks. The wait is needed, as the test takes both disks that hold the last cut. It assumes that the next write is that cut, and that it has not been written yet; if that changes, it fails or waits longer, and hides nothing. |
+| `edges.rs`: `start_with`, `copies` | As strict: the old stories have `Failures::Never`, the default. |
+
+Both checks now ask `may_be_from_a_gap_answer`. It wants a failure within the merged diff, of a program that some query of the same tenant has read. Under `Erratic`, where the oracle knows of no failure,
+the tenant must have read some program. Only a merged diff that changes nothing may end before the failure: a gap answer serves every cut since its query last changed, and an evaluator that has restarted merges up to its floor.
+
+af81616 also left three switches in `crates/compute/src/program/gap.rs` that turned its fixes off, which 91244a5 removed. Its subject says that a program which fails within its margin is named while a copy is silent.
+That was not so at that commit, whose test of it was expected to fail.

@@ -157,12 +157,6 @@ impl Record<'_> {
         self.states(after.next()..before).find(fails).map(|(cut, _)| cut)
     }
 
-    /// Whether any program has failed between a cursor and its use.
-    pub(crate) fn may_precede_a_gap(&self, oracle: &mut Oracle, Expiry { cursor, latest, .. }: &Expiry) -> bool {
-        let mut later = self.states(cursor.cut.next()..).take_while(|(cut, _)| cut <= latest);
-        self.spec.failures == Failures::Erratic || later.any(|(_, state)| !oracle.failed(&state).is_empty())
-    }
-
     /// Whether a refused cursor was the last before a gap that was still open, or had been over for less than it had lasted and
     /// less than the retention.
     pub(crate) fn was_waiting(&self, oracle: &mut Oracle, expiry: &Expiry, retention: Duration) -> bool {
@@ -175,12 +169,23 @@ impl Record<'_> {
             })
     }
 
-    /// Whether trimmed diffs may have come merged from a gap answer. Every query has one, whichever of its tenant's has the gap.
+    /// Whether diffs may have come merged from a gap answer. Every query has one, whichever of its tenant's has the gap.
+    ///
+    /// The gap begins within the merged diff, unless that is empty: a gap answer also serves the cuts since the query last changed.
     pub(crate) fn may_be_from_a_gap_answer(&self, oracle: &mut Oracle, expiry: &Expiry) -> bool {
-        let end = || self.history.events[expiry.next_event].after.event_header.cut;
-        self.spec.history.is_some()
-            && expiry.merged
-            && self.states(expiry.cursor.cut.next()..=end()).any(|(_, state)| !oracle.failed(&state).is_empty())
+        let Some(Event { before: Some(before), after, .. }) =
+            expiry.merged.then(|| &self.history.events[expiry.next_event])
+        else {
+            return false;
+        };
+        let tenant = expiry.queries[0].tenant;
+        let queries = Vec::from_iter(self.history.queries.iter().filter(|query| query.tenant == tenant).cloned());
+        let end = after.event_header.cut;
+        let end = if before.answers == after.answers { end.max(expiry.latest) } else { end };
+        // The oracle does not know where copies were short of memory.
+        let mut specs = self.history.revisions.in_force.iter().map(|revision| &revision.spec);
+        self.spec.failures == Failures::Erratic && specs.any(|spec| !spec.programs_of(&queries).is_empty())
+            || self.first_failure(oracle, &queries, expiry.cursor.cut, end.next()).is_some()
     }
 
     /// Promise 9. That no event is of a cut at which a program failed, and that none passes over one unless it is merged,
@@ -196,7 +201,7 @@ impl Record<'_> {
                 continue;
             }
             let Some(begin) = self.first_failure(oracle, queries, before.cut, end) else {
-                if self.may_be_from_a_gap_answer(oracle, merged) {
+                if self.spec.history.is_some() && self.may_be_from_a_gap_answer(oracle, merged) {
                     continue;
                 }
                 panic!("promise 9: a merged diff from cut {} to {end}, and nothing failed", before.cut)

@@ -32,6 +32,8 @@ pub(crate) struct History {
     pub(crate) log_reads: Vec<LogRead>,
     pub(crate) events: Vec<Event>,
     pub(crate) expiries: Vec<Expiry>,
+    /// Every query that a subscriber has had.
+    pub(crate) queries: BTreeSet<Query>,
     /// Each tenant's listings: the texts.
     pub(crate) listings: Vec<(&'static str, Vec<String>)>,
     /// The queries of each watch that was refused or ended because one of them failed.

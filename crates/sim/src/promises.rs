@@ -199,7 +199,7 @@ impl Record<'_> {
             }
             let is_old = expiry.at - self.last_write_in(&expiry.cursor.vector) >= retention;
             // A cursor that might have been refused is served from a gap answer, even if none of its own queries had the gap.
-            if expiry.merged && (is_old || self.spec.history.is_some()) && self.may_precede_a_gap(oracle, expiry) {
+            if (is_old || self.spec.history.is_some()) && self.may_be_from_a_gap_answer(oracle, expiry) {
                 continue;
             }
             assert!(expiry.acknowledged != Some(!expiry.merged), "promise 3: merged or refused wrongly: {expiry:?}");

@@ -123,6 +123,7 @@ impl<'a> Subscriber<'a> {
         let mut queries = Vec::from_iter((0..3).map(query));
         queries.truncate(self.rng.usize(1..=3));
         queries.iter_mut().for_each(|query| query.runaway &= may_run_away);
+        self.cluster.history().queries.extend(queries.iter().cloned());
         (self.queries, self.accumulated, self.acknowledged, self.failed) =
             (queries.into(), None, Acknowledged::Nothing, false);
         for (name, query) in self.names().into_iter().zip(self.queries.clone().iter()) {
