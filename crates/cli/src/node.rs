@@ -23,11 +23,11 @@ use cutwater_gateway::Options;
 use cutwater_log::{LogServer, Salvage};
 use cutwater_protocol::catalog::HostReport;
 use cutwater_runtime::{
-    Build, Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets,
-    process::{Config, Process, SmallProcesses, Waker},
+    Build, Disk, Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets,
+    process::{CatalogCheck, Config, Process, SmallProcesses, Waker},
 };
 use cutwater_topology::{
-    Catalog, FORMAT, FORMAT_7, Layout, NodeKind, OLDEST_SPOKEN_FORMAT, ProgramId, Reconfigure, this_build,
+    Catalog, FORMAT, FORMAT_7, Layout, NodeKind, OLDEST_SPOKEN_FORMAT, ProgramId, Publisher, Reconfigure, this_build,
 };
 use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
@@ -133,7 +133,7 @@ impl RunNode {
     fn serve(&self, node_config: NodeConfig) -> Result<Infallible> {
         let NodeConfig { secrets, settings, catalog, .. } = node_config;
         let data = DataDir(self.data.clone());
-        let shared = SharedCatalog::inherit(catalog).context("cannot open the catalog")?;
+        let shared = Arc::new(SharedCatalog::inherit(catalog).context("cannot open the catalog")?);
         let catalog = Arc::new(shared.read());
         let layout = &catalog.layout;
         let me = layout.iter().find(|(_, node)| node.name == self.name).context("there is no such node")?.0;
@@ -152,6 +152,12 @@ impl RunNode {
         .context("cannot open its folder or its port")?;
         let labelled = matches!(kind, NodeKind::Log { .. }).then(|| self.name.clone());
         labelled.as_ref().map_or(Ok(()), |name| Label::claim(&data, name, &catalog))?;
+        let for_digest = shared.clone();
+        process.check_catalogs(CatalogCheck {
+            registry: layout.copies(Publisher::Registry),
+            is_log_server: labelled.is_some(),
+            host_digest: Box::new(move || for_digest.ids_digest()),
+        });
         process.release_memory_with(Allocator::release);
         let role: Box<dyn Reconfigure> = match kind {
             NodeKind::Log { .. } => match LogServer::new(&mut process, catalog.clone(), me, settings.for_logs()) {
@@ -160,6 +166,7 @@ impl RunNode {
             },
             NodeKind::Program { program, .. } => {
                 check_meaning(&catalog, program)?;
+                discard_other_rules(&*process.disk(), catalog.rules_digest(program))?;
                 process.pin_among(programs_beside(layout, me));
                 Box::new(ProgramNode::new(&mut process, catalog, me)?.with_at_most(memory_for_rows()))
             }
@@ -192,6 +199,21 @@ fn check_meaning(catalog: &Catalog, program: ProgramId) -> Result<()> {
     let first = catalog.all_revisions().find(|revision| revision.network.programs.contains_key(&program));
     let checked = first.filter(|_| catalog.format < FORMAT_7).map(|it| it.network.definition.check_as_in_0_2());
     checked.unwrap_or(Ok(())).context("version 0.2.0 has taken rules that it reads otherwise; `apply` others")
+}
+
+/// Empties a program's folder unless it is marked as that of these rules. The program of an undone revision may have had its name.
+fn discard_other_rules(disk: &dyn Disk, digest: u64) -> io::Result<()> {
+    let (mark, names) = (format!("rules-{digest:016x}"), disk.list()?);
+    if names.contains(&mark) {
+        return Ok(());
+    }
+    names.iter().try_for_each(|name| disk.remove(name))?;
+    if !names.is_empty() {
+        disk.sync_names()?;
+    }
+    // On a full disk, the next start discards the stream again.
+    disk.open(&mark).ok();
+    Ok(())
 }
 
 fn programs_beside(layout: &Layout, me: NodeId) -> SmallProcesses {
@@ -229,7 +251,7 @@ impl Role for Following {
 
 /// Unpacks the catalog, on a thread of its own, whenever `up` says so. A log server then renews its label.
 fn read_catalogs(
-    shared: SharedCatalog,
+    shared: Arc<SharedCatalog>,
     data: DataDir,
     labelled: Option<String>,
     waker: Waker,
@@ -255,4 +277,23 @@ fn read_catalogs(
         }
     })?;
     Ok(catalogs)
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_runtime::process::FileDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_program_keeps_only_the_stream_of_its_own_rules() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = FileDisk::open(folder.path()).unwrap();
+        let is_kept_by = |digest| {
+            disk.open("stream.0").unwrap();
+            discard_other_rules(&disk, digest).unwrap();
+            folder.path().join("stream.0").exists()
+        };
+        assert_eq!([1, 1, 2, 2, 1].map(is_kept_by), [false, true, false, true, false]);
+    }
 }

@@ -19,8 +19,9 @@ use cutwater_topology::{Catalog, PackedCatalog};
 use rustix::fs::{MemfdFlags, memfd_create};
 
 const REREAD_INTERVAL: Duration = Duration::from_millis(10);
+const DIGEST_BYTES: usize = 8;
 
-/// It has one record: a byte for [`Catalog::is_unsaved`], and the packed catalog.
+/// It has the [digest of the ids](Catalog::ids_digest), and then one record: a byte for [`Catalog::is_unsaved`], and the packed catalog.
 pub struct SharedCatalog(File);
 
 impl SharedCatalog {
@@ -38,11 +39,17 @@ impl SharedCatalog {
         File::open(format!("/proc/self/fd/{descriptor}")).map(SharedCatalog)
     }
 
-    pub fn write(&self, packed: &PackedCatalog, is_unsaved: bool) -> io::Result<()> {
-        let mut bytes = Vec::new();
+    pub fn write(&self, packed: &PackedCatalog, ids_digest: u64, is_unsaved: bool) -> io::Result<()> {
+        let mut bytes = ids_digest.to_le_bytes().to_vec();
         record::put(&mut bytes, &[&[u8::from(is_unsaved)], &packed.0[..]].concat());
         self.0.write_all_at(&bytes, 0)?;
         self.0.set_len(bytes.len() as u64)
+    }
+
+    /// That of the latest catalog, for which nothing is unpacked. One that meets a write may be wrong, and fails a handshake.
+    pub fn ids_digest(&self) -> Option<u64> {
+        let mut bytes = [0; DIGEST_BYTES];
+        self.0.read_exact_at(&mut bytes, 0).ok().map(|()| u64::from_le_bytes(bytes))
     }
 
     /// The latest catalog. It opens no file, so a node that is out of those gets it too.
@@ -50,7 +57,7 @@ impl SharedCatalog {
         let attempt = || {
             let mut bytes = vec![0; self.0.metadata().ok()?.len() as usize];
             self.0.read_exact_at(&mut bytes, 0).ok()?;
-            let payload = record::read_next(&mut &bytes[..], bytes.len()).ok()?;
+            let payload = record::read_next(&mut bytes.get(DIGEST_BYTES..)?, bytes.len()).ok()?;
             let (&is_unsaved, packed) = payload.split_first()?;
             let mut catalog = PackedCatalog(packed.to_vec()).unpack()?;
             catalog.is_unsaved = is_unsaved != 0;

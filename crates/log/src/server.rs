@@ -484,6 +484,7 @@ impl Role for LogServer {
         }
         if let Some(registry) = self.find(Publisher::Registry) {
             self.supervisors.name_cluster(io, self.peers.cluster());
+            self.supervisors.vouch(io, &self.replicas[registry], &self.catalog);
             self.supervisors.poll(io, &mut self.replicas[registry], &self.catalog, self.peers.moved(), ticked);
         }
         self.compact(io, ticked)?;

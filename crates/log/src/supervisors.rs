@@ -50,6 +50,8 @@ pub(crate) struct Supervisors {
     first: Option<Catalog>,
     /// In which term, and since when, it has led a registry that needs a catalog.
     lacking_since: Option<(u64, Instant)>,
+    /// The latest stored catalog that has been vouched for, and the digest of its ids.
+    vouched: (CatalogTag, Option<u64>),
 }
 
 #[derive(Default)]
@@ -118,6 +120,23 @@ impl Supervisors {
             supervisor.wants_cluster = false;
             io.send(link, &Notice::Cluster(cluster));
         }
+    }
+
+    /// Has a node that [is not confirmed](cutwater_runtime::process::CatalogCheck) link to this server only by the registry's catalog.
+    /// A recovering replica may have an undone one. Version 0, which only a host knows, is never undone.
+    pub(crate) fn vouch(&mut self, io: &mut dyn Io, registry: &Replica, own: &Catalog) {
+        match registry.machine().filter(|_| !registry.group.is_recovering()) {
+            Some(StateMachine::Registry(state)) if state.catalog.stored.tag.version > 0 => {
+                let StoredCatalog { tag, bytes, .. } = &state.catalog.stored;
+                if self.vouched.0 != *tag {
+                    self.vouched = (*tag, Catalog::ids_digest_in(bytes));
+                }
+            }
+            _ if own.version > 0 => self.vouched = Default::default(),
+            _ if matches!(self.vouched, (CatalogTag { version: 0, .. }, Some(_))) => {}
+            _ => self.vouched = (CatalogTag::default(), Some(own.ids_digest())),
+        }
+        io.vouch_for(self.vouched.1);
     }
 
     /// Answers those whose catalog is not the one in this server's replica of the registry: at each tick, and when that changes.

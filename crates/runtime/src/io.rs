@@ -136,6 +136,10 @@ pub trait Io {
     /// Says in which format this node sends. Links with peers that do not speak it close, and none opens.
     fn set_format(&mut self, _format: u32) {}
 
+    /// For a replica of the registry: says by which digest a node shows that it has the registry's catalog, if that is known.
+    /// See [`CatalogCheck`](crate::process::CatalogCheck).
+    fn vouch_for(&mut self, _digest: Option<u64>) {}
+
     /// Queues an encoded message, of at most [`MAX_BYTES`](crate::record::MAX_BYTES). On a closed link it does nothing.
     fn send_bytes(&mut self, link: Link, message: &[u8]);
 

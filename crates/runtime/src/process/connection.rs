@@ -11,6 +11,7 @@ use mio::{Interest, Registry, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
 use super::{
+    catalog_check::Claim,
     noise::{Cipher, Credentials, Dialect, Handshake, Protection, Step},
     shm_channel,
     shm_channel::{ShmHandles, ShmReceiver, ShmSender},
@@ -105,6 +106,15 @@ impl Connection {
     /// The notifier slot of the channel from which it reads, if it has one.
     pub(super) fn slot(&self) -> Option<usize> {
         if let Shm::In(receiver) = &self.shm { Some(receiver.slot) } else { None }
+    }
+
+    pub(super) fn is_in_handshake(&self) -> bool {
+        matches!(self.state, State::Handshake(_))
+    }
+
+    /// Whether it is a link to this node, and has been admitted.
+    pub(super) fn is_open_to(&self, node: NodeId) -> bool {
+        matches!(self.state, State::Encrypted(_) | State::Plain) && self.link.is_some_and(|link| link.peer == node)
     }
 
     pub(super) fn queue(&mut self, message: &[u8]) {
@@ -228,18 +238,20 @@ impl Connection {
                 self.state = State::Handshake(handshake);
                 return Ok(());
             }
-            Some(Step::Connected(cipher, dialect)) => {
+            Some(Step::Connected(cipher, dialect, claim)) => {
                 self.check_dialect(credentials, credentials.me, dialect)?;
+                check_claim(credentials, claim)?;
                 if let Shm::In(receiver) = &mut self.shm {
                     self.sent += receiver.send_handles(&self.socket, &self.outgoing[self.sent..][..1]);
                 }
                 cipher
             }
-            Some(Step::Admitted(cipher, (peer, incarnation), service, dialect)) => {
+            Some(Step::Admitted(cipher, (peer, incarnation), service, dialect, claim)) => {
                 if incarnation < addresses.incarnation(peer) {
                     return Err(ErrorKind::ConnectionRefused.into());
                 }
                 self.check_dialect(credentials, peer, dialect)?;
+                check_claim(credentials, claim)?;
                 self.incarnation = incarnation;
                 self.link = Some(Link { serial: self.serial, peer, service, dialed: false });
                 if let Shm::Offered(handles) = std::mem::replace(&mut self.shm, Shm::None) {
@@ -271,6 +283,13 @@ impl Connection {
         self.peer_speaks = Some(theirs.speaks);
         Ok(())
     }
+}
+
+fn check_claim(credentials: &Credentials, theirs: Option<Claim>) -> io::Result<()> {
+    if credentials.claim.zip(theirs).is_some_and(|(ours, theirs)| !ours.fits(theirs)) {
+        return Err(io::Error::new(ErrorKind::ConnectionRefused, "the registry has yet to confirm a catalog"));
+    }
+    Ok(())
 }
 
 fn protection(socket: &dyn Socket) -> Protection {

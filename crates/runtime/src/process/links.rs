@@ -15,7 +15,7 @@ use foldhash::HashMap;
 use mio::{Events, Interest, Poll, Token, unix::SourceFd};
 
 use super::{
-    Config,
+    CatalogCheck, Config,
     connection::Connection,
     noise::{Credentials, Dialect},
     shm_channel::Notifier,
@@ -47,6 +47,9 @@ pub(super) struct Links {
     readiness: Events,
     addresses: AddressBook,
     credentials: Credentials,
+    pub(super) catalog_check: Option<CatalogCheck>,
+    /// The digest of the registry's catalog, at one of its replicas.
+    pub(super) vouched: Option<u64>,
     dialer: Dialer,
     notifier: Notifier,
     listener: Option<Listener>,
@@ -87,6 +90,8 @@ impl Links {
             poll,
             readiness: Events::with_capacity(EVENTS_PER_TURN),
             credentials: Credentials::new(config.me, *incarnation, &config.secrets, config.fingerprint, dialect),
+            catalog_check: None,
+            vouched: None,
             dialer: Dialer::new(host, local),
             notifier,
             addresses: config.addresses,
@@ -316,6 +321,12 @@ impl Links {
 
     /// Makes events of what is in a connection's shared memory, and of so many bytes that it has read into the buffer.
     fn receive(&mut self, serial: u64, length: usize) -> io::Result<()> {
+        if let Some(check) = &self.catalog_check
+            && self.connections.get(&serial).is_some_and(Connection::is_in_handshake)
+        {
+            let is_linked = |node| self.connections.values().any(|connection| connection.is_open_to(node));
+            self.credentials.claim = Some(check.claim(self.credentials.me, self.vouched, is_linked));
+        }
         let Some(connection) = self.connections.get_mut(&serial) else { return Ok(()) };
         let deliver = |link, message| self.events.push_back((link, Event::Received(message)));
         connection.receive(&self.buffer[..length], &self.credentials, &self.addresses, deliver)?;

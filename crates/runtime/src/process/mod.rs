@@ -9,6 +9,7 @@
 //! processes share a few cores (`affinity`).
 
 mod affinity;
+mod catalog_check;
 mod coalescing;
 mod connection;
 mod file_disk;
@@ -37,6 +38,7 @@ use self::{
 };
 pub use self::{
     affinity::SmallProcesses,
+    catalog_check::CatalogCheck,
     file_disk::FileDisk,
     socket::{listening_address, open_file_limit},
     socket_folder::SocketFolder,
@@ -155,6 +157,11 @@ impl Process {
         self.affinity = Affinity::new(processes);
     }
 
+    /// Has links open only to nodes whose catalog is of the same history.
+    pub fn check_catalogs(&mut self, check: CatalogCheck) {
+        self.links.catalog_check = Some(check);
+    }
+
     /// Drives a role until it stops.
     pub fn run(&mut self, role: &mut dyn Role) -> Fatal {
         loop {
@@ -267,6 +274,10 @@ impl Io for Process {
 
     fn set_format(&mut self, format: u32) {
         self.links.set_format(format);
+    }
+
+    fn vouch_for(&mut self, digest: Option<u64>) {
+        self.links.vouched = digest;
     }
 
     fn send_bytes(&mut self, link: Link, message: &[u8]) {

@@ -12,6 +12,8 @@
 //! believes nothing before the third. The prologue binds the cluster's fingerprint, the listener's id and the [`Protection`],
 //! so a handshake cannot be passed on to another node, nor downgraded.
 //!
+//! Since format 8 a node's [`Claim`] follows its dialect, which an earlier build does not read.
+//!
 //! Each Noise message travels as a *frame*: its length in two bytes, and then itself. Frames are numbered implicitly, so one that
 //! is altered, replayed, reordered or preceded by a lost one does not decrypt.
 
@@ -25,7 +27,7 @@ use snow::{
     resolvers::{DefaultResolver, FallbackResolver, RingResolver},
 };
 
-use super::ANY_CLUSTER;
+use super::{ANY_CLUSTER, catalog_check::Claim};
 use crate::{Formats, Incarnation, NodeId, Secrets, Service};
 
 const PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
@@ -63,6 +65,8 @@ impl std::fmt::Display for Dialect {
 pub(super) struct Credentials {
     pub(super) me: NodeId,
     pub(super) dialect: Dialect,
+    /// As of the message that is being received.
+    pub(super) claim: Option<Claim>,
     incarnation: Incarnation,
     fingerprint: [u8; 32],
     /// It dials with the first, and accepts any.
@@ -82,7 +86,7 @@ impl Credentials {
             let mac = Hmac::<Sha256>::new_from_slice(secret).expect("a key may have any length");
             mac.chain_update(b"cutwater links\0").finalize().into_bytes().into()
         };
-        Credentials { me, dialect, incarnation, fingerprint, keys: secrets.all().map(derive).collect() }
+        Credentials { me, dialect, claim: None, incarnation, fingerprint, keys: secrets.all().map(derive).collect() }
     }
 
     fn start(
@@ -119,9 +123,9 @@ pub(super) enum Handshake {
 pub(super) enum Step {
     Continue(Handshake),
     /// At the dialer: the listener is authentic.
-    Connected(Cipher, Dialect),
+    Connected(Cipher, Dialect, Option<Claim>),
     /// At the listener: the dialer is authentic, and has said who it is.
-    Admitted(Cipher, (NodeId, Incarnation), Service, Dialect),
+    Admitted(Cipher, (NodeId, Incarnation), Service, Dialect, Option<Claim>),
 }
 
 impl Handshake {
@@ -163,8 +167,8 @@ impl Handshake {
                     }
                     return None;
                 };
-                let dialect = postcard::to_stdvec(&credentials.dialect).ok()?;
-                put_frame(out, HANDSHAKE_BYTES + dialect.len(), |message| state.write_message(&dialect, message));
+                let payload = postcard::to_stdvec(&(credentials.dialect, credentials.claim)).ok()?;
+                put_frame(out, HANDSHAKE_BYTES + payload.len(), |message| state.write_message(&payload, message));
                 Some(Step::Continue(Handshake::Answered(Cipher(state.into_transport_mode().ok()?))))
             }
             Handshake::Dialed(mut state, service) => {
@@ -172,14 +176,15 @@ impl Handshake {
                 let length = state.read_message(message, &mut payload).ok()?;
                 let mut cipher = Cipher(state.into_transport_mode().ok()?);
                 let identity = ((credentials.me, credentials.incarnation), service, credentials.dialect);
-                cipher.encrypt(&postcard::to_stdvec(&identity).ok()?, out);
-                Some(Step::Connected(cipher, postcard::from_bytes(&payload[..length]).ok()?))
+                cipher.encrypt(&postcard::to_stdvec(&(identity, credentials.claim)).ok()?, out);
+                let (dialect, rest) = postcard::take_from_bytes(&payload[..length]).ok()?;
+                Some(Step::Connected(cipher, dialect, read_claim(rest)))
             }
             Handshake::Answered(mut cipher) => {
                 let mut identity = Vec::new();
                 cipher.decrypt_message(message, &mut identity).ok()?;
-                let (peer, service, dialect) = postcard::from_bytes(&identity).ok()?;
-                Some(Step::Admitted(cipher, peer, service, dialect))
+                let ((peer, service, dialect), rest) = postcard::take_from_bytes(&identity).ok()?;
+                Some(Step::Admitted(cipher, peer, service, dialect, read_claim(rest)))
             }
         }
     }
@@ -216,6 +221,10 @@ impl Cipher {
         out.truncate(start + length.as_ref().unwrap_or(&0));
         length.map(drop).map_err(|_| io::Error::new(ErrorKind::InvalidData, "a frame was altered or replayed"))
     }
+}
+
+fn read_claim(rest: &[u8]) -> Option<Claim> {
+    postcard::from_bytes(rest).ok().flatten()
 }
 
 fn put_frame(out: &mut Vec<u8>, length: usize, write: impl FnOnce(&mut [u8]) -> Result<usize, snow::Error>) {
@@ -265,7 +274,7 @@ mod tests {
         let (Step::Continue(answered), second) = deliver(Handshake::Accepted(protection), listener, &first)? else {
             panic!("the first message is believed")
         };
-        let (Step::Connected(dialer, _), third) = deliver(dialed, dialer, &second)? else { return None };
+        let (Step::Connected(dialer, ..), third) = deliver(dialed, dialer, &second)? else { return None };
         let (Step::Admitted(listener, (admitted, _), ..), _) = deliver(answered, listener, &third)? else {
             return None;
         };

@@ -13,6 +13,7 @@
 //!
 //! The id of a source, a relation, a program's version, a view, a node or a revision is never used for another.
 
+mod digests;
 mod extension;
 mod hosts;
 mod numbering;
@@ -331,14 +332,27 @@ impl Catalog {
     /// Whether the nodes that run by an earlier catalog can go on by this one. Not so after the logs have been restored.
     pub fn continues(&self, earlier: &Catalog) -> bool {
         let is_kept = |old: &Revision| {
-            let is_same = |new: &Revision| new.network.definition.digest() == old.network.definition.digest();
-            old.id == RevisionId::FIRST || self.revision(old.id).is_none_or(is_same)
+            let is_same = |new: &Revision| {
+                new.network.definition.digest() == old.network.definition.digest()
+                    && new.staged_at == old.staged_at
+                    && old.in_force_at.is_none_or(|at| new.in_force_at == Some(at))
+            };
+            let may_be_gone = old.id < self.revisions[0].id || old.id > earlier.present().id;
+            old.id == RevisionId::FIRST || self.revision(old.id).map_or(may_be_gone, is_same)
+        };
+        // The revision that brought a program may have been collected.
+        let has_its_rules = |(&id, old): (&ProgramId, &Program)| {
+            self.program(id).is_none_or(|new| (&new.plan, &new.inputs) == (&old.plan, &old.inputs))
         };
         let has_its_name =
             |(id, old): (NodeId, &Node)| self.layout.nodes.get(&id).is_none_or(|new| new.name == old.name);
         self.cluster == earlier.cluster
             && self.version > earlier.version
             && earlier.all_revisions().all(is_kept)
+            && self.present().id >= earlier.present().id
+            && BTreeMap::from_iter(earlier.all_revisions().flat_map(|it| &it.network.programs))
+                .into_iter()
+                .all(has_its_rules)
             && earlier.layout.iter().all(has_its_name)
     }
 

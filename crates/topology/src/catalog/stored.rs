@@ -67,6 +67,11 @@ impl Catalog {
         serde_json::from_slice(&json).ok().map(|DigestOnly { cluster }| cluster)
     }
 
+    /// The [digest of the ids](Catalog::ids_digest) of a stored form. Nothing is compiled.
+    pub fn ids_digest_in(bytes: &[u8]) -> Option<u64> {
+        Some(Catalog::decompress(bytes).ok()?.ids_digest_by(|network| &network.definition))
+    }
+
     /// Reads the stored form. It compiles only the revisions that a `known` catalog lacks, and takes over its limits.
     pub fn decode(bytes: &[u8], known: Option<&Catalog>) -> Result<Catalog, Fatal> {
         Catalog::compile(Catalog::decompress(bytes)?, known)

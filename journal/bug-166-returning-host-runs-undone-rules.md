@@ -1,0 +1,27 @@
+# Bug 166: a host that returned with an undone catalog served rows of the undone rules
+
+**How it showed.** The logs were put back to before an `apply` while one host was down, and other rules were applied. When that host returned, subscribers got rows that only
+the undone rules derive, and those stayed in the answers. Its gateway also acknowledged a write to a relation of the undone network. That lasted some 60 ms, or for as long as the host could not save the present catalog.
+
+**Found by.** A tester of the operator's tools.
+
+**The cause.** The ids of programs, views, relations and nodes come from the catalog's counters, which go back with the registry, and are given out again. `up` starts its nodes by the folder's catalog,
+and a handshake compared only the digest of version 0.
+
+**The fix.** The handshake now compares what the ids stand for (`runtime/src/process/catalog_check.rs`), so it covers every service: streams, writes, watches, examinations and reports. A link opens if both ends
+name the same digest, or both are confirmed. A replica of the registry names the digest of the catalog that the registry has, and a node is confirmed while it has links to two of them.
+Nothing in that depends on time, or on the supervisor.
+
+A digest in each subscription would have left the gateway, the evaluators and the examiner open. To start no node before the registry has answered would have kept a gateway from taking writes while the registry is down.
+
+Two siblings were mended with it. `Catalog::continues` took a catalog for a successor of an undone one once the revision that differed had been collected, or if the same text had been applied at another cut. And a program's
+folder did not say whose rules had made its stream. It now has a mark, and is emptied if that differs.
+
+**The cost.** Each handshake has up to 13 more bytes each way, which earlier builds do not read. Once a cluster has been changed, a replica of the registry that is recovering admits only confirmed nodes, and the others dial it again every 100 ms.
+Each replica parses each new catalog once, on its loop. A node that restarts while its host's catalog lacks a step of a revision or a reshard waits for that. So do running nodes after two of the registry's servers have restarted, if their supervisor is paused.
+
+**The test.** `tests/bugs/166_host_with_an_undone_catalog_takes_no_part.py` failed both by rows and by a write, in its second part. Its first part passed before too, as those nodes stopped by themselves.
+`166_gateway_restarts_while_the_registry_is_down.py` guards what must still work. `topology/src/catalog/digests.rs` and `cli/src/node.rs` have tests of the siblings. The simulation has no handshake, and does not run the check.
+
+**What it does not cover.** A node of a version before 0.4.0 makes no claim, and is admitted as before. Log servers are always admitted, so a host's nodes can reach a source's server that has the same undone catalog;
+`restore_check.rs` holds back its writes. A machine that is frozen as a whole through the restore counts its old links until its first packets are answered, about one round trip after it wakes.
