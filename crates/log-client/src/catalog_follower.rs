@@ -90,6 +90,16 @@ impl CatalogFollower {
         &self.catalog
     }
 
+    /// The cluster that this host goes with, if it knows of any.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.logs.cluster.or(self.majority()).or(self.cluster)
+    }
+
+    /// Whether every replica is heard, and is of this cluster.
+    pub fn is_named_by_all(&self, cluster: ClusterId) -> bool {
+        self.replicas.iter().all(|replica| replica.cluster == Some(cluster))
+    }
+
     /// Says what the host's logs are by now. Call it before each event.
     pub fn set_logs(&mut self, logs: HostLogs) {
         self.logs = logs;
@@ -130,7 +140,7 @@ impl CatalogFollower {
 
     /// The catalog that a replica has sent, unless it may be another cluster's.
     fn accept(&self, stored: &StoredCatalog) -> Result<Option<Arc<Catalog>>, Fatal> {
-        let is_possible = match (self.logs.cluster.or(self.majority()).or(self.cluster), stored.cluster) {
+        let is_possible = match (self.cluster(), stored.cluster) {
             (Some(expected), Some(named)) => expected == named,
             // The catalog that brings format 7 comes from replicas that may have yet to learn their cluster.
             (Some(_), None) => self.catalog.format < FORMAT_7,

@@ -16,6 +16,7 @@ use cutwater_runtime::{
 };
 use cutwater_topology::{Catalog, NodeKind};
 
+use super::calls::Calls;
 use crate::{data_dir::DataDir, saver::Saver};
 
 /// A catalog with its stored form, or why no more will come.
@@ -41,6 +42,7 @@ struct Forwarder<F> {
     logs: LogsReader,
     host: String,
     heartbeat: Option<Arc<Mutex<Heartbeat>>>,
+    calls: Option<Calls>,
     deliver: F,
 }
 
@@ -74,7 +76,7 @@ impl LogsReader {
 }
 
 /// What the folders of a host's log servers hold. One that cannot be read is for its server to report.
-fn host_logs(folders: &[PathBuf]) -> HostLogs {
+pub fn host_logs(folders: &[PathBuf]) -> HostLogs {
     let folders = folders.iter().filter(|folder| folder.exists());
     let identify = |folder: &PathBuf| FileDisk::open(folder).and_then(|disk| cutwater_log::identify(&disk));
     let found = Vec::from_iter(folders.map(|folder| identify(folder).unwrap_or((None, true))));
@@ -97,7 +99,9 @@ impl<F: FnMut(News) -> bool> Role for Forwarder<F> {
         if self.follower.take_news().is_some_and(|news| !(self.deliver)(Ok(news))) {
             return Err(Fatal::config("nobody wants the catalog"));
         }
-        let deadline = self.follower.poll(io)?;
+        let logs = |catalog: &Catalog| self.logs.read(catalog, &self.host);
+        let due = self.calls.as_mut().map_or(Ok(Instant::NEVER), |calls| calls.poll(io, &mut self.follower, logs))?;
+        let deadline = due.min(self.follower.poll(io)?);
         let Some(heartbeat) = &self.heartbeat else { return Ok(deadline) };
         let Heartbeat { processes, report } = &*heartbeat.lock().expect("no thread panics");
         Ok(deadline.min(self.follower.heartbeat(io, &self.host, *processes, report)))
@@ -105,7 +109,7 @@ impl<F: FnMut(News) -> bool> Role for Forwarder<F> {
 }
 
 /// Delivers each catalog that differs from the one before, until that returns false. Given the supervisor's
-/// heartbeat, it also tells the cluster that this host is up.
+/// heartbeat, it also tells the cluster that this host is up, and makes and answers its [calls](super::calls).
 pub fn follow(
     data: &DataDir,
     host: &str,
@@ -117,6 +121,7 @@ pub fn follow(
     let (me, mut addresses) = (NodeId::SUPERVISOR, catalog.layout.addresses());
     addresses.learn(me, &Address { host: host.to_owned(), ..Address::default() });
     let (dir, sockets) = (data.0.clone(), data.sockets());
+    let calls = heartbeat.as_ref().and_then(|_| Calls::open(host, &catalog.layout, &secrets));
     // Any build may follow the catalog, in any format.
     let (fingerprint, build, format) = (ANY_CLUSTER, Build::default(), 0);
     let config = Config { me, addresses, listen: false, secrets, fingerprint, build, format, dir, sockets };
@@ -125,7 +130,7 @@ pub fn follow(
     let follower = CatalogFollower::new(first, catalog, tag, data.catalog().ok().and_then(|stored| stored.cluster));
     let follower = if knows_first { follower } else { follower.without_first() };
     let logs = LogsReader::start(data.clone()).context("cannot follow the catalog")?;
-    let mut forwarder = Forwarder { follower, logs, host: host.to_owned(), heartbeat, deliver };
+    let mut forwarder = Forwarder { follower, logs, host: host.to_owned(), heartbeat, calls, deliver };
     let run = move || {
         let stop = Process::new(config).map_or_else(Fatal::from, |mut process| process.run(&mut forwarder));
         (forwarder.deliver)(Err(stop));

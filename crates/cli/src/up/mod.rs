@@ -3,6 +3,7 @@
 //! Whatever can be refused is refused in `preflight` and `network_file`, before any node starts or the record changes. Then `supervisor`
 //! keeps a process running for each node, `following` brings it each new catalog, and `readiness` tells the operator when the cluster can be used.
 
+mod calls;
 mod following;
 mod joining;
 mod log_folders;
@@ -95,7 +96,7 @@ impl Up {
         let log_folders = LogFolders::find(&data)?;
         log_folders.recover_files(&host, network.as_ref().filter(|_| restoring.is_none()), &self.placement)?;
         let given = network.as_ref().map(|network| Definition::clone(&network.definition));
-        let (known, retention) = match (network, &restoring) {
+        let (mut known, retention) = match (network, &restoring) {
             (Some(network), Some(Restoring { catalog, .. })) => {
                 network_file::announce(&network, catalog)?;
                 (Known { first: catalog.clone(), catalog: catalog.clone(), tag: StoredCatalog::new(catalog).tag }, None)
@@ -109,6 +110,11 @@ impl Up {
             }
         };
         log_folders.belong_to(&known, &host)?;
+        // No running cluster has a secret that is yet to be made.
+        let has_secret = self.secret_file.is_some() || data.secret_file().exists();
+        if has_secret && joining.is_none() && calls::would_found(&data, &host, &known.catalog) {
+            calls::listen(&data, &host, self.secrets(&data, false)?.0, &mut known)?;
+        }
         self.settings.retention = self.settings.retention.or(retention);
         let format = data.record()?.map_or(0, |record| record.format).max(known.catalog.format);
         upgrade::check_meaning(data.record()?.as_ref(), &known.catalog)?;

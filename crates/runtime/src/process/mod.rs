@@ -12,6 +12,7 @@ mod affinity;
 mod catalog_check;
 mod coalescing;
 mod connection;
+mod datagrams;
 mod file_disk;
 mod links;
 mod noise;
@@ -39,6 +40,7 @@ use self::{
 pub use self::{
     affinity::SmallProcesses,
     catalog_check::CatalogCheck,
+    datagrams::Datagrams,
     file_disk::FileDisk,
     socket::{listening_address, open_file_limit},
     socket_folder::SocketFolder,

@@ -122,7 +122,7 @@ impl Dialer {
         {
             return Ok(Box::new(stream));
         }
-        let address = host.parse().ok().or_else(|| self.look_up(host)).ok_or(ErrorKind::HostUnreachable)?;
+        let address = self.resolve(host).ok_or(ErrorKind::HostUnreachable)?;
         let stream = TcpStream::connect(SocketAddr::new(address, port))?;
         let is_periodic = matches!(service, Service::Stream | Service::Report);
         tune(&stream, if is_periodic { PERIODIC_KEEPALIVE } else { DIALER_KEEPALIVE })?;
@@ -130,6 +130,11 @@ impl Dialer {
         // loss of its link would have the group load again, and come to that same step.
         SockRef::from(&stream).set_tcp_user_timeout((service != Service::Group).then_some(DIALER_USER_TIMEOUT))?;
         Ok(Box::new(stream))
+    }
+
+    /// A host's address, unless its name has yet to be looked up.
+    pub(super) fn resolve(&mut self, host: &str) -> Option<IpAddr> {
+        host.parse().ok().or_else(|| self.look_up(host))
     }
 
     fn look_up(&mut self, host: &str) -> Option<IpAddr> {

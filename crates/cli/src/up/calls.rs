@@ -1,0 +1,179 @@
+//! How a cluster whose registry has moved finds the hosts that look for it at its old places.
+//!
+//! An empty machine knows only the first layout. If the registry has left that, nothing that the machine can dial tells it from a
+//! first start. So each host with a replica of the registry *calls* every host that is not drained, by UDP at its first port.
+//!
+//! | the host that is called | what it does |
+//! |---|---|
+//! | is about to found a cluster | takes the caller's catalog instead |
+//! | is of the caller's cluster, or of none | follows the registry where it now is |
+//! | has logs of another cluster, and no backup began that | stops, if the caller hears all three replicas |
+//!
+//! A call only says where to dial. The catalog comes on a link, and is judged like any other.
+
+use std::{
+    sync::{Arc, mpsc},
+    thread,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::Result;
+use cutwater_log_client::{CatalogFollower, HostLogs};
+use cutwater_protocol::ClusterId;
+use cutwater_runtime::{Address, AddressBook, Fatal, Incarnation, Instant, Io, Secrets, process::Datagrams};
+use cutwater_topology::{Catalog, Layout, Member, Publisher};
+use serde::{Deserialize, Serialize};
+
+use super::following::{self, Known};
+use crate::data_dir::DataDir;
+
+const INTERVAL: Duration = Duration::from_millis(200);
+/// For how long a host listens before it founds a cluster. One that has just started also gives its own registry this long to answer.
+const LISTENING_TIME: Duration = Duration::from_secs(1);
+/// A call that is older may be a replay, and stops nobody.
+const MAX_AGE: Duration = Duration::from_secs(300);
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Serialize, Deserialize)]
+struct Call {
+    /// The host that is called.
+    host: String,
+    cluster: ClusterId,
+    registry: AddressBook,
+    /// Whether the caller hears all the replicas name that cluster.
+    is_whole: bool,
+    sent: SystemTime,
+}
+
+/// The calls of a running host, both ways.
+pub struct Calls {
+    host: String,
+    datagrams: Datagrams,
+    due: Instant,
+}
+
+impl Calls {
+    /// A host whose port is in use can still call.
+    pub fn open(host: &str, layout: &Layout, secrets: &Secrets) -> Option<Calls> {
+        let port = layout.hosts[layout.host_index(host)?].port;
+        let bind = |port| Datagrams::bind(host, port, secrets.clone());
+        let warn =
+            |error: &_| tracing::warn!(%error, "UDP port {port} cannot be opened, so no other host can call this one");
+        let datagrams = bind(port).inspect_err(warn).or_else(|_| bind(0)).ok()?;
+        Some(Calls { host: host.to_owned(), datagrams, due: Instant::START })
+    }
+
+    /// Calls and answers, if that is due, and says when it next is. `logs` looks at this host's log servers.
+    pub fn poll(
+        &mut self,
+        io: &mut dyn Io,
+        follower: &mut CatalogFollower,
+        logs: impl Fn(&Catalog) -> HostLogs,
+    ) -> Result<Instant, Fatal> {
+        if io.now() >= self.due {
+            self.due = io.now() + INTERVAL;
+            self.call(io, follower);
+            let known = registry_of(&follower.catalog().layout);
+            let is_news = |call: &Call| {
+                Some(call.cluster) != follower.cluster()
+                    || call.registry.iter().any(|(node, address)| address.incarnation > known.incarnation(node))
+            };
+            let calls = Vec::from_iter(self.receive().filter(is_news));
+            if !calls.is_empty() {
+                let logs = logs(follower.catalog());
+                follower.set_logs(logs);
+                calls.iter().try_for_each(|call| answer(io, follower, logs, call))?;
+            }
+        }
+        Ok(self.due)
+    }
+
+    fn receive(&self) -> impl Iterator<Item = Call> {
+        self.datagrams.receive().into_iter().filter(|call: &Call| call.host == self.host)
+    }
+
+    fn call(&mut self, io: &dyn Io, follower: &CatalogFollower) {
+        let layout = &follower.catalog().layout;
+        let registry = registry_of(layout);
+        let has_moved = registry.iter().any(|(_, replica)| replica.incarnation > Incarnation(0));
+        let is_here = registry.iter().any(|(_, replica)| replica.host == self.host);
+        let Some(cluster) = follower.cluster().filter(|_| has_moved && is_here) else { return };
+        let is_whole = follower.is_named_by_all(cluster);
+        let mut call = Call { host: String::new(), cluster, registry, is_whole, sent: io.wall_clock() };
+        for Member { host, port, .. } in
+            layout.hosts.iter().filter(|it| it.host.name != self.host && !layout.is_drained(it))
+        {
+            call.host.clone_from(&host.name);
+            self.datagrams.send(&host.name, *port, &call);
+        }
+    }
+}
+
+fn answer(io: &mut dyn Io, follower: &CatalogFollower, logs: HostLogs, call: &Call) -> Result<(), Fatal> {
+    let is_lost = || !logs.have_entries && io.now() >= Instant::START + LISTENING_TIME;
+    if follower.cluster().map_or_else(is_lost, |own| own == call.cluster) {
+        call.registry.iter().for_each(|(replica, address)| io.set_address(replica, address));
+        return Ok(());
+    }
+    let age = io.wall_clock().duration_since(call.sent).unwrap_or_else(|early| early.duration());
+    match logs.cluster.filter(|_| call.is_whole && age < MAX_AGE && !follower.catalog().is_restored()) {
+        Some(own) => Err(Fatal::config(format!(
+            "this host has the logs of cluster {own}, but belongs to cluster {}, which runs on {}. To have it rejoin that, start it \
+             on an empty folder: what was written to {own} stays only in this one. To keep both, drain this host from that cluster",
+            call.cluster,
+            call.hosts()
+        ))),
+        None => Ok(()),
+    }
+}
+
+impl Call {
+    fn hosts(&self) -> String {
+        Vec::from_iter(self.registry.iter().map(|(_, replica)| &*replica.host)).join(", ")
+    }
+}
+
+fn registry_of(layout: &Layout) -> AddressBook {
+    layout.copies(Publisher::Registry).into_iter().map(|replica| (replica, layout.node(replica).address())).collect()
+}
+
+/// Whether it is for this host to found a cluster, which it has yet to do.
+pub fn would_found(data: &DataDir, host: &str, catalog: &Catalog) -> bool {
+    let founder = catalog.layout.copies(Publisher::Cuts).into_iter().min().map(|id| catalog.layout.node(id));
+    founder
+        .filter(|founder| catalog.version == 0 && founder.host == host)
+        .is_some_and(|founder| following::host_logs(&[data.node_dir(&founder.name)]) == HostLogs::default())
+}
+
+/// Listens for a running cluster that this host belongs to. If one calls, this waits for its catalog, which is then `known`.
+pub fn listen(data: &DataDir, host: &str, secrets: Secrets, known: &mut Known) -> Result<()> {
+    let Some(calls) = Calls::open(host, &known.catalog.layout, &secrets) else { return Ok(()) };
+    let hear = |_| {
+        thread::sleep(INTERVAL);
+        calls.receive().last()
+    };
+    let Some(call) = (0..LISTENING_TIME.div_duration_f32(INTERVAL) as u32).find_map(hear) else { return Ok(()) };
+    let mut guess = known.clone();
+    let layout = Arc::make_mut(&mut Arc::make_mut(&mut guess.catalog).layout);
+    for (replica, node) in &mut layout.nodes {
+        if let Some(Address { host, port, incarnation }) = call.registry.get(*replica).cloned() {
+            (node.host, node.port, node.incarnation) = (host, port, incarnation);
+        }
+    }
+    let (sender, news) = mpsc::channel();
+    following::follow(data, host, secrets, guess, None, move |news| sender.send(news).is_ok())?;
+    let (catalog, stored) = loop {
+        match news.recv_timeout(WARNING_INTERVAL) {
+            Ok(news) => break news?,
+            Err(_) => tracing::warn!(
+                "this host belongs to a cluster on {}, and waits for its catalog. If a backup began that, start this host with \
+                 --join. For a new cluster, stop those hosts first, or use another secret",
+                call.hosts()
+            ),
+        }
+    };
+    tracing::info!("this host belongs to a cluster on {}, and rejoins it", call.hosts());
+    data.save_catalog(&stored)?;
+    (known.catalog, known.tag) = (catalog, stored.tag);
+    Ok(())
+}
