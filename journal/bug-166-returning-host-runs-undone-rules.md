@@ -14,14 +14,16 @@ Nothing in that depends on time, or on the supervisor.
 
 A digest in each subscription would have left the gateway, the evaluators and the examiner open. To start no node before the registry has answered would have kept a gateway from taking writes while the registry is down.
 
-Two siblings were mended with it. `Catalog::continues` took a catalog for a successor of an undone one once the revision that differed had been collected, or if the same text had been applied at another cut. And a program's
+Four siblings were mended with it. The registry compares only versions, so a leader of the cut log with an undone catalog of the same version could put that back in force. It now takes a step only
+if its replica of the registry has the same digest. A host that cannot save the present catalog stops all but its log servers.
+`Catalog::continues` took a catalog for a successor of an undone one once the revision that differed had been collected, or if the same text had been applied at another cut. And a program's
 folder did not say whose rules had made its stream. It now has a mark, and is emptied if that differs.
 
 **The cost.** Each handshake has up to 13 more bytes each way, which earlier builds do not read. Once a cluster has been changed, a replica of the registry that is recovering admits only confirmed nodes, and the others dial it again every 100 ms.
 Each replica parses each new catalog once, on its loop. A node that restarts while its host's catalog lacks a step of a revision or a reshard waits for that. So do running nodes after two of the registry's servers have restarted, if their supervisor is paused.
 
-**The test.** `tests/bugs/166_host_with_an_undone_catalog_takes_no_part.py` failed both by rows and by a write, in its second part. Its first part passed before too, as those nodes stopped by themselves.
-`166_gateway_restarts_while_the_registry_is_down.py` guards what must still work. `topology/src/catalog/digests.rs` and `cli/src/node.rs` have tests of the siblings. The simulation has no handshake, and does not run the check.
+**The test.** `tests/bugs/166_host_with_an_undone_catalog_takes_no_part.py` failed by rows, and without that check by a write, in its second part. Its first part passed before too, as those nodes stopped by themselves.
+`166_gateway_restarts_while_the_registry_is_down.py` guards what must still work. `topology/src/catalog/digests.rs` and `cli/src/node.rs` have tests of the siblings. So has the simulation (`a_leader_takes_no_step_from_an_undone_catalog`), which has no handshake, and does not run the check.
 
-**What it does not cover.** A node of a version before 0.4.0 makes no claim, and is admitted as before. Log servers are always admitted, so a host's nodes can reach a source's server that has the same undone catalog;
-`restore_check.rs` holds back its writes. A machine that is frozen as a whole through the restore counts its old links until its first packets are answered, about one round trip after it wakes.
+**What it does not cover.** A node of a version before 0.4.0 makes no claim, and is admitted as before. Log servers are always admitted, so a gateway can reach a server that holds only sources, and has the same undone catalog.
+That matters if the server comes to lead a source while its supervisor is paused and has yet to hear of the present catalog. A machine that is frozen as a whole through the restore counts its old links until its first packets are answered, about one round trip after it wakes.

@@ -74,17 +74,19 @@ with Zoned(FILES, "--move-after", "5m", "--gateways", 4, "--shards", 1, hosts=4)
     c.urls = lambda: [gateway]
     assert c.cli("apply", c.folder / "present.toml").returncode == 0
     threading.Thread(target=write, daemon=True).start()
-    wait_for(lambda: ["present", 20] in rows_at(gateway) or len(rows_at(gateway)) > 20, 60)
+    wait_for(lambda: len(rows_at(gateway)) > 20, 60)
     check("while the supervisor is paused")
 
     c.crash(away)
     (obstacle := c.data(away) / ".catalog.draft").unlink(missing_ok=True)
-    obstacle.mkdir()
+    os.mkfifo(obstacle)
     c.launch(away)
-    wait_for(lambda: c.once(None, "GET", "/readyz", url=stale)[0], 60) or unclear("the host has not started")
+    wait_for(lambda: "for a small file" in c.log(away), 60) or unclear("the host has not tried to save the catalog")
     check("while the catalog cannot be saved")
+    wait_for(lambda: not c.nodes(host=away), 30) or broken("nodes go on by the undone catalog")
 
-    obstacle.rmdir()
+    reader = os.open(obstacle, os.O_RDONLY | os.O_NONBLOCK)
+    obstacle.unlink()
     wait_for(lambda: (rows := rows_at(stale)) and rows[0][0] == "present", 60) or broken("the host does not recover")
     check("once the host has the present catalog")
     holds("no row and no write was of the undone network")

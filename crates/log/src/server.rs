@@ -484,7 +484,8 @@ impl Role for LogServer {
         }
         if let Some(registry) = self.find(Publisher::Registry) {
             self.supervisors.name_cluster(io, self.peers.cluster());
-            self.supervisors.vouch(io, &self.replicas[registry], &self.catalog);
+            let digest = self.supervisors.vouch(io, &self.replicas[registry], &self.catalog);
+            self.cutter.iter_mut().for_each(|cutter| cutter.set_registry_digest(digest));
             self.supervisors.poll(io, &mut self.replicas[registry], &self.catalog, self.peers.moved(), ticked);
         }
         self.compact(io, ticked)?;

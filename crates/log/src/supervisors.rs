@@ -123,8 +123,8 @@ impl Supervisors {
     }
 
     /// Has a node that [is not confirmed](cutwater_runtime::process::CatalogCheck) link to this server only by the registry's catalog.
-    /// A recovering replica may have an undone one. Version 0, which only a host knows, is never undone.
-    pub(crate) fn vouch(&mut self, io: &mut dyn Io, registry: &Replica, own: &Catalog) {
+    /// A recovering replica may have an undone one. Version 0, which only a host knows, is never undone. Gives the digest.
+    pub(crate) fn vouch(&mut self, io: &mut dyn Io, registry: &Replica, own: &Catalog) -> Option<u64> {
         match registry.machine().filter(|_| !registry.group.is_recovering()) {
             Some(StateMachine::Registry(state)) if state.catalog.stored.tag.version > 0 => {
                 let StoredCatalog { tag, bytes, .. } = &state.catalog.stored;
@@ -137,6 +137,7 @@ impl Supervisors {
             _ => self.vouched = (CatalogTag::default(), Some(own.ids_digest())),
         }
         io.vouch_for(self.vouched.1);
+        self.vouched.1
     }
 
     /// Answers those whose catalog is not the one in this server's replica of the registry: at each tick, and when that changes.

@@ -16,7 +16,9 @@ use cutwater_runtime::{
     Incarnation, NodeId,
     simulated::{Image, World},
 };
-use cutwater_topology::{HostChange, Node, NodeKind, Outcome, Placement, Publisher, SourceId, StageOptions};
+use cutwater_topology::{
+    Cut, Epoch, HostChange, Node, NodeKind, Outcome, Placement, Publisher, SourceId, StageOptions,
+};
 use fastrand::Rng;
 
 use crate::{
@@ -432,6 +434,30 @@ fn a_log_server_goes_only_to_a_host_that_has_room_for_its_logs() {
         cluster.wait(Duration::MAX, || (cluster.replicas(Publisher::Registry) != replicas).then_some(())).await;
         machines.iter().for_each(|&machine| cluster.start(machine));
     });
+}
+
+/// The registry compares only versions, and an undone catalog may have the same.
+#[test]
+fn a_leader_takes_no_step_from_an_undone_catalog() {
+    let cluster = &start(0, RandomNetwork { sources: 1, ..RandomNetwork::default() }, 3);
+    fail_on_timeout(cluster, "the story does not end");
+    let story = async {
+        let (rng, first) = (&mut Rng::with_seed(0), cluster.catalog());
+        record(cluster, rng, &HostChange::Shards(1)).await;
+        cluster.sleep(LONG).await;
+        let present = cluster.catalog();
+        let at = (Epoch { began: 0, nonce: 0 }, Cut(1));
+        let staged = first.stage(first.network(), at, StageOptions { breaks_queries: false, timeout: SECOND });
+        let mut undone = staged.expect("nothing else is staged");
+        undone.version = present.version;
+        let undone = Arc::new(undone);
+        for server in cluster.replicas(Publisher::Cuts) {
+            cluster.world().with(server, |role: &mut LogServer, io| undone.configure(role, io)).unwrap();
+        }
+        cluster.sleep(LONG).await;
+        assert_eq!(cluster.catalog().version, present.version);
+    };
+    cluster.block_on(alongside(story, supervise(cluster, Rng::with_seed(0))));
 }
 
 #[test]

@@ -234,7 +234,10 @@ impl Supervisor {
         let is_saved = self.files.catalog.is_saved();
         let (is_new, continues) = (!Arc::ptr_eq(&catalog, &self.catalog), catalog.continues(&self.catalog));
         if !(is_saved || continues) {
-            return Ok(false);
+            // They could still reach this host's log servers, which have the same undone catalog.
+            let (own, running) = (self.catalog.clone(), self.nodes.len());
+            self.stop_nodes(|id| is_new && !matches!(own.layout.node(id).kind, NodeKind::Log { .. }));
+            return Ok(self.nodes.len() < running);
         }
         if is_new && !continues {
             tracing::warn!(

@@ -219,6 +219,11 @@ impl Cutter {
         self.mover.hosts.on_supervisor(now, host, processes, report.unwrap_or_default());
     }
 
+    /// Says which catalog this server's replica of the registry has, by the digest of its ids.
+    pub(crate) fn set_registry_digest(&mut self, digest: Option<u64>) {
+        self.rollout.registry_digest = digest;
+    }
+
     /// A link on which reports came has closed.
     pub(crate) fn on_closed(&mut self, link: Link) {
         self.gaps.on_closed(link);

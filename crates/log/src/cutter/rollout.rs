@@ -39,6 +39,10 @@ pub(super) struct Rollout {
     /// A staged revision whose commit the registry has refused, and why.
     refused: Option<(RevisionId, String)>,
     next_look: Instant,
+    /// The digest of the ids of its catalog, and of that in this server's replica of the registry. The registry compares only
+    /// versions, and would take a step from an undone catalog that has the same.
+    ids_digest: u64,
+    pub(super) registry_digest: Option<u64>,
 }
 
 impl Rollout {
@@ -46,6 +50,8 @@ impl Rollout {
         let client = Client::new(io, catalog.layout.clone());
         Rollout {
             client,
+            ids_digest: catalog.ids_digest(),
+            registry_digest: None,
             catalog,
             builds: Builds::default(),
             staged_since: None,
@@ -55,6 +61,7 @@ impl Rollout {
     }
 
     pub(super) fn reconfigure(&mut self, catalog: Arc<Catalog>) {
+        self.ids_digest = catalog.ids_digest();
         (self.catalog, self.next_look) = (catalog, Instant::START);
     }
 
@@ -78,7 +85,7 @@ impl Rollout {
             self.staged_since = staged.map(|revision| (revision, now));
         }
         // The server's ticks poll it often enough.
-        if let Some(led) = led.filter(|_| now >= self.next_look) {
+        if let Some(led) = led.filter(|_| now >= self.next_look && self.registry_digest == Some(self.ids_digest)) {
             self.next_look = now + INTERVAL;
             let other = || other(&self.catalog).as_ref().map(CatalogChange::to);
             if let Some(change) = self.next_step(now, health, led).or_else(other) {
