@@ -284,10 +284,14 @@ pub(crate) mod tests {
     }
 
     pub(crate) async fn write(cluster: &Cluster, sign: Sign, rows: &[[&str; 3]]) {
+        write_to(cluster, SourceId(0), sign, rows).await;
+    }
+
+    pub(crate) async fn write_to(cluster: &Cluster, source: SourceId, sign: Sign, rows: &[[&str; 3]]) {
         let rows = encode(sign, &Vec::from_iter(rows.iter().map(|row| (0, row.map(symbol).into()))), [0, 1]);
         let (inserts, deletes) = if sign == Sign::Insert { (rows, Vec::new()) } else { (Vec::new(), rows) };
         let batch = Transaction { inserts, deletes, ..Transaction::default() }.into();
-        ask(cluster, Request::Write { source: SourceId(0), batch }).await;
+        ask(cluster, Request::Write { source, batch }).await;
     }
 
     pub(crate) async fn await_failures(cluster: &Cluster, count: usize) {

@@ -7,14 +7,14 @@ use cutwater_gateway::{EventHeader, Reply, Request, Watch, WatchStart};
 use cutwater_protocol::watch::{Piece, PieceKind, RowRun};
 use cutwater_rows::Sign;
 use cutwater_runtime::simulated::World;
-use cutwater_topology::{Network, NodeKind, Placement};
+use cutwater_topology::{Network, NodeKind, Placement, SourceId};
 use fastrand::Rng;
 
 use crate::{
     cluster::Cluster,
     failures::{
         TRIGGER,
-        tests::{await_failures, write},
+        tests::{await_failures, write, write_to},
     },
     random_network::{COLUMNS, Program, RandomNetwork, View},
     restarts::{ask, status},
@@ -112,6 +112,59 @@ async fn outlast_both_copies(cluster: &Cluster) {
 #[test]
 fn queries_that_go_on_take_no_room_from_the_gap_answer_of_one_that_waits() {
     tell_among(40, &[], ROOM_FOR_ONE, async |cluster, before| {
+        outlast_both_copies(cluster).await;
+        let cursor = WatchStart::After(before.cursor.parse().unwrap());
+        assert_eq!(first_event(cluster, &QUERIES[..1], cursor).await.1[0].kind, PieceKind::Merged);
+    });
+}
+
+#[test]
+fn the_gap_answers_of_a_failure_that_is_over_take_no_room_from_those_of_the_next() {
+    tell(ROOM_FOR_ONE, async |cluster, _| {
+        let before = fail_again(cluster).await;
+        outlast_both_copies(cluster).await;
+        assert_eq!(first_event(cluster, &QUERIES[..1], before).await.1[0].kind, PieceKind::Merged);
+    });
+}
+
+/// Mends the program, and has it fail at once. Returns the cursor in between.
+async fn fail_again(cluster: &Cluster) -> WatchStart {
+    cluster.sleep(RETENTION).await;
+    write(cluster, Sign::Delete, &[TRIGGER]).await;
+    await_failures(cluster, 0).await;
+    let (between, _) = first_event(cluster, &QUERIES[..1], WatchStart::Acked).await;
+    write(cluster, Sign::Insert, &[TRIGGER]).await;
+    await_failures(cluster, 1).await;
+    WatchStart::After(between.cursor.parse().unwrap())
+}
+
+#[test]
+fn gap_answers_are_dropped_while_an_earlier_gap_stays_open() {
+    let program = |source| Program {
+        rules: format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b)."),
+        workers: 1,
+        inputs: vec![vec![(source, 0)]],
+        runs_away: true,
+    };
+    let views = Vec::from([2, 3].map(|producer| View { from: vec![(producer, 0)], public: true }));
+    let spec = RandomNetwork { sources: 2, programs: vec![program(0), program(1)], views, ..RandomNetwork::default() };
+    let mut network = Network::check(&spec.definition()).unwrap();
+    network.quotas.default.saved_answers = 3 * ROOM_FOR_ONE;
+    let cluster = &Cluster::of(World::new(0), network, spec, &Placement::default(), RETENTION);
+    cluster.block_on(async {
+        register(cluster).await;
+        write_to(cluster, SourceId(1), Sign::Insert, &[TRIGGER]).await;
+        await_failures(cluster, 1).await;
+        for _ in 0..3 {
+            for (sign, failures) in [(Sign::Insert, 2), (Sign::Delete, 1)] {
+                write(cluster, sign, &[TRIGGER]).await;
+                await_failures(cluster, failures).await;
+                cluster.sleep(3 * RETENTION).await;
+            }
+        }
+        let (before, _) = first_event(cluster, &QUERIES[..1], WatchStart::Answer { at_least: Vec::new() }).await;
+        write(cluster, Sign::Insert, &[TRIGGER]).await;
+        await_failures(cluster, 2).await;
         outlast_both_copies(cluster).await;
         let cursor = WatchStart::After(before.cursor.parse().unwrap());
         assert_eq!(first_event(cluster, &QUERIES[..1], cursor).await.1[0].kind, PieceKind::Merged);

@@ -5,7 +5,8 @@
 //!
 //! Those are the acknowledged answers, and the *gap answers*: those of all the tenant's queries at the last cut before a gap, where
 //! subscribers wait. The evaluator holds the floor until the registry has the gap answers, or has refused them. Those of the
-//! queries that are suspended go first, as every subscriber that waits has one of them, and the quota may not do for all.
+//! queries that are suspended go first, as every subscriber that waits has one of them, and the quota may not do for all. If one is
+//! refused while the registry still has those of a gap that is over, it is tried again once the floor has come and they are gone.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,6 +17,7 @@ use cutwater_protocol::{Cut, Gaps, QueryId};
 
 use super::Tenant;
 use crate::query::{
+    earliest,
     events::{Reason, SavedAnswer, TenantEvent},
     history::History,
 };
@@ -30,8 +32,22 @@ pub(crate) struct GapAnswers {
     pub(crate) due: BTreeMap<(Cut, QueryId), Cut>,
     /// Those that it has refused.
     pub(crate) refused: BTreeSet<(Cut, QueryId)>,
+    /// The cuts whose answers have had to share the quota with those of an earlier gap that is over.
+    crowded: BTreeSet<Cut>,
     /// Whether it may have any.
     pub(crate) are_saved: bool,
+}
+
+impl GapAnswers {
+    /// Whether an answer at a cut was refused and is to be tried again. That happens once the cut `is_crowded` no more.
+    fn awaits_room(&mut self, cut: Cut, is_crowded: bool) -> bool {
+        if is_crowded {
+            self.crowded.insert(cut);
+        } else if self.crowded.remove(&cut) {
+            self.refused.retain(|&(at, _)| at != cut);
+        }
+        is_crowded && self.refused.range((cut, QueryId(0))..(cut.next(), QueryId(0))).next().is_some()
+    }
 }
 
 impl Tenant {
@@ -113,51 +129,41 @@ impl Tenant {
         history: &History,
         events: &mut Vec<TenantEvent>,
     ) -> io::Result<Option<Cut>> {
-        let gaps = self.suspensions.all_gaps();
-        if gaps.is_empty() && !self.gap_answers.are_saved {
+        if self.suspensions.all_gaps().is_empty() && !self.gap_answers.are_saved {
             self.gap_answers = GapAnswers::default();
             return Ok(None);
         }
         // Nothing is known of the gaps before the evaluator's start.
         let live = self.queries.values().filter(|query| query.failure.is_none());
         let floor = history.floor.max(live.map(|query| query.registered).min().unwrap_or_default());
-        let is_over = |cut: Cut| {
-            let end = gaps.first_outside(cut.next().max(floor)).filter(|&end| end <= self.cut);
+        let is_over = |cut: Cut, end: Option<Cut>| {
             end.is_some_and(|end| {
                 let is_long_ago = present.0.saturating_sub(end.0) > GAP_ANSWER_LIFETIMES * (end.0 - cut.0);
                 if cut < floor { end == floor } else { is_long_ago }
             })
         };
-        if self.gap_answers.are_saved {
-            let saved = BTreeSet::from_iter(self.queries.values().flat_map(|query| query.gap_answers.keys().copied()));
-            self.gap_answers.are_saved = !saved.is_empty();
-            events.extend(
-                saved.into_iter().filter(|&cut| is_over(cut)).map(|cut| TenantEvent::DropGapAnswers(self.id, cut)),
-            );
-        }
+        let saved = BTreeSet::from_iter(self.queries.values().flat_map(|query| query.gap_answers.keys().copied()));
+        let saved = BTreeMap::from_iter(saved.into_iter().map(|cut| (cut, self.end_of_wait(cut, floor))));
+        self.gap_answers.are_saved = !saved.is_empty();
+        let useless = saved.iter().filter(|&(&cut, &end)| is_over(cut, end));
+        events.extend(useless.map(|(&cut, _)| TenantEvent::DropGapAnswers(self.id, cut)));
+
         self.gap_answers.refused.retain(|&(cut, _)| cut >= floor);
+        self.gap_answers.crowded.retain(|&cut| cut >= floor);
         let earlier = std::mem::take(&mut self.gap_answers.due);
         let before_gaps = self.suspensions.cuts_before_gaps().filter(|&(id, cut)| cut >= self.queries[&id].since);
-        let cuts = BTreeSet::from_iter(before_gaps.map(|(_, cut)| cut));
-        for cut in cuts.into_iter().filter(|&cut| cut >= floor && !is_over(cut)) {
-            let (mut suspended, mut others) = (Vec::new(), Vec::new());
-            for (&id, query) in self.queries.iter().filter(|(_, query)| query.failure.is_none() && query.since <= cut) {
-                let own = self.suspensions.gaps_of(&[id]);
-                if own.contains(cut)
-                    || query.gap_answers.contains_key(&cut)
-                    || self.gap_answers.refused.contains(&(cut, id))
-                {
-                    continue;
-                }
-                let since = match earlier.get(&(cut, id)) {
-                    Some(&since) => since,
-                    None => {
-                        history.diffs.last_cut(id, cut)?.max(last_bound(&own, cut)).unwrap_or_default().max(query.since)
-                    }
-                };
-                if own.contains(cut.next()) { &mut suspended } else { &mut others }.push(((cut, id), since));
+        let mut cuts = BTreeSet::from_iter(before_gaps.map(|(_, cut)| cut));
+        cuts.retain(|&cut| cut >= floor && !is_over(cut, self.end_of_wait(cut, floor)));
+        let mut awaits_room = None;
+        for cut in cuts {
+            // Those are dropped by the time that the floor is at this cut.
+            let is_crowded = saved.range(..cut).any(|(_, end)| end.is_some_and(|end| end <= cut));
+            if self.gap_answers.awaits_room(cut, is_crowded) {
+                awaits_room.get_or_insert(cut);
+            } else {
+                let due = self.unsaved_gap_answers(cut, &earlier, history)?;
+                self.gap_answers.due.extend(due);
             }
-            self.gap_answers.due.extend(if suspended.is_empty() { others } else { suspended });
         }
         let due = Vec::from_iter(self.gap_answers.due.keys().map(|&(cut, query)| SavedAnswer {
             tenant: self.id,
@@ -166,7 +172,43 @@ impl Tenant {
         }));
         let first = due.first().map(|answer| answer.cut);
         events.extend(first.map(|_| TenantEvent::SaveAnswers(Reason::Gap, due)));
-        Ok(first)
+        Ok(earliest(first, awaits_room))
+    }
+
+    /// The cut by which every subscriber that waits at this one can go on, or the `floor` if that is later; `None` if some still wait.
+    /// A query that has no answer there is in no such watch, so its gaps do not count.
+    fn end_of_wait(&self, cut: Cut, floor: Cut) -> Option<Cut> {
+        let answered = self.queries.iter().filter(|(_, query)| cut >= floor || query.has_saved(cut));
+        let gaps = answered.map(|(&id, _)| self.suspensions.gaps_of(&[id])).filter(|own| !own.contains(cut));
+        let gaps = gaps.fold(Gaps::default(), |all, own| all.union(&own));
+        gaps.first_outside(cut.next().max(floor)).filter(|&end| end <= self.cut)
+    }
+
+    /// The answers at a cut that are to be saved next, as they go into [`GapAnswers::due`]. `earlier` is what that last had.
+    fn unsaved_gap_answers(
+        &self,
+        cut: Cut,
+        earlier: &BTreeMap<(Cut, QueryId), Cut>,
+        history: &History,
+    ) -> io::Result<Vec<((Cut, QueryId), Cut)>> {
+        let (mut suspended, mut others) = (Vec::new(), Vec::new());
+        for (&id, query) in self.queries.iter().filter(|(_, query)| query.failure.is_none() && query.since <= cut) {
+            let own = self.suspensions.gaps_of(&[id]);
+            if own.contains(cut)
+                || query.gap_answers.contains_key(&cut)
+                || self.gap_answers.refused.contains(&(cut, id))
+            {
+                continue;
+            }
+            let since = match earlier.get(&(cut, id)) {
+                Some(&since) => since,
+                None => {
+                    history.diffs.last_cut(id, cut)?.max(last_bound(&own, cut)).unwrap_or_default().max(query.since)
+                }
+            };
+            if own.contains(cut.next()) { &mut suspended } else { &mut others }.push(((cut, id), since));
+        }
+        Ok(if suspended.is_empty() { others } else { suspended })
     }
 }
 
