@@ -249,3 +249,11 @@ the tenant must have read some program. Only a merged diff that changes nothing 
 
 af81616 also left three switches in `crates/compute/src/program/gap.rs` that turned its fixes off, which 91244a5 removed. Its subject says that a program which fails within its margin is named while a copy is silent.
 That was not so at that commit, whose test of it was expected to fail.
+
+## Merged diffs in `tests/hunt/changes.py`
+
+Seed 91001 failed on two merged diffs for a reader that had acknowledged nothing and read no failed program. Its cursors were over two retentions old, and were served from the answers that had been saved before a gap of another
+query of its tenant. The interface lets diffs "that are too old" come merged, and asks for `410` only where a cursor "can't be served exactly". It does not promise that a cursor expires at the retention.
+
+The check was wrong, and is replaced. Such a cursor must be older than the retention, its tenant must read the program that fails, and a cycle must have been written within the merged diff, or after it if that is empty.
+All else is as strict as before: within the retention there is no merged diff, and the rows are held to the model.

@@ -2,6 +2,7 @@
 
 import graphlib
 import json
+import math
 import re
 from collections import Counter, defaultdict
 
@@ -177,10 +178,18 @@ def judge_parts(writes, events):
 
 
 def judge_merges(writes, events):
-    """A reader of `walks` that acknowledges nothing gets a merged diff only across a cycle."""
+    """A reader that acknowledges nothing gets a merged diff only across a cycle, and only if its tenant reads `walks`."""
     cycles = {position for source, position, body in writes if source == "ladder" and designs.CYCLE in json.loads(body)["insert"]["rung"]}
     positions = {seen.cut: seen.positions["ladder"] for seen in events if "ladder" in seen.positions}
+    waiting = {seen.tenant for seen in events if "walks" in seen.kinds}
+    digests = {(seen.reader, seen.cut): seen.digests for seen in events}
     for seen in events:
-        if seen.is_merged and "walks" in seen.kinds and not seen.reader.startswith("acker"):
-            if cycles.isdisjoint(range(positions[seen.base], positions[seen.cut] + 1)):
-                yield "merged", f"{seen.reader}: a merged diff from cut {seen.base} to {seen.cut}, between which nothing failed"
+        if not seen.is_merged or seen.reader.startswith("acker"):
+            continue
+        first = max((position for cut, position in positions.items() if cut <= seen.base), default=0)
+        last = min((position for cut, position in positions.items() if cut >= seen.cut), default=math.inf)
+        # The answers that are saved before a gap also serve an expired cursor at which they were the same, up to the floor.
+        if "walks" not in seen.kinds and digests.get((seen.reader, seen.base)) == seen.digests:
+            last = math.inf
+        if seen.tenant not in waiting or not any(first <= cycle <= last for cycle in cycles):
+            yield "merged", f"{seen.reader}: a merged diff from cut {seen.base} to {seen.cut}, between which nothing of its tenant's failed"

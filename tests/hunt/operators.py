@@ -148,7 +148,8 @@ class LadderWriter(PatientWriter):
 
 
 class RevisedReader(Reader):
-    """It has two more habits. One that reads `walks` may get a merged diff at any time, and `inside.py` judges that."""
+    """It has two more habits. One that reads `walks` may get a merged diff at any time, and any other after a cursor that is
+    older than the retention. `inside.py` judges whether a failure accounts for those."""
 
     covers = ()
 
@@ -156,7 +157,7 @@ class RevisedReader(Reader):
         return "at_least=" + ",".join(f"{source}:{position}" for source, position in self.at_least.items() if source != "west")
 
     def may_merge(self, before):
-        return "walks" in self.kinds or super().may_merge(before)
+        return "walks" in self.kinds or time.time() - before.time >= self.run.retention
 
     def complain(self, check, detail):
         if self.habit == "spy" and check == "error event":
