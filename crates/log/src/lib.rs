@@ -29,6 +29,7 @@ mod gateways;
 mod golden;
 mod head_notifier;
 mod machine;
+mod read_gate;
 mod relation_record;
 mod replica;
 mod restore_check;

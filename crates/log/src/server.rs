@@ -33,6 +33,7 @@ use crate::{
     gateways::GatewayList,
     head_notifier::HeadNotifier,
     machine::StateMachine,
+    read_gate::ReadGate,
     relation_record::RelationRecord,
     replica::Replica,
     restore_check::RestoreCheck,
@@ -91,6 +92,7 @@ pub struct LogServer {
     outlet: Outlet,
     cut_dispatcher: CutDispatcher,
     restore_check: RestoreCheck,
+    read_gate: ReadGate,
     relation_record: RelationRecord,
     /// The logs of which each peer that has a link has said that its replica is verified.
     vouched: BTreeMap<NodeId, BTreeSet<Publisher>>,
@@ -139,6 +141,7 @@ impl LogServer {
             outlet,
             cutter: has_cut_log.then(|| Cutter::new(io, &catalog, &settings)),
             restore_check: RestoreCheck::new(io, &catalog),
+            read_gate: ReadGate::default(),
             relation_record: RelationRecord::recover(io, &catalog)?,
             vouched: BTreeMap::new(),
             cuts_overdue_since: None,
@@ -473,6 +476,7 @@ impl Role for LogServer {
         let has_new_cut = self.cut_dispatcher.progress() != known;
         let (replicas, cuts) = (&mut self.replicas, &mut self.cut_dispatcher);
         deadline = deadline.min(self.restore_check.poll(io, replicas, cuts, &self.outlet, ticked)?);
+        self.release_tips(io);
         self.replicate(io)?;
         if self.apply(io, has_new_cut)? {
             deadline = Instant::START;

@@ -46,6 +46,8 @@ mod subscriber;
 mod supervisors;
 mod transport;
 #[cfg(test)]
+mod undone;
+#[cfg(test)]
 mod waiting;
 mod writer;
 

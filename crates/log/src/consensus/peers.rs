@@ -76,6 +76,8 @@ pub(crate) enum Envelope {
     Neighbours(Neighbours),
     /// Since format 8, to mates: the tenures that the sender's disk has.
     Saved(Tenures),
+    /// Since format 8, to the cut log's servers at each tick: the logs that the sender leads, and whether each is known to have all that the cuts name.
+    Continuity(Vec<(Publisher, bool)>),
 }
 
 /// From one replica of a log to another.

@@ -56,8 +56,13 @@ impl Replica {
         self.continuity == Continuity::Verified
     }
 
+    /// Whether it is known to have all that the cuts name.
+    pub(crate) fn is_continuous(&self) -> bool {
+        matches!(self.continuity, Continuity::Verified | Continuity::Presumed)
+    }
+
     pub(super) fn takes_writes(&self) -> bool {
-        matches!(self.continuity, Continuity::Verified | Continuity::Presumed) && !self.may_be_misread
+        self.is_continuous() && !self.may_be_misread
     }
 
     /// Says whether it may have rows under an index that the catalog gives to another relation. It then neither publishes nor takes writes.

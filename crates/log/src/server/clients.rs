@@ -5,7 +5,7 @@ use cutwater_protocol::log::{
     envelope::{Call, Notice},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
-use cutwater_topology::FORMAT_8;
+use cutwater_topology::{FORMAT_8, NodeKind};
 
 use super::LogServer;
 use crate::{
@@ -33,6 +33,19 @@ impl LogServer {
         Ok(())
     }
 
+    /// Goes on with the gateways' questions for the tip, if they need wait no longer.
+    pub(super) fn release_tips(&mut self, io: &mut dyn Io) {
+        if self.read_gate.has_waiting() && !self.withholds_tip() {
+            for (reply_to, term) in self.read_gate.release() {
+                self.handle_request(io, reply_to, term, Request::Tip);
+            }
+        }
+    }
+
+    fn is_gateway(&self, link: Link) -> bool {
+        self.catalog.layout.nodes.get(&link.peer).is_some_and(|node| node.kind == NodeKind::Gateway)
+    }
+
     fn handle_request(&mut self, io: &mut dyn Io, reply_to: ReplyTo, term: u64, request: Request) {
         let Some(at) = self.find(request.log()).filter(|&at| self.replicas[at].serving_term() == Some(term)) else {
             return reply_to.refuse_as_deposed(io);
@@ -43,6 +56,8 @@ impl LogServer {
         } else if let (Request::HoldFloor, Some(cutter)) = (&request, &mut self.cutter) {
             let held = cutter.hold_floor(io.now(), &self.replicas[at]);
             reply_to.reply(io, held);
+        } else if matches!(request, Request::Tip) && self.is_gateway(reply_to.link) && self.withholds_tip() {
+            self.read_gate.hold(io, reply_to, term);
         } else {
             match self.admit(io.now(), at, request) {
                 Ok(request) => {

@@ -5,7 +5,7 @@ use std::{io, time::Duration};
 use cutwater_log_client::cut_follower::slot;
 use cutwater_protocol::Epoch;
 use cutwater_runtime::{Instant, NodeId};
-use cutwater_topology::{FORMAT_7, Publisher, SourceId};
+use cutwater_topology::{FORMAT_7, FORMAT_8, Publisher, SourceId};
 
 use super::LogServer;
 use crate::{
@@ -50,7 +50,40 @@ impl LogServer {
                 }
             }
         }
+        if self.catalog.format >= FORMAT_8 {
+            self.tell_continuity();
+        }
+        if let Some(StateMachine::Cuts(cuts)) = self.replicas[0].machine().filter(|_| has_leader) {
+            self.read_gate.tick(cuts);
+        }
         Ok(())
+    }
+
+    /// Tells the cut log's servers whether the logs that it leads are in doubt.
+    fn tell_continuity(&mut self) {
+        let led = self.replicas.iter().filter(|it| it.log != Publisher::Cuts && it.serving_term().is_some());
+        let logs = Vec::from_iter(led.map(|replica| (replica.log, replica.is_continuous())));
+        if logs.is_empty() {
+            return;
+        }
+        self.on_continuity(&logs);
+        let envelope = Envelope::Continuity(logs);
+        for server in self.catalog.layout.copies(Publisher::Cuts).into_iter().filter(|&it| it != self.me) {
+            self.peers.send(server, &envelope);
+        }
+    }
+
+    pub(super) fn on_continuity(&mut self, logs: &[(Publisher, bool)]) {
+        logs.iter().for_each(|&(log, is_continuous)| self.read_gate.on_word(log, is_continuous));
+    }
+
+    /// Whether it leads the cut log, and a gateway's question for the tip has to wait.
+    pub(super) fn withholds_tip(&self) -> bool {
+        let replica = &self.replicas[0];
+        let is_run = |slot: usize| slot == 0 || self.catalog.source_name(SourceId(slot - 1)).is_some();
+        let is_open =
+            || matches!(replica.machine(), Some(StateMachine::Cuts(cuts)) if self.read_gate.is_open(cuts, is_run));
+        self.catalog.format >= FORMAT_8 && replica.serving_term().is_some() && !(replica.is_established() && is_open())
     }
 
     /// No cut shows the generation of a source that was held as the epoch began. Its replicas are told, as they may have gone back.
