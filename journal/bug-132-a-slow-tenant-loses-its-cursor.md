@@ -12,13 +12,8 @@ That cannot be helped while the floor is to pass: the rows of that cut are then 
 
 **The test.** `an_answer_that_its_tenant_comes_to_late_is_saved_after_the_floor_has_passed_it` in `crates/compute/tests/query/registry.rs`.
 
-**The second fix.** The floor need not pass. The contract keeps an acknowledged cursor "as long as the answers at such cursors fit the tenant's `saved_answers` and the logs have room", and says of the floor only that
-no tenant holds it back "for good". So the registry's leader refuses to postpone an answer while the logs have room for the largest write (`log/src/admission/`). That ends the wait before other tenants' writes are refused.
+**A second fix, which was undone.** 2893613 had the floor wait for such an answer for as long as the logs had room, so that no restart lost the cursor. That worked. But one tenant with thousands of heavy
+queries could then hold the whole cluster's floor for hours, and fill the disks of programs and evaluators, which stops every tenant. Two fault tests had to be weakened for it. That is worse than one slow tenant's
+`410` after two restarts, so the rule is gone and the tests are as they were. What stays of it: a tenant that is more than `tenant_lag` behind skips as soon as a cut is sealed.
 
-A tenant that is always too slow would then make each step of the floor longer than the last, as it worked through every cut up to the acknowledged one. So one that is more than `tenant_lag` behind now skips
-as soon as a cut is sealed, and not only once the floor is there. The wait is its present task, and one commit for each acknowledged cut.
-
-**Its cost.** A tenant with thousands of heavy queries and an acknowledged cursor can hold the floor for hours, where it was ten minutes. History grows meanwhile, and a restart replays all of it. Only the log servers' disks end that wait early, and not those of programs or evaluators.
-
-**Its tests.** `a_late_answer_is_saved_although_both_copies_restart`, and `a_tenant_that_keeps_falling_behind_skips_to_an_acknowledged_cut_once_that_is_sealed` in `isolation.rs`. The two tests that expect the floor to pass
-an unsaved answer now leave the logs 512 MiB first.
+**Still open, and given up.** Either the floor waits without a bound, or the rows of that cut go. `a_postponed_answer_is_saved_although_both_copies_restart` is expected to fail.

@@ -8,10 +8,9 @@
 though the logs filled up. Meanwhile it kept one of the 16 slots that all tenants share. The floor's wait for gap answers had no limit either.
 
 **The fix.** A tenant whose read has waited a second for its turn to end is *stalled*. Its reads take no slot, and it is asked for no more of them. After `tenant_lag` its acknowledged answers are postponed
-by the rule of bug 132, which is once the logs lack room. Under the same rule its gap answers are given up.
+as in bug 132, and its gap answers are given up.
 
-**The cost.** The tester expected the floor to pass after `tenant_lag` in any case, and it does not: while the logs have room, an acknowledged cursor is worth more. Without room it may wait
-twice that, as for a slow tenant: once for the tenant, and then for its answer. A tenant whose gap answers were
+**The cost.** The floor may wait twice `tenant_lag`, as for a slow tenant: once for the tenant, and then for its answer. A tenant whose gap answers were
 given up has waiting cursors that last only while one copy of its evaluator does. Before format 8, a stalled tenant's acknowledged cursors expire after `tenant_lag`, as those of a slow one do.
 
 **The test.** `a_tenant_that_is_stuck_after_its_cursor…`, twice, in `crates/compute/tests/query/registry.rs`, and `a_tenant_that_is_stuck_with_its_gap_answers_unread…` in `isolation.rs`.

@@ -3,8 +3,7 @@
 //! At the start it asks the cut log for the latest cut, up to which the evaluator replays.
 //!
 //! The floor waits for each acknowledged answer below it. So if a tenant's own queries keep it from coming to such a cut for
-//! `Limits::tenant_lag`, it asks for the answer to be postponed, which the registry grants only when the logs lack room. The floor
-//! then goes on, and the tenant saves the answer when it gets there.
+//! `Limits::tenant_lag`, the answer is postponed: the floor goes on, and the tenant saves the answer when it gets there.
 //!
 //! A tenant that has come to the cut reads the answer between two turns of its task. While one of those lasts, it is *stalled*: its
 //! reads take no slot from others, and are postponed by the same rule. Its gap answers are given up instead.
@@ -44,7 +43,7 @@ const STALL: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// The wait before a request is sent again.
 const RETRY: Duration = Duration::from_millis(200);
-/// The same for a postponement, which is refused for as long as the logs have room.
+/// The same for a postponement.
 const POSTPONE_RETRY: Duration = Duration::from_secs(10);
 
 pub(crate) struct RegistryClient {

@@ -20,8 +20,6 @@ use crate::fake_gateway::FakeGateway;
 
 const NETWORK: &str = "sources.a.schema = 'note.dl'\nviews.notes = { from = ['a.note'], public = true }";
 const RETENTION: Duration = Duration::from_secs(5);
-/// Far above the low watermark, but too little for the largest write.
-const LITTLE_ROOM: u64 = 512 << 20;
 
 struct User {
     client: Client<()>,
@@ -251,7 +249,7 @@ fn an_answer_that_a_quota_keeps_from_being_saved_costs_its_cursor_and_holds_no_f
 }
 
 #[test]
-fn a_tenant_that_is_stuck_in_a_task_holds_the_floor_with_its_cursors_only_while_the_logs_have_room() {
+fn a_tenant_that_is_stuck_in_a_task_holds_the_floor_only_so_long_with_its_cursors() {
     const QUERIES: usize = 100;
     let mut cluster = Cluster::new("answer(x) :- notes(x), n = range(0, 300000 * strlen(x)), n * n = 1.");
     let names = Vec::from_iter((0..QUERIES).map(|name| name.to_string()));
@@ -272,7 +270,6 @@ fn a_tenant_that_is_stuck_in_a_task_holds_the_floor_with_its_cursors_only_while_
     let lag = Limits::default().tenant_lag;
     cluster.world.run_for(lag - 2 * RETENTION);
     assert!(cluster.status().floor <= cut);
-    cluster.leave_free(Some(LITTLE_ROOM));
     cluster.world.run_for(lag + 10 * RETENTION);
     assert!(cluster.status().floor > cut);
     assert_eq!((cluster.query().failure, cluster.world.fatal_errors()), (None, &[][..]));
@@ -336,8 +333,8 @@ fn an_answer_is_saved_between_the_runaways_of_its_own_tenant() {
     assert!(cluster.saved(cut).is_some_and(|bytes| bytes.ends_with(b"old") && bytes.len() == 5));
 }
 
-/// A cluster with a cut that was acknowledged twice `tenant_lag` ago, and that its tenant will reach within once that.
-fn with_a_late_answer() -> (Cluster, Cut) {
+/// A cluster with an acknowledged cut that the floor has passed, and that its tenant will reach within `tenant_lag`.
+fn with_a_postponed_answer() -> (Cluster, Cut) {
     let mut cluster = Cluster::new("answer(x) :- notes(x), n = range(0, 300000 * strlen(x)), n * n = 1.");
     let lag = Limits::default().tenant_lag;
     cluster.delay_jobs(3 * lag);
@@ -347,27 +344,26 @@ fn with_a_late_answer() -> (Cluster, Cut) {
     let cut = cluster.acknowledge();
     cluster.write(&["old".into()], &["new".into()]);
     cluster.world.run_for(2 * lag + 10 * RETENTION);
-    assert!(cluster.saved(cut).is_none());
+    assert!(cluster.status().floor > cut.next() && cluster.saved(cut).is_none());
     (cluster, cut)
 }
 
 #[test]
 fn an_answer_that_its_tenant_comes_to_late_is_saved_after_the_floor_has_passed_it() {
-    let (mut cluster, cut) = with_a_late_answer();
-    cluster.leave_free(Some(LITTLE_ROOM));
-    cluster.world.run_for(4 * RETENTION);
-    assert!(cluster.status().floor > cut.next() && cluster.saved(cut).is_none());
+    let (mut cluster, cut) = with_a_postponed_answer();
     cluster.world.run_for(Limits::default().tenant_lag);
     assert!(cluster.saved(cut).is_some_and(|bytes| bytes.ends_with(b"old") && bytes.len() == 5));
 }
 
 #[test]
-fn a_late_answer_is_saved_although_both_copies_restart() {
-    let (mut cluster, cut) = with_a_late_answer();
+#[should_panic(expected = "bug 132 is open")]
+fn a_postponed_answer_is_saved_although_both_copies_restart() {
+    let (mut cluster, cut) = with_a_postponed_answer();
     cluster.evaluators.iter().for_each(|&copy| cluster.world.restart(copy));
     cluster.world.run_for(10 * RETENTION);
-    assert!(cluster.saved(cut).is_some_and(|bytes| bytes.ends_with(b"old") && bytes.len() == 5));
-    assert!(cluster.status().floor > cut.next());
+    let saved = cluster.saved(cut);
+    assert!(saved.as_ref().is_none_or(|bytes| bytes.ends_with(b"old")), "another cut's answer is saved");
+    assert!(saved.is_some(), "bug 132 is open");
 }
 
 /// A cluster whose tenant has acknowledged many queries at a cut that it has reached, and has then begun a turn that does not end.
@@ -390,12 +386,9 @@ fn with_an_endless_turn() -> (Cluster, Cut) {
 }
 
 #[test]
-fn a_tenant_that_is_stuck_after_its_cursor_holds_the_floor_only_while_the_logs_have_room() {
+fn a_tenant_that_is_stuck_after_its_cursor_holds_the_floor_only_so_long() {
     let ((mut cluster, cut), lag) = (with_an_endless_turn(), Limits::default().tenant_lag);
-    cluster.world.run_for(lag + 10 * RETENTION);
-    assert!(cluster.status().floor <= cut);
-    cluster.leave_free(Some(LITTLE_ROOM));
-    cluster.world.run_for(10 * RETENTION);
+    cluster.world.run_for(lag + 20 * RETENTION);
     assert!(cluster.status().floor > cut);
 }
 

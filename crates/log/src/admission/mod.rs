@@ -5,8 +5,7 @@
 //!
 //! What the logs may yet write of what they have admitted is their [reserve](space), and does not count as *available*. So a server
 //! never admits what it could not publish, compact and delete. The floor waits for a saved answer, so one that finds no space within a
-//! grace period is not saved: its cursor expires. It also waits for a tenant that has yet to come to an acknowledged cut, for as long as
-//! any write would be admitted. Only then may that answer be postponed.
+//! grace period is not saved: its cursor expires.
 //!
 //! Nothing frees what a held source takes until it is released. So the write that releases it may use the reserve, and others' writes
 //! to it must leave as much room as it has taken. A tenant must likewise leave as much as its own requests have taken.
@@ -34,8 +33,6 @@ const AMPLIFICATION: u64 = 6;
 const REPLICAS: u64 = 3;
 /// A write that releases a source leaves this part of the low watermark, for the cuts.
 const KEPT_FROM_A_RELEASE: u64 = 8;
-/// About the size of the largest write.
-const LARGE_WRITE_BYTES: u64 = 64 << 20;
 /// The texts of a tenant's queries may take its quota `memory`, and at least this.
 const MIN_TEXT_BYTES: u64 = 4 << 20;
 
@@ -171,10 +168,6 @@ impl DiskAdmission {
                 *bytes -= bytes.div_ceil(FLOOR_STEPS.into());
                 *bytes > 0
             });
-        }
-        // No log has the rows of a cut that the floor has passed, so a restart would lose the answer there.
-        if matches!(request, Request::Change(Command::Postpone(_))) && self.fits(LARGE_WRITE_BYTES, room, hold) {
-            return Err(Overload::Disk);
         }
         let Some(needed) = space_needed(&request, registry) else { return Ok(request) };
         let tenant = tenant_of(&request);

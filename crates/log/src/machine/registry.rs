@@ -3,8 +3,8 @@
 //! An acknowledged cut stays good beyond the retention, but the floor must move on. So the cut log first seals a cut here, after
 //! which nothing is acknowledged below it, and waits until each cursor that already is has had its answer saved, or has
 //! expired. All are entries of this one log, so an acknowledgement is either refused or waited for. An evaluator
-//! seals a single query in the same way, before it drops diffs ahead of the floor. If the logs lack room, the answer of a tenant that is
-//! far behind is *postponed*: nothing waits for it any more, and it is saved once the tenant has come to the cut.
+//! seals a single query in the same way, before it drops diffs ahead of the floor. The answer of a tenant that is far behind is
+//! *postponed*: nothing waits for it any more, and it is saved once the tenant has come to the cut.
 //!
 //! A cursor expires if its answer does not fit. Its query lives on, and still has that cursor, but the stream no longer says
 //! so: an evaluator treats it like any other. A limit comes in the entry that is held to it, so all replicas decide alike.
