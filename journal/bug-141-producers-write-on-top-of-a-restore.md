@@ -12,3 +12,6 @@ If the log lacks what was acknowledged, every further write is refused, with the
 **The cost.** A program must make a new producer after a restore that undid some of its writes. One more round trip after a refused write, and for each write until format 7 is in force.
 
 **The test.** `tests/bugs/141_producers_write_on_top_of_a_restore.py`; `neither_a_producer_nor_the_rest_of_a_transaction_…` in `cli/tests/cluster/backups.rs`; `a producer writes nothing on a log that has lost…` in TypeScript's `doubt.test.ts`.
+
+**A second tester's attack on the fix** found that a producer which is resumed with the `seq` of `latest_write` still wrote its first batch unchecked. It now begins from what that call gave its client (`tests/bugs/141_resumed_…`).
+Any other `seq`, such as a clock's, may never have been written, and so is checked only from the first acknowledgement on.

@@ -7,8 +7,9 @@
 **The cause.** The third call could not check whether the first still stood, and handed out the first's receipt, which never checks.
 
 **The fix.** Such a call is remembered. Its receipt, or else the next `flush` or `close`, makes the check, and raises `Ambiguous` if the first may have been undone before the call. It is not queued then, as it would be out of order.
-The retry of a transaction that is still the last in the queue needs no check.
 
 **The cost.** Those calls read the log, and may now raise `Ambiguous`.
 
 **The test.** `test_an_equal_write_within_an_outage_…` in `tests/test_doubt.py`, and its twin in TypeScript's `doubt.test.ts`.
+
+**A second tester's attack on the fix** found that the retry of the last transaction in the queue had been exempt, though that may be in the log already, and another producer may have undone it. It is checked too (`tests/bugs/143_…`).

@@ -11,3 +11,5 @@
 **The cost.** A named producer must be made in the process that uses it.
 
 **The test.** `tests/bugs/144_forked_python_client_swaps_answers.py`.
+
+**A second tester's attack on the fix** found that the child had forgotten the gateways which its parent had learned of. It now keeps them (`tests/bugs/144_forked_client_forgets_gateways.py`).

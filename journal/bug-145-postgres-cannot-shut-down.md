@@ -11,3 +11,7 @@
 **The cost.** Such a shutdown takes 3 s longer than without a feed.
 
 **The test.** `tests/bugs/145_postgres_cannot_shut_down.py`.
+
+**A second tester's attack on the fix** found what is **still open**. Once the feed's queue is full it reads nothing, and so never hears the question. Postgres then waits for `wal_sender_timeout`, a minute by default.
+To close the connection after some seconds without room would also do so under ordinary backpressure, and a large transaction might then never get through. A thread that asks Postgres whether it is shutting down has not been tried.
+`tests/bugs/open/145_…` is expected to fail.

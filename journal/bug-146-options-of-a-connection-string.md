@@ -11,3 +11,5 @@
 **The cost.** A feed that has such a string no longer starts until that is mended.
 
 **The test.** `tests/bugs/146_search_path_of_the_url_is_ignored.py`.
+
+**A second tester's attack on the fix** got the same by other spellings in `PGOPTIONS`, and by `PGDATABASE` and `PGSERVICE`. The feed now refuses any of libpq's variables that would choose a server, a user, a database or TLS which the string leaves open (`tests/bugs/146_variables_…`).

@@ -11,3 +11,5 @@
 **The cost.** A feed of such a topic stops until the relation is revised, even if the field never tells two keys apart. With `--skip-bad-rows` it leaves all those records out.
 
 **The test.** `nor_do_two_keys_that_differ_in_a_field_…` in `feed/src/kafka/topic.rs`.
+
+**A second tester's attack on the fix** found that `--null` made a null and the value that stands for it one key. A key with that value no longer fits (`nor_do_a_null_and_the_value_that_stands_for_it`).

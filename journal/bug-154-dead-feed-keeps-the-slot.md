@@ -11,3 +11,6 @@
 **The cost.** A partition of 30 s breaks off a snapshot, which then begins again.
 
 **The test.** `tests/bugs/154_dead_feed_in_a_snapshot_keeps_the_slot.py`.
+
+**A second tester's attack on the fix** had the machine die while an answer was on its way, when TCP sends no keepalives. The connection with the lock now has `tcp_user_timeout` until it streams (`tests/bugs/154_dead_feed_with_…`).
+The dead feed's `COPY` can still last for TCP's quarter of an hour, with its table's lock against `ALTER` and `TRUNCATE`. It keeps no other feed out.

@@ -11,3 +11,5 @@
 **The cost.** None.
 
 **The test.** `tests/bugs/155_long_answer_never_arrives.py`.
+
+**A second tester's attack on the fix** found the same for a request's body. A request now has a second more for each 16 KiB, up to two minutes (`tests/bugs/155_long_upload_…`).

@@ -11,3 +11,5 @@
 **The cost.** An object with further members is no longer taken as a transaction.
 
 **The test.** `test_a_row_that_is_no_sequence_…` in `tests/test_doubt.py`, and `a mistaken transaction…` in TypeScript's `doubt.test.ts`.
+
+**A second tester's attack on the fix** found ten more forms in TypeScript, of which a forgotten `await` could empty a relation. It now takes only plain objects, iterables of rows, an array for `clear` and integers for `follows`.

@@ -13,3 +13,6 @@ A command that has itself ended without an outcome may still take effect, as it 
 **The cost.** Up to two more requests for each change, and an `apply` sends its text twice. `GET /v1/network` has a member `version`.
 
 **The test.** `tests/bugs/157_late_apply_undoes_a_rollback.py`.
+
+**A second tester's attack on the fix** found that the command forgot its attempts in doubt. It reported a refusal although one of them could still take effect, and it applied again what had been staged and rolled back. In both cases it now says that the change may have begun
+(`tests/bugs/157_refused_…` and `157_retried_…`). A `rollback` also ends if another revision has come into force since it read the one before; no test shows that.

@@ -16,6 +16,9 @@ def hold(listener):
             line, headers = request.readline().decode().split(), http.client.parse_headers(request)
             if line and line[0] != "GET":
                 held.append((line[0], line[1], request.read(int(headers.get("content-length", 0)))))
+            elif line:
+                body = c.open("operator", "GET", line[1]).read()
+                client.sendall(b"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: %d\r\n\r\n%b" % (len(body), body))
 
 
 with Cluster(FILES) as c:

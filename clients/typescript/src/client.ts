@@ -64,6 +64,8 @@ export interface WhyOptions extends CallOptions {
 /** One subject's connection to one cluster. */
 export class Client {
   readonly #gateways: Gateways;
+  /** What `latestWrite` has last given, by source and producer. Any other `seq` may never have been written. */
+  readonly #latestSeqs = new Map<string, number>();
   /** Closes each producer that has something queued, or a failure that nobody has heard of. */
   readonly #unfinished = new Set<() => Promise<void>>();
 
@@ -87,12 +89,15 @@ export class Client {
 
   /** A writer to a source. */
   producer(source: string, options: ProducerOptions = {}): Producer {
-    return new Producer(this.#gateways, this.#unfinished, source, options);
+    const written = Math.min(options.seq ?? 0, this.#latestSeqs.get(JSON.stringify([source, options.name])) ?? 0);
+    return new Producer(this.#gateways, this.#unfinished, source, options, written);
   }
 
   /** Where the producer of this name left off, if it has written. */
   async latestWrite(source: string, producer: string, { signal }: CallOptions = {}): Promise<LatestWrite | undefined> {
-    return latestWrite(this.#gateways, source, producer, { signal });
+    const latest = await latestWrite(this.#gateways, source, producer, { signal });
+    this.#latestSeqs.set(JSON.stringify([source, producer]), latest?.seq ?? 0);
+    return latest;
   }
 
   /** Registers a query. It is no error if the same one exists. */

@@ -215,11 +215,7 @@ function positions(count: number, last: number): number[] {
 }
 
 export function encode(transaction: Transaction): Encoded {
-  const unknown = Object.keys(transaction).find((member) => !MEMBERS.includes(member));
-  if (unknown) throw new TypeError(`a transaction has no member ${unknown}, only ${MEMBERS.join(", ")}`);
-  if ([transaction.delete, transaction.insert, transaction.follows].some((it) => Symbol.iterator in Object(it))) {
-    throw new TypeError("delete, insert and follows are plain objects, with a member for each relation or source");
-  }
+  check(transaction);
   const clear = transaction.clear?.length ? `"clear":${JSON.stringify(transaction.clear)},` : "";
   return {
     changes: `${clear}"delete":${encodeRows(transaction.delete)},"insert":${encodeRows(transaction.insert)}`,
@@ -234,4 +230,34 @@ function encodeRows(relations: Rows<Value | null> = {}): string {
     ([relation, rows]) => `${JSON.stringify(relation)}:[${Array.from(rows, encodeRow).join()}]`,
   );
   return `{${members.join()}}`;
+}
+
+/** Refuses what would be encoded as something else, such as a promise in place of rows. */
+function check(transaction: Transaction): void {
+  const expect = (holds: boolean, rule: string) => {
+    if (!holds) throw new TypeError(rule);
+  };
+  // The prototype of an object of another realm is another `Object.prototype`.
+  const isPlain = (it: unknown) =>
+    typeof it === "object" &&
+    it !== null &&
+    Object.getPrototypeOf(Object.getPrototypeOf(it) ?? Object.prototype) === null;
+  const isKnown = (member: string) => MEMBERS.includes(member);
+  expect(
+    isPlain(transaction) && Object.keys(transaction).every(isKnown),
+    `a transaction is a plain object, with some of ${MEMBERS.join(", ")}`,
+  );
+  expect(Array.isArray(transaction.clear ?? []), "clear is an array of names");
+  for (const relations of [transaction.delete ?? {}, transaction.insert ?? {}]) {
+    const areRows = (rows: unknown) => Symbol.iterator in Object(rows);
+    expect(
+      isPlain(relations) && Object.values(relations).every(areRows),
+      "delete and insert are plain objects, with an iterable of rows for each relation",
+    );
+  }
+  const follows = transaction.follows ?? {};
+  expect(
+    isPlain(follows) && Object.values(follows).every(Number.isInteger),
+    "follows is a plain object, with a position for each source",
+  );
 }

@@ -95,10 +95,16 @@ export class Producer {
   /** Why it has stopped for good. */
   #failure: Refused | InDoubt | undefined;
 
-  /** See `Client.producer`. */
-  constructor(gateways: Gateways, unfinished: Set<() => Promise<void>>, source: string, options: ProducerOptions) {
+  /** See `Client.producer`. It writes nothing on a log that lacks the `seq` that is `written`. */
+  constructor(
+    gateways: Gateways,
+    unfinished: Set<() => Promise<void>>,
+    source: string,
+    options: ProducerOptions,
+    written = 0,
+  ) {
     this.name = options.name ?? `typescript-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
-    this.#writer = { name: this.name, isOnlyWriter: options.name === undefined, written: 0, hasOldGateway: false };
+    this.#writer = { name: this.name, isOnlyWriter: options.name === undefined, written, hasOldGateway: false };
     this.#gateways = gateways;
     this.#unfinished = unfinished;
     this.#source = source;
@@ -133,7 +139,6 @@ export class Producer {
     this.#unheard.delete(entry.seq);
     this.#repeats.delete(entry);
     const last = this.#seq + this.#blocked.length;
-    const isAwaited = entry.seq === last && entry.outcome === undefined;
     try {
       if (entry !== fresh) {
         let decide = () => {};
@@ -150,7 +155,7 @@ export class Producer {
     } catch (error) {
       if (entry.seq > 0 && entry.outcome !== error) {
         this.#unheard.set(entry.seq, entry);
-        const isUndecided = entry !== fresh && !isAwaited && !(error instanceof Ambiguous);
+        const isUndecided = entry !== fresh && !(error instanceof Ambiguous);
         if (isUndecided) this.#repeats.set(entry, last);
         if (isUndecided || entry.outcome instanceof Refused) this.#unfinished.add(this.#close);
         if (error instanceof Unavailable) error.receipt = this.#receipt(entry, isUndecided ? last : undefined);

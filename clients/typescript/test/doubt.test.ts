@@ -98,7 +98,10 @@ test("a producer writes nothing on a log that has lost its earlier writes", asyn
   }) as typeof fetch;
   const producer = before.client("source:shop", { fetch: moved }).producer("shop");
   await producer.write({ insert: item(1) });
+  const [client, name] = [before.client("source:shop", { fetch: moved }), producer.name];
+  const resumed = client.producer("shop", { name, seq: (await client.latestWrite("shop", name))?.seq });
   cluster = after;
+  await assert.rejects(resumed.write({ insert: item(2) }), { code: "seq_conflict" });
   // The second does not directly follow what was written.
   for (const n of [2, 3]) await assert.rejects(producer.write({ insert: item(n) }), { code: "seq_conflict" });
   assert.deepEqual(await after.log(), []);
@@ -106,7 +109,16 @@ test("a producer writes nothing on a log that has lost its earlier writes", asyn
 
 test("a mistaken transaction is not written as something else", async (t) => {
   const producer = (await Cluster.start(t)).client("source:shop").producer("shop");
-  for (const mistake of [{ inserts: item(1) }, { insert: new Map(Object.entries(item(1))) }, { continued: true }]) {
+  const rows = Promise.resolve([]);
+  for (const mistake of [
+    { inserts: item(1) },
+    { insert: new Map(Object.entries(item(1))) },
+    { continued: true },
+    { clear: ["item"], insert: { item: rows } },
+    { clear: new Set(["item"]) },
+    { follows: { shop: undefined } },
+    rows,
+  ]) {
     await assert.rejects(producer.write(mistake as Transaction), TypeError);
   }
 });

@@ -289,7 +289,7 @@ impl Client {
 
     /// Has a host join the cluster. Like the next three, it is for the operator.
     pub fn join(&self, host: &str, join: &Join) -> Result<Membership, Error> {
-        parse(self.change_catalog(Method::PUT, &["hosts", host], |request| request.json(join))?)
+        parse(self.change_hosts(Method::PUT, &["hosts", host], |request| request.json(join))?)
     }
 
     /// What a host that has joined needs to run its nodes.
@@ -299,12 +299,12 @@ impl Client {
 
     /// Has every node leave a host. [`Client::status`] shows when they have.
     pub fn drain(&self, host: &str) -> Result<(), Error> {
-        self.change_catalog(Method::POST, &["hosts", host, "drain"], |request| request).map(drop)
+        self.change_hosts(Method::POST, &["hosts", host, "drain"], |request| request).map(drop)
     }
 
     /// Has the tenants divided among so many shards. [`Client::status`] shows when they are.
     pub fn set_shards(&self, shards: u32) -> Result<(), Error> {
-        self.change_catalog(Method::PUT, &["shards"], |request| request.json(&Shards { shards })).map(drop)
+        self.change_hosts(Method::PUT, &["shards"], |request| request.json(&Shards { shards })).map(drop)
     }
 
     /// Each node's health, cut and lag. It is for the operator.
@@ -407,7 +407,8 @@ impl Client {
             let attempt = self.gateways.attempt();
             let redirected = trail.location.take().filter(|location| location.origin() == attempt.url.origin());
             let url = redirected.unwrap_or_else(|| below(&below(&attempt.url, &["v1"]), path));
-            let head = attempt.wait(within, self.send(&attempt, request(url), trail));
+            let request = request(url);
+            let head = attempt.wait(within + upload_time(&request), self.send(&attempt, request, trail));
             let error = match self.runtime.block_on(async { read(&attempt, head.await??).await }) {
                 Err(error @ Error::Unavailable { .. }) => error,
                 outcome => return outcome.map(|answer| (attempt, answer)),
@@ -487,4 +488,11 @@ pub fn show_positions(positions: &Positions) -> String {
 /// The innermost reason, such as "Connection refused". The layers around it only say that a request was being sent.
 fn root_cause(error: &dyn std::error::Error) -> String {
     error.source().map_or_else(|| error.to_string(), root_cause)
+}
+
+/// What a request's body may take to send: a second for each 16 KiB, up to the two minutes that a gateway waits for it.
+fn upload_time(request: &RequestBuilder) -> Duration {
+    let request = request.try_clone().and_then(|request| request.build().ok());
+    let bytes = request.as_ref().and_then(|request| request.body()?.as_bytes()).map_or(0, <[u8]>::len);
+    Duration::from_secs((bytes as u64 >> 14).min(120))
 }

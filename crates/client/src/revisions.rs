@@ -6,17 +6,45 @@ use bytes::Bytes;
 use cutwater_api::{Apply, ErrorCode, NetworkText, Networks, Preview, Rollout};
 use reqwest::{Method, RequestBuilder};
 
-use crate::{Client, Error, Trail, parse};
+use crate::{Client, Error, RESPONSE_TIMEOUT, Trail, parse};
 
 /// A preview evaluates all that would be rebuilt, on one thread.
 const PREVIEW_TIMEOUT: Duration = Duration::from_secs(600);
 /// How often the catalog's version is read anew for one change.
 const VERSION_ATTEMPTS: usize = 100;
+const KEEPS_CHANGING: &str = "the catalog keeps changing";
 
 impl Client {
     /// Has the cluster build a network and put it in force. Ask for the [`rollout`](Client::rollout) until that has ended.
     pub fn apply(&self, apply: &Apply) -> Result<Rollout, Error> {
-        parse(self.change_catalog(Method::POST, &["revisions"], |request| request.json(apply))?)
+        self.stage(apply, None)
+    }
+
+    /// The same for a network that is to replace this revision and no other, as in a rollback.
+    pub fn apply_after(&self, apply: &Apply, revision: u64) -> Result<Rollout, Error> {
+        self.stage(apply, Some(revision))
+    }
+
+    fn stage(&self, apply: &Apply, after: Option<u64>) -> Result<Rollout, Error> {
+        for _ in 0..VERSION_ATTEMPTS {
+            let (Networks { revision, version, present, .. }, mut trail) = (self.networks()?, Trail::default());
+            if after.is_some_and(|after| after != revision) && present != apply.text {
+                return Err(Error::Unusable(format!("revision {revision} has come into force meanwhile")));
+            }
+            let conflict =
+                match self.change_at(version, (Method::POST, &["revisions"]), &mut trail, |it| it.json(apply)) {
+                    Err(Error::Refused(why)) if why.code == ErrorCode::VersionConflict => why,
+                    outcome => return parse(outcome?),
+                };
+            // An attempt whose answer was lost may have been staged, as the next version, and been rolled back since.
+            if let Some(version) = version.filter(|_| trail.in_doubt > 0) {
+                match self.rollout(version + 1) {
+                    Err(Error::Refused(why)) if why.code == ErrorCode::UnknownRevision => {}
+                    _ => return Err(self.unsettled(&conflict)),
+                }
+            }
+        }
+        Err(self.gateways.attempt().unavailable(KEEPS_CHANGING.to_owned()))
     }
 
     /// What applying a network would do. It changes nothing.
@@ -36,11 +64,9 @@ impl Client {
         parse(self.call(Method::GET, &["network"], |request| request)?)
     }
 
-    /// Sends a change of the catalog with the version that it is for, so that an attempt which was given up undoes no later one.
-    ///
     /// It begins with version 0, and reads the present one only if that is refused. So a request that changes nothing waits
-    /// for no log, and a gateway that knows no versions is asked for none.
-    pub(crate) fn change_catalog(
+    /// for no log, which may be waiting for the host that it is about.
+    pub(crate) fn change_hosts(
         &self,
         method: Method,
         path: &[&str],
@@ -48,13 +74,35 @@ impl Client {
     ) -> Result<Bytes, Error> {
         let mut version = Some(0);
         for _ in 0..VERSION_ATTEMPTS {
-            match self.call(method.clone(), path, |request| complete(request).query(&[("version", version)])) {
+            match self.change_at(version, (method.clone(), path), &mut Trail::default(), &complete) {
                 Err(Error::Refused(why)) if why.code == ErrorCode::VersionConflict => {
                     version = self.networks()?.version
                 }
                 outcome => return outcome,
             }
         }
-        Err(self.gateways.attempt().unavailable("the catalog keeps changing".to_owned()))
+        Err(self.gateways.attempt().unavailable(KEEPS_CHANGING.to_owned()))
+    }
+
+    /// Sends a change of the catalog with the version that it is for, so that an attempt which was given up undoes no later one.
+    /// While such an attempt is in doubt, a refusal is the outcome only if it holds for as long as that version does.
+    fn change_at(
+        &self,
+        version: Option<u64>,
+        (method, path): (Method, &[&str]),
+        trail: &mut Trail,
+        complete: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Bytes, Error> {
+        use ErrorCode::{BadBody, BadNetwork, BadRequest, UnknownHost, VersionConflict};
+        let request = |request| complete(request).query(&[("version", version)]);
+        match self.call_within(RESPONSE_TIMEOUT, method, path, trail, request) {
+            Err(Error::Refused(why))
+                if trail.in_doubt > 0
+                    && !matches!(why.code, BadBody | BadNetwork | BadRequest | UnknownHost | VersionConflict) =>
+            {
+                Err(self.unsettled(&why))
+            }
+            outcome => outcome,
+        }
     }
 }

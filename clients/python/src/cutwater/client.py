@@ -42,6 +42,8 @@ class Client:
         self._gateways = Gateways(urls, token if callable(token) else lambda: token, timeout, tls)
         self._unfinished: set[Producer] = set()
         """Those with something queued, or with a failure that nobody has heard of."""
+        self._latest_seqs: dict[tuple[str, str | None], int] = {}
+        """What `latest_write` has last given, by source and producer. Any other `seq` may never have been written."""
 
     def __enter__(self) -> "Client":
         return self
@@ -71,11 +73,15 @@ class Client:
 
         To be exact across its own crashes, a program gives a `name` that lasts, and the `seq` of its `latest_write`.
         """
-        return Producer(self._gateways, source, name, seq, buffer_bytes, self._unfinished)
+        producer = Producer(self._gateways, source, name, seq, buffer_bytes, self._unfinished)
+        producer._follow(min(seq, self._latest_seqs.get((source, name), 0)))
+        return producer
 
     def latest_write(self, source: str, producer: str) -> LatestWrite | None:
         """Where the producer of this name left off, if it has written."""
-        return latest_write(self._gateways, source, producer)
+        latest = latest_write(self._gateways, source, producer)
+        self._latest_seqs[source, producer] = latest.seq if latest else 0
+        return latest
 
     def add_query(self, name: str, rules: str) -> None:
         """Registers a query. It is no error if the same one exists."""

@@ -52,7 +52,7 @@ class Delivery:
         """The attempts that begin with its first `seq`, and how many transactions the largest in doubt has."""
         self._fence: tuple[Transaction, Refused] | None = None
         """One that has been sent, and the refusal that it will make final."""
-        self._written = 0
+        self.written = 0
         """The latest `seq` that it has seen written."""
         self._has_old_gateway = False
         """Whether one of version 0.2.0 has refused `consecutive`."""
@@ -105,19 +105,19 @@ class Delivery:
         return []
 
     def _is_consecutive(self, batch: list[Transaction]) -> bool:
-        return 0 < self._written == batch[0].seq - 1 and not self._has_old_gateway
+        return 0 < self.written == batch[0].seq - 1 and not self._has_old_gateway
 
     def _rewound(self) -> Refused | None:
         """The refusal of all further writes, if the log has lost some that were acknowledged."""
         try:
-            if not self._written or self._latest().seq >= self._written:
+            if not self.written or self._latest().seq >= self.written:
                 return None
         except Refused as refusal:
             if refusal.code == "token_expired" or refusal.status == HTTPStatus.TOO_MANY_REQUESTS:
                 raise
             return refusal if not self._doubted else None
         detail = (
-            f"`{self._source}` has been put back to before `seq` {self._written} of the producer `{self.name}`; "
+            f"`{self._source}` has been put back to before `seq` {self.written} of the producer `{self.name}`; "
             "make a new producer, and go on from what `latest_write` gives"
         )
         return Refused({"code": "seq_conflict", "status": HTTPStatus.CONFLICT.value, "detail": detail})
@@ -135,7 +135,7 @@ class Delivery:
     def _written_up_to(self, latest: LatestWrite, refusal: Refused) -> Sequence[int | Error]:
         count = latest.seq + 1 - self._batch[0].seq
         if self._is_only_writer and 0 < count <= self._doubted:
-            self._written = latest.seq
+            self.written = latest.seq
             return _positions(count, latest.position)
         return self._give_up(f"its retry was refused: {refusal}")
 
@@ -166,7 +166,7 @@ class Delivery:
         finally:
             if self._doubt.attempts:
                 self._doubted = max(self._doubted, len(batch))
-        position, self._written = int(written.json()["position"]), last.seq
+        position, self.written = int(written.json()["position"]), last.seq
         return position
 
 

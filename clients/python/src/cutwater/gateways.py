@@ -49,12 +49,12 @@ class Gateways:
         self._token = token
         self.patience = timeout
         self._tls = tls or httpx.create_ssl_context()
-        self._connect()
+        self._connect(None)
 
-    def _connect(self) -> None:
+    def _connect(self, parents: Health | None) -> None:
         limits = httpx.Limits(max_connections=None)
         self._http = httpx.Client(verify=self._tls, limits=limits)
-        self._health = Health(self._urls, httpx.Client(verify=self._tls, limits=limits), self._token)
+        self._health = Health(self._urls, httpx.Client(verify=self._tls, limits=limits), self._token, parents)
         self._process = os.getpid()
 
     def _leave_parents_connections(self) -> None:
@@ -62,7 +62,7 @@ class Gateways:
         if self._process != os.getpid() and not self.is_closed():
             with AFTER_FORK:
                 if self._process != os.getpid():
-                    self._connect()
+                    self._connect(self._health)
 
     def is_closed(self) -> bool:
         return self._http.is_closed

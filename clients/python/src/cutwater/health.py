@@ -58,18 +58,20 @@ class Gateway:
 
 
 class Health:
-    """`http` is for the checks alone, so that they wait behind no request."""
+    """`http` is for the checks alone, so that they wait behind no request. After a fork it knows what `parents` did."""
 
-    def __init__(self, urls: Sequence[str], http: httpx.Client, token: Callable[[], str] = str) -> None:
-        self._gateways = [Gateway(url.rstrip("/")) for url in urls]
-        self._named = list(self._gateways)
-        self._current = self._gateways[0]
+    def __init__(
+        self, urls: Sequence[str], http: httpx.Client, token: Callable[[], str] = str, parents: "Health | None" = None
+    ) -> None:
+        self._gateways: list[Gateway] = [Gateway(url.rstrip("/")) for url in urls]
+        self._named: list[Gateway] = list(self._gateways)
+        self._current: Gateway = self._gateways[0]
         self._http = http
         self._lock = threading.Lock()
         self._token = token
         self._used = time.monotonic()
         """When something last waited for a gateway, or an idle check was made."""
-        self._is_direct = False
+        self._is_direct: bool = False
         """Whether the cluster has ever listed a gateway by the name that the client reaches it under."""
         self._authorization: str | None = None
         """That of the latest request that went well, to learn of the others with."""
@@ -77,6 +79,10 @@ class Health:
         """What has happened since the list was last asked for."""
         self._learned, self._moves_known = -math.inf, 0
         self._moved, self._margin = -math.inf, MARGIN
+        if parents:
+            own = {it: Gateway(it.url, it.zone, it.failed) for it in [*parents._gateways, parents._current]}
+            self._gateways, self._named = list(own.values()), [own[it] for it in parents._named]
+            self._current, self._is_direct = own[parents._current], parents._is_direct
         self._monitor = self._start_monitor()
 
     def close(self) -> None:

@@ -80,6 +80,10 @@ class Producer:
         self._given_name, self._buffer_bytes = name, room
         self._begin(seq, None)
 
+    def _follow(self, written: int) -> None:
+        """Has it write nothing on a log that lacks this `seq`."""
+        self._delivery.written = written
+
     def _begin(self, seq: int, failure: Error | None) -> None:
         self._delivery = Delivery(self._gateways, self._source, self._given_name)
         self.name = self._delivery.name
@@ -166,7 +170,7 @@ class Producer:
             if earlier:
                 del self._unheard[earlier.seq]
                 self._repeats.pop(earlier.seq, None)
-            seq, is_awaited = self.seq, bool(self._queue) and self._queue[-1] is earlier
+            seq = self.seq
         try:
             if earlier and self._stands_for_its_equal(earlier, began):
                 return self._position(earlier, began)
@@ -176,7 +180,7 @@ class Producer:
         except BaseException as error:
             queued = earlier or transaction
             if queued.seq and error is not queued.outcome:
-                is_undecided = earlier and not is_awaited and not isinstance(error, Ambiguous)
+                is_undecided = earlier and not isinstance(error, Ambiguous)
                 with self._changed:
                     self._unheard[queued.seq] = queued
                     if is_undecided:

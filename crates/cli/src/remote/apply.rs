@@ -61,7 +61,7 @@ impl Apply {
         let definition = Network::load_new(&self.network)?.definition;
         let files = definition.files().map(|(path, text)| (path.to_owned(), text.to_owned())).collect();
         let text = NetworkText { network: definition.text().to_owned(), files };
-        self.terms.apply(&self.terms.access.client(Subject::Operator)?, text, "run this again to wait for it")
+        self.terms.apply(&self.terms.access.client(Subject::Operator)?, (text, None), "run this again to wait for it")
     }
 }
 
@@ -75,18 +75,19 @@ impl Rollback {
              undoes this one",
             networks.revision
         );
-        self.terms.apply(&client, previous, &advice)
+        self.terms.apply(&client, (previous, Some(networks.revision)), &advice)
     }
 }
 
 impl Terms {
-    /// `advice` is what to do if the cluster is lost meanwhile.
-    fn apply(&self, client: &Client, text: NetworkText, advice: &str) -> Result<()> {
+    /// The text may be meant only `after` one revision. `advice` is what to do if the cluster is lost meanwhile.
+    fn apply(&self, client: &Client, (text, after): (NetworkText, Option<u64>), advice: &str) -> Result<()> {
         if self.preview {
             return preview::print(&client.preview(&text)?);
         }
         let timeout_ms = self.timeout.map(|timeout| timeout.as_millis() as u64);
-        let mut rollout = match client.apply(&Request { text, break_queries: self.break_queries, timeout_ms }) {
+        let request = Request { text, break_queries: self.break_queries, timeout_ms };
+        let mut rollout = match after.map_or_else(|| client.apply(&request), |it| client.apply_after(&request, it)) {
             Err(error @ Error::Unavailable { .. }) => {
                 Err(error).context(format!("the change may have begun; {advice}"))?
             }

@@ -93,15 +93,15 @@ impl Topic {
             _ if !column.is_key => Ok(Value::Null),
             Some(Value::Object(fields)) => self.convert_field(index, fields.get(&column.name)),
             _ if !is_single => bail!("a key of several columns must be a JSON object"),
-            Some(Value::String(text)) => column.parse_upstream(text.as_bytes()),
-            _ => column.parse_upstream(key),
+            Some(Value::String(text)) => self.unless_taken(index, column.parse_upstream(text.as_bytes())?),
+            _ => self.unless_taken(index, column.parse_upstream(key)?),
         };
         columns.iter().enumerate().map(convert).collect::<Result<_>>().context("in the key")
     }
 
     fn convert_field(&self, index: usize, field: Option<&Value>) -> Result<Value> {
         let column = &self.relation.columns[index];
-        match field.unwrap_or(&Value::Null) {
+        let converted = match field.unwrap_or(&Value::Null) {
             Value::Null => self.nulls[index].clone().with_context(|| {
                 let (name, path) = (&column.name, path_of(&self.relation, column));
                 format!("column `{name}` is null or missing, and no --null {path}=VALUE says what stands for that")
@@ -112,7 +112,19 @@ impl Topic {
             Value::Number(number) if !number.is_f64() => column.parse(number.to_string().as_bytes()),
             Value::Bool(truth) => Ok(truth.to_string().into()),
             other => bail!("column `{}`: {:.60} is no string, integer or boolean", column.name, other.to_string()),
-        }
+        }?;
+        if field.is_some_and(|it| !it.is_null()) { self.unless_taken(index, converted) } else { Ok(converted) }
+    }
+
+    /// In a key, the value that stands for null must stand for nothing else.
+    fn unless_taken(&self, index: usize, value: Value) -> Result<Value> {
+        let Column { name, is_key, .. } = &self.relation.columns[index];
+        let is_taken = *is_key && self.nulls[index].as_ref() == Some(&value);
+        ensure!(
+            !is_taken,
+            "column `{name}`: {value} also stands for null, so two keys could become one row; give --null another"
+        );
+        Ok(value)
     }
 }
 
@@ -170,6 +182,12 @@ mod tests {
             let said = convert(&["name"], Some(r#"{"name": "a", "zone": "eu"}"#), value);
             assert!(said.starts_with("the key has the field `zone`"), "{said}");
         }
+    }
+
+    #[test]
+    fn nor_do_a_null_and_the_value_that_stands_for_it() {
+        assert_eq!(convert(&["name", "zone"], Some(r#"{"name": "a"}"#), None), r#"-["a","none",null]"#);
+        assert!(convert(&["name", "zone"], Some(r#"{"name": "a", "zone": "none"}"#), None).contains("stands for null"));
     }
 
     #[test]

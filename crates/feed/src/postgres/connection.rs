@@ -65,7 +65,10 @@ impl Connection {
             true => '?',
             false => ' ',
         };
-        Connection::open(&format!("{database}{separator}replication=database"))
+        let mut connection = Connection::open(&format!("{database}{separator}replication=database"))?;
+        // No keepalive is sent while an answer to a dead feed is unacknowledged.
+        connection.execute("SET tcp_user_timeout = 30000")?;
+        Ok(connection)
     }
 
     pub(super) fn execute(&mut self, sql: &str) -> Result<()> {

@@ -31,13 +31,32 @@ pub(super) fn strip_scheme(text: &str) -> Option<&str> {
     text.strip_prefix("postgresql://").or(text.strip_prefix("postgres://"))
 }
 
-/// No connection passes `options` on. They may set the `search_path`, so that a table's name would mean another table.
-pub(super) fn refuse_options(text: &str) -> Result<()> {
+/// The variables of libpq that choose a server, a database or a table, or protect the way there, each with its keyword.
+const VARIABLES: [(&str, &str); 9] = [
+    ("PGOPTIONS", "options"),
+    ("PGSERVICE", "service"),
+    ("PGHOST", "host"),
+    ("PGHOSTADDR", "host"),
+    ("PGPORT", "port"),
+    ("PGUSER", "user"),
+    ("PGDATABASE", "dbname"),
+    ("PGSSLMODE", "sslmode"),
+    ("PGSSLROOTCERT", "sslrootcert"),
+];
+
+/// Refuses what psql would heed and no connection of the feed does, as the two could then read different tables.
+pub(super) fn refuse_what_is_ignored(text: &str) -> Result<()> {
     let parameters = strip_scheme(text).map_or_else(|| Parameters::of_keywords(text), Parameters::of_uri);
     let advice = "name the schema with --table RELATION=SCHEMA.TABLE, and make other settings with ALTER ROLE";
     ensure!(parameters.nonempty("options").is_none(), "the feed cannot take `options` in --database; {advice}");
-    let has_path = env::var("PGOPTIONS").is_ok_and(|options| options.contains("search_path"));
-    ensure!(!has_path, "the feed cannot take a `search_path` from PGOPTIONS; unset that, {advice}");
+    for (variable, keyword) in VARIABLES {
+        let is_ignored =
+            env::var_os(variable).is_some_and(|it| !it.is_empty()) && parameters.nonempty(keyword).is_none();
+        ensure!(
+            !is_ignored,
+            "the feed does not read {variable}; unset it, and say in --database where to connect and how"
+        );
+    }
     Ok(())
 }
 

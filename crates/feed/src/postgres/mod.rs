@@ -81,7 +81,7 @@ struct Attempts {
 
 /// Feeds a source until there is an error that only the operator can mend. A lost connection is none.
 pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infallible> {
-    conninfo::refuse_options(&options.database)?;
+    conninfo::refuse_what_is_ignored(&options.database)?;
     let mut attempts = Attempts { is_snapshot_ordered: options.resnapshot, ..Attempts::default() };
     loop {
         // The producer is taken over only by a feed that has the slot. So a second one is a standby, and fences nobody.

@@ -43,6 +43,8 @@ impl Session<'_> {
 
         let (slot, publication) = (&self.options.slot, identifier(&self.options.slot));
         let parameters = [("proto_version", "1"), ("publication_names", &publication)];
+        // It would also end a live feed that waits for its sink. From here on there is `wal_sender_timeout`.
+        self.replication.execute("RESET tcp_user_timeout")?;
         self.replication.0.start_replication(slot, progress.received().0, &parameters)?;
         tracing::info!(slot, "following Postgres from {}", progress.checkpoint().lsn);
         tokio::runtime::Builder::new_current_thread().enable_time().build()?.block_on(self.follow(progress))
