@@ -10,7 +10,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Every timed run on one machine, up to 0eeeddd](benchmark-runs.md)
 - [Batches and storms, timed in turn with 0eeeddd](in-turn-with-0eeeddd.md)
 - [Load and the storms, in turn with 0eeeddd again](in-turn-again.md)
-- [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
+- [What the fixes cost](cost-of-the-fixes.md)
 - [Many machines](many-machines.md)
 - [The checks, their runs and the gaps that they found, up to 0eeeddd](checks-and-their-runs.md)
 - [An independent check of batches, encrypted links and keys](an-independent-check.md)
@@ -279,3 +279,33 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 138: a reload of Postgres's settings stopped a feed](bug-138-a-reload-of-postgres-stops-a-feed.md)
 - [Bug 139: `cutwater write` waited for a full disk without a word](bug-139-a-load-waits-in-silence.md)
 - [Bug 140: workers wait out a repeated trial though the bad row is gone](bug-140-workers-wait-out-a-repeated-trial.md)
+- [Bug 141: the clients' producers wrote on top of a restored log](bug-141-producers-write-on-top-of-a-restore.md)
+- [Bug 142: after a restore, a client confirmed a write that it had not made](bug-142-equal-write-confirmed-after-a-restore.md)
+- [Bug 143: of an insert, a delete and an insert within one outage, the third was confirmed and dropped](bug-143-third-write-of-an-outage.md)
+- [Bug 144: after a fork, a Python client gave one query's answer for another](bug-144-forked-python-client.md)
+- [Bug 145: while the cluster was down, a feed kept Postgres from shutting down](bug-145-postgres-cannot-shut-down.md)
+- [Bug 146: `options` in a connection string was ignored, and another schema's table was fed](bug-146-options-of-a-connection-string.md)
+- [Bug 147: two Kafka keys that differed in a further field became one row](bug-147-two-kafka-keys-become-one.md)
+- [Bug 148: hosts that could not work out version 0 stopped the cluster when the registry went back to it](bug-148-version-0-is-not-stored.md)
+- [Bug 149: a source that was staged while a log server was down kept that from moving](bug-149-a-new-source-pins-a-dead-log-server.md)
+- [Bug 150: a drain beside a hung disk stopped a source](bug-150-a-drain-beside-a-hung-disk.md)
+- [Bug 151: a log server moved to a disk without room, and all writes were refused](bug-151-a-move-to-a-disk-without-room.md)
+- [Bug 152: a follower whose syncs hung filled its disk with snapshots](bug-152-a-hung-disk-hoards-snapshots.md)
+- [Bug 153: two sound replicas waited for an entry that only a hung leader's memory had](bug-153-a-hung-leader-and-two-restarts.md)
+- [Bug 154: a feed whose machine died during a snapshot kept every other from taking over](bug-154-dead-feed-keeps-the-slot.md)
+- [Bug 155: `cutwater answer` failed whenever the response took over 35 s](bug-155-long-answer-never-arrives.md)
+- [Bug 156: the clients confirmed mistaken writes, as something else](bug-156-mistaken-writes-are-confirmed.md)
+- [Bug 157: an abandoned attempt of `apply` brought rolled-back rules into force again](bug-157-late-apply-undoes-a-rollback.md)
+- [Bug 158: with workers, a `sum` at 6% of its `memory` failed for good at a restart](bug-158-a-sum-on-workers-cannot-be-loaded.md)
+- [Bug 159: with workers, a program at 88% of its `memory` never recovered from a bad row](bug-159-a-trial-on-workers-never-fits.md)
+- [Bug 160: a preview refused a program with workers that `apply` took](bug-160-preview-of-a-program-with-workers.md)
+- [Bug 161: one restore of some logs began two epochs](bug-161-one-restore-two-epochs.md)
+- [Bug 162: an evaluator whose history was full never recovered](bug-162-full-evaluator-never-recovers.md)
+- [Bug 163: a tenant in one long turn held the floor, and the slots of saves](bug-163-one-long-turn-holds-the-floor.md)
+- [Bug 164: a preview called a healthy query broken](bug-164-preview-calls-a-healthy-query-broken.md)
+- [Bug 165: the end of a gap ended a query that had not grown](bug-165-gap-end-ends-the-wrong-query.md)
+- [Bug 166: a host that returned with an undone catalog served rows of the undone rules](bug-166-returning-host-runs-undone-rules.md)
+- [Bug 167: replaced first hosts founded a second, empty cluster](bug-167-replaced-first-hosts-found-a-second-cluster.md)
+- [Bug 168: a silent log server counted as caught up](bug-168-silent-log-server-counts-as-caught-up.md)
+- [Bug 169: a second failure lost the cursors of those that waited](bug-169-second-failure-loses-the-cursor.md)
+- [Bug 170: after the sources' logs were put back, the undone history was served for some seconds](bug-170-undone-history-is-served-for-seconds.md)

@@ -13,6 +13,6 @@ Each log's leader says at every tick whether it is, in a message of format 8. Th
 Open streams and writes go on. So it is when a source's three replicas have all restarted, for as long as the comparison takes.
 
 A restore still cannot take effect before its log has a leader. If that takes more than 10 s, or if the cut log has run throughout, the old history is served until then, as it is while any source is down.
-The two cannot be told apart from outside, so the only other choice is to serve nobody while one source is down.
+The two cannot be told apart from outside, so the only other choice is to serve nobody while one source is down. That is given up: `tests/bugs/open/170_…` is expected to fail.
 
 **The test.** `crates/sim/src/undone.rs`, and for a log that comes late, the one in `read_gate.rs`.

@@ -257,3 +257,20 @@ query of its tenant. The interface lets diffs "that are too old" come merged, an
 
 The check was wrong, and is replaced. Such a cursor must be older than the retention, its tenant must read the program that fails, and a cycle must have been written within the merged diff, or after it if that is empty.
 All else is as strict as before: within the retention there is no merged diff, and the rows are held to the model.
+
+A reviewer who did not write that change read it, and found it as strict: the old form used the inlet as no program does, and the modes `Whole` and `Mixed` still cover the folding.
+
+## The tests that the later fixes of 0.4.0 changed
+
+Each was read, and not run, by a reviewer who did not write it.
+
+| change | verdict |
+|---|---|
+| Bugs 79 and 80 (b42d25c, 6419898, d5d023a): three tests lose their marks, the harness answers `Tip`, and `…nobody_has_judged` is handed the recorded work | As strict. The last no longer covers a backup without such records. |
+| Bugs 148 to 153 (6116ac4, b1c57c2, b4ef5b5): more cases, and simulated hosts that join do not know version 0 | As strict, or stricter. Random seeds report no free space, and so do not reach the rule of bug 151. |
+| `may_merge` and `judge_merges` of the hunt (6956c7d) | The old form was wrong: the interface lets diffs that are too old come merged. The new one also passed a reader that had yet to acknowledge, which was looser than it needed to be. |
+| `may_be_from_a_gap_answer` (e7b06f9) | Stricter. |
+| Bug 85's test with `saved_answers = 0` expects `410` (37a64e0) | The old form was wrong by the interface's clause on that quota. Promise 9 does not repeat the clause, so this is a reading of the two together. |
+| Two tests of the floor, which 2893613 had weakened | Put back, with the rule that they check. |
+
+The fix of bug 126 replaced two tests of the Postgres feed. Another developer read both, and found them stricter.

@@ -1,4 +1,6 @@
-# What the fixes of 0.3.0 cost
+# What the fixes cost
+
+## Those of 0.3.0
 
 ebc30af has most of them, and was timed in turn with 4162ba9 on a virtual machine with 32 cores (AMD EPYC). The runs were at scale 1, with
 `bench/run --storm --batch 1000 --seconds 20 --seed 71 --no-oracle --no-peer`. Every check held in each. The machine's host withheld much
@@ -23,3 +25,28 @@ processor time during the first three of the six, so only the later ones compare
 The wide storm has one run each, as the other two ran into the time that had been allowed for them. So the only cost that these runs show for
 certain is about 7% more memory at the peak of the reference workload, most of it in the programs. Programs with `workers`, whose join is new, were not timed.
 Each bug's own entry has what its fix costs in availability, formats and messages.
+
+## Those of 0.4.0
+
+72210aa has most of them, and was timed in turn with 4162ba9 in the same way, three times each. The host withheld some processor time in every run. No answer was checked against the oracle, and every other check held, but for that of latency below.
+
+| the reference workload, with the deep storm | 4162ba9 | 72210aa |
+|---|---|---|
+| p99 outside storms, ms | 55, 58, 46 | 57, 50, 48 |
+| p99 of all diffs, ms | 1,350, 1,050, 999 | 1,270, 1,050, 1,020 |
+| the storm's last diff, ms | 1,750, 1,640, 1,630 | 1,690, 1,640, 1,610 |
+| start, s | 7.2, 6.2, 6.0 | 7.3, 7.3, 7.2 |
+| cores | 11.1, 10.3, 10.3 | 10.6, 10.3, 10.5 |
+| peak memory, MiB | 6,820, 7,285, 6,717 | 6,214, 6,366, 6,070 |
+
+| `ledger`, with the wide storm | 4162ba9 | 72210aa |
+|---|---|---|
+| p99 of all diffs, ms | 2,390, 1,960, 2,450 | 2,120, 2,650, 2,370 |
+| the storm's last diff, ms | 3,330, 3,060, 3,230 | 3,020, 3,470, 3,530 |
+| start, s | 8.2, 8.6, 9.1 | 9.0, 9.1, 10.9 |
+| cores | 17.3, 16.5, 16.6 | 17.7, 17.4, 17.1 |
+| of those, the query evaluators' | 7.1, 6.9, 7.0 | 7.8, 7.7, 7.7 |
+| peak memory, MiB | 12,572, 12,687, 12,427 | 13,238, 12,425, 13,190 |
+
+So a start takes about a second longer, and in the wide storm the evaluators use a tenth more CPU. Latency is level within the noise, and the reference workload takes less memory than before.
+**On this machine the wide storm missed the 2 s of promise 4,** in all three runs of 72210aa and in two of 4162ba9. Programs with `workers` were not timed.

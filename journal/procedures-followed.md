@@ -11,17 +11,17 @@ that no event was wrong, and that no write or cursor was lost unless the page sa
 
 | procedure | what happened |
 |---|---|
-| Put folders back from a copy, while a host without a log server is down; or start a new cluster beside such a host's old folder | **Wrong answers.** If other rules were applied before that host returned, its program ran the undone rules for a moment, under the id of the present ones. Their rows reached subscribers, and stayed in the answers. |
-| `apply` and then `rollback`, through a proxy with the guide's settings, while a gateway is paused | **The rollback was undone.** The attempt that `apply` had given up was carried out when the gateway resumed. So was one of `reshard`. |
-| Replace a host by the same command, after both other log servers have moved | **It never joined,** if it was the host of `log-0`. `cutwater_logs_catching_up` stayed 0 meanwhile, and the restart of another log server stopped all writes. `--join` worked. |
-| `trust-disk` after all three folders of the cut log are lost; or put back a copy from before the cluster's first change | **The cluster stopped,** if a log server had moved to a host that joined after a revision. That host stopped all its nodes. Without the revision, or without the move, it worked. |
-| The same `trust-disk`, in a cluster that began with a backup | **Writes and `apply` were refused,** while `status` had all nodes healthy. |
+| Put folders back from a copy, while a host without a log server is down; or start a new cluster beside such a host's old folder | **Wrong answers.** If other rules were applied before that host returned, its program ran the undone rules for a moment, under the id of the present ones. Their rows reached subscribers, and stayed in the answers. That is bug 166. |
+| `apply` and then `rollback`, through a proxy with the guide's settings, while a gateway is paused | **The rollback was undone.** The attempt that `apply` had given up was carried out when the gateway resumed. So was one of `reshard`. That is bug 157. |
+| Replace a host by the same command, after both other log servers have moved | **It never joined,** if it was the host of `log-0`. `cutwater_logs_catching_up` stayed 0 meanwhile, and the restart of another log server stopped all writes. `--join` worked. Those are bugs 167 and 168. |
+| `trust-disk` after all three folders of the cut log are lost; or put back a copy from before the cluster's first change | **The cluster stopped,** if a log server had moved to a host that joined after a revision. That host stopped all its nodes. Without the revision, or without the move, it worked. That is bug 148. |
+| The same `trust-disk`, in a cluster that began with a backup | **Writes and `apply` were refused,** while `status` had all nodes healthy. That is bug 148 too. |
 
 ## Sentences that were mended
 
 - The command for a joining host could not be "put in `ExecStart`": systemd refuses a second one unless the first is cleared. The page now has the whole text, which `systemd-analyze verify` takes.
 - A joining host cannot be given all "the other flags": `--round-trip` and the like are refused beside `--join`.
-- The same command does not replace a host of a restored cluster, nor one of a cluster whose registry has wholly moved. Other pages said so, or nearly, and the procedure did not. `--join` works in both.
+- The same command does not replace a host of a restored cluster, nor one of a cluster whose registry has wholly moved. Other pages said so, or nearly, and the procedure did not. `--join` works in both. The second has since been mended, as bug 167.
 - A copy of a log server's folder is refused on the host to which that server has since moved. The other two copies are enough.
 - `trust-disk` on a lost cut log also costs the queries.
 - A bare `cutwater status` does not find a cluster that runs as another user, as the service does.
