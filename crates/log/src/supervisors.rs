@@ -231,3 +231,28 @@ impl Supervisors {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cutwater_topology::{Definition, FORMAT_7, Layout, Network, Placement};
+
+    use super::*;
+    use crate::consensus::first_term;
+
+    /// Whether the leader of a registry that was lost, and hears of no version 0, comes to store its host's catalog.
+    fn resumes_in(format: u32) -> bool {
+        let definition = Definition::new("[sources.s]\nschema = 's.dl'", [("s.dl", ".decl r(x: number)")]);
+        let network = Network::check(&definition).unwrap();
+        let layout = Layout::plan(&network, &Placement::default()).unwrap();
+        let (own, mut supervisors) = (Catalog::first(network, layout).with_format(format), Supervisors::default());
+        let times = [Instant::START, Instant::START + FIRST_TIMEOUT];
+        times.into_iter().any(|now| supervisors.resume(now, first_term(1), &own, true).is_some())
+    }
+
+    #[test]
+    #[should_panic(expected = "bug 148")]
+    fn known_issue_a_registry_that_is_lost_before_format_8_needs_no_first_host() {
+        assert!(resumes_in(FORMAT_8));
+        assert!(resumes_in(FORMAT_7), "bug 148: the registry stays without a catalog");
+    }
+}

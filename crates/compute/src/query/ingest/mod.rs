@@ -5,6 +5,9 @@
 //!
 //! The evaluator starts at one cut: the registry's first or the floor, whichever is later. Every view has a snapshot
 //! there. A cut of the registry that brings a revision waits until the catalog has that.
+//!
+//! An epoch may begin before a registry that was lost has resumed its catalog. Those cuts name no revision, which would mean the first,
+//! though an earlier epoch has replaced that. No evaluator serves them: it starts at the cut that names one.
 
 mod backlog;
 mod difference;
@@ -218,11 +221,16 @@ impl InputStreams {
     fn begin(&mut self, tenants: &mut Tenants) -> Result<Option<Origin>, Fatal> {
         let Some(first) = self.held.front().filter(|_| self.origin.is_none()) else { return Ok(self.origin) };
         // No query exists at cut 0, so starting after it loses nothing and leaves a cut before every registration.
-        let cut = *self.start.get_or_insert(first.cut.max(self.registry.inlet.floor()).max(Cut(1)));
+        let mut cut = *self.start.get_or_insert(first.cut.max(self.registry.inlet.floor()).max(Cut(1)));
         if self.registry.cut() < Some(cut) {
             return Ok(None);
         }
-        let last = self.held.iter().filter(|delta| delta.cut <= cut).filter_map(registry::revision_in).next_back();
+        let mut last = self.held.iter().filter(|delta| delta.cut <= cut).filter_map(registry::revision_in).next_back();
+        if last.is_none() && self.was_revised_in_another_epoch() {
+            let resumed = self.held.iter().find_map(|delta| Some((delta.cut, Some(registry::revision_in(delta)?))));
+            let Some(resumed) = resumed else { return Ok(None) };
+            (cut, last) = resumed;
+        }
         let Some(revision) = self.revision(last.unwrap_or(RevisionId::FIRST))? else { return Ok(None) };
         tracing::info!(%cut, revision = revision.number, "starts");
         tenants.revisions = Revisions::new(cut, revision);
@@ -231,6 +239,12 @@ impl InputStreams {
         let basis = if has_risen { Basis::Passed } else { Basis::Merged };
         self.origin = Some(Origin { epoch: inlet.epoch().expect("known by the first release"), cut, basis });
         Ok(self.origin)
+    }
+
+    /// Whether the first revision had been replaced before this epoch, going by the catalog.
+    fn was_revised_in_another_epoch(&self) -> bool {
+        let later = self.reader.catalog.all_revisions().filter(|revision| revision.id != RevisionId::FIRST);
+        later.filter_map(|revision| revision.in_force_at).any(|(epoch, _)| Some(epoch) != self.registry.inlet.epoch())
     }
 
     /// A revision that the registry has named, unless the catalog has yet to come.
