@@ -14,3 +14,11 @@ replica, and takes a mark back. The server itself can still be drained, and disk
 replica that dies then can: one that has taken over cannot let the leaver in again while the move may be under way.
 
 **The test.** `no_replica_is_to_leave_while_the_disk_of_another_hangs`, in `sim/src/moves.rs`.
+
+**A later attack.** A tester of the fixes of the logs found the same stop with a disk that had hung for long, under a server whose logs were all idle. It had no sync under way, so it reported nothing, and
+it took over without one. Now a replica writes its vote again when a drain or a mark concerns its log, and takes over only once a write after the mark is durable (`log/src/consensus/group/handover.rs`). So a
+disk that hangs is reported, as a rule before the mark, and no move goes ahead beside it. That costs a sync for each catalog during a drain. If the hang is first noticed by the mark's sync, the log may wait for a few seconds, until the mark is taken
+back. The test is `no_replica_leaves_while_the_disk_of_an_idle_one_hangs`, in `sim/src/moves.rs`.
+
+**Still open.** A disk that begins to hang after that sync. The newcomer starts empty and needs the answers of both others, as the [fence](fencing-a-moved-replica.md) does, and to do with one could lose writes.
+`known_issue_a_source_goes_on_if_a_disk_begins_to_hang_after_the_takeover` is expected to fail.

@@ -13,3 +13,10 @@ the low watermark, beside what other log servers on their way there need. That h
 estimate, which leaves out the reserves of log servers that already serve on that disk.
 
 **The test.** `a_log_server_goes_only_to_a_host_that_has_room_for_its_logs`, in `sim/src/moves.rs`.
+
+**A later attack.** A tester of the fixes of the logs showed that this omission gave the bug back. Two log servers went to one spare disk, one after the other, as the first one's reserve counted as free once it had caught up.
+The mover now takes the least of what the supervisor has free and what the host's log servers report as available, which is what admission goes by. It also takes off what those have yet to grow by, going by their other
+replicas. So a move may wait a little longer than it must. The test is `a_log_server_goes_to_no_host_where_another_has_too_little_available`, in `sim/src/moves.rs`.
+
+**Still open.** A host of an earlier version is taken to have room, as it could otherwise be given no log server during an upgrade.
+`known_issue_a_log_server_goes_to_no_host_of_an_earlier_version_that_lacks_room` is expected to fail.

@@ -29,7 +29,10 @@ use crate::{
         Conditions, Envelope, Folder, Gossip, Identity, LogHead, PeerMessage, Peers, SlowPeers, TICK, check_not_retired,
     },
     cut_dispatcher::CutDispatcher,
-    cutter::{CATALOG_UNSAVED, Cutter, DISK_HUNG, DISK_NEEDED, FLOOR_STEPS, LOGS_CATCHING_UP, LOGS_TAKING_OVER},
+    cutter::{
+        CATALOG_UNSAVED, Cutter, DISK_AVAILABLE, DISK_HUNG, DISK_NEEDED, FLOOR_STEPS, LOGS_CATCHING_UP,
+        LOGS_TAKING_OVER,
+    },
     gateways::GatewayList,
     head_notifier::HeadNotifier,
     machine::StateMachine,
@@ -389,7 +392,7 @@ impl LogServer {
                 (LOGS_CATCHING_UP, count(is_behind)),
                 (LOGS_TAKING_OVER, taking_over),
                 (CATALOG_UNSAVED, unsaved),
-                ("log_disk_available_bytes", self.disk.space.available() as usize),
+                (DISK_AVAILABLE, self.disk.space.available() as usize),
                 (DISK_NEEDED, self.bytes_needed as usize),
                 (DISK_HUNG, usize::from(self.wal.is_hung(now))),
                 (DISK_WAIT, self.wal.waited(now).as_micros() as usize),
@@ -420,6 +423,7 @@ impl Reconfigure for LogServer {
         self.reporter.reconfigure(catalog);
         self.catalog = catalog.clone();
         self.name_leavers(false);
+        self.probe_disk_for_drains();
         self.check_relations(io)
     }
 }

@@ -2,11 +2,11 @@
 //!
 //! Most take the place of a run's faults, so they too have its writers, its subscribers and its checkers.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{cell::Cell, collections::BTreeSet, sync::Arc, time::Duration};
 
 use cutwater_datalog::plan::Constant;
 use cutwater_gateway::{Reply, Request, Watch, WatchStart};
-use cutwater_log::LogServer;
+use cutwater_log::{LogServer, trust_disk};
 use cutwater_protocol::{
     log::Transaction,
     watch::{Piece, PieceKind},
@@ -257,6 +257,63 @@ fn a_move_that_the_registry_has_lost_is_put_back_into_its_catalog() {
     }
 }
 
+/// Applies a revision and replaces all the first hosts. The registry's disks are then lost and one is trusted, or else they are put back
+/// from copies of version 0. Says whether a query is answered after that.
+fn is_served_without_first_hosts(is_trusted: bool) -> bool {
+    let spec = RandomNetwork { sources: 1, is_revised: true, has_hosts: true, ..RandomNetwork::default() };
+    let placement = Placement { hosts: (0..3).map(host).collect(), log_servers: Some(6), ..Placement::default() };
+    let cluster = &Cluster::new(World::new(6), spec, &placement, 5 * SECOND);
+    fail_on_timeout(cluster, "the story does not end");
+    let is_served = Cell::new(false);
+    let story = async {
+        let rng = &mut Rng::with_seed(0);
+        write(cluster, Sign::Insert).await;
+        let copies = cluster.replicas(Publisher::Registry).map(|server| cluster.world().disk(server).image());
+        let add_view = |network: &mut RandomNetwork| network.views.push(View { from: vec![(0, 0)], public: true });
+        Operator { cluster, rng: rng.fork() }.apply(add_view).await;
+        for index in 0..3 {
+            record(cluster, rng, &joining(index + 3)).await;
+            record(cluster, rng, &HostChange::Drain(host(index).name)).await;
+            settle(cluster).await;
+        }
+        cluster.sleep(LONG).await;
+
+        cluster.history().restores += 1;
+        (0..3).map(supervisor_of).chain([RECORDER]).for_each(|machine| cluster.world().kill(machine));
+        let (servers, last) = (cluster.replicas(Publisher::Registry), cluster.catalog().version);
+        for (server, copy) in servers.into_iter().zip(copies) {
+            cluster.world().kill(server);
+            cluster.world().disk(server).restore(if is_trusted { Image::new() } else { copy });
+        }
+        if is_trusted {
+            trust_disk(cluster.world().disk(servers[0])).unwrap();
+        }
+        servers.into_iter().for_each(|server| cluster.start(server));
+        cluster.sleep(2 * LONG).await;
+        if cluster.catalog().version != last {
+            let text = ".decl answer(a: symbol) .output answer answer(a) :- v0(_, a, _).".into();
+            let network = cluster.catalog().network().clone();
+            ask(cluster, Request::register(&network, "ada".into(), "q".into(), text).unwrap()).await;
+            let request = watch("ada", WatchStart::Snapshot { at_least: Vec::new() });
+            first_piece(&Exchange::at(cluster, cluster.gateways()[0], request)).await;
+            is_served.set(true);
+        }
+    };
+    cluster.block_on(alongside(story, supervise(cluster, Rng::with_seed(0))));
+    is_served.get()
+}
+
+#[test]
+fn evaluators_start_where_a_registry_that_was_lost_has_resumed_its_catalog() {
+    assert!(is_served_without_first_hosts(true));
+}
+
+#[test]
+#[should_panic(expected = "bug 148")]
+fn known_issue_a_registry_that_is_put_back_to_version_0_needs_no_first_host() {
+    assert!(is_served_without_first_hosts(false), "bug 148: the registry stays without a catalog");
+}
+
 /// Drains the host of the registry's first replica, and returns the three as it moves. All other hosts' supervisors are then down.
 async fn move_a_replica_unheard(cluster: &Cluster, rng: &mut Rng) -> [NodeId; 3] {
     let replicas = cluster.replicas(Publisher::Registry);
@@ -419,6 +476,88 @@ fn no_replica_is_to_leave_while_the_disk_of_another_hangs() {
             settle(cluster).await;
         });
     }
+}
+
+/// Drains the host of one of a source's log servers, which have no other log, while nobody writes. The story gets those servers.
+/// After it, the source must take a write.
+fn drain_an_idle_replica(leaving: usize, story: impl AsyncFn(&Cluster, [NodeId; 3])) {
+    let spec = RandomNetwork { sources: 1, has_hosts: true, ..RandomNetwork::default() };
+    let placement = Placement { hosts: (0..7).map(host).collect(), log_servers: Some(6), ..Placement::default() };
+    let cluster = &Cluster::new(World::new(0), spec, &placement, 5 * SECOND);
+    fail_on_timeout(cluster, "the story does not end");
+    let story = async {
+        write(cluster, Sign::Insert).await;
+        cluster.sleep(LONG).await;
+        let replicas = cluster.replicas(Publisher::Source(SourceId(0)));
+        record(cluster, &mut Rng::with_seed(0), &HostChange::Drain(cluster.node(replicas[leaving]).host)).await;
+        story(cluster, replicas).await;
+        cluster.limit.set((cluster.now() + LONG, "bug 150: the source waits for the disk that hangs"));
+        write(cluster, Sign::Delete).await;
+    };
+    cluster.block_on(alongside(story, supervise(cluster, Rng::with_seed(0))));
+}
+
+#[test]
+fn no_replica_leaves_while_the_disk_of_an_idle_one_hangs() {
+    for (leaving, hung) in [(2, 1), (1, 2), (1, 0), (0, 1)] {
+        // The first sync to hang is that for the drain, or that for the mark.
+        for is_late in [false, true] {
+            drain_an_idle_replica(leaving, async |cluster, replicas| {
+                cluster.sleep(if is_late { 2 * SECOND } else { Duration::ZERO }).await;
+                cluster.world().delay_jobs(replicas[hung], 10 * LONG);
+                cluster.sleep(LONG).await;
+                assert_eq!(cluster.replicas(Publisher::Source(SourceId(0))), replicas);
+            });
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 150")]
+fn known_issue_a_source_goes_on_if_a_disk_begins_to_hang_after_the_takeover() {
+    drain_an_idle_replica(2, async |cluster, [_, hung, _]| {
+        cluster.wait(Duration::MAX, || (!cluster.catalog().leaving.is_empty()).then_some(())).await;
+        cluster.wait(Duration::MAX, || cluster.catalog().leaving.is_empty().then_some(())).await;
+        // A server saves the fence on its main thread, which only a real disk holds up.
+        cluster.world().pause(hung);
+        cluster.sleep(LONG).await;
+    });
+}
+
+/// The supervisors count as free what a log server has in reserve.
+#[test]
+fn a_log_server_goes_to_no_host_where_another_has_too_little_available() {
+    let cluster = &start(0, RandomNetwork { sources: 1, ..RandomNetwork::default() }, 3);
+    fail_on_timeout(cluster, "the drain does not end");
+    let story = async {
+        write(cluster, Sign::Insert).await;
+        let replicas @ [leaving, stayers @ ..] = cluster.replicas(Publisher::Registry);
+        cluster.hosts.iter().for_each(|host| host.borrow_mut().free_bytes = Some(1 << 30));
+        cluster.sleep(LONG).await;
+        let size = cluster.world().disk(leaving).used_bytes();
+        let limit = |free| stayers.iter().for_each(|&stayer| cluster.world().disk(stayer).limit_free_bytes(free));
+        limit(Some(size));
+        record(cluster, &mut Rng::with_seed(0), &HostChange::Drain(cluster.node(leaving).host)).await;
+        cluster.sleep(LONG).await;
+        assert_eq!(cluster.replicas(Publisher::Registry), replicas);
+        limit(None);
+        settle(cluster).await;
+    };
+    cluster.block_on(alongside(story, supervise(cluster, Rng::with_seed(0))));
+}
+
+#[test]
+#[should_panic(expected = "bug 151")]
+fn known_issue_a_log_server_goes_to_no_host_of_an_earlier_version_that_lacks_room() {
+    tell(6, async |cluster, _| {
+        let replicas @ [dead, ..] = cluster.replicas(Publisher::Registry);
+        // Such a supervisor does not say what is free, however little that is.
+        cluster.hosts.iter().for_each(|host| host.borrow_mut().free_bytes = None);
+        let machines = kill_host_of(cluster, dead);
+        cluster.sleep(LONG).await;
+        assert_eq!(cluster.replicas(Publisher::Registry), replicas, "bug 151: it has moved to an unknown disk");
+        machines.iter().for_each(|&machine| cluster.start(machine));
+    });
 }
 
 #[test]

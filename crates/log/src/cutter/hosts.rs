@@ -77,6 +77,8 @@ pub(super) struct LogDisk {
     pub(super) is_hung: bool,
     /// The bytes that its logs take, with their reserve.
     pub(super) needed: u64,
+    /// What is free there, and in no log server's reserve. `None` for any other node.
+    pub(super) available: Option<u64>,
 }
 
 struct HostRecord {

@@ -51,7 +51,7 @@ use self::{
 };
 pub(crate) use self::{
     floor::FLOOR_STEPS,
-    moves::{CATALOG_UNSAVED, DISK_HUNG, DISK_NEEDED, LOGS_TAKING_OVER},
+    moves::{CATALOG_UNSAVED, DISK_AVAILABLE, DISK_HUNG, DISK_NEEDED, LOGS_TAKING_OVER},
 };
 use crate::{
     Settings,
@@ -201,7 +201,8 @@ impl Cutter {
         let has_any = |name| counter(&report, name) > 0;
         let (is_taking_over, saved) =
             (has_any(LOGS_TAKING_OVER), if has_any(CATALOG_UNSAVED) { 0 } else { report.catalog });
-        let disk = LogDisk { is_hung: has_any(DISK_HUNG), needed: counter(&report, DISK_NEEDED) };
+        let available = report.counters.iter().find(|(name, _)| name == DISK_AVAILABLE).map(|&(_, bytes)| bytes);
+        let disk = LogDisk { is_hung: has_any(DISK_HUNG), needed: counter(&report, DISK_NEEDED), available };
         let seen = Seen { at: now, incarnation: *incarnation, catalog: saved, lag: lag_of_need, is_taking_over, disk };
         self.mover.hosts.on_report(node, seen);
         if let Some(Node { host, .. }) = catalog.layout.nodes.get(&node).filter(|it| it.incarnation == *incarnation) {

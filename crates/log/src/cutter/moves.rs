@@ -33,6 +33,8 @@ pub(crate) const LOGS_TAKING_OVER: &str = "logs_taking_over";
 pub(crate) const CATALOG_UNSAVED: &str = "catalog_unsaved";
 /// That a sync does not end.
 pub(crate) const DISK_HUNG: &str = "log_disk_is_hung";
+/// What is free on its disk, and in no log server's reserve.
+pub(crate) const DISK_AVAILABLE: &str = "log_disk_available_bytes";
 /// How much of a disk its logs take, with their reserve.
 pub(crate) const DISK_NEEDED: &str = "log_disk_needed_bytes";
 
@@ -277,15 +279,23 @@ impl<'a> Plan<'a> {
         others.map(|other| self.disk_of(other).needed).min().unwrap_or(0)
     }
 
-    /// Whether a host's disk would stay above the low watermark with a log server, and with those that are on their way there.
+    /// What a log server has yet to take of its host's disk, or to put in reserve.
+    fn bytes_to_come(&self, server: NodeId) -> u64 {
+        let is_filling = self.hosts.lag(self.now, self.layout, &[server]).is_none();
+        self.bytes_needed_by(server).saturating_sub(if is_filling { 0 } else { self.disk_of(server).needed })
+    }
+
+    /// Whether a host's disk would stay above the low watermark with a log server, beside those that are there or on their way.
+    /// Only those know their reserves, which the supervisor counts as free.
     fn fits(&self, server: NodeId, host: usize) -> bool {
         let name = &self.layout.hosts[host].host.name;
-        let filling = self.layout.nodes_on(name).map(|(id, _)| id);
-        let filling = filling.filter(|&id| self.hosts.lag(self.now, self.layout, &[id]).is_none());
+        let Some(free) = self.hosts.free_bytes(name) else { return true };
+        let present = || self.layout.nodes_on(name).map(|(id, _)| id);
+        let available = present().filter_map(|id| self.disk_of(id).available).fold(free, u64::min);
         let planned = self.moves.iter().filter(|&&(_, to)| to == host).map(|&(id, _)| id);
-        let needed = || filling.chain(planned).chain([server]).map(|id| self.bytes_needed_by(id)).sum::<u64>();
-        let watermark = self.catalog.network().limits.log_low_watermark;
-        self.hosts.free_bytes(name).is_none_or(|free| free >= watermark.saturating_add(needed()))
+        let arriving = planned.chain([server]).map(|id| self.bytes_needed_by(id));
+        let needed = present().map(|id| self.bytes_to_come(id)).chain(arriving).sum();
+        available >= self.catalog.network().limits.log_low_watermark.saturating_add(needed)
     }
 
     fn move_away(&mut self, index: usize, copies: &[Vec<NodeId>]) {

@@ -76,6 +76,17 @@ impl LogServer {
         }
     }
 
+    /// Has the logs that a drain concerns sync, so that a disk which hangs is reported before any replica is marked.
+    pub(super) fn probe_disk_for_drains(&mut self) {
+        let layout = &self.catalog.layout;
+        for member in layout.hosts.iter().filter(|member| member.is_draining) {
+            for (id, _) in layout.nodes_on(&member.host.name).filter(|&(id, _)| id != self.me) {
+                let concerned = self.replicas.iter_mut().filter(|replica| replica.group.members.contains(id));
+                concerned.for_each(|replica| replica.group.probe_disk());
+            }
+        }
+    }
+
     pub(super) fn is_taking_over(&self) -> bool {
         self.replicas_in_use().any(|replica| replica.group.is_taking_over())
     }

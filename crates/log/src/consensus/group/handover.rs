@@ -12,6 +12,9 @@
 //! Whichever of the two does so in the later term, or else the leader, thereby vouches for every entry that the leaver has helped to
 //! commit. A leaver that leads is first asked to transfer its leadership.
 //!
+//! In an idle log none of that needs a sync, so a disk that hangs would go unnoticed. A replica therefore first *probes* its disk: it
+//! writes its vote again, and does nothing until that is durable. It also does so as a drain begins, in time to prevent the mark.
+//!
 //! A log that has shut one replica out has none to spare. So a leader does that only when the other has just caught up, as in the
 //! rounds by which Raft adds a server (dissertation §4.2.1), and lets the leaver in again if the last round takes too long. What has
 //! been taken over stays so, through restarts too, for as long as the catalog has the mark.
@@ -20,7 +23,7 @@ use cutwater_protocol::EntryId;
 use cutwater_runtime::NodeId;
 
 use super::Group;
-use crate::consensus::Members;
+use crate::{consensus::Members, storage::Lsn};
 
 /// The last round may take twice as long as the one before it, and so many ticks more.
 const SPARE_TICKS: usize = 5;
@@ -34,10 +37,20 @@ pub(super) struct Handover {
     ticks: usize,
     /// Whether the other that stays has sent a Raft message since the mark.
     has_heard_stayer: bool,
+    /// Whether a probe that began after the mark has ended.
+    has_synced: bool,
     /// Whether it has taken over, or may have before it restarted.
     is_irrevocable: bool,
     has_taken_over: bool,
     round: Option<Round>,
+}
+
+/// A write whose only purpose is to show that the disk answers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Probe {
+    Wanted,
+    Written(Lsn),
+    Done,
 }
 
 /// A leader's wait for the other that stays.
@@ -60,11 +73,20 @@ impl Group {
                 leaver,
                 ticks: 0,
                 has_heard_stayer: false,
+                has_synced: false,
                 is_irrevocable: was_marked_at_start && !is_trusted,
                 has_taken_over: false,
                 round: None,
             });
+            if leaver.is_some() {
+                self.probe_disk();
+            }
         }
+    }
+
+    /// Has it sync its disk, once it has recovered, though it may have nothing to write.
+    pub(crate) fn probe_disk(&mut self) {
+        self.probe = Probe::Wanted;
     }
 
     /// Whether another replica is to move, and this one has yet to take over from it.
@@ -92,10 +114,12 @@ impl Group {
     }
 
     pub(super) fn tick_handover(&mut self) {
-        self.handover.iter_mut().for_each(|handover| handover.ticks += 1);
-        let Some(handover) = self.handover.as_ref().filter(|it| !it.has_taken_over && it.has_heard_stayer) else {
+        let Some(handover) = &mut self.handover else { return };
+        handover.ticks += 1;
+        handover.has_synced |= self.probe == Probe::Done;
+        if handover.has_taken_over || !handover.has_heard_stayer || !handover.has_synced {
             return;
-        };
+        }
         let (stayer, round) = (Members::third(self.raft.id, handover.leaver), handover.round);
         let (round, has_taken_over) = if self.leads().is_some() {
             self.next_round(round.filter(|round| round.end.term == self.raft.term), stayer)

@@ -49,7 +49,7 @@ use raft::{
     prelude::{Message, MessageType},
 };
 
-use self::handover::Handover;
+use self::handover::{Handover, Probe};
 use super::{
     Envelope, Members, PeerMessage, Peers,
     preference::Preference,
@@ -97,6 +97,7 @@ pub(crate) struct Group {
     /// The replica that is too slow to lead.
     avoided: Option<u64>,
     handover: Option<Handover>,
+    probe: Probe,
     /// How many messages it has refused for being of another [history](histories).
     refusals: u32,
     ticks_kept_up: u32,
@@ -168,6 +169,7 @@ impl Group {
             preference: Preference::new(Members::FIRST),
             avoided: None,
             handover: None,
+            probe: Probe::Done,
             refusals: 0,
             ticks_kept_up: 0,
             ticks_resigning: 0,
@@ -343,6 +345,9 @@ impl Group {
         while let Some((_, end)) = self.writes.pop_front_if(|(lsn, _)| *lsn <= wal.durable()) {
             self.raft.on_persist_entries(end.index, end.term);
         }
+        if matches!(self.probe, Probe::Written(lsn) if lsn <= wal.durable()) {
+            self.probe = Probe::Done;
+        }
         if let Some(target) = self.recovery.as_ref().and_then(Recovery::target)
             && self.store().at(self.raft.raft_log.persisted) >= Some(target)
         {
@@ -428,14 +433,19 @@ impl Group {
     fn write(&mut self, wal: &mut Wal) {
         let vote = Vote { term: self.raft.term, candidate: self.raft.vote };
         let unstable = self.raft.raft_log.unstable_entries();
-        if unstable.is_empty() && vote == self.store().vote {
+        let is_probe = self.probe == Probe::Wanted && !self.is_recovering();
+        if unstable.is_empty() && vote == self.store().vote && !is_probe {
             return;
         }
         let after = self.store().at(self.raft.raft_log.unstable.offset - 1).expect("the entry before the new ones");
         let entries = unstable.iter().map(|entry| Entry { term: entry.term, data: entry.data.clone() }).collect();
         let range = EntryRange { after, entries };
         let end = range.end();
-        self.writes.push_back((wal.write(self.log, vote, &range), end));
+        let lsn = wal.write(self.log, vote, &range);
+        self.writes.push_back((lsn, end));
+        if is_probe {
+            self.probe = Probe::Written(lsn);
+        }
         self.store_mut().vote = vote;
         if !range.entries.is_empty() {
             self.store_mut().append(range);
