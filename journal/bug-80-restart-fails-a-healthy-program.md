@@ -64,3 +64,28 @@ A fence stays in the lineage for its epoch, so a program gets 16 and then one a 
 
 **Left.** The reports are kept only in memory. If the cut log's leader has restarted too, both streams are lost, and the rows fit the lower limit at the floor but not at a later cut, the gap still begins there.
 `known_issue_no_gap_begins_at_a_served_cut_if_the_logs_restart_as_a_ulimit_is_lowered` is expected to fail. Each program's limit would have to be logged before its first notice, which has not been built.
+
+## A later attack on the fences
+
+**How it showed.** In three ways, all with the wait of a starved program.
+
+1. Under a `ulimit` that had never changed, a program whose load takes more than its steps was taken for starved once its folders were lost. It waited for good, and held the floor.
+2. So did a runaway, after the death of a host with a higher `ulimit`. Neither had happened before the wait.
+3. With workers on hosts of different limits, a gap still began at a served cut, and an acknowledged cursor was lost.
+
+**Found by.** A tester of the fixes of queries and programs.
+
+**The cause.** The leader waited if a process with more memory *might* have served the cut: it was silent, it had ended after the cut was taken, or the cut was a risen floor. None of these shows that more memory would help.
+And a worker reports a peer's failure with its own memory, of which the leader took the largest.
+
+**The fix.** One rule replaces the three guesses: a program waits only if a copy with more memory has reported that it finished the cut. No runaway is ever finished, and under one limit no copy has more.
+A copy's memory is that of its least worker, for its progress and for its failure. The hosts forget the reports as they restart to raise the limit, so a bit of the fence's id records that there was proof.
+
+**The cost.** Served cuts that the leader has not heard of are no longer protected from a lower `ulimit`. As before the wait existed, a gap begins there and their cursors are refused. No answer is wrong.
+The fence does not record which cut was finished. So until the limit is raised, a program that has been found starved waits at any cut before its fence.
+
+**The test.** In `sim/src/edges.rs`: `a_load_that_fails_at_the_floor_waits_for_no_memory_that_nobody_is_known_to_have_had`, `a_dead_copy_with_a_higher_ulimit_holds_back_no_gap_at_a_later_cut` and `one_starved_worker_starves_its_copy`.
+The older tests of the wait now give the copies time to report, and that of the fence makes its first copy short of memory for new cuts alone.
+
+**Left.** Three tests, `known_issue_no_gap_begins_at_…`, are expected to fail: the copies end within a second of serving the cut, the roomier one serves it while cut off from the cut log, or all logs restart before the program is named.
+The three guesses were the attempt that failed. In the first two cases the leader has the same reports as for a runaway, so it would take word from the program's readers. The third would take the reports in the log.

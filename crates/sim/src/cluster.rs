@@ -66,6 +66,8 @@ pub(crate) struct Cluster {
     pub(crate) is_short_of_memory: Rc<Cell<bool>>,
     /// The most memory that a program has which starts.
     pub(crate) ulimit: Rc<Cell<u64>>,
+    /// The most that it has for new cuts.
+    pub(crate) new_cut_memory: Rc<Cell<u64>>,
     /// If given, each program that starts has small steps, or has not. Otherwise it draws that.
     pub(crate) program_mode: Rc<Cell<Option<bool>>>,
     /// How many more steps on end a program may take, for the cuts that it has to replay.
@@ -110,6 +112,7 @@ impl Cluster {
             is_mended: Cell::new(false),
             is_short_of_memory: Rc::new(Cell::new(matches!(spec.failures, Failures::Erratic | Failures::Starved))),
             ulimit: Rc::new(Cell::new(u64::MAX)),
+            new_cut_memory: Rc::new(Cell::new(u64::MAX)),
             program_mode: Rc::default(),
             replay_steps: Cell::new(0),
             limit: Cell::new((Duration::MAX, "")),
@@ -144,6 +147,7 @@ impl Cluster {
         let catalog = move |io: &mut dyn Io| host.borrow().start(io);
         let (program_mode, is_short_of_memory) = (self.program_mode.clone(), self.is_short_of_memory.clone());
         let (ulimit, is_starved) = (self.ulimit.clone(), self.spec.failures == Failures::Starved);
+        let new_cut_memory = self.new_cut_memory.clone();
         let shorten = if is_starved { ProgramNode::with_at_most } else { ProgramNode::with_new_cuts_within };
         let settings = self.settings();
         match node.kind {
@@ -156,6 +160,7 @@ impl Cluster {
                 let is_small = program_mode.get().unwrap_or(draw.is_multiple_of(3));
                 let may_run_away = catalog.program(program).is_some_and(|it| it.memory == failures::MEMORY);
                 let node = ProgramNode::new(io, catalog, me)?.with_at_most(ulimit.get());
+                let node = node.with_new_cuts_within(new_cut_memory.get());
                 let node = if may_run_away { node.with_work_of(failures::WORK) } else { node };
                 let node = if is_short_of_memory.get() { shorten(node, short_memory(draw)) } else { node };
                 Ok(if is_small { node.with_steps_of(SMALL_STEP_BYTES) } else { node })

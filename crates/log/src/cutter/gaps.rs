@@ -20,7 +20,7 @@ use std::{
 };
 
 use cutwater_protocol::{
-    BranchId, Cut, Epoch, GapNotice,
+    Cut, Epoch, GapNotice,
     report::{FAILURE_IS_FINAL, Failure, Report},
 };
 use cutwater_runtime::{Instant, Io, Link};
@@ -28,7 +28,7 @@ use cutwater_topology::{Catalog, FORMAT_8, Layout, NodeKind, ProgramId, Publishe
 
 use super::{
     health::{FRESH, Health},
-    ulimits::Ulimits,
+    ulimits::{Ulimits, fence, memory_of},
 };
 use crate::machine::{Begins, Cuts};
 
@@ -59,7 +59,10 @@ pub(super) struct GapKeeper {
 enum Verdict {
     Failed(Failure),
     /// It has failed at a cut that may have been served.
-    Fenced(Failure),
+    Fenced {
+        failure: Failure,
+        is_starved: bool,
+    },
     Evaluable(Epoch, Cut),
 }
 
@@ -77,7 +80,12 @@ impl GapKeeper {
             self.owed.insert((program, link));
         }
         let last = health.last_report(now, link.peer);
-        last.into_iter().for_each(|(report, _)| self.ulimits.on_report(program, link.peer, report));
+        let workers = layout.group(link.peer).into_iter().map(|node| Some(health.last_report(now, node)?.0));
+        if let Some(progress) = last.and_then(|(report, _)| report.progress)
+            && let Some(workers) = workers.collect::<Option<Vec<_>>>()
+        {
+            self.ulimits.on_progress(program, memory_of(workers), progress);
+        }
         let verdict = match last {
             Some((&Report { evaluable: Some((epoch, cut)), .. }, _)) => Some(Verdict::Evaluable(epoch, cut)),
             // A staged program that fails has its revision refused instead.
@@ -107,14 +115,14 @@ impl GapKeeper {
         }
         // A revision waits for the version that it replaces, or for its gap. That is the way on if a `ulimit` cannot be raised.
         let is_superseded = catalog.is_superseded(program);
-        let is_starved = !is_superseded && self.ulimits.is_starved(now, program, &failure, catalog, health);
+        let is_starved = !is_superseded && self.ulimits.is_starved(program, &failure, catalog);
         if !is_starved && is_unserved(now, program, &failure, &catalog.layout, health) {
             return Some(Verdict::Failed(failure));
         }
         self.doubted.extend((!is_final(report)).then_some(link));
         let may_fence =
             !is_superseded && self.refilled.get(&program).is_none_or(|&at| at < now + FENCE_BURST * FENCE_INTERVAL);
-        (may_fence && (is_starved || !is_final(report))).then_some(Verdict::Fenced(failure))
+        (may_fence && (is_starved || !is_final(report))).then_some(Verdict::Fenced { failure, is_starved })
     }
 
     pub(super) fn on_closed(&mut self, link: Link) {
@@ -146,7 +154,7 @@ impl GapKeeper {
         }
         self.owed.retain(|&(program, link)| {
             let may_fail =
-                is_proposed || matches!(self.verdicts.get(&program), Some(Verdict::Failed(_) | Verdict::Fenced(_)));
+                is_proposed || matches!(self.verdicts.get(&program), Some(Verdict::Failed(_) | Verdict::Fenced { .. }));
             let waits = may_fail || io.unsent(link) >= UNSENT_BYTES;
             if !waits {
                 io.send(
@@ -169,7 +177,7 @@ impl GapKeeper {
                 Verdict::Failed(ref failure) => {
                     failure.epoch == epoch && failure.cut >= cuts.floor && !gaps.contains(failure.cut)
                 }
-                Verdict::Fenced(ref failure) => {
+                Verdict::Fenced { ref failure, .. } => {
                     failure.epoch == epoch
                         && failure.cut >= cuts.floor
                         && !gaps.contains(failure.cut)
@@ -195,11 +203,11 @@ impl GapKeeper {
     pub(super) fn take_verdict(&mut self, io: &mut dyn Io) -> Begins {
         match self.verdicts.pop_first() {
             Some((program, Verdict::Failed(failure))) => Begins::Failure(program, failure),
-            Some((program, Verdict::Fenced(failure))) => {
+            Some((program, Verdict::Fenced { failure, is_starved })) => {
                 self.refilled.retain(|_, at| *at > io.now());
                 let at = self.refilled.entry(program).or_insert(io.now());
                 *at = *at + FENCE_INTERVAL;
-                Begins::Fence(program, failure, BranchId::fence(program, io.random() as u32))
+                Begins::Fence(program, failure, fence(program, is_starved, io.random() as u32))
             }
             Some((program, Verdict::Evaluable(..))) => Begins::Recovery(program),
             None => Begins::Nothing,
@@ -215,8 +223,14 @@ fn program_of(layout: &Layout, link: Link) -> Option<ProgramId> {
 fn failure_of_all(now: Instant, program: ProgramId, layout: &Layout, health: &Health) -> Option<Failure> {
     let nodes = layout.copies(Publisher::Program(program));
     let reports = |nodes: &[_]| Vec::from_iter(nodes.iter().filter_map(|&node| health.last_report(now, node)));
-    let failures = reports(&nodes).into_iter().filter_map(|(report, _)| report.failure.clone());
-    let latest = failures.max_by_key(|failure| (failure.epoch, failure.cut, failure.memory))?;
+    let failures = nodes.iter().filter_map(|&node| {
+        let failure = health.last_report(now, node)?.0.failure.clone()?;
+        let workers = Vec::from_iter(reports(&layout.group(node)).into_iter().map(|(report, _)| report));
+        // Otherwise the worker that has caused it may since have been given more memory.
+        let is_told_by_all = workers.iter().all(|report| report.failure.is_some());
+        Some((Failure { memory: failure.memory.min(memory_of(workers)), ..failure }, is_told_by_all))
+    });
+    let (latest, _) = failures.max_by_key(|(it, is_told_by_all)| (it.epoch, it.cut, *is_told_by_all, it.memory))?;
     let has_finished = |report: &Report| {
         report.progress.is_some_and(|progress| (progress.epoch, progress.cut) >= (latest.epoch, latest.cut))
     };

@@ -149,7 +149,6 @@ impl Cutter {
             |program| !network.programs.contains_key(&program) && catalog.program(program).is_some();
         self.health.reconfigure(layout, is_of_another_revision);
         self.contention.reconfigure(network, layout);
-        self.gaps.ulimits.reconfigure(layout);
         self.pace.reconfigure(Pace::new(self.settings.pace, network, layout));
         self.rollout.reconfigure(catalog.clone());
     }
