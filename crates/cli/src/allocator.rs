@@ -25,7 +25,10 @@ use std::{
     },
 };
 
-use mimalloc::{MiMalloc, sys::mi_any_heap_contains};
+use mimalloc::{
+    MiMalloc,
+    sys::{mi_any_heap_contains, mi_option_arena_max_object_size, mi_option_arena_reserve},
+};
 
 /// A process that has this in its environment is compact.
 const COMPACT: &CStr = c"CUTWATER_COMPACT_HEAP";
@@ -34,6 +37,11 @@ const MAX_COMPACT_BYTES: usize = 512 << 10;
 /// A program that needs a block of this size has hundreds of thousands of rows in one table.
 const HUGE_BYTES: usize = 32 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// The least that mimalloc reserves for an arena, and the largest block that a sparing process puts there.
+const SPARING_ARENA_KIB: libc::c_long = 32 << 10;
+const SPARING_BLOCK_KIB: libc::c_long = 1 << 10;
+/// Under a lower limit even such an arena is too much.
+const MIN_ULIMIT_FOR_ARENAS: u64 = 256 << 20;
 
 /// Blocks up to this size may come from the C library. The first allocation decides, so nothing here may allocate.
 static SYSTEM_BYTES: LazyLock<usize> = LazyLock::new(|| {
@@ -69,6 +77,13 @@ impl Allocator {
     /// Has the process that a command starts put size before speed.
     pub(crate) fn make_compact(command: &mut Command) {
         command.env(OsStr::from_bytes(COMPACT.to_bytes()), "1");
+    }
+
+    /// Has this process map little more than it uses. An arena is a GiB otherwise, and is never unmapped.
+    pub(crate) fn reserve_sparingly(ulimit: u64) {
+        let arena_kib = if ulimit < MIN_ULIMIT_FOR_ARENAS { 0 } else { SPARING_ARENA_KIB };
+        mimalloc::option_set(mi_option_arena_reserve, arena_kib);
+        mimalloc::option_set(mi_option_arena_max_object_size, SPARING_BLOCK_KIB);
     }
 
     /// Gives the memory that is free back to the kernel.

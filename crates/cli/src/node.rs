@@ -132,6 +132,10 @@ impl RunNode {
 
     fn serve(&self, node_config: NodeConfig) -> Result<Infallible> {
         let NodeConfig { secrets, settings, catalog, .. } = node_config;
+        if let Some(bytes) = ulimit() {
+            Allocator::reserve_sparingly(bytes);
+            cutwater_engine::set_ulimit(bytes);
+        }
         let data = DataDir(self.data.clone());
         let shared = Arc::new(SharedCatalog::inherit(catalog).context("cannot open the catalog")?);
         let catalog = Arc::new(shared.read());
@@ -226,8 +230,12 @@ fn programs_beside(layout: &Layout, me: NodeId) -> SmallProcesses {
 /// How much a program may hold if its process is not to be ended for `ulimit -d` or `-v`. A table that doubles has its old
 /// and its new arrays at once, and stacks and the allocator's reserves count too.
 fn memory_for_rows() -> u64 {
-    let limits = [Resource::Data, Resource::As].into_iter().filter_map(|resource| getrlimit(resource).current);
-    limits.min().map_or(u64::MAX, |bytes| (bytes >> 22) << 20)
+    ulimit().map_or(u64::MAX, |bytes| (bytes >> 22) << 20)
+}
+
+/// The lower of `ulimit -d` and `-v`. Both count what is mapped, whether it is used or not.
+fn ulimit() -> Option<u64> {
+    [Resource::Data, Resource::As].into_iter().filter_map(|resource| getrlimit(resource).current).min()
 }
 
 /// A role that is given each catalog which `up` shares.

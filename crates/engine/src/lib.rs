@@ -22,6 +22,7 @@ mod program;
 pub mod symbols;
 mod table;
 mod tenant;
+mod ulimit;
 mod work;
 
 use cutwater_datalog::{
@@ -44,6 +45,7 @@ pub use crate::{
         public::{Pin, PublicView, Published},
         rebuild::Basis,
     },
+    ulimit::set_ulimit,
     work::{Patience, WorkLimit},
 };
 

@@ -18,10 +18,12 @@ use rustix::{
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
 
-use crate::parallel::PARTITIONS;
+use crate::{parallel::PARTITIONS, ulimit::ulimit};
 
 /// The pool ends when it has had no work for between once and twice this long.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(250);
+/// Under a `ulimit`, it has a thread for each so many bytes of that. Their stacks then take a sixteenth.
+const ULIMIT_PER_THREAD: u64 = 32 << 20;
 
 /// The cores that the process had when it made its first evaluator. A thread that starts the pool later may have been
 /// pinned to a few of them.
@@ -33,7 +35,8 @@ static POOLS: Mutex<BTreeMap<i32, (Arc<ThreadPool>, Instant)>> = Mutex::new(BTre
 
 /// How many threads the pool has while it runs.
 pub(crate) fn threads() -> usize {
-    CORES.0.min(PARTITIONS)
+    let affordable = ulimit().map_or(usize::MAX, |bytes| (bytes / ULIMIT_PER_THREAD).max(1) as usize);
+    CORES.0.min(PARTITIONS).min(affordable)
 }
 
 /// The caller's pool, which is started if need be. `None` if the host refuses the threads.

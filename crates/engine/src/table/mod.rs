@@ -31,7 +31,10 @@ use self::{
     record::Layout,
     words::{BATCH_ROWS, gather, grown, join_words, same, unrolled, width},
 };
-use crate::parallel::{Parallelism, copy_with_capacity};
+use crate::{
+    parallel::{Parallelism, copy_with_capacity},
+    ulimit::ulimit,
+};
 
 /// The row was present when the step began.
 pub(crate) const OLD: u32 = 1;
@@ -58,7 +61,7 @@ const ORDER_SHARE: usize = 16;
 const SLACK_ROWS: usize = 64;
 
 /// An array of more than this many words grows by the factor below up to a limit, from which it doubles. Capacity costs
-/// nothing until it is used, while each move to a larger array costs page faults.
+/// nothing until it is used, while each move to a larger array costs page faults. Under a `ulimit`, all grow by a quarter.
 const LARGE_WORDS: usize = 1 << 18;
 const LARGE_GROWTH: usize = 16;
 const HUGE_WORDS: usize = 1 << 30;
@@ -383,7 +386,7 @@ impl Table {
             heads.allow_ids(*bound, |id| hash(gather(words_of(id), key)));
         }
         let words = self.start(self.bound);
-        if words > self.records.capacity().max(LARGE_WORDS) {
+        if words > self.records.capacity().max(LARGE_WORDS) && ulimit().is_none() {
             let larger = |&capacity: &usize| Some(capacity * if capacity < HUGE_WORDS { LARGE_GROWTH } else { 2 });
             let capacity = std::iter::successors(Some(LARGE_WORDS), larger).find(|&capacity| capacity >= words);
             self.records = copy_with_capacity(parallelism, &self.records, capacity.expect("an endless sequence"));

@@ -1,0 +1,15 @@
+# Bug 171: under a `ulimit` a program aborts again and again, and is never named
+
+**How it showed.** Under `ulimit -d`, a runaway ended with "memory allocation of 4294967296 bytes failed", replayed the same cut, and ended again. So did a healthy program within its quarter of the limit.
+It was never named, it held the floor, and deleting rows did not help. 0.3.0 has it too.
+
+**Found by.** A tester of the fixes of queries and programs.
+
+**The cause.** A `ulimit` counts what is mapped, used or not. A table's records grew sixteenfold, from 16 MiB to 256 MiB and to 4 GiB. The allocator took an arena of 1 GiB whenever that just fitted,
+which left nothing for the C library's heap. And a large step started a thread for each core, with a stack of 2 MiB.
+
+**The fix.** A node that has such a limit tells the engine and the allocator. Tables then grow by a quarter, arenas are of 32 MiB (there are none below 256 MiB), blocks of over 1 MiB are mapped and unmapped singly, and there is a thread for each 32 MiB of the limit at most.
+
+**The cost.** Under a `ulimit`, large steps have more system calls and page faults, and below 1 GiB they may have fewer threads. That has not been measured. Nothing changes without one.
+
+**The test.** `tests/bugs/171_program_aborts_under_a_ulimit.py`.
