@@ -33,6 +33,11 @@ Each mechanism was then disabled in turn. No test needed the work of a replay, o
   It costs an entry each time that work doubles, from 6 quotas on, and a runaway at such a cut may take up to twice as long as at an evaluator that has seen it grow.
   The tests are `a_query_that_grew_slowly_outlives_a_start_within_a_gap` and `…_a_new_epoch` in `sim/src/rebuilds.rs`. The engine's `…_a_start_at_a_cut_that_nobody_has_judged` now passes the record on.
 
+**A later attack**, by a tester of the fixes of queries and programs, used three atoms in place of two. Each write was cheap, so nothing was recorded, but from scratch the join took *n*³, and a gap or a restore ended it.
+The allowance for pairs of rows now follows the query's rules: the rows of the largest view, to the power of the most rows that a rule joins (`degree` in `rebuild.rs`). It has the same end, at 1,024 quotas.
+The cost is that a runaway with many atoms reaches that end with fewer rows, and its own tenant waits for that. The test is `a_rebuild_may_take_a_higher_power_of_the_work_of_growing_where_nobody_has_judged`.
+A join that takes more than 1,036 quotas from scratch is still ended at such a cut, unless it has been rebuilt before.
+
 **Left.** No count tells a long rebuild from a runaway, so [the attempts have an end](../docs/limits.md#how-a-query-is-judged). Where nobody has judged the cut, that is at 1,024 to 2,048 quotas for what a query's steps have earned,
 which is hours at the default. Steps that only churn earn as much as those that grow, so without that end an old query that runs away would stop its tenant for twice all the time that it has ever run.
 `known_issue_a_query_that_grew_with_thousands_of_quotas_outlives_such_a_start` is expected to fail. A backup of an earlier format has no records, and a preview uses none.

@@ -30,7 +30,7 @@ use self::{
     public::PublicView,
     query::{Query, Registration},
     read_set::{QuerySlot, ReadSet},
-    rebuild::{Basis, FIRST_BUDGETS, KnownWork, Rebuild},
+    rebuild::{Basis, FIRST_BUDGETS, KnownWork, Rebuild, combinations, degree},
     routing::{Reader, Routes},
     verdict::{Growth, Need},
     views::Views,
@@ -449,7 +449,7 @@ impl Tenant {
 
     /// Rewrites a query's rules and compiles them. Each has the work of its first run.
     fn compile(&mut self, commit: &mut Commit, id: QueryId, new: &Registration) -> Result<Option<Query>, Interrupted> {
-        let work = new.rebuild.map_or(self.step_work(), |rebuild| self.rebuild_limit(rebuild, new.known_work));
+        let work = new.rebuild.map_or(self.step_work(), |it| self.rebuild_limit(it, degree(&new.plan), new.known_work));
         let allowance = Allowance { work, headroom: self.headroom(commit.basis, None), patience: &new.patience };
         let bytes = self.limit(commit.basis).size.bytes;
         self.views.budget = self.ceiling(commit.basis).size.bytes as usize;
@@ -467,8 +467,9 @@ impl Tenant {
     }
 
     /// That of the last attempt at a rebuild.
-    fn rebuild_limit(&self, rebuild: Rebuild, known: KnownWork) -> u64 {
-        rebuild.limit(self.highest, self.views.held() as u64, known)
+    fn rebuild_limit(&self, rebuild: Rebuild, degree: u8, known: KnownWork) -> u64 {
+        let rows = self.views.held() as u64;
+        rebuild.limit(self.highest, rows, combinations(degree, rows, self.views.most_held() as u64), known)
     }
 
     /// Brings the summaries up to date, the oldest first. One that outgrows the budget fails the queries that read it.
@@ -549,8 +550,10 @@ impl Tenant {
 
     /// Makes a query's next run, or the next attempt at its rebuild.
     fn try_run(&mut self, query: &mut Query, slot: QuerySlot, commit: &mut Commit) -> Result<Metered, Interrupted> {
-        let (rebuild, known, patience) = (query.rebuild, query.known_work, query.patience.clone());
-        let work = rebuild.map_or(self.step_work(), |it| it.attempt(self.budget).min(self.rebuild_limit(it, known)));
+        let (rebuild, degree, known, patience) =
+            (query.rebuild, query.degree, query.known_work, query.patience.clone());
+        let work =
+            rebuild.map_or(self.step_work(), |it| it.attempt(self.budget).min(self.rebuild_limit(it, degree, known)));
         let headroom = self.headroom(rebuild.map(|rebuild| rebuild.basis), Some(query));
         let before = self.work;
         let ran =
@@ -565,7 +568,7 @@ impl Tenant {
                 query.rebuild = None;
             }
             // It may have fetched more rows, which raises its limit.
-            (Err(Limit::Work), Some(rebuild)) if is_wanted && work < self.rebuild_limit(*rebuild, known) => {
+            (Err(Limit::Work), Some(rebuild)) if is_wanted && work < self.rebuild_limit(*rebuild, degree, known) => {
                 rebuild.attempts += 1;
                 return Err(Interrupted);
             }

@@ -7,6 +7,8 @@
 //! The attempts have an end all the same, since a runaway may never have been judged. Where nobody has judged the cut, only a
 //! query's past tells it from one. So the work with which it has grown is *recorded*, for an evaluator that has not seen that.
 
+use cutwater_datalog::{Plan, plan::Literal};
+
 use crate::budget::Budget;
 
 /// How many budgets a first attempt has, and so has any commit in a replay.
@@ -15,8 +17,9 @@ pub(super) const FIRST_BUDGETS: u64 = 12;
 const GROWTH: u64 = 8;
 /// At a cut that it has passed, a query has this many budgets for each row of the views: each may have had its own cut.
 const BUDGETS_PER_ROW: u64 = 16;
-/// At any other it has more than a first attempt: this much for each pair of those rows, and what its steps have earned.
-const WORK_PER_PAIR: u64 = 8;
+/// At any other it has more than a first attempt: this much for each [combination](combinations) of those rows, and what its
+/// steps have earned.
+const WORK_PER_COMBINATION: u64 = 8;
 /// Those two come to at most so many budgets.
 const MAX_MERGED_BUDGETS: u64 = 1024;
 /// A query has this many times the work that it is known to have needed.
@@ -29,6 +32,32 @@ pub enum Basis {
     Passed,
     /// It stands for many cuts, at which the query has not been evaluated.
     Merged,
+}
+
+/// The most rows of views that a rule joins, directly or by way of other rules. A recursive relation counts as one for each column.
+pub(super) fn degree(plan: &Plan) -> u8 {
+    let mut degrees = Vec::from_iter(plan.relations.iter().map(|relation| u8::from(relation.input)));
+    let mut highest = 0;
+    for stratum in &plan.strata {
+        for relation in stratum.relations.iter().filter(|_| stratum.recursive) {
+            degrees[relation.0] = u8::try_from(plan.relations[relation.0].columns.len()).unwrap_or(u8::MAX);
+        }
+        for rule in &stratum.rules {
+            let joined = rule.body.iter().filter(|it| matches!(it, Literal::Present(_))).filter_map(Literal::atom);
+            let degree = joined.map(|atom| degrees[atom.relation.0]).fold(0, u8::saturating_add);
+            highest = highest.max(degree);
+            if !stratum.recursive {
+                degrees[rule.head.relation.0] = degrees[rule.head.relation.0].max(degree);
+            }
+        }
+    }
+    highest
+}
+
+/// How many combinations of rows the joins of a query of this [`degree`] may meet in their worst order, and at least all pairs.
+/// Its steps may have met few of them, as each begins with the rows that have changed.
+pub(super) fn combinations(degree: u8, rows: u64, rows_of_largest_view: u64) -> u64 {
+    rows.saturating_mul(rows).max(rows_of_largest_view.saturating_pow(degree.into()))
 }
 
 /// The work that it took to bring a query to where it is.
@@ -74,11 +103,12 @@ impl Rebuild {
         budget.work.max(1).saturating_mul(FIRST_BUDGETS).saturating_mul(GROWTH.saturating_pow(self.attempts))
     }
 
-    /// The work of its last attempt, given the highest budget that the tenant has had and the rows of its views.
-    pub fn limit(self, highest: Budget, rows: u64, known: KnownWork) -> u64 {
+    /// The work of its last attempt, given the highest budget that the tenant has had, the rows of its views, and their
+    /// [`combinations`].
+    pub fn limit(self, highest: Budget, rows: u64, combinations: u64, known: KnownWork) -> u64 {
         let budgets = |count: u64| highest.work.saturating_mul(count);
-        let pairs = rows.saturating_mul(rows).saturating_mul(WORK_PER_PAIR);
-        let earned = pairs.saturating_add(known.steps.saturating_mul(KNOWN_FACTOR));
+        let joins = combinations.saturating_mul(WORK_PER_COMBINATION);
+        let earned = joins.saturating_add(known.steps.saturating_mul(KNOWN_FACTOR));
         let allowed = match self.basis {
             Basis::Passed => budgets(BUDGETS_PER_ROW * (1 + rows)),
             Basis::Merged => budgets(FIRST_BUDGETS).saturating_add(earned.min(budgets(MAX_MERGED_BUDGETS))),

@@ -43,6 +43,30 @@ fn a_rebuild_may_take_the_square_of_the_work_of_growing() {
     }
 }
 
+/// The last write begins with the rows that are filtered. From scratch the filter comes last.
+#[test]
+fn a_rebuild_may_take_a_higher_power_of_the_work_of_growing_where_nobody_has_judged() {
+    let direct = "answer(a) :- wide(0, a, g, _, _, _), wide(1, g, l, h, _, _), step(h, n), n * n < 4, l + a != n + 7.";
+    let indirect = ".decl far(g: number, l: number, h: number) far(g, l, h) :- wide(1, g, l, h, _, _).
+        answer(a) :- wide(0, a, g, _, _, _), far(g, l, h), step(h, n), n * n < 4, l + a != n + 7.";
+    let writes: [(usize, Vec<String>); 3] = [
+        (3, (0..250).map(|n| format!("+0,{n},1,0,0,0")).chain(["+0,-1,2,0,0,0".into()]).collect()),
+        (3, (0..250).map(|n| format!("+1,1,{n},1,0,0")).chain(["+1,2,0,2,0,0".into()]).collect()),
+        (STEP, (0..250).map(|n| format!("+1,{}", n + 2)).chain(["+2,0".into()]).collect()),
+    ];
+    let budget = Budget { rows: 200_000, bytes: 64 << 20, work: 500_000 };
+    for rules in [direct, indirect] {
+        let mut grown = tenant_with(budget, "a: number", rules);
+        assert_eq!(writes.clone().map(|(view, rows)| write(&mut grown, view, rows)).concat(), ["0: +-1"]);
+        let mut tenant = Tenant::new(budget);
+        restore(&mut tenant, 0, ("a: number", rules), Basis::Merged);
+        writes.iter().for_each(|(view, rows)| tenant.change(*view, &changes(rows.clone())));
+        assert_eq!(commit(&mut tenant), ["0: +-1"]);
+        grown.rebuild(Basis::Merged);
+        assert_eq!(write(&mut grown, STEP, ["+2,1"]), [""; 0]);
+    }
+}
+
 #[test]
 fn a_run_that_is_short_of_fuel_is_judged_by_the_work_of_its_own_cut() {
     let mut tenant = grown_lopsided();
