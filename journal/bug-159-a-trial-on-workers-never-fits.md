@@ -11,3 +11,6 @@
 **The cost.** A worker may count twice its `memory` while it loads.
 
 **The test.** `tests/bugs/159_trial_on_workers_never_fits.py`.
+
+**A later attack**, by the same kind of tester: 16 rules with a `range` over one input each held all of it until the load's end, so a program at 38% of its `memory` never recovered.
+Such rows no longer wait: see the later attack on bug 158. The test is `a_load_needs_no_room_for_its_input_in_each_rule_with_a_range` in `engine/src/dataflow/tests.rs`.

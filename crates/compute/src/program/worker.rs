@@ -105,7 +105,7 @@ impl WorkerRunner {
     /// Gives the dataflow some of the input.
     fn feed(&mut self) {
         let mut budget = INPUT_STEPS * self.steps.bytes;
-        while budget > 0 && self.can_feed() {
+        while budget > 0 && self.can_feed() && !self.worker.is_full() {
             let cut = self.input[0].cut;
             self.worker.advance_to(self.time_of(cut));
             self.fed = self.time_of(cut);

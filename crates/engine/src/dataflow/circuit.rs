@@ -36,6 +36,8 @@ pub enum Node {
     Union(Vec<NodeId>),
     /// Each row whose count is above zero, once.
     Distinct(NodeId),
+    /// Outside a loop, the same rows without the updates that cancel at one worker. It keeps nothing of a complete time.
+    Consolidate(NodeId),
     /// Each key with a summary of its rows.
     Aggregate(NodeId, Summary),
     /// In a loop, each key with the best of its numbers.
@@ -64,6 +66,8 @@ pub struct Placed {
     pub layout: Layout,
     /// Whether it is in a loop: that of the next [`Node::FixedPoint`].
     pub looped: bool,
+    /// Whether its rows in a load are final: none is followed by an update that takes it away.
+    pub is_final: bool,
     /// The relation for which it was first needed.
     pub relation: RelationId,
     /// The columns whose hash says which worker has a row, if there are such.
@@ -110,14 +114,29 @@ impl Circuit {
             | Node::Join(rows, ..)
             | Node::Exchange(rows, _)
             | Node::Distinct(rows)
+            | Node::Consolidate(rows)
             | Node::Aggregate(rows, _)
             | Node::Best(rows, _) => self[*rows].looped,
             Node::Union(parts) => parts.iter().any(|&part| self[part].looped),
         };
         let (id, partitioned_by) = (NodeId(self.nodes.len()), self.partitioning(&node, layout));
+        let is_final = self.is_final(&node);
         self.known.insert(node.clone(), id);
-        self.nodes.push(Placed { node, layout, looped, relation: self.relation, partitioned_by });
+        self.nodes.push(Placed { node, layout, looped, is_final, relation: self.relation, partitioned_by });
         id
+    }
+
+    /// A load only inserts, and its recursive relations only grow. A join adds up each side. The parts of a union cancel one
+    /// another after a negation or a count, and any other union goes through a distinct.
+    /// An exchange is left out, as no backpressure reaches the worker that sends.
+    fn is_final(&self, node: &Node) -> bool {
+        match node {
+            Node::Input(_) | Node::Unit | Node::Feedback(_) | Node::FixedPoint(_) => true,
+            Node::Distinct(_) | Node::Consolidate(_) => true,
+            Node::Map(rows, logic) => !logic.negated && self[*rows].is_final,
+            Node::Join(.., logic) => !logic.negated,
+            Node::Union(_) | Node::Exchange(..) | Node::Aggregate(..) | Node::Best(..) => false,
+        }
     }
 
     /// Inputs and recursive relations are partitioned by whole rows. A join's left side decides for it.
@@ -132,7 +151,7 @@ impl Circuit {
             Node::Map(rows, logic) | Node::Join(rows, _, logic) => {
                 of(rows)?.iter().map(|column| logic.output.iter().position(|register| register == column)).collect()
             }
-            Node::Distinct(rows) | Node::Aggregate(rows, _) | Node::Best(rows, _) => of(rows),
+            Node::Distinct(rows) | Node::Consolidate(rows) | Node::Aggregate(rows, _) | Node::Best(rows, _) => of(rows),
             Node::Union(parts) => parts.iter().map(of).reduce(|a, b| a.filter(|a| Some(a) == b.as_ref())).flatten(),
         }
     }

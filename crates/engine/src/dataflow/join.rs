@@ -48,8 +48,9 @@ where
 {
     let (scope, mut lefts, mut rights) = (left.stream.scope(), Side::new(left.trace), Side::new(right.trace));
     let stream = left.stream.binary_frontier(right.stream, Pipeline, Pipeline, "Join", |_, operator| {
-        let mut rule = Rule::new(logic, context, gauge, scope.activator_for(operator.address));
-        rule.is_of_join = true;
+        // Its sides have been added up, and in a load no round takes a row from them.
+        let operator = (operator.global_id, scope.activator_for(operator.address));
+        let mut rule = Rule::new((logic, true), context, gauge, operator);
         let (mut tasks, mut pairs) = (VecDeque::new(), Pairs::new(left_layout));
         move |(left, left_frontier), (right, right_frontier), output| {
             left.for_each(|stamp, spans| {
@@ -67,7 +68,9 @@ where
                 }
             });
             rule.overrun().into_iter().for_each(|overrun| pairs.drop_from(overrun));
-            while rule.has_fuel()
+            let is_paused = rule.is_paused();
+            while !is_paused
+                && rule.has_fuel()
                 && !rule.is_full()
                 && let Some(task) = tasks.front_mut()
             {

@@ -5,7 +5,7 @@
 //!
 //! The same row always gives the same results, so a deletion undoes exactly what its insertion did.
 
-use std::{cell::RefCell, rc::Rc};
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
 
 use cutwater_datalog::{
     plan::{Expression, Range, RelationId, Test},
@@ -100,6 +100,8 @@ pub struct Context {
     pub turn_work: u64,
     /// The first transaction that has taken too much work, and the relation that had the last of it.
     pub overrun: Option<(Time, RelationId)>,
+    /// The operators that have yet to enumerate rows of the load which they have been given.
+    pub behind: BTreeSet<usize>,
     patterns: Patterns,
 }
 
@@ -141,8 +143,8 @@ impl Computed<'_> {
 impl Context {
     /// One whose operators yield after so much work.
     pub fn new(turn_work: u64) -> Context {
-        let (dictionary, meter, patterns) = Default::default();
-        Context { dictionary, undefined: 0, meter, turn_work, overrun: None, patterns }
+        let (dictionary, meter, behind, patterns) = Default::default();
+        Context { dictionary, undefined: 0, meter, turn_work, overrun: None, behind, patterns }
     }
 
     /// Takes a row through the steps from `first` on, up to the next range, and adds to the `work`.

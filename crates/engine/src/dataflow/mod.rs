@@ -102,7 +102,7 @@ impl Worker {
         Worker { timely, transport, ports, context, now: 0, is_idle: false }
     }
 
-    /// Takes changes of an input, at the time to which it has advanced.
+    /// Takes changes of an input, at the time to which it has advanced. Those of time 0, the load, are insertions.
     pub fn push(&mut self, input: RelationId, changes: &Changes) {
         self.ports.push(input, self.now, changes, &mut self.context.borrow_mut().dictionary);
         self.is_idle = false;
@@ -132,6 +132,11 @@ impl Worker {
     /// Whether it has nothing to do until it is given something.
     pub fn is_idle(&self) -> bool {
         self.is_idle
+    }
+
+    /// Whether it is behind with the rows of the load that it has been given. Any more would only pile up, uncounted.
+    pub fn is_full(&self) -> bool {
+        !self.context.borrow().behind.is_empty()
     }
 
     /// Hands over its messages for other workers, each with that worker's index.

@@ -30,7 +30,7 @@ use super::{
     meter::Gauge,
     ports::{Input, Output},
     rule::map,
-    stage::staged,
+    stage::{Consolidate, staged},
     tuple::{Diff, Half, Round, Rows, Time, Timed},
 };
 
@@ -69,6 +69,7 @@ pub fn render<H: Half>(
             }
             Node::Union(parts) => concatenate(scope, parts.iter().map(|part| outer.rows[part].clone())),
             Node::Distinct(rows) => staged(outer.rows[rows].clone(), "Distinct", gauge, Distinct::default()),
+            Node::Consolidate(rows) => staged(outer.rows[rows].clone(), "Consolidate", gauge, Consolidate),
             Node::Aggregate(rows, summary) => summarise(outer.rows[rows].clone(), *summary, gauge, context),
             node @ (Node::Feedback(_) | Node::Best(..)) => unreachable!("{node:?} is always in a loop"),
             Node::FixedPoint(relation) => {
@@ -168,8 +169,8 @@ impl<'a, 's, T: Timed, H: Half> Built<'a, 's, T, H> {
     }
 
     fn map(&self, id: NodeId, logic: &Logic, gauge: Gauge) -> Rows<'s, T, H> {
-        let (rows, layout) = (self.rows[&id].clone(), self.circuit[id].layout);
-        if logic.changes_nothing::<H>(layout) { rows } else { map((rows, layout), logic, self.context, gauge) }
+        let (rows, placed) = (self.rows[&id].clone(), &self.circuit[id]);
+        if logic.changes_nothing::<H>(placed.layout) { rows } else { map((rows, placed), logic, self.context, gauge) }
     }
 }
 

@@ -4,8 +4,9 @@
 //! Between steps the worker checks its memory and its work, and its node serves its readers.
 //!
 //! A join's output has pairs that never held together, each with an update that takes it away again. So a row waits before its
-//! first `range` until its time is complete, and only the rows that then remain are enumerated. The pairs of a load all hold, and are
-//! enumerated as they come.
+//! first `range` until its time is complete, and only the rows that then remain are enumerated. Most rows of a load are
+//! *final*: nothing in it takes them away. They would all wait at once, so they are enumerated as they come. That has backpressure:
+//! while an operator is behind with them, the joins and ranges before it pause, and the worker asks for no input.
 //!
 //! Once a transaction has taken too much work, its updates and all later ones are dropped, so that the earlier ones get their turn.
 //! The operator keeps its capabilities for what it drops, and nobody takes the rest for a whole result.
@@ -24,10 +25,11 @@ use timely::{
 };
 
 use super::{
+    circuit::Placed,
     dictionary::Word,
     logic::{Logic, Reached, SharedContext},
     meter::Gauge,
-    tuple::{Diff, Half, Layout, MAX_PADDING, Messages, Rows, Time, Timed, Update},
+    tuple::{Diff, Half, MAX_PADDING, Messages, Rows, Time, Timed, Update},
 };
 
 /// The work of one turn.
@@ -50,6 +52,8 @@ pub struct Rule<T: Timed, H> {
     registers: Vec<Word>,
     context: SharedContext,
     gauge: Gauge,
+    /// The number of its operator. Those that feed it have lower ones, except by way of a loop's distinct.
+    operator: usize,
     activator: Activator,
     /// For all that it has yet to do or to send.
     pub capabilities: CapabilitySet<T>,
@@ -65,8 +69,8 @@ pub struct Rule<T: Timed, H> {
     waiting: BTreeMap<T, Vec<Waiting>>,
     complete: VecDeque<(T, Vec<Waiting>)>,
     enumeration: Option<Enumeration<T>>,
-    /// Whether its rows are the pairs of a join, whose sides have been added up.
-    pub is_of_join: bool,
+    /// Whether it has a range, and the rows that come to it in a load are final.
+    enumerates_load: bool,
 }
 
 /// A row whose ranges are being enumerated.
@@ -79,13 +83,19 @@ struct Enumeration<T> {
 }
 
 impl<T: Timed, H: Half> Rule<T, H> {
-    /// The activator is that of its operator.
-    pub fn new(logic: &Logic, context: &SharedContext, gauge: Gauge, activator: Activator) -> Self {
+    /// `is_final` says whether the rows that it takes in a load are.
+    pub fn new(
+        (logic, is_final): (&Logic, bool),
+        context: &SharedContext,
+        gauge: Gauge,
+        (operator, activator): (usize, Activator),
+    ) -> Self {
         Rule {
             logic: logic.clone(),
             registers: vec![0; logic.registers + MAX_PADDING],
             context: context.clone(),
             gauge,
+            operator,
             activator,
             capabilities: CapabilitySet::new(),
             results: Messages::default(),
@@ -97,7 +107,7 @@ impl<T: Timed, H: Half> Rule<T, H> {
             waiting: BTreeMap::new(),
             complete: VecDeque::new(),
             enumeration: None,
-            is_of_join: false,
+            enumerates_load: is_final && logic.first_range().is_some(),
         }
     }
 
@@ -113,9 +123,19 @@ impl<T: Timed, H: Half> Rule<T, H> {
         self.work < self.turn_work
     }
 
-    /// Whether rows of the load are yet to be enumerated. To take more meanwhile could hold all of them at once.
+    /// Whether final rows of the load are yet to be enumerated. To take more meanwhile could hold all of them at once.
     pub fn is_full(&self) -> bool {
-        self.complete.iter().any(|(time, _)| *time == T::minimum())
+        self.enumerates_load && self.enumerated().any(|time| time.transaction() == 0)
+    }
+
+    /// Whether an operator that it may feed is behind with the load. The last such one is never paused.
+    pub fn is_paused(&self) -> bool {
+        self.context.borrow().behind.last().is_some_and(|&last| last > self.operator)
+    }
+
+    /// The times of the rows that wait no longer, and are yet to be enumerated.
+    fn enumerated(&self) -> impl Iterator<Item = &T> {
+        self.complete.iter().map(|(time, _)| time).chain(self.enumeration.iter().map(|it| &it.time))
     }
 
     /// The first transaction whose updates are dropped, if any are.
@@ -156,8 +176,13 @@ impl<T: Timed, H: Half> Rule<T, H> {
                 self.results.push(self.logic.result(&self.registers), time, diff);
             }
             Reached::Range(step, _) => {
-                let filled = &self.registers[..self.logic.range_register(step)];
-                self.waiting.entry(time).or_default().push((filled.into(), diff));
+                let row = (self.registers[..self.logic.range_register(step)].into(), diff);
+                if self.enumerates_load && time.transaction() == 0 {
+                    self.complete.push_front((time, vec![row]));
+                    while self.has_fuel() && self.enumerate() {}
+                } else {
+                    self.waiting.entry(time).or_default().push(row);
+                }
             }
         }
     }
@@ -172,6 +197,7 @@ impl<T: Timed, H: Half> Rule<T, H> {
     ) {
         let mut needed = Antichain::from_iter(backlog.cloned());
         let is_behind = !needed.is_empty();
+        let has_load = self.enumerates_load && needed.iter().any(|time| time.transaction() == 0);
         if let Some(overrun) = self.overrun() {
             needed.extend(self.capabilities.iter().map(|capability| capability.time().join(&T::start_of(overrun))));
             self.waiting.retain(|time, _| time.transaction() < overrun);
@@ -180,24 +206,28 @@ impl<T: Timed, H: Half> Rule<T, H> {
         }
         if !self.waiting.is_empty() {
             let incomplete = Antichain::from_iter(needed.iter().cloned().chain(frontier.cloned()));
-            let is_due = |time: &T, _: &mut _| !incomplete.less_equal(time) || self.is_of_join && *time == T::minimum();
-            for (time, mut rows) in self.waiting.extract_if(.., is_due) {
+            for (time, mut rows) in self.waiting.extract_if(.., |time, _| !incomplete.less_equal(time)) {
                 consolidate(&mut rows);
                 self.complete.extend((!rows.is_empty()).then_some((time, rows)));
             }
         }
         // Neither of its two tasks may starve the other, which may be of an earlier transaction.
         self.refuel();
-        while self.has_fuel() && self.enumerate() {}
+        let is_paused = self.is_paused();
+        while !is_paused && self.has_fuel() && self.enumerate() {}
         self.work += u64::from(std::mem::take(&mut self.round).min(ROUND_WORK));
         self.refuel();
 
         self.results.take().iter_mut().for_each(|message| send(&self.capabilities, message));
-        let enumerated = self.complete.iter().map(|(time, _)| time).chain(self.enumeration.iter().map(|it| &it.time));
-        needed.extend(self.waiting.keys().chain(enumerated).cloned());
+        needed.extend(self.waiting.keys().chain(self.enumerated()).cloned());
         self.capabilities.downgrade(needed);
         if is_behind || self.enumeration.is_some() || !self.complete.is_empty() {
             self.activator.activate();
+        }
+        if has_load || self.is_full() {
+            self.context.borrow_mut().behind.insert(self.operator);
+        } else {
+            self.context.borrow_mut().behind.remove(&self.operator);
         }
         let held = self.waiting.values().chain(self.complete.iter().map(|(_, rows)| rows)).map(Vec::len).sum();
         let row_bytes = size_of::<Waiting>() + self.logic.registers * size_of::<Word>();
@@ -273,7 +303,10 @@ impl<T: Timed, H: Half> Backlog<T, H> {
         // A map makes no more rows than it is given, so only its symbols and costly expressions can be too much for a turn.
         let (context, overrun) = (rule.context.clone(), rule.overrun());
         let most = context.borrow().dictionary.size() + rule.turn_work as usize;
-        while context.borrow().dictionary.size() <= most
+        let is_paused = rule.enumerates_load && rule.is_paused();
+        while !is_paused
+            && !rule.is_full()
+            && context.borrow().dictionary.size() <= most
             && rule.work < MAP_TURNS * rule.turn_work
             && let Some((_, updates)) = self.messages.front_mut()
         {
@@ -292,9 +325,9 @@ impl<T: Timed, H: Half> Backlog<T, H> {
     }
 }
 
-/// What the logic makes of each row.
+/// What the logic makes of each row of a node.
 pub fn map<'s, T: Timed, H: Half>(
-    (rows, layout): (Rows<'s, T, H>, Layout),
+    (rows, &Placed { layout, is_final, .. }): (Rows<'s, T, H>, &Placed),
     logic: &Logic,
     context: &SharedContext,
     gauge: Gauge,
@@ -303,7 +336,8 @@ pub fn map<'s, T: Timed, H: Half>(
     // Without a range it need not be woken by the progress of its input.
     let stream = if logic.first_range().is_none() {
         rows.inner.unary(Pipeline, "Map", |_, operator| {
-            let mut rule = Rule::new(logic, context, gauge, scope.activator_for(operator.address));
+            let operator = (operator.global_id, scope.activator_for(operator.address));
+            let mut rule = Rule::new((logic, is_final), context, gauge, operator);
             move |input, output| {
                 input.for_each(|stamp, updates| {
                     backlog
@@ -315,7 +349,8 @@ pub fn map<'s, T: Timed, H: Half>(
         })
     } else {
         rows.inner.unary_frontier(Pipeline, "Map", |_, operator| {
-            let mut rule = Rule::new(logic, context, gauge, scope.activator_for(operator.address));
+            let operator = (operator.global_id, scope.activator_for(operator.address));
+            let mut rule = Rule::new((logic, is_final), context, gauge, operator);
             move |(input, frontier), output| {
                 input.for_each(|stamp, updates| {
                     backlog

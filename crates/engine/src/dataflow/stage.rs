@@ -78,6 +78,23 @@ pub trait Stage<T, H>: 'static {
     fn size(&self) -> (usize, usize);
 }
 
+/// The stage that only passes on what is left of a time's updates.
+pub struct Consolidate;
+
+impl<T: Timed, H: Half> Stage<T, H> for Consolidate {
+    fn apply(&mut self, now: T, updates: &[(Tuple<H>, Diff)], output: &mut Outcome<T, H>) {
+        for (row, diff) in updates.iter().filter(|(_, diff)| *diff != 0) {
+            output.updates.push(row.clone(), now.clone(), *diff);
+        }
+    }
+
+    fn settle(&mut self, _: &[T]) {}
+
+    fn size(&self) -> (usize, usize) {
+        (0, 0)
+    }
+}
+
 /// What a stage has produced, and what it has yet to see.
 pub struct Outcome<T, H> {
     /// The updates of its output.

@@ -262,6 +262,70 @@ fn a_load_needs_no_room_for_all_the_pairs_that_are_summed_or_enumerated() {
     }
 }
 
+/// Loads a lone worker as a node does, within 1 MiB. Gives the number of steps in which it has asked for no input.
+fn load_within_a_mebibyte(rules: &str, edges: impl Iterator<Item = (u32, u32)>) -> usize {
+    let program = Program::new(&format!("{EDGES} {rules}"));
+    let mut worker = Worker::with_turns_of(1 << 14, &program.plan, &[], Partition::WHOLE);
+    let (mut edges, mut pauses) = (edges.map(|(a, b)| program.parse(&format!("+edge({a},{b})"))).peekable(), 0);
+    while worker.pull().1 == 0 {
+        if worker.is_full() {
+            pauses += 1;
+        } else if edges.peek().is_some() {
+            edges.by_ref().take(5000).for_each(|(id, rows)| worker.push(id, &rows));
+        } else {
+            worker.advance_to(1);
+        }
+        worker.keep_within(1 << 20);
+        worker.step();
+        assert_eq!(worker.outgrows(&program.plan, worker.allowance(1 << 20)), None, "{rules}");
+    }
+    pauses
+}
+
+#[test]
+fn a_load_needs_no_room_for_the_pairs_of_a_later_round_or_of_another_rule() {
+    for rules in [
+        "path(x, a) :- edge(x, a), a % 300 = 0. path(x, b) :- path(x, a), edge(x, b), a % 300 = 0.
+         path(x, -1 - n) :- path(x, a), edge(x, b), n = range(0, (a + b) % 2).",
+        ".decl pair(x: number, a: number, b: number) pair(x, a, b) :- edge(x, a), edge(x, b).
+         path(x, n) :- pair(x, a, b), n = range(0, (a + b) % 9). path(x, n) :- pair(x, a, b), n = range(a % 9, b % 9).",
+    ] {
+        load_within_a_mebibyte(rules, (0..900).map(|n| (n / 300, n)));
+    }
+}
+
+#[test]
+fn a_load_needs_no_room_for_its_input_in_each_rule_with_a_range() {
+    let rules = String::from_iter((2..18).map(|k| format!("path(0, x) :- edge(a, b), x = range((a + b) % {k}, 9).")));
+    assert!(load_within_a_mebibyte(&rules, (0..20_000).map(|n| (n, 0))) > 0, "its input would pile up");
+}
+
+#[test]
+fn a_load_needs_no_room_for_what_a_negation_leaves_in_each_rule_with_a_range() {
+    let rules = String::from_iter((2..34).map(|k| format!("path(0, x) :- some(a, b), x = range((a + b) % {k}, 3).")));
+    let some = ".decl some(a: number, b: number) some(a, b) :- edge(a, b), !edge(b, a).";
+    load_within_a_mebibyte(&format!("{some} {rules}"), (0..5000).map(|n| (n, 0)));
+}
+
+#[test]
+fn a_load_enumerates_no_range_for_a_row_that_it_takes_back() {
+    for body in ["edge(a, n), !edge(n, a)", "edge(a, n), c = count : { edge(a, _) }, c = 0"] {
+        let rules = format!(
+            "{EDGES} .decl some(a: number, n: number) some(a, n) :- {body}.
+             path(a, x) :- some(a, n), x = range(0, n). path(x, a) :- some(a, n), x = range(n, 0)."
+        );
+        let program = Program::new(&rules);
+        let mut worker = Worker::new(&program.plan, &[], Partition::WHOLE);
+        let (edge, rows) = program.parse("+edge(900000000,900000000)");
+        worker.push(edge, &rows);
+        worker.advance_to(1);
+        while worker.pull().1 == 0 {
+            worker.step();
+            assert_eq!(worker.outgrows(&program.plan, 1 << 20), None, "{body}");
+        }
+    }
+}
+
 #[test]
 fn work_that_takes_little_memory_is_ended() {
     let star = Vec::from_iter((0..100_000).map(|n| format!("+edge(0,{n})"))).join(" ");

@@ -204,11 +204,26 @@ impl Wiring<'_> {
                 let register = self.register(&mut rows, expression);
                 rows.bind(*variable, register, true);
             }
-            Literal::Range(range) => apply_range(&mut rows, range),
+            Literal::Range(range) => {
+                if rows.find(range.variable).is_none() {
+                    self.make_final(&mut rows);
+                }
+                apply_range(&mut rows, range);
+            }
         }
         let variables = literal.variables();
         rows.count_applied(|variable| variables.contains(variable));
         rows
+    }
+
+    /// Has rows that may cancel wait in one node, which rules share, and not before the range of each.
+    fn make_final(&mut self, rows: &mut Operand) {
+        if let Source::Rows(node) = &mut rows.source
+            && !self.circuit[*node].is_final
+            && !self.circuit[*node].looped
+        {
+            *node = self.circuit.add(Node::Consolidate(*node), self.circuit[*node].layout);
+        }
     }
 
     /// A register that holds the value of an expression.

@@ -112,6 +112,7 @@ fn load_on_a_worker(
     let mut input = VecDeque::from(input);
     loop {
         match input.front_mut() {
+            _ if worker.is_full() => {}
             Some((relation, rows)) if !rows.is_empty() => worker.push(*relation, &rows.split_front(STEP_BYTES)),
             Some(_) => _ = input.pop_front(),
             None => worker.advance_to(1),
