@@ -90,7 +90,7 @@ pub struct Tenant {
     /// What is remembered of the queries that are expected back.
     suspended: BTreeMap<QueryId, KnownWork>,
     /// What each of those needed when it left, and the sum. It goes on counting, so that no other query takes its room.
-    reservations: BTreeMap<QueryId, Need>,
+    reservations: BTreeMap<QueryId, Growth>,
     reserved: Need,
     /// The queries that have failed while the next commit was staged.
     failed: Vec<(QueryId, Outcome)>,
@@ -382,12 +382,16 @@ impl Tenant {
     }
 
     fn apply_removals(&mut self) {
-        for query in std::mem::take(&mut self.removed) {
+        let removed = std::mem::take(&mut self.removed);
+        let departing = self.departing_symbols(&removed);
+        for query in removed {
             if let Some(&slot) = self.slot_of.get(&query) {
                 let before = self.need();
                 self.remove_query(slot);
-                if self.suspended.contains_key(&query) {
-                    self.reserve(query, before - self.need());
+                if let Some(&symbols) = departing.get(&query) {
+                    self.reserve(Growth { query, need: before - self.need() + Need::of_bytes(symbols), symbols });
+                    // Until they are swept, they count twice.
+                    self.collector.hasten();
                 }
             }
         }
