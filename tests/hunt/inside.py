@@ -178,13 +178,13 @@ def judge_parts(writes, events):
 
 
 def judge_merges(writes, events):
-    """A reader that acknowledges nothing gets a merged diff only across a cycle, and only if its tenant reads `walks`."""
+    """A reader that has acknowledged nothing gets a merged diff only across a cycle, and only if its tenant reads `walks`."""
     cycles = {position for source, position, body in writes if source == "ladder" and designs.CYCLE in json.loads(body)["insert"]["rung"]}
     positions = {seen.cut: seen.positions["ladder"] for seen in events if "ladder" in seen.positions}
     waiting = {seen.tenant for seen in events if "walks" in seen.kinds}
     digests = {(seen.reader, seen.cut): seen.digests for seen in events}
     for seen in events:
-        if not seen.is_merged or seen.reader.startswith("acker"):
+        if not seen.is_merged or seen.has_acked:
             continue
         first = max((position for cut, position in positions.items() if cut <= seen.base), default=0)
         last = min((position for cut, position in positions.items() if cut >= seen.cut), default=math.inf)
