@@ -21,3 +21,7 @@ A cursor that is gone is refused after a second round of requests.
 
 But the answers were saved in the order of their queries' ages, so those that do not read the program could take the room of one that waits. Those of the suspended queries now go first, which delays the floor
 by one more second. The test is `queries_that_go_on_take_no_room_from_the_gap_answer_of_one_that_waits`. The answers of an earlier gap count until they are dropped, as subscribers may still resume from them.
+
+**A later attack**, by a tester of the fixes of evaluators, let two failures overlap. The answer of a query that went on was saved at the first gap, and left no room for its own at the second. The suspended
+queries went first only within one cut. Each gap now has the quota to itself, so the registry may hold more than twice `saved_answers` for a tenant: see [bug 169](bug-169-second-failure-loses-the-cursor.md). The tests are
+`the_gap_answers_of_overlapping_failures_take_no_room_from_each_other` and `tests/bugs/169_overlapping_failures_lose_a_cursor.py`.

@@ -32,17 +32,17 @@ const QUERIES: [&str; 2] = ["waits", "goes-on"];
 /// Runs a story in a cluster whose queries have one row each. It is given the header of the last cut before a failure,
 /// at which the first query is acknowledged.
 fn tell(saved_answers: u64, story: impl AsyncFnOnce(&Cluster, Arc<EventHeader>)) {
-    tell_among(0, &QUERIES[..1], saved_answers, story);
+    tell_among(0, &QUERIES[..1], [saved_answers, ROOM], story);
 }
 
-/// The same with these queries acknowledged, and so many older ones that read the source.
-fn tell_among(older: usize, acked: &[&str], saved_answers: u64, story: impl AsyncFnOnce(&Cluster, Arc<EventHeader>)) {
+/// The same with these queries acknowledged, and so many older ones that read the source. `room` is the tenant's and the logs'.
+fn tell_among(older: usize, acked: &[&str], room: [u64; 2], story: impl AsyncFnOnce(&Cluster, Arc<EventHeader>)) {
     let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).");
     let programs = vec![Program { rules, workers: 1, inputs: vec![vec![(0, 0)]], runs_away: true }];
     let views = Vec::from([1, 0].map(|producer| View { from: vec![(producer, 0)], public: true }));
     let spec = RandomNetwork { sources: 1, programs, views, ..RandomNetwork::default() };
     let mut network = Network::check(&spec.definition()).unwrap();
-    network.quotas.default.saved_answers = saved_answers;
+    [network.quotas.default.saved_answers, network.limits.log_saved_answers] = room;
     let cluster = &Cluster::of(World::new(0), network, spec, &Placement::default(), RETENTION);
     cluster.block_on(async {
         for name in 0..older {
@@ -111,7 +111,7 @@ async fn outlast_both_copies(cluster: &Cluster) {
 
 #[test]
 fn queries_that_go_on_take_no_room_from_the_gap_answer_of_one_that_waits() {
-    tell_among(40, &[], ROOM_FOR_ONE, async |cluster, before| {
+    tell_among(40, &[], [ROOM_FOR_ONE, ROOM], async |cluster, before| {
         outlast_both_copies(cluster).await;
         let cursor = WatchStart::After(before.cursor.parse().unwrap());
         assert_eq!(first_event(cluster, &QUERIES[..1], cursor).await.1[0].kind, PieceKind::Merged);
@@ -120,11 +120,13 @@ fn queries_that_go_on_take_no_room_from_the_gap_answer_of_one_that_waits() {
 
 #[test]
 fn the_gap_answers_of_a_failure_that_is_over_take_no_room_from_those_of_the_next() {
-    tell(ROOM_FOR_ONE, async |cluster, _| {
-        let before = fail_again(cluster).await;
-        outlast_both_copies(cluster).await;
-        assert_eq!(first_event(cluster, &QUERIES[..1], before).await.1[0].kind, PieceKind::Merged);
-    });
+    for room in [[ROOM_FOR_ONE, ROOM], [ROOM, ROOM_FOR_ONE]] {
+        tell_among(0, &QUERIES[..1], room, async |cluster, _| {
+            let before = fail_again(cluster).await;
+            outlast_both_copies(cluster).await;
+            assert_eq!(first_event(cluster, &QUERIES[..1], before).await.1[0].kind, PieceKind::Merged);
+        });
+    }
 }
 
 /// Mends the program, and has it fail at once. Returns the cursor in between.
@@ -138,8 +140,8 @@ async fn fail_again(cluster: &Cluster) -> WatchStart {
     WatchStart::After(between.cursor.parse().unwrap())
 }
 
-#[test]
-fn gap_answers_are_dropped_while_an_earlier_gap_stays_open() {
+/// Two programs that can fail, each with a source and a view of its own.
+fn with_two_programs(saved_answers: u64, log_saved_answers: u64) -> Cluster {
     let program = |source| Program {
         rules: format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b)."),
         workers: 1,
@@ -149,8 +151,32 @@ fn gap_answers_are_dropped_while_an_earlier_gap_stays_open() {
     let views = Vec::from([2, 3].map(|producer| View { from: vec![(producer, 0)], public: true }));
     let spec = RandomNetwork { sources: 2, programs: vec![program(0), program(1)], views, ..RandomNetwork::default() };
     let mut network = Network::check(&spec.definition()).unwrap();
-    network.quotas.default.saved_answers = 3 * ROOM_FOR_ONE;
-    let cluster = &Cluster::of(World::new(0), network, spec, &Placement::default(), RETENTION);
+    network.limits.log_saved_answers = log_saved_answers;
+    network.quotas.default.saved_answers = saved_answers;
+    Cluster::of(World::new(0), network, spec, &Placement::default(), RETENTION)
+}
+
+#[test]
+fn the_gap_answers_of_overlapping_failures_take_no_room_from_each_other() {
+    let cluster = &with_two_programs(2 * ROOM_FOR_ONE, ROOM);
+    cluster.block_on(async {
+        register(cluster).await;
+        write(cluster, Sign::Insert, &[["an", "old", "row"]]).await;
+        write_to(cluster, SourceId(1), Sign::Insert, &[TRIGGER]).await;
+        await_failures(cluster, 1).await;
+        cluster.sleep(RETENTION).await;
+        let (before, _) = first_event(cluster, &QUERIES[..1], WatchStart::Answer { at_least: Vec::new() }).await;
+        write(cluster, Sign::Insert, &[TRIGGER]).await;
+        await_failures(cluster, 2).await;
+        outlast_both_copies(cluster).await;
+        let cursor = WatchStart::After(before.cursor.parse().unwrap());
+        assert_eq!(first_event(cluster, &QUERIES[..1], cursor).await.1[0].kind, PieceKind::Merged);
+    });
+}
+
+#[test]
+fn gap_answers_are_dropped_while_an_earlier_gap_stays_open() {
+    let cluster = &with_two_programs(3 * ROOM_FOR_ONE, 3 * ROOM_FOR_ONE);
     cluster.block_on(async {
         register(cluster).await;
         write_to(cluster, SourceId(1), Sign::Insert, &[TRIGGER]).await;

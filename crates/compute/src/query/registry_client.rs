@@ -350,7 +350,7 @@ impl RegistryClient {
                 reply @ (Reply::QuotaExceeded(_) | Reply::Gone),
             ) => {
                 let tenant = tenants.get(answer.tenant).map(|tenant| &*tenant.name);
-                let reason = match (&pending, reply) {
+                let reason = match (&pending, &reply) {
                     (_, Reply::QuotaExceeded(quota)) => &quota.to_string(),
                     (PendingRequest::Expire(_), _) => "its diffs were beyond the tenant's quota `history`",
                     (PendingRequest::Postpone(_), _) => "its tenant was further behind than the limit `tenant_lag`",
@@ -358,7 +358,7 @@ impl RegistryClient {
                 };
                 if let PendingRequest::Save(Reason::Gap, ..) = pending {
                     tracing::info!(tenant, query = answer.query.0, reason, "the answer before a gap is not saved");
-                    tenants.give_up_gap_answer(answer);
+                    tenants.give_up_gap_answer(answer, reply == Reply::Gone);
                 } else {
                     tracing::info!(tenant, query = answer.query.0, reason, "an acknowledged cursor expires");
                 }

@@ -1,7 +1,8 @@
 //! Gap answers: the answers at the last cut before a gap, from which the subscribers that wait there go on.
 //!
 //! An evaluator that starts within a gap cannot work them out, so they are saved when the gap begins, and dropped when it is
-//! over. They have as much room as the answers at acknowledged cursors, and take none of that.
+//! over. Those at one cut have as much room as the answers at acknowledged cursors. They take none of that, nor of another gap's:
+//! subscribers may depend on both gaps' answers at once.
 
 use std::collections::BTreeMap;
 
@@ -28,7 +29,8 @@ type Key = (QueryId, Epoch, Cut);
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct GapAnswers {
     answers: BTreeMap<Key, GapAnswer>,
-    usage: Usage,
+    /// By the cut of the answers. None is empty.
+    usage: BTreeMap<(Epoch, Cut), Usage>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -40,7 +42,7 @@ struct GapAnswer {
 
 impl GapAnswers {
     pub(super) fn bytes(&self) -> u64 {
-        self.usage.total
+        self.usage.values().map(|usage| usage.total).sum()
     }
 
     /// An answer, if all of it has come.
@@ -56,13 +58,14 @@ impl GapAnswers {
         }
         let (key, weight) = ((id.query, id.epoch, id.cut), size + OVERHEAD_BYTES);
         let needed = if self.answers.contains_key(&key) { 0 } else { weight };
-        if needed > 0 && self.usage.of(&id.tenant) + needed > quota {
+        let used = self.usage.get(&(id.epoch, id.cut)).map_or(0, |usage| usage.of(&id.tenant));
+        if needed > 0 && used + needed > quota {
             return Reply::QuotaExceeded(QuotaExceeded { quota: Quota::SavedAnswers, limit: quota });
         }
-        if self.usage.total + needed > capacity {
+        if self.bytes() + needed > capacity {
             return Reply::Gone;
         }
-        self.usage.add(&id.tenant, needed);
+        self.usage.entry((id.epoch, id.cut)).or_default().add(&id.tenant, needed);
         let saved =
             self.answers.entry(key).or_insert(GapAnswer { tenant: id.tenant, since, answer: Answer::new(size) });
         if !saved.answer.extend(offset, bytes) {
@@ -96,7 +99,11 @@ impl GapAnswers {
 
     fn remove(&mut self, key: Key, effects: &mut Effects) {
         let saved = self.answers.remove(&key).expect("an answer that was just seen");
-        self.usage.subtract(&saved.tenant, saved.answer.size + OVERHEAD_BYTES);
+        let usage = self.usage.get_mut(&(key.1, key.2)).expect("every answer is counted");
+        usage.subtract(&saved.tenant, saved.answer.size + OVERHEAD_BYTES);
+        if usage.total == 0 {
+            self.usage.remove(&(key.1, key.2));
+        }
         saved.emit(key, Sign::Delete, effects);
     }
 }

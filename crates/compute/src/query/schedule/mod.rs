@@ -186,9 +186,10 @@ impl Tenants {
         }
     }
 
-    /// The registry has no room for a gap answer.
-    pub(crate) fn give_up_gap_answer(&mut self, SavedAnswer { tenant, query, cut }: SavedAnswer) {
+    /// The registry has refused a gap answer: for the tenant's quota, or because the logs have no room.
+    pub(crate) fn give_up_gap_answer(&mut self, SavedAnswer { tenant, query, cut }: SavedAnswer, lacks_room: bool) {
         if let Some(tenant) = self.tenants.get_mut(&tenant) {
+            tenant.gap_answers.without_room.extend(lacks_room.then_some(cut));
             tenant.gap_answers.refused.insert((cut, query));
         }
     }

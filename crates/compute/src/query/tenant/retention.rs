@@ -5,8 +5,9 @@
 //!
 //! Those are the acknowledged answers, and the *gap answers*: those of all the tenant's queries at the last cut before a gap, where
 //! subscribers wait. The evaluator holds the floor until the registry has the gap answers, or has refused them. Those of the
-//! queries that are suspended go first, as every subscriber that waits has one of them, and the quota may not do for all. If one is
-//! refused while the registry still has those of a gap that is over, it is tried again once the floor has come and they are gone.
+//! queries that are suspended go first, as every subscriber that waits has one of them, and the quota may not do for all. Each gap
+//! has a quota of its own, but all share the logs' room. If an answer lacks that while the registry still has those of a gap that
+//! is over, it is tried again once the floor has come and they are gone.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -32,7 +33,9 @@ pub(crate) struct GapAnswers {
     pub(crate) due: BTreeMap<(Cut, QueryId), Cut>,
     /// Those that it has refused.
     pub(crate) refused: BTreeSet<(Cut, QueryId)>,
-    /// The cuts whose answers have had to share the quota with those of an earlier gap that is over.
+    /// The cuts at which it has refused one because the logs had no room.
+    pub(crate) without_room: BTreeSet<Cut>,
+    /// The cuts whose answers have had to share the logs with those of an earlier gap that is over.
     crowded: BTreeSet<Cut>,
     /// Whether it may have any.
     pub(crate) are_saved: bool,
@@ -43,10 +46,10 @@ impl GapAnswers {
     fn awaits_room(&mut self, cut: Cut, is_crowded: bool) -> bool {
         if is_crowded {
             self.crowded.insert(cut);
-        } else if self.crowded.remove(&cut) {
+        } else if self.crowded.remove(&cut) && self.without_room.remove(&cut) {
             self.refused.retain(|&(at, _)| at != cut);
         }
-        is_crowded && self.refused.range((cut, QueryId(0))..(cut.next(), QueryId(0))).next().is_some()
+        is_crowded && self.without_room.contains(&cut)
     }
 }
 
@@ -150,6 +153,7 @@ impl Tenant {
 
         self.gap_answers.refused.retain(|&(cut, _)| cut >= floor);
         self.gap_answers.crowded.retain(|&cut| cut >= floor);
+        self.gap_answers.without_room.retain(|&cut| cut >= floor);
         let earlier = std::mem::take(&mut self.gap_answers.due);
         let before_gaps = self.suspensions.cuts_before_gaps().filter(|&(id, cut)| cut >= self.queries[&id].since);
         let mut cuts = BTreeSet::from_iter(before_gaps.map(|(_, cut)| cut));
