@@ -25,3 +25,14 @@ A hold begins where the floor is due, and not where it is. Otherwise readers tha
 A reader that is still behind after that has ids that are older than the retention, and goes on by the first fix. So does one whose hold is lost with the cut log's leader in the second before the gateway's next report.
 
 **Its tests.** `a_merged_diff_that_took_long_to_read_can_be_acknowledged`, and the three after it.
+
+**A later attack on the second fix**, by a tester of the fixes of evaluators, restarted the log servers, all at once or one by one. The id of a merged diff then answered `410` after half a retention.
+Holds were only in memory, while the cuts' ages were recovered from disk, so the floor jumped. And a gateway reported each hold once, so a replica that was down never heard of it.
+
+**The third fix.** Holds are in the file of the ages and run by its clock, and that file is synced for them on another thread. A gateway reports a new hold at once, and each of its reports repeats the earliest one with the time
+that it has left. A repetition does not renew a hold, so the floor's bound is as before, but for two seconds by which successive holds overlap.
+
+**Its cost.** A sync about once a second for each gateway, while a subscriber catches up. `Reply::FloorHeld` and the file gain a field and a record, in format 8. Time for which a log server is down does not count against a hold.
+The merged diff does not wait for the other replicas. A hold is still lost if the gateway dies before its report has reached the replica that leads next, and the leader goes too.
+
+**Its tests.** `tests/bugs/084_restart_of_the_logs_voids_a_merged_diff.py`, and the three that use `check_that_a_hold_outlasts`.

@@ -12,6 +12,7 @@ use cutwater_protocol::{Cut, Epoch, log::Tip};
 use cutwater_runtime::{Instant, Secrets};
 use cutwater_topology::{Catalog, Revision, RevisionId};
 
+use super::holds::Holds;
 use crate::{Cursor, Refusal, cursor::CursorKey};
 
 /// A healthy cluster takes a cut every second, so a gateway that has heard none for this long is cut off or useless.
@@ -61,20 +62,14 @@ pub(super) struct Cuts {
     headers: Vec<Option<Arc<EventHeader>>>,
     /// Those that the catalog has dropped, each with the latest cut at that time.
     revisions: BTreeMap<RevisionId, (Cut, Revision)>,
-    /// The earliest cut at which the next report is to hold the floor.
-    pub(super) held: Option<Cut>,
+    pub(super) holds: Holds,
 }
 
 impl Cuts {
     pub(super) fn new(mut follower: CutFollower, secrets: &Secrets) -> Self {
         follower.kept_from = Cut(0);
         let (key, headers) = (CursorKey::new(secrets), vec![None; CACHED_HEADERS]);
-        Cuts { follower, key, headers, revisions: BTreeMap::new(), held: None }
-    }
-
-    /// Has the floor held at a cut for one retention, from the next report on.
-    pub(super) fn hold_floor(&mut self, cut: Cut) {
-        self.held = Some(self.held.map_or(cut, |held| held.min(cut)));
+        Cuts { follower, key, headers, revisions: BTreeMap::new(), holds: Holds::default() }
     }
 
     /// Forgets what lies below the floor, but for what the watches need from a cut on.

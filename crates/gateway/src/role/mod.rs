@@ -11,6 +11,7 @@ mod copy_selector;
 mod cuts;
 mod evaluators;
 mod examinations;
+mod holds;
 mod profiles;
 mod request;
 mod shedding;
@@ -232,6 +233,15 @@ impl Gateway {
         }
     }
 
+    /// Sends a report if one is due. Returns when the next is.
+    fn report(&mut self, io: &mut dyn Io) -> Instant {
+        if std::mem::take(&mut self.shared.cuts.holds.is_urgent) {
+            self.reporter.expedite();
+        }
+        let now = io.now();
+        self.reporter.poll(io, || self.shared.report(now))
+    }
+
     /// Ends all watches when cuts stop coming. Returns the deadline for the next cut.
     fn check_cut_timeout(&mut self, io: &mut dyn Io) -> Instant {
         let until = self.shared.cuts.deadline();
@@ -336,7 +346,6 @@ impl Role for Gateway {
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         let next = self.shared.cuts.follower.poll(io).min(self.check_cut_timeout(io));
-        let next = next.min(self.reporter.poll(io, || self.shared.report()));
         let next = next.min(self.shed(io));
         // Watches make calls, and replies move watches on or lead to further calls.
         loop {
@@ -347,7 +356,7 @@ impl Role for Gateway {
             let next = next.min(self.shared.logs.poll(io));
             self.shared.cuts.follower.check()?;
             if !self.take_replies(io) {
-                return Ok(next);
+                return Ok(next.min(self.report(io)));
             }
         }
     }
@@ -380,11 +389,11 @@ impl Shared {
         self.logs.has_leader(Publisher::Source(source))
     }
 
-    fn report(&mut self) -> Report {
-        let (held, follower) = (self.cuts.held.take(), &self.cuts.follower);
+    fn report(&mut self, now: Instant) -> Report {
+        let ((held, counters), follower) = (self.cuts.holds.report(now), &self.cuts.follower);
         let progress = follower.epoch().zip(follower.latest());
         let progress = progress.map(|(epoch, cut)| Progress { epoch, cut, needs: held.unwrap_or(cut) });
-        Report { progress, waiting_for: Some(Publisher::Cuts), ..Report::default() }
+        Report { progress, waiting_for: Some(Publisher::Cuts), counters, ..Report::default() }
     }
 }
 

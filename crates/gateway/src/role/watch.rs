@@ -193,9 +193,8 @@ impl WatchState {
             return Ok(());
         }
         match (reply, &self.stage) {
-            (log::Reply::FloorHeld(cut), Stage::Holding) => {
-                // Only the leader knows of it so far.
-                context.shared.cuts.hold_floor(cut);
+            (log::Reply::FloorHeld { cut, lasts }, Stage::Holding) => {
+                context.shared.cuts.holds.on_granted(cut, lasts);
                 (self.catches_up_from, self.stage) = (Some(cut.min(self.tip)), Stage::Resolved);
             }
             (reply, &Stage::Failing { since, .. }) => {
@@ -493,7 +492,7 @@ impl WatchState {
         }
         self.last_event = now;
         if self.catches_up_from.is_some() && now - self.began < context.shared.catalog.network().limits.tenant_lag {
-            context.shared.cuts.hold_floor(piece.cut);
+            context.shared.cuts.holds.hold(piece.cut);
         }
         context.shared.replies.push((self.request_id, Reply::Piece(event_header, piece)));
         if answered { Err(WatchEnd::Answered) } else { Ok(()) }

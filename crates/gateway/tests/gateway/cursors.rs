@@ -9,6 +9,7 @@ use cutwater_protocol::{
     Cut,
     watch::{PIECE_BYTES, PieceKind},
 };
+use cutwater_runtime::{Disk, NodeId};
 use cutwater_topology::{Limits, Publisher};
 
 use crate::{
@@ -192,6 +193,67 @@ fn a_reader_that_takes_retentions_over_its_merged_diff_goes_on_from_each_id_afte
         cursor = next;
         assert_eq!((kind, cluster.call(acknowledge("ann", cursor))), (PieceKind::Diff, Reply::Done));
         cluster.cancel(request_id);
+    }
+}
+
+/// Disturbs the cut log's replicas, and the gateway if it likes, before and after a merged diff is sent. Its id must last.
+fn check_that_a_hold_outlasts(before: impl Fn(&mut Cluster, &[NodeId]), after: impl Fn(&mut Cluster, &[NodeId])) {
+    let mut cluster = after_an_absence(3);
+    let replicas = cluster.layout.copies(Publisher::Cuts);
+    before(&mut cluster, &replicas);
+    let request_id = resume(&mut cluster, "ann");
+    let (_, merged) = read_slowly(&mut cluster, request_id, Duration::ZERO);
+    let end = cluster.world.now() + RETENTION * 9 / 10;
+    cluster.cancel(request_id);
+    cluster.world.run_for(Duration::from_millis(100));
+    after(&mut cluster, &replicas);
+    cluster.world.run_for(end - cluster.world.now());
+    assert_eq!(cluster.call(acknowledge("ann", merged)), Reply::Done);
+}
+
+#[test]
+fn the_id_of_a_merged_diff_outlasts_a_restart_of_the_logs_and_the_gateway() {
+    check_that_a_hold_outlasts(
+        |_, _| {},
+        |cluster, replicas| replicas.iter().chain([&{ cluster.gateway }]).for_each(|&node| cluster.world.restart(node)),
+    );
+}
+
+#[test]
+fn the_id_of_a_merged_diff_outlasts_a_loss_of_power() {
+    check_that_a_hold_outlasts(
+        // The system has written the ages back by itself. Without them the floor would wait anyway.
+        |cluster, replicas| {
+            for disk in replicas.iter().map(|&node| cluster.world.disk(node)) {
+                disk.open("cut-ages").unwrap().sync().and_then(|()| disk.sync_names()).unwrap();
+            }
+        },
+        |cluster, replicas| {
+            cluster.world.restart(cluster.gateway);
+            for &node in replicas {
+                cluster.world.kill(node);
+                cluster.world.disk(node).lose_power();
+                cluster.world.start(node);
+            }
+        },
+    );
+}
+
+#[test]
+fn a_replica_that_has_missed_a_hold_learns_of_it_from_the_gateway() {
+    for missing in 0..3 {
+        check_that_a_hold_outlasts(
+            |cluster, replicas| cluster.world.kill(replicas[missing]),
+            |cluster, replicas| {
+                cluster.world.run_for(Duration::from_secs(1));
+                cluster.world.start(replicas[missing]);
+                cluster.world.run_for(Duration::from_millis(200));
+                replicas
+                    .iter()
+                    .filter(|&&node| node != replicas[missing])
+                    .for_each(|&node| cluster.world.restart(node));
+            },
+        );
     }
 }
 

@@ -1,13 +1,16 @@
 //! How old the cuts are: samples of what every unit had reached, and when.
 //!
 //! Time is this server's monotonic clock, added up over its starts. The time for which it was down does not count, so a cut is
-//! never taken for older than it is. The samples are a cache: they are appended to a file that is never synced, and whatever is
+//! never taken for older than it is. The samples are a cache: they are appended to a file without a sync, and whatever is
 //! lost of that only makes the floor wait.
+//!
+//! The [holds](super::floor) of the floor run by the same clock and are in the same file, so that a restart does not end them.
+//! To lose one would void cursors, so the file is synced for those, on another thread.
 
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
 use cutwater_protocol::{BranchId, Cut, Epoch};
-use cutwater_runtime::{Disk, File, Instant, decode, record};
+use cutwater_runtime::{Disk, File, Instant, Io, Job, decode, record};
 use serde::{Deserialize, Serialize};
 
 use crate::machine::Cuts;
@@ -28,6 +31,13 @@ pub(super) struct Ages {
     samples: VecDeque<Sample>,
     /// Those of earlier starts, until this replica has come far enough to see that they are of its history.
     inherited: Vec<Sample>,
+    /// Their cuts and their ends both rise.
+    holds: VecDeque<Hold>,
+    /// Those that the file lacks.
+    unsaved_holds: Vec<Hold>,
+    /// Whether holds have been written since the last sync began.
+    needs_sync: bool,
+    syncing: Option<Job<io::Result<()>>>,
     /// With the number of its records. `None` if it is to be written anew.
     file: Option<(Arc<dyn File>, usize)>,
 }
@@ -40,6 +50,13 @@ struct Sample {
     branch: Option<BranchId>,
 }
 
+/// The floor stays at or below a cut until so much time has been lived.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Hold {
+    cut: Cut,
+    end: Duration,
+}
+
 #[derive(Serialize, Deserialize)]
 enum Record {
     /// It comes first.
@@ -47,12 +64,14 @@ enum Record {
     Sample(Sample),
     /// So much time has been lived.
     Lived(Duration),
+    /// From format 8 on.
+    Hold(Hold),
 }
 
 impl Ages {
     /// Goes on from what the disk has of this epoch.
     pub(super) fn recover(disk: &dyn Disk, now: Instant, retention: Duration, epoch: Epoch) -> Self {
-        let (mut lived, mut inherited) = (Duration::ZERO, Vec::new());
+        let (mut lived, mut inherited, mut holds) = (Duration::ZERO, Vec::new(), VecDeque::new());
         let records = read(disk).unwrap_or_default();
         if matches!(records.first(), Some(Record::Epoch(stored)) if *stored == epoch) {
             for record in records {
@@ -63,10 +82,22 @@ impl Ages {
                         inherited.push(sample);
                     }
                     Record::Lived(time) => lived = time,
+                    Record::Hold(hold) => _ = add_hold(&mut holds, hold),
                 }
             }
         }
-        Ages { retention, epoch, origin: (now, lived), samples: VecDeque::new(), inherited, file: None }
+        Ages {
+            retention,
+            epoch,
+            origin: (now, lived),
+            samples: VecDeque::new(),
+            inherited,
+            holds,
+            unsaved_holds: Vec::new(),
+            needs_sync: false,
+            syncing: None,
+            file: None,
+        }
     }
 
     /// Notes the time, and the cut that every unit has `reached`, if that is known.
@@ -83,9 +114,27 @@ impl Ages {
         while self.samples.get(1).is_some_and(|next| lived - next.lived >= self.retention) {
             self.samples.pop_front();
         }
-        // A replica that replays an earlier epoch has no sample of it, and leaves the file alone.
-        if !self.samples.is_empty() && self.save(disk, sample, lived).is_err() {
-            self.file = None;
+        while self.holds.pop_front_if(|hold| hold.end <= lived).is_some() {}
+        self.save(disk, sample, lived);
+    }
+
+    /// Holds the floor at a cut for so long.
+    pub(super) fn hold(&mut self, now: Instant, cut: Cut, lasts: Duration) {
+        let hold = Hold { cut, end: self.lived(now) + lasts };
+        if !lasts.is_zero() && add_hold(&mut self.holds, hold) {
+            self.unsaved_holds.push(hold);
+        }
+    }
+
+    /// The earliest cut at which the floor is held.
+    pub(super) fn held(&self) -> Option<Cut> {
+        self.holds.front().map(|hold| hold.cut)
+    }
+
+    /// Saves the new holds without waiting for the next sample.
+    pub(super) fn save_holds(&mut self, disk: &dyn Disk, now: Instant) {
+        if !self.unsaved_holds.is_empty() {
+            self.save(disk, None, self.lived(now));
         }
     }
 
@@ -95,26 +144,64 @@ impl Ages {
         self.samples.front().filter(is_old).map(|sample| sample.reached)
     }
 
+    /// Begins to sync the holds that have been saved, unless the last sync is still going on.
+    pub(super) fn sync_holds(&mut self, io: &mut dyn Io) {
+        if let Some(outcome) = self.syncing.as_mut().and_then(Job::finished) {
+            self.syncing = None;
+            self.file.take_if(|_| outcome.is_err());
+        }
+        if let (true, None, Some((file, _))) = (self.needs_sync, &self.syncing, &self.file) {
+            let (file, disk) = (file.clone(), io.disk());
+            self.syncing = Some(Job::start(io, move || file.sync().and_then(|()| disk.sync_names())));
+            self.needs_sync = false;
+        }
+    }
+
     fn lived(&self, now: Instant) -> Duration {
         self.origin.1 + (now - self.origin.0)
     }
 
-    fn save(&mut self, disk: &dyn Disk, latest: Option<Sample>, lived: Duration) -> io::Result<()> {
-        let (mut bytes, kept) = (Vec::new(), self.inherited.len() + self.samples.len());
+    fn save(&mut self, disk: &dyn Disk, latest: Option<Sample>, lived: Duration) {
+        // A replica that replays an earlier epoch has no sample of it, and leaves the file alone.
+        if self.samples.is_empty() || self.write(disk, latest, lived).is_err() {
+            self.file = None;
+        }
+        self.unsaved_holds.clear();
+    }
+
+    fn write(&mut self, disk: &dyn Disk, latest: Option<Sample>, lived: Duration) -> io::Result<()> {
+        let (mut bytes, kept) = (Vec::new(), self.inherited.len() + self.samples.len() + self.holds.len());
         if let Some((file, records)) = self.file.as_mut().filter(|(_, records)| *records < 2 * kept + SPARE_RECORDS) {
-            *records += 1;
+            self.needs_sync |= !self.unsaved_holds.is_empty();
+            *records += 1 + self.unsaved_holds.len();
             record::put_value(&mut bytes, &latest.map_or(Record::Lived(lived), Record::Sample));
+            self.unsaved_holds.iter().for_each(|&hold| record::put_value(&mut bytes, &Record::Hold(hold)));
             return file.append(&bytes);
         }
         let samples = self.inherited.iter().chain(&self.samples).copied().map(Record::Sample);
-        for record in [Record::Epoch(self.epoch)].into_iter().chain(samples).chain([Record::Lived(lived)]) {
+        let holds = self.holds.iter().copied().map(Record::Hold);
+        for record in [Record::Epoch(self.epoch)].into_iter().chain(samples).chain([Record::Lived(lived)]).chain(holds)
+        {
             record::put_value(&mut bytes, &record);
         }
         let file = disk.create(NEW_FILE)?;
         file.append(&bytes)?;
         self.file = Some((file, kept));
+        self.needs_sync = !self.holds.is_empty();
         disk.rename(NEW_FILE, FILE)
     }
+}
+
+/// Adds a hold in place of those that it implies. Returns false if it is itself implied by one.
+fn add_hold(holds: &mut VecDeque<Hold>, hold: Hold) -> bool {
+    let outlasted = holds.partition_point(|other| other.end < hold.end);
+    if holds.get(outlasted).is_some_and(|other| other.cut <= hold.cut) {
+        return false;
+    }
+    let first = holds.partition_point(|other| other.cut < hold.cut);
+    holds.drain(first..holds.partition_point(|other| other.end <= hold.end));
+    holds.insert(first, hold);
+    true
 }
 
 /// The file's records, as far as they are sound.
@@ -156,6 +243,19 @@ mod tests {
             let (ages, now) = live(&disk, 10 * SECOND, branch, 10..20);
             assert_eq!(ages.due(now), Some(due));
         }
+    }
+
+    #[test]
+    fn holds_outlast_restarts_and_end_in_time() {
+        let disk = SimulatedDisk::new(0);
+        let (mut ages, now) = live(&disk, 10 * SECOND, 1, 0..20);
+        for (cut, seconds) in [(12, 9), (11, 2), (10, 4), (13, 8), (11, 6)] {
+            ages.hold(now, Cut(cut), seconds * SECOND);
+        }
+        ages.save_holds(&disk, now);
+        let held = Vec::from_iter((20..29).map(|cut| live(&disk, 10 * SECOND, 1, cut..cut + 1).0.held()));
+        let expected = [10, 10, 10, 11, 11, 12, 12, 12].map(|cut| Some(Cut(cut)));
+        assert_eq!((&held[..8], held[8]), (&expected[..], None));
     }
 
     #[test]

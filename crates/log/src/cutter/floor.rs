@@ -10,8 +10,9 @@
 //! A subscriber that resumes from a saved answer gets events that are a retention old already. So that it can acknowledge them, or
 //! resume from them, the floor is *held* at each for one retention after it was sent. A hold begins where the floor is due, and not
 //! where it is, so the holds of many subscribers do not add up. A gateway renews one for at most `Limits::tenant_lag`.
+//! Holds are saved with the ages, and gateways repeat theirs for a replica that has missed them.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use cutwater_log_client::Client;
 use cutwater_protocol::{
@@ -40,8 +41,6 @@ pub(super) struct Floor {
     asking: bool,
     /// The highest cut at which the registry is known to have settled.
     settled: Cut,
-    /// The holds, each with its end. Both rise.
-    holds: VecDeque<(Cut, Instant)>,
 }
 
 impl Floor {
@@ -55,7 +54,6 @@ impl Floor {
             candidate: Cut(0),
             asking: false,
             settled: Cut(0),
-            holds: VecDeque::new(),
         }
     }
 
@@ -68,16 +66,15 @@ impl Floor {
         if self.settled > current && health.allows(now, self.epoch, self.settled) { self.settled } else { current }
     }
 
-    /// Chooses no floor above a cut for one retention.
-    pub(super) fn hold(&mut self, now: Instant, cut: Cut) {
-        self.holds.truncate(self.holds.partition_point(|&(held, _)| held < cut));
-        self.holds.push_back((cut, now + self.retention));
+    /// Chooses no floor above a cut for so long, or for one retention if that is less.
+    pub(super) fn hold(&mut self, now: Instant, cut: Cut, lasts: Duration) {
+        self.ages.hold(now, cut, lasts.min(self.retention));
     }
 
     /// At the leader: holds the floor where it is due, or where it has been sealed already, and returns that cut.
     pub(super) fn hold_where_due(&mut self, now: Instant, current: Cut) -> Cut {
         let cut = self.due(now).unwrap_or_default().max(self.candidate).max(current);
-        self.hold(now, cut);
+        self.hold(now, cut, self.retention);
         cut
     }
 
@@ -89,13 +86,18 @@ impl Floor {
         }
     }
 
+    /// Has the new holds written and synced.
+    pub(super) fn save_holds(&mut self, io: &mut dyn Io) {
+        self.ages.save_holds(&*io.disk(), io.now());
+        self.ages.sync_holds(io);
+    }
+
     /// Takes a sample if one is due, and returns whether it did.
     pub(super) fn sample(&mut self, disk: &dyn Disk, now: Instant, health: &Health, cuts: &Cuts) -> bool {
         if now < self.next_sample {
             return false;
         }
         self.next_sample = now + INTERVAL;
-        self.holds.retain(|&(_, end)| now < end);
         self.ages.note(disk, now, cuts, health.reached(now, self.epoch, cuts.cut));
         true
     }
@@ -108,7 +110,7 @@ impl Floor {
     /// The highest cut that could be the floor. A copy that stays behind the other holds it back, but does not stop it.
     pub(super) fn highest(&self, now: Instant, health: &Health) -> Option<Cut> {
         let due = self.due(now)?;
-        health.allowed(now, self.epoch, self.holds.front().map_or(due, |&(held, _)| held.min(due)))
+        health.allowed(now, self.epoch, self.ages.held().map_or(due, |held| held.min(due)))
     }
 
     /// At the leader: whether the next step is late because the seal of this one has not settled.

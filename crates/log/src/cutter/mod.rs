@@ -34,7 +34,7 @@ use cutwater_protocol::{
     BranchId, Cut, EntryId, Epoch,
     catalog::HostReport,
     log::{Reply, Status},
-    report::{Progress, Report},
+    report::{FLOOR_HELD_AT, FLOOR_HELD_FOR, Progress, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
 use cutwater_topology::{Catalog, Node, NodeKind, Publisher, SourceId};
@@ -193,9 +193,15 @@ impl Cutter {
         if let (Some(floor), Some(Progress { epoch, cut, needs })) = (&mut self.floor, *progress)
             && catalog.layout.nodes.get(&node).is_some_and(|node| node.kind == NodeKind::Gateway)
             && epoch == floor.epoch()
-            && needs < cut
         {
-            floor.hold(now, needs);
+            if needs < cut {
+                floor.hold(now, needs, Duration::MAX);
+            }
+            floor.hold(
+                now,
+                Cut(counter(&report, FLOOR_HELD_AT)),
+                Duration::from_micros(counter(&report, FLOOR_HELD_FOR)),
+            );
         }
         let has_any = |name| counter(&report, name) > 0;
         let (is_taking_over, saved) =
@@ -243,7 +249,7 @@ impl Cutter {
     pub(crate) fn hold_floor(&mut self, now: Instant, replica: &Replica) -> Reply {
         match (&mut self.floor, replica.machine()) {
             (Some(floor), Some(StateMachine::Cuts(cuts))) if cuts.epoch == Some(floor.epoch()) => {
-                Reply::FloorHeld(floor.hold_where_due(now, cuts.floor))
+                Reply::FloorHeld { cut: floor.hold_where_due(now, cuts.floor), lasts: self.settings.retention }
             }
             _ => Reply::Unknown,
         }
@@ -337,6 +343,7 @@ impl Cutter {
         if floor.sample(&*io.disk(), io.now(), &self.health, cuts) && leads {
             floor.seal(io, &self.health, &mut self.client, cuts.floor);
         }
+        floor.save_holds(io);
     }
 
     /// The next cut, unless it must begin an epoch and cannot yet.

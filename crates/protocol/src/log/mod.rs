@@ -504,8 +504,13 @@ pub enum Reply {
     CatalogVersion(u64),
     /// What the producers that hold a source wait for.
     Hold(Hold),
-    /// The cut at which the floor is held. It is at least one retention old, and is not sealed.
-    FloorHeld(Cut),
+    /// The floor is held.
+    FloorHeld {
+        /// Where. It is at least one retention old, and is not sealed.
+        cut: Cut,
+        /// For how long, which is the retention.
+        lasts: Duration,
+    },
 }
 
 /// How far a source can be cut, and what must be in a cut before it can be cut further.
