@@ -30,9 +30,9 @@ A reader that is still behind after that has ids that are older than the retenti
 Holds were only in memory, while the cuts' ages were recovered from disk, so the floor jumped. And a gateway reported each hold once, so a replica that was down never heard of it.
 
 **The third fix.** Holds are in the file of the ages and run by its clock, and that file is synced for them on another thread. A gateway reports a new hold at once, and each of its reports repeats the earliest one with the time
-that it has left. A repetition does not renew a hold, so the floor's bound is as before, but for two seconds by which successive holds overlap.
+that it has left. The replicas report their earliest too, in case the gateway has restarted. A repetition renews no hold, so the floor's bound is as before, but for up to four seconds by which they overlap.
 
 **Its cost.** A sync about once a second for each gateway, while a subscriber catches up. `Reply::FloorHeld` and the file gain a field and a record, in format 8. Time for which a log server is down does not count against a hold.
-The merged diff does not wait for the other replicas. A hold is still lost if the gateway dies before its report has reached the replica that leads next, and the leader goes too.
+The merged diff does not wait for the other replicas. A hold is still lost if the gateway dies in the moment before its report is sent, and the leader is lost with it.
 
 **Its tests.** `tests/bugs/084_restart_of_the_logs_voids_a_merged_diff.py`, and the three that use `check_that_a_hold_outlasts`.

@@ -17,7 +17,7 @@ use std::{
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
     log::envelope::Notice,
-    report::{DISK_WAIT, Report},
+    report::{DISK_WAIT, FLOOR_HELD_AT, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode};
 use cutwater_stream::Outlet;
@@ -399,8 +399,13 @@ impl LogServer {
                 ("request_bytes_in_flight", self.replicas.iter().map(Replica::bytes_in_flight).sum()),
             ];
             let pace = self.cutter.as_ref().map(|cutter| ("pace_microseconds", cutter.interval().as_micros() as usize));
-            let counters =
-                counters.into_iter().chain(pace).map(|(name, value)| (name.to_owned(), value as u64)).collect();
+            let held = self.cutter.as_ref().and_then(Cutter::floor_held_at).map(|cut| (FLOOR_HELD_AT, cut.0 as usize));
+            let counters = counters
+                .into_iter()
+                .chain(pace)
+                .chain(held)
+                .map(|(name, value)| (name.to_owned(), value as u64))
+                .collect();
             let sources = self.replicas.iter().filter_map(Replica::report).collect();
             let progress = self.cut_dispatcher.progress().filter(|_| !in_use().any(is_behind));
             Report { progress, counters, sources, ..Report::default() }

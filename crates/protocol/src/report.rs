@@ -14,10 +14,10 @@ use crate::{Cut, Epoch, Position};
 pub const INTERVAL: Duration = Duration::from_secs(1);
 /// The counter by which a log server says for how long its present sync has lasted.
 pub const DISK_WAIT: &str = "log_disk_wait_microseconds";
-/// The counter by which a gateway repeats the earliest cut at which it has the floor held.
-pub const FLOOR_HELD_AT: &str = "gateway_floor_held_cut";
-/// For how long that hold is still to last.
-pub const FLOOR_HELD_FOR: &str = "gateway_floor_held_microseconds";
+/// The counter by which a gateway, or a replica of the cut log, repeats the earliest cut at which it has the floor held.
+pub const FLOOR_HELD_AT: &str = "floor_held_cut";
+/// For how long a gateway's hold is still to last.
+pub const FLOOR_HELD_FOR: &str = "floor_held_microseconds";
 
 /// A counter that a program's copy has while its failure is beyond what any evaluation may have taken for that cut.
 pub const FAILURE_IS_FINAL: &str = "program_failure_is_final";

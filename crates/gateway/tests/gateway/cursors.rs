@@ -240,18 +240,24 @@ fn the_id_of_a_merged_diff_outlasts_a_loss_of_power() {
 }
 
 #[test]
-fn a_replica_that_has_missed_a_hold_learns_of_it_from_the_gateway() {
-    for missing in 0..3 {
+fn a_replica_that_has_missed_a_hold_learns_of_it_from_the_gateway_or_the_other_replicas() {
+    for (missing, gateway_forgets) in (0..3).flat_map(|missing| [(missing, false), (missing, true)]) {
         check_that_a_hold_outlasts(
             |cluster, replicas| cluster.world.kill(replicas[missing]),
             |cluster, replicas| {
                 cluster.world.run_for(Duration::from_secs(1));
+                if gateway_forgets {
+                    cluster.world.restart(cluster.gateway);
+                }
                 cluster.world.start(replicas[missing]);
                 cluster.world.run_for(Duration::from_millis(200));
-                replicas
-                    .iter()
-                    .filter(|&&node| node != replicas[missing])
-                    .for_each(|&node| cluster.world.restart(node));
+                for &node in replicas.iter().filter(|&&node| node != replicas[missing]) {
+                    cluster.world.kill(node);
+                    if !gateway_forgets {
+                        cluster.world.disk(node).remove("cut-ages").unwrap();
+                    }
+                    cluster.world.start(node);
+                }
             },
         );
     }

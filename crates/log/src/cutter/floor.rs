@@ -10,16 +10,17 @@
 //! A subscriber that resumes from a saved answer gets events that are a retention old already. So that it can acknowledge them, or
 //! resume from them, the floor is *held* at each for one retention after it was sent. A hold begins where the floor is due, and not
 //! where it is, so the holds of many subscribers do not add up. A gateway renews one for at most `Limits::tenant_lag`.
-//! Holds are saved with the ages, and gateways repeat theirs for a replica that has missed them.
+//! Holds are saved with the ages, and gateways and replicas repeat theirs for a replica that has missed them.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_log_client::Client;
 use cutwater_protocol::{
     Cut, Epoch,
     log::{Command, Reply, Request},
+    report,
 };
-use cutwater_runtime::{Disk, Instant, Io};
+use cutwater_runtime::{Disk, Instant, Io, NodeId};
 
 use super::{ages::Ages, health::Health};
 use crate::machine::Cuts;
@@ -28,6 +29,8 @@ use crate::machine::Cuts;
 pub(crate) const FLOOR_STEPS: u32 = 10;
 /// The time between two samples, and between two questions to the registry.
 const INTERVAL: Duration = Duration::from_millis(500);
+/// A replica's hold is honoured for so long after its report, which bridges the time to the next.
+const PEER_HOLD: Duration = report::INTERVAL.saturating_mul(2);
 const SEAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct Floor {
@@ -41,6 +44,8 @@ pub(super) struct Floor {
     asking: bool,
     /// The highest cut at which the registry is known to have settled.
     settled: Cut,
+    /// The earliest hold that each replica has last reported, and when. These are not repeated, or they would never end.
+    peer_holds: BTreeMap<NodeId, (Cut, Instant)>,
 }
 
 impl Floor {
@@ -54,6 +59,7 @@ impl Floor {
             candidate: Cut(0),
             asking: false,
             settled: Cut(0),
+            peer_holds: BTreeMap::new(),
         }
     }
 
@@ -69,6 +75,16 @@ impl Floor {
     /// Chooses no floor above a cut for so long, or for one retention if that is less.
     pub(super) fn hold(&mut self, now: Instant, cut: Cut, lasts: Duration) {
         self.ages.hold(now, cut, lasts.min(self.retention));
+    }
+
+    /// The earliest cut at which this replica has been asked to hold the floor.
+    pub(super) fn held(&self) -> Option<Cut> {
+        self.ages.held()
+    }
+
+    /// A replica has reported its earliest hold.
+    pub(super) fn on_peer_hold(&mut self, now: Instant, peer: NodeId, cut: Cut) {
+        self.peer_holds.insert(peer, (cut, now));
     }
 
     /// At the leader: holds the floor where it is due, or where it has been sealed already, and returns that cut.
@@ -125,7 +141,9 @@ impl Floor {
             && now >= self.next_step
             && let Some(highest) = self.highest(now, health)
         {
-            self.candidate = highest;
+            // A replica that has been down for long may bring back a hold that the floor has passed.
+            let held = self.peer_holds.values().filter(|&&(cut, at)| cut >= current && now - at < PEER_HOLD);
+            self.candidate = held.map(|&(cut, _)| cut).fold(highest, Cut::min);
             self.next_step = now + self.retention / FLOOR_STEPS;
         }
         let cut = self.candidate;

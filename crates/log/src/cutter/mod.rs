@@ -203,6 +203,13 @@ impl Cutter {
                 Duration::from_micros(counter(&report, FLOOR_HELD_FOR)),
             );
         }
+        if let Some(floor) = &mut self.floor
+            && progress.is_none_or(|progress| progress.epoch == floor.epoch())
+            && catalog.layout.nodes.get(&node).is_some_and(|node| matches!(node.kind, NodeKind::Log { .. }))
+            && let Some(&(_, cut)) = report.counters.iter().find(|(name, _)| name == FLOOR_HELD_AT)
+        {
+            floor.on_peer_hold(now, node, Cut(cut));
+        }
         let has_any = |name| counter(&report, name) > 0;
         let (is_taking_over, saved) =
             (has_any(LOGS_TAKING_OVER), if has_any(CATALOG_UNSAVED) { 0 } else { report.catalog });
@@ -243,6 +250,11 @@ impl Cutter {
     /// The least time between two cuts, at present.
     pub(crate) fn interval(&self) -> Duration {
         self.pace.interval()
+    }
+
+    /// The earliest cut at which this replica has been asked to hold the floor.
+    pub(crate) fn floor_held_at(&self) -> Option<Cut> {
+        self.floor.as_ref()?.held()
     }
 
     /// The reply to [`Request::HoldFloor`](cutwater_protocol::log::Request::HoldFloor).
