@@ -33,6 +33,6 @@ Holds were only in memory, while the cuts' ages were recovered from disk, so the
 that it has left. The replicas report their earliest too, in case the gateway has restarted. A repetition renews no hold, so the floor's bound is as before, but for up to four seconds by which they overlap.
 
 **Its cost.** A sync about once a second for each gateway, while a subscriber catches up. `Reply::FloorHeld` and the file gain a field and a record, in format 8. Time for which a log server is down does not count against a hold.
-The merged diff does not wait for the other replicas. A hold is still lost if the gateway dies in the moment before its report is sent, and the leader is lost with it.
+The report of a new hold is sent before the merged diff is asked for, but that does not wait for the replicas to have synced it.
 
 **Its tests.** `tests/bugs/084_restart_of_the_logs_voids_a_merged_diff.py`, and the three that use `check_that_a_hold_outlasts`.

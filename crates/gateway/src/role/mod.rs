@@ -346,6 +346,7 @@ impl Role for Gateway {
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         let next = self.shared.cuts.follower.poll(io).min(self.check_cut_timeout(io));
+        let next = next.min(self.report(io));
         let next = next.min(self.shed(io));
         // Watches make calls, and replies move watches on or lead to further calls.
         loop {
@@ -356,7 +357,7 @@ impl Role for Gateway {
             let next = next.min(self.shared.logs.poll(io));
             self.shared.cuts.follower.check()?;
             if !self.take_replies(io) {
-                return Ok(next.min(self.report(io)));
+                return Ok(if self.shared.cuts.holds.is_urgent { next.min(self.report(io)) } else { next });
             }
         }
     }
