@@ -20,3 +20,21 @@ A new cluster cannot be started with the secret, and on the hosts, of one that s
 **What cannot be closed.** If no call gets through in that second, as the cluster is down or cut off, the three machines have the same folders, commands and messages as at a first start. Whatever they do then, they do at a first start too, which must found a cluster.
 Only a separate command for founding would tell the two apart, and that would change how every cluster is started. So they found one, and it may acknowledge writes. Its log hosts stop at the first call from a host that hears all three replicas, say why, and keep their folders.
 The test's last part shows that, and `tests/bugs/open/167_first_hosts_replaced_while_the_cluster_is_down.py` the wrong answer before it. A replacement by `--join` never founds anything.
+
+**A later attack.** A tester of the fix found three faults, of which the first two were new.
+
+- After all three first hosts had been put back to before the moves, one call from a later host had them take its undone catalog, and stop their log servers. The way back lost an acknowledged write. A put-back keeps the cluster's id, and later moves were taken for news.
+- A restored host that had no log server followed a leftover of the old cluster, and never dialed its own registry again.
+- Callers kept a name's address for 5 s, and the founder listened for 1 s. So replacements at new addresses still founded a second cluster.
+
+Now only a host that knows nothing better follows a call (`Standing::follows`). It has heard no majority of its own registry for 5 s, or for 1 s if it has no cluster. The caller hears a majority of its own, and all three
+replicas if the host has entries in a log. And a call has the digest of version 0, so that no host follows a cluster whose catalog it would refuse as that of another backup. Callers look a name up each second, and a founder that is given by name listens for 3 s.
+
+That costs a host that has missed all three moves 5 s, and one that had a log server waits until all three replicas are up. Once the registry has moved, each of its hosts looks up each other host's name once a second.
+The tests are `167_later_host_does_not_undo_a_put_back.py`, `167_restored_host_ignores_the_old_clusters_calls.py` and `167_named_hosts_are_called_at_their_new_addresses.py`. `167_log_host_that_missed_every_move_rejoins.py` guards what must still work.
+
+A second cluster's log hosts still stop when a whole registry calls them. They keep their folders, and to let both clusters go on acknowledging writes is worse.
+
+**What is left of it.** If the later hosts run with a majority after a put-back, there are two clusters with one id. A put-back host that is alone for 5 s then sees just what one that has missed the moves sees, and joins the later hosts
+(`tests/bugs/open/167_put_back_host_starts_alone_beside_all_later_hosts.py`). An empty founder takes the catalog of any caller, even a lone one, as it must not found a cluster; that comes from reading. A name that a resolver's own cache
+keeps at the old address for longer than the founder listens counts as a cluster that is cut off.

@@ -133,7 +133,7 @@ impl CatalogFollower {
     }
 
     /// The cluster that two replicas have named.
-    fn majority(&self) -> Option<ClusterId> {
+    pub fn majority(&self) -> Option<ClusterId> {
         let named = || self.replicas.iter().filter_map(|replica| replica.cluster);
         named().find(|&cluster| named().filter(|&other| other == cluster).count() > 1)
     }

@@ -6,12 +6,15 @@
 //! | the host that is called | what it does |
 //! |---|---|
 //! | is about to found a cluster | takes the caller's catalog instead |
-//! | is of the caller's cluster, or of none | follows the registry where it now is |
+//! | is of the caller's cluster or of none, and hears no majority of its registry | follows the caller's, if that has one |
 //! | has logs of another cluster, and no backup began that | stops, if the caller hears all three replicas |
 //!
-//! A call only says where to dial. The catalog comes on a link, and is judged like any other.
+//! A call only says where to dial. The catalog comes on a link, and is judged like any other. But a host never dials the earlier
+//! places again, and the caller may be left over from before a restore, with the same id and later moves. So only a host that knows
+//! nothing better follows a call: see [`Standing::follows`].
 
 use std::{
+    net::IpAddr,
     sync::{Arc, mpsc},
     thread,
     time::{Duration, SystemTime},
@@ -30,6 +33,10 @@ use crate::data_dir::DataDir;
 const INTERVAL: Duration = Duration::from_millis(200);
 /// For how long a host listens before it founds a cluster. One that has just started also gives its own registry this long to answer.
 const LISTENING_TIME: Duration = Duration::from_secs(1);
+/// The same for a host that is given by name, which the callers have to look up again.
+const NAMED_LISTENING_TIME: Duration = LISTENING_TIME.saturating_mul(2).saturating_add(Datagrams::DNS_TTL);
+/// For how long a host that has a cluster goes without a majority of its registry before it follows a call.
+const PATIENCE: Duration = Duration::from_secs(5);
 /// A call that is older may be a replay, and stops nobody.
 const MAX_AGE: Duration = Duration::from_secs(300);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
@@ -39,10 +46,38 @@ struct Call {
     /// The host that is called.
     host: String,
     cluster: ClusterId,
+    /// The digest of the caller's version 0, and whether that is of a backup.
+    digest: [u8; 32],
+    is_restored: bool,
     registry: AddressBook,
-    /// Whether the caller hears all the replicas name that cluster.
+    /// Whether the caller hears most of the replicas name that cluster.
+    has_majority: bool,
+    /// Whether it hears all of them do so.
     is_whole: bool,
     sent: SystemTime,
+}
+
+/// What a host that is called has of its own.
+#[derive(Clone, Copy)]
+struct Standing {
+    cluster: Option<ClusterId>,
+    digest: [u8; 32],
+    is_restored: bool,
+    has_entries: bool,
+    /// For how long it has heard no majority of the registry that it knows.
+    alone_for: Duration,
+}
+
+impl Standing {
+    /// Whether the host gives up the registry's places that it knows for the caller's.
+    fn follows(self, call: &Call) -> bool {
+        let is_foreign = (self.is_restored || call.is_restored) && self.digest != call.digest;
+        let is_lost = match self.cluster {
+            Some(own) => own == call.cluster && self.alone_for >= PATIENCE,
+            None => !self.has_entries && self.alone_for >= LISTENING_TIME,
+        };
+        !is_foreign && is_lost && if self.has_entries { call.is_whole } else { call.has_majority }
+    }
 }
 
 /// The calls of a running host, both ways.
@@ -50,6 +85,8 @@ pub struct Calls {
     host: String,
     datagrams: Datagrams,
     due: Instant,
+    /// When this host last heard a majority of its registry, or else started.
+    confirmed: Instant,
 }
 
 impl Calls {
@@ -60,7 +97,7 @@ impl Calls {
         let warn =
             |error: &_| tracing::warn!(%error, "UDP port {port} cannot be opened, so no other host can call this one");
         let datagrams = bind(port).inspect_err(warn).or_else(|_| bind(0)).ok()?;
-        Some(Calls { host: host.to_owned(), datagrams, due: Instant::START })
+        Some(Calls { host: host.to_owned(), datagrams, due: Instant::START, confirmed: Instant::START })
     }
 
     /// Calls and answers, if that is due, and says when it next is. `logs` looks at this host's log servers.
@@ -71,6 +108,9 @@ impl Calls {
         logs: impl Fn(&Catalog) -> HostLogs,
     ) -> Result<Instant, Fatal> {
         if io.now() >= self.due {
+            if follower.majority().is_some() {
+                self.confirmed = io.now();
+            }
             self.due = io.now() + INTERVAL;
             self.call(io, follower);
             let known = registry_of(&follower.catalog().layout);
@@ -82,7 +122,14 @@ impl Calls {
             if !calls.is_empty() {
                 let logs = logs(follower.catalog());
                 follower.set_logs(logs);
-                calls.iter().try_for_each(|call| answer(io, follower, logs, call))?;
+                let standing = Standing {
+                    cluster: follower.cluster(),
+                    digest: follower.catalog().cluster,
+                    is_restored: follower.catalog().is_restored(),
+                    has_entries: logs.have_entries,
+                    alone_for: io.now() - self.confirmed,
+                };
+                calls.iter().try_for_each(|call| answer(io, standing, logs, call))?;
             }
         }
         Ok(self.due)
@@ -98,8 +145,16 @@ impl Calls {
         let has_moved = registry.iter().any(|(_, replica)| replica.incarnation > Incarnation(0));
         let is_here = registry.iter().any(|(_, replica)| replica.host == self.host);
         let Some(cluster) = follower.cluster().filter(|_| has_moved && is_here) else { return };
-        let is_whole = follower.is_named_by_all(cluster);
-        let mut call = Call { host: String::new(), cluster, registry, is_whole, sent: io.wall_clock() };
+        let mut call = Call {
+            host: String::new(),
+            cluster,
+            digest: follower.catalog().cluster,
+            is_restored: follower.catalog().is_restored(),
+            registry,
+            has_majority: follower.majority() == Some(cluster),
+            is_whole: follower.is_named_by_all(cluster),
+            sent: io.wall_clock(),
+        };
         for Member { host, port, .. } in
             layout.hosts.iter().filter(|it| it.host.name != self.host && !layout.is_drained(it))
         {
@@ -109,14 +164,13 @@ impl Calls {
     }
 }
 
-fn answer(io: &mut dyn Io, follower: &CatalogFollower, logs: HostLogs, call: &Call) -> Result<(), Fatal> {
-    let is_lost = || !logs.have_entries && io.now() >= Instant::START + LISTENING_TIME;
-    if follower.cluster().map_or_else(is_lost, |own| own == call.cluster) {
+fn answer(io: &mut dyn Io, standing: Standing, logs: HostLogs, call: &Call) -> Result<(), Fatal> {
+    if standing.follows(call) {
         call.registry.iter().for_each(|(replica, address)| io.set_address(replica, address));
         return Ok(());
     }
     let age = io.wall_clock().duration_since(call.sent).unwrap_or_else(|early| early.duration());
-    match logs.cluster.filter(|_| call.is_whole && age < MAX_AGE && !follower.catalog().is_restored()) {
+    match logs.cluster.filter(|&own| own != call.cluster && call.is_whole && age < MAX_AGE && !standing.is_restored) {
         Some(own) => Err(Fatal::config(format!(
             "this host has the logs of cluster {own}, but belongs to cluster {}, which runs on {}. To have it rejoin that, start it \
              on an empty folder: what was written to {own} stays only in this one. To keep both, drain this host from that cluster",
@@ -152,7 +206,9 @@ pub fn listen(data: &DataDir, host: &str, secrets: Secrets, known: &mut Known) -
         thread::sleep(INTERVAL);
         calls.receive().last()
     };
-    let Some(call) = (0..LISTENING_TIME.div_duration_f32(INTERVAL) as u32).find_map(hear) else { return Ok(()) };
+    let time =
+        if host == "localhost" || host.parse::<IpAddr>().is_ok() { LISTENING_TIME } else { NAMED_LISTENING_TIME };
+    let Some(call) = (0..time.div_duration_f32(INTERVAL) as u32).find_map(hear) else { return Ok(()) };
     let mut guess = known.clone();
     let layout = Arc::make_mut(&mut Arc::make_mut(&mut guess.catalog).layout);
     for (replica, node) in &mut layout.nodes {
@@ -176,4 +232,49 @@ pub fn listen(data: &DataDir, host: &str, secrets: Secrets, known: &mut Known) -
     data.save_catalog(&stored)?;
     (known.catalog, known.tag) = (catalog, stored.tag);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EMPTY: Standing =
+        Standing { cluster: None, digest: [0; 32], is_restored: false, has_entries: false, alone_for: PATIENCE };
+    const MEMBER: Standing = Standing { cluster: Some(ClusterId(1)), ..EMPTY };
+    const LOG_HOST: Standing = Standing { has_entries: true, ..MEMBER };
+
+    /// Whether the host follows a caller that hears one replica, two, and three.
+    fn follows(host: Standing) -> [bool; 3] {
+        [1, 2, 3].map(|heard| {
+            host.follows(&Call {
+                host: String::new(),
+                cluster: ClusterId(1),
+                digest: [0; 32],
+                is_restored: false,
+                registry: AddressBook::default(),
+                has_majority: heard >= 2,
+                is_whole: heard == 3,
+                sent: SystemTime::UNIX_EPOCH,
+            })
+        })
+    }
+
+    #[test]
+    fn a_lost_host_follows_a_majority_and_gives_up_logs_only_for_a_whole_registry() {
+        assert_eq!(follows(EMPTY), [false, true, true]);
+        assert_eq!(follows(MEMBER), [false, true, true]);
+        assert_eq!(follows(LOG_HOST), [false, false, true]);
+    }
+
+    #[test]
+    fn a_host_that_hears_its_registry_follows_nobody() {
+        for host in [EMPTY, MEMBER, LOG_HOST] {
+            assert_eq!(follows(Standing { alone_for: INTERVAL, ..host }), [false; 3]);
+        }
+    }
+
+    #[test]
+    fn a_restored_host_does_not_follow_the_cluster_that_was_backed_up() {
+        assert_eq!(follows(Standing { is_restored: true, digest: [1; 32], ..EMPTY }), [false; 3]);
+    }
 }

@@ -2,7 +2,7 @@
 //!
 //! A datagram proves the cluster's secret. It is not encrypted, and may be lost or replayed.
 
-use std::{io, net::UdpSocket};
+use std::{io, net::UdpSocket, time::Duration};
 
 use hmac::{Hmac, Mac};
 use serde::{Serialize, de::DeserializeOwned};
@@ -24,11 +24,14 @@ pub struct Datagrams {
 }
 
 impl Datagrams {
+    /// For how long a name's address is kept. Nothing tells a sender that the machine has gone.
+    pub const DNS_TTL: Duration = Duration::from_secs(1);
+
     /// Opens a port of this host, or any if it is 0.
     pub fn bind(host: &str, port: u16, secrets: Secrets) -> io::Result<Datagrams> {
         let socket = UdpSocket::bind((listening_address(host), port))?;
         socket.set_nonblocking(true)?;
-        Ok(Datagrams { socket, secrets, names: Dialer::new(host, None) })
+        Ok(Datagrams { socket, secrets, names: Dialer::new(host, None).with_dns_ttl(Self::DNS_TTL) })
     }
 
     /// Sends a message, unless the host's name has yet to be looked up.

@@ -104,6 +104,7 @@ pub(super) struct Dialer {
     own_host: String,
     local: Option<LocalSockets>,
     lookups: BTreeMap<String, Lookup>,
+    dns_ttl: Duration,
 }
 
 struct Lookup {
@@ -113,7 +114,11 @@ struct Lookup {
 
 impl Dialer {
     pub(super) fn new(own_host: &str, local: Option<LocalSockets>) -> Self {
-        Dialer { own_host: own_host.to_owned(), local, lookups: BTreeMap::new() }
+        Dialer { own_host: own_host.to_owned(), local, lookups: BTreeMap::new(), dns_ttl: DNS_TTL }
+    }
+
+    pub(super) fn with_dns_ttl(self, dns_ttl: Duration) -> Self {
+        Dialer { dns_ttl, ..self }
     }
 
     pub(super) fn dial(&mut self, host: &str, port: u16, service: Service) -> io::Result<Box<dyn Socket>> {
@@ -138,7 +143,9 @@ impl Dialer {
     }
 
     fn look_up(&mut self, host: &str) -> Option<IpAddr> {
-        if self.lookups.get(host).is_none_or(|lookup| lookup.began.elapsed() > DNS_TTL) {
+        // Lookups that hang must not pile up any faster for a short time to live.
+        let ttl = |lookup: &Lookup| if Arc::strong_count(&lookup.found) > 1 { DNS_TTL } else { self.dns_ttl };
+        if self.lookups.get(host).is_none_or(|lookup| lookup.began.elapsed() > ttl(lookup)) {
             let found = self.lookups.remove(host).map(|lookup| lookup.found).unwrap_or_default();
             self.lookups.insert(host.to_owned(), Lookup { began: Instant::now(), found: found.clone() });
             let host = host.to_owned();
