@@ -27,3 +27,11 @@ Each replica parses each new catalog once, on its loop. A node that restarts whi
 
 **What it does not cover.** A node of a version before 0.4.0 makes no claim, and is admitted as before. Log servers are always admitted, so a gateway can reach a server that holds only sources, and has the same undone catalog.
 That matters if the server comes to lead a source while its supervisor is paused and has yet to hear of the present catalog. A machine that is frozen as a whole through the restore counts its old links until its first packets are answered, about one round trip after it wakes.
+
+**A later attack.** A tester of the fix found that it could stop writes while the cut log was down. A source's server whose host had missed the collection of a revision became leader, and as nobody was confirmed, no gateway with the present catalog could link to it.
+Now a gateway and a log server that holds only sources also link if the schemas in force are the same (`Catalog::sources_digest`), as a write then means the same to both. That adds up to 12 bytes to a handshake.
+The test is `166_stale_leader_of_a_source_admits_current_gateways.py`. To keep a gateway confirmed once it has been would have let one with an undone catalog write to undone relations again.
+
+A server that had missed a whole `apply`, and so might have other schemas, did not come to lead in any of the runs that tried for it. Nor did it stand in for a mate that failed while the cut log was down, with or without the check of catalogs.
+
+The same tester saw that a program could not start if its folder had a subfolder, such as `lost+found`, which `discard_other_rules` failed to remove. Subfolders are now left alone, and the test in `cli/src/node.rs` has one.

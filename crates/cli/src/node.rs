@@ -160,7 +160,8 @@ impl RunNode {
         process.check_catalogs(CatalogCheck {
             registry: layout.copies(Publisher::Registry),
             is_log_server: labelled.is_some(),
-            host_digest: Box::new(move || for_digest.ids_digest()),
+            is_gateway: matches!(kind, NodeKind::Gateway),
+            host_digests: Box::new(move || for_digest.digests()),
         });
         process.release_memory_with(Allocator::release);
         let role: Box<dyn Reconfigure> = match kind {
@@ -211,7 +212,11 @@ fn discard_other_rules(disk: &dyn Disk, digest: u64) -> io::Result<()> {
     if names.contains(&mark) {
         return Ok(());
     }
-    names.iter().try_for_each(|name| disk.remove(name))?;
+    for name in &names {
+        // No stream is a folder. A disk that is mounted here has `lost+found`.
+        disk.remove(name)
+            .or_else(|error| if error.kind() == io::ErrorKind::IsADirectory { Ok(()) } else { Err(error) })?;
+    }
     if !names.is_empty() {
         disk.sync_names()?;
     }
@@ -297,6 +302,7 @@ mod tests {
     fn a_program_keeps_only_the_stream_of_its_own_rules() {
         let folder = tempfile::tempdir().unwrap();
         let disk = FileDisk::open(folder.path()).unwrap();
+        std::fs::create_dir(folder.path().join("lost+found")).unwrap();
         let is_kept_by = |digest| {
             disk.open("stream.0").unwrap();
             discard_other_rules(&disk, digest).unwrap();

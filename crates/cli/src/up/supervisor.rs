@@ -134,7 +134,7 @@ impl Supervisor {
         node_config: &NodeConfig,
     ) -> Result<Supervisor> {
         let (packed, files) = (PackedCatalog::new(&catalog), Files::new(&data)?);
-        shared.write(&packed, catalog.ids_digest(), false).context("cannot share the catalog")?;
+        shared.write(&packed, &catalog, false).context("cannot share the catalog")?;
         files.packed.save(packed);
         let report = node_config.host_report();
         let (node_config, wakeups) =
@@ -246,7 +246,7 @@ impl Supervisor {
             self.stop_nodes(|_| true);
         }
         let packed = PackedCatalog::new(&catalog);
-        self.shared.write(&packed, catalog.ids_digest(), !is_saved).context("cannot share the catalog")?;
+        self.shared.write(&packed, &catalog, !is_saved).context("cannot share the catalog")?;
         self.files.packed.save(packed);
         self.next_catalog.take_if(|_| is_saved);
         if is_new {

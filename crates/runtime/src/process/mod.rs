@@ -39,7 +39,7 @@ use self::{
 };
 pub use self::{
     affinity::SmallProcesses,
-    catalog_check::CatalogCheck,
+    catalog_check::{CatalogCheck, CatalogDigests},
     datagrams::Datagrams,
     file_disk::FileDisk,
     socket::{listening_address, open_file_limit},

@@ -16,6 +16,16 @@ impl Catalog {
         self.ids_digest_by(|network| &network.definition)
     }
 
+    /// Equal for two catalogs by which every write means the same. Nodes compare this too.
+    pub fn sources_digest(&self) -> u64 {
+        let mut digest = Sha256::new();
+        for source in &self.network().sources {
+            let schema = Vec::from_iter(source.schema().map(|(index, it)| (index, &it.name, &it.columns)));
+            add(&mut digest, &(&source.name, source.is_removed, schema, &source.keys));
+        }
+        finish(digest)
+    }
+
     /// A digest of all that a program's stream follows from, other than the logs. It is for one build.
     pub fn rules_digest(&self, program: ProgramId) -> u64 {
         let network = self.network_of(program).expect("a program of the catalog");
