@@ -17,4 +17,4 @@ The tester's variant without a fault still fails, rightly: from its 110th write 
 A sibling: so did the pairs of a join that another rule enumerates. Now the circuit knows whose rows are *final* in a load, and those never wait (`dataflow/rule.rs`). An operator that is behind with them pauses the joins and ranges
 before it, and the worker's input. That costs a load with a `range` more steps; no time was measured. The test is `a_load_needs_no_room_for_the_pairs_of_a_later_round_or_of_another_rule`.
 The rows that a negation or a count leaves are not final, and to enumerate them at once could run away on one that does not hold (`a_load_enumerates_no_range_for_a_row_that_it_takes_back`).
-They wait once, in a `Consolidate` that rules share, and not in each rule (`a_load_needs_no_room_for_what_a_negation_leaves_…`).
+They wait once, in a `Consolidate` that rules share, and not in each rule (`a_load_needs_no_room_for_what_a_negation_leaves_…`), unless the rule filters them first: see the third attack on bug 159.

@@ -14,3 +14,10 @@
 
 **A later attack**, by the same kind of tester: 16 rules with a `range` over one input each held all of it until the load's end, so a program at 38% of its `memory` never recovered.
 Such rows no longer wait: see the later attack on bug 158. The test is `a_load_needs_no_room_for_its_input_in_each_rule_with_a_range` in `engine/src/dataflow/tests.rs`.
+
+**A third attack**, by a tester of the fixes of queries and programs, found a regression. The `Consolidate` of that fix came before a rule's filters, so all updates of a relation with a count or a negation waited there,
+in every transaction, where only those that passed had waited before. A program at 57% of its `memory` failed at each write of one row, and one with three such relations never recovered from a bad row.
+Now a rule that tests or computes anything before its `range` has no `Consolidate`, as before that fix (`make_final` in `dataflow/wiring.rs`). The test is `only_the_rows_that_pass_a_filter_wait_for_a_range`.
+
+So in a load the rows of such a relation that pass still wait once in each such rule. Which way holds fewer depends on the rows, and the circuit is wired without them. A shared `Consolidate` after the filters
+would have to apply those of all its rules, and was not tried. The test that is expected to fail is `a_load_needs_no_room_for_what_a_negation_leaves_in_each_rule_with_a_filter_and_a_range`.

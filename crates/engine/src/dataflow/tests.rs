@@ -308,6 +308,39 @@ fn a_load_needs_no_room_for_what_a_negation_leaves_in_each_rule_with_a_range() {
 }
 
 #[test]
+#[should_panic(expected = "Exhausted")]
+fn a_load_needs_no_room_for_what_a_negation_leaves_in_each_rule_with_a_filter_and_a_range() {
+    let rules = (2..34).map(|k| format!("path(0, x) :- some(a, b), a != {k}, x = range((a + b) % {k}, 3)."));
+    let some = ".decl some(a: number, b: number) some(a, b) :- edge(a, b), !edge(b, a).";
+    load_within_a_mebibyte(&format!("{some} {}", String::from_iter(rules)), (0..5000).map(|n| (n, 0)));
+}
+
+#[test]
+fn only_the_rows_that_pass_a_filter_wait_for_a_range() {
+    let star = Vec::from_iter((1..20_000).map(|n| format!("+edge({n},0)"))).join(" ");
+    let most = |last: &str| {
+        let rules = format!(
+            "{EDGES} .decl size(a: number, b: number, n: number)
+             size(a, b, n) :- edge(a, b), n = count : {{ edge(b, _) }}.
+             path(a, x) :- size(a, _, n), a % 5000 = 0, x = {last}."
+        );
+        let program = Program::new(&rules);
+        let (mut worker, mut most) = (Worker::with_turns_of(1 << 14, &program.plan, &[], Partition::WHOLE), 0);
+        for (time, transaction) in (1..).zip([&*star, "+edge(0,1)", "+edge(0,2)"]) {
+            transaction.split(' ').map(|change| program.parse(change)).for_each(|(id, rows)| worker.push(id, &rows));
+            worker.advance_to(time);
+            while worker.pull().1 < time {
+                worker.step();
+                most = most.max(worker.context.borrow().meter.waiting_bytes());
+            }
+        }
+        most
+    };
+    let (with_range, without) = (most("range(0, n)"), most("n"));
+    assert!(with_range < without + 10_000, "{with_range} bytes have waited, and {without} without the range");
+}
+
+#[test]
 fn a_load_enumerates_no_range_for_a_row_that_it_takes_back() {
     for body in ["edge(a, n), !edge(n, a)", "edge(a, n), c = count : { edge(a, _) }, c = 0"] {
         let rules = format!(

@@ -217,8 +217,10 @@ impl Wiring<'_> {
     }
 
     /// Has rows that may cancel wait in one node, which rules share, and not before the range of each.
+    /// Not if a step may drop some: all would wait there, and only those that pass wait before the range.
     fn make_final(&mut self, rows: &mut Operand) {
         if let Source::Rows(node) = &mut rows.source
+            && rows.steps.iter().all(|step| matches!(step, Step::Load(..)))
             && !self.circuit[*node].is_final
             && !self.circuit[*node].looped
         {
