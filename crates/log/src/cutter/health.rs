@@ -122,17 +122,18 @@ impl Health {
     /// The copies that the floor has to wait for, given the cut that it is `due` at and the `lag` of a node at any cut.
     ///
     /// Those are all copies of a silent unit, a copy that is loading, the copies of a unit that has only late ones, and
-    /// a late copy that is short of even the cut that is due.
+    /// a late copy that is short of even the cut that is due. The last goes for a copy that is of no unit too.
     pub(super) fn holders(&self, now: Instant, epoch: Epoch, due: Cut, lag: impl Fn(Cut) -> Duration) -> Vec<NodeId> {
         let is_late = |last: &LastReport| last.needs(epoch).is_none_or(|needs| lag(needs) >= FRESH);
+        let is_short =
+            |last: &LastReport| is_late(last) && last.needs(epoch) < Some(due) && last.report.failure.is_none();
         let mut holders = Vec::new();
         for unit in &self.units {
             let (is_silent, are_all_late) = (self.live(now, unit).count() == 0, self.live(now, unit).all(is_late));
-            let holds = |last: &LastReport| {
-                are_all_late || is_late(last) && last.needs(epoch) < Some(due) && last.report.failure.is_none()
-            };
+            let holds = |last: &LastReport| are_all_late || is_short(last);
             holders.extend(unit.iter().filter(|&&node| self.fresh(now, node).map_or(is_silent, holds)));
         }
+        holders.extend(self.others.iter().filter(|&&node| self.fresh(now, node).is_some_and(is_short)));
         holders
     }
 
@@ -314,6 +315,19 @@ mod tests {
             assert!(!health.is_lagging(now));
         }
         assert!(!health.allows(now, EPOCH, Cut(50)) && health.allows(now + FRESH, EPOCH, Cut(50)));
+    }
+
+    #[test]
+    fn a_staged_version_is_named_while_it_holds_the_floor() {
+        let (mut health, now) = (two_copies(), Instant::START);
+        health.reconfigure(&layout_with(1), |_| true);
+        for (report, holds) in [(Report::default(), true), (at(49), true), (at(50), false), (at(100), false)] {
+            health.on_report(now, NodeId(0), report, Duration::ZERO);
+            let holders = |now| health.holders(now, EPOCH, Cut(50), |cut| Duration::from_secs(100 - cut.0));
+            assert_eq!(health.allows(now, EPOCH, Cut(50)), !holds);
+            assert_eq!(holders(now), Vec::from_iter(holds.then_some(NodeId(0))));
+            assert_eq!(holders(now + FRESH), []);
+        }
     }
 
     /// Whether writes are refused after a copy has told of these cuts and lags, waiting but at cut 3.
