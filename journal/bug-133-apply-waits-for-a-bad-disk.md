@@ -21,3 +21,22 @@ It takes a file that was applied while it could save nothing, by the other hosts
 **The tests.** `a_revision_comes_into_force_though_the_writes_of_up_hang…` and `a_host_that_can_write_none_of_its_files_starts_again…` in `cli/tests/cluster/supervision.rs`, that of `saver.rs`, and
 `a_new_evaluator_that_hangs_on_a_host…` in `sim/src/moves.rs`.
 `tests/hunt/record.py --disks --changes` shows it on real file systems.
+
+## A program that keeps ending is not silent
+
+**How it showed.** With one disk full, an `apply` was not in force after 90 s, and came into force 4 s after the disk had room:
+`tests/hunt/record.py BINARY 21000 92002 40 --disks --changes --episodes full_disk,hung_sync,frozen_disk,failing_sync,refusing_disk`.
+
+**Found by.** The outside check of the promises.
+
+**The cause.** A copy of a new program could make its folder there, and ended at its first write, 33 times. It reported at each start. The longest pause between two starts is 3 s, and so is the age at which
+a report counts as silence. So the rollout waited for a copy that lived and had not caught up, and the mover saw it silent only if it looked within a few milliseconds. Three other nodes left by that luck, after 16 to 40 s.
+
+**The fix.** A program or an evaluator also leaves a host that cannot save the catalog if it is loading, or trails its other copies.
+
+**The cost.** A node that would have finished loading or caught up there is rebuilt elsewhere.
+
+**The test.** `tests/bugs/133_apply_beside_programs_that_keep_ending_on_a_full_disk.py`.
+
+**What is left.** The rule needs the host to fail at saving the catalog. If a disk has room for that and not for a new program's stream, the revision can still wait until its timeout:
+`tests/bugs/open/133_apply_beside_a_disk_with_room_for_the_catalog_alone.py`. No fix was tried. The leader would have to be told that a node keeps ending, which no report says.

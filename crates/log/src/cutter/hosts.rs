@@ -159,10 +159,14 @@ impl Hosts {
         self.hosts.get(host)?.report.free_bytes
     }
 
-    /// Whether a node is silent on a host that lives and cannot save the catalog. Its disk may never let the node start.
+    /// Whether a node is silent, loading or trailing on a host that lives and cannot save the catalog. Its disk may never let
+    /// the node start. One that ends at its first write reports at every start, and so is seldom silent.
     pub(super) fn is_held_up_by_disk(&self, now: Instant, layout: &Layout, node: NodeId) -> bool {
         let record = self.hosts.get(&layout.node(node).host).filter(|record| record.processes(now).is_some());
-        record.is_some_and(|record| record.report.is_catalog_unsaved) && self.seen(now, layout, node).is_none()
+        let follows_cuts = layout.node(node).kind != NodeKind::Examiner;
+        let is_behind = |seen: Seen| follows_cuts && (seen.lag.is_none() || self.is_trailing(node));
+        record.is_some_and(|record| record.report.is_catalog_unsaved)
+            && self.seen(now, layout, node).is_none_or(is_behind)
     }
 
     /// Whether a node has lately been behind its other copies.
