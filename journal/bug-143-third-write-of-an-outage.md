@@ -13,3 +13,5 @@
 **The test.** `test_an_equal_write_within_an_outage_…` in `tests/test_doubt.py`, and its twin in TypeScript's `doubt.test.ts`.
 
 **A second tester's attack on the fix** found that the retry of the last transaction in the queue had been exempt, though that may be in the log already, and another producer may have undone it. It is checked too (`tests/bugs/143_…`).
+
+**A third tester** found that a plain retry then made a much later `close` raise `Ambiguous`. The check is left out again while no attempt has been in doubt (`tests/bugs/143_plain_…`). After one that has, `close` can still raise it needlessly.

@@ -13,3 +13,5 @@
 **The test.** `tests/bugs/144_forked_python_client_swaps_answers.py`.
 
 **A second tester's attack on the fix** found that the child had forgotten the gateways which its parent had learned of. It now keeps them (`tests/bugs/144_forked_client_forgets_gateways.py`).
+
+**A third tester** found that this failed if a gateway was named twice, which is mended (`tests/bugs/144_fork_with_…`).

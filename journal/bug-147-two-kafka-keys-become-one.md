@@ -8,8 +8,11 @@
 
 **The fix.** A record with such a key does not fit. The error says to add the field to the relation's key.
 
-**The cost.** A feed of such a topic stops until the relation is revised, even if the field never tells two keys apart. With `--skip-bad-rows` it leaves all those records out.
+**The cost.** A feed of such a topic stops until the relation is revised, even if the field never tells two keys apart.
 
 **The test.** `nor_do_two_keys_that_differ_in_a_field_…` in `feed/src/kafka/topic.rs`.
 
 **A second tester's attack on the fix** found that `--null` made a null and the value that stands for it one key. A key with that value no longer fits (`nor_do_a_null_and_the_value_that_stands_for_it`).
+
+**A third tester** found that with `--skip-bad-rows` a tombstone was then left out for a row that had been fed, and that the advice to change `--null` left rows behind. Such a key now always stops the feed, and the advice names `--resnapshot`.
+The checkpoint still does not say which `--null` it was written with.

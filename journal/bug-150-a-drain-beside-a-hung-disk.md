@@ -22,3 +22,6 @@ back. The test is `no_replica_leaves_while_the_disk_of_an_idle_one_hangs`, in `s
 
 **Still open.** A disk that begins to hang after that sync. The newcomer starts empty and needs the answers of both others, as the [fence](fencing-a-moved-replica.md) does, and to do with one could lose writes.
 `known_issue_a_source_goes_on_if_a_disk_begins_to_hang_after_the_takeover` is expected to fail.
+
+**Also still open,** as another tester found: a disk that begins to hang a second or so *before* the mark. The sound replica shuts the leaver out on the strength of heartbeats, and if that stops the registry, the mark is never taken back.
+It should wait for word that the other has synced, which has not been tried. `tests/bugs/open/150_…` is expected to fail.

@@ -13,3 +13,5 @@
 **The test.** `tests/bugs/155_long_answer_never_arrives.py`.
 
 **A second tester's attack on the fix** found the same for a request's body. A request now has a second more for each 16 KiB, up to two minutes (`tests/bugs/155_long_upload_…`).
+
+**A third tester** found that one silent connection then used up the whole timeout. That time is now given only to the attempt after one that has timed out, which is always made. So a slow upload takes 35 s longer.

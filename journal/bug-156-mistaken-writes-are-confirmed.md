@@ -13,3 +13,5 @@
 **The test.** `test_a_row_that_is_no_sequence_…` in `tests/test_doubt.py`, and `a mistaken transaction…` in TypeScript's `doubt.test.ts`.
 
 **A second tester's attack on the fix** found ten more forms in TypeScript, of which a forgotten `await` could empty a relation. It now takes only plain objects, iterables of rows, an array for `clear` and integers for `follows`.
+
+**A third tester** found that instances of classes were refused too. They are taken again.

@@ -33,6 +33,9 @@ export interface Transaction {
 /** Plain JavaScript has no compiler to refuse others. */
 const MEMBERS = ["clear", "delete", "insert", "follows", "checkpoint"];
 
+/** The iterators that have been given as rows. A retry with one would be another transaction. */
+const spent = new WeakSet<object>();
+
 /** A transaction as JSON. */
 export interface Encoded {
   /** The members that a transaction of a batch has. */
@@ -82,6 +85,11 @@ export class Delivery {
     this.#writer = writer;
     this.#seq = batch.seq;
     this.#transactions = batch.transactions;
+  }
+
+  /** Whether some of it may be in the log by now. */
+  get isInDoubt(): boolean {
+    return this.#doubt.attempts > 0 || this.#doubted > 0;
   }
 
   /** The outcomes of some transactions from the front of the batch. If it rejects, call it again. */
@@ -237,11 +245,8 @@ function check(transaction: Transaction): void {
   const expect = (holds: boolean, rule: string) => {
     if (!holds) throw new TypeError(rule);
   };
-  // The prototype of an object of another realm is another `Object.prototype`.
-  const isPlain = (it: unknown) =>
-    typeof it === "object" &&
-    it !== null &&
-    Object.getPrototypeOf(Object.getPrototypeOf(it) ?? Object.prototype) === null;
+  // A promise, a map and an array each have another tag.
+  const isPlain = (it: unknown) => Object.prototype.toString.call(it) === "[object Object]";
   const isKnown = (member: string) => MEMBERS.includes(member);
   expect(
     isPlain(transaction) && Object.keys(transaction).every(isKnown),
@@ -254,6 +259,13 @@ function check(transaction: Transaction): void {
       isPlain(relations) && Object.values(relations).every(areRows),
       "delete and insert are plain objects, with an iterable of rows for each relation",
     );
+  }
+  for (const rows of [transaction.delete, transaction.insert].flatMap((relations) => Object.values(relations ?? {}))) {
+    expect(
+      !spent.has(rows),
+      "an earlier call has used these rows up; wait for its receipt, or give the rows as an array",
+    );
+    if ("next" in Object(rows)) spent.add(rows);
   }
   const follows = transaction.follows ?? {};
   expect(

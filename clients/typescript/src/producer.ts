@@ -139,6 +139,7 @@ export class Producer {
     this.#unheard.delete(entry.seq);
     this.#repeats.delete(entry);
     const last = this.#seq + this.#blocked.length;
+    const isYetToCome = entry.seq === last && entry.outcome === undefined && this.#delivery?.isInDoubt === false;
     try {
       if (entry !== fresh) {
         let decide = () => {};
@@ -155,7 +156,7 @@ export class Producer {
     } catch (error) {
       if (entry.seq > 0 && entry.outcome !== error) {
         this.#unheard.set(entry.seq, entry);
-        const isUndecided = entry !== fresh && !(error instanceof Ambiguous);
+        const isUndecided = entry !== fresh && !isYetToCome && !(error instanceof Ambiguous);
         if (isUndecided) this.#repeats.set(entry, last);
         if (isUndecided || entry.outcome instanceof Refused) this.#unfinished.add(this.#close);
         if (error instanceof Unavailable) error.receipt = this.#receipt(entry, isUndecided ? last : undefined);

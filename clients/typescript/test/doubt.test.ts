@@ -121,6 +121,15 @@ test("a mistaken transaction is not written as something else", async (t) => {
   ]) {
     await assert.rejects(producer.write(mistake as Transaction), TypeError);
   }
+  const once = new (class implements Transaction {
+    insert = {
+      item: Object.values(item(1))
+        .flatMap((some) => [...some])
+        .values(),
+    };
+  })();
+  assert.equal(await producer.write(once), 1);
+  await assert.rejects(producer.write(once), TypeError);
 });
 
 test("the refusal of a retry is not the outcome, until the first attempt is fenced", async (t) => {

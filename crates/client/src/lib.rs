@@ -402,13 +402,14 @@ impl Client {
         request: impl Fn(Url) -> RequestBuilder,
         read: impl AsyncFn(&Attempt, Response) -> Result<T, Error>,
     ) -> Result<(Attempt, T), Error> {
-        let (began, mut attempts) = (Instant::now(), 0);
+        let (began, mut attempts, mut uploading) = (Instant::now(), 0, Duration::ZERO);
         loop {
             let attempt = self.gateways.attempt();
             let redirected = trail.location.take().filter(|location| location.origin() == attempt.url.origin());
             let url = redirected.unwrap_or_else(|| below(&below(&attempt.url, &["v1"]), path));
-            let request = request(url);
-            let head = attempt.wait(within + upload_time(&request), self.send(&attempt, request, trail));
+            let (request, sent) = (request(url), Instant::now());
+            let upload_time = upload_time(&request);
+            let head = attempt.wait(within + uploading, self.send(&attempt, request, trail));
             let error = match self.runtime.block_on(async { read(&attempt, head.await??).await }) {
                 Err(error @ Error::Unavailable { .. }) => error,
                 outcome => return outcome.map(|answer| (attempt, answer)),
@@ -416,6 +417,11 @@ impl Client {
             let is_redirected = trail.location.as_ref().is_some_and(|location| self.gateways.follow(location));
             if !is_redirected {
                 self.gateways.note_failure(&attempt);
+            }
+            // A silent connection cannot be told from a slow one. So a large body gets its time only at the second attempt.
+            if sent.elapsed() >= within && uploading < upload_time {
+                uploading = upload_time;
+                continue;
             }
             attempts += 1;
             if attempts >= self.gateways.named + usize::from(is_redirected) {

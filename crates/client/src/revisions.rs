@@ -74,9 +74,14 @@ impl Client {
     ) -> Result<Bytes, Error> {
         let mut version = Some(0);
         for _ in 0..VERSION_ATTEMPTS {
-            match self.change_at(version, (method.clone(), path), &mut Trail::default(), &complete) {
+            let mut trail = Trail::default();
+            match self.change_at(version, (method.clone(), path), &mut trail, &complete) {
                 Err(Error::Refused(why)) if why.code == ErrorCode::VersionConflict => {
-                    version = self.networks()?.version
+                    // An attempt whose answer was lost may have been made, and have been undone since.
+                    if trail.in_doubt > 0 && version != Some(0) {
+                        return Err(self.unsettled(&why));
+                    }
+                    version = self.networks()?.version;
                 }
                 outcome => return outcome,
             }

@@ -69,6 +69,10 @@ class Delivery:
         self._batch, self._doubt, self._doubted, self._fence = [], Doubt(), 0, None
         return outcomes
 
+    def is_in_doubt(self) -> bool:
+        """Whether some transaction without an outcome may be in the log by now."""
+        return bool(self._doubt.attempts or self._doubted or not self._batch)
+
     def _give_up(self, why: str) -> list[InDoubt]:
         """The outcomes of the transactions that may have been written."""
         advice = f"by `latest_write` or in the log of `{self._source}`, look for the producer `{self.name}`"

@@ -80,7 +80,10 @@ class Health:
         self._learned, self._moves_known = -math.inf, 0
         self._moved, self._margin = -math.inf, MARGIN
         if parents:
-            own = {it: Gateway(it.url, it.zone, it.failed) for it in [*parents._gateways, parents._current]}
+            own = {
+                it: Gateway(it.url, it.zone, it.failed)
+                for it in [*parents._gateways, *parents._named, parents._current]
+            }
             self._gateways, self._named = list(own.values()), [own[it] for it in parents._named]
             self._current, self._is_direct = own[parents._current], parents._is_direct
         self._monitor = self._start_monitor()

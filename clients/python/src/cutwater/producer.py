@@ -9,6 +9,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 
 from .delivery import Delivery, Rows, Transaction, encode, latest_write
@@ -23,6 +24,8 @@ BUFFER_BYTES = 32 << 20
 """By default, callers block while so much has yet to be acknowledged."""
 TRANSACTION_BYTES = 256
 """What a waiting transaction counts for, beyond its JSON."""
+SPENT_ITERATORS = 1024
+"""So many iterators of calls that have met an outage are remembered."""
 
 
 @dataclass(frozen=True)
@@ -97,6 +100,7 @@ class Producer:
         """By `seq`, those whose `write` has ended without their outcome, until a caller has that."""
         self._repeats: dict[int, tuple[Transaction, int]] = {}
         """By `seq`, those that an equal `write` has repeated before anybody could tell whether they stand, and when."""
+        self._spent: deque[object] = deque(maxlen=SPENT_ITERATORS)
         self._last_part = 0
         """The `seq` of the latest that is `continued`."""
         self._is_sending = False
@@ -142,9 +146,10 @@ class Producer:
         that it `follows`. The `checkpoint` of a producer's latest transaction is kept, for `Client.latest_write`.
         A part that is `continued` keeps itself and all after it out of every cut, until this producer sends the last.
         """
-        changes = encode(insert, delete, clear)
-        transaction = Transaction(changes, dict(follows or {}), checkpoint, continued, stops_producer=True)
-        self._enqueue(transaction, time.monotonic())
+        with self._using_up(insert, delete):
+            changes = encode(insert, delete, clear)
+            transaction = Transaction(changes, dict(follows or {}), checkpoint, continued, stops_producer=True)
+            self._enqueue(transaction, time.monotonic())
         return Receipt(self, transaction)
 
     def write(
@@ -163,7 +168,10 @@ class Producer:
         the first one's position, if nothing has undone that since. If this producer has, it is a new transaction, and
         if another may have, it raises `Ambiguous`. While the outage lasts, that is left to the receipt and to `flush`.
         """
-        transaction = Transaction(encode(insert, delete, clear), dict(follows or {}), checkpoint, continued)
+        with self._using_up(insert, delete):
+            return self._write(Transaction(encode(insert, delete, clear), dict(follows or {}), checkpoint, continued))
+
+    def _write(self, transaction: Transaction) -> int:
         began = time.monotonic()
         with self._changed:
             earlier = next((other for other in self._unheard.values() if other == transaction), None)
@@ -171,6 +179,7 @@ class Producer:
                 del self._unheard[earlier.seq]
                 self._repeats.pop(earlier.seq, None)
             seq = self.seq
+            is_yet_to_come = bool(self._queue) and self._queue[-1] is earlier and not self._delivery.is_in_doubt()
         try:
             if earlier and self._stands_for_its_equal(earlier, began):
                 return self._position(earlier, began)
@@ -180,7 +189,7 @@ class Producer:
         except BaseException as error:
             queued = earlier or transaction
             if queued.seq and error is not queued.outcome:
-                is_undecided = earlier and not isinstance(error, Ambiguous)
+                is_undecided = earlier and not is_yet_to_come and not isinstance(error, Ambiguous)
                 with self._changed:
                     self._unheard[queued.seq] = queued
                     if is_undecided:
@@ -207,6 +216,18 @@ class Producer:
             repeats = list(self._repeats.values())
         for earlier, seq in repeats:
             self._confirm_repeat(earlier, seq, time.monotonic())
+
+    @contextmanager
+    def _using_up(self, *changes: Rows | None) -> Iterator[None]:
+        """Around a call. Refuses the iterators of one that has met an outage: its retry would lack the rows."""
+        iterators = [rows for some in changes for rows in (some or {}).values() if isinstance(rows, Iterator)]
+        if any(rows is spent for spent in list(self._spent) for rows in iterators):
+            raise TypeError("an earlier call has used these rows up; wait for its receipt, or give the rows as a list")
+        try:
+            yield
+        except Unavailable:
+            self._spent.extend(iterators)
+            raise
 
     def _close(self) -> Exception | None:
         """Flushes it, or gives up what is left and says why."""

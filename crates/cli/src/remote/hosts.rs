@@ -2,7 +2,11 @@
 //!
 //! The cluster carries the change out by itself. If the command is interrupted, running it again waits for the same one.
 
-use std::{collections::BTreeSet, thread, time::Duration};
+use std::{
+    collections::BTreeSet,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use cutwater_api::{
@@ -18,6 +22,8 @@ use super::{access::Access, print_json, status::some_of};
 use crate::counted;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A change that `status` has not shown for so long has been undone.
+const SHOWN_WITHIN: Duration = Duration::from_secs(60);
 /// A log's replicas are each on a host of their own only with so many.
 const LOG_REPLICAS: usize = 3;
 
@@ -61,12 +67,12 @@ impl Drain {
             eprintln!("{name} is silent, and a log server may wait for it; if it will not return, drain it too");
         }
         let mut leaving = BTreeSet::from_iter(before.nodes.into_iter().filter(|it| it.host == name).map(|it| it.name));
-        let mut has_been_draining = false;
+        let (mut has_been_draining, began) = (false, Instant::now());
         wait(&client, |status| {
             let host = status.hosts.iter().find(|host| host.name == name);
             // A gateway may have yet to hear of the change.
             let Some(host) = host.filter(|host| host.draining) else {
-                ensure!(!has_been_draining, "{name} has joined again");
+                ensure!(!has_been_draining && began.elapsed() < SHOWN_WITHIN, "{name} has joined again");
                 return Ok(vec![name.to_owned()]);
             };
             has_been_draining = true;
@@ -88,10 +94,10 @@ impl Reshard {
     pub fn run(self) -> Result<()> {
         let client = self.access.client(Subject::Operator)?;
         client.set_shards(self.shards)?;
-        let mut has_been_wanted = false;
+        let (mut has_been_wanted, began) = (false, Instant::now());
         wait(&client, |status| {
             ensure!(
-                status.wanted_shards == self.shards || !has_been_wanted,
+                status.wanted_shards == self.shards || !has_been_wanted && began.elapsed() < SHOWN_WITHIN,
                 "another number of shards has been asked for"
             );
             has_been_wanted = status.wanted_shards == self.shards;

@@ -388,7 +388,9 @@ fn with_an_endless_turn() -> (Cluster, Cut) {
 #[test]
 fn a_tenant_that_is_stuck_after_its_cursor_holds_the_floor_only_so_long() {
     let ((mut cluster, cut), lag) = (with_an_endless_turn(), Limits::default().tenant_lag);
-    cluster.world.run_for(lag + 20 * RETENTION);
+    cluster.world.run_for(lag - 2 * RETENTION);
+    assert!(cluster.status().floor <= cut);
+    cluster.world.run_for(22 * RETENTION);
     assert!(cluster.status().floor > cut);
 }
 

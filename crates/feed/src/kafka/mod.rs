@@ -213,6 +213,7 @@ impl<'a> Feed<'a> {
         let topic = &self.topics[&partition.topic];
         let change = match topic.convert(record.key(), record.payload()) {
             Ok(change) => Ok(Some(change)),
+            Err(error) if error.is::<topic::AmbiguousKey>() => Err(anyhow!("{partition}, offset {offset}: {error:#}")),
             Err(error) if self.skip_bad_rows => {
                 tracing::warn!("leaving out {partition}, offset {offset}: {error:#}");
                 Ok(topic.convert(record.key(), None).ok())

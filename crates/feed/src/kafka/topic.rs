@@ -30,6 +30,11 @@ pub(super) enum Change {
     Delete(Row),
 }
 
+/// Two keys could become one row. To leave such a record out would keep the row that an earlier version made of its key.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(super) struct AmbiguousKey(String);
+
 type Fields = Map<String, Value>;
 
 impl Topic {
@@ -85,9 +90,9 @@ impl Topic {
         let json = serde_json::from_slice(key).ok();
         let is_foreign = |field: &&String| !columns.iter().any(|column| column.is_key && column.name == **field);
         if let Some(field) = json.as_ref().and_then(Value::as_object).and_then(|it| it.keys().find(is_foreign)) {
-            bail!(
-                "the key has the field `{field:.60}`, so two keys could become one row; add it to the relation's key"
-            );
+            bail!(AmbiguousKey(format!(
+                "the key has the field `{field:.60}`, so two keys could become one row; the relation needs it in its key"
+            )));
         }
         let convert = |(index, column): (usize, &Column)| match &json {
             _ if !column.is_key => Ok(Value::Null),
@@ -120,10 +125,12 @@ impl Topic {
     fn unless_taken(&self, index: usize, value: Value) -> Result<Value> {
         let Column { name, is_key, .. } = &self.relation.columns[index];
         let is_taken = *is_key && self.nulls[index].as_ref() == Some(&value);
-        ensure!(
-            !is_taken,
-            "column `{name}`: {value} also stands for null, so two keys could become one row; give --null another"
-        );
+        let why = || {
+            format!(
+                "column `{name}`: {value} also stands for null, so two keys could become one row; give --null another, and --resnapshot"
+            )
+        };
+        ensure!(!is_taken, AmbiguousKey(why()));
         Ok(value)
     }
 }
@@ -155,6 +162,7 @@ mod tests {
         match topic.convert(key.map(str::as_bytes), value.map(str::as_bytes)) {
             Ok(Change::Upsert(row)) => format!("+{}", json!(row)),
             Ok(Change::Delete(row)) => format!("-{}", json!(row)),
+            Err(error) if error.is::<AmbiguousKey>() => format!("{error:#}; it cannot be skipped"),
             Err(error) => format!("{error:#}"),
         }
     }
@@ -180,14 +188,16 @@ mod tests {
     fn nor_do_two_keys_that_differ_in_a_field_which_the_relations_key_lacks() {
         for value in [None, Some(r#"{"port": 22}"#)] {
             let said = convert(&["name"], Some(r#"{"name": "a", "zone": "eu"}"#), value);
-            assert!(said.starts_with("the key has the field `zone`"), "{said}");
+            assert!(said.starts_with("the key has the field `zone`") && said.ends_with("cannot be skipped"), "{said}");
         }
     }
 
     #[test]
     fn nor_do_a_null_and_the_value_that_stands_for_it() {
         assert_eq!(convert(&["name", "zone"], Some(r#"{"name": "a"}"#), None), r#"-["a","none",null]"#);
-        assert!(convert(&["name", "zone"], Some(r#"{"name": "a", "zone": "none"}"#), None).contains("stands for null"));
+        assert!(
+            convert(&["name", "zone"], Some(r#"{"name": "a", "zone": "none"}"#), None).ends_with("cannot be skipped")
+        );
     }
 
     #[test]

@@ -31,17 +31,19 @@ pub(super) fn strip_scheme(text: &str) -> Option<&str> {
     text.strip_prefix("postgresql://").or(text.strip_prefix("postgres://"))
 }
 
-/// The variables of libpq that choose a server, a database or a table, or protect the way there, each with its keyword.
-const VARIABLES: [(&str, &str); 9] = [
-    ("PGOPTIONS", "options"),
-    ("PGSERVICE", "service"),
-    ("PGHOST", "host"),
-    ("PGHOSTADDR", "host"),
-    ("PGPORT", "port"),
-    ("PGUSER", "user"),
-    ("PGDATABASE", "dbname"),
-    ("PGSSLMODE", "sslmode"),
-    ("PGSSLROOTCERT", "sslrootcert"),
+/// The variables of libpq that choose a server, a database or a table, or protect the way there. Each has the keyword that
+/// overrules it, if any does, and the value that the feed goes by anyway.
+const VARIABLES: [(&str, &str, &str); 10] = [
+    ("PGOPTIONS", "", ""),
+    ("PGSERVICE", "", ""),
+    ("PGHOST", "host", "localhost"),
+    ("PGHOSTADDR", "", ""),
+    ("PGPORT", "port", "5432"),
+    ("PGUSER", "user", "postgres"),
+    ("PGDATABASE", "dbname", ""),
+    ("PGSSLMODE", "sslmode", "prefer"),
+    ("PGREQUIRESSL", "sslmode", "0"),
+    ("PGCHANNELBINDING", "channel_binding", "prefer"),
 ];
 
 /// Refuses what psql would heed and no connection of the feed does, as the two could then read different tables.
@@ -49,9 +51,9 @@ pub(super) fn refuse_what_is_ignored(text: &str) -> Result<()> {
     let parameters = strip_scheme(text).map_or_else(|| Parameters::of_keywords(text), Parameters::of_uri);
     let advice = "name the schema with --table RELATION=SCHEMA.TABLE, and make other settings with ALTER ROLE";
     ensure!(parameters.nonempty("options").is_none(), "the feed cannot take `options` in --database; {advice}");
-    for (variable, keyword) in VARIABLES {
-        let is_ignored =
-            env::var_os(variable).is_some_and(|it| !it.is_empty()) && parameters.nonempty(keyword).is_none();
+    for (variable, keyword, usual) in VARIABLES {
+        let is_ignored = env::var_os(variable).is_some_and(|it| !it.is_empty() && it != usual)
+            && parameters.nonempty(keyword).is_none();
         ensure!(
             !is_ignored,
             "the feed does not read {variable}; unset it, and say in --database where to connect and how"
