@@ -13,3 +13,6 @@ which left nothing for the C library's heap. And a large step started a thread f
 **The cost.** Under a `ulimit`, large steps have more system calls and page faults, and below 1 GiB they may have fewer threads. That has not been measured. Nothing changes without one.
 
 **The test.** `tests/bugs/171_program_aborts_under_a_ulimit.py`.
+
+**Still open,** as a tester's attack on the fix found. With workers, a distinct sends all rows of a load in one turn, and each of its readers gets a copy that nothing counts. With 32 readers under a `ulimit` the process aborts at each load,
+and is never named. A stage should send a bounded number in a turn, which has not been tried. `tests/bugs/open/171_…` is expected to fail.

@@ -45,3 +45,6 @@ The end is far for a runaway whose tenant has let the floor pass, if both copies
 
 **Tests.** `engine/tests/delta/rebuilds.rs`, whose last test grows random queries to their very limits, and `a_long_rebuild_at_both_copies_ends_no_query` in `compute/tests/query/isolation.rs`.
 Two tests of `budgets.rs` expected trials, and now expect none. The runaway of `the_symbols_of_a_runaway_are_freed_however_full_its_tenant_is` now stores its symbols.
+
+**Also still open,** as another tester found: a combination of rows is given 8 units whatever the rule does with it, so a three-way join with a `match` is ended at about 139 quotas. To weigh it by the plan has not been tried.
+`tests/bugs/open/079_…` is expected to fail.

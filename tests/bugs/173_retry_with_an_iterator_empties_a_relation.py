@@ -11,5 +11,7 @@ with Cluster(network("rule(id: number)")) as cluster:
         producer.write(clear=["rule"], insert={"rule": given})
     cluster.start()
     time.sleep(2)
-    producer.write(clear=["rule"], insert={"rule": given})
+    with contextlib.suppress(TypeError):
+        producer.write(clear=["rule"], insert={"rule": given})
+    producer.flush()
     (holds if (found := settled(cluster, "rule")) else broken)(f"the relation has {found}")

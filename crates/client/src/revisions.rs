@@ -64,21 +64,22 @@ impl Client {
         parse(self.call(Method::GET, &["network"], |request| request)?)
     }
 
-    /// It begins with version 0, and reads the present one only if that is refused. So a request that changes nothing waits
-    /// for no log, which may be waiting for the host that it is about.
+    /// A join begins with version 0, and reads the present one only if that is refused. So one that changes nothing waits
+    /// for no log, which may be waiting for that very host.
     pub(crate) fn change_hosts(
         &self,
         method: Method,
         path: &[&str],
         complete: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Bytes, Error> {
-        let mut version = Some(0);
+        let is_join = matches!(path, ["hosts", _]);
+        let mut version = if is_join { Some(0) } else { self.networks()?.version };
         for _ in 0..VERSION_ATTEMPTS {
             let mut trail = Trail::default();
             match self.change_at(version, (method.clone(), path), &mut trail, &complete) {
                 Err(Error::Refused(why)) if why.code == ErrorCode::VersionConflict => {
                     // An attempt whose answer was lost may have been made, and have been undone since.
-                    if trail.in_doubt > 0 && version != Some(0) {
+                    if trail.in_doubt > 0 && !(is_join && version == Some(0)) {
                         return Err(self.unsettled(&why));
                     }
                     version = self.networks()?.version;

@@ -5,7 +5,7 @@ use std::{cell::Cell, ops::Range, time::Duration};
 use cutwater_gateway::{Request, WatchStart};
 use cutwater_protocol::{Cut, Position, log::Transaction, report::Failure};
 use cutwater_rows::Sign;
-use cutwater_runtime::{NodeId, simulated::World};
+use cutwater_runtime::{IS_CRAMPED, NodeId, simulated::World};
 use cutwater_topology::{Network, Placement, ProgramId, Publisher, SourceId};
 use fastrand::Rng;
 
@@ -136,7 +136,13 @@ impl Story {
         let [first, second] = story.copies()[..] else { panic!("two copies") };
         story.cluster.program_mode.set(Some(true));
         story.cluster.world().restart(first);
-        story.write(0..healthy.present.end - STEP);
+        let fitting = healthy.present.end - STEP;
+        // With small buffers, so many rows fit only if they come as they did to the other.
+        for end in (STEP..fitting).step_by(STEP).filter(|_| IS_CRAMPED) {
+            story.write(0..end);
+            assert_eq!(story.settle(), None);
+        }
+        story.write(0..fitting);
         assert_eq!(story.settle(), None);
         story.cluster.world().pause(second);
         story.cluster.block_on(story.cluster.sleep(2 * RETENTION));
@@ -281,9 +287,11 @@ fn a_gap_begins_at_no_cut_that_was_served_however_the_copies_count() {
 fn only_the_net_effect_of_a_load_counts() {
     for workers in [1, 2] {
         let mut story = Story::start(RULES[1], workers, 0);
-        story.write(0..30_000);
+        // A cramped gateway takes no write that large.
+        let rows = if IS_CRAMPED { 3_000 } else { 30_000 };
+        story.write(0..rows);
         assert!(story.settle().is_some());
-        story.write(29_900..30_000);
+        story.write(rows - 100..rows);
         story.recover();
         assert_eq!(story.settle(), None);
     }
@@ -398,6 +406,50 @@ fn a_copy_that_is_cut_off_from_the_cut_log_serves_nothing_beyond_a_fence() {
 #[should_panic(expected = "bug 80")]
 fn known_issue_no_gap_begins_at_a_cut_that_a_copy_with_a_higher_ulimit_has_served_unheard() {
     cut_off_beside_a_failure(1, |cluster| &cluster.ulimit);
+}
+
+#[test]
+#[should_panic(expected = "bug 80")]
+fn known_issue_nor_does_one_with_workers() {
+    cut_off_beside_a_failure(2, |cluster| &cluster.ulimit);
+}
+
+/// Starves the copies before they have reported their last cut, or after the logs have forgotten that.
+fn starve_at_once(workers: u32, do_logs_restart: bool) {
+    let mut story = Story::grown(workers, u64::MAX, do_logs_restart);
+    do_logs_restart.then(|| story.restart_logs());
+    story.starve(&story.copies(), LOW_ULIMIT);
+    story.sleep(5 * RETENTION);
+    assert!(story.failure().cut > story.served, "bug 80: a gap at a served cut");
+
+    story.starve(&story.copies(), u64::MAX);
+    story.recover();
+    assert_eq!(story.settle(), None);
+    assert_eq!(story.cluster.world().fatal_errors(), []);
+}
+
+#[test]
+#[should_panic(expected = "bug 80")]
+fn known_issue_copies_wait_that_are_starved_at_once() {
+    starve_at_once(1, false);
+}
+
+#[test]
+#[should_panic(expected = "bug 80")]
+fn known_issue_copies_wait_that_are_starved_as_the_logs_restart() {
+    starve_at_once(1, true);
+}
+
+#[test]
+#[should_panic(expected = "bug 80")]
+fn known_issue_workers_wait_that_are_starved_at_once() {
+    starve_at_once(2, false);
+}
+
+#[test]
+#[should_panic(expected = "bug 80")]
+fn known_issue_workers_wait_that_are_starved_as_the_logs_restart() {
+    starve_at_once(2, true);
 }
 
 #[test]
