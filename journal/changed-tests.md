@@ -278,7 +278,7 @@ The fix of bug 126 replaced two tests of the Postgres feed. Another developer re
 ## The stories of `sim/src/edges.rs`
 
 d2d58ec gave three of them a pause, or another kind of limit. A reviewer who did not write it found that the original forms of two were then gone, in part or wholly. They are back, and those that fail are expected to, as what is left of bug 80.
-Some of them had passed with d5d023a, whose guesses stopped healthy programs.
+Some of them had passed with d5d023a, whose guesses stopped healthy programs. The two in which the logs restart keep their cursors, and fail only as the evaluators restart themselves.
 
 Three others had never run with the feature `cramped`, and could not pass with it: one write was larger than a cramped gateway takes, and one put at once what fits only in steps. With that feature alone they now write less at a time.
 Without it they are as they were. Nobody else has checked this change.
