@@ -216,8 +216,8 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 76: a secret of two characters was accepted](bug-76-short-secret-is-accepted.md)
 - [Bug 77: a key for encryption verified tokens, and a new key under an old id did not](bug-77-identity-providers-keys.md)
 - [Bug 78: other tenants' runaways expired an acknowledged cursor](bug-78-runaways-expire-a-cursor.md)
-- [79. A rebuild ended a healthy query](bug-79-rebuild-ends-a-healthy-query.md)
-- [80. A restart fails a program that reports 2% of its `memory`](bug-80-restart-fails-a-healthy-program.md)
+- [Bug 79: a rebuild ended a healthy query](bug-79-rebuild-ends-a-healthy-query.md)
+- [Bug 80: a restart fails a program that reports 2% of its `memory`](bug-80-restart-fails-a-healthy-program.md)
 - [Bug 81: a lowered quota ended a query that never grew](bug-81-lowered-quota-ends-a-query.md)
 - [Bug 82: garbage ended a query at 40% of its quota](bug-82-garbage-ends-a-query.md)
 - [Bug 82: garbage fails a program at 60% of its memory](bug-82-garbage-fails-a-program.md)
@@ -309,3 +309,6 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 168: a silent log server counted as caught up](bug-168-silent-log-server-counts-as-caught-up.md)
 - [Bug 169: a second failure lost the cursors of those that waited](bug-169-second-failure-loses-the-cursor.md)
 - [Bug 170: after the sources' logs were put back, the undone history was served for some seconds](bug-170-undone-history-is-served-for-seconds.md)
+- [Bug 171: under a `ulimit` a program aborts again and again, and is never named](bug-171-a-program-aborts-under-a-ulimit.md)
+- [Bug 172: a version that was staged at a runaway cut held the floor, and `status` named nobody](bug-172-a-staged-version-holds-the-floor-unnamed.md)
+- [Bug 173: the retry of a `write` whose rows were an iterator emptied the relation](bug-173-retry-with-a-spent-iterator.md)

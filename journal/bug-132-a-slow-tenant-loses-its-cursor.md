@@ -1,5 +1,7 @@
 # Bug 132: a tenant that was slow to reach an acknowledged cut lost the cursor
 
+**Found by.** The developer who mended bug 78.
+
 **How it showed.** It was left of [bug 78](bug-78-runaways-expire-a-cursor.md): after five minutes, as in a long rebuild, the cursor was expired so that the floor could go on.
 
 **The cause.** The floor could pass an unsaved answer only by expiring it.

@@ -25,3 +25,6 @@ back. The test is `no_replica_leaves_while_the_disk_of_an_idle_one_hangs`, in `s
 
 **Also still open,** as another tester found: a disk that begins to hang a second or so *before* the mark. The sound replica shuts the leaver out on the strength of heartbeats, and if that stops the registry, the mark is never taken back.
 It should wait for word that the other has synced, which has not been tried. `tests/bugs/open/150_…` is expected to fail.
+
+**The fix has a cost that is open too.** If every sync takes 0.7 s, a checkpoint looks like a hang, the mark is taken back each time, and a drain may not end. Before the fix that drain took 27 s. Nothing stops meanwhile,
+so the old bug was worse. `tests/bugs/open/150_drain_on_evenly_slow_disks.py` is expected to fail.

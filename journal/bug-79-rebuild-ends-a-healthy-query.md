@@ -1,4 +1,6 @@
-# 79. A rebuild ended a healthy query
+# Bug 79: a rebuild ended a healthy query
+
+**Found by.** The review of 0.2.0.
 
 **How it showed.** Killing the standby evaluator ended a query at both copies. So did a periodic trial rebuild, with no fault at all.
 

@@ -1,4 +1,6 @@
-# 80. A restart fails a program that reports 2% of its `memory`
+# Bug 80: a restart fails a program that reports 2% of its `memory`
+
+**Found by.** The review of 0.2.0.
 
 **How it showed.** A program grew by small writes. Once both copies had loaded again it failed, at a cut that had been served, and acknowledged cursors were lost.
 

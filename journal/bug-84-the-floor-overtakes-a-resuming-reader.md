@@ -1,5 +1,7 @@
 # Bug 84: the floor overtook a reader that resumed from an acknowledged cursor
 
+**Found by.** The review of 0.2.0.
+
 **How it showed.** A client that needed more than a tenth of the retention for its merged diff was cut off, and the id of that diff answered `410`.
 
 **The cause.** The merged diff ends at the floor. The floor's next step dropped the diffs after it at the evaluator, and their cuts at the gateway.
