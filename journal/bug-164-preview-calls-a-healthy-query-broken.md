@@ -16,12 +16,12 @@ their load keeps the smaller allowance of work, and one of those that has grown 
 
 **The test.** `tests/bugs/164_preview_calls_a_healthy_query_broken.py`.
 
-**A later attack.** A tester of the fixes of evaluators began a preview just after a tenant had registered a runaway. Its evaluator ended that within seconds, but the preview loaded it as if it had
-passed, with 16 quotas for each row, for hours. Now the examiner asks the registry after each attempt that was not enough, and drops the queries that have failed or are gone. So a runaway
-costs a preview its first attempt, of 12 quotas, and further ones only while its evaluator has not ended it. The test is `tests/bugs/164_a_runaway_hangs_a_preview.py`.
+**Still open.** A tester of the fixes of evaluators began a preview just after a tenant had registered a runaway. Its evaluator ended that within seconds, but the preview goes on loading it as if it had passed.
+A preview that is begun again does not have it. That came with the fix, which stays, as a wrong preview in plain use was worse.
 
-A query that waits for a failed program is now loaded as having passed, if the registry had it before the gap. It is then suspended and rebuilt, as its evaluator would do.
-The test is `tests/bugs/164_preview_of_a_gaps_end_calls_a_slow_query_broken.py`.
+940e86f mended that, and the slowly grown query that waits in a gap, by evaluating all of a tenant's queries in one engine and asking the registry between attempts. Another tester then found three wrong previews
+that it had brought, one of them in ordinary use, so it was undone with [the fix of bug 165](bug-165-gap-end-ends-the-wrong-query.md). Asking the registry has not been tried by itself.
 
-**Still open.** A slowly grown query whose `work` the network lowers: `tests/bugs/open/164_*.py`. The quota is for one cut, and a load from scratch cannot tell what the next cut will need.
-To list none would hide those that will be ended, so it errs towards a warning. Nor is the recorded work of a waiting query credited once the cut before its gap is gone.
+For a query whose `work` the network lowers, a load from scratch cannot tell what the next cut will need. To list none would hide those that will be ended, so it errs towards a warning.
+
+The three have scripts in `tests/bugs/open/164_*.py`.

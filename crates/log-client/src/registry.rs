@@ -12,8 +12,7 @@ use cutwater_topology::{RevisionId, Shard};
 /// How many relations the stream has.
 pub const RELATIONS: usize = 6;
 
-/// The relation that has a row for each query.
-pub const QUERY: usize = 0;
+const QUERY: usize = 0;
 const ACKED: usize = 1;
 const FAILED: usize = 2;
 /// The relation that tells of saved answers.

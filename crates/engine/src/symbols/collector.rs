@@ -66,28 +66,8 @@ pub(crate) fn bytes_only_in<'a>(
     words.map(|word| Symbols::bytes_of(symbols.text(word as u32).len())).sum()
 }
 
-/// Marks the symbols that are in some tables or among some constants. Returns the memory of those that were not marked yet.
-pub(crate) fn claim_symbols<'a>(
-    (tables, constants): (impl Iterator<Item = &'a Table>, impl Iterator<Item = &'a u32>),
-    is_held: &mut [bool],
-    symbols: &Symbols,
-) -> usize {
-    let mut bytes = 0;
-    let mut claim = |word: u32| {
-        if !std::mem::replace(&mut is_held[word as usize], true) {
-            bytes += Symbols::bytes_of(symbols.text(word).len());
-        }
-    };
-    for table in tables {
-        let offsets = table.symbol_offsets();
-        table.ids().for_each(|id| gather(table.words(id), &offsets).for_each(&mut claim));
-    }
-    constants.copied().for_each(claim);
-    bytes
-}
-
 /// For each word, whether any of some tables holds it.
-pub(crate) fn mark<'a>(tables: impl Iterator<Item = &'a Table>, symbols: &Symbols) -> Vec<bool> {
+fn mark<'a>(tables: impl Iterator<Item = &'a Table>, symbols: &Symbols) -> Vec<bool> {
     let mut is_held = vec![false; symbols.bound()];
     for table in tables {
         let offsets = table.symbol_offsets();

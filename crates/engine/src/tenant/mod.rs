@@ -89,9 +89,6 @@ pub struct Tenant {
     removed: Vec<QueryId>,
     /// What is remembered of the queries that are expected back.
     suspended: BTreeMap<QueryId, KnownWork>,
-    /// What each of those needed when it left, and the sum. It goes on counting, so that no other query takes its room.
-    reservations: BTreeMap<QueryId, Growth>,
-    reserved: Need,
     /// The queries that have failed while the next commit was staged.
     failed: Vec<(QueryId, Outcome)>,
     /// The commit that ran out of fuel, or whose turn has ended.
@@ -130,8 +127,6 @@ struct Commit {
     growths: Vec<Growth>,
     /// The same of the summaries, in bytes.
     summary_growths: Vec<(TableId, i64)>,
-    /// The queries that come back from a suspension, and had a reservation.
-    returning: Vec<QueryId>,
     routes: Option<Routes>,
     /// The queries that have yet to run, the next one last.
     waiting: Vec<QuerySlot>,
@@ -240,7 +235,7 @@ impl Tenant {
     pub fn add(&mut self, query: QueryId, plan: &Plan, views: &[usize]) {
         self.assert_finished();
         let (plan, known_work) = (plan.clone(), self.suspended.get(&query).copied().unwrap_or_default());
-        self.withdraw(query);
+        self.remove(query);
         self.added.insert(query, Registration { plan, views: views.into(), rebuild: None, known_work, patience: None });
     }
 
@@ -280,12 +275,6 @@ impl Tenant {
 
     /// Removes a query, if there is one, with the next commit or the rest of an unfinished one.
     pub fn remove(&mut self, query: QueryId) {
-        self.release(query);
-        self.withdraw(query);
-    }
-
-    /// The same, but it keeps any reservation.
-    fn withdraw(&mut self, query: QueryId) {
         self.added.remove(&query);
         self.suspended.remove(&query);
         if self.slot_of.contains_key(&query) {
@@ -293,7 +282,7 @@ impl Tenant {
         }
     }
 
-    /// The same for one that is to be restored. It keeps its room, and its rebuild may do again the work with which it has grown.
+    /// The same for one that is to be restored. Its rebuild may then do again the work with which it has grown.
     pub fn suspend(&mut self, query: QueryId) {
         let known = self.slot_of.get(&query).and_then(|&slot| Some(self.slots[slot as usize].as_ref()?.known_work));
         self.remove(query);
@@ -361,7 +350,7 @@ impl Tenant {
 
     /// What the tenant used at the last commit.
     pub fn usage(&self) -> Usage {
-        let Size { rows, bytes } = (self.need() - self.reserved).size;
+        let Size { rows, bytes } = self.need().size;
         let work = self.work;
         let undefined = self.context.undefined;
         let view_rows = self.views_size.rows as u64;
@@ -382,17 +371,9 @@ impl Tenant {
     }
 
     fn apply_removals(&mut self) {
-        let removed = std::mem::take(&mut self.removed);
-        let departing = self.departing_symbols(&removed);
-        for query in removed {
+        for query in std::mem::take(&mut self.removed) {
             if let Some(&slot) = self.slot_of.get(&query) {
-                let before = self.need();
                 self.remove_query(slot);
-                if let Some(&symbols) = departing.get(&query) {
-                    self.reserve(Growth { query, need: before - self.need() + Need::of_bytes(symbols), symbols });
-                    // Until they are swept, they count twice.
-                    self.collector.hasten();
-                }
             }
         }
     }
@@ -403,7 +384,6 @@ impl Tenant {
 
     fn advance(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
         self.apply_removals();
-        self.release_returning(commit);
         commit.basis = self.rebuilding.or(commit.basis);
         commit.waiting.retain(|&slot| self.slots[slot as usize].is_some());
         if !commit.is_summarized {

@@ -3,23 +3,14 @@
 //! The verdict comes when the queries have run, and counts no garbage. So it depends neither on their order nor on the
 //! tenant's past. If they need more than the budget, and more than before, those that have grown most fail.
 //!
-//! A suspended query counts with what it last needed. When it comes back, only what it has gained since is growth.
-//!
 //! Until then the meter only has to stop a runaway. It leaves room for all that the commit may be about to free.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::{Add, Sub},
-};
+use std::ops::{Add, Sub};
 
 use cutwater_datalog::QueryId;
-use cutwater_rows::Changes;
 
 use super::{Commit, Outcome, Tenant, clamp_amount, query::Query, read_set::QuerySlot, rebuild::Basis};
-use crate::{
-    budget::{Budget, Limit, Size},
-    symbols::collector::{claim_symbols, mark},
-};
+use crate::budget::{Budget, Limit, Size};
 
 /// The meter counts the memory that is taken, which may be more than is needed by the limit divided by this.
 const SLACK_SHARE: i64 = 4;
@@ -49,12 +40,6 @@ impl Need {
     pub fn of_bytes(bytes: i64) -> Need {
         Need { size: Size { rows: 0, bytes }, answers: 0 }
     }
-
-    /// The greater of each amount.
-    fn max(self, other: Need) -> Need {
-        let size = Size { rows: self.size.rows.max(other.size.rows), bytes: self.size.bytes.max(other.size.bytes) };
-        Need { size, answers: self.answers.max(other.answers) }
-    }
 }
 
 impl Add for Need {
@@ -78,54 +63,7 @@ impl Tenant {
     pub(super) fn need(&self) -> Need {
         let fetched = self.fetched_bytes().saturating_sub(self.abandoned_bytes);
         let shared = self.summary_bytes as usize + self.reads.bytes() + fetched;
-        Need { size: self.queries_size + Size::of_bytes(shared), answers: self.answer_bytes } + self.reserved
-    }
-
-    /// Keeps room for a query that has been suspended.
-    pub(super) fn reserve(&mut self, room: Growth) {
-        self.reserved = self.reserved + room.need;
-        self.reservations.insert(room.query, room);
-    }
-
-    /// The same for one that it has never had, and of which only the last answer is known. That is the least that it needed.
-    pub fn reserve_for_answer(&mut self, query: QueryId, answer: &Changes) {
-        let size = Size { rows: answer.iter().count() as i64, bytes: 0 };
-        self.reserve(Growth { query, need: Need { size, answers: 0 }, symbols: 0 });
-    }
-
-    /// For each of these queries that is being suspended, the memory of the symbols that a sweep will free once all have left.
-    /// One that several hold counts for the first, which will make it again.
-    pub(super) fn departing_symbols(&self, removed: &[QueryId]) -> BTreeMap<QueryId, i64> {
-        let (removed, symbols) = (BTreeSet::from_iter(removed), &self.context.symbols);
-        if !removed.iter().any(|query| self.suspended.contains_key(query)) {
-            return BTreeMap::new();
-        }
-        let mut is_held = mark(self.views.tables().iter(), symbols);
-        let mut claim = |query: &Query| {
-            let (store, code) = (&query.derived.store, &query.derived.code);
-            claim_symbols((store.tables.iter(), code.symbols.iter()), &mut is_held, symbols) as i64
-        };
-        let queries = self.slot_of.values().filter_map(|&slot| self.slots[slot as usize].as_deref());
-        let (leaving, staying): (Vec<_>, Vec<_>) = queries.partition(|query| removed.contains(&query.id));
-        for query in staying {
-            claim(query);
-        }
-        let suspended = leaving.into_iter().filter(|query| self.suspended.contains_key(&query.id));
-        suspended.map(|query| (query.id, claim(query))).collect()
-    }
-
-    /// Gives up that room, and returns it.
-    pub(super) fn release(&mut self, query: QueryId) -> Option<Growth> {
-        self.reservations.remove(&query).inspect(|room| self.reserved = self.reserved - room.need)
-    }
-
-    /// The same for the queries that come back with a commit. It is taken off their growth.
-    pub(super) fn release_returning(&mut self, commit: &mut Commit) {
-        for query in Vec::from_iter(self.added.keys().copied().filter(|query| self.reservations.contains_key(query))) {
-            let Growth { need, symbols, .. } = self.release(query).expect("just seen");
-            commit.growths.push(Growth { query, need: Need::default() - need, symbols: -symbols });
-            commit.returning.push(query);
-        }
+        Need { size: self.queries_size + Size::of_bytes(shared), answers: self.answer_bytes }
     }
 
     /// The most that they may need after a rebuild on this basis, or else after any other run.
@@ -170,9 +108,6 @@ impl Tenant {
     }
 
     /// Gives the verdict on the queries that have run. Only between steps.
-    ///
-    /// Those that have yet to come back count for nothing, as any may have shrunk. So it ends only a query that must end
-    /// whatever they need, and the growth of the others stands until the last has run.
     pub(super) fn settle(&mut self, commit: &mut Commit) {
         let limit = self.limit(commit.basis.take());
         while let Some((slot, exceeded)) = self.culprit(limit, commit) {
@@ -182,11 +117,6 @@ impl Tenant {
             commit.outcomes.push((id, Outcome::Failed(self.budget.exceeded(exceeded))));
             self.remove_query(slot);
             self.commit_views();
-        }
-        if commit.returning.iter().rev().any(|query| self.added.contains_key(query)) {
-            // The meter then leaves the next a whole limit, whatever these have taken.
-            self.settled = self.settled.max(self.need());
-            return;
         }
         commit.growths.clear();
         commit.summary_growths.clear();
@@ -214,9 +144,9 @@ impl Tenant {
                     symbols: 0,
                 }));
             }
+            growths.retain(|growth| self.slot_of.contains_key(&growth.query));
             growths.sort_by_key(|growth| growth.query);
-            let by_query = growths.chunk_by(|a, b| a.query == b.query);
-            let ranked = by_query.filter(|own| self.slot_of.contains_key(&own[0].query)).map(|own| {
+            let ranked = growths.chunk_by(|a, b| a.query == b.query).map(|own| {
                 let all = own.iter().map(|growth| measure(growth.need)).sum::<i64>();
                 let symbols = own.iter().map(|growth| measure(Need::of_bytes(growth.symbols))).sum::<i64>();
                 (all > symbols, all, own[0].query)

@@ -1,8 +1,8 @@
 //! What a preview does about programs that have failed at its cut.
 //!
-//! A query that would still wait for one gets no diff, but keeps its room. One that would go on gets a merged diff from its last
-//! answer, which is that of the cut before the gap. Once the streams have dropped that cut, the answer is the one that the registry
-//! has saved there. If it had no room for that, the whole new answer is counted.
+//! A query that would still wait for one gets no diff. One that would go on gets a merged diff from its last answer, which
+//! is that of the cut before the gap. Once the streams have dropped that cut, the answer is the one that the registry has
+//! saved there. If it had no room for that, the whole new answer is counted.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,18 +15,7 @@ use cutwater_protocol::{
 use cutwater_rows::Changes;
 use cutwater_topology::{Catalog, Network, Outage, Output, ProgramId, Publisher, Shard, ViewId};
 
-use super::answers::views_of;
 use crate::task::{Cluster, Wanted};
-
-/// How a query would come through the revision's cut. Each cut is the last at which it was answered.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Standing {
-    /// It is behind no failed program, before or after.
-    #[default]
-    Current,
-    Resumes(Cut),
-    Waits(Cut),
-}
 
 /// The programs that have failed at the cut and are yet to be mended, each with the first cut of its gap.
 #[derive(PartialEq, Eq)]
@@ -45,14 +34,14 @@ impl Failed {
         self.0.contains_key(&program)
     }
 
-    /// The queries by their standing. Each is left with the views that it reads, as it does not wait for one that it only names.
+    /// The queries that would be answered, by the last cut at which they were, unless that is the present one. Each is left with
+    /// the views that it reads, as it does not wait for one that it only names.
     pub fn group(
         &self,
-        cluster: &Cluster,
+        present: &Network,
         (next, after): (&Network, &Outage),
         queries: Vec<RegisteredQuery>,
-    ) -> BTreeMap<Standing, Vec<RegisteredQuery>> {
-        let present = &*cluster.network;
+    ) -> BTreeMap<Option<Cut>, Vec<RegisteredQuery>> {
         let before = present.outage(|program| self.has(program));
         let behind = |network: &Network, outage: &Outage, query: &RegisteredQuery| {
             outage.behind(query.known.views.iter().flat_map(|view| &network.views[view].from))
@@ -64,58 +53,29 @@ impl Failed {
             {
                 query.known.views = read;
             }
-            let last = behind(present, &before, &query).iter().map(|program| self.0[program].previous()).min();
-            let standing = if behind(next, after, &query).is_empty() {
-                last.map_or(Standing::Current, Standing::Resumes)
-            } else {
-                Standing::Waits(last.unwrap_or(cluster.at.cut))
-            };
-            groups.entry(standing).or_default().push(query);
+            if behind(next, after, &query).is_empty() {
+                let last = behind(present, &before, &query).iter().map(|program| self.0[program].previous()).min();
+                groups.entry(last).or_default().push(query);
+            }
         }
         groups
     }
 }
 
 /// What is known of some queries at the last cut at which they were answered.
-#[derive(Default)]
-pub(super) struct Earlier {
+pub(super) enum Earlier {
     /// The rows of their views.
-    pub rows: BTreeMap<ViewId, Vec<Changes>>,
-    /// Those that had been registered by then. Any other has never run.
-    pub registered: BTreeSet<QueryId>,
-    /// If those two are no longer known, the answers, of those that had any and whose answers have been saved.
-    pub answers: Option<BTreeMap<QueryId, Changes>>,
-}
-
-impl Earlier {
-    pub async fn fetch(
-        (cluster, catalog): (&Cluster, &Catalog),
-        queries: &[RegisteredQuery],
-        last: Cut,
-    ) -> Result<Earlier, Failure> {
-        Ok(match rows_at((cluster, catalog), &views_of(queries), last).await? {
-            Some(rows) => Earlier { rows, registered: registered_at(cluster, last).await?, answers: None },
-            None => Earlier { answers: Some(answers_at(cluster, queries, last).await), ..Earlier::default() },
-        })
-    }
-}
-
-/// The queries that there were at a cut, or none if that is no longer known.
-async fn registered_at(cluster: &Cluster, cut: Cut) -> Result<BTreeSet<QueryId>, Failure> {
-    let all = Wanted { output: Output { publisher: Publisher::Registry, relation: registry::QUERY }, having: None };
-    let rows = match cluster.load_at([all], cut).await {
-        Err(Failure::Gone) => return Ok(BTreeSet::new()),
-        rows => rows?,
-    };
-    let ids = rows[&all].iter().filter_map(|(_, row)| match RegistryRow::decode(registry::QUERY, row) {
-        RegistryRow::Query { id, .. } => Some(id),
-        _ => None,
-    });
-    Ok(ids.collect())
+    Rows(BTreeMap<ViewId, Vec<Changes>>),
+    /// The answers, of those that had any and whose answers have been saved.
+    Answers(BTreeMap<QueryId, Changes>),
 }
 
 /// The gap answers of these queries up to a cut. Where two gaps overlap, a query's is from before the first.
-async fn answers_at(cluster: &Cluster, queries: &[RegisteredQuery], last: Cut) -> BTreeMap<QueryId, Changes> {
+pub(super) async fn answers_at(
+    cluster: &Cluster,
+    queries: &[RegisteredQuery],
+    last: Cut,
+) -> BTreeMap<QueryId, Changes> {
     let saved = Wanted { output: Output { publisher: Publisher::Registry, relation: registry::SAVED }, having: None };
     let mut latest = BTreeMap::new();
     for (_, row) in cluster.load([saved]).await[&saved].iter() {
@@ -148,7 +108,7 @@ async fn fetch(cluster: &Cluster, answer: AnswerId, size: u64) -> Option<Changes
 }
 
 /// The rows that some views had at an earlier cut, if they are still known.
-async fn rows_at(
+pub(super) async fn rows_at(
     (cluster, catalog): (&Cluster, &Catalog),
     views: &BTreeSet<ViewId>,
     cut: Cut,

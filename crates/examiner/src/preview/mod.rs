@@ -11,8 +11,6 @@ mod answers;
 mod gaps;
 mod programs;
 
-use std::collections::BTreeSet;
-
 use cutwater_api::{BrokenQuery, Preview};
 use cutwater_engine::Parallelism;
 use cutwater_protocol::{
@@ -22,10 +20,7 @@ use cutwater_protocol::{
 use cutwater_runtime::mib;
 use cutwater_topology::{Catalog, Definition, Network, Shard, ViewId};
 
-use self::{
-    answers::Group,
-    gaps::{Earlier, Failed, Standing},
-};
+use self::gaps::{Earlier, Failed};
 use crate::task::Cluster;
 
 /// The size of a page of the registry's queries.
@@ -70,28 +65,20 @@ async fn compare(
     if let Some(untried) = cluster.network.untried_in(next, |program| failed.has(program)).first() {
         return Err(Failure::TooLarge(untried.reason(next)));
     }
-    let outage = next.outage(|program| failed.has(program));
+    let (outage, mut preview) = (next.outage(|program| failed.has(program)), Preview::default());
     let mut relations = programs::evaluate(cluster, next, &outage).await?;
-    let mut standings = failed.group(cluster, (next, &outage), queries);
-    let (mut groups, mut affected) = (Vec::new(), BTreeSet::new());
-    for (&standing, queries) in &mut standings {
-        let Standing::Resumes(last) = standing else { continue };
-        affected.extend(queries.iter().map(|query| query.tenant.clone()));
-        let earlier = Earlier::fetch((cluster, catalog), queries, last).await?;
-        groups.push(Group::resuming(cluster, next, (last, earlier), &mut relations, std::mem::take(queries)).await?);
+    let mut groups = failed.group(&cluster.network, (next, &outage), queries);
+    let current = groups.remove(&None).unwrap_or_default();
+    for (last, waiting) in groups.into_iter().filter_map(|(last, waiting)| Some((last?, waiting))) {
+        let earlier = match gaps::rows_at((cluster, catalog), &answers::views_of(&waiting), last).await? {
+            Some(rows) => Earlier::Rows(rows),
+            None => Earlier::Answers(gaps::answers_at(cluster, &waiting, last).await),
+        };
+        answers::compare_across_gap((cluster, catalog), next, (earlier, &mut relations), &waiting, &mut preview)
+            .await?;
     }
-    let current = standings.remove(&Standing::Current).unwrap_or_default();
-    groups.push(Group::current(cluster, next, relations, current, &mut affected).await?);
-    for (standing, mut queries) in standings {
-        queries.retain(|query| affected.contains(&query.tenant));
-        if let Standing::Waits(last) = standing
-            && !queries.is_empty()
-        {
-            let earlier = Earlier::fetch((cluster, catalog), &queries, last).await?;
-            groups.push(Group::waiting(&cluster.network, (last, earlier), queries));
-        }
-    }
-    Ok(answers::report((cluster, catalog), next, &groups).await)
+    answers::compare((cluster, catalog), next, relations, &current, &mut preview).await?;
+    Ok(preview)
 }
 
 /// Those that the cut includes, by tenant and then by name.
