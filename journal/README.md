@@ -312,3 +312,4 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 171: under a `ulimit` a program aborts again and again, and is never named](bug-171-a-program-aborts-under-a-ulimit.md)
 - [Bug 172: a version that was staged at a runaway cut held the floor, and `status` named nobody](bug-172-a-staged-version-holds-the-floor-unnamed.md)
 - [Bug 173: the retry of a `write` whose rows were an iterator emptied the relation](bug-173-retry-with-a-spent-iterator.md)
+- [Bug 174: four documented metrics were never served](bug-174-four-metrics-were-never-served.md)

@@ -282,3 +282,7 @@ Some of them had passed with d5d023a, whose guesses stopped healthy programs. Th
 
 Three others had never run with the feature `cramped`, and could not pass with it: one write was larger than a cramped gateway takes, and one put at once what fits only in steps. With that feature alone they now write less at a time.
 Without it they are as they were. Nobody else has checked this change.
+
+## The metrics of `tests/test_monitoring.py`
+
+Four metrics that are served only during a failure, under a `ulimit`, or while the floor is held joined that test's list of such metrics. All others must still be both served and documented.
