@@ -6,7 +6,10 @@
 use cutwater_runtime::{Build, Formats};
 
 /// The latest format. A data folder of a later one is refused before anything is changed.
-pub const FORMAT: u32 = FORMAT_8;
+pub const FORMAT: u32 = FORMAT_9;
+
+/// The format that version 0.5.0 brought. Its entries and messages are used only once the catalog names it, or a later one.
+pub const FORMAT_9: u32 = 9;
 
 /// The format that version 0.4.0 brought. Its entries and messages are used only once the catalog names it, or a later one.
 pub const FORMAT_8: u32 = 8;
