@@ -12,6 +12,7 @@
 
 **The test.** `tests/bugs/145_postgres_cannot_shut_down.py`.
 
-**A second tester's attack on the fix** found what is **still open**. Once the feed's queue is full it reads nothing, and so never hears the question. Postgres then waits for `wal_sender_timeout`, a minute by default.
-To close the connection after some seconds without room would also do so under ordinary backpressure, and a large transaction might then never get through. A thread that asks Postgres whether it is shutting down has not been tried.
-`tests/bugs/open/145_…` is expected to fail.
+**A second tester's attack on the fix** found that a feed whose queue is full reads nothing, and so never hears the question. Postgres then waited for `wal_sender_timeout`, a minute by default.
+To close the connection after some seconds without room would also do so under ordinary backpressure, and a large transaction might then never get through.
+So while it waits for room, the feed asks its guard every 2 s. That makes a query, on a connection which a shutdown ends at once. The feed then lets go of the slot, and resumes at its durable checkpoint.
+It costs that query, and what was queued is read again. The test is `tests/bugs/145_postgres_waits_for_a_feed_whose_queue_is_full.py`.

@@ -161,7 +161,7 @@ impl Sink {
         &self.relations
     }
 
-    /// Has its thread call `guard` before a write leaves, and now and then while there is none. An error stops the sink.
+    /// Has `guard` called before a write leaves, and now and then while there is none or the caller waits. An error stops the sink.
     pub fn set_guard(&mut self, guard: impl FnMut() -> anyhow::Result<()> + Send + 'static) {
         *self.shared.guard.lock().expect(UNPOISONED) = Some(Box::new(guard));
     }
@@ -249,8 +249,15 @@ impl Sink {
     }
 
     fn wait_until(&self, condition: impl Fn(&Queue) -> bool) -> Result<MutexGuard<'_, Queue>, SinkError> {
-        let queue = self.shared.wait_until(|queue| queue.failure.is_some() || condition(queue));
-        queue.failure.clone().map_or(Ok(queue), Err)
+        loop {
+            if let Some(queue) = self.shared.wait_a_while(|queue| queue.failure.is_some() || condition(queue)) {
+                return queue.failure.clone().map_or(Ok(queue), Err);
+            }
+            // The caller reads nothing meanwhile, so only the guard can tell that its upstream wants to shut down.
+            if let Err(veto) = self.shared.ask_guard() {
+                self.shared.update(|queue| _ = queue.failure.get_or_insert(veto));
+            }
+        }
     }
 }
 
@@ -261,8 +268,11 @@ impl Drop for Sink {
 }
 
 impl Shared {
-    fn wait_until(&self, condition: impl Fn(&Queue) -> bool) -> MutexGuard<'_, Queue> {
-        self.changed.wait_while(self.queue.lock().expect(UNPOISONED), |queue| !condition(queue)).expect(UNPOISONED)
+    /// `None` if the condition has not come to hold within [`CHECK_EVERY`].
+    fn wait_a_while(&self, condition: impl Fn(&Queue) -> bool) -> Option<MutexGuard<'_, Queue>> {
+        let queue = self.queue.lock().expect(UNPOISONED);
+        let waited = self.changed.wait_timeout_while(queue, CHECK_EVERY, |queue| !condition(queue));
+        Some(waited.expect(UNPOISONED).0).filter(|queue| condition(queue))
     }
 
     fn update(&self, change: impl FnOnce(&mut Queue)) {
@@ -276,13 +286,13 @@ impl Shared {
     }
 
     fn next_task(&self) -> Task {
-        let is_idle = |queue: &mut Queue| !queue.is_closed && queue.waiting.is_empty();
-        let queue = self.queue.lock().expect(UNPOISONED);
-        let (mut queue, _) = self.changed.wait_timeout_while(queue, CHECK_EVERY, is_idle).expect(UNPOISONED);
-        if queue.is_closed {
+        let Some(mut queue) = self.wait_a_while(|queue| queue.is_closed || !queue.waiting.is_empty()) else {
+            return Task::Check;
+        };
+        if queue.is_closed || queue.failure.is_some() {
             return Task::Stop;
         }
-        let Some(write) = queue.waiting.pop_front() else { return Task::Check };
+        let write = queue.waiting.pop_front().expect("it was waited for");
         queue.is_writing = true;
         self.changed.notify_all();
         Task::Write(write)
