@@ -38,5 +38,17 @@ a report counts as silence. So the rollout waited for a copy that lived and had 
 
 **The test.** `tests/bugs/133_apply_beside_programs_that_keep_ending_on_a_full_disk.py`.
 
-**What is left.** The rule needs the host to fail at saving the catalog. If a disk has room for that and not for a new program's stream, the revision can still wait until its timeout:
-`tests/bugs/open/133_apply_beside_a_disk_with_room_for_the_catalog_alone.py`. No fix was tried. The leader would have to be told that a node keeps ending, which no report says.
+## A disk with room for the catalog alone
+
+**How it showed.** That rule needed the host to fail at saving the catalog. If a disk had room for that, and not for a new program's stream, the revision still waited until its timeout.
+
+**Found by.** The developer of the rule.
+
+**The cause.** Only the supervisor knows that a node keeps ending, and it did not know why.
+
+**The fix.** A node whose input or output fails exits with status 74. When a program or an evaluator does so twice in a row, its supervisor reports a failing disk for 10 s, in the field that it uses for an unsaved catalog.
+A node that ends for any other reason, such as its memory, would do so anywhere, and stays.
+
+**The cost.** That host gets no nodes meanwhile, and others that are loading or trailing there leave it too. No message changes.
+
+**The test.** `tests/bugs/133_apply_beside_a_disk_with_room_for_the_catalog_alone.py`.

@@ -37,6 +37,9 @@ use crate::{
     shared_catalog::SharedCatalog,
 };
 
+/// The exit status of a node whose input or output has failed: `EX_IOERR`.
+pub const IO_FAILURE: i32 = 74;
+
 /// Run one node, for `up`
 #[derive(clap::Args)]
 pub struct RunNode {
@@ -127,7 +130,8 @@ impl RunNode {
         let _named = tracing::error_span!("node", id = self.name).entered();
         let Err(error) = self.serve(node_config);
         tracing::error!("{error:#}");
-        std::process::exit(1)
+        let is_of_io = error.is::<io::Error>() || matches!(error.downcast_ref(), Some(Fatal::Io(_)));
+        std::process::exit(if is_of_io { IO_FAILURE } else { 1 })
     }
 
     fn serve(&self, node_config: NodeConfig) -> Result<Infallible> {

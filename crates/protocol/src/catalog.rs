@@ -61,8 +61,8 @@ pub struct HostReport {
     pub build: Build,
     /// Whether its `--max-format` names the latest format, which ends the holds of hosts that are drained and gone.
     pub ends_holds: bool,
-    /// Whether it has failed to save its catalog.
-    pub is_catalog_unsaved: bool,
+    /// Whether it has failed to save its catalog, or a program or an evaluator keeps ending for its files.
+    pub is_disk_failing: bool,
     /// The nodes that need another port.
     pub taken_ports: Vec<TakenPort>,
     /// What is free on the disk of its data folder, if that is known.

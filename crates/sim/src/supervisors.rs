@@ -96,8 +96,8 @@ impl Role for Supervisor {
             self.replies.borrow_mut().has_new = true;
         }
         let deadline = self.follower.poll(io)?;
-        let (is_catalog_unsaved, free_bytes) = (self.host.borrow().catalog.is_unsaved, self.host.borrow().free_bytes);
-        let report = HostReport { build: io.build(), is_catalog_unsaved, free_bytes, ..HostReport::default() };
+        let (is_disk_failing, free_bytes) = (self.host.borrow().catalog.is_unsaved, self.host.borrow().free_bytes);
+        let report = HostReport { build: io.build(), is_disk_failing, free_bytes, ..HostReport::default() };
         Ok(self.name.as_ref().map_or(deadline, |name| deadline.min(self.follower.heartbeat(io, name, 0, &report))))
     }
 }

@@ -16,6 +16,7 @@ use std::{
     collections::BTreeMap,
     fs, io,
     io::Write,
+    mem,
     os::unix::process::CommandExt,
     process::{Child, Command, Stdio},
     sync::{
@@ -45,7 +46,7 @@ use super::{
 use crate::{
     Allocator, Listing,
     data_dir::DataDir,
-    node::NodeConfig,
+    node::{IO_FAILURE, NodeConfig},
     saver::{DISK_TIMEOUT, SAVE_RETRY, Saver},
     shared_catalog::SharedCatalog,
 };
@@ -61,6 +62,8 @@ const START_INTERVAL: Duration = Duration::from_millis(20);
 /// A port that is in use is tried again after this long, and given up once it has stayed so for the longer time.
 const PORT_RETRY: Duration = Duration::from_millis(200);
 const PORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A disk counts as failing for this long after a program or an evaluator has ended for it twice in a row.
+const DISK_FAILING_FOR: Duration = Duration::from_secs(10);
 /// How often the disk's free space is looked at.
 const MEASURING_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -119,6 +122,9 @@ struct Supervised {
     /// When its process started or, if it has none, when the next one is due.
     start: Instant,
     deaths_in_a_row: u32,
+    /// Whether its last process ended with [`IO_FAILURE`], and when it was last the second in a row to do so.
+    has_failed_at_io: bool,
+    failed_again_at: Option<Instant>,
     /// Since when it has been waiting for its port.
     port_taken_since: Option<Instant>,
 }
@@ -182,7 +188,8 @@ impl Supervisor {
     pub fn run(mut self) -> Result<()> {
         loop {
             let due = self.nodes.values().filter(|node| node.process.is_none()).map(|node| node.start);
-            let due = due.chain(self.next_catalog.as_ref().map(|_| Instant::now() + SAVE_RETRY)).min();
+            let is_disk_failing = self.heartbeat.lock().expect("no thread panics").report.is_disk_failing;
+            let due = due.chain(is_disk_failing.then(|| Instant::now() + SAVE_RETRY)).min();
             let first = self
                 .wakeups
                 .1
@@ -295,6 +302,8 @@ impl Supervisor {
                     is_configured: false,
                     start,
                     deaths_in_a_row: 0,
+                    has_failed_at_io: false,
+                    failed_again_at: None,
                     port_taken_since: None,
                 }
             });
@@ -325,13 +334,18 @@ impl Supervisor {
         }
     }
 
-    /// Has the next heartbeat say whether the catalog is unsaved, and which nodes need another port.
+    /// Has the next heartbeat say whether the disk is failing, and which nodes need another port.
     fn report_troubles(&self) {
         let waiting =
             self.nodes.iter().filter(|(_, it)| it.port_taken_since.is_some_and(|at| at.elapsed() > PORT_TIMEOUT));
         let taken_ports = waiting.filter_map(|(&id, _)| self.ask_for_port(id)).collect();
+        let keeps_failing = |(&id, node): (&NodeId, &Supervised)| {
+            node.failed_again_at.is_some_and(|at| at.elapsed() < DISK_FAILING_FOR)
+                && self.catalog.layout.node(id).kind.moves_by_itself()
+        };
+        let is_disk_failing = self.next_catalog.is_some() || self.nodes.iter().any(keeps_failing);
         let report = &mut self.heartbeat.lock().expect("no thread panics").report;
-        (report.is_catalog_unsaved, report.taken_ports) = (self.next_catalog.is_some(), taken_ports);
+        (report.is_disk_failing, report.taken_ports) = (is_disk_failing, taken_ports);
     }
 
     /// Nothing for a log server that has data here, nor for a gateway that is where clients have always had it.
@@ -386,6 +400,8 @@ impl Supervised {
         if let Some(process) = &mut self.process
             && let Some(status) = process.try_wait()?
         {
+            let has_failed_before = mem::replace(&mut self.has_failed_at_io, status.code() == Some(IO_FAILURE));
+            self.failed_again_at = (has_failed_before && self.has_failed_at_io).then(Instant::now);
             self.schedule_restart(&status.to_string());
         }
         if self.process.is_none()

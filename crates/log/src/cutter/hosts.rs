@@ -150,7 +150,7 @@ impl Hosts {
     /// Whether a host could start a node now, and would run it well.
     pub(super) fn can_take_nodes(&self, now: Instant, host: &str) -> bool {
         let is_well = |record: &HostRecord| record.state.0 == HostState::Healthy && record.processes(now).is_some();
-        self.hosts.get(host).filter(|record| !record.report.is_catalog_unsaved).is_some_and(is_well)
+        self.hosts.get(host).filter(|record| !record.report.is_disk_failing).is_some_and(is_well)
             && !self.is_avoided(now, host)
     }
 
@@ -159,14 +159,13 @@ impl Hosts {
         self.hosts.get(host)?.report.free_bytes
     }
 
-    /// Whether a node is silent, loading or trailing on a host that lives and cannot save the catalog. Its disk may never let
+    /// Whether a node is silent, loading or trailing on a host that lives, and whose disk is failing. That may never let
     /// the node start. One that ends at its first write reports at every start, and so is seldom silent.
     pub(super) fn is_held_up_by_disk(&self, now: Instant, layout: &Layout, node: NodeId) -> bool {
         let record = self.hosts.get(&layout.node(node).host).filter(|record| record.processes(now).is_some());
         let follows_cuts = layout.node(node).kind != NodeKind::Examiner;
         let is_behind = |seen: Seen| follows_cuts && (seen.lag.is_none() || self.is_trailing(node));
-        record.is_some_and(|record| record.report.is_catalog_unsaved)
-            && self.seen(now, layout, node).is_none_or(is_behind)
+        record.is_some_and(|record| record.report.is_disk_failing) && self.seen(now, layout, node).is_none_or(is_behind)
     }
 
     /// Whether a node has lately been behind its other copies.

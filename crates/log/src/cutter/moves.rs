@@ -5,7 +5,7 @@
 //! 1. Every node leaves a host that is draining. Programs and evaluators leave one that is [avoided](super::hosts). A log
 //!    server leaves if it or its host is dead, since its logs would stop at the next restart of another replica.
 //!    A node whose port something else has "moves" to another port of its host. A program or an evaluator that is silent,
-//!    loading or trailing leaves a host that cannot save the catalog.
+//!    loading or trailing leaves a host whose disk is failing.
 //! 2. The evaluators of the wanted number of shards are added, are used once they have caught up, and the old ones are dropped.
 //! 3. Once all has been calm for a while, copies that share a host or a zone are parted, and spare hosts are filled.
 //!    If CPU has been short all that while, busy hosts are also relieved by the others. Otherwise uneven loads harm nobody.
