@@ -18,7 +18,7 @@ use std::{collections::BTreeMap, io};
 use bytes::Bytes;
 use cutwater_protocol::{EntryId, Epoch};
 use cutwater_runtime::{Address, AddressBook, Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service};
-use cutwater_topology::{FORMAT_7, FORMAT_8, Layout, NodeKind, Publisher};
+use cutwater_topology::{FORMAT_7, FORMAT_8, FORMAT_9, Layout, NodeKind, Publisher};
 use serde::{Deserialize, Serialize};
 
 use self::admission::{Greeted, Standing};
@@ -107,6 +107,10 @@ pub(crate) enum PeerMessage {
         index: u64,
         chunk: SnapshotChunk,
     },
+    /// Since format 9, at each tick, between the two that stay: my disk has synced since this replica was marked as leaving.
+    Synced {
+        leaver: u64,
+    },
 }
 
 /// What a server tells its peers: at each tick those that share a log with it or hold the cut log, and the others when
@@ -151,6 +155,7 @@ pub(crate) struct Peers {
     is_founder: bool,
     has_format_7: bool,
     has_format_8: bool,
+    pub(super) has_format_9: bool,
     /// Whether the operator has said to trust this disk.
     is_trusted: bool,
     /// Whether the disk had any at the start.
@@ -224,6 +229,7 @@ impl Peers {
             is_founder: layout.copies(Publisher::Cuts).into_iter().min() == Some(me),
             has_format_7: false,
             has_format_8: false,
+            has_format_9: false,
             is_trusted,
             has_entries,
             is_confirmed: false,
@@ -246,6 +252,7 @@ impl Peers {
     /// Takes note of the format in force.
     pub(crate) fn set_format(&mut self, format: u32) {
         (self.has_format_7, self.has_format_8) = (format >= FORMAT_7, format >= FORMAT_8);
+        self.has_format_9 = format >= FORMAT_9;
     }
 
     /// Takes an [`Envelope::Moved`].

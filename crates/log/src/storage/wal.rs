@@ -31,6 +31,9 @@ const SLOW: Duration = Duration::from_secs(1);
 /// It has stalled if a batch goes on for this long after other disks have done the same work.
 const STALLED: Duration = Duration::from_secs(2);
 
+/// The first batch of a file also syncs its folder, and that folder's parents.
+const SYNCS_OF_A_FIRST_BATCH: u32 = 5;
+
 /// A log sequence number, which identifies a write. Writes become durable in the order of their LSNs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Lsn(u64);
@@ -49,6 +52,9 @@ pub(crate) struct Wal {
     started: Instant,
     /// How long the last batch that has ended took.
     last_took: Duration,
+    /// Whether the latest batch that was started is the first of its file, and whether the one before it was.
+    is_first: bool,
+    last_was_first: bool,
     /// Since when, during this batch, other servers are known to have committed what this disk lacks.
     outrun_since: Option<Instant>,
     checkpoint: Checkpoint,
@@ -110,6 +116,8 @@ impl Wal {
             syncing: None,
             started: Instant::START,
             last_took: Duration::ZERO,
+            is_first: false,
+            last_was_first: false,
             outrun_since: None,
             checkpoint: Checkpoint::Done,
         })
@@ -170,9 +178,10 @@ impl Wal {
         if self.syncing.is_some() { now - self.started } else { Duration::ZERO }
     }
 
-    /// Whether a batch has been under way for far longer than the one before it.
+    /// Whether a batch has been under way for far longer than its syncs would have taken in the one before it.
     pub(crate) fn is_hung(&self, now: Instant) -> bool {
-        self.waited(now) >= STALLED.max(2 * self.last_took)
+        let syncs = if self.is_first && !self.last_was_first { SYNCS_OF_A_FIRST_BATCH } else { 1 };
+        self.waited(now) >= STALLED.max(2 * syncs * self.last_took)
     }
 
     /// Whether the disk has stalled, given whether it `is_outrun`: whether two other servers have committed what it lacks.
@@ -240,9 +249,10 @@ impl Wal {
         let batch = std::mem::replace(&mut self.buffer, Vec::with_capacity(USUAL_BATCH_BYTES));
         let lsn = self.written;
         let disk = self.files.disk.clone();
-        self.started = io.now();
+        let is_first = file.size() == 0;
+        (self.started, self.last_was_first, self.is_first) = (io.now(), self.is_first, is_first);
         self.syncing = Some(Job::start(io, move || {
-            if file.size() == 0 {
+            if is_first {
                 disk.sync_names()?;
             }
             file.prepare_for(batch.len())?;

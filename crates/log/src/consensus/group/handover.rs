@@ -2,7 +2,7 @@
 //!
 //! A write is on two disks of three, and a replica that moves starts empty. If that one had a write's second copy, one lost disk
 //! would then lose the write. So the catalog first marks it as *leaving*, and it moves only once both others have *taken over*.
-//! That needs nothing of the leaver, which may be dead, and no message beyond Raft's.
+//! That needs nothing of the leaver, which may be dead.
 //!
 //! A replica takes over by shutting the leaver out of Raft, so that the two commit nothing more together, and then
 //!
@@ -14,6 +14,7 @@
 //!
 //! In an idle log none of that needs a sync, so a disk that hangs would go unnoticed. A replica therefore first *probes* its disk: it
 //! writes its vote again, and does nothing until that is durable. It also does so as a drain begins, in time to prevent the mark.
+//! Since format 9 it waits for word of the other's probe too, as heartbeats need no disk.
 //!
 //! A log that has shut one replica out has none to spare. So a leader does that only when the other has just caught up, as in the
 //! rounds by which Raft adds a server (dissertation §4.2.1), and lets the leaver in again if the last round takes too long. What has
@@ -23,7 +24,10 @@ use cutwater_protocol::EntryId;
 use cutwater_runtime::NodeId;
 
 use super::Group;
-use crate::{consensus::Members, storage::Lsn};
+use crate::{
+    consensus::{Members, PeerMessage, Peers},
+    storage::Lsn,
+};
 
 /// The last round may take twice as long as the one before it, and so many ticks more.
 const SPARE_TICKS: usize = 5;
@@ -39,6 +43,8 @@ pub(super) struct Handover {
     has_heard_stayer: bool,
     /// Whether a probe that began after the mark has ended.
     has_synced: bool,
+    /// Whether the other that stays has said so of its own.
+    has_stayer_synced: bool,
     /// Whether it has taken over, or may have before it restarted.
     is_irrevocable: bool,
     has_taken_over: bool,
@@ -74,6 +80,7 @@ impl Group {
                 ticks: 0,
                 has_heard_stayer: false,
                 has_synced: false,
+                has_stayer_synced: false,
                 is_irrevocable: was_marked_at_start && !is_trusted,
                 has_taken_over: false,
                 round: None,
@@ -113,14 +120,25 @@ impl Group {
         }
     }
 
-    pub(super) fn tick_handover(&mut self) {
+    pub(super) fn on_stayer_synced(&mut self, leaver: u64) {
+        if let Some(handover) = self.handover.as_mut().filter(|handover| handover.leaver == leaver) {
+            handover.has_stayer_synced = true;
+        }
+    }
+
+    pub(super) fn tick_handover(&mut self, peers: &mut Peers) {
         let Some(handover) = &mut self.handover else { return };
         handover.ticks += 1;
         handover.has_synced |= self.probe == Probe::Done;
-        if handover.has_taken_over || !handover.has_heard_stayer || !handover.has_synced {
+        let Handover { leaver, has_heard_stayer, has_synced, has_stayer_synced, has_taken_over, round, .. } = *handover;
+        let stayer = Members::third(self.raft.id, leaver);
+        if has_synced && peers.has_format_9 {
+            self.send_to(peers, stayer, PeerMessage::Synced { leaver });
+        }
+        let have_both_synced = has_synced && (has_stayer_synced || !peers.has_format_9);
+        if has_taken_over || !has_heard_stayer || !have_both_synced {
             return;
         }
-        let (stayer, round) = (Members::third(self.raft.id, handover.leaver), handover.round);
         let (round, has_taken_over) = if self.leads().is_some() {
             self.next_round(round.filter(|round| round.end.term == self.raft.term), stayer)
         } else {

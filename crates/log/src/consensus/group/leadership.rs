@@ -103,7 +103,7 @@ impl Group {
         }
         self.reclaim_leadership(server_is_caught_up, disk_is_slow);
         self.resign_if(disk_has_stalled);
-        self.tick_handover();
+        self.tick_handover(peers);
         self.expire_snapshot_in_flight();
     }
 

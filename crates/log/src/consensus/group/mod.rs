@@ -321,6 +321,7 @@ impl Group {
                 }
             }
             PeerMessage::ReadyToVote => self.peer_is_ready = self.raft.election_timeout(),
+            PeerMessage::Synced { leaver } => self.on_stayer_synced(leaver),
             PeerMessage::Prefer(id) => self.preference = Preference::new(id),
             PeerMessage::FetchSnapshotChunk { index, chunk } => {
                 if let Some(snapshot) = self.store().snapshot().filter(|_| self.store().base().index == index) {
