@@ -5,7 +5,8 @@
 //! every entry that the cuts name, up to a cut that the cut log's leader has confirmed as its latest. The other way round, a log
 //! shows that the cut log has gone back if it has published a cut that was undone, or been compacted beyond the floor.
 //!
-//! Either way the log begins a new generation, as after `trust-disk`, and the cut log answers that with a new epoch.
+//! A log that has gone back begins a new generation, as after `trust-disk`, and the cut log answers that with a new epoch. If only
+//! the cut log has, the server asks it to end that very epoch, which does nothing if it comes late. Before format 9 it too begins a generation.
 //! `replica/continuity.rs` has the verdicts. This module gets what they need from the cut log, in rounds.
 
 use std::{io, time::Duration};
@@ -17,7 +18,7 @@ use cutwater_protocol::{
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link};
 use cutwater_stream::Outlet;
-use cutwater_topology::Catalog;
+use cutwater_topology::{Catalog, FORMAT_9};
 
 use crate::{
     cut_dispatcher::CutDispatcher,
@@ -33,6 +34,10 @@ pub(crate) struct RestoreCheck {
     /// The version of the catalog that this server started by, until the registry is known to have it. If the registry has gone
     /// back, so will the host, and a write to a source or a relation of the later catalog could never appear.
     unconfirmed_catalog: Option<u64>,
+    /// The format in force.
+    pub(crate) format: u32,
+    /// An epoch that has lost cuts which a replica here has known.
+    undone: Option<Epoch>,
     round: Option<Round>,
     next_round: Instant,
 }
@@ -54,6 +59,8 @@ impl RestoreCheck {
         RestoreCheck {
             client: Client::new(io, catalog.layout.clone()),
             unconfirmed_catalog: Some(catalog.version).filter(|&version| version > 0),
+            format: catalog.format,
+            undone: None,
             round: None,
             next_round: Instant::START,
         }
@@ -62,6 +69,11 @@ impl RestoreCheck {
     /// Whether the registry is known to have the catalog that this server started by, or a later one.
     pub(crate) fn has_confirmed_catalog(&self) -> bool {
         self.unconfirmed_catalog.is_none()
+    }
+
+    /// The present epoch, if it has lost cuts.
+    pub(crate) fn epoch_to_end(&self, cuts: &CutDispatcher) -> Option<Epoch> {
+        self.undone.filter(|&undone| cuts.progress().is_some_and(|known| known.epoch == undone))
     }
 
     /// Takes an event on a link of `Service::Log` that this node dialed.
@@ -130,7 +142,18 @@ impl RestoreCheck {
         if cuts.has_reached(tip) {
             for (replica, &base) in replicas.iter_mut().zip(&*bases).filter(|(replica, _)| replica.awaits_verdict()) {
                 let evidence = Evidence { tip, base, floor: *floor, has_catalog: self.unconfirmed_catalog.is_none() };
-                *is_asking |= replica.judge(evidence)? == Verdict::NeedsFloor;
+                match replica.judge(evidence, self.format >= FORMAT_9)? {
+                    Verdict::NeedsFloor => *is_asking = true,
+                    Verdict::CutsUndone if self.format >= FORMAT_9 => {
+                        if self.undone.replace(tip.epoch) != Some(tip.epoch) {
+                            let log = &replica.group.store().files.log;
+                            tracing::warn!(
+                                "{log} or the cut log was put back from a copy without the other; a new epoch begins"
+                            );
+                        }
+                    }
+                    _ => {}
+                }
             }
         }
         if *is_asking {

@@ -226,7 +226,7 @@ impl LogServer {
         let head = |replica: &Replica| LogHead {
             log: replica.log,
             head: replica.last_stable,
-            is_established: replica.is_established(),
+            is_established: replica.confirms_head(),
         };
         let gossip = Gossip {
             heads: others.iter().map(head).collect(),
@@ -426,6 +426,7 @@ impl Reconfigure for LogServer {
             cutter.reconfigure(catalog);
         }
         self.reporter.reconfigure(catalog);
+        self.restore_check.format = catalog.format;
         self.catalog = catalog.clone();
         self.name_leavers(false);
         self.probe_disk_for_drains();

@@ -78,6 +78,8 @@ pub(crate) enum Envelope {
     Saved(Tenures),
     /// Since format 8, to the cut log's servers at each tick: the logs that the sender leads, and whether each is known to have all that the cuts name.
     Continuity(Vec<(Publisher, bool)>),
+    /// Since format 9, to the cut log's servers at each tick: the sender has known cuts that this epoch no longer has.
+    CutsUndone(Epoch),
 }
 
 /// From one replica of a log to another.

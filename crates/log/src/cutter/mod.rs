@@ -9,7 +9,8 @@
 //! not later.
 //!
 //! A log whose disk was trusted by force, or that has noticed a restore, shows up with a new generation of terms, and may have used positions again. No
-//! cut is then taken until every log's leader has confirmed its head since, and the next begins a new epoch.
+//! cut is then taken until every log's leader has confirmed its head since, and the next begins a new epoch. So it is when a log has known
+//! cuts that were undone.
 
 mod ages;
 mod contention;
@@ -81,6 +82,8 @@ pub(crate) struct Cutter {
     pace: Pace,
     /// The entry of the last cut that was proposed here.
     proposed: EntryId,
+    /// The latest epoch that is known to have lost cuts.
+    undone: Option<Epoch>,
 }
 
 /// How far a source or the registry is known to have come.
@@ -136,6 +139,7 @@ impl Cutter {
             gaps: GapKeeper::new(io.now()),
             pace: Pace::new(settings.pace, network, layout),
             proposed: EntryId::default(),
+            undone: None,
         };
         cutter.reconfigure(catalog);
         cutter
@@ -168,6 +172,14 @@ impl Cutter {
     pub(crate) fn observe_held(&mut self, log: Publisher, head: Head, generation: u64) {
         self.observed_at(slot(log));
         observe(&mut self.observed, slot(log), generation, head);
+    }
+
+    /// A log has known cuts that this epoch no longer has.
+    pub(crate) fn end_epoch(&mut self, epoch: Epoch) {
+        if Some(epoch) > self.undone {
+            self.undone = Some(epoch);
+            self.observed.iter_mut().for_each(|log| log.confirmed = None);
+        }
     }
 
     /// A log's leader knows that no replica is further than what has been observed.
@@ -326,6 +338,7 @@ impl Cutter {
             return deadline;
         }
         let moved = self.observed.iter().enumerate().any(|(slot, observed)| observed.has_moved(cuts, slot));
+        let moved = moved || self.undone.is_some() && self.undone == cuts.epoch;
         // Reads wait for a leader's first cut.
         let due = self.pace.due(moved || self.gaps.has_verdict() || cuts.entry.term != replica.group.term());
         if io.now() < due {
@@ -366,8 +379,9 @@ impl Cutter {
             return Some(CutEntry { begins: Begins::Epoch(io.random()), time, ..CutEntry::default() });
         };
         let observed = || self.observed.iter().enumerate();
-        let begins_epoch =
-            generation(term) > generation(cuts.entry.term) || observed().any(|(slot, log)| log.needs_epoch(cuts, slot));
+        let begins_epoch = self.undone == cuts.epoch
+            || generation(term) > generation(cuts.entry.term)
+            || observed().any(|(slot, log)| log.needs_epoch(cuts, slot));
         let moved = observed().filter(|&(slot, log)| log.is_taken(cuts, slot, begins_epoch));
         let heads = moved.map(|(slot, log)| (slot, log.furthest)).collect();
         if begins_epoch {

@@ -12,6 +12,21 @@ use crate::{
     machine::{CutEntry, Head, StateMachine, decode_entry},
 };
 
+/// For how long a leader waits for a verdict before it confirms its head without. None comes while the cut log's leader has yet
+/// to take a cut, and its first may wait for that confirmation.
+const VERDICT_TICKS: u32 = 20;
+/// By so many ticks after a leader has confirmed its head, an epoch that rests on that has begun and been heard of.
+const CONFIRMATION_TICKS: u32 = 20;
+
+/// Keeps a leader from both confirming its head for an epoch and beginning a generation, which would call for another.
+#[derive(Default)]
+pub(super) struct Confirmation {
+    /// For how long it has led, and waited for a verdict that may begin a generation.
+    ticks_in_doubt: u32,
+    /// For how long its last confirmation may yet begin an epoch.
+    ticks_left: u32,
+}
+
 /// A log takes writes only while its leader is `Verified` or `Presumed`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Continuity {
@@ -47,8 +62,10 @@ pub(crate) enum Verdict {
     Outdated {
         term: u64,
     },
-    /// It, or the cut log, has gone back.
+    /// It has gone back.
     Restored,
+    /// The cut log has.
+    CutsUndone,
 }
 
 impl Replica {
@@ -143,13 +160,47 @@ impl Replica {
         Ok(())
     }
 
-    /// Comes to a verdict, and acts on it.
-    pub(crate) fn judge(&mut self, evidence: Evidence<'_>) -> io::Result<Verdict> {
+    /// Whether it tells the cut log that an epoch may begin at its head.
+    pub(crate) fn confirms_head(&self) -> bool {
+        self.is_established() && !(1..=VERDICT_TICKS).contains(&self.confirmation.ticks_in_doubt)
+    }
+
+    /// Call it at each tick, ahead of the gossip.
+    pub(crate) fn tick_confirmation(&mut self) -> io::Result<()> {
+        let is_in_doubt = self.is_established()
+            && matches!(self.continuity, Continuity::Unverified | Continuity::LacksEntries)
+            && !self.has_unrecorded_generation()?;
+        let ticks = self.confirmation.ticks_in_doubt;
+        self.confirmation.ticks_in_doubt = if is_in_doubt { ticks.saturating_add(1) } else { 0 };
+        let left = self.confirmation.ticks_left.saturating_sub(1);
+        self.confirmation.ticks_left = if self.confirms_head() { CONFIRMATION_TICKS } else { left };
+        Ok(())
+    }
+
+    /// Whether it is known to be in a generation that is about to begin an epoch.
+    fn has_unrecorded_generation(&self) -> io::Result<bool> {
+        let Some(boundaries) = &self.boundaries else { return Ok(false) };
+        Ok(boundaries.head_at(boundaries.upper)?.is_some_and(|named| self.is_beyond(boundaries.epoch, named)))
+    }
+
+    /// Whether its generation is later than that in which an epoch has it, by a head that a cut names.
+    fn is_beyond(&self, epoch: Epoch, named: Head) -> bool {
+        let recorded = self.recorded_generation.filter(|&(of, _)| of == epoch).map_or(0, |(_, it)| it);
+        generation(self.group.term()) > generation(named.end.term).max(recorded)
+    }
+
+    /// Comes to a verdict, and acts on it. If the server `can_end_epoch`, cuts that were undone call for no generation.
+    pub(crate) fn judge(&mut self, evidence: Evidence<'_>, can_end_epoch: bool) -> io::Result<Verdict> {
+        let epoch = evidence.tip.epoch;
         let verdict = self.verdict(evidence)?;
         match verdict {
             Verdict::Verified => self.continuity = Continuity::Verified,
             Verdict::Outdated { term } => self.group.enter_term(term),
-            Verdict::Restored => {
+            Verdict::CutsUndone if can_end_epoch => self.continuity = Continuity::CutsUndone(epoch),
+            Verdict::Restored if self.confirmation.ticks_left > 0 && self.continuity == Continuity::LacksEntries => {
+                self.confirmation.ticks_in_doubt = 1;
+            }
+            Verdict::Restored | Verdict::CutsUndone => {
                 let log = &self.group.store().files.log;
                 tracing::warn!("{log} or the cut log was put back from a copy without the other; a new epoch begins");
                 self.group.begin_generation();
@@ -169,24 +220,19 @@ impl Replica {
         let Some(named) = boundaries.head_at(through)? else { return Ok(Verdict::Undecided) };
         let lacking = if self.lacks(named)? { Some(named) } else { self.first_lacking(boundaries, through)? };
         let at_floor = floor.map(|floor| boundaries.head_at(floor)).transpose()?;
-        let recorded = self.recorded_generation.filter(|&(epoch, _)| epoch == tip.epoch).map_or(0, |(_, it)| it);
         // A generation that the cut log has yet to record is about to begin an epoch.
-        let restored = |named: Head| {
-            if generation(term) > generation(named.end.term).max(recorded) {
-                Verdict::Undecided
-            } else {
-                Verdict::Restored
-            }
-        };
+        let unless_beyond =
+            |named, verdict| if self.is_beyond(tip.epoch, named) { Verdict::Undecided } else { verdict };
+        let undone = unless_beyond(named, Verdict::CutsUndone);
         Ok(match lacking {
             Some(Head { end, .. }) if leads && end.term > term => Verdict::Outdated { term: end.term },
             // Until it has committed in its own term, a successor may have committed an entry of an earlier one (Raft §5.4.2).
-            Some(head) if leads && self.group.has_committed_in_its_term() => restored(head),
+            Some(head) if leads && self.group.has_committed_in_its_term() => unless_beyond(head, Verdict::Restored),
             Some(_) => Verdict::Undecided,
-            None if matches!(self.continuity, Continuity::CutsUndone(epoch) if epoch >= tip.epoch) => restored(named),
+            None if matches!(self.continuity, Continuity::CutsUndone(epoch) if epoch >= tip.epoch) => undone,
             None if boundaries.floor.head.end.index < base => match at_floor {
                 None => Verdict::NeedsFloor,
-                Some(Some(head)) if head.end.index < base => restored(named),
+                Some(Some(head)) if head.end.index < base => undone,
                 Some(_) => Verdict::Undecided,
             },
             None if !has_catalog && self.log != Publisher::Registry => Verdict::Undecided,

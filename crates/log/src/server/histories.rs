@@ -39,6 +39,7 @@ impl LogServer {
         for replica in self.replicas.iter_mut().filter(|replica| replica.log != Publisher::Cuts) {
             replica.set_epoch_is_due(epoch_is_due);
             replica.check_latest_cut()?;
+            replica.tick_confirmation()?;
             if !replica.is_verified() && self.vouched.values().any(|logs| logs.contains(&replica.log)) {
                 replica.on_vouched_for();
             }
@@ -48,6 +49,12 @@ impl LogServer {
                 for server in self.catalog.layout.copies(Publisher::Cuts).into_iter().filter(|&it| it != self.me) {
                     self.peers.send(server, &Envelope::Held { log, head, generation });
                 }
+            }
+        }
+        if let Some(epoch) = self.restore_check.epoch_to_end(&self.cut_dispatcher) {
+            self.cutter.iter_mut().for_each(|cutter| cutter.end_epoch(epoch));
+            for server in self.catalog.layout.copies(Publisher::Cuts).into_iter().filter(|&it| it != self.me) {
+                self.peers.send(server, &Envelope::CutsUndone(epoch));
             }
         }
         if self.catalog.format >= FORMAT_8 {

@@ -165,6 +165,7 @@ impl LogServer {
             Envelope::Neighbours(neighbours) => self.disk.space.on_neighbours(io.now(), peer, neighbours),
             Envelope::Saved(tenures) => self.peers.on_saved(peer, tenures),
             Envelope::Continuity(logs) => self.on_continuity(&logs),
+            Envelope::CutsUndone(epoch) => self.cutter.iter_mut().for_each(|cutter| cutter.end_epoch(epoch)),
             Envelope::Ping => self.peers.send(peer, &Envelope::Pong),
             Envelope::Pong => self.slow_peers.on_pong(io.now(), peer),
         }

@@ -1,6 +1,6 @@
 //! Some logs are put back from copies, and others are not.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use cutwater_log::{LogServer, Settings, trust_disk};
 use cutwater_protocol::{
@@ -395,4 +395,57 @@ fn an_epoch_begins_though_a_source_has_a_backlog_and_a_new_leader() {
     cluster.world.run_for(5 * SECOND);
     trust_disk(cluster.world.disk(OF_CUTS[1])).unwrap();
     cluster.until(|client| client.cut_follower.epoch() > Some(epoch));
+}
+
+/// How many epochs after this one the client comes to see.
+fn count_epochs(cluster: &mut Cluster, before: Epoch, within: Duration, seen: &mut BTreeSet<Epoch>) -> usize {
+    let client = cluster.client;
+    cluster.world.try_run_until(within, |world| {
+        let epoch = world.try_role::<TestClient>(client).and_then(|client| client.cut_follower.epoch());
+        seen.extend(epoch.filter(|&epoch| epoch > before));
+        false
+    });
+    seen.len()
+}
+
+#[test]
+fn logs_that_are_put_back_together_begin_one_epoch_though_one_starts_late() {
+    for seed in 0..10 {
+        let mut cluster = cluster(seed, 600 * SECOND);
+        let copies = copy(&cluster, OF_SOURCE);
+        [SOURCE, APART].into_iter().for_each(|source| _ = cluster.write(source));
+        cluster.world.run_for(10 * SECOND);
+        let epoch = put_back(&mut cluster, copies);
+        [OF_CUTS, OF_SOURCE].into_iter().flatten().for_each(|server| cluster.world.kill(server));
+        for server in OF_CUTS {
+            remove(cluster.world.disk(server), &["source-s0.", "stream-source-s0."]);
+        }
+        OF_CUTS.into_iter().for_each(|server| cluster.world.start(server));
+        cluster.with_client(|client| client.readers.clear());
+        cluster.world.run_for(5 * SECOND + seed as u32 * SECOND / 20);
+        OF_SOURCE.into_iter().for_each(|server| cluster.world.start(server));
+        assert_eq!(count_epochs(&mut cluster, epoch, 15 * SECOND, &mut BTreeSet::new()), 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_cut_log_that_is_put_back_begins_one_epoch_though_a_server_is_paused_as_it_notices() {
+    for seed in 0..40 {
+        let mut cluster = cluster(seed, 600 * SECOND);
+        let copies = copy(&cluster, OF_CUTS);
+        cluster.write(APART);
+        cluster.world.run_for(5 * SECOND);
+        let (epoch, seen) = (put_back(&mut cluster, copies), &mut BTreeSet::new());
+        cluster.with_client(|client| client.readers.clear());
+        // What it then says is heard only long after the others have noticed.
+        let late = OF_SOURCE[2];
+        count_epochs(&mut cluster, epoch, seed as u32 * SECOND / 20, seen);
+        cluster.servers.clone().into_iter().for_each(|server| cluster.world.block(late, server));
+        count_epochs(&mut cluster, epoch, SECOND / 5, seen);
+        cluster.world.pause(late);
+        count_epochs(&mut cluster, epoch, 8 * SECOND, seen);
+        cluster.world.heal();
+        cluster.world.resume(late);
+        assert_eq!(count_epochs(&mut cluster, epoch, 8 * SECOND, seen), 1, "seed {seed}");
+    }
 }
