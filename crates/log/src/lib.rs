@@ -20,6 +20,7 @@
 
 mod admission;
 mod backup;
+mod catalog_standing;
 mod consensus;
 mod cut_clock;
 mod cut_dispatcher;

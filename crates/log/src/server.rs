@@ -25,6 +25,7 @@ use cutwater_topology::{Catalog, FORMAT_8, Layout, Publisher, Reconfigure};
 
 use crate::{
     admission::{DiskAdmission, Reserve},
+    catalog_standing::CatalogStanding,
     consensus::{
         Conditions, Envelope, Folder, Gossip, Identity, LogHead, PeerMessage, Peers, SlowPeers, TICK, check_not_retired,
     },
@@ -95,6 +96,7 @@ pub struct LogServer {
     outlet: Outlet,
     cut_dispatcher: CutDispatcher,
     restore_check: RestoreCheck,
+    catalog_standing: Option<CatalogStanding>,
     read_gate: ReadGate,
     relation_record: RelationRecord,
     /// The logs of which each peer that has a link has said that its replica is verified.
@@ -144,6 +146,7 @@ impl LogServer {
             outlet,
             cutter: has_cut_log.then(|| Cutter::new(io, &catalog, &settings)),
             restore_check: RestoreCheck::new(io, &catalog),
+            catalog_standing: CatalogStanding::new(io, &catalog),
             read_gate: ReadGate::default(),
             relation_record: RelationRecord::recover(io, &catalog)?,
             vouched: BTreeMap::new(),
@@ -237,6 +240,9 @@ impl LogServer {
         self.observe_all(io.now(), &gossip.heads);
         let is_news = self.told_leads_cuts.replace(gossip.leads_cuts) != Some(gossip.leads_cuts);
         self.peers.gossip(gossip, is_news);
+        if let Some(word) = self.word_of_sources() {
+            self.peers.broadcast(&word, false);
+        }
         Ok(())
     }
 
@@ -427,6 +433,7 @@ impl Reconfigure for LogServer {
         }
         self.reporter.reconfigure(catalog);
         self.restore_check.format = catalog.format;
+        self.catalog_standing.iter_mut().for_each(|standing| standing.reconfigure(io, catalog));
         self.catalog = catalog.clone();
         self.name_leavers(false);
         self.probe_disk_for_drains();
@@ -442,6 +449,7 @@ impl Role for LogServer {
             (Service::Log, true, cutter) => {
                 cutter.as_mut().map_or(Ok(()), |cutter| cutter.handle(io, link, event.clone()))?;
                 self.relation_record.handle(io, link, event.clone())?;
+                self.catalog_standing.as_mut().map_or(Ok(()), |it| it.handle(io, link, event.clone()))?;
                 self.restore_check.handle(io, link, event)?;
             }
             (Service::Stream, false, _) if self.peers.is_confirmed() => self.outlet.handle(io, link, event)?,
@@ -484,6 +492,9 @@ impl Role for LogServer {
             deadline = deadline.min(self.cut_dispatcher.poll(io, &mut self.replicas)?);
         }
         let has_new_cut = self.cut_dispatcher.progress() != known;
+        if let Some(standing) = &mut self.catalog_standing {
+            deadline = deadline.min(standing.poll(io, self.cut_dispatcher.progress().map(|known| known.epoch)));
+        }
         let (replicas, cuts) = (&mut self.replicas, &mut self.cut_dispatcher);
         deadline = deadline.min(self.restore_check.poll(io, replicas, cuts, &self.outlet, ticked)?);
         self.release_tips(io);

@@ -11,7 +11,7 @@ use std::{
 
 use cutwater_runtime::{
     Address, Build, Event, Fatal, Formats, Incarnation, Instant, Io, Link, NodeId, Role, Secrets, Service,
-    process::{Config, Process, SocketFolder},
+    process::{CatalogCheck, CatalogDigests, Config, Process, SocketFolder},
 };
 
 /// Sends back whatever it gets.
@@ -153,6 +153,38 @@ fn two_nodes_talk_only_while_each_speaks_the_format_that_the_other_sends() {
         open.0.set_format(6);
         assert_eq!(is_echoed(&mut open), stays);
     }
+}
+
+/// Whether a log server admits a gateway with other sources, which speaks formats up to `max`. Only since format 8 does a build name its catalog.
+fn admits_other_sources(format: u32, max: u32) -> bool {
+    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let node = |me, host, max: u32| {
+        let build = Build { formats: Formats { min: 5, max }, ..Build::default() };
+        let config = Config { build, format: format.min(max), ..config(me, port, host, "secret") };
+        let mut process = Process::new(config).unwrap();
+        if max >= 8 {
+            let host_digests = Box::new(move || Some(CatalogDigests { ids: me as u64, sources: me as u64 }));
+            let (is_log_server, is_gateway) = (me == 0, me == 1);
+            process.check_catalogs(CatalogCheck { registry: Vec::new(), is_log_server, is_gateway, host_digests });
+        }
+        process
+    };
+    let (mut server, mut gateway) = (node(0, "127.0.0.1", 9), node(1, "another-host", max));
+    thread::spawn(move || server.run(&mut Echo));
+    let link = gateway.connect(NodeId(0), Service::Log);
+    is_echoed(&mut (gateway, link))
+}
+
+#[test]
+fn a_gateway_with_an_undone_catalog_is_refused_by_its_claim_or_else_by_its_format() {
+    assert!(!admits_other_sources(7, 8));
+    assert!(!admits_other_sources(8, 7));
+}
+
+#[test]
+#[should_panic(expected = "bug 166")]
+fn known_issue_a_gateway_of_an_earlier_version_with_an_undone_catalog_is_refused_before_format_8() {
+    assert!(!admits_other_sources(7, 7), "bug 166: it makes no claim, and is admitted");
 }
 
 /// Sends messages of random sizes, a few at a time, and expects each back in its turn.

@@ -29,9 +29,15 @@ pub fn check(network: &Network, catalog: &Catalog, data: &DataDir) -> Result<()>
              apply this file while the other hosts run; or start with the values that it had, and then apply it"
         );
     }
+    let has_other_hosts = catalog.layout.hosts.len() > 1;
+    let unheard = if has_other_hosts {
+        "\nif it was applied while this host was down, the registry has to be up to say so"
+    } else {
+        ""
+    };
     bail!(
         "the data in {folder} belongs to another network:{differences}\nstart it with a network that it has had, and then \
-         change it with `cutwater apply`"
+         change it with `cutwater apply`{unheard}"
     )
 }
 

@@ -29,6 +29,7 @@ use super::{
 };
 use crate::{
     admission::{Neighbours, Usage},
+    catalog_standing::ConfirmedSources,
     machine::Head,
     storage::{SnapshotChunk, small_file::Writer},
 };
@@ -80,6 +81,8 @@ pub(crate) enum Envelope {
     Continuity(Vec<(Publisher, bool)>),
     /// Since format 9, to the cut log's servers at each tick: the sender has known cuts that this epoch no longer has.
     CutsUndone(Epoch),
+    /// Since format 9, on a new link and at each tick, unless every log server holds the registry.
+    Sources(ConfirmedSources),
 }
 
 /// From one replica of a log to another.

@@ -3,7 +3,7 @@
 use std::io;
 
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
-use cutwater_topology::FORMAT_8;
+use cutwater_topology::{FORMAT_8, FORMAT_9};
 
 use super::LogServer;
 use crate::{
@@ -110,11 +110,19 @@ impl LogServer {
             if self.catalog.format >= FORMAT_8 {
                 self.peers.send(peer, &Envelope::Usage(self.disk.space.usage()));
             }
+            // It comes ahead of the answers that the peer needs in order to lead.
+            if let Some(word) = self.word_of_sources() {
+                self.peers.send(peer, &word);
+            }
             for replica in &mut self.replicas {
                 replica.group.on_connect(peer, &mut self.peers)?;
             }
         }
         Ok(())
+    }
+
+    pub(super) fn word_of_sources(&self) -> Option<Envelope> {
+        self.catalog_standing.as_ref()?.word().filter(|_| self.catalog.format >= FORMAT_9).map(Envelope::Sources)
     }
 
     fn on_envelope(&mut self, io: &mut dyn Io, peer: NodeId, envelope: Envelope) -> Result<(), Fatal> {
@@ -166,6 +174,7 @@ impl LogServer {
             Envelope::Saved(tenures) => self.peers.on_saved(peer, tenures),
             Envelope::Continuity(logs) => self.on_continuity(&logs),
             Envelope::CutsUndone(epoch) => self.cutter.iter_mut().for_each(|cutter| cutter.end_epoch(epoch)),
+            Envelope::Sources(word) => self.catalog_standing.iter_mut().for_each(|it| it.on_word(io, word)),
             Envelope::Ping => self.peers.send(peer, &Envelope::Pong),
             Envelope::Pong => self.slow_peers.on_pong(io.now(), peer),
         }

@@ -7,7 +7,7 @@
 //! | a node | names the digest of | is confirmed |
 //! |---|---|---|
 //! | a replica of the registry | the catalog that the registry has, once it knows | always: the logs check one another |
-//! | another log server | its host's catalog | always |
+//! | another log server | its host's catalog, unless that is [`Superseded`] | always |
 //! | any other | its host's catalog | while it has links to two replicas of the registry |
 //!
 //! So a node gets its first links to the registry only with the registry's own catalog, and may then fall behind. The registry
@@ -18,7 +18,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{NodeId, Superseded};
 
 /// To how many of the registry's replicas a confirmed node has links. One alone may be a leftover of the undone history.
 const CONFIRMING_REPLICAS: usize = 2;
@@ -57,14 +57,21 @@ pub(super) struct Claim {
 
 impl CatalogCheck {
     /// The claim of the node `me`, which has links to some nodes, and as a replica of the registry has `vouched` for a digest.
-    pub(super) fn claim(&self, me: NodeId, vouched: Option<u64>, is_linked: impl Fn(NodeId) -> bool) -> Claim {
+    pub(super) fn claim(
+        &self,
+        me: NodeId,
+        vouched: Option<u64>,
+        superseded: Option<Superseded>,
+        is_linked: impl Fn(NodeId) -> bool,
+    ) -> Claim {
         let linked = || self.registry.iter().filter(|&&replica| is_linked(replica)).count();
         let is_replica = self.registry.contains(&me);
-        let own = if is_replica { None } else { (self.host_digests)() };
+        let own = if is_replica || superseded.is_some() { None } else { (self.host_digests)() };
+        let told = superseded.filter(|_| !is_replica).and_then(|superseded| superseded.sources);
         Claim {
             digest: if is_replica { vouched } else { own.map(|own| own.ids) },
             writes: own.filter(|_| self.is_gateway).map(|own| own.sources),
-            holds: own.filter(|_| self.is_log_server).map(|own| own.sources),
+            holds: own.filter(|_| self.is_log_server).map(|own| own.sources).or(told),
             is_confirmed: self.is_log_server || linked() >= CONFIRMING_REPLICAS,
         }
     }
@@ -97,7 +104,7 @@ mod tests {
             is_gateway: node == GATEWAY,
             host_digests: Box::new(move || Some(CatalogDigests { ids, sources })),
         };
-        check.claim(NodeId(node), Some(ids), |_| false)
+        check.claim(NodeId(node), Some(ids), None, |_| false)
     }
 
     #[test]

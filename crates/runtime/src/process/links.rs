@@ -22,7 +22,7 @@ use super::{
     socket::{Dialer, Listener, open_file_limit},
     socket_folder::LocalSockets,
 };
-use crate::{Address, AddressBook, Event, Link, NodeId, Service};
+use crate::{Address, AddressBook, Event, Link, NodeId, Service, Superseded};
 
 /// Connections whose dialer has yet to authenticate. One more closes the oldest.
 const MAX_UNAUTHENTICATED: usize = 4096;
@@ -50,6 +50,7 @@ pub(super) struct Links {
     pub(super) catalog_check: Option<CatalogCheck>,
     /// The digest of the registry's catalog, at one of its replicas.
     pub(super) vouched: Option<u64>,
+    superseded: Option<Superseded>,
     dialer: Dialer,
     notifier: Notifier,
     listener: Option<Listener>,
@@ -92,6 +93,7 @@ impl Links {
             credentials: Credentials::new(config.me, *incarnation, &config.secrets, config.fingerprint, dialect),
             catalog_check: None,
             vouched: None,
+            superseded: None,
             dialer: Dialer::new(host, local),
             notifier,
             addresses: config.addresses,
@@ -153,6 +155,16 @@ impl Links {
     pub(super) fn set_format(&mut self, format: u32) {
         self.credentials.dialect.sends = format;
         self.close_if(|connection| connection.peer_speaks.is_some_and(|formats| !formats.contains(format)));
+    }
+
+    /// The clients that an earlier claim has admitted have to dial again.
+    pub(super) fn set_superseded(&mut self, superseded: Option<Superseded>) {
+        let is_news = std::mem::replace(&mut self.superseded, superseded) != superseded && superseded.is_some();
+        if is_news && self.catalog_check.as_ref().is_some_and(|check| !check.registry.contains(&self.credentials.me)) {
+            self.close_if(|connection| {
+                connection.link.is_some_and(|link| link.service == Service::Log && !link.dialed)
+            });
+        }
     }
 
     fn close_if(&mut self, is_over: impl Fn(&Connection) -> bool) {
@@ -325,7 +337,7 @@ impl Links {
             && self.connections.get(&serial).is_some_and(Connection::is_in_handshake)
         {
             let is_linked = |node| self.connections.values().any(|connection| connection.is_open_to(node));
-            self.credentials.claim = Some(check.claim(self.credentials.me, self.vouched, is_linked));
+            self.credentials.claim = Some(check.claim(self.credentials.me, self.vouched, self.superseded, is_linked));
         }
         let Some(connection) = self.connections.get_mut(&serial) else { return Ok(()) };
         let deliver = |link, message| self.events.push_back((link, Event::Received(message)));

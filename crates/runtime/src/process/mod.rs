@@ -45,7 +45,10 @@ pub use self::{
     socket::{listening_address, open_file_limit},
     socket_folder::SocketFolder,
 };
-use crate::{Address, AddressBook, Build, Disk, Fatal, Incarnation, Instant, Io, Link, NodeId, Role, Secrets, Service};
+use crate::{
+    Address, AddressBook, Build, Disk, Fatal, Incarnation, Instant, Io, Link, NodeId, Role, Secrets, Service,
+    Superseded,
+};
 
 /// The longest that other events are deferred for the links that a role awaits.
 const MAX_DEFERRAL: Duration = Duration::from_millis(150);
@@ -280,6 +283,10 @@ impl Io for Process {
 
     fn vouch_for(&mut self, digest: Option<u64>) {
         self.links.vouched = digest;
+    }
+
+    fn set_superseded(&mut self, superseded: Option<Superseded>) {
+        self.links.set_superseded(superseded);
     }
 
     fn send_bytes(&mut self, link: Link, message: &[u8]) {
