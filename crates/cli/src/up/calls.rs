@@ -5,7 +5,7 @@
 //!
 //! | the host that is called | what it does |
 //! |---|---|
-//! | is about to found a cluster | takes the caller's catalog instead |
+//! | is about to found a cluster | founds none, and waits for its own registry or for one that it can follow |
 //! | is of the caller's cluster or of none, and hears no majority of its registry | follows the caller's, if that has one |
 //! | has logs of another cluster, and no backup began that | stops, if the caller hears all three replicas |
 //!
@@ -15,7 +15,6 @@
 
 use std::{
     net::IpAddr,
-    sync::{Arc, mpsc},
     thread,
     time::{Duration, SystemTime},
 };
@@ -23,7 +22,10 @@ use std::{
 use anyhow::Result;
 use cutwater_log_client::{CatalogFollower, HostLogs};
 use cutwater_protocol::ClusterId;
-use cutwater_runtime::{Address, AddressBook, Fatal, Incarnation, Instant, Io, Secrets, process::Datagrams};
+use cutwater_runtime::{
+    AddressBook, Event, Fatal, Incarnation, Instant, Io, Link, Role, Secrets,
+    process::{Datagrams, Process},
+};
 use cutwater_topology::{Catalog, Layout, Member, Publisher};
 use serde::{Deserialize, Serialize};
 
@@ -87,6 +89,9 @@ pub struct Calls {
     due: Instant,
     /// When this host last heard a majority of its registry, or else started.
     confirmed: Instant,
+    /// Whether its nodes have yet to start. A replica that a caller has here then counts towards that one's majority.
+    is_founder: bool,
+    has_followed: bool,
 }
 
 impl Calls {
@@ -97,7 +102,14 @@ impl Calls {
         let warn =
             |error: &_| tracing::warn!(%error, "UDP port {port} cannot be opened, so no other host can call this one");
         let datagrams = bind(port).inspect_err(warn).or_else(|_| bind(0)).ok()?;
-        Some(Calls { host: host.to_owned(), datagrams, due: Instant::START, confirmed: Instant::START })
+        Some(Calls {
+            host: host.to_owned(),
+            datagrams,
+            due: Instant::START,
+            confirmed: Instant::START,
+            is_founder: false,
+            has_followed: false,
+        })
     }
 
     /// Calls and answers, if that is due, and says when it next is. `logs` looks at this host's log servers.
@@ -118,7 +130,10 @@ impl Calls {
                 Some(call.cluster) != follower.cluster()
                     || call.registry.iter().any(|(node, address)| address.incarnation > known.incarnation(node))
             };
-            let calls = Vec::from_iter(self.receive().filter(is_news));
+            let mut calls = Vec::from_iter(self.receive().filter(is_news));
+            for call in calls.iter_mut().filter(|_| self.is_founder) {
+                call.has_majority |= call.registry.iter().any(|(_, replica)| replica.host == self.host);
+            }
             if !calls.is_empty() {
                 let logs = logs(follower.catalog());
                 follower.set_logs(logs);
@@ -129,6 +144,7 @@ impl Calls {
                     has_entries: logs.have_entries,
                     alone_for: io.now() - self.confirmed,
                 };
+                self.has_followed |= calls.iter().any(|call| standing.follows(call));
                 calls.iter().try_for_each(|call| answer(io, standing, logs, call))?;
             }
         }
@@ -183,8 +199,12 @@ fn answer(io: &mut dyn Io, standing: Standing, logs: HostLogs, call: &Call) -> R
 
 impl Call {
     fn hosts(&self) -> String {
-        Vec::from_iter(self.registry.iter().map(|(_, replica)| &*replica.host)).join(", ")
+        hosts_of(&self.registry)
     }
+}
+
+fn hosts_of(registry: &AddressBook) -> String {
+    Vec::from_iter(registry.iter().map(|(_, replica)| &*replica.host)).join(", ")
 }
 
 fn registry_of(layout: &Layout) -> AddressBook {
@@ -199,7 +219,7 @@ pub fn would_found(data: &DataDir, host: &str, catalog: &Catalog) -> bool {
         .is_some_and(|founder| following::host_logs(&[data.node_dir(&founder.name)]) == HostLogs::default())
 }
 
-/// Listens for a running cluster that this host belongs to. If one calls, this waits for its catalog, which is then `known`.
+/// Listens for a running cluster that this host belongs to. If one calls, this waits for a registry, whose catalog is then `known`.
 pub fn listen(data: &DataDir, host: &str, secrets: Secrets, known: &mut Known) -> Result<()> {
     let Some(calls) = Calls::open(host, &known.catalog.layout, &secrets) else { return Ok(()) };
     let hear = |_| {
@@ -209,29 +229,56 @@ pub fn listen(data: &DataDir, host: &str, secrets: Secrets, known: &mut Known) -
     let time =
         if host == "localhost" || host.parse::<IpAddr>().is_ok() { LISTENING_TIME } else { NAMED_LISTENING_TIME };
     let Some(call) = (0..time.div_duration_f32(INTERVAL) as u32).find_map(hear) else { return Ok(()) };
-    let mut guess = known.clone();
-    let layout = Arc::make_mut(&mut Arc::make_mut(&mut guess.catalog).layout);
-    for (replica, node) in &mut layout.nodes {
-        if let Some(Address { host, port, incarnation }) = call.registry.get(*replica).cloned() {
-            (node.host, node.port, node.incarnation) = (host, port, incarnation);
-        }
+    let follower = CatalogFollower::new(known.first.clone(), known.catalog.clone(), known.tag, None);
+    let mut process = Process::new(following::config(data, host, secrets, &known.catalog))?;
+    let next_warning = process.now() + WARNING_INTERVAL;
+    let calls = Calls { is_founder: true, confirmed: process.now(), ..calls };
+    let mut search = Search { calls, follower, callers: call.hosts(), next_warning, is_over: false };
+    let stop = process.run(&mut search);
+    if !search.is_over {
+        return Err(stop.into());
     }
-    let (sender, news) = mpsc::channel();
-    following::follow(data, host, secrets, guess, None, move |news| sender.send(news).is_ok())?;
-    let (catalog, stored) = loop {
-        match news.recv_timeout(WARNING_INTERVAL) {
-            Ok(news) => break news?,
-            Err(_) => tracing::warn!(
-                "this host belongs to a cluster on {}, and waits for its catalog. If a backup began that, start this host with \
-                 --join. For a new cluster, stop those hosts first, or use another secret",
-                call.hosts()
-            ),
-        }
-    };
-    tracing::info!("this host belongs to a cluster on {}, and rejoins it", call.hosts());
-    data.save_catalog(&stored)?;
-    (known.catalog, known.tag) = (catalog, stored.tag);
+    if let Some((catalog, stored)) = search.follower.take_news() {
+        let hosts = hosts_of(&registry_of(&catalog.layout));
+        tracing::info!("this host belongs to a cluster on {hosts}, and rejoins it");
+        data.save_catalog(&stored)?;
+        (known.catalog, known.tag) = (catalog, stored.tag);
+    }
     Ok(())
+}
+
+/// The wait of a founder that has been called. It dials the first places, and follows calls like any host that has no cluster.
+struct Search {
+    calls: Calls,
+    follower: CatalogFollower,
+    callers: String,
+    next_warning: Instant,
+    /// Whether it has a catalog, or has heard a registry at the first places that needs none.
+    is_over: bool,
+}
+
+impl Role for Search {
+    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        self.follower.handle(io, link, event)
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+        self.is_over =
+            self.follower.catalog().version > 0 || self.follower.majority().is_some() && !self.calls.has_followed;
+        if self.is_over {
+            return Err(Fatal::config("the cluster has been found"));
+        }
+        if io.now() >= self.next_warning {
+            self.next_warning = io.now() + WARNING_INTERVAL;
+            tracing::warn!(
+                "this host belongs to a cluster on {}, and waits for most of its registry. If a backup began that, start this host \
+                 with --join. For a new cluster, stop those hosts first, or use another secret",
+                self.callers
+            );
+        }
+        let due = self.calls.poll(io, &mut self.follower, |_| HostLogs::default())?;
+        Ok(due.min(self.follower.poll(io)?))
+    }
 }
 
 #[cfg(test)]

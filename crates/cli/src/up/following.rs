@@ -108,6 +108,16 @@ impl<F: FnMut(News) -> bool> Role for Forwarder<F> {
     }
 }
 
+/// How a supervisor dials the registry.
+pub fn config(data: &DataDir, host: &str, secrets: Secrets, catalog: &Catalog) -> Config {
+    let (me, mut addresses) = (NodeId::SUPERVISOR, catalog.layout.addresses());
+    addresses.learn(me, &Address { host: host.to_owned(), ..Address::default() });
+    let (dir, sockets) = (data.0.clone(), data.sockets());
+    // Any build may follow the catalog, in any format.
+    let (fingerprint, build, format) = (ANY_CLUSTER, Build::default(), 0);
+    Config { me, addresses, listen: false, secrets, fingerprint, build, format, dir, sockets }
+}
+
 /// Delivers each catalog that differs from the one before, until that returns false. Given the supervisor's
 /// heartbeat, it also tells the cluster that this host is up, and makes and answers its [calls](super::calls).
 pub fn follow(
@@ -118,13 +128,8 @@ pub fn follow(
     heartbeat: Option<Arc<Mutex<Heartbeat>>>,
     deliver: impl FnMut(News) -> bool + Send + 'static,
 ) -> Result<()> {
-    let (me, mut addresses) = (NodeId::SUPERVISOR, catalog.layout.addresses());
-    addresses.learn(me, &Address { host: host.to_owned(), ..Address::default() });
-    let (dir, sockets) = (data.0.clone(), data.sockets());
+    let config = config(data, host, secrets.clone(), &catalog);
     let calls = heartbeat.as_ref().and_then(|_| Calls::open(host, &catalog.layout, &secrets));
-    // Any build may follow the catalog, in any format.
-    let (fingerprint, build, format) = (ANY_CLUSTER, Build::default(), 0);
-    let config = Config { me, addresses, listen: false, secrets, fingerprint, build, format, dir, sockets };
     let unplanned = data.record().ok().flatten().and_then(|record| record.unplanned);
     let knows_first = unplanned.is_none_or(|cluster| first.is_first_of(cluster));
     let follower = CatalogFollower::new(first, catalog, tag, data.catalog().ok().and_then(|stored| stored.cluster));

@@ -1,0 +1,46 @@
+"""The first three hosts are put back to before their log servers moved, and acknowledge a write. One of the later hosts starts again, and the first host is
+replaced by an empty machine. That must rejoin the other two, and not follow the lone leftover."""
+from kit import *
+
+FILES = {"s.dl": ".decl item(key: number)\n", "network.toml": '[sources.s]\nschema = "s.dl"\n[views.item]\nfrom = ["s.item"]\npublic = true\n'}
+FIRST, JOINED = (1, 2, 3), (4, 5, 6)
+
+
+def is_settled():
+    status, report = c.once("operator", "GET", "/v1/status", timeout=2)
+    return status == 200 and sum(it["name"].startswith("log-") and it["health"] == "healthy" for it in report["nodes"]) == 3
+
+
+with Cluster(FILES, "--move-after", "2s", "--shards", 1, "--gateways", 3, hosts=3) as c:
+    c.write("s", insert={"item": [[1]]})
+    c.register("t", "q", ".decl q(key: number)\n.output q\nq(k) :- item(k).")
+    c.stop()
+    for host in FIRST:
+        subprocess.run(["cp", "-a", c.data(host), c.folder / f"copy-{host}"], check=True)
+    c.start()
+    for host in JOINED:
+        c.launch(host, "--move-after", "2s", join=True)
+    wait_for(lambda: all((c.data(host) / "nodes.json").exists() for host in JOINED), 60) or unclear("a host has not joined")
+    for host in FIRST:
+        wait_for(is_settled, 60) or unclear("the log servers do not catch up")
+        c.crash(host), shutil.rmtree(c.data(host))
+        wait_for(lambda: len(c.nodes("log")) == 3, 60) or unclear("a log server has not moved")
+    time.sleep(3)
+    c.stop()
+
+    for host in FIRST:
+        os.rename(c.folder / f"copy-{host}", c.data(host))
+    c.flags[1] = "5m"
+    c.start()
+    c.write("s", insert={"item": [[2]]})
+    urls = c.urls()
+    c.urls = lambda: urls
+    c.crash(1), shutil.rmtree(c.data(1))
+    c.launch(4, join=True)
+    wait_for(lambda: c.nodes("log", 4), 60) or unclear("the leftover has not started")
+    time.sleep(2)
+    c.launch(1)
+    status, answer = c.call("tenant:t", "GET", "/v1/queries/q/answer", url=f"http://127.0.0.1:{PORT}", timeout=5, patience=25)
+    if status != 200 or [2] not in answer["rows"]:
+        broken(f"host 1 answers {answer}, and has the log servers {[it['name'] for it in c.nodes('log', 1)]}")
+    holds("host 1 has rejoined the other two")
