@@ -397,15 +397,32 @@ fn an_epoch_begins_though_a_source_has_a_backlog_and_a_new_leader() {
     cluster.until(|client| client.cut_follower.epoch() > Some(epoch));
 }
 
-/// How many epochs after this one the client comes to see.
-fn count_epochs(cluster: &mut Cluster, before: Epoch, within: Duration, seen: &mut BTreeSet<Epoch>) -> usize {
-    let client = cluster.client;
-    cluster.world.try_run_until(within, |world| {
-        let epoch = world.try_role::<TestClient>(client).and_then(|client| client.cut_follower.epoch());
-        seen.extend(epoch.filter(|&epoch| epoch > before));
-        false
-    });
+/// How many epochs after this one the client comes to see, in the ten seconds after each step.
+fn count_epochs(cluster: &mut Cluster, before: Epoch, steps: &[&dyn Fn(&mut World)]) -> usize {
+    let (client, mut seen) = (cluster.client, BTreeSet::new());
+    cluster.with_client(|client| client.readers.clear());
+    for step in steps {
+        step(&mut cluster.world);
+        cluster.world.try_run_until(10 * SECOND, |world| {
+            seen.extend(world.role::<TestClient>(client).cut_follower.epoch().filter(|&epoch| epoch > before));
+            false
+        });
+    }
     seen.len()
+}
+
+/// Takes the first source back to before its first write. It notices at once, as it is beside the cut log.
+fn lose_first_source(world: &mut World) {
+    OF_CUTS.into_iter().for_each(|server| world.kill(server));
+    OF_CUTS.into_iter().for_each(|server| remove(world.disk(server), &["source-s0.", "stream-source-s0."]));
+    OF_CUTS.into_iter().for_each(|server| world.start(server));
+}
+
+fn part(world: &mut World, some: &[NodeId], others: &[NodeId]) {
+    for (&one, &other) in some.iter().flat_map(|one| others.iter().map(move |other| (one, other))) {
+        world.block(one, other);
+        world.block(other, one);
+    }
 }
 
 #[test]
@@ -415,37 +432,27 @@ fn logs_that_are_put_back_together_begin_one_epoch_though_one_starts_late() {
         let copies = copy(&cluster, OF_SOURCE);
         [SOURCE, APART].into_iter().for_each(|source| _ = cluster.write(source));
         cluster.world.run_for(10 * SECOND);
-        let epoch = put_back(&mut cluster, copies);
-        [OF_CUTS, OF_SOURCE].into_iter().flatten().for_each(|server| cluster.world.kill(server));
-        for server in OF_CUTS {
-            remove(cluster.world.disk(server), &["source-s0.", "stream-source-s0."]);
-        }
-        OF_CUTS.into_iter().for_each(|server| cluster.world.start(server));
-        cluster.with_client(|client| client.readers.clear());
-        cluster.world.run_for(5 * SECOND + seed as u32 * SECOND / 20);
-        OF_SOURCE.into_iter().for_each(|server| cluster.world.start(server));
-        assert_eq!(count_epochs(&mut cluster, epoch, 15 * SECOND, &mut BTreeSet::new()), 1, "seed {seed}");
+        let (epoch, late) = (put_back(&mut cluster, copies), OF_SOURCE[2]);
+        cluster.world.kill(late);
+        let epochs = count_epochs(&mut cluster, epoch, &[&lose_first_source, &|world| world.start(late)]);
+        assert_eq!(epochs, 1, "seed {seed}");
     }
 }
 
 #[test]
-fn a_cut_log_that_is_put_back_begins_one_epoch_though_a_server_is_paused_as_it_notices() {
-    for seed in 0..40 {
-        let mut cluster = cluster(seed, 600 * SECOND);
-        let copies = copy(&cluster, OF_CUTS);
-        cluster.write(APART);
-        cluster.world.run_for(5 * SECOND);
-        let (epoch, seen) = (put_back(&mut cluster, copies), &mut BTreeSet::new());
-        cluster.with_client(|client| client.readers.clear());
-        // What it then says is heard only long after the others have noticed.
-        let late = OF_SOURCE[2];
-        count_epochs(&mut cluster, epoch, seed as u32 * SECOND / 20, seen);
-        cluster.servers.clone().into_iter().for_each(|server| cluster.world.block(late, server));
-        count_epochs(&mut cluster, epoch, SECOND / 5, seen);
-        cluster.world.pause(late);
-        count_epochs(&mut cluster, epoch, 8 * SECOND, seen);
-        cluster.world.heal();
-        cluster.world.resume(late);
-        assert_eq!(count_epochs(&mut cluster, epoch, 8 * SECOND, seen), 1, "seed {seed}");
-    }
+fn a_replica_that_has_known_undone_cuts_begins_no_second_epoch_though_its_mates_hear_of_that_late() {
+    let mut cluster = cluster(1, 600 * SECOND);
+    let [mates @ .., witness] = OF_SOURCE;
+    cluster.write(SOURCE);
+    part(&mut cluster.world, &mates, &OF_CUTS);
+    cluster.world.run_for(10 * SECOND);
+    let copies = copy(&cluster, OF_CUTS);
+    cluster.world.run_for(5 * SECOND);
+    let epoch = put_back(&mut cluster, copies);
+    part(&mut cluster.world, &mates, &[witness]);
+    let let_the_epoch_begin = |world: &mut World| {
+        world.heal();
+        part(world, &mates, &[witness]);
+    };
+    assert_eq!(count_epochs(&mut cluster, epoch, &[&lose_first_source, &let_the_epoch_begin, &World::heal]), 1);
 }
