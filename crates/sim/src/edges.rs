@@ -393,7 +393,7 @@ fn cut_off_beside_a_failure(workers: u32, limit: fn(&Cluster) -> &Cell<u64>) {
     story.cluster.world().heal();
     story.recover();
     assert_eq!(story.settle(), None);
-    assert_eq!(story.cluster.world().fatal_errors(), []);
+    assert_eq!(story.cluster.world().fatal_errors(), [], "bug 80: a copy has served cuts of the gap");
 }
 
 #[test]
