@@ -441,8 +441,9 @@ fn logs_that_are_put_back_together_begin_one_epoch_though_one_starts_late() {
 
 #[test]
 fn a_replica_that_has_known_undone_cuts_begins_no_second_epoch_though_its_mates_hear_of_that_late() {
-    let mut cluster = cluster(1, 600 * SECOND);
-    let [mates @ .., witness] = OF_SOURCE;
+    // These three share no log with the cut log's servers.
+    let mut cluster = Cluster::of(1, 9, 7, Settings::default());
+    let [mates @ .., witness] = [6, 7, 8].map(NodeId);
     cluster.write(SOURCE);
     part(&mut cluster.world, &mates, &OF_CUTS);
     cluster.world.run_for(10 * SECOND);
