@@ -23,8 +23,10 @@ back. The test is `no_replica_leaves_while_the_disk_of_an_idle_one_hangs`, in `s
 **Still open.** A disk that begins to hang after that sync. The newcomer starts empty and needs the answers of both others, as the [fence](fencing-a-moved-replica.md) does, and to do with one could lose writes.
 `known_issue_a_source_goes_on_if_a_disk_begins_to_hang_after_the_takeover` is expected to fail.
 
-**Also still open,** as another tester found: a disk that begins to hang a second or so *before* the mark. The sound replica shuts the leaver out on the strength of heartbeats, and if that stops the registry, the mark is never taken back.
-It should wait for word that the other has synced, which has not been tried. `tests/bugs/open/150_…` is expected to fail.
+**A hang before the mark.** Another tester began the hang a second or so *before* the mark. The sound replica shut the leaver out on the strength of heartbeats, which need no disk, and if that stopped the registry, the mark was never taken back.
+Since format 9 each of the two that stay tells the other once it has synced after the mark (`PeerMessage::Synced`), and neither shuts the leaver out before it has heard that. That costs a handover a tick, and it waits until both hosts have the catalog with the mark.
+The test is `tests/bugs/150_disk_hangs_just_before_the_mark.py`. An earlier format has no such message, so there it is as before.
 
-**The fix has a cost that is open too.** If every sync takes 0.7 s, a checkpoint looks like a hang, the mark is taken back each time, and a drain may not end. Before the fix that drain took 27 s. Nothing stops meanwhile,
-so the old bug was worse. `tests/bugs/open/150_drain_on_evenly_slow_disks.py` is expected to fail.
+**A regression of the first fix.** If every sync took 0.7 s, a drain did not end. The first batch of each file of the write-ahead log also syncs four folders, so every checkpoint looked like a hang, and the mark was taken back.
+Such a batch is now allowed five times as long. That drain takes 32 s, against 27 s before bug 150 was mended. On a disk whose syncs take over 0.2 s, a hang that begins at a checkpoint is reported later: after ten syncs' time.
+The test is `tests/bugs/150_drain_on_evenly_slow_disks.py`.

@@ -8,6 +8,18 @@
 
 **The fix.** Once a log shows a new generation, earlier confirmations count no more. None of those 750 seeds has a second epoch now.
 
-**The cost.** An epoch begins about a tenth of a second later, or when the last of those elections is over. A log that notices the restore only after another has finished its election would still begin an epoch of its own.
+**The cost.** An epoch begins about a tenth of a second later, or when the last of those elections is over.
 
 **The test.** `every_log_confirms_its_head_anew_once_one_has_a_new_generation` in `crates/log/src/cutter/mod.rs`.
+
+**A log that notices late.** That still began a second epoch, in two ways, each of which a test then showed.
+
+- A source that was put back, and started after the others, confirmed its head as soon as it had a leader. The epoch began on that, and the verdict that followed began a generation. Now a leader that has yet to be compared with the cuts
+  confirms nothing for 2 s. It cannot wait for ever, as a new leader of the cut log answers nobody before its first cut, which may be that epoch's. If it has confirmed, it begins no generation for 2 s, by when the epoch has its head.
+- One replica had known the undone cuts, and began a generation of which its mates heard only after the epoch. A generation does not say what it is for. Such a log uses no position again, and needs none, so since format 9 its
+  server asks the cut log to end *that* epoch (`Envelope::CutsUndone`), which does nothing once it is over.
+
+That delays an epoch by up to 2 s where logs have restarted and the cut log's leader has yet to take a cut. It assumes that a message between the servers takes under half a second; a slower one can only cost a second epoch.
+The tests are `logs_that_are_put_back_together_begin_one_epoch_though_one_starts_late` and `a_replica_that_has_known_undone_cuts_begins_no_second_epoch_though_its_mates_hear_of_that_late`, in `crates/log/tests/logs/restores.rs`.
+
+**What is left.** Before format 9 a generation is the only way to ask for an epoch, so the second case remains there (`known_issue_nor_does_it_before_format_9`).

@@ -25,13 +25,28 @@ Each replica parses each new catalog once, on its loop. A node that restarts whi
 **The test.** `tests/bugs/166_host_with_an_undone_catalog_takes_no_part.py` failed by rows, and without that check by a write, in its second part. Its first part passed before too, as those nodes stopped by themselves.
 `166_gateway_restarts_while_the_registry_is_down.py` guards what must still work. `topology/src/catalog/digests.rs` and `cli/src/node.rs` have tests of the siblings. So has the simulation (`a_leader_takes_no_step_from_an_undone_catalog`), which has no handshake, and does not run the check.
 
-**What it does not cover.** A node of a version before 0.4.0 makes no claim, and is admitted as before. Log servers are always admitted, so a gateway can reach a server that holds only sources, and has the same undone catalog.
-That matters if the server comes to lead a source while its supervisor is paused and has yet to hear of the present catalog. A machine that is frozen as a whole through the restore counts its old links until its first packets are answered, about one round trip after it wakes.
+**What it does not cover.** A machine that is frozen as a whole through the restore counts its old links until its first packets are answered, about one round trip after it wakes. See also the end.
 
 **A later attack.** A tester of the fix found that it could stop writes while the cut log was down. A source's server whose host had missed the collection of a revision became leader, and as nobody was confirmed, no gateway with the present catalog could link to it.
 Now a gateway and a log server that holds only sources also link if the schemas in force are the same (`Catalog::sources_digest`), as a write then means the same to both. That adds up to 12 bytes to a handshake.
 The test is `166_stale_leader_of_a_source_admits_current_gateways.py`. To keep a gateway confirmed once it has been would have let one with an undone catalog write to undone relations again.
 
-A server that had missed a whole `apply`, and so might have other schemas, did not come to lead in any of the runs that tried for it. Nor did it stand in for a mate that failed while the cut log was down, with or without the check of catalogs.
+A server that had missed a whole `apply`, and so has other schemas, is [bug 176](bug-176-a-host-that-missed-an-apply-stops-writes.md).
 
 The same tester saw that a program could not start if its folder had a subfolder, such as `lost+found`, which `discard_other_rules` failed to remove. Subfolders are now left alone, and the test in `cli/src/node.rs` has one.
+
+**A source's own server.** Log servers are always admitted, so a gateway could reach a server that holds only sources, and has the same undone catalog. On real processes its write to an undone relation was acknowledged, under an index that
+another relation had by then: while the host's supervisor was paused, and also with nothing paused, when the host returned while the cut log was down.
+
+Such a server now compares its catalog with the registry's after its start and in each new epoch, and since format 9 tells its peers which sources were confirmed, and in which epoch (`log/src/catalog_standing.rs`). If the registry has another catalog,
+or a peer's word is of a later epoch and names other sources, the server closes its clients' links, and from then on claims only the sources that it was told of. It still leads, and serves every gateway that has those, as a server needs no schema to take a write.
+To stop it, or to keep it from leading, would have cost the log a replica that it may need.
+
+That costs a question for the catalog at each start and epoch, and one each second while the catalogs differ, and some 30 bytes to each peer at each tick. A cluster whose log servers all hold the registry does none of it.
+The test is `tests/bugs/166_source_server_with_an_undone_catalog_refuses_its_gateway.py`, both of whose parts failed before.
+
+**What is left.** Before format 9 no peer tells a server that returns while the registry is down (`tests/bugs/open/166_undone_host_returns_while_the_registry_is_down_before_format_9.py`).
+
+A node of a version before 0.4.0 makes no claim. Once format 8 is in force it is refused for its format, so it matters only while the present catalog has an earlier one, when such versions are rightly members. No fix is possible there:
+its handshake names only version 0, its id and its formats, and a write names a relation only by its index, so both have the same bytes under an undone catalog as under the present one. To refuse it is to refuse every rolling upgrade, and two such nodes would still
+link to each other. `known_issue_a_gateway_of_an_earlier_version_with_an_undone_catalog_is_refused_before_format_8`, in `crates/runtime/tests/process.rs`, is expected to fail, and the test before it shows the refusal in format 8.

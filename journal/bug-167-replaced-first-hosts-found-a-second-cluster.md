@@ -36,5 +36,9 @@ The tests are `167_later_host_does_not_undo_a_put_back.py`, `167_restored_host_i
 A second cluster's log hosts still stop when a whole registry calls them. They keep their folders, and to let both clusters go on acknowledging writes is worse.
 
 **What is left of it.** If the later hosts run with a majority after a put-back, there are two clusters with one id. A put-back host that is alone for 5 s then sees just what one that has missed the moves sees, and joins the later hosts
-(`tests/bugs/open/167_put_back_host_starts_alone_beside_all_later_hosts.py`). An empty founder takes the catalog of any caller, even a lone one, as it must not found a cluster; that comes from reading. A name that a resolver's own cache
+(`tests/bugs/open/167_put_back_host_starts_alone_beside_all_later_hosts.py`). A name that a resolver's own cache
 keeps at the old address for longer than the founder listens counts as a cluster that is cut off.
+
+**An empty founder beside a lone leftover.** A founder took the catalog of any caller. So after a put-back, a replacement of the first host followed one leftover later host, ran no log server, and served nothing.
+Now a call only keeps it from founding. It then dials the first places, and follows calls by the same rule as any host without a cluster (`Search`, in `calls.rs`): its own registry comes first, and a caller needs a majority, towards which a replica on the founder's own host counts.
+That costs such a host a second, and it waits while most of the moved registry is down. The test is `167_replaced_first_host_follows_no_lone_leftover.py`.

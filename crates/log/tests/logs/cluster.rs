@@ -106,6 +106,10 @@ impl Cluster {
         cluster
     }
 
+    pub fn catalog(&self) -> Arc<Catalog> {
+        Catalog::first(self.network.clone(), self.layout.clone())
+    }
+
     pub fn client(&self) -> &TestClient {
         self.world.role(self.client)
     }
