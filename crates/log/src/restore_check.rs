@@ -142,17 +142,12 @@ impl RestoreCheck {
         if cuts.has_reached(tip) {
             for (replica, &base) in replicas.iter_mut().zip(&*bases).filter(|(replica, _)| replica.awaits_verdict()) {
                 let evidence = Evidence { tip, base, floor: *floor, has_catalog: self.unconfirmed_catalog.is_none() };
-                match replica.judge(evidence, self.format >= FORMAT_9)? {
-                    Verdict::NeedsFloor => *is_asking = true,
-                    Verdict::CutsUndone if self.format >= FORMAT_9 => {
-                        if self.undone.replace(tip.epoch) != Some(tip.epoch) {
-                            let log = &replica.group.store().files.log;
-                            tracing::warn!(
-                                "{log} or the cut log was put back from a copy without the other; a new epoch begins"
-                            );
-                        }
-                    }
-                    _ => {}
+                let can_end_epoch = self.format >= FORMAT_9;
+                let verdict = replica.judge(evidence, can_end_epoch)?;
+                *is_asking |= verdict == Verdict::NeedsFloor;
+                if verdict == Verdict::CutsUndone && can_end_epoch && self.undone != Some(tip.epoch) {
+                    self.undone = Some(tip.epoch);
+                    replica.warn_of_restore();
                 }
             }
         }

@@ -201,13 +201,17 @@ impl Replica {
                 self.confirmation.ticks_in_doubt = 1;
             }
             Verdict::Restored | Verdict::CutsUndone => {
-                let log = &self.group.store().files.log;
-                tracing::warn!("{log} or the cut log was put back from a copy without the other; a new epoch begins");
+                self.warn_of_restore();
                 self.group.begin_generation();
             }
             Verdict::Undecided | Verdict::NeedsFloor => {}
         }
         Ok(verdict)
+    }
+
+    pub(crate) fn warn_of_restore(&self) {
+        let log = &self.group.store().files.log;
+        tracing::warn!("{log} or the cut log was put back from a copy without the other; a new epoch begins");
     }
 
     fn verdict(&self, Evidence { tip, base, floor, has_catalog }: Evidence<'_>) -> io::Result<Verdict> {
