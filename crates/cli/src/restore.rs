@@ -60,7 +60,8 @@ fn is_no_data(entry: fs::DirEntry) -> bool {
 
 /// A backup in a data folder, of which `up` has yet to make the logs.
 pub struct Restoring {
-    backup: Backup<BufReader<File>>,
+    /// `None` once it has been set aside.
+    backup: Option<Backup<BufReader<File>>>,
     /// The new cluster's first.
     pub catalog: Arc<Catalog>,
 }
@@ -73,12 +74,19 @@ impl Restoring {
         let Backup { header, catalog, .. } = &backup;
         let checked = Network::check(&catalog.network().definition)?;
         let catalog = catalog.restore(&checked, placement.layout(&checked, None)?, header.id, header.at).into();
-        Ok(Some(Restoring { backup, catalog }))
+        Ok(Some(Restoring { backup: Some(backup), catalog }))
+    }
+
+    /// Has the logs begin empty, as the cluster that began with this backup is running, and will fill them.
+    pub fn set_aside(&mut self) {
+        self.backup = None;
     }
 
     /// Makes the disks of this host's log servers, and removes the backup.
     pub fn finish(self, data: &DataDir, host: &str) -> Result<()> {
         data.remove_node_dirs()?;
+        let first = StoredCatalog::new(&self.catalog);
+        let Some(backup) = self.backup else { return data.finish_restoring(&first) };
         let mut servers = Vec::new();
         for node in self.catalog.layout.nodes.values().filter(|node| node.host == host) {
             if let NodeKind::Log { logs } = &node.kind {
@@ -88,8 +96,8 @@ impl Restoring {
         }
         let disks_of =
             |log| servers.iter().filter(|(logs, _)| logs.contains(&log)).map(|(_, disk)| disk.clone()).collect();
-        self.backup.restore(&self.catalog, disks_of).with_context(|| unusable(&data.backup_file()))?;
-        data.finish_restoring(&StoredCatalog::new(&self.catalog))
+        backup.restore(&self.catalog, disks_of).with_context(|| unusable(&data.backup_file()))?;
+        data.finish_restoring(&first)
     }
 }
 

@@ -5,8 +5,8 @@
 //!
 //! | the host that is called | what it does |
 //! |---|---|
-//! | is about to found a cluster | founds none, and waits for its own registry or for one that it can follow |
-//! | is of the caller's cluster or of none, and hears no majority of its registry | follows the caller's, if that has one |
+//! | is about to start on an empty folder, or on the backup that began the caller's cluster | starts no node, and waits for its own registry or for one that it can follow |
+//! | is of the caller's cluster or of none, and hears no majority of its registry | follows the caller's, if that has one or lacks this very host for it |
 //! | has logs of another cluster, and no backup began that | stops, if the caller hears all three replicas |
 //!
 //! A call only says where to dial. The catalog comes on a link, and is judged like any other. But a host never dials the earlier
@@ -15,25 +15,26 @@
 
 use std::{
     net::IpAddr,
+    sync::Arc,
     thread,
     time::{Duration, SystemTime},
 };
 
 use anyhow::Result;
 use cutwater_log_client::{CatalogFollower, HostLogs};
-use cutwater_protocol::ClusterId;
+use cutwater_protocol::{ClusterId, catalog::StoredCatalog};
 use cutwater_runtime::{
     AddressBook, Event, Fatal, Incarnation, Instant, Io, Link, Role, Secrets,
     process::{Datagrams, Process},
 };
-use cutwater_topology::{Catalog, Layout, Member, Publisher};
+use cutwater_topology::{Catalog, Layout, Member, NodeKind, Publisher};
 use serde::{Deserialize, Serialize};
 
 use super::following::{self, Known};
 use crate::data_dir::DataDir;
 
 const INTERVAL: Duration = Duration::from_millis(200);
-/// For how long a host listens before it founds a cluster. One that has just started also gives its own registry this long to answer.
+/// For how long a new host listens before it starts any node. One that has just started also gives its own registry this long to answer.
 const LISTENING_TIME: Duration = Duration::from_secs(1);
 /// The same for a host that is given by name, which the callers have to look up again.
 const NAMED_LISTENING_TIME: Duration = LISTENING_TIME.saturating_mul(2).saturating_add(Datagrams::DNS_TTL);
@@ -76,9 +77,15 @@ impl Standing {
         let is_foreign = (self.is_restored || call.is_restored) && self.digest != call.digest;
         let is_lost = match self.cluster {
             Some(own) => own == call.cluster && self.alone_for >= PATIENCE,
-            None => !self.has_entries && self.alone_for >= LISTENING_TIME,
+            // Logs that have only a backup's entries name no cluster.
+            None => (!self.has_entries || self.is_restored) && self.alone_for >= LISTENING_TIME,
         };
-        !is_foreign && is_lost && if self.has_entries { call.is_whole } else { call.has_majority }
+        let is_credible = match self.cluster {
+            Some(_) if self.has_entries => call.is_whole,
+            Some(_) => call.has_majority,
+            None => call.has_majority || call.registry.iter().any(|(_, replica)| replica.host == call.host),
+        };
+        !is_foreign && is_lost && is_credible
     }
 }
 
@@ -89,8 +96,8 @@ pub struct Calls {
     due: Instant,
     /// When this host last heard a majority of its registry, or else started.
     confirmed: Instant,
-    /// Whether its nodes have yet to start. A replica that a caller has here then counts towards that one's majority.
-    is_founder: bool,
+    /// Whether its nodes have yet to start. It is then of no cluster, though a host that has been down may have sent it a catalog.
+    is_new: bool,
     has_followed: bool,
 }
 
@@ -107,7 +114,7 @@ impl Calls {
             datagrams,
             due: Instant::START,
             confirmed: Instant::START,
-            is_founder: false,
+            is_new: false,
             has_followed: false,
         })
     }
@@ -125,20 +132,14 @@ impl Calls {
             }
             self.due = io.now() + INTERVAL;
             self.call(io, follower);
-            let known = registry_of(&follower.catalog().layout);
-            let is_news = |call: &Call| {
-                Some(call.cluster) != follower.cluster()
-                    || call.registry.iter().any(|(node, address)| address.incarnation > known.incarnation(node))
-            };
-            let mut calls = Vec::from_iter(self.receive().filter(is_news));
-            for call in calls.iter_mut().filter(|_| self.is_founder) {
-                call.has_majority |= call.registry.iter().any(|(_, replica)| replica.host == self.host);
-            }
+            let is_news =
+                |call: &Call| Some(call.cluster) != follower.cluster() || call.is_ahead_of(follower.catalog());
+            let calls = Vec::from_iter(self.receive().filter(is_news));
             if !calls.is_empty() {
                 let logs = logs(follower.catalog());
                 follower.set_logs(logs);
                 let standing = Standing {
-                    cluster: follower.cluster(),
+                    cluster: follower.cluster().filter(|_| !self.is_new),
                     digest: follower.catalog().cluster,
                     is_restored: follower.catalog().is_restored(),
                     has_entries: logs.have_entries,
@@ -198,6 +199,16 @@ fn answer(io: &mut dyn Io, standing: Standing, logs: HostLogs, call: &Call) -> R
 }
 
 impl Call {
+    fn is_ahead_of(&self, catalog: &Catalog) -> bool {
+        let known = registry_of(&catalog.layout);
+        self.registry.iter().any(|(node, address)| address.incarnation > known.incarnation(node))
+    }
+
+    /// Higher for a call that is likelier to be right. A host that has been down calls by the catalog that it had then.
+    fn rank(&self) -> (bool, u64) {
+        (self.has_majority, self.registry.iter().map(|(_, replica)| u64::from(replica.incarnation.0)).sum())
+    }
+
     fn hosts(&self) -> String {
         hosts_of(&self.registry)
     }
@@ -211,47 +222,56 @@ fn registry_of(layout: &Layout) -> AddressBook {
     layout.copies(Publisher::Registry).into_iter().map(|replica| (replica, layout.node(replica).address())).collect()
 }
 
-/// Whether it is for this host to found a cluster, which it has yet to do.
-pub fn would_found(data: &DataDir, host: &str, catalog: &Catalog) -> bool {
-    let founder = catalog.layout.copies(Publisher::Cuts).into_iter().min().map(|id| catalog.layout.node(id));
-    founder
-        .filter(|founder| catalog.version == 0 && founder.host == host)
-        .is_some_and(|founder| following::host_logs(&[data.node_dir(&founder.name)]) == HostLogs::default())
+/// Whether a host has nothing but the first layout to go by. Two such hosts and one that has been down would make a majority.
+pub fn is_new(data: &DataDir, host: &str, catalog: &Catalog) -> Result<bool> {
+    let servers = catalog.layout.nodes_on(host).filter(|(_, node)| matches!(node.kind, NodeKind::Log { .. }));
+    let folders = Vec::from_iter(servers.map(|(_, node)| data.node_dir(&node.name)));
+    let is_empty = if folders.is_empty() {
+        data.record()?.is_none()
+    } else {
+        following::host_logs(&folders) == HostLogs::default()
+    };
+    Ok(catalog.version == 0 && is_empty)
 }
 
-/// Listens for a running cluster that this host belongs to. If one calls, this waits for a registry, whose catalog is then `known`.
-pub fn listen(data: &DataDir, host: &str, secrets: Secrets, known: &mut Known) -> Result<()> {
-    let Some(calls) = Calls::open(host, &known.catalog.layout, &secrets) else { return Ok(()) };
+/// Listens for a running cluster that this host belongs to. If one calls, this waits for a registry. Says whether that has sent a
+/// catalog, which is then `known` and saved.
+pub fn listen(data: &DataDir, host: &str, secrets: Secrets, known: &mut Known) -> Result<bool> {
+    let Some(calls) = Calls::open(host, &known.catalog.layout, &secrets) else { return Ok(false) };
     let hear = |_| {
         thread::sleep(INTERVAL);
-        calls.receive().last()
+        calls.receive()
     };
     let time =
         if host == "localhost" || host.parse::<IpAddr>().is_ok() { LISTENING_TIME } else { NAMED_LISTENING_TIME };
-    let Some(call) = (0..time.div_duration_f32(INTERVAL) as u32).find_map(hear) else { return Ok(()) };
+    // A backup is restored beside what is left of the cluster that it was taken of.
+    let may_be_ours = |call: &Call| !known.catalog.is_restored() || call.digest == known.catalog.cluster;
+    let heard = (0..time.div_duration_f32(INTERVAL) as u32).flat_map(hear).filter(may_be_ours);
+    let Some(call) = heard.max_by_key(Call::rank) else { return Ok(false) };
     let follower = CatalogFollower::new(known.first.clone(), known.catalog.clone(), known.tag, None);
     let mut process = Process::new(following::config(data, host, secrets, &known.catalog))?;
     let next_warning = process.now() + WARNING_INTERVAL;
-    let calls = Calls { is_founder: true, confirmed: process.now(), ..calls };
-    let mut search = Search { calls, follower, callers: call.hosts(), next_warning, is_over: false };
+    let calls = Calls { is_new: true, confirmed: process.now(), ..calls };
+    let mut search = Search { calls, follower, call, news: None, next_warning, is_over: false };
     let stop = process.run(&mut search);
     if !search.is_over {
         return Err(stop.into());
     }
-    if let Some((catalog, stored)) = search.follower.take_news() {
-        let hosts = hosts_of(&registry_of(&catalog.layout));
-        tracing::info!("this host belongs to a cluster on {hosts}, and rejoins it");
-        data.save_catalog(&stored)?;
-        (known.catalog, known.tag) = (catalog, stored.tag);
-    }
-    Ok(())
+    let Some((catalog, stored)) = search.news else { return Ok(false) };
+    let hosts = hosts_of(&registry_of(&catalog.layout));
+    tracing::info!("this host belongs to a cluster on {hosts}, and rejoins it");
+    data.save_catalog(&stored)?;
+    (known.catalog, known.tag) = (catalog, stored.tag);
+    Ok(true)
 }
 
-/// The wait of a founder that has been called. It dials the first places, and follows calls like any host that has no cluster.
+/// The wait of a new host that has been called. It dials the first places, and follows calls like any host that has no cluster.
 struct Search {
     calls: Calls,
     follower: CatalogFollower,
-    callers: String,
+    /// The best that it heard as it listened.
+    call: Call,
+    news: Option<(Arc<Catalog>, StoredCatalog)>,
     next_warning: Instant,
     /// Whether it has a catalog, or has heard a registry at the first places that needs none.
     is_over: bool,
@@ -263,8 +283,12 @@ impl Role for Search {
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
-        self.is_over =
-            self.follower.catalog().version > 0 || self.follower.majority().is_some() && !self.calls.has_followed;
+        self.news = self.follower.take_news().or(self.news.take());
+        self.is_over = match self.follower.majority() {
+            Some(_) => self.news.is_some() || !self.calls.has_followed,
+            // A lone replica may be on a host that has been down.
+            None => self.news.is_some() && !self.call.is_ahead_of(self.follower.catalog()),
+        };
         if self.is_over {
             return Err(Fatal::config("the cluster has been found"));
         }
@@ -272,8 +296,8 @@ impl Role for Search {
             self.next_warning = io.now() + WARNING_INTERVAL;
             tracing::warn!(
                 "this host belongs to a cluster on {}, and waits for most of its registry. If a backup began that, start this host \
-                 with --join. For a new cluster, stop those hosts first, or use another secret",
-                self.callers
+                 with --join. For a new cluster, stop those hosts first and start this one again, or use another secret",
+                self.call.hosts()
             );
         }
         let due = self.calls.poll(io, &mut self.follower, |_| HostLogs::default())?;
@@ -283,6 +307,8 @@ impl Role for Search {
 
 #[cfg(test)]
 mod tests {
+    use cutwater_runtime::{Address, NodeId};
+
     use super::*;
 
     const EMPTY: Standing =
@@ -292,13 +318,19 @@ mod tests {
 
     /// Whether the host follows a caller that hears one replica, two, and three.
     fn follows(host: Standing) -> [bool; 3] {
+        follows_as(host, "spare")
+    }
+
+    /// The same, for a host of some name. The caller has a replica on `replica`.
+    fn follows_as(host: Standing, name: &str) -> [bool; 3] {
+        let replica = Address { host: "replica".into(), ..Address::default() };
         [1, 2, 3].map(|heard| {
             host.follows(&Call {
-                host: String::new(),
+                host: name.into(),
                 cluster: ClusterId(1),
                 digest: [0; 32],
                 is_restored: false,
-                registry: AddressBook::default(),
+                registry: AddressBook::from_iter([(NodeId(0), replica.clone())]),
                 has_majority: heard >= 2,
                 is_whole: heard == 3,
                 sent: SystemTime::UNIX_EPOCH,
@@ -311,6 +343,14 @@ mod tests {
         assert_eq!(follows(EMPTY), [false, true, true]);
         assert_eq!(follows(MEMBER), [false, true, true]);
         assert_eq!(follows(LOG_HOST), [false, false, true]);
+    }
+
+    #[test]
+    fn a_new_host_follows_a_lone_caller_that_needs_it() {
+        let restored = Standing { is_restored: true, has_entries: true, ..EMPTY };
+        assert_eq!([EMPTY, restored].map(|host| follows_as(host, "replica")), [[true; 3]; 2]);
+        assert_eq!(follows(restored), [false, true, true]);
+        assert_eq!(follows_as(LOG_HOST, "replica"), [false, false, true]);
     }
 
     #[test]

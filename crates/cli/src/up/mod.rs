@@ -89,7 +89,7 @@ impl Up {
 
         let data = DataDir::make(&self.data)?;
         let _lock = preflight::lock(&data)?;
-        let restoring = Restoring::find(&data, &self.placement)?;
+        let mut restoring = Restoring::find(&data, &self.placement)?;
         if let Some(network) = network.as_ref().filter(|_| restoring.is_none()) {
             preflight::admit(network, &data)?;
         }
@@ -112,8 +112,9 @@ impl Up {
         log_folders.belong_to(&known, &host)?;
         // No running cluster has a secret that is yet to be made.
         let has_secret = self.secret_file.is_some() || data.secret_file().exists();
-        if has_secret && joining.is_none() && calls::would_found(&data, &host, &known.catalog) {
-            calls::listen(&data, &host, self.secrets(&data, false)?.0, &mut known)?;
+        let is_new = restoring.is_some() || joining.is_none() && calls::is_new(&data, &host, &known.catalog)?;
+        if has_secret && is_new && calls::listen(&data, &host, self.secrets(&data, false)?.0, &mut known)? {
+            restoring.iter_mut().for_each(Restoring::set_aside);
         }
         self.settings.retention = self.settings.retention.or(retention);
         let format = data.record()?.map_or(0, |record| record.format).max(known.catalog.format);
