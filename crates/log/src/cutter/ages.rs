@@ -86,6 +86,8 @@ impl Ages {
                 }
             }
         }
+        // The retention may have been lowered since.
+        holds.iter_mut().for_each(|hold| hold.end = hold.end.min(lived + retention));
         Ages {
             retention,
             epoch,
@@ -256,6 +258,16 @@ mod tests {
         let held = Vec::from_iter((20..29).map(|cut| live(&disk, 10 * SECOND, 1, cut..cut + 1).0.held()));
         let expected = [10, 10, 10, 11, 11, 12, 12, 12].map(|cut| Some(Cut(cut)));
         assert_eq!((&held[..8], held[8]), (&expected[..], None));
+    }
+
+    #[test]
+    fn a_hold_ends_within_a_retention_that_has_been_lowered() {
+        let disk = SimulatedDisk::new(0);
+        let (mut ages, now) = live(&disk, 3600 * SECOND, 1, 0..20);
+        ages.hold(now, Cut(10), 3600 * SECOND);
+        ages.save_holds(&disk, now);
+        let held = [20, 21].map(|cut| live(&disk, 2 * SECOND, 1, cut..cut + 1).0.held());
+        assert_eq!(held, [Some(Cut(10)), None]);
     }
 
     #[test]
