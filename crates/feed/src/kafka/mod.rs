@@ -36,7 +36,7 @@ use self::{
     consumer::{Brokers, Polled, Reader, Unanswered, WARNING_INTERVAL},
     continuity::{Unproven, Witness},
     tombstones::{Lapsed, Lease, Renewal},
-    topic::{Change, Topic},
+    topic::{AmbiguousKey, Change, Topic},
 };
 use crate::{Sink, SinkError};
 
@@ -102,6 +102,8 @@ struct Feed<'a> {
     /// By their names.
     topics: BTreeMap<String, Topic>,
     skip_bad_rows: bool,
+    /// Whether this run began with a snapshot that was ordered, and so has no row that was made of an [`AmbiguousKey`].
+    has_fresh_rows: bool,
     /// What has been read, and not yet given to the sink.
     boundaries: Boundaries<Content>,
     /// How far the sink has been given the topics, committed or not.
@@ -156,7 +158,19 @@ impl<'a> Feed<'a> {
         }
         let boundaries = Boundaries::new(given.offsets(), needed, options.split_transactions);
         let (skip_bad_rows, renewals, now) = (options.skip_bad_rows, BTreeMap::new(), Instant::now());
-        Ok(Feed { sink, brokers, topics, skip_bad_rows, boundaries, given, renewals, checked: now, reported: now })
+        let has_fresh_rows = options.resnapshot;
+        Ok(Feed {
+            sink,
+            brokers,
+            topics,
+            skip_bad_rows,
+            has_fresh_rows,
+            boundaries,
+            given,
+            renewals,
+            checked: now,
+            reported: now,
+        })
     }
 
     fn stream(mut self) -> Result<Infallible> {
@@ -213,7 +227,9 @@ impl<'a> Feed<'a> {
         let topic = &self.topics[&partition.topic];
         let change = match topic.convert(record.key(), record.payload()) {
             Ok(change) => Ok(Some(change)),
-            Err(error) if error.is::<topic::AmbiguousKey>() => Err(anyhow!("{partition}, offset {offset}: {error:#}")),
+            Err(error) if error.is::<AmbiguousKey>() && !(self.skip_bad_rows && self.has_fresh_rows) => Err(anyhow!(
+                "{partition}, offset {offset}: {error:#}. To leave such records out, give both --skip-bad-rows and --resnapshot"
+            )),
             Err(error) if self.skip_bad_rows => {
                 tracing::warn!("leaving out {partition}, offset {offset}: {error:#}");
                 Ok(topic.convert(record.key(), None).ok())

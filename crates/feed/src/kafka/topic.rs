@@ -88,12 +88,6 @@ impl Topic {
         let columns = &self.relation.columns;
         let is_single = columns.iter().filter(|column| column.is_key).count() == 1;
         let json = serde_json::from_slice(key).ok();
-        let is_foreign = |field: &&String| !columns.iter().any(|column| column.is_key && column.name == **field);
-        if let Some(field) = json.as_ref().and_then(Value::as_object).and_then(|it| it.keys().find(is_foreign)) {
-            bail!(AmbiguousKey(format!(
-                "the key has the field `{field:.60}`, so two keys could become one row; the relation needs it in its key"
-            )));
-        }
         let convert = |(index, column): (usize, &Column)| match &json {
             _ if !column.is_key => Ok(Value::Null),
             Some(Value::Object(fields)) => self.convert_field(index, fields.get(&column.name)),
@@ -101,7 +95,14 @@ impl Topic {
             Some(Value::String(text)) => self.unless_taken(index, column.parse_upstream(text.as_bytes())?),
             _ => self.unless_taken(index, column.parse_upstream(key)?),
         };
-        columns.iter().enumerate().map(convert).collect::<Result<_>>().context("in the key")
+        let row = columns.iter().enumerate().map(convert).collect::<Result<_>>().context("in the key")?;
+        let is_foreign = |field: &&String| !columns.iter().any(|column| column.is_key && column.name == **field);
+        if let Some(field) = json.as_ref().and_then(Value::as_object).and_then(|it| it.keys().find(is_foreign)) {
+            bail!(AmbiguousKey(format!(
+                "the key has the field `{field:.60}`, so two keys could become one row; the relation needs it in its key"
+            )));
+        }
+        Ok(row)
     }
 
     fn convert_field(&self, index: usize, field: Option<&Value>) -> Result<Value> {

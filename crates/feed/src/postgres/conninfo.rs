@@ -32,8 +32,8 @@ pub(super) fn strip_scheme(text: &str) -> Option<&str> {
 }
 
 /// The variables of libpq that choose a server, a database or a table, or protect the way there. Each has the keyword that
-/// overrules it, if any does, and the value that the feed goes by anyway.
-const VARIABLES: [(&str, &str, &str); 10] = [
+/// overrules it, if any does, and the values that the feed goes by anyway.
+const VARIABLES: [(&str, &str, &str); 12] = [
     ("PGOPTIONS", "", ""),
     ("PGSERVICE", "", ""),
     ("PGHOST", "host", "localhost"),
@@ -44,6 +44,8 @@ const VARIABLES: [(&str, &str, &str); 10] = [
     ("PGSSLMODE", "sslmode", "prefer"),
     ("PGREQUIRESSL", "sslmode", "0"),
     ("PGCHANNELBINDING", "channel_binding", "prefer"),
+    ("PGREQUIREAUTH", "", ""),
+    ("PGGSSENCMODE", "", "disable prefer"),
 ];
 
 /// Refuses what psql would heed and no connection of the feed does, as the two could then read different tables.
@@ -51,8 +53,14 @@ pub(super) fn refuse_what_is_ignored(text: &str) -> Result<()> {
     let parameters = strip_scheme(text).map_or_else(|| Parameters::of_keywords(text), Parameters::of_uri);
     let advice = "name the schema with --table RELATION=SCHEMA.TABLE, and make other settings with ALTER ROLE";
     ensure!(parameters.nonempty("options").is_none(), "the feed cannot take `options` in --database; {advice}");
-    for (variable, keyword, usual) in VARIABLES {
-        let is_ignored = env::var_os(variable).is_some_and(|it| !it.is_empty() && it != usual)
+    // A file of roots matters only to a mode that checks, and `system` makes that the mode.
+    let checks = matches!(parameters.get("sslmode"), Some("require" | "verify-ca" | "verify-full"))
+        || env::var_os("PGSSLROOTCERT").is_some_and(|it| it == SYSTEM_ROOTS);
+    for (variable, keyword, usual) in
+        VARIABLES.into_iter().chain(checks.then_some(("PGSSLROOTCERT", "sslrootcert", "")))
+    {
+        let is_ignored = env::var_os(variable)
+            .is_some_and(|it| !it.is_empty() && usual.split(' ').all(|usual| it != usual))
             && parameters.nonempty(keyword).is_none();
         ensure!(
             !is_ignored,

@@ -1,0 +1,13 @@
+# Bug 185: the Postgres feed ignored three variables that protect a connection
+
+**How it showed.** With `PGSSLROOTCERT=system`, `PGREQUIREAUTH` or `PGGSSENCMODE=require`, the feed connected unchecked and in plain text.
+
+**Found by.** A tester of the connectors. A mend of bug 146 had brought the first.
+
+**The cause.** They were missing from the variables that it refuses.
+
+**The fix.** They are refused: the first if it is `system`, or the mode would make use of it.
+
+**The cost.** Such a feed must unset them, and say the same in `--database`.
+
+**The test.** `tests/bugs/185_libpq_variables_that_protect_a_connection.py`.
