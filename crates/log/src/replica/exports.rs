@@ -2,7 +2,8 @@
 //!
 //! A backup reads one log after another, which may take longer than the retention. So it first *pins* each: the leader holds
 //! the files of the replay open, which keeps them readable after a compaction has removed them. A pin is only a cache.
-//! Without it, as at a new leader, the state is made all the same while the floor has not passed the cut.
+//! A backup tries several cuts, and pins the one that it has chosen a second time. Only the others make way for another backup.
+//! Without a pin, as at a new leader, the state is made all the same while the floor has not passed the cut.
 
 use std::{collections::VecDeque, io, time::Duration};
 
@@ -19,7 +20,7 @@ use crate::{
     machine::{Head, State},
 };
 
-/// A further pin takes the place of the oldest.
+/// A further pin takes the place of the oldest, if possible of one that is not chosen.
 const MAX_PINS: usize = 4;
 /// For how long a pin is kept after it was last used.
 const PIN_LASTS: Duration = Duration::from_secs(30 * 60);
@@ -33,6 +34,7 @@ struct Pin {
     at: Tip,
     head: Head,
     stage: Stage,
+    is_chosen: bool,
     expires: Instant,
 }
 
@@ -45,8 +47,13 @@ enum Stage {
 impl Replica {
     /// Answers [`Request::Export`](cutwater_protocol::log::Request::Export).
     pub(super) fn export(&mut self, io: &mut dyn Io, Export { at, offset, format, .. }: Export) -> io::Result<Reply> {
-        let head = match self.exports.0.iter().find(|pin| pin.at == at) {
-            Some(pin) => pin.head,
+        // Two backups that choose one cut have a pin each, as the first to finish drops its own.
+        let is_for_it = |pin: &&mut Pin| pin.at == at && (offset.is_some() || !pin.is_chosen);
+        let head = match self.exports.0.iter_mut().find(is_for_it) {
+            Some(pin) => {
+                pin.is_chosen = true;
+                pin.head
+            }
             None => match self.replay_to(&at)? {
                 Ok(replay) => self.exports.pin(io.now(), at.clone(), replay),
                 Err(refusal) => return Ok(refusal),
@@ -75,18 +82,26 @@ impl Replica {
 impl Exports {
     fn pin(&mut self, now: Instant, at: Tip, replay: Replay) -> Head {
         if self.0.len() == MAX_PINS {
-            self.0.pop_front();
+            self.0.remove(self.0.iter().position(|pin| !pin.is_chosen).unwrap_or(0));
         }
         let head = replay.head;
-        self.0.push_back(Pin { at, head, stage: Stage::Pinned(replay.into()), expires: now + PIN_LASTS });
+        self.0.push_back(Pin {
+            at,
+            head,
+            stage: Stage::Pinned(replay.into()),
+            is_chosen: false,
+            expires: now + PIN_LASTS,
+        });
         head
     }
 
     /// A page of a pinned state. A backup has then chosen its cut, so the pins of the earlier cuts that it tried go.
     fn page(&mut self, io: &mut dyn Io, at: &Tip, offset: u64, format: u32) -> io::Result<Exported> {
-        let index = self.0.iter().position(|pin| pin.at == *at).expect("a state that is pinned");
+        let pins = self.0.iter().enumerate().filter(|(_, pin)| pin.at == *at);
+        let (index, _) =
+            pins.min_by_key(|(_, pin)| matches!(pin.stage, Stage::Pinned(_))).expect("a state that is pinned");
         let Pin { at, head, stage, .. } = self.0.remove(index).expect("a pin that was found");
-        self.0.retain(|other| other.at.cut > at.cut || !matches!(other.stage, Stage::Pinned(_)));
+        self.0.retain(|other| other.at.cut > at.cut || other.is_chosen);
         let stage = match stage {
             Stage::Pinned(replay) => {
                 Stage::Replaying(Job::start(io, move || Ok(backup::encode(format, &replay.run()?))))
@@ -101,7 +116,7 @@ impl Exports {
             }
             _ => Exported::Pending,
         };
-        self.0.push_back(Pin { at, head, stage, expires: io.now() + STATE_LASTS });
+        self.0.push_back(Pin { at, head, stage, is_chosen: true, expires: io.now() + STATE_LASTS });
         Ok(reply)
     }
 

@@ -4,9 +4,12 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use axum::{extract::State, response::Response};
 use cutwater_api::ErrorCode;
-use cutwater_protocol::log::{
-    Tip,
-    backup::{Export, Exported, Header, MAGIC},
+use cutwater_protocol::{
+    Position,
+    log::{
+        Tip,
+        backup::{Export, Exported, Header, MAGIC},
+    },
 };
 use cutwater_runtime::record;
 use cutwater_topology::Publisher;
@@ -56,25 +59,33 @@ pub(super) async fn take_backup(
 
 /// The first of the latest cuts that has all that the logs had when they were first asked.
 async fn choose_cut(app: &AppState, logs: &[Publisher], format: u32) -> Result<Tip, Refusal> {
-    let (deadline, mut wanted) = (Instant::now() + TIMEOUT, None);
+    let (deadline, mut wanted, mut tried) = (Instant::now() + TIMEOUT, None, None);
     while Instant::now() < deadline {
         let at = match app.role.call(Request::Tip).await {
             Reply::Tip(tip) => tip,
             other => return Err(other.into_refusal()),
         };
-        let pin = |log| Export { log, at: at.clone(), offset: None, format };
-        let pins = logs.iter().map(async |&log| match ask(app, pin(log)).await? {
-            Exported::Pinned { position, stable } => Ok((position, stable)),
-            other => panic!("{other:?} is no reply to a pin"),
-        });
-        let pins: Result<_, Refusal> = futures_util::future::try_join_all(pins).await;
-        let (positions, stable): (Vec<_>, Vec<_>) = pins?.into_iter().unzip();
-        if positions.iter().zip(wanted.get_or_insert(stable)).all(|(position, wanted)| position >= wanted) {
-            return Ok(at);
+        // A second pin says that a cut is chosen.
+        if tried.replace(at.clone()).as_ref() != Some(&at) {
+            let (positions, stable): (Vec<_>, Vec<_>) = pin(app, logs, &at, format).await?.into_iter().unzip();
+            if positions.iter().zip(wanted.get_or_insert(stable)).all(|(position, wanted)| position >= wanted) {
+                pin(app, logs, &at, format).await?;
+                return Ok(at);
+            }
         }
         sleep(RETRY_INTERVAL).await;
     }
     Err(Refusal::new(ErrorCode::NotReached, format!("no cut came to hold the latest writes within {TIMEOUT:?}")))
+}
+
+/// Gives each log's position at the cut, and its latest.
+async fn pin(app: &AppState, logs: &[Publisher], at: &Tip, format: u32) -> Result<Vec<(Position, Position)>, Refusal> {
+    let pins =
+        logs.iter().map(async |&log| match ask(app, Export { log, at: at.clone(), offset: None, format }).await? {
+            Exported::Pinned { position, stable } => Ok((position, stable)),
+            other => panic!("{other:?} is no reply to a pin"),
+        });
+    futures_util::future::try_join_all(pins).await
 }
 
 /// Outlasts a change of leader.
