@@ -145,9 +145,9 @@ export class Client {
       throw new RangeError('a name has no comma; give each by itself, as in watch(["a", "b"])');
     }
     const fixed = { queries: names.join(), progress_ms: String(options.progressMs ?? 1000) };
-    for (let after = options.after; ;) {
+    for (let after = options.after, resumes = false; ; resumes = true) {
       const path = `watch?${new URLSearchParams({ ...fixed, ...(after ? { after } : snapshotParameters(options)) })}`;
-      const stream = this.#gateways.stream({ method: "GET", path, signal: options.signal });
+      const stream = this.#gateways.stream({ method: "GET", path, signal: options.signal, resumes });
       for await (const { event, id, data } of readEvents(stream)) {
         options.signal?.throwIfAborted();
         if (event === "snapshot" || event === "diff" || event === "progress") {

@@ -35,6 +35,9 @@ const MEMBERS = ["clear", "delete", "insert", "follows", "checkpoint"];
 
 /** The iterators that have been given as rows. A retry with one would be another transaction. */
 const spent = new WeakSet<object>();
+/** Other iterables may be good for one reading too. These have given rows, to a call that may since have failed. */
+const readings = new WeakMap<object, "read" | "failed">();
+const USED_UP = "an earlier call has used these rows up; wait for its receipt, or give the rows as an array";
 
 /** A transaction as JSON. */
 export interface Encoded {
@@ -75,6 +78,7 @@ export class Delivery {
   readonly #doubt = { attempts: 0 };
   /** How many transactions the largest attempt in doubt has. */
   #doubted = 0;
+  #isPosting = false;
   /** One that has been sent, and the refusal that it will make final. */
   #fence: [Encoded, Refused] | undefined;
 
@@ -89,7 +93,7 @@ export class Delivery {
 
   /** Whether some of it may be in the log by now. */
   get isInDoubt(): boolean {
-    return this.#doubt.attempts > 0 || this.#doubted > 0;
+    return this.#isPosting || this.#doubt.attempts > 0 || this.#doubted > 0;
   }
 
   /** The outcomes of some transactions from the front of the batch. If it rejects, call it again. */
@@ -192,6 +196,7 @@ export class Delivery {
         : ["batches", `"transactions":[${batch.map((each) => `{${each.changes}}`).join()}]`];
     const body = { type: "application/json", text: `{${header},${changes}}` };
     const path = `sources/${segment(this.#source)}/${endpoint}`;
+    this.#isPosting = true;
     try {
       const answer = await this.#gateways.send({ method: "POST", path, body, timeoutMs: 0, doubt: this.#doubt });
       this.#doubt.attempts++;
@@ -202,6 +207,7 @@ export class Delivery {
       if (error instanceof Refused) return error;
       throw error;
     } finally {
+      this.#isPosting = false;
       if (this.#doubt.attempts > 0) this.#doubted = Math.max(this.#doubted, batch.length);
     }
   }
@@ -234,10 +240,36 @@ export function encode(transaction: Transaction): Encoded {
 
 function encodeRows(relations: Rows<Value | null> = {}): string {
   const encodeRow = (row: readonly (Value | null)[]) => `[${row.map(stringifyValue).join()}]`;
-  const members = Object.entries(relations).map(
-    ([relation, rows]) => `${JSON.stringify(relation)}:[${Array.from(rows, encodeRow).join()}]`,
-  );
+  const members = Object.entries(relations).map(([relation, rows]) => {
+    const encoded = Array.from(rows, encodeRow);
+    if (encoded.length === 0 && readings.get(rows) === "failed") throw new TypeError(USED_UP);
+    if (encoded.length > 0 && !(Array.isArray(rows) || rows instanceof Set)) readings.set(rows, "read");
+    return `${JSON.stringify(relation)}:[${encoded.join()}]`;
+  });
   return `{${members.join()}}`;
+}
+
+/** Runs a call. If that fails, its rows are refused should they be given again, and be empty by then. */
+export async function guardingRows<T>(transaction: Transaction, call: () => Promise<T>): Promise<T> {
+  try {
+    return await call();
+  } catch (error) {
+    for (const rows of iterablesOf(transaction ?? {})) if (readings.has(rows)) readings.set(rows, "failed");
+    throw error;
+  }
+}
+
+function iterablesOf(transaction: Transaction): object[] {
+  return [transaction.delete, transaction.insert].flatMap((relations) => Object.values(relations ?? {}));
+}
+
+/** Whether it has members that `Object.entries` misses, such as the getters of its class. */
+function inheritsMembers(it: object): boolean {
+  const parent = Object.getPrototypeOf(it) as object | null;
+  if (parent === null) return false;
+  const isMember = ([name, { get, enumerable }]: [string, PropertyDescriptor]) =>
+    name !== "__proto__" && (get !== undefined || enumerable);
+  return Object.entries(Object.getOwnPropertyDescriptors(parent)).some(isMember) || inheritsMembers(parent);
 }
 
 /** Refuses what would be encoded as something else, such as a promise in place of rows. */
@@ -256,20 +288,17 @@ function check(transaction: Transaction): void {
   for (const relations of [transaction.delete ?? {}, transaction.insert ?? {}]) {
     const areRows = (rows: unknown) => Symbol.iterator in Object(rows);
     expect(
-      isPlain(relations) && Object.values(relations).every(areRows),
+      isPlain(relations) && !inheritsMembers(relations) && Object.values(relations).every(areRows),
       "delete and insert are plain objects, with an iterable of rows for each relation",
     );
   }
-  for (const rows of [transaction.delete, transaction.insert].flatMap((relations) => Object.values(relations ?? {}))) {
-    expect(
-      !spent.has(rows),
-      "an earlier call has used these rows up; wait for its receipt, or give the rows as an array",
-    );
+  for (const rows of iterablesOf(transaction)) {
+    expect(!spent.has(rows), USED_UP);
     if ("next" in Object(rows)) spent.add(rows);
   }
   const follows = transaction.follows ?? {};
   expect(
-    isPlain(follows) && Object.values(follows).every(Number.isInteger),
+    isPlain(follows) && !inheritsMembers(follows) && Object.values(follows).every(Number.isInteger),
     "follows is a plain object, with a position for each source",
   );
 }

@@ -31,6 +31,8 @@ export interface Call {
   timeoutMs?: number;
   /** Counts the attempts that may have taken effect, or may yet. */
   doubt?: { attempts: number };
+  /** If it resumes a watch, a `429` passes: a gateway's streams all come at once, and a lost one counts for a while. */
+  resumes?: boolean;
 }
 
 class Redirected extends Error {}
@@ -148,7 +150,7 @@ export class Gateways {
         if (call.doubt && !(error instanceof Refused || error instanceof Redirected || foundNobody(error)))
           call.doubt.attempts++;
         this.#throwIfCancelled(call);
-        if (error instanceof Refused) throw error;
+        if (error instanceof Refused && !(call.resumes && error.status === 429)) throw error;
         const reason = `${gateway.url}: ${describe(error)}`;
         if (isUntrusted(error)) throw new CutwaterError(`${reason}; see NODE_EXTRA_CA_CERTS`, { cause: error });
         const isRedirected = this.#health.follow(location);

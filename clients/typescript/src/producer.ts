@@ -9,6 +9,7 @@ import {
   Delivery,
   encode,
   type Encoded,
+  guardingRows,
   latestWrite,
   type Outcome,
   type Transaction,
@@ -118,7 +119,11 @@ export class Producer {
   }
 
   /** Queues a new transaction. It waits only while the buffer is full, and if it rejects, it has queued nothing. */
-  async send(transaction: Transaction): Promise<Receipt> {
+  send(transaction: Transaction): Promise<Receipt> {
+    return guardingRows(transaction, () => this.#send(transaction));
+  }
+
+  async #send(transaction: Transaction): Promise<Receipt> {
     const entry = { ...encode(transaction), stopsProducer: true, seq: 0, waiters: [] };
     while (this.#deciding) await this.#deciding;
     await this.#enqueue(entry, performance.now());
@@ -132,7 +137,11 @@ export class Producer {
    * first one's position, if nothing has undone that since. If this producer has, it is a new transaction, and if
    * another may have, it rejects with `Ambiguous`. While the outage lasts, that is left to the receipt and to `flush`.
    */
-  async write(transaction: Transaction): Promise<number> {
+  write(transaction: Transaction): Promise<number> {
+    return guardingRows(transaction, () => this.#write(transaction));
+  }
+
+  async #write(transaction: Transaction): Promise<number> {
     const [fresh, began] = [{ ...encode(transaction), stopsProducer: false, seq: 0, waiters: [] }, performance.now()];
     while (this.#deciding) await this.#deciding;
     let entry: Entry = Array.from(this.#unheard.values()).find((other) => isEqual(other, fresh)) ?? fresh;

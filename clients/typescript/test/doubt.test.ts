@@ -212,3 +212,15 @@ test("an idle client learns where the gateways have moved", async () => {
   await waitFor(() => client.queries().catch(() => false));
   await client.close();
 });
+
+test("a retry with rows that are used up is refused, though they are no iterator", async (t) => {
+  const [cluster, network] = [await Cluster.start(t), faulty()];
+  const producer = cluster.client("source:shop", { fetch: network.fetch, timeoutMs: 0 }).producer("shop");
+  const unread = item(1).item;
+  const transaction = { clear: ["item"], insert: { item: { [Symbol.iterator]: () => unread.splice(0).values() } } };
+  network.otherwise = drop;
+  await assert.rejects(producer.write(transaction), Unavailable);
+  network.otherwise = pass;
+  await assert.rejects(producer.write(transaction), TypeError);
+  await producer.flush();
+});

@@ -106,3 +106,19 @@ test("a row is explained down to its view, and for the operator down to its tran
 test("two names in one are refused, as their events would be empty", async () => {
   await assert.rejects(new Client("http://127.0.0.1:1", "token", { timeoutMs: 0 }).watch("a,b").next(), RangeError);
 });
+
+test("a watch that resumes waits out a 429", async (t) => {
+  const cluster = await Cluster.start(t);
+  const gateways = [await relay(t, cluster.gateways[0], { cutAt: '"item",' }), cluster.gateways[1]];
+  const problem = JSON.stringify({ code: "too_many_requests", detail: "too many", status: 429 });
+  let refusals = 0;
+  const crowded: typeof fetch = async (url, options) =>
+    String(url).includes("after=") && refusals++ < 3
+      ? new Response(problem, { status: 429, headers: { "content-type": "application/problem+json" } })
+      : fetch(url, options);
+  const watch = cluster.client("tenant:acme", { gateways, fetch: crowded }).watch("items");
+  await next(watch);
+  await cluster.write(1);
+  assert.deepEqual((await next(watch)).changes.items.insert, item(1).item);
+  assert.ok(refusals > 3);
+});

@@ -116,6 +116,8 @@ struct Trail {
     location: Option<Url>,
     /// How many may have taken effect, or may yet.
     in_doubt: usize,
+    /// Whether it resumes a watch. A `429` then passes: all streams of a gateway come at once, and a lost one counts for a while.
+    is_resuming: bool,
 }
 
 /// One subject's connection to one cluster.
@@ -458,7 +460,8 @@ impl Client {
             return Err(attempt.unavailable("it is slow, or far from here".to_owned()));
         }
         let problem = parse::<Problem>(response.bytes().await.map_err(failed)?);
-        if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT {
+        let is_crowded = trail.is_resuming && status == StatusCode::TOO_MANY_REQUESTS;
+        if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT || is_crowded {
             return Err(attempt.unavailable(problem.map_or(status.to_string(), |problem| problem.detail)));
         }
         trail.in_doubt -= 1;

@@ -39,6 +39,7 @@ pub struct Watch<'a> {
     /// Where the next stream would begin.
     start: Start,
     stream: Option<BufReader<Body<'a>>>,
+    has_lost_stream: bool,
 }
 
 /// A stream's bytes, as they come.
@@ -51,7 +52,7 @@ struct Body<'a> {
 
 impl<'a> Watch<'a> {
     pub(crate) fn new(client: &'a Client, queries: Vec<String>, start: Start) -> Watch<'a> {
-        Watch { client, queries, start, stream: None }
+        Watch { client, queries, start, stream: None, has_lost_stream: false }
     }
 
     /// Waits for the next event. After [`Error::Unavailable`] it may be called again, and goes on where it was.
@@ -67,6 +68,7 @@ impl<'a> Watch<'a> {
                 return Ok(event);
             }
             self.client.gateways.note_failure(&stream.into_inner().attempt);
+            self.has_lost_stream = true;
             thread::sleep(RETRY_INTERVAL);
         }
     }
@@ -86,8 +88,8 @@ impl<'a> Watch<'a> {
         };
         let waits = matches!(&self.start, Start::Snapshot(at_least) if !at_least.is_empty());
         let within = if waits { RESPONSE_TIMEOUT } else { STREAM_IDLE_TIMEOUT };
-        let (attempt, response) =
-            client.retry(&["watch"], within, &mut Trail::default(), request, async |_, head| Ok(head))?;
+        let mut trail = Trail { is_resuming: self.has_lost_stream, ..Trail::default() };
+        let (attempt, response) = client.retry(&["watch"], within, &mut trail, request, async |_, head| Ok(head))?;
         Ok(Body { client, attempt, response, unread: Bytes::new() })
     }
 }

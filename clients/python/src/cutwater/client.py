@@ -142,9 +142,11 @@ class Client:
         if any("," in name for name in queries):
             raise ValueError('a name has no comma; give each by itself, as in watch("a", "b")')
         fixed = {"queries": ",".join(queries), "progress_ms": progress_ms}
+        resumes = False
         while True:
             parameters = fixed | ({"after": after} if after else _snapshot(at_least, stale))
-            with self._gateways.stream("watch", params=parameters, silence=LONGEST_SILENCE) as stream:
+            with self._gateways.stream("watch", params=parameters, silence=LONGEST_SILENCE, resumes=resumes) as stream:
+                resumes = True
                 for sent in _whole_events(stream):
                     after = sent.id
                     yield read_event(sent.event, sent.id, sent.json(), queries)

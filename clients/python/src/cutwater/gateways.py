@@ -92,9 +92,12 @@ class Gateways:
             raise
 
     @contextmanager
-    def stream(self, path: str, *, silence: float, **parts: Any) -> Iterator[httpx.Response]:
-        """A good response whose body is yet to come. If that ends, the gateway has failed."""
-        gateway, response = self._persist("GET", path, True, silence, parts, Doubt(), self.patience)
+    def stream(self, path: str, *, silence: float, resumes: bool, **parts: Any) -> Iterator[httpx.Response]:
+        """A good response whose body is yet to come. If that ends, the gateway has failed.
+
+        If it `resumes` one, a `429` passes: a gateway's streams all come at once, and a lost one counts for a while.
+        """
+        gateway, response = self._persist("GET", path, True, silence, parts, Doubt(), self.patience, resumes)
         try:
             with closing(response):
                 yield response
@@ -104,7 +107,15 @@ class Gateways:
         pause()
 
     def _persist(
-        self, method: str, path: str, stream: bool, within: float, parts: dict[str, Any], doubt: Doubt, patience: float
+        self,
+        method: str,
+        path: str,
+        stream: bool,
+        within: float,
+        parts: dict[str, Any],
+        doubt: Doubt,
+        patience: float,
+        resumes: bool = False,
     ) -> tuple[Gateway, httpx.Response]:
         """Makes at least as many attempts as gateways were named. The gateway that answers is yet to be released."""
         self._leave_parents_connections()
@@ -122,7 +133,7 @@ class Gateways:
                 request.headers["Authorization"] = authorization
                 response = self._http.send(request, stream=stream)
                 location = response.headers.get("location", "") if response.is_redirect else ""
-                _judge(response)
+                _judge(response, resumes)
                 self._health.note_success(authorization)
                 return gateway, response
             except BaseException as error:
@@ -152,7 +163,7 @@ def pause() -> None:
     time.sleep(random.uniform(0, LONGEST_PAUSE))
 
 
-def _judge(response: httpx.Response) -> None:
+def _judge(response: httpx.Response, resumes: bool) -> None:
     if response.is_success:
         return
     response.read()
@@ -161,6 +172,7 @@ def _judge(response: httpx.Response) -> None:
     is_problem = response.headers.get("content-type") == "application/problem+json"
     other = {"code": "not_a_gateway", "detail": f"{response.url} answers {response.status_code}, as no gateway would"}
     problem = response.json() if is_problem else other | {"status": response.status_code}
-    if response.is_server_error or response.status_code == httpx.codes.REQUEST_TIMEOUT:
+    is_crowded = resumes and response.status_code == httpx.codes.TOO_MANY_REQUESTS
+    if response.is_server_error or response.status_code == httpx.codes.REQUEST_TIMEOUT or is_crowded:
         raise Unavailable(problem["detail"])
     raise Refused(problem)

@@ -9,13 +9,13 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
 from dataclasses import dataclass
 
 from .delivery import Delivery, Rows, Transaction, encode, latest_write
 from .documents import Positions
 from .errors import Aborted, Ambiguous, Error, InDoubt, Refused, Unavailable
 from .gateways import AFTER_FORK, Gateways, pause
+from .spent import guarding
 from .undoing import undoers
 
 BATCH_BYTES = 4 << 20
@@ -24,8 +24,6 @@ BUFFER_BYTES = 32 << 20
 """By default, callers block while so much has yet to be acknowledged."""
 TRANSACTION_BYTES = 256
 """What a waiting transaction counts for, beyond its JSON."""
-SPENT_ITERATORS = 1024
-"""So many iterators of calls that have met an outage are remembered."""
 
 
 @dataclass(frozen=True)
@@ -100,7 +98,6 @@ class Producer:
         """By `seq`, those whose `write` has ended without their outcome, until a caller has that."""
         self._repeats: dict[int, tuple[Transaction, int]] = {}
         """By `seq`, those that an equal `write` has repeated before anybody could tell whether they stand, and when."""
-        self._spent: deque[object] = deque(maxlen=SPENT_ITERATORS)
         self._last_part = 0
         """The `seq` of the latest that is `continued`."""
         self._is_sending = False
@@ -146,7 +143,7 @@ class Producer:
         that it `follows`. The `checkpoint` of a producer's latest transaction is kept, for `Client.latest_write`.
         A part that is `continued` keeps itself and all after it out of every cut, until this producer sends the last.
         """
-        with self._using_up(insert, delete):
+        with guarding(insert, delete) as (insert, delete):
             changes = encode(insert, delete, clear)
             transaction = Transaction(changes, dict(follows or {}), checkpoint, continued, stops_producer=True)
             self._enqueue(transaction, time.monotonic())
@@ -168,7 +165,7 @@ class Producer:
         the first one's position, if nothing has undone that since. If this producer has, it is a new transaction, and
         if another may have, it raises `Ambiguous`. While the outage lasts, that is left to the receipt and to `flush`.
         """
-        with self._using_up(insert, delete):
+        with guarding(insert, delete) as (insert, delete):
             return self._write(Transaction(encode(insert, delete, clear), dict(follows or {}), checkpoint, continued))
 
     def _write(self, transaction: Transaction) -> int:
@@ -216,18 +213,6 @@ class Producer:
             repeats = list(self._repeats.values())
         for earlier, seq in repeats:
             self._confirm_repeat(earlier, seq, time.monotonic())
-
-    @contextmanager
-    def _using_up(self, *changes: Rows | None) -> Iterator[None]:
-        """Around a call. Refuses the iterators of one that has met an outage: its retry would lack the rows."""
-        iterators = [rows for some in changes for rows in (some or {}).values() if isinstance(rows, Iterator)]
-        if any(rows is spent for spent in list(self._spent) for rows in iterators):
-            raise TypeError("an earlier call has used these rows up; wait for its receipt, or give the rows as a list")
-        try:
-            yield
-        except Unavailable:
-            self._spent.extend(iterators)
-            raise
 
     def _close(self) -> Exception | None:
         """Flushes it, or gives up what is left and says why."""

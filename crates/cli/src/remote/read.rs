@@ -3,6 +3,8 @@
 use std::{
     io,
     io::{BufWriter, Write},
+    thread,
+    time::Duration,
 };
 
 use anstyle::{AnsiColor, Style};
@@ -20,6 +22,8 @@ use crate::counted;
 const INSERTED: Style = AnsiColor::Green.on_default();
 const DELETED: Style = AnsiColor::Red.on_default();
 const HEADING: Style = Style::new().dimmed();
+/// The pause before an acknowledgement that was beyond the quota `requests` is sent again.
+const CROWDED_PAUSE: Duration = Duration::from_millis(200);
 
 /// What `answer` and `watch` have in common.
 #[derive(clap::Args)]
@@ -134,6 +138,7 @@ fn retry_while_unavailable<T>(mut attempt: impl FnMut() -> Result<T, Error>) -> 
     loop {
         match attempt() {
             Err(error @ Error::Unavailable { .. }) => writeln!(io::stderr(), "still trying: {error}")?,
+            Err(Error::Refused(problem)) if problem.code == ErrorCode::TooManyRequests => thread::sleep(CROWDED_PAUSE),
             outcome => return Ok(outcome?),
         }
     }

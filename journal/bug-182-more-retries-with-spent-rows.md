@@ -1,0 +1,13 @@
+# Bug 182: more retries with spent rows emptied a relation
+
+**How it showed.** As [bug 173](bug-173-retry-with-a-spent-iterator.md), if the retry went through another producer, the first call had failed for its token, or the rows could be read only once and were no iterator.
+
+**Found by.** A tester of the clients.
+
+**The cause.** Python noted only iterators, only after `Unavailable`, and in the producer. TypeScript noted only iterators.
+
+**The fix.** Both note, for the whole process, any iterable but a plain collection that has given rows to a call that failed in any way. It is refused if it then gives none. Python also refuses an iterator that was read in part.
+
+**The cost.** An iterable of one's own class that has truly become empty since such a call must be given as a list. A cursor that is executed anew, and has rows, is no longer refused.
+
+**The test.** `tests/bugs/182_retries_with_spent_rows.py`, for Python. TypeScript's part has `a retry with rows that are used up…` in `doubt.test.ts`.
