@@ -11,17 +11,23 @@ Likewise, to see who is beyond a lowered quota, it held a load to all three, low
 **The fix.** It loads them as an evaluator does after a restart, with the highest quotas that the tenant has had. The second load is held only to the quotas that the network lowers.
 As a load may now be long, it ends when nobody waits for the preview.
 
-**The cost.** A preview takes as long as a restart would for such a query, or for a runaway that its evaluator has yet to end. Queries that wait for a failed program may never have been evaluated, so
-their load keeps the smaller allowance of work, and one of those that has grown slowly can still be listed wrongly. So can one whose `work` the network lowers.
+That left three faults. Queries that wait for a failed program may never have been evaluated, so their load kept a smaller allowance of work, and one that had grown slowly was still listed wrongly. So was one whose `work`
+the network lowers. And a tester of the fixes of evaluators began a preview just after a tenant had registered a runaway: its evaluator ended that within seconds, but the preview went on loading it as if it had passed.
 
-**The test.** `tests/bugs/164_preview_calls_a_healthy_query_broken.py`.
+940e86f evaluated all of a tenant's queries in one engine. Another tester found three wrong previews that it had brought, one of them in ordinary use, so it was undone with
+[the fix of bug 165](bug-165-gap-end-ends-the-wrong-query.md). The present fix keeps an engine for each group of queries, and changes only their allowances (`examiner/src/preview/tenant.rs`):
 
-**Still open.** A tester of the fixes of evaluators began a preview just after a tenant had registered a runaway. Its evaluator ended that within seconds, but the preview goes on loading it as if it had passed.
-A preview that is begun again does not have it. That came with the fix, which stays, as a wrong preview in plain use was worse.
+- A load asks the registry after one quota of work, and after each stretch of four times as much, and drops the queries that have ended.
+- A waiting query is credited with the work that the registry has recorded of it. If there is any, the mend's cut rebuilds it, as its evaluator would. Any other has 12 quotas for that cut, which stands for many, where it had one.
+- A load cannot tell what the next cut will need. So a query is listed for a lowered `work` only if it needs more than that for each row of its views, and so could not have grown within it even by a row a cut.
 
-940e86f mended that, and the slowly grown query that waits in a gap, by evaluating all of a tenant's queries in one engine and asking the registry between attempts. Another tester then found three wrong previews
-that it had brought, one of them in ordinary use, so it was undone with [the fix of bug 165](bug-165-gap-end-ends-the-wrong-query.md). Asking the registry has not been tried by itself.
+**The cost.** A preview takes as long as a restart would, and up to 2.3 times that for a query that needs over a quota of work. It then needs the registry to answer meanwhile. A runaway that waits in a gap costs it 17 quotas, where it cost one.
+A lowered `work` may end a query that was not listed, if a few of its rows are far dearer than the rest.
 
-For a query whose `work` the network lowers, a load from scratch cannot tell what the next cut will need. To list none would hide those that will be ended, so it errs towards a warning.
+**The test.** `tests/bugs/164_*.py`. The scripts that the tester wrote against 940e86f hold too.
 
-The three have scripts in `tests/bugs/open/164_*.py`.
+**Still open.** At the end of a gap an evaluator allows any query up to 1,036 quotas for its joins. A preview must either do the same, and wait that long for each runaway, or allow less, and list a query that would pass.
+Nothing that is recorded tells the two apart, so each is left in one case, with a script in `tests/bugs/open/164_*.py`:
+
+- It allows less for the mend's cut, unless work has been recorded. So a query that was cheap before the failure and has gained over 12 quotas since is listed wrongly.
+- It allows as much for the cut before the failure. So a runaway that was registered during the gap, over rows that were there before it, delays the preview for as long as it will delay its own tenant after the mend, or until it is deleted.

@@ -14,7 +14,8 @@ pub const RELATIONS: usize = 6;
 
 const QUERY: usize = 0;
 const ACKED: usize = 1;
-const FAILED: usize = 2;
+/// The relation that tells of failures, and of recorded work.
+pub const FAILED: usize = 2;
 /// The relation that tells of saved answers.
 pub const SAVED: usize = 3;
 const SEAL: usize = 4;

@@ -5,14 +5,20 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_api::{AnswerPreview, Change, Preview};
 use cutwater_datalog::QueryId;
-use cutwater_engine::{Basis, Budget, Outcome, PublicView, Tenant};
+use cutwater_engine::{Outcome, PublicView};
 use cutwater_protocol::{examine::Failure, log::RegisteredQuery};
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Tally, Value};
 use cutwater_topology::{Audience, Catalog, Network, Shard, View, ViewId};
 
-use super::{broken, gaps::Earlier, one_thread, owner, programs::Relations};
+use super::{
+    broken,
+    gaps::{self, Earlier},
+    owner,
+    programs::Relations,
+    tenant::TenantPreview,
+};
 use crate::{
-    scope::{budget, budget_of, to_json},
+    scope::{budget, to_json},
     task::Cluster,
 };
 
@@ -20,11 +26,11 @@ use crate::{
 const SAMPLE_ROWS: usize = 3;
 const SAMPLE_ROW_BYTES: usize = 1024;
 /// The versions of a public view.
-const BEFORE: u64 = 1;
-const AFTER: u64 = 2;
+pub(super) const BEFORE: u64 = 1;
+pub(super) const AFTER: u64 = 2;
 
 /// Some rows or changes of a view, for each of its readers.
-struct Shares {
+pub(super) struct Shares {
     all: Vec<Changes>,
     /// If the view has a tenant's column.
     by_tenant: Option<BTreeMap<Vec<u8>, Changes>>,
@@ -42,7 +48,7 @@ impl Shares {
         Shares { all, by_tenant: Some(by_tenant) }
     }
 
-    fn of(&self, tenant: &str) -> &[Changes] {
+    pub fn of(&self, tenant: &str) -> &[Changes] {
         match self.by_tenant.as_ref().filter(|_| tenant != Shard::OPERATOR) {
             Some(by_tenant) => by_tenant.get(tenant.as_bytes()).map_or(&[], std::slice::from_ref),
             None => &self.all,
@@ -52,15 +58,17 @@ impl Shares {
 
 /// The views that queries read, before and after.
 #[derive(Default)]
-struct Views {
-    rows: BTreeMap<ViewId, Shares>,
-    differences: BTreeMap<ViewId, Shares>,
+pub(super) struct Views {
+    pub rows: BTreeMap<ViewId, Shares>,
+    pub differences: BTreeMap<ViewId, Shares>,
     /// Stored once, for all tenants.
-    public: BTreeMap<ViewId, PublicView>,
+    pub public: BTreeMap<ViewId, PublicView>,
     /// If it is unknown what they had before, the answers that the queries had. Any other's was empty.
-    last_answers: Option<BTreeMap<QueryId, Changes>>,
+    pub last_answers: Option<BTreeMap<QueryId, Changes>>,
     /// Whether their queries wait for a failed program, so that some may never have been evaluated.
-    is_in_gap: bool,
+    pub is_in_gap: bool,
+    /// If so, the work with which the registry knows some of them to have grown.
+    pub recorded_work: BTreeMap<QueryId, u64>,
 }
 
 /// Adds the answers that would change, and the queries that would outgrow their quotas. `queries` are by tenant.
@@ -94,7 +102,7 @@ pub(super) async fn compare(
         views.add_rows((id, view), relations.rows(&view.from).cloned().collect());
     }
     drop(relations);
-    views.report((cluster, catalog), next, &affected, preview);
+    views.report((cluster, catalog), next, &affected, preview).await;
     Ok(())
 }
 
@@ -110,7 +118,8 @@ pub(super) async fn compare_across_gap(
         Earlier::Rows(rows) => (rows, None),
         Earlier::Answers(answers) => (BTreeMap::new(), Some(answers)),
     };
-    let mut views = Views { last_answers, is_in_gap: true, ..Views::default() };
+    let recorded_work = gaps::recorded_work(cluster).await;
+    let mut views = Views { last_answers, is_in_gap: true, recorded_work, ..Views::default() };
     for id in views_of(queries) {
         let (view, before, mut tally) = (&next.views[&id], earlier.remove(&id).unwrap_or_default(), Tally::default());
         relations.load(cluster, &view.from).await?;
@@ -119,11 +128,11 @@ pub(super) async fn compare_across_gap(
         views.differences.insert(id, Shares::new(view, vec![tally.to_changes()]));
         views.add_rows((id, view), before);
     }
-    views.report((cluster, catalog), next, &Vec::from_iter(queries), preview);
+    views.report((cluster, catalog), next, &Vec::from_iter(queries), preview).await;
     Ok(())
 }
 
-fn is_lowered(present: &Network, next: &Network, tenant: &str) -> bool {
+pub(super) fn is_lowered(present: &Network, next: &Network, tenant: &str) -> bool {
     let (before, after) = (budget(present, tenant), budget(next, tenant));
     after.rows < before.rows || after.bytes < before.bytes || after.work < before.work
 }
@@ -145,91 +154,25 @@ impl Views {
     }
 
     /// Evaluates some queries, which are by tenant, and adds their outcomes to a preview.
-    fn report(
+    async fn report(
         &self,
         (cluster, catalog): (&Cluster, &Catalog),
         next: &Network,
         queries: &[&RegisteredQuery],
         preview: &mut Preview,
     ) {
-        for own in queries.chunk_by(|a, b| a.tenant == b.tenant).take_while(|_| cluster.patience.times() > 0) {
-            for (place, outcome) in self.outcomes((cluster, catalog), next, own) {
+        for own in Vec::from_iter(queries.chunk_by(|a, b| a.tenant == b.tenant)) {
+            if cluster.patience.times() == 0 {
+                return;
+            }
+            for (query, outcome) in TenantPreview::new((cluster, catalog), next, self, own).outcomes().await {
                 match outcome {
                     Outcome::Changed(changes) if changes.iter().all(Changes::is_empty) => {}
-                    Outcome::Changed(changes) => preview.queries.push(describe(own[place], &changes)),
-                    Outcome::Failed(exceeded) => preview.broken.push(broken(own[place], exceeded.to_string())),
+                    Outcome::Changed(changes) => preview.queries.push(describe(query, &changes)),
+                    Outcome::Failed(exceeded) => preview.broken.push(broken(query, exceeded.to_string())),
                 }
             }
         }
-    }
-
-    /// What the revision's cut would do to some queries of one tenant, each by its place among them.
-    fn outcomes(
-        &self,
-        (cluster, catalog): (&Cluster, &Catalog),
-        next: &Network,
-        queries: &[&RegisteredQuery],
-    ) -> Vec<(usize, Outcome)> {
-        let (present, name, read) = (&*cluster.network, &queries[0].tenant, views_of(queries.iter().copied()));
-        // An evaluator takes them by their ids, which decides the one that is ended for a quota.
-        let places = BTreeMap::from_iter(queries.iter().enumerate().map(|(place, query)| (query.known.id, place)));
-        let load = |budget, basis, ended: &BTreeSet<QueryId>| {
-            let mut tenant = Tenant::with_parallelism(budget, one_thread());
-            self.public.iter().filter(|(id, _)| read.contains(id)).for_each(|(id, rows)| tenant.share(id.0, rows));
-            for (&id, &place) in places.iter().filter(|(id, _)| !ended.contains(id)) {
-                // One that no longer compiles is ended by its evaluator, whatever is applied.
-                if let Ok((plan, views)) = present.compile_query(&queries[place].text, name == Shard::OPERATOR) {
-                    tenant.restore(id, &plan, &Vec::from_iter(views.iter().map(|view| view.0)), basis);
-                    tenant.run_until(id, cluster.patience.clone());
-                }
-            }
-            tenant
-        };
-        let commit = |tenant: &mut Tenant, version, changes: &[&BTreeMap<ViewId, Shares>]| {
-            for id in read.iter().filter(|id| !self.public.contains_key(id)) {
-                changes.iter().for_each(|changes| tenant.change_all(id.0, changes[id].of(name)));
-            }
-            tenant.advance_public(version);
-            tenant.commit(u64::MAX).expect("the fuel is unlimited")
-        };
-        let has_failed = |(_, outcome): &(QueryId, Outcome)| matches!(outcome, Outcome::Failed(_));
-        // They are loaded as after a restart, so only the revision's own step is held to the quotas.
-        let (before, after) = (budget(present, name), budget(next, name));
-        let highest =
-            catalog.former_quotas().map_or(before, |former| budget_of(former.of(name).max(present.quotas.of(name))));
-        let mut tenant = load(highest, if self.is_in_gap { Basis::Merged } else { Basis::Passed }, &BTreeSet::new());
-        let mut outcomes =
-            if self.last_answers.is_some() { Vec::new() } else { commit(&mut tenant, BEFORE, &[&self.rows]) };
-        outcomes.retain(has_failed);
-        tenant.set_budget(after);
-        outcomes.extend(commit(&mut tenant, AFTER, &[&self.differences]));
-        if let Some(last_answers) = &self.last_answers {
-            outcomes.retain(has_failed);
-            let ended = BTreeSet::from_iter(outcomes.iter().map(|&(id, _)| id));
-            for &id in places.keys().filter(|id| !ended.contains(id)) {
-                let mut net = Tally::default();
-                net.add_all(&tenant.answer(id));
-                last_answers.get(&id).into_iter().for_each(|last| net.subtract_all(last));
-                outcomes.push((id, Outcome::Changed(vec![net.to_changes()])));
-            }
-        }
-        drop(tenant);
-        // One that is beyond a lowered quota outlasts that cut, but is ended when it next grows.
-        if is_lowered(present, next, name) {
-            let ended = outcomes.iter().filter(|it| has_failed(it)).map(|&(id, _)| id).collect();
-            let only_lowered = Budget {
-                rows: if after.rows < before.rows { after.rows } else { highest.rows.max(after.rows) },
-                bytes: if after.bytes < before.bytes { after.bytes } else { highest.bytes.max(after.bytes) },
-                // Those that are left have just been evaluated, so their work has an end.
-                work: if after.work < before.work { after.work } else { u64::MAX },
-            };
-            let loaded =
-                commit(&mut load(only_lowered, Basis::Merged, &ended), AFTER, &[&self.rows, &self.differences]);
-            outcomes.extend(loaded.into_iter().filter(has_failed));
-        }
-        let mut outcomes = Vec::from_iter(outcomes.into_iter().map(|(query, outcome)| (places[&query], outcome)));
-        outcomes.sort_by_key(|&(place, _)| place);
-        outcomes
     }
 }
 

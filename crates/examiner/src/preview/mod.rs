@@ -1,15 +1,16 @@
 //! What applying a network would do to every answer, at one cut, without applying it.
 //!
 //! `programs` evaluates from scratch the programs that `apply` would build, over the streams of those that would stay.
-//! `answers` then gives each tenant whose views would differ its queries, and the difference as one commit. So the counts are
-//! those of the diff that subscribers would get if the revision came into force at this cut. `gaps` has what differs behind a
-//! failed program.
+//! `answers` then finds the tenants whose views would differ, and `tenant` gives each its queries, and the difference as one
+//! commit. So the counts are those of the diff that subscribers would get if the revision came into force at this cut. `gaps`
+//! has what differs behind a failed program.
 //!
 //! It all runs on the examination's one thread, and reads a few streams at a time.
 
 mod answers;
 mod gaps;
 mod programs;
+mod tenant;
 
 use cutwater_api::{BrokenQuery, Preview};
 use cutwater_engine::Parallelism;

@@ -1,0 +1,190 @@
+//! What a revision's cut would do to one tenant's queries.
+//!
+//! They are loaded as after a restart, so only the revision's own step is held to the quotas. Such a load is all but unlimited,
+//! and one of them may be a runaway that its evaluator has yet to end. So a long load asks the registry now and then, and goes on
+//! without the queries that have ended.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cutwater_datalog::QueryId;
+use cutwater_engine::{Basis, Budget, Outcome, Tenant};
+use cutwater_protocol::log::{self, RegisteredQuery};
+use cutwater_rows::{Changes, Tally};
+use cutwater_topology::{Catalog, Network, Shard, ViewId};
+
+use super::{
+    answers::{AFTER, BEFORE, Shares, Views, is_lowered, views_of},
+    one_thread,
+};
+use crate::{
+    scope::{budget, budget_of},
+    task::Cluster,
+};
+
+/// A load first asks the registry after a quota of work, or after this much if that is more.
+const MIN_FUEL: u64 = 1 << 24;
+/// The query that was interrupted starts again, so each further stretch is this many times as long.
+const FUEL_GROWTH: u64 = 4;
+
+pub(super) struct TenantPreview<'a> {
+    cluster: &'a Cluster,
+    next: &'a Network,
+    views: &'a Views,
+    name: &'a str,
+    /// Those that are not known to have ended. An evaluator takes them by their ids, which decides the one that is ended for a quota.
+    queries: BTreeMap<QueryId, &'a RegisteredQuery>,
+    read: BTreeSet<ViewId>,
+    /// The highest quotas that it has had.
+    highest: Budget,
+}
+
+impl<'a> TenantPreview<'a> {
+    /// `queries` are of one tenant, and there is at least one.
+    pub fn new(
+        (cluster, catalog): (&'a Cluster, &Catalog),
+        next: &'a Network,
+        views: &'a Views,
+        queries: &[&'a RegisteredQuery],
+    ) -> Self {
+        let (name, read) = (&*queries[0].tenant, views_of(queries.iter().copied()));
+        let present = cluster.network.quotas.of(name);
+        let highest = budget_of(catalog.former_quotas().map_or(present, |former| former.of(name).max(present)));
+        let queries = queries.iter().map(|&query| (query.known.id, query)).collect();
+        TenantPreview { cluster, next, views, name, queries, read, highest }
+    }
+
+    /// The outcomes, by the names of their queries.
+    pub async fn outcomes(mut self) -> Vec<(&'a RegisteredQuery, Outcome)> {
+        let (mut outcomes, view_rows) = self.take_step().await;
+        if is_lowered(&self.cluster.network, self.next, self.name) {
+            let beyond = self.beyond_lowered_quotas(&failed_in(&outcomes), view_rows).await;
+            outcomes.extend(beyond);
+        }
+        let live = outcomes.into_iter().filter_map(|(id, outcome)| Some((*self.queries.get(&id)?, outcome)));
+        let mut outcomes = Vec::from_iter(live);
+        outcomes.sort_by_key(|&(query, _)| &query.name);
+        outcomes
+    }
+
+    /// The outcomes of the revision's cut, and how many rows of views the tenant then holds.
+    async fn take_step(&mut self) -> (Vec<(QueryId, Outcome)>, u64) {
+        let Views { rows, differences, last_answers, is_in_gap, recorded_work, .. } = self.views;
+        let recorded = |id: QueryId| recorded_work.get(&id).copied().unwrap_or(0);
+        let (mut tenant, mut outcomes) = (self.engine(self.highest), Vec::new());
+        for &id in self.queries.keys() {
+            self.restore(&mut tenant, id, if *is_in_gap { Basis::Merged } else { Basis::Passed }, recorded(id));
+        }
+        // The last answers of the queries that the revision's cut evaluates from scratch.
+        let mut reloaded = BTreeMap::new();
+        if let Some(answers) = last_answers {
+            reloaded.extend(self.queries.keys().map(|id| (*id, answers.get(id).cloned().unwrap_or_default())));
+        } else {
+            self.stage(&mut tenant, BEFORE, &[rows]);
+            outcomes = self.commit(&mut tenant, self.first_fuel()).await;
+            outcomes.retain(has_failed);
+            // The end of a gap stands for many cuts. One that has grown with much work is rebuilt, as by its evaluator. Any other has
+            // the quotas of a replay, and no more, since it may be a runaway that nobody has run.
+            tenant.set_replaying(*is_in_gap);
+            let failed = failed_in(&outcomes);
+            for &id in self.queries.keys().filter(|&id| recorded(*id) > 0 && !failed.contains(id)) {
+                reloaded.insert(id, tenant.answer(id));
+                self.restore(&mut tenant, id, Basis::Merged, recorded(id));
+            }
+        }
+        tenant.set_budget(budget(self.next, self.name));
+        self.stage(&mut tenant, AFTER, &[differences]);
+        // The step of one cut is short.
+        let fuel = if *is_in_gap { self.first_fuel() } else { u64::MAX };
+        outcomes.extend(self.commit(&mut tenant, fuel).await);
+        outcomes.retain(|it| has_failed(it) || !reloaded.contains_key(&it.0));
+        let failed = failed_in(&outcomes);
+        for (id, last) in reloaded.into_iter().filter(|(id, _)| !failed.contains(id)) {
+            let mut net = Tally::default();
+            net.add_all(&tenant.answer(id));
+            net.subtract_all(&last);
+            outcomes.push((id, Outcome::Changed(vec![net.to_changes()])));
+        }
+        (outcomes, tenant.usage().view_rows)
+    }
+
+    /// The failures of those that outlast the revision's cut, but are beyond a lowered quota, and so are ended when they next grow.
+    async fn beyond_lowered_quotas(&mut self, failed: &BTreeSet<QueryId>, view_rows: u64) -> Vec<(QueryId, Outcome)> {
+        let (before, after) = (budget(&self.cluster.network, self.name), budget(self.next, self.name));
+        let only_lowered = Budget {
+            rows: if after.rows < before.rows { after.rows } else { self.highest.rows.max(after.rows) },
+            bytes: if after.bytes < before.bytes { after.bytes } else { self.highest.bytes.max(after.bytes) },
+            // Those that are left have just been evaluated, so their work has an end.
+            work: if after.work < before.work { after.work } else { u64::MAX },
+        };
+        let mut tenant = self.engine(only_lowered);
+        for (&id, query) in self.queries.iter().filter(|(id, _)| !failed.contains(id)) {
+            // That quota is for one cut, and each row may have had its own. A rebuild has twice its credit.
+            let cuts = self.rows_read_by(query).min(view_rows);
+            self.restore(&mut tenant, id, Basis::Merged, only_lowered.work.saturating_mul(cuts) / 2);
+        }
+        self.stage(&mut tenant, AFTER, &[&self.views.rows, &self.views.differences]);
+        self.commit(&mut tenant, u64::MAX).await.into_iter().filter(has_failed).collect()
+    }
+
+    /// About how many rows the views of a query have for its tenant.
+    fn rows_read_by(&self, query: &RegisteredQuery) -> u64 {
+        let Views { rows, differences, public, .. } = self.views;
+        let own = |id| rows[id].of(self.name).iter().chain(differences[id].of(self.name)).flat_map(Changes::iter);
+        let count = |id| public.get(id).map_or_else(|| own(id).count(), |view| view.held());
+        query.known.views.iter().map(count).sum::<usize>() as u64
+    }
+
+    /// An engine without queries or rows.
+    fn engine(&self, budget: Budget) -> Tenant {
+        let mut tenant = Tenant::with_parallelism(budget, one_thread());
+        let public = self.views.public.iter().filter(|(id, _)| self.read.contains(id));
+        public.for_each(|(id, rows)| tenant.share(id.0, rows));
+        tenant
+    }
+
+    fn restore(&self, tenant: &mut Tenant, id: QueryId, basis: Basis, credit: u64) {
+        let compiled = self.cluster.network.compile_query(&self.queries[&id].text, self.name == Shard::OPERATOR);
+        // One that no longer compiles is ended by its evaluator, whatever is applied.
+        let Ok((plan, views)) = compiled else { return };
+        tenant.restore(id, &plan, &Vec::from_iter(views.iter().map(|view| view.0)), basis);
+        tenant.credit(id, credit);
+        tenant.run_until(id, self.cluster.patience.clone());
+    }
+
+    /// Stages a version of the public views, and some changes of the others.
+    fn stage(&self, tenant: &mut Tenant, version: u64, changes: &[&BTreeMap<ViewId, Shares>]) {
+        for id in self.read.iter().filter(|id| !self.views.public.contains_key(id)) {
+            changes.iter().for_each(|changes| tenant.change_all(id.0, changes[id].of(self.name)));
+        }
+        tenant.advance_public(version);
+    }
+
+    fn first_fuel(&self) -> u64 {
+        self.highest.work.max(MIN_FUEL)
+    }
+
+    /// Commits what is staged. Whenever the fuel or an attempt at a rebuild runs out, it drops the queries that have ended.
+    async fn commit(&mut self, tenant: &mut Tenant, mut fuel: u64) -> Vec<(QueryId, Outcome)> {
+        loop {
+            if let Some(outcomes) = tenant.commit_in_turns(fuel, u64::MAX) {
+                return outcomes;
+            }
+            fuel = fuel.saturating_mul(FUEL_GROWTH);
+            let names = self.queries.values().map(|query| query.name.clone()).collect();
+            let lookup = log::Request::Lookup { tenant: self.name.to_owned(), names };
+            let Some(log::Reply::Found(found)) = self.cluster.call(vec![lookup]).await.pop() else {
+                unreachable!("the reply to a lookup")
+            };
+            let live = BTreeSet::from_iter(found.iter().flatten().filter(|it| it.failure.is_none()).map(|it| it.id));
+            self.queries.extract_if(.., |id, _| !live.contains(id)).for_each(|(id, _)| tenant.remove(id));
+        }
+    }
+}
+
+fn has_failed((_, outcome): &(QueryId, Outcome)) -> bool {
+    matches!(outcome, Outcome::Failed(_))
+}
+
+fn failed_in(outcomes: &[(QueryId, Outcome)]) -> BTreeSet<QueryId> {
+    outcomes.iter().filter(|it| has_failed(it)).map(|&(id, _)| id).collect()
+}
