@@ -15,14 +15,22 @@ That left three faults. Queries that wait for a failed program may never have be
 the network lowers. And a tester of the fixes of evaluators began a preview just after a tenant had registered a runaway: its evaluator ended that within seconds, but the preview went on loading it as if it had passed.
 
 940e86f evaluated all of a tenant's queries in one engine. Another tester found three wrong previews that it had brought, one of them in ordinary use, so it was undone with
-[the fix of bug 165](bug-165-gap-end-ends-the-wrong-query.md). The present fix keeps an engine for each group of queries, and changes only their allowances (`examiner/src/preview/tenant.rs`):
+[the fix of bug 165](bug-165-gap-end-ends-the-wrong-query.md). The present fix is in `examiner/src/preview/tenant.rs`:
 
 - A load asks the registry after one quota of work, and after each stretch of four times as much, and drops the queries that have ended.
-- A waiting query is credited with the work that the registry has recorded of it. If there is any, the mend's cut rebuilds it, as its evaluator would. Any other has 12 quotas for that cut, which stands for many, where it had one.
+- A waiting query is credited with the work that the registry has recorded of it. One without a record has 12 quotas to cross its gap, which stands for many cuts, where it had one.
 - A load cannot tell what the next cut will need. So a query is listed for a lowered `work` only if it needs more than that for each row of its views, and so could not have grown within it even by a row a cut.
 
-**The cost.** A preview takes as long as a restart would, and up to 2.3 times that for a query that needs over a quota of work. It then needs the registry to answer meanwhile. A runaway that waits in a gap costs it 17 quotas, where it cost one.
-A lowered `work` may end a query that was not listed, if a few of its rows are far dearer than the rest.
+A tester's script that compares previews with applies, under random gaps and quotas, then found that over a quarter of its previews were still wrong, as in 0.4.0. Waiting queries were evaluated apart from their tenant's others, so none was listed
+for lack of the room that those take. And one that was registered during the gap was counted from an answer that it had never had. So:
+
+- The rows before a gap now serve only to find the last answers, and runaways. The outcomes come from one engine, over the rows after the revision alone: the queries that do not wait, and then those that do, by their ids, as in an evaluator.
+- A query counts from an empty answer if the registry lacked it before the gap, and it has been behind the failure in every revision since.
+
+That script now finds no difference in 154 previews.
+
+**The cost.** A preview takes as long as a restart would, and up to 2.3 times that for a query that needs over a quota of work. It then needs the registry to answer meanwhile. That of a mend loads its tenants' queries once more,
+and holds their views once more. A runaway that waits in a gap costs it 17 quotas, where it cost one. A lowered `work` may end a query that was not listed, if a few of its rows are far dearer than the rest.
 
 **The test.** `tests/bugs/164_*.py`. The scripts that the tester wrote against 940e86f hold too.
 

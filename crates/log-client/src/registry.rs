@@ -12,7 +12,8 @@ use cutwater_topology::{RevisionId, Shard};
 /// How many relations the stream has.
 pub const RELATIONS: usize = 6;
 
-const QUERY: usize = 0;
+/// The relation of the queries themselves.
+pub const QUERY: usize = 0;
 const ACKED: usize = 1;
 /// The relation that tells of failures, and of recorded work.
 pub const FAILED: usize = 2;

@@ -4,18 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_api::{AnswerPreview, Change, Preview};
-use cutwater_datalog::QueryId;
 use cutwater_engine::{Outcome, PublicView};
 use cutwater_protocol::{examine::Failure, log::RegisteredQuery};
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Tally, Value};
 use cutwater_topology::{Audience, Catalog, Network, Shard, View, ViewId};
 
 use super::{
-    broken,
-    gaps::{self, Earlier},
-    owner,
+    broken, owner,
     programs::Relations,
-    tenant::TenantPreview,
+    tenant::{TenantPreview, Waiting},
 };
 use crate::{
     scope::{budget, to_json},
@@ -63,12 +60,6 @@ pub(super) struct Views {
     pub differences: BTreeMap<ViewId, Shares>,
     /// Stored once, for all tenants.
     pub public: BTreeMap<ViewId, PublicView>,
-    /// If it is unknown what they had before, the answers that the queries had. Any other's was empty.
-    pub last_answers: Option<BTreeMap<QueryId, Changes>>,
-    /// Whether their queries wait for a failed program, so that some may never have been evaluated.
-    pub is_in_gap: bool,
-    /// If so, the work with which the registry knows some of them to have grown.
-    pub recorded_work: BTreeMap<QueryId, u64>,
 }
 
 /// Adds the answers that would change, and the queries that would outgrow their quotas. `queries` are by tenant.
@@ -102,24 +93,24 @@ pub(super) async fn compare(
         views.add_rows((id, view), relations.rows(&view.from).cloned().collect());
     }
     drop(relations);
-    views.report((cluster, catalog), next, &affected, preview).await;
+    for own in by_tenant(&affected) {
+        report(TenantPreview::new((cluster, catalog), next, &views, own).step().await, preview);
+        if cluster.patience.times() == 0 {
+            break;
+        }
+    }
     Ok(())
 }
 
-/// The same for queries that wait for a failed program, given what there was when they were last answered.
-pub(super) async fn compare_across_gap(
+/// Finds the last answers of queries that wait for a failed program, given the rows that their views then had. Adds the runaways.
+pub(super) async fn recall(
     (cluster, catalog): (&Cluster, &Catalog),
     next: &Network,
-    (earlier, relations): (Earlier, &mut Relations),
+    (mut earlier, relations): (BTreeMap<ViewId, Vec<Changes>>, &mut Relations),
     queries: &[RegisteredQuery],
-    preview: &mut Preview,
+    (waiting, preview): (&mut Waiting, &mut Preview),
 ) -> Result<(), Failure> {
-    let (mut earlier, last_answers) = match earlier {
-        Earlier::Rows(rows) => (rows, None),
-        Earlier::Answers(answers) => (BTreeMap::new(), Some(answers)),
-    };
-    let recorded_work = gaps::recorded_work(cluster).await;
-    let mut views = Views { last_answers, is_in_gap: true, recorded_work, ..Views::default() };
+    let mut views = Views::default();
     for id in views_of(queries) {
         let (view, before, mut tally) = (&next.views[&id], earlier.remove(&id).unwrap_or_default(), Tally::default());
         relations.load(cluster, &view.from).await?;
@@ -128,8 +119,46 @@ pub(super) async fn compare_across_gap(
         views.differences.insert(id, Shares::new(view, vec![tally.to_changes()]));
         views.add_rows((id, view), before);
     }
-    views.report((cluster, catalog), next, &Vec::from_iter(queries), preview).await;
+    for own in by_tenant(&Vec::from_iter(queries)) {
+        report(TenantPreview::new((cluster, catalog), next, &views, own).recall(waiting).await, preview);
+        if cluster.patience.times() == 0 {
+            break;
+        }
+    }
     Ok(())
+}
+
+/// Adds the outcomes of the queries that wait. `queries` are all of their tenants' that would be answered, by tenant.
+/// Those that the preview has as broken take no room.
+pub(super) async fn resume(
+    (cluster, catalog): (&Cluster, &Catalog),
+    next: &Network,
+    (views, waiting): (&Views, &Waiting),
+    queries: &[RegisteredQuery],
+    preview: &mut Preview,
+) {
+    let broken = BTreeSet::from_iter(preview.broken.iter().map(|it| (it.tenant.clone(), it.query.clone())));
+    let left = Vec::from_iter(queries.iter().filter(|&query| !broken.contains(&(owner(query), query.name.clone()))));
+    for own in by_tenant(&left) {
+        report(TenantPreview::new((cluster, catalog), next, views, own).resume(waiting).await, preview);
+        if cluster.patience.times() == 0 {
+            break;
+        }
+    }
+}
+
+fn by_tenant<'l, 'q>(queries: &'l [&'q RegisteredQuery]) -> Vec<&'l [&'q RegisteredQuery]> {
+    queries.chunk_by(|a, b| a.tenant == b.tenant).collect()
+}
+
+fn report(outcomes: Vec<(&RegisteredQuery, Outcome)>, preview: &mut Preview) {
+    for (query, outcome) in outcomes {
+        match outcome {
+            Outcome::Changed(changes) if changes.iter().all(Changes::is_empty) => {}
+            Outcome::Changed(changes) => preview.queries.push(describe(query, &changes)),
+            Outcome::Failed(exceeded) => preview.broken.push(broken(query, exceeded.to_string())),
+        }
+    }
 }
 
 pub(super) fn is_lowered(present: &Network, next: &Network, tenant: &str) -> bool {
@@ -142,6 +171,23 @@ pub(super) fn views_of<'q>(queries: impl IntoIterator<Item = &'q RegisteredQuery
 }
 
 impl Views {
+    /// The rows that the views of some queries would have, with no differences.
+    pub async fn after(
+        cluster: &Cluster,
+        next: &Network,
+        relations: &mut Relations,
+        queries: &[RegisteredQuery],
+    ) -> Result<Views, Failure> {
+        let mut views = Views::default();
+        for id in views_of(queries) {
+            let view = &next.views[&id];
+            relations.load(cluster, &view.from).await?;
+            views.differences.insert(id, Shares::new(view, Vec::new()));
+            views.add_rows((id, view), relations.rows(&view.from).cloned().collect());
+        }
+        Ok(views)
+    }
+
     /// Adds the rows that a view had before its difference.
     fn add_rows(&mut self, (id, view): (ViewId, &View), rows: Vec<Changes>) {
         if view.audience == Audience::Public {
@@ -150,28 +196,6 @@ impl Views {
             public.publish(AFTER, self.differences[&id].all.iter());
         } else {
             self.rows.insert(id, Shares::new(view, rows));
-        }
-    }
-
-    /// Evaluates some queries, which are by tenant, and adds their outcomes to a preview.
-    async fn report(
-        &self,
-        (cluster, catalog): (&Cluster, &Catalog),
-        next: &Network,
-        queries: &[&RegisteredQuery],
-        preview: &mut Preview,
-    ) {
-        for own in Vec::from_iter(queries.chunk_by(|a, b| a.tenant == b.tenant)) {
-            if cluster.patience.times() == 0 {
-                return;
-            }
-            for (query, outcome) in TenantPreview::new((cluster, catalog), next, self, own).outcomes().await {
-                match outcome {
-                    Outcome::Changed(changes) if changes.iter().all(Changes::is_empty) => {}
-                    Outcome::Changed(changes) => preview.queries.push(describe(query, &changes)),
-                    Outcome::Failed(exceeded) => preview.broken.push(broken(query, exceeded.to_string())),
-                }
-            }
         }
     }
 }

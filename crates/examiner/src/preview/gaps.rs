@@ -60,14 +60,39 @@ impl Failed {
         }
         groups
     }
-}
 
-/// What is known of some queries at the last cut at which they were answered.
-pub(super) enum Earlier {
-    /// The rows of their views.
-    Rows(BTreeMap<ViewId, Vec<Changes>>),
-    /// The answers, of those that had any and whose answers have been saved.
-    Answers(BTreeMap<QueryId, Changes>),
+    /// Those of a group that are known never to have had an answer: they were registered after its `last` cut, and have been behind
+    /// its failure in every revision since.
+    pub async fn never_answered(
+        &self,
+        (cluster, catalog): (&Cluster, &Catalog),
+        group: &[RegisteredQuery],
+        last: Cut,
+    ) -> Result<Vec<QueryId>, Failure> {
+        let all = Wanted { output: Output { publisher: Publisher::Registry, relation: registry::QUERY }, having: None };
+        let rows = match cluster.load_at([all], last).await {
+            Err(Failure::Gone | Failure::InGap) => return Ok(Vec::new()),
+            rows => rows?,
+        };
+        let mut younger = BTreeMap::from_iter(group.iter().map(|query| (query.known.id, &query.known.views)));
+        for (_, row) in rows[&all].iter() {
+            if let RegistryRow::Query { id, .. } = RegistryRow::decode(registry::QUERY, row) {
+                younger.remove(&id);
+            }
+        }
+        for revision in catalog.revisions.iter().rev().filter(|it| it.number <= cluster.at.revision) {
+            let network = &revision.network;
+            let outage = network.outage(|program| self.0.get(&program) == Some(&last.next()));
+            younger.retain(|_, views| {
+                let there = Option::<Vec<_>>::from_iter(views.iter().map(|view| network.views.get(view)));
+                there.is_none_or(|views| !outage.behind(views.iter().flat_map(|view| &view.from)).is_empty())
+            });
+            if revision.in_force_at.is_some_and(|at| at <= (cluster.at.epoch, last)) {
+                break;
+            }
+        }
+        Ok(younger.into_keys().collect())
+    }
 }
 
 /// The gap answers of these queries up to a cut. Where two gaps overlap, a query's is from before the first.

@@ -12,16 +12,19 @@ mod gaps;
 mod programs;
 mod tenant;
 
+use std::collections::BTreeSet;
+
 use cutwater_api::{BrokenQuery, Preview};
 use cutwater_engine::Parallelism;
 use cutwater_protocol::{
     examine::Failure,
     log::{self, QueryName, RegisteredQuery},
 };
+use cutwater_rows::Changes;
 use cutwater_runtime::mib;
 use cutwater_topology::{Catalog, Definition, Network, Shard, ViewId};
 
-use self::gaps::{Earlier, Failed};
+use self::{answers::Views, gaps::Failed, tenant::Waiting};
 use crate::task::Cluster;
 
 /// The size of a page of the registry's queries.
@@ -70,15 +73,35 @@ async fn compare(
     let mut relations = programs::evaluate(cluster, next, &outage).await?;
     let mut groups = failed.group(&cluster.network, (next, &outage), queries);
     let current = groups.remove(&None).unwrap_or_default();
-    for (last, waiting) in groups.into_iter().filter_map(|(last, waiting)| Some((last?, waiting))) {
-        let earlier = match gaps::rows_at((cluster, catalog), &answers::views_of(&waiting), last).await? {
-            Some(rows) => Earlier::Rows(rows),
-            None => Earlier::Answers(gaps::answers_at(cluster, &waiting, last).await),
-        };
-        answers::compare_across_gap((cluster, catalog), next, (earlier, &mut relations), &waiting, &mut preview)
-            .await?;
+    let (mut waiting, mut resuming) = (Waiting::default(), Vec::new());
+    if !groups.is_empty() {
+        waiting.recorded_work = gaps::recorded_work(cluster).await;
     }
+    for (last, group) in groups.into_iter().filter_map(|(last, group)| Some((last?, group))) {
+        match gaps::rows_at((cluster, catalog), &answers::views_of(&group), last).await? {
+            Some(rows) => {
+                let unanswered = failed.never_answered((cluster, catalog), &group, last).await?;
+                let known = (&mut waiting, &mut preview);
+                answers::recall((cluster, catalog), next, (rows, &mut relations), &group, known).await?;
+                for id in unanswered {
+                    waiting.answers.entry(id).and_modify(|answer| *answer = Changes::default());
+                }
+            }
+            None => {
+                let mut saved = gaps::answers_at(cluster, &group, last).await;
+                let ids = group.iter().map(|query| query.known.id);
+                waiting.answers.extend(ids.map(|id| (id, saved.remove(&id).unwrap_or_default())));
+            }
+        }
+        resuming.extend(group.into_iter().filter(|query| waiting.answers.contains_key(&query.known.id)));
+    }
+    // A tenant's queries share its quotas, whichever program they wait for.
+    let tenants = BTreeSet::from_iter(resuming.iter().map(|query| query.tenant.clone()));
+    resuming.extend(current.iter().filter(|query| tenants.contains(&query.tenant)).cloned());
+    resuming.sort_by(|a, b| a.tenant.cmp(&b.tenant));
+    let views = Views::after(cluster, next, &mut relations, &resuming).await?;
     answers::compare((cluster, catalog), next, relations, &current, &mut preview).await?;
+    answers::resume((cluster, catalog), next, (&views, &waiting), &resuming, &mut preview).await;
     Ok(preview)
 }
 

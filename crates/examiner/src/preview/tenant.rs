@@ -3,11 +3,14 @@
 //! They are loaded as after a restart, so only the revision's own step is held to the quotas. Such a load is all but unlimited,
 //! and one of them may be a runaway that its evaluator has yet to end. So a long load asks the registry now and then, and goes on
 //! without the queries that have ended.
+//!
+//! Queries that wait for a failed program come back as they do in an evaluator: by a rebuild, one by one, into the room that the
+//! others leave them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_datalog::QueryId;
-use cutwater_engine::{Basis, Budget, Outcome, Tenant};
+use cutwater_engine::{Basis, Budget, Outcome, OverBudget, Tenant};
 use cutwater_protocol::log::{self, RegisteredQuery};
 use cutwater_rows::{Changes, Tally};
 use cutwater_topology::{Catalog, Network, Shard, ViewId};
@@ -25,6 +28,21 @@ use crate::{
 const MIN_FUEL: u64 = 1 << 24;
 /// The query that was interrupted starts again, so each further stretch is this many times as long.
 const FUEL_GROWTH: u64 = 4;
+
+/// What is known of the queries that a revision would let go on after a gap.
+#[derive(Default)]
+pub(super) struct Waiting {
+    /// The last answer of each that is to be rebuilt.
+    pub answers: BTreeMap<QueryId, Changes>,
+    /// The work with which the registry knows some of them to have grown.
+    pub recorded_work: BTreeMap<QueryId, u64>,
+}
+
+impl Waiting {
+    fn credit(&self, id: QueryId) -> u64 {
+        self.recorded_work.get(&id).copied().unwrap_or(0)
+    }
+}
 
 pub(super) struct TenantPreview<'a> {
     cluster: &'a Cluster,
@@ -53,58 +71,84 @@ impl<'a> TenantPreview<'a> {
         TenantPreview { cluster, next, views, name, queries, read, highest }
     }
 
-    /// The outcomes, by the names of their queries.
-    pub async fn outcomes(mut self) -> Vec<(&'a RegisteredQuery, Outcome)> {
-        let (mut outcomes, view_rows) = self.take_step().await;
+    /// The outcomes of queries that do not wait.
+    pub async fn step(mut self) -> Vec<(&'a RegisteredQuery, Outcome)> {
+        let mut tenant = self.engine(self.highest);
+        self.queries.keys().for_each(|&id| self.restore(&mut tenant, id, Basis::Passed, 0));
+        self.stage(&mut tenant, BEFORE, &[&self.views.rows]);
+        let mut outcomes = self.commit(&mut tenant, self.first_fuel()).await;
+        outcomes.retain(has_failed);
+        tenant.set_budget(budget(self.next, self.name));
+        self.stage(&mut tenant, AFTER, &[&self.views.differences]);
+        outcomes.extend(self.commit(&mut tenant, u64::MAX).await);
+        self.conclude(tenant, outcomes).await
+    }
+
+    /// Finds the last answers of queries that wait, from the rows before their gap. Returns instead those that seem to be runaways.
+    ///
+    /// A rebuild may take a thousand quotas, and nobody has run these over the rows that have come since. So unless work has been
+    /// recorded of one, it first has to cross its gap in one step, within the quotas of a replay.
+    pub async fn recall(mut self, waiting: &mut Waiting) -> Vec<(&'a RegisteredQuery, Outcome)> {
+        let mut tenant = self.engine(self.highest);
+        self.queries.keys().for_each(|&id| self.restore(&mut tenant, id, Basis::Merged, waiting.credit(id)));
+        self.stage(&mut tenant, BEFORE, &[&self.views.rows]);
+        let mut outcomes = self.commit(&mut tenant, self.first_fuel()).await;
+        outcomes.retain(has_failed);
+        waiting.answers.extend(self.queries.keys().map(|&id| (id, tenant.answer(id))));
+        self.queries.keys().filter(|&&id| waiting.credit(id) > 0).for_each(|&id| tenant.remove(id));
+        tenant.set_budget(budget(self.next, self.name));
+        tenant.set_replaying(true);
+        self.stage(&mut tenant, AFTER, &[&self.views.differences]);
+        outcomes.extend(self.commit(&mut tenant, self.first_fuel()).await);
+        outcomes.retain(|(_, outcome)| matches!(outcome, Outcome::Failed(OverBudget::Work(_))));
+        outcomes.iter().for_each(|(id, _)| _ = waiting.answers.remove(id));
+        self.by_name(outcomes)
+    }
+
+    /// The outcomes of those that wait, beside those that do not. The views have no differences.
+    pub async fn resume(mut self, waiting: &Waiting) -> Vec<(&'a RegisteredQuery, Outcome)> {
+        let mut tenant = self.engine(self.highest);
+        let waits = |id: &&QueryId| waiting.answers.contains_key(id);
+        self.queries.keys().filter(|id| !waits(id)).for_each(|&id| self.restore(&mut tenant, id, Basis::Passed, 0));
+        self.stage(&mut tenant, AFTER, &[&self.views.rows]);
+        self.commit(&mut tenant, self.first_fuel()).await;
+        tenant.set_budget(budget(self.next, self.name));
+        for &id in self.queries.keys().filter(waits) {
+            self.restore(&mut tenant, id, Basis::Merged, waiting.credit(id));
+        }
+        let mut outcomes = self.commit(&mut tenant, self.first_fuel()).await;
+        outcomes.retain(has_failed);
+        let failed = failed_in(&outcomes);
+        for &id in self.queries.keys().filter(|id| waits(id) && !failed.contains(id)) {
+            let mut net = Tally::default();
+            net.add_all(&tenant.answer(id));
+            net.subtract_all(&waiting.answers[&id]);
+            outcomes.push((id, Outcome::Changed(vec![net.to_changes()])));
+        }
+        self.conclude(tenant, outcomes).await
+    }
+
+    /// Adds to the outcomes of the revision's cut, at which this engine is, what lowered quotas would do later.
+    async fn conclude(
+        mut self,
+        tenant: Tenant,
+        mut outcomes: Vec<(QueryId, Outcome)>,
+    ) -> Vec<(&'a RegisteredQuery, Outcome)> {
+        let view_rows = tenant.usage().view_rows;
+        drop(tenant);
         if is_lowered(&self.cluster.network, self.next, self.name) {
             let beyond = self.beyond_lowered_quotas(&failed_in(&outcomes), view_rows).await;
             outcomes.extend(beyond);
         }
+        self.by_name(outcomes)
+    }
+
+    /// The outcomes of those that have not ended, in the order of their names.
+    fn by_name(&self, outcomes: Vec<(QueryId, Outcome)>) -> Vec<(&'a RegisteredQuery, Outcome)> {
         let live = outcomes.into_iter().filter_map(|(id, outcome)| Some((*self.queries.get(&id)?, outcome)));
         let mut outcomes = Vec::from_iter(live);
         outcomes.sort_by_key(|&(query, _)| &query.name);
         outcomes
-    }
-
-    /// The outcomes of the revision's cut, and how many rows of views the tenant then holds.
-    async fn take_step(&mut self) -> (Vec<(QueryId, Outcome)>, u64) {
-        let Views { rows, differences, last_answers, is_in_gap, recorded_work, .. } = self.views;
-        let recorded = |id: QueryId| recorded_work.get(&id).copied().unwrap_or(0);
-        let (mut tenant, mut outcomes) = (self.engine(self.highest), Vec::new());
-        for &id in self.queries.keys() {
-            self.restore(&mut tenant, id, if *is_in_gap { Basis::Merged } else { Basis::Passed }, recorded(id));
-        }
-        // The last answers of the queries that the revision's cut evaluates from scratch.
-        let mut reloaded = BTreeMap::new();
-        if let Some(answers) = last_answers {
-            reloaded.extend(self.queries.keys().map(|id| (*id, answers.get(id).cloned().unwrap_or_default())));
-        } else {
-            self.stage(&mut tenant, BEFORE, &[rows]);
-            outcomes = self.commit(&mut tenant, self.first_fuel()).await;
-            outcomes.retain(has_failed);
-            // The end of a gap stands for many cuts. One that has grown with much work is rebuilt, as by its evaluator. Any other has
-            // the quotas of a replay, and no more, since it may be a runaway that nobody has run.
-            tenant.set_replaying(*is_in_gap);
-            let failed = failed_in(&outcomes);
-            for &id in self.queries.keys().filter(|&id| recorded(*id) > 0 && !failed.contains(id)) {
-                reloaded.insert(id, tenant.answer(id));
-                self.restore(&mut tenant, id, Basis::Merged, recorded(id));
-            }
-        }
-        tenant.set_budget(budget(self.next, self.name));
-        self.stage(&mut tenant, AFTER, &[differences]);
-        // The step of one cut is short.
-        let fuel = if *is_in_gap { self.first_fuel() } else { u64::MAX };
-        outcomes.extend(self.commit(&mut tenant, fuel).await);
-        outcomes.retain(|it| has_failed(it) || !reloaded.contains_key(&it.0));
-        let failed = failed_in(&outcomes);
-        for (id, last) in reloaded.into_iter().filter(|(id, _)| !failed.contains(id)) {
-            let mut net = Tally::default();
-            net.add_all(&tenant.answer(id));
-            net.subtract_all(&last);
-            outcomes.push((id, Outcome::Changed(vec![net.to_changes()])));
-        }
-        (outcomes, tenant.usage().view_rows)
     }
 
     /// The failures of those that outlast the revision's cut, but are beyond a lowered quota, and so are ended when they next grow.
