@@ -83,6 +83,23 @@ fn a_cursor_that_the_quota_of_history_has_taken_cannot_be_acknowledged() {
     assert!(is_gone(cluster.call(acknowledge("forgetful", cursor))));
 }
 
+#[test]
+fn a_slow_reader_whose_diffs_are_dropped_is_told_of_the_quota_of_history_when_it_resumes() {
+    let (mut cluster, cursor) = start("forgetful");
+    let Request::Watch(request) = watch("forgetful", WatchStart::After(cursor)) else { unreachable!() };
+    let request_id = cluster.submit(Request::Watch(Watch { window: 1, ..request }));
+    assert_eq!(cluster.next(request_id), Reply::Opened(vec![NORTH]));
+    // The first diff fills its window, so it waits between two events.
+    for items in [0..1, 1..1000, 1000..2000] {
+        cluster.insert("forgetful", items);
+        cluster.world.run_for(Duration::from_secs(1));
+    }
+    let Reply::Piece(header, _) = cluster.next(request_id) else { panic!("no diff") };
+    assert_eq!(cluster.next(request_id), Reply::Interrupted);
+    let reply = cluster.call(watch("forgetful", WatchStart::After(header.cursor.parse().unwrap())));
+    assert!(matches!(&reply, Reply::Refused(refusal) if refusal.detail.contains("`history`")), "{reply:?}");
+}
+
 /// The subscription names a cut from before the acknowledgement. Its copy is replaying the registry, and so comes to that cut
 /// when it has heard of the present floor, and has yet to read the acknowledgement.
 #[test]

@@ -1,0 +1,28 @@
+# Bug 175: the quota `history` expires cursors within the retention
+
+**How it showed.** Under the default quotas, a query's 100 rows of 60 kB were replaced 220 times. A cursor that had not been acknowledged then answered `410`, 8 s into a retention of 10 minutes.
+It takes diffs of 3.6 MB a second, on average over the default retention.
+
+**Found by.** A developer who read the known limits.
+
+**The cause.** Beyond the quota an evaluator drops a tenant's oldest diffs, and nothing makes them again. Since [bug 86](bug-86-history-expires-an-acknowledged-cursor.md) it saves the acknowledged answers first, and no others.
+
+**Whether it is a bug.** It is. The contract says "History is kept for `--retention`", with no exception. Promise 7 lets a tenant that exceeds a quota harm itself, but it lists how: a `429`, or an ended query.
+The one quota for which the contract lets a cursor expire is `saved_answers`, beyond the retention. And the tenant above is within all that the defaults are said to allow.
+No answer is wrong, and no other tenant is affected. The subscriber has a way on, by a snapshot, and a way to prevent it, by acknowledging.
+
+**The fix.** There is none yet, and **the bug is open**. None was built. These were considered:
+
+- *Keep the diffs beyond the quota.* A query can make any amount of them from a few written rows, so one tenant could fill the disk that all share. Promise 7 forbids that.
+- *Let the tenant wait at its quota until the floor rises.* Every cursor would last, but its live subscribers would be up to a retention late, for the sake of one that may never return.
+- *Merge old diffs.* That takes away the cursors between them, which is the same loss.
+- *Evaluate the query again at the cursor,* from the streams, which do keep the retention. That is the sound way, as it costs only work, and only when asked. But an evaluator has its views at one cut alone.
+  An examiner would have to evaluate the answer, as it does for `why`, and hand it to the evaluator in place of a saved one. That needs new messages, and a limit on the memory of answers that nobody has admitted.
+  It would give one merged diff; the very diffs would take a replay of all the cuts since.
+
+The `410` names the quota, as promise 7 demands. The stream of a reader that is so slow that its diffs are dropped is broken off, and it gets that `410` when it resumes.
+
+**The cost.** None.
+
+**The test.** `tests/bugs/open/175_history_expires_a_cursor_within_the_retention.py` is expected to fail; with the argument `defaults` it sets no quota.
+`a_slow_reader_whose_diffs_are_dropped_is_told_of_the_quota_of_history_when_it_resumes`, in `crates/gateway/tests/gateway/cursors.rs`, guards the refusal.
