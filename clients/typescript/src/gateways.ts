@@ -10,8 +10,11 @@ import { FETCH_OPTIONS, type Gateway, Health, sleep } from "./health.js";
 
 /** A gateway may wait 30 s for positions before it answers. */
 const ANSWER_TIMEOUT_MS = 35_000;
-/** A body gets as much more time as it takes at this rate, which is about the least that a gateway accepts. */
+/** A body gets as much more time as it takes at this rate. */
 const BODY_BYTES_PER_MS = 500;
+/** After an attempt has gone unanswered, the link may be as slow as this. No gateway waits longer for a body. */
+const SLOW_BODY_BYTES_PER_MS = 16;
+const LONGEST_BODY_MS = 120_000;
 /** A live stream carries something at least every 5 s. */
 const SILENCE_TIMEOUT_MS = 7000;
 /** Pauses are random, so that the clients of a gateway that has died do not all come to the next at once. */
@@ -171,7 +174,9 @@ export class Gateways {
   #request(url: string, call: Call, headers: Headers, attempt: Attempt): Promise<Response> {
     const body = call.body?.text ?? null;
     const options = { ...FETCH_OPTIONS, method: call.method, headers, body, signal: attempt.signal };
-    return attempt.within(ANSWER_TIMEOUT_MS + (body?.length ?? 0) / BODY_BYTES_PER_MS, this.#fetch(url, options));
+    const bytes = body?.length ?? 0;
+    const slowMs = call.doubt?.attempts ? Math.min(bytes / SLOW_BODY_BYTES_PER_MS, LONGEST_BODY_MS) : 0;
+    return attempt.within(ANSWER_TIMEOUT_MS + Math.max(bytes / BODY_BYTES_PER_MS, slowMs), this.#fetch(url, options));
   }
 
   #throwIfCancelled(call: Call): void {

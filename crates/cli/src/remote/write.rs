@@ -1,7 +1,7 @@
 //! `cutwater write`: appends transactions to a source.
 
 use std::{
-    io,
+    fmt, io,
     io::{BufReader, Write},
     path::PathBuf,
     sync::mpsc,
@@ -11,6 +11,10 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use cutwater_client::{Error, Producer, Row, Transaction};
+use serde::{
+    Deserialize, Deserializer,
+    de::{MapAccess, Visitor, value::MapAccessDeserializer},
+};
 use serde_json::json;
 
 use super::{
@@ -54,6 +58,29 @@ pub struct WriteRows {
     access: Access,
 }
 
+/// A transaction that is given as a JSON object. By itself it would also be read from an array, such as a row, member by member.
+struct Object(Transaction);
+
+impl<'de> Deserialize<'de> for Object {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Object, D::Error> {
+        deserializer.deserialize_map(ObjectVisitor)
+    }
+}
+
+struct ObjectVisitor;
+
+impl<'de> Visitor<'de> for ObjectVisitor {
+    type Value = Object;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(r#"a transaction, such as {"insert": {"RELATION": [ROW, …]}}"#)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, members: A) -> Result<Object, A::Error> {
+        Transaction::deserialize(MapAccessDeserializer::new(members)).map(Object)
+    }
+}
+
 impl WriteRows {
     pub fn run(self) -> Result<()> {
         let connect = || self.access.client(format!("source:{}", self.source).parse()?);
@@ -83,7 +110,7 @@ impl WriteRows {
         )?;
         let (follows, (sent, receipts)) = (self.follows.clone(), mpsc::sync_channel(UNPRINTED_TRANSACTIONS));
         let reader = thread::spawn(move || {
-            let send = |mut transaction: Transaction| {
+            let send = |Object(mut transaction)| {
                 transaction.follows = greatest(transaction.follows.into_iter().chain(follows.clone()));
                 producer.send(transaction)
             };
