@@ -34,7 +34,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::{
     budget::{Budget, OverBudget, Usage},
-    dataflow::{Dataflow, Time, Worker},
+    dataflow::{CircuitVersion, Dataflow, Time, Worker},
     parallel::{Parallelism, parallel_map},
     planner::explain,
     program::{DeltaRules, ranked::evaluate_ranked},

@@ -56,7 +56,7 @@ impl Program {
 
     /// How many nodes are indexed.
     fn indexes(&self) -> usize {
-        let circuit = wiring::wire(&self.plan, &[], WORKERS, &mut Dictionary::default());
+        let circuit = wiring::wire(&self.plan, &[], WORKERS, CircuitVersion::LATEST, &mut Dictionary::default());
         let sides = circuit.nodes.iter().filter_map(|placed| match placed.node {
             Node::Join(left, right, _) => Some([left, right]),
             _ => None,
@@ -114,6 +114,33 @@ fn closure(edges: &Pairs) -> Pairs {
 fn difference(name: &str, old: &Pairs, new: &Pairs) -> String {
     let changes = new.difference(old).map(|pair| ('+', pair)).chain(old.difference(new).map(|pair| ('-', pair)));
     changes.map(|(sign, (a, b))| format!("{sign}{name}({a},{b})")).collect::<Vec<_>>().join(" ")
+}
+
+/// 4 to the 32nd is 0 in 64 bits, and 3 to the 40th is below 0.
+#[test]
+fn a_row_may_have_more_derivations_than_any_number_holds() {
+    let hops = |atom: &str| Vec::from_iter((0..41).map(|hop| format!("{atom}(x{hop}, x{})", hop + 1))).join(", ");
+    let each = |literals: fn(usize) -> String| Vec::from_iter((0..41).map(literals)).join(", ");
+    let bodies = [
+        hops("edge"),
+        format!("path(x0, x41), {}", hops("edge")),
+        hops("path"),
+        format!("path(x0, x41), {}", each(|_| "path(x0, _)".to_owned())),
+        each(|n| format!("edge(x{n}, x{0}), !edge(x{0}, 9)", n + 1)),
+        each(|n| format!("edge(x{n}, x{0}), 0 < count : {{ edge(x{0}, _) }}", n + 1)),
+        format!("edge(x0, x41), {}", each(|n| format!("y{n} = range(0, 4), edge(y{n}, x41)"))),
+    ];
+    for (seed, body) in (0..).zip(bodies) {
+        let base = if body.contains("path") { "path(a, b) :- edge(a, b)." } else { "" };
+        let rules = format!("{EDGES} {base} path(x0, x41) :- {body}.");
+        let (mut program, mut edges, mut random) = (Program::new(&rules), Pairs::new(), fastrand::Rng::with_seed(seed));
+        for size in [4, 3, 0, 4].into_iter().chain(std::iter::repeat_with(|| random.u8(..6)).take(4)) {
+            let mesh = Pairs::from_iter((0..size).flat_map(|a| (0..size).map(move |b| (a, b))));
+            let changes = program.step(&difference("edge", &edges, &mesh));
+            assert_eq!(changes, difference("path", &edges, &mesh), "{body}");
+            edges = mesh;
+        }
+    }
 }
 
 #[test]

@@ -4,6 +4,9 @@
 //! relations stays outside it.
 //!
 //! Every derived relation is a set. It goes through a distinct unless its one rule derives no row twice.
+//!
+//! So is each side of a join. A join multiplies counts, and an index adds equal rows up at no cost, so the counts of bags would
+//! grow from join to join until they wrapped. Between sets, no count is above the number of rows that were made one by one.
 
 use std::collections::BTreeSet;
 
@@ -22,11 +25,36 @@ use super::{
     tuple::Layout,
 };
 
+/// A way to wire plans. Timely's messages name operators by number, so all workers of a group must use the same. A release
+/// that adds, removes or reorders a node of any plan needs a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CircuitVersion {
+    /// That of release 0.4.0, for a group that is being upgraded. Its counts can wrap.
+    V1 = 1,
+    /// Each side of a join is a set.
+    V2 = 2,
+}
+
+impl CircuitVersion {
+    /// What a group uses unless one of its workers does not know it.
+    pub const LATEST: CircuitVersion = CircuitVersion::V2;
+
+    /// The latest of those that a worker knows, given the number of its own latest.
+    pub fn known_up_to(number: u32) -> CircuitVersion {
+        if number < CircuitVersion::V2 as u32 { CircuitVersion::V1 } else { CircuitVersion::V2 }
+    }
+}
+
 /// The circuit with which each of so many workers evaluates a plan. Its constants are entered in the dictionary.
-pub fn wire(plan: &Plan, overlapping: &[RelationId], workers: u32, dictionary: &mut Dictionary) -> Circuit {
-    let relations = vec![None; plan.relations.len()];
-    let mut wiring =
-        Wiring { plan, overlapping, dictionary, circuit: Circuit::new(workers), relations, uses: Vec::new() };
+pub fn wire(
+    plan: &Plan,
+    overlapping: &[RelationId],
+    workers: u32,
+    version: CircuitVersion,
+    dictionary: &mut Dictionary,
+) -> Circuit {
+    let (circuit, relations) = (Circuit::new(workers), vec![None; plan.relations.len()]);
+    let mut wiring = Wiring { plan, overlapping, version, dictionary, circuit, relations, uses: Vec::new() };
     plan.strata.iter().for_each(|stratum| wiring.stratum(stratum));
     for (output, _) in plan.outputs() {
         let (rows, _) = wiring.relation(output);
@@ -39,6 +67,7 @@ pub fn wire(plan: &Plan, overlapping: &[RelationId], workers: u32, dictionary: &
 struct Wiring<'a> {
     plan: &'a Plan,
     overlapping: &'a [RelationId],
+    version: CircuitVersion,
     dictionary: &'a mut Dictionary,
     circuit: Circuit,
     /// The derived relations so far.
@@ -267,12 +296,12 @@ impl Wiring<'_> {
         Keyed { rows: self.circuit.distinct(keyed.rows), columns, counts: Counts::Set }
     }
 
-    /// One side of a join. A relation that has lost columns is made a set again, so that a row which was there already
-    /// is not joined once more. That would cost too much in a loop, and for the results of joins, which are large.
+    /// One side of a join, which is made a set again if it has lost columns.
     fn side(&mut self, rows: Operand, key: &[Variable]) -> Keyed {
         let unjoined = matches!(rows.source, Source::Rows(node) if !self.circuit[node].looped);
         let keyed = self.keyed(rows, Some(key));
-        if unjoined && keyed.counts == Counts::Bag { self.distinct(keyed) } else { keyed }
+        let may_stay_bag = self.version == CircuitVersion::V1 && !unjoined;
+        if keyed.counts == Counts::Bag && !may_stay_bag { self.distinct(keyed) } else { keyed }
     }
 
     fn join(&mut self, left: Operand, right: Operand) -> Operand {
