@@ -1,4 +1,4 @@
-# Bug 189: a TypeScript producer's own batch never arrived over a slow link
+# Bug 190: a TypeScript producer's own batch never arrived over a slow link
 
 **How it showed.** At 60 kB/s, 4,000 small transactions became one batch of 4 MB. Every attempt was ended after 43 s, and all later writes waited behind it.
 
@@ -10,4 +10,4 @@
 
 **The cost.** A gateway that hangs with such a second attempt, and still passes its checks, is left later.
 
-**The test.** `tests/bugs/189_typescript_batch_on_a_slow_link.py`.
+**The test.** `tests/bugs/190_typescript_batch_on_a_slow_link.py`.

@@ -1,4 +1,4 @@
-# Bug 190: `cutwater write` confirmed lines that were JSON rows, and wrote nothing
+# Bug 191: `cutwater write` confirmed lines that were JSON rows, and wrote nothing
 
 **How it showed.** `echo '["vm-1", 22]' | cutwater write db` printed a position. The log had an empty transaction of the producer `vm-1`, with `seq` 22.
 
@@ -10,4 +10,4 @@
 
 **The cost.** None.
 
-**The test.** `tests/bugs/190_write_refuses_a_row_for_a_transaction.py`.
+**The test.** `tests/bugs/191_write_refuses_a_row_for_a_transaction.py`.
