@@ -46,10 +46,11 @@ pub(super) struct Connection(pub(super) PgReplicationConnection);
 impl Connection {
     pub(super) fn open(database: &str) -> Result<Connection> {
         // A server that is short of processes, or a proxy without one, breaks the protocol in many ways.
-        let connection = PgReplicationConnection::connect(database).map_err(|error| match error {
-            ReplicationError::Protocol(why) => ReplicationError::TransientConnection(why),
-            error => error,
-        });
+        let connection =
+            PgReplicationConnection::connect(&conninfo::with_user_timeout(database)).map_err(|error| match error {
+                ReplicationError::Protocol(why) => ReplicationError::TransientConnection(why),
+                error => error,
+            });
         let mut connection = Connection(connection.context("cannot connect to Postgres")?);
         connection.execute(&format!("{SAFE_PATH}; {SETTINGS}"))?;
         catalog::check_server(&mut connection)?;
@@ -60,12 +61,7 @@ impl Connection {
 
     /// One that takes the commands of replication as well as SQL.
     pub(super) fn open_for_replication(database: &str) -> Result<Connection> {
-        let separator = match conninfo::strip_scheme(database).is_some() {
-            true if database.contains('?') => '&',
-            true => '?',
-            false => ' ',
-        };
-        let mut connection = Connection::open(&format!("{database}{separator}replication=database"))?;
+        let mut connection = Connection::open(&conninfo::with(database, "replication=database"))?;
         // No keepalive is sent while an answer to a dead feed is unacknowledged.
         connection.execute("SET tcp_user_timeout = 30000")?;
         Ok(connection)

@@ -31,6 +31,23 @@ pub(super) fn strip_scheme(text: &str) -> Option<&str> {
     text.strip_prefix("postgresql://").or(text.strip_prefix("postgres://"))
 }
 
+/// A connection string with one more `KEYWORD=VALUE`.
+pub(super) fn with(text: &str, parameter: &str) -> String {
+    let separator = match strip_scheme(text).is_some() {
+        true if text.contains('?') => '&',
+        true => '?',
+        false => ' ',
+    };
+    format!("{text}{separator}{parameter}")
+}
+
+/// One with a `tcp_user_timeout`, if it has none. No keepalive is sent while a query or the feed's feedback is unacknowledged, so a
+/// connection that is lost in silence would be kept for a quarter of an hour.
+pub(super) fn with_user_timeout(text: &str) -> String {
+    let is_given = Parameters::of(text).nonempty("tcp_user_timeout").is_some();
+    if is_given { text.into() } else { with(text, "tcp_user_timeout=30000") }
+}
+
 /// The variables of libpq that choose a server, a database or a table, or protect the way there. Each has the keyword that
 /// overrules it, if any does, and the values that the feed goes by anyway.
 const VARIABLES: [(&str, &str, &str); 12] = [
@@ -50,7 +67,7 @@ const VARIABLES: [(&str, &str, &str); 12] = [
 
 /// Refuses what psql would heed and no connection of the feed does, as the two could then read different tables.
 pub(super) fn refuse_what_is_ignored(text: &str) -> Result<()> {
-    let parameters = strip_scheme(text).map_or_else(|| Parameters::of_keywords(text), Parameters::of_uri);
+    let parameters = Parameters::of(text);
     let advice = "name the schema with --table RELATION=SCHEMA.TABLE, and make other settings with ALTER ROLE";
     ensure!(parameters.nonempty("options").is_none(), "the feed cannot take `options` in --database; {advice}");
     // A file of roots matters only to a mode that checks, and `system` makes that the mode.
@@ -72,7 +89,7 @@ pub(super) fn refuse_what_is_ignored(text: &str) -> Result<()> {
 
 impl Conninfo {
     pub(super) fn parse(text: &str) -> Result<Conninfo> {
-        let parameters = strip_scheme(text).map_or_else(|| Parameters::of_keywords(text), Parameters::of_uri);
+        let parameters = Parameters::of(text);
         let roots = parameters.get("sslrootcert").map(String::from);
         let default = if roots.as_deref() == Some(SYSTEM_ROOTS) { "verify-full" } else { "prefer" };
         let (mode, verification) = match parameters.get("sslmode").unwrap_or(default) {
@@ -95,6 +112,10 @@ impl Conninfo {
 }
 
 impl Parameters {
+    fn of(text: &str) -> Parameters {
+        strip_scheme(text).map_or_else(|| Parameters::of_keywords(text), Parameters::of_uri)
+    }
+
     /// `USER:PASSWORD@HOST:PORT/DATABASE?KEYWORD=VALUE&…`, of which each part may be missing.
     fn of_uri(text: &str) -> Parameters {
         let decode = |text: &str| percent_decode_str(text).decode_utf8_lossy().into_owned();
