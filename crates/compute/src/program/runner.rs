@@ -25,6 +25,8 @@ use super::{
 const WORKER_STEPS: usize = 16;
 /// This many cuts count as a step whatever their size, so that a backlog of small cuts is also taken in batches.
 const CUTS_PER_STEP: usize = 256;
+/// A step ends with the cut that takes it to this much work, so that what is finished is published, and the lag is reported.
+const STEP_WORK: u64 = 20_000_000;
 
 pub(super) struct Runner {
     steps: Steps,
@@ -105,13 +107,13 @@ impl Runner {
             self.worker = Some(Job::start(io, move || {
                 decompress(&mut input, steps.parallelism, step_bytes);
                 push_input(input, &mut *evaluator);
-                let parts = pull(&mut *evaluator, unfinished, worker_bytes);
+                let parts = pull(&mut evaluator, unfinished, worker_bytes);
                 (evaluator, steps.compress(parts))
             }));
             return;
         }
         push_input(input, &mut *evaluator);
-        let parts = pull(&mut *evaluator, unfinished, step_bytes);
+        let parts = pull(&mut evaluator, unfinished, step_bytes);
         self.take_back(evaluator, parts.into_iter().map(Output::from));
     }
 
@@ -215,7 +217,7 @@ impl Evaluation for Runner {
         if self.cuts.is_empty()
             && let Some(evaluator) = &mut self.evaluator
         {
-            pull(&mut **evaluator, 0, 0);
+            pull(evaluator, 0, 0);
         }
     }
 
@@ -243,9 +245,10 @@ fn push_input(input: Vec<Arrival>, evaluator: &mut dyn Evaluator) {
     }
 }
 
-/// Pulls until `unfinished` results are complete, or reach this size. With none unfinished, runs the deferred cleanup.
-fn pull(evaluator: &mut dyn Evaluator, mut unfinished: usize, limit: usize) -> Vec<Part> {
-    let (mut parts, mut bytes) = (Vec::new(), 0);
+/// Pulls until `unfinished` results are complete, or reach this size, or have taken a step's work.
+/// With none unfinished, runs the deferred cleanup.
+fn pull(evaluator: &mut DeltaRules, mut unfinished: usize, limit: usize) -> Vec<Part> {
+    let (mut parts, mut bytes, enough) = (Vec::new(), 0, evaluator.work() + STEP_WORK);
     if unfinished == 0 {
         assert_eq!(evaluator.pull(), None, "a result without a cut");
     }
@@ -256,6 +259,7 @@ fn pull(evaluator: &mut dyn Evaluator, mut unfinished: usize, limit: usize) -> V
         };
         match &part {
             Part::Rows(_, changes) => bytes += changes.size(),
+            Part::End if evaluator.work() >= enough => unfinished = 0,
             Part::End => unfinished -= 1,
         }
         parts.push(part);
@@ -276,4 +280,26 @@ fn decompress(input: &mut [Arrival], parallelism: Parallelism, step_bytes: usize
     payloads.retain(|rows| rows.is_compressed());
     let steps = payloads.iter().map(|rows| rows.size()).sum::<usize>() / step_bytes;
     parallel_map(parallelism.with_at_most(steps / 4), payloads, |rows| *rows = rows.clone().into_changes().into());
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_datalog::{File, compile};
+    use cutwater_rows::{ChangesBuilder, Sign};
+
+    use super::*;
+
+    #[test]
+    fn a_backlog_of_costly_cuts_takes_several_steps() {
+        let text = ".decl n, out(n: number) .input n .output out out(x) :- n(x), i = range(0, 8000000), i * x = 1.";
+        let plan = compile(&[File::new("p.dl", text)]).unwrap();
+        let (mut evaluator, (input, _)) = (DeltaRules::new(&plan), plan.inputs().next().unwrap());
+        for n in 2..7 {
+            let mut rows = ChangesBuilder::default();
+            rows.push_values(Sign::Insert, [n.into()]);
+            evaluator.push(Part::Rows(input, rows.finish()));
+            evaluator.push(Part::End);
+        }
+        assert!((1..5).contains(&pull(&mut evaluator, 5, usize::MAX).len()));
+    }
 }
