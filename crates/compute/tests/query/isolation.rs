@@ -110,6 +110,22 @@ fn a_tenant_that_keeps_falling_behind_holds_the_floor_only_so_long_and_loses_no_
     replace_link(&mut harness, 600).expect(resumed, &["accepted", "diff 604 +0:600 -0:599"]);
 }
 
+/// Each task takes a second, and the floor rises by four cuts in that time.
+#[test]
+fn a_tenant_that_has_skipped_catches_up_though_the_floor_rises_during_each_task() {
+    let (mut harness, _) = with_heavy_tenant();
+    for row in 0..600 {
+        replace_link(&mut harness, row).world.run_for(Duration::from_millis(50));
+    }
+    for tick in 0..400 {
+        // No query has work to do for an empty text.
+        harness.write(LINKS, ["+ann:", "-ann:"][tick % 2]).cut();
+        let floor = Cut(harness.cut.0 - 200);
+        harness.raise_floor(floor).world.run_for(Duration::from_millis(250));
+    }
+    assert!(harness.heartbeat(COPIES[0]).tenants.0 + 20 > harness.cut.0);
+}
+
 /// The floor cannot rise before the answer there has been saved.
 #[test]
 fn a_tenant_that_keeps_falling_behind_skips_to_an_acknowledged_cut_once_that_is_sealed() {
@@ -419,6 +435,19 @@ fn an_evaluator_stays_ready_after_the_long_rebuild_of_one_of_a_tenants_queries()
     let mut readiness = Vec::from_iter((0..50).map(|_| harness.settle().heartbeat(COPIES[0]).epoch.is_some()));
     readiness.dedup();
     assert_eq!(readiness, [false, true]);
+}
+
+#[test]
+fn an_evaluator_is_ready_before_a_tenant_with_many_costly_queries_has_been_rebuilt() {
+    let mut harness = Harness::with_quotas(11, Quotas::default());
+    for _ in 0..4 {
+        harness.register("ann", "links(_, x), i = range(strlen(x), 11000000), i * i = 4");
+    }
+    restart_at_floor(harness.write(LINKS, "+ann:x"), SLOW_JOBS);
+    harness.settle().greet(COPIES[0]);
+    let ready =
+        (0..50).map(|_| harness.settle().heartbeat(COPIES[0]).clone()).find(|heartbeat| heartbeat.epoch.is_some());
+    assert!(ready.unwrap().tenants < harness.cut);
 }
 
 #[test]

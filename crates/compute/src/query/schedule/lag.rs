@@ -3,7 +3,8 @@
 //! A tenant's queries may keep within their quota of work at each cut, and still need more than the time between two. Whether
 //! they do depends on the machine, so it is no reason to end them. Instead the evaluator stops asking the floor to wait for a
 //! tenant that is more than `Limits::tenant_lag` behind the streams. When the floor then passes the tenant, it skips to the floor
-//! in one commit, as after a restart, and its cursors from before that have expired like anybody's.
+//! in one commit, as after a restart, and its cursors from before that have expired like anybody's. It does not skip again just
+//! because the floor has risen meanwhile.
 //!
 //! The floor also waits for the answers that are acknowledged below its next step, the seal. So such a tenant skips as soon as that is
 //! sealed, to each of those cuts in turn. The wait is then one commit for each, however many cuts lie between.

@@ -220,9 +220,9 @@ impl Tenants {
         self.pool.tenants().filter_map(|id| self.get(id)).map(|tenant| tenant.cut).min()
     }
 
-    /// Whether any of those has yet to reach a cut, and is not in a long rebuild. No other tenant waits for one that is.
+    /// Whether any of those has yet to reach a cut, and has no long task. No other tenant waits for one that has.
     pub(crate) fn is_busy_before(&self, cut: Cut) -> bool {
-        let busy = self.pool.tenants().filter(|&id| !self.pool.is_rebuilding(id));
+        let busy = self.pool.tenants().filter(|&id| !self.pool.is_long(id));
         busy.filter_map(|id| self.get(id)).any(|tenant| tenant.cut < cut)
     }
 

@@ -66,6 +66,8 @@ pub(crate) struct WorkerPool {
     rebuilds: BTreeMap<u32, Lane>,
     /// The tenants whose tasks have had such a turn.
     rebuilding: BTreeSet<TenantId>,
+    /// Those whose tasks have had any turn, and are not done.
+    paused: BTreeSet<TenantId>,
     next_serial: u64,
     /// The most workers: `cores` not counting those with long-running tasks, and `threads` in all.
     cores: usize,
@@ -111,7 +113,7 @@ type Tag = (u64, TenantId);
 impl WorkerPool {
     pub(crate) fn new(cores: usize, threads: usize) -> WorkerPool {
         let (sender, receiver) = mpsc::channel();
-        let (arrivals, queue, tenants, workers, saves, rebuilds, rebuilding) = Default::default();
+        let (arrivals, queue, tenants, workers, saves, rebuilds, rebuilding, paused) = Default::default();
         WorkerPool {
             arrivals,
             queue,
@@ -122,6 +124,7 @@ impl WorkerPool {
             saves,
             rebuilds,
             rebuilding,
+            paused,
             next_serial: 0,
             cores,
             threads,
@@ -149,6 +152,7 @@ impl WorkerPool {
         task.has_long_rebuild |= attempt.is_some();
         self.tenants.insert(task.tenant);
         self.rebuilding.extend(task.has_long_rebuild.then_some(task.tenant));
+        self.paused.extend(task.is_paused.then_some(task.tenant));
         if task.saves() {
             self.saves.waiting.push_back(task)
         } else if let Some(work) = attempt {
@@ -164,6 +168,11 @@ impl WorkerPool {
         self.rebuilding.contains(&tenant)
     }
 
+    /// Whether a tenant's task takes more than one turn.
+    pub(crate) fn is_long(&self, tenant: TenantId) -> bool {
+        self.paused.contains(&tenant) || self.is_rebuilding(tenant)
+    }
+
     /// Whether a tenant's task waits for a worker.
     pub(crate) fn is_queued(&self, tenant: TenantId) -> bool {
         lock(&self.queue).tags.contains_key(&tenant)
@@ -175,6 +184,7 @@ impl WorkerPool {
         let tag = *queue.tags.get(&tenant)?;
         self.tenants.remove(&tenant);
         self.rebuilding.remove(&tenant);
+        self.paused.remove(&tenant);
         let mut task = queue.remove(tag)?;
         task.is_paused = true;
         Some(task)
@@ -192,7 +202,8 @@ impl WorkerPool {
             if let Some(worker) = worker.and_then(|serial| self.workers.get_mut(&serial)) {
                 worker.since = now;
             }
-            task.inspect(|task| _ = (self.tenants.remove(&task.tenant), self.rebuilding.remove(&task.tenant)))
+            let sets = [&mut self.tenants, &mut self.rebuilding, &mut self.paused];
+            task.inspect(|task| sets.into_iter().for_each(|set| _ = set.remove(&task.tenant)))
         };
         self.receiver.try_iter().map(collect).collect()
     }

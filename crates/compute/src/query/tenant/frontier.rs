@@ -39,6 +39,31 @@ pub(crate) struct Frontier {
     slowest: Upstream,
 }
 
+/// What a tenant's last skip has cost. The floor rises during a skip, so one that always skipped again might never catch up.
+#[derive(Clone, Copy, Default)]
+pub(super) enum Skip {
+    /// It has been above the floor since.
+    #[default]
+    None,
+    /// It goes to this cut.
+    Running(Cut),
+    /// The floor has risen by so many cuts meanwhile. The tenant goes on cut by cut, unless it falls twice as far below.
+    Lost(u64),
+}
+
+impl Skip {
+    /// The floor for a tenant whose next cut is `pending`, less what it may trail that by.
+    fn excuse(&mut self, pending: Option<Cut>, floor: Cut) -> Cut {
+        let lost = match *self {
+            Skip::Running(cut) if pending.is_some_and(|it| it < floor) => floor.0.saturating_sub(cut.0),
+            Skip::Lost(cuts) if pending.is_some_and(|it| it < floor) => cuts,
+            _ => 0,
+        };
+        *self = if lost > 0 { Skip::Lost(lost) } else { Skip::None };
+        Cut(floor.0.saturating_sub(2 * lost))
+    }
+}
+
 /// What a tenant can do next.
 pub(crate) enum Step {
     /// Run this task.
@@ -141,10 +166,17 @@ impl Tenant {
     }
 
     /// Decides how far a task goes, and whether it does so in one commit.
-    fn choose_cuts(&self, pending: Option<Cut>, limit: Cut, floor: Cut, backlog: &Backlog, input: &mut TaskInput) {
-        let is_below = |floor| pending.is_some_and(|pending| pending.max(self.cut.next()) < floor);
-        let floor = if is_below(floor) { self.skip_limit(floor) } else { floor };
-        input.skips_to_floor = is_below(floor);
+    fn choose_cuts(&mut self, pending: Option<Cut>, limit: Cut, floor: Cut, backlog: &Backlog, input: &mut TaskInput) {
+        let pending = pending.map(|pending| pending.max(self.cut.next()));
+        let is_below = |floor| pending.is_some_and(|pending| pending < floor);
+        let (excused, saved) =
+            (self.skip.excuse(pending, floor), if is_below(floor) { self.skip_limit(floor) } else { floor });
+        // The floor may be waiting for an answer that is to be saved.
+        input.skips_to_floor = is_below(saved) && (is_below(excused) || saved < floor);
+        let floor = saved;
+        if input.skips_to_floor {
+            self.skip = Skip::Running(floor);
+        }
         input.through = if input.skips_to_floor { floor } else { self.batch_end(backlog, limit) };
         input.through = input.through.max(self.staged_ahead.unwrap_or_default());
         match self.next_switch(backlog).filter(|&switch| switch <= input.through) {

@@ -31,7 +31,7 @@ pub(crate) use self::{
     query::Query,
     task::{QueryText, Task},
 };
-use self::{retention::GapAnswers, suspension::Suspensions, task::CompiledQuery};
+use self::{frontier::Skip, retention::GapAnswers, suspension::Suspensions, task::CompiledQuery};
 use super::{
     events::{ReadRequest, Requester},
     history::History,
@@ -65,6 +65,7 @@ pub(crate) struct Tenant {
     /// The next cut, if some of its rows have been staged in the engine ahead of the others, and their size.
     staged_ahead: Option<Cut>,
     staged_bytes: usize,
+    skip: Skip,
     /// The least size of the rows that are worth that.
     ahead_bytes: usize,
     pub(crate) queries: BTreeMap<QueryId, Query>,
@@ -138,6 +139,7 @@ impl Tenant {
             cut: Cut(0),
             staged_ahead: None,
             staged_bytes: 0,
+            skip: Skip::default(),
             ahead_bytes: usize::MAX,
             queries: BTreeMap::new(),
             pending_reads: BTreeMap::new(),

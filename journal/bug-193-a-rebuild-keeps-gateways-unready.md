@@ -1,0 +1,13 @@
+# Bug 193: one tenant's rebuild kept every gateway's `/readyz` at `503`
+
+**How it showed.** Evaluators and gateways restarted while a tenant had 20 queries that take a second each to build. All others were served at once, but no gateway was ready until that tenant was done.
+
+**Found by.** A tester of the core.
+
+**The cause.** An evaluator said that it had loaded only once no tenant was at its first commit. It excused a tenant with one very costly query, but none with many ordinary ones.
+
+**The fix.** It excuses any tenant whose task takes more than one turn.
+
+**The cost.** A gateway may be ready while that tenant's requests still wait. Gateways prefer the copy whose tenants are further, as before.
+
+**The test.** `an_evaluator_is_ready_before_a_tenant_with_many_costly_queries_has_been_rebuilt` in `compute/tests/query/isolation.rs`.
