@@ -23,8 +23,11 @@ use cutwater_topology::{Catalog, FORMAT_9};
 use crate::{
     cut_dispatcher::CutDispatcher,
     replica::{Evidence, Replica, Verdict},
+    storage::small_file,
 };
 
+/// Has the epoch that has lost cuts. What showed that, such as a stream, may be gone after a restart.
+const UNDONE_FILE: &str = "undone-epoch";
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// For how long the replicas are compared with one reply, and how long it is until a question is asked again.
 const ROUND: Duration = Duration::from_millis(500);
@@ -60,7 +63,7 @@ impl RestoreCheck {
             client: Client::new(io, catalog.layout.clone()),
             unconfirmed_catalog: Some(catalog.version).filter(|&version| version > 0),
             format: catalog.format,
-            undone: None,
+            undone: small_file::read(&*io.disk(), UNDONE_FILE).ok().flatten(),
             round: None,
             next_round: Instant::START,
         }
@@ -147,6 +150,9 @@ impl RestoreCheck {
                 *is_asking |= verdict == Verdict::NeedsFloor;
                 if verdict == Verdict::CutsUndone && can_end_epoch && self.undone != Some(tip.epoch) {
                     self.undone = Some(tip.epoch);
+                    if let Err(error) = small_file::write(&*io.disk(), UNDONE_FILE, &tip.epoch) {
+                        tracing::warn!(%error, "{UNDONE_FILE} cannot be written");
+                    }
                     replica.warn_of_restore();
                 }
             }

@@ -470,3 +470,19 @@ fn a_replica_that_has_known_undone_cuts_begins_no_second_epoch_though_its_mates_
 fn known_issue_nor_does_it_before_format_9() {
     assert_eq!(epochs_with_a_lone_witness(FORMAT_8), 1, "bug 161: its generation begins a second epoch");
 }
+
+#[test]
+fn a_cut_log_that_is_put_back_begins_an_epoch_though_all_servers_restart_once_that_is_noticed() {
+    let mut cluster = Cluster::of(1, 9, 7, Settings::default());
+    let copies = copy(&cluster, OF_CUTS);
+    cluster.world.run_for(5 * SECOND);
+    let epoch = put_back(&mut cluster, copies);
+    // The epoch waits for the source that is on these alone.
+    [6, 7, 8].into_iter().for_each(|server| cluster.world.kill(NodeId(server)));
+    let restart_all = |world: &mut World| {
+        (0..9).for_each(|server| world.kill(NodeId(server)));
+        (0..9).for_each(|server| remove(world.disk(NodeId(server)), &["stream-"]));
+        (0..9).for_each(|server| world.start(NodeId(server)));
+    };
+    assert_eq!(count_epochs(&mut cluster, epoch, &[&|_| (), &restart_all]), 1);
+}
