@@ -40,13 +40,29 @@ The allowance for pairs of rows now follows the query's rules: the rows of the l
 The cost is that a runaway with many atoms reaches that end with fewer rows, and its own tenant waits for that. The test is `a_rebuild_may_take_a_higher_power_of_the_work_of_growing_where_nobody_has_judged`.
 A join that takes more than 1,036 quotas from scratch is still ended at such a cut, unless it has been rebuilt before.
 
-**Left.** No count tells a long rebuild from a runaway, so [the attempts have an end](../docs/limits.md#how-a-query-is-judged). Where nobody has judged the cut, that is at 1,024 to 2,048 quotas for what a query's steps have earned,
-which is hours at the default. Steps that only churn earn as much as those that grow, so without that end an old query that runs away would stop its tenant for twice all the time that it has ever run.
-`known_issue_a_query_that_grew_with_thousands_of_quotas_outlives_such_a_start` is expected to fail. A backup of an earlier format has no records, and a preview uses none.
-The end is far for a runaway whose tenant has let the floor pass, if both copies then restart. That tenant may then keep twice the default of `rows` and `memory`.
-
 **Tests.** `engine/tests/delta/rebuilds.rs`, whose last test grows random queries to their very limits, and `a_long_rebuild_at_both_copies_ends_no_query` in `compute/tests/query/isolation.rs`.
 Two tests of `budgets.rs` expected trials, and now expect none. The runaway of `the_symbols_of_a_runaway_are_freed_however_full_its_tenant_is` now stores its symbols.
 
-**Also still open,** as another tester found: a combination of rows is given 8 units whatever the rule does with it, so a three-way join with a `match` is ended at about 139 quotas. To weigh it by the plan has not been tried.
-`tests/bugs/open/079_…` is expected to fail.
+## Costly filters, and thousands of quotas
+
+**How it showed.** A restore or a gap still ended two kinds of healthy query: a join of three atoms with a `match`, at about 139 quotas, and any query that had grown by over 1,024 quotas.
+
+**Found by.** A tester of the fixes of queries and programs.
+
+**The cause.** A combination of rows was given 8 units, whatever the rules did with it and however many rules met it. And what steps earn had a fixed end, as they may only have churned.
+
+**The fix.** The cost of a combination is measured. The joins count the rows and numbers that they try, and an attempt that runs out gives the next twice its work for each of those. The plan would not do, as a test costs by its texts.
+The combinations count once for each rule that joins the most rows. Steps earn beyond the fixed end as far as the views account for them: the dearest step, once for each row.
+
+**The cost.** A runaway over many rows that has dear filters gets to its 1,024 quotas with fewer rows. One that has run for long over many rows may get twice the work of all its steps, and up to twice that from a record.
+Only its own tenant waits for that, which can delete it. The joins have one more counter.
+
+**The test.** `tests/bugs/079_a_costly_filter_ends_a_join_at_a_restore.py`. In `engine/tests/delta/rebuilds.rs`: `a_combination_of_rows_has_the_work_that_its_filter_takes`, `a_query_that_grew_with_thousands_of_quotas_outlives_such_a_start`,
+and for the other side `steps_that_only_churn_earn_a_runaway_no_more_for_going_on`.
+
+**Given up.** A join that was cheap to grow, but takes over 1,024 quotas from scratch, is still ended where nobody has judged the cut. So is one whose combinations each enumerate a `range`.
+The measured allowance is the attempt that failed for it: `known_issue_a_join_that_was_cheap_to_grow_may_take_thousands_of_quotas_from_scratch` gets all that the allowance can give, and is expected to fail.
+Only the end itself stops it, and that cannot go. The same rules over views of the same sizes are a true runaway if the rows that came within the gap join in every way, and their past and their first 1,024 quotas are the same.
+Three views of 10,000 rows would then stop their tenant for 10¹² combinations. So [the attempts have an end](../docs/limits.md#how-a-query-is-judged), which is hours at the default `work`, and a higher `work` moves it.
+
+A backup of a format before 8 has no records. The end is far for a runaway whose tenant has let the floor pass, if both copies then restart. That tenant may then keep twice the default of `rows` and `memory`.

@@ -30,7 +30,7 @@ use self::{
     public::PublicView,
     query::{Query, Registration},
     read_set::{QuerySlot, ReadSet},
-    rebuild::{Basis, FIRST_BUDGETS, KnownWork, Rebuild, combinations, degree},
+    rebuild::{Basis, FIRST_BUDGETS, Joins, KnownWork, Rebuild},
     routing::{Reader, Routes},
     verdict::{Growth, Need},
     views::Views,
@@ -252,7 +252,8 @@ impl Tenant {
 
     /// The queries that have grown with more work than any rebuild has, each with what another tenant is to [credit](Tenant::credit) it.
     pub fn work_to_record(&self) -> impl Iterator<Item = (QueryId, u64)> {
-        self.slots.iter().flatten().filter_map(|query| Some((query.id, query.known_work.to_record(self.budget)?)))
+        let rows = self.views.held() as u64;
+        self.slots.iter().flatten().filter_map(move |it| Some((it.id, it.known_work.to_record(self.budget, rows)?)))
     }
 
     /// Lets any thread end the runs of a query that has just been added. It then fails for its work.
@@ -433,7 +434,8 @@ impl Tenant {
 
     /// Rewrites a query's rules and compiles them. Each has the work of its first run.
     fn compile(&mut self, commit: &mut Commit, id: QueryId, new: &Registration) -> Result<Option<Query>, Interrupted> {
-        let work = new.rebuild.map_or(self.step_work(), |it| self.rebuild_limit(it, degree(&new.plan), new.known_work));
+        let work =
+            new.rebuild.map_or(self.step_work(), |it| self.rebuild_limit(it, Joins::of(&new.plan), new.known_work));
         let allowance = Allowance { work, headroom: self.headroom(commit.basis, None), patience: &new.patience };
         let bytes = self.limit(commit.basis).size.bytes;
         self.views.budget = self.ceiling(commit.basis).size.bytes as usize;
@@ -451,9 +453,9 @@ impl Tenant {
     }
 
     /// That of the last attempt at a rebuild.
-    fn rebuild_limit(&self, rebuild: Rebuild, degree: u8, known: KnownWork) -> u64 {
+    fn rebuild_limit(&self, rebuild: Rebuild, joins: Joins, known: KnownWork) -> u64 {
         let rows = self.views.held() as u64;
-        rebuild.limit(self.highest, rows, combinations(degree, rows, self.views.most_held() as u64), known)
+        rebuild.limit(self.highest, rows, joins.combinations(rows, self.views.most_held() as u64), known)
     }
 
     /// Brings the summaries up to date, the oldest first. One that outgrows the budget fails the queries that read it.
@@ -534,27 +536,28 @@ impl Tenant {
 
     /// Makes a query's next run, or the next attempt at its rebuild.
     fn try_run(&mut self, query: &mut Query, slot: QuerySlot, commit: &mut Commit) -> Result<Metered, Interrupted> {
-        let (rebuild, degree, known, patience) =
-            (query.rebuild, query.degree, query.known_work, query.patience.clone());
+        let (rebuild, joins, known, patience) = (query.rebuild, query.joins, query.known_work, query.patience.clone());
         let work =
-            rebuild.map_or(self.step_work(), |it| it.attempt(self.budget).min(self.rebuild_limit(it, degree, known)));
+            rebuild.map_or(self.step_work(), |it| it.attempt(self.budget).min(self.rebuild_limit(it, joins, known)));
         let headroom = self.headroom(rebuild.map(|rebuild| rebuild.basis), Some(query));
-        let before = self.work;
+        let (before, tried) = (self.work, self.context.tried);
         let ran =
             self.attempt(commit, Allowance { work, headroom, patience: &patience }, |tenant, commit, meter| {
                 meter.weighted(query.weight, |meter| tenant.run(query, slot, headroom.answers, commit, meter))
             })?;
         let is_wanted = patience.is_none_or(|patience| patience.times() > 0);
         match (ran, &mut query.rebuild) {
-            (Ok(()), None) => query.known_work.steps += self.work - before,
+            (Ok(()), None) => query.known_work.add_step(self.work - before),
             (Ok(()), Some(_)) => {
                 query.known_work = KnownWork { rebuild: self.work - before, ..KnownWork::default() };
                 query.rebuild = None;
             }
-            // It may have fetched more rows, which raises its limit.
-            (Err(Limit::Work), Some(rebuild)) if is_wanted && work < self.rebuild_limit(*rebuild, degree, known) => {
-                rebuild.attempts += 1;
-                return Err(Interrupted);
+            // It may have fetched more rows, or found them dear, which raises its limit.
+            (Err(Limit::Work), Some(rebuild)) if is_wanted => {
+                rebuild.note_attempt(self.work - before, self.context.tried - tried);
+                if work < self.rebuild_limit(*rebuild, joins, known) {
+                    return Err(Interrupted);
+                }
             }
             _ => {}
         }

@@ -211,7 +211,7 @@ impl Tenant {
             member.query.restart();
             ran.reads = Vec::new();
         } else {
-            member.query.known_work.steps += ran.work;
+            member.query.known_work.add_step(ran.work);
         }
         ran
     }

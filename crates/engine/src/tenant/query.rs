@@ -19,7 +19,7 @@ use crate::{
         words::gather,
     },
     tenant::{
-        rebuild::{KnownWork, Rebuild, degree},
+        rebuild::{Joins, KnownWork, Rebuild},
         views::{PathRefs, Views},
     },
 };
@@ -56,8 +56,7 @@ pub(crate) struct Query {
     /// If its next run is a rebuild, that.
     pub rebuild: Option<Rebuild>,
     pub known_work: KnownWork,
-    /// The [`degree`] of its rules.
-    pub degree: u8,
+    pub joins: Joins,
     /// What ends its run from another thread.
     pub patience: Option<Patience>,
     /// The factor on the work of each step of its joins, set by the table whose rows cost most.
@@ -97,7 +96,7 @@ impl Query {
             uncounted: Uncounted::All,
             rebuild: *rebuild,
             known_work: *known_work,
-            degree: degree(&registration.plan),
+            joins: Joins::of(&registration.plan),
             patience: patience.clone(),
             weight,
             size: Size::default(),

@@ -17,10 +17,10 @@ pub(super) const FIRST_BUDGETS: u64 = 12;
 const GROWTH: u64 = 8;
 /// At a cut that it has passed, a query has this many budgets for each row of the views: each may have had its own cut.
 const BUDGETS_PER_ROW: u64 = 16;
-/// At any other it has more than a first attempt: this much for each [combination](combinations) of those rows, and what its
-/// steps have earned.
+/// At any other it has more than a first attempt: what its steps have earned, and for each [combination](Joins::combinations) of
+/// those rows what its attempts have shown one to cost, and this much at least.
 const WORK_PER_COMBINATION: u64 = 8;
-/// Those two come to at most so many budgets.
+/// The combinations come to at most so many budgets. So do steps that the rows of the views do not account for.
 const MAX_MERGED_BUDGETS: u64 = 1024;
 /// A query has this many times the work that it is known to have needed.
 const KNOWN_FACTOR: u64 = 2;
@@ -34,30 +34,44 @@ pub enum Basis {
     Merged,
 }
 
-/// The most rows of views that a rule joins, directly or by way of other rules. A recursive relation counts as one for each column.
-pub(super) fn degree(plan: &Plan) -> u8 {
-    let mut degrees = Vec::from_iter(plan.relations.iter().map(|relation| u8::from(relation.input)));
-    let mut highest = 0;
-    for stratum in &plan.strata {
-        for relation in stratum.relations.iter().filter(|_| stratum.recursive) {
-            degrees[relation.0] = u8::try_from(plan.relations[relation.0].columns.len()).unwrap_or(u8::MAX);
-        }
-        for rule in &stratum.rules {
-            let joined = rule.body.iter().filter(|it| matches!(it, Literal::Present(_))).filter_map(Literal::atom);
-            let degree = joined.map(|atom| degrees[atom.relation.0]).fold(0, u8::saturating_add);
-            highest = highest.max(degree);
-            if !stratum.recursive {
-                degrees[rule.head.relation.0] = degrees[rule.head.relation.0].max(degree);
-            }
-        }
-    }
-    highest
+/// The largest joins of a query.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Joins {
+    /// The most rows of views that a rule joins, directly or by way of other rules. A recursive relation counts as one for each column.
+    degree: u8,
+    /// How many rules join so many.
+    rules: u16,
 }
 
-/// How many combinations of rows the joins of a query of this [`degree`] may meet in their worst order, and at least all pairs.
-/// Its steps may have met few of them, as each begins with the rows that have changed.
-pub(super) fn combinations(degree: u8, rows: u64, rows_of_largest_view: u64) -> u64 {
-    rows.saturating_mul(rows).max(rows_of_largest_view.saturating_pow(degree.into()))
+impl Joins {
+    pub fn of(plan: &Plan) -> Joins {
+        let mut degrees = Vec::from_iter(plan.relations.iter().map(|relation| u8::from(relation.input)));
+        let mut largest = Joins::default();
+        for stratum in &plan.strata {
+            for relation in stratum.relations.iter().filter(|_| stratum.recursive) {
+                degrees[relation.0] = u8::try_from(plan.relations[relation.0].columns.len()).unwrap_or(u8::MAX);
+            }
+            for rule in &stratum.rules {
+                let joined = rule.body.iter().filter(|it| matches!(it, Literal::Present(_))).filter_map(Literal::atom);
+                let degree = joined.map(|atom| degrees[atom.relation.0]).fold(0, u8::saturating_add);
+                if degree > largest.degree {
+                    largest = Joins { degree, rules: 0 };
+                }
+                largest.rules = largest.rules.saturating_add(u16::from(degree == largest.degree));
+                if !stratum.recursive {
+                    degrees[rule.head.relation.0] = degrees[rule.head.relation.0].max(degree);
+                }
+            }
+        }
+        largest
+    }
+
+    /// How many combinations of rows they may meet in their worst order, and at least all pairs.
+    /// The query's steps may have met few of them, as each begins with the rows that have changed.
+    pub fn combinations(self, rows: u64, rows_of_largest_view: u64) -> u64 {
+        let of_each_rule = rows_of_largest_view.saturating_pow(self.degree.into());
+        rows.saturating_mul(rows).max(of_each_rule.saturating_mul(self.rules.into()))
+    }
 }
 
 /// The work that it took to bring a query to where it is.
@@ -67,16 +81,29 @@ pub(crate) struct KnownWork {
     pub rebuild: u64,
     /// That of all its runs since.
     pub steps: u64,
+    /// That of the dearest of those.
+    pub dearest_step: u64,
     /// What other evaluators have recorded of both.
     pub recorded: u64,
 }
 
 impl KnownWork {
+    pub fn add_step(&mut self, work: u64) {
+        (self.steps, self.dearest_step) = (self.steps.saturating_add(work), self.dearest_step.max(work));
+    }
+
+    /// How much of the work of its steps a rebuild over so many rows may have to do again. Each row came with one step, and
+    /// the other steps may only have churned.
+    fn growth(self, budget: Budget, rows: u64) -> u64 {
+        let of_any_steps = budget.work.saturating_mul(MAX_MERGED_BUDGETS / KNOWN_FACTOR);
+        self.steps.min(of_any_steps.max(self.dearest_step.saturating_mul(rows)))
+    }
+
     /// What to record of it, unless any rebuild has enough. It is rounded up to a power of two, and so seldom changes.
-    pub fn to_record(self, budget: Budget) -> Option<u64> {
-        let budgets = |count: u64| budget.work.saturating_mul(count / KNOWN_FACTOR);
-        let work = self.rebuild.saturating_add(self.steps.min(budgets(MAX_MERGED_BUDGETS)));
-        (work > budgets(FIRST_BUDGETS)).then(|| work.checked_next_power_of_two().unwrap_or(u64::MAX))
+    pub fn to_record(self, budget: Budget, rows: u64) -> Option<u64> {
+        let work = self.rebuild.saturating_add(self.growth(budget, rows));
+        (work > budget.work.saturating_mul(FIRST_BUDGETS / KNOWN_FACTOR))
+            .then(|| work.checked_next_power_of_two().unwrap_or(u64::MAX))
     }
 }
 
@@ -89,13 +116,21 @@ pub(crate) struct Rebuild {
     pub rewinds: bool,
     /// How many attempts have run out of work.
     pub attempts: u32,
+    /// The most work that one of those has done, on average, for each row or number that it tried.
+    work_per_try: u64,
 }
 
 impl Rebuild {
-    pub const REWIND: Rebuild = Rebuild { basis: Basis::Passed, rewinds: true, attempts: 0 };
+    pub const REWIND: Rebuild = Rebuild { basis: Basis::Passed, rewinds: true, attempts: 0, work_per_try: 0 };
 
     pub fn new(basis: Basis) -> Rebuild {
-        Rebuild { basis, rewinds: false, attempts: 0 }
+        Rebuild { basis, rewinds: false, attempts: 0, work_per_try: 0 }
+    }
+
+    /// An attempt has run out of so much work, with which its joins have `tried` so many rows and numbers.
+    pub fn note_attempt(&mut self, work: u64, tried: u64) {
+        self.attempts += 1;
+        self.work_per_try = self.work_per_try.max(work.checked_div(tried).unwrap_or(0));
     }
 
     /// The work of its next attempt, unless that is beyond its limit.
@@ -104,14 +139,15 @@ impl Rebuild {
     }
 
     /// The work of its last attempt, given the highest budget that the tenant has had, the rows of its views, and their
-    /// [`combinations`].
+    /// [combinations](Joins::combinations).
     pub fn limit(self, highest: Budget, rows: u64, combinations: u64, known: KnownWork) -> u64 {
         let budgets = |count: u64| highest.work.saturating_mul(count);
-        let joins = combinations.saturating_mul(WORK_PER_COMBINATION);
-        let earned = joins.saturating_add(known.steps.saturating_mul(KNOWN_FACTOR));
+        let per_combination = WORK_PER_COMBINATION.max(self.work_per_try.saturating_mul(KNOWN_FACTOR));
+        let joins = combinations.saturating_mul(per_combination).min(budgets(MAX_MERGED_BUDGETS));
+        let earned = joins.saturating_add(known.growth(highest, rows).saturating_mul(KNOWN_FACTOR));
         let allowed = match self.basis {
             Basis::Passed => budgets(BUDGETS_PER_ROW * (1 + rows)),
-            Basis::Merged => budgets(FIRST_BUDGETS).saturating_add(earned.min(budgets(MAX_MERGED_BUDGETS))),
+            Basis::Merged => budgets(FIRST_BUDGETS).saturating_add(earned),
         };
         let recorded = budgets(FIRST_BUDGETS).saturating_add(known.recorded.saturating_mul(KNOWN_FACTOR));
         allowed.saturating_add(known.rebuild.saturating_mul(KNOWN_FACTOR)).max(recorded)

@@ -121,10 +121,8 @@ fn a_query_that_grew_slowly_outlives_a_start_at_a_cut_that_nobody_has_judged() {
     assert_eq!(tenant.answer(QueryId(0)).iter().count(), 60);
 }
 
-/// Expected to fail: what a query has earned by its steps is bounded, as the same steps may only have churned.
 #[test]
-#[should_panic(expected = "bug 79")]
-fn known_issue_a_query_that_grew_with_thousands_of_quotas_outlives_such_a_start() {
+fn a_query_that_grew_with_thousands_of_quotas_outlives_such_a_start() {
     let (budget, query) = (Budget { work: 10_000, ..SMALL }, (DEAR.0, &*DEAR.1.replace("9000", "1700")));
     let mut grown = tenant_with(budget, query.0, query.1);
     (0..5000).for_each(|row| assert_eq!(write(&mut grown, STEP, [format!("+{row},0")]), [format!("0: +{row}")]));
@@ -133,6 +131,50 @@ fn known_issue_a_query_that_grew_with_thousands_of_quotas_outlives_such_a_start(
     grown.work_to_record().for_each(|(query, work)| tenant.credit(query, work));
     write(&mut tenant, STEP, (0..5000).map(|row| format!("+{row},0")));
     assert_eq!(tenant.answer(QueryId(0)).iter().count(), 5000, "bug 79: it is ended");
+}
+
+#[test]
+fn steps_that_only_churn_earn_a_runaway_no_more_for_going_on() {
+    let (budget, query) = (Budget { work: 10_000, ..SMALL }, (DEAR.0, &*DEAR.1.replace("9000", "1700")));
+    let mut tenant = tenant_with(budget, query.0, query.1);
+    (0..5000).for_each(|step| _ = write(&mut tenant, STEP, [["+0,0", "-0,0"][step % 2]]));
+    let before = tenant.usage().work;
+    assert!(tenant.work_to_record().all(|(_, work)| work < 1024 * budget.work));
+    tenant.rebuild(Basis::Merged);
+    assert_eq!(write(&mut tenant, STEP, ["+0,-2000000000"]), ["0: Work(10000)"]);
+    assert!(tenant.usage().work - before < 2048 * budget.work);
+}
+
+/// Writes three views, the last with the rows that are filtered, and then starts at that cut as after a restore.
+fn restore_a_join_of_three(rules: &str, size: usize, work: u64) -> Vec<String> {
+    let writes: [(usize, Vec<String>); 3] = [
+        (3, (0..size).map(|n| format!("+0,{n},1,0,0,0")).chain(["+0,-1,2,0,0,0".into()]).collect()),
+        (STEP, (0..size).map(|n| format!("+1,{n}")).chain(["+2,-1".into()]).collect()),
+        (SCORE, (0..size).map(|n| format!("+p{n:060},1")).chain(["+ssh,2".into()]).collect()),
+    ];
+    let budget = Budget { rows: 200_000, bytes: 64 << 20, work };
+    let mut grown = tenant_with(budget, "a: number, l: number, s: symbol", rules);
+    assert_eq!(writes.clone().map(|(view, rows)| write(&mut grown, view, rows)).concat(), ["0: +-1,-1,ssh"]);
+    let mut tenant = Tenant::new(budget);
+    restore(&mut tenant, 0, ("a: number, l: number, s: symbol", rules), Basis::Merged);
+    grown.work_to_record().for_each(|(query, work)| tenant.credit(query, work));
+    writes.iter().for_each(|(view, rows)| tenant.change(*view, &changes(rows.clone())));
+    commit(&mut tenant)
+}
+
+const COSTLY_JOIN: &str =
+    r#"answer(a, l, s) :- wide(0, a, g, _, _, _), step(g, l), score(s, g), match("s+h|ft+p", s)."#;
+
+#[test]
+fn a_combination_of_rows_has_the_work_that_its_filter_takes() {
+    assert_eq!(restore_a_join_of_three(COSTLY_JOIN, 60, 50_000), ["0: +-1,-1,ssh"]);
+}
+
+/// Expected to fail: neither its past nor its attempts tell it from a product of three views that has come to run away.
+#[test]
+#[should_panic(expected = "bug 79")]
+fn known_issue_a_join_that_was_cheap_to_grow_may_take_thousands_of_quotas_from_scratch() {
+    assert_eq!(restore_a_join_of_three(COSTLY_JOIN, 200, 50_000), ["0: +-1,-1,ssh"], "bug 79: it is ended");
 }
 
 #[test]

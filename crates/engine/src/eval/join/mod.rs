@@ -53,6 +53,8 @@ pub(crate) struct Context {
     pub symbols: Symbols,
     pub patterns: Patterns,
     pub undefined: u64,
+    /// How many rows, and numbers of ranges, the joins have gone on with.
+    pub tried: u64,
     pub parallelism: Parallelism,
     pub stopwatch: Stopwatch,
     /// The tables that come to a fixed point before each round of the others, and so add nothing to the order of their ranks.
@@ -221,6 +223,7 @@ impl Join<'_, '_> {
     #[inline(always)]
     fn seed(&mut self, trigger: &Trigger, id: RowId) -> Metered<Option<i64>> {
         self.meter.spend(1)?;
+        self.context.tried += 1;
         let table = table(trigger.source, &self.store, &self.reader, self.shared_views);
         let changed = match trigger.seed {
             Seed::Present => trigger.recursive || table.change(id) == self.pass.change,
@@ -247,6 +250,7 @@ impl Join<'_, '_> {
             if !self.execute(&self.code.ops[at - 1], at, &mut rank)? {
                 let Some(resumed) = self.backtrack() else { return Ok(()) };
                 (at, rank) = resumed;
+                self.context.tried += 1;
             }
         }
     }

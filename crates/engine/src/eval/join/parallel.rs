@@ -80,6 +80,7 @@ struct WorkerOutput {
     reads: Vec<ReadChange>,
     work: usize,
     undefined: u64,
+    tried: u64,
     /// The places of the rows that it leaves to its caller.
     abandoned: Range<usize>,
 }
@@ -115,7 +116,8 @@ impl Join<'_, '_> {
         let mut found = self.search_in_parallel(trigger, rows, partitions);
         self.count_all(&mut Vec::from_iter(found.iter_mut().map(|found| take(&mut found.derived))))?;
         self.record_all(found.iter_mut().flat_map(|found| take(&mut found.reads)))?;
-        for WorkerOutput { encoded, work, undefined, mut abandoned, .. } in found {
+        for WorkerOutput { encoded, work, undefined, tried, mut abandoned, .. } in found {
+            self.context.tried += tried;
             self.meter.spend(work)?;
             self.context.undefined += undefined;
             if !encoded.is_empty() {
@@ -171,9 +173,9 @@ impl Join<'_, '_> {
             if maintenance == Maintenance::Stateless {
                 pieces.add_batch(&mut batch, pass.change, table, symbols);
             }
-            let (work, undefined) = ((allowed - meter.work) as usize, context.undefined);
+            let (work, undefined, tried) = ((allowed - meter.work) as usize, context.undefined, context.tried);
             let reads = take(&mut scratch.reads);
-            WorkerOutput { derived: batch, encoded: pieces.finish(), reads, work, undefined, abandoned: 0..0 }
+            WorkerOutput { derived: batch, encoded: pieces.finish(), reads, work, undefined, tried, abandoned: 0..0 }
         };
         partitions.run_morsels(parallelism, search).into_vec()
     }
