@@ -19,5 +19,14 @@ Such rows no longer wait: see the later attack on bug 158. The test is `a_load_n
 in every transaction, where only those that passed had waited before. A program at 57% of its `memory` failed at each write of one row, and one with three such relations never recovered from a bad row.
 Now a rule that tests or computes anything before its `range` has no `Consolidate`, as before that fix (`make_final` in `dataflow/wiring.rs`). The test is `only_the_rows_that_pass_a_filter_wait_for_a_range`.
 
-So in a load the rows of such a relation that pass still wait once in each such rule. Which way holds fewer depends on the rows, and the circuit is wired without them. A shared `Consolidate` after the filters
-would have to apply those of all its rules, and was not tried. The test that is expected to fail is `a_load_needs_no_room_for_what_a_negation_leaves_in_each_rule_with_a_filter_and_a_range`.
+## With a filter before the `range`
+
+**How it showed.** In a load the rows of such a relation that passed still waited once in each such rule, so a program that had fitted could fail to load again.
+
+**The cause.** Which way holds fewer depends on the rows, and the circuit is wired without them.
+
+**The fix.** The rules share a *sieve*, which passes a row if any of their filters does (`Circuit::sifted`), and one `Consolidate` after it. So a row waits once at most, and only if it would have waited before.
+
+**The cost.** Such filters are evaluated twice for the rows that pass one of them, which counts as work.
+
+**The test.** `a_load_needs_no_room_for_what_a_negation_leaves_in_each_rule_with_a_filter_and_a_range`, which was expected to fail, and `rules_that_share_their_waiting_rows_each_keep_their_own_filter`.

@@ -14,5 +14,16 @@ which left nothing for the C library's heap. And a large step started a thread f
 
 **The test.** `tests/bugs/171_program_aborts_under_a_ulimit.py`.
 
-**Still open,** as a tester's attack on the fix found. With workers, a distinct sends all rows of a load in one turn, and each of its readers gets a copy that nothing counts. With 32 readers under a `ulimit` the process aborts at each load,
-and is never named. A stage should send a bounded number in a turn, which has not been tried. `tests/bugs/open/171_…` is expected to fail.
+## With workers and many readers
+
+**How it showed.** Under a `ulimit`, a program with workers in which 32 rules read one derived relation aborted at each load, and was never named.
+
+**Found by.** A tester's attack on the fix.
+
+**The cause.** A distinct sent all rows of a load in one turn, and each of its readers got a copy that nothing counts.
+
+**The fix.** A stage sends a limited amount in a turn: a quarter of the worker's memory, divided by the number of its operators (`dataflow/stage.rs`). It sends nothing while a `range` after it is behind with the load.
+
+**The cost.** A large load or step takes more turns. What is yet to be sent is not counted, and is there once.
+
+**The test.** `tests/bugs/171_many_readers_abort_a_worker_under_a_ulimit.py`.

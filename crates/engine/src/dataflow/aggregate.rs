@@ -41,18 +41,18 @@ pub fn summarise<'s, H: Half>(
     gauge: Gauge,
     context: &SharedContext,
 ) -> Rows<'s, Time, H> {
-    let context = context.clone();
+    let (metered, context) = ((gauge, context), context.clone());
     match summary {
         Summary::Count | Summary::Sum => staged(
             rows,
             "Totals",
-            gauge,
+            metered,
             Totals { summary, groups: Table::default(), early: Table::default(), context },
         ),
         Summary::Min | Summary::Max => staged(
             rows,
             "Extremes",
-            gauge,
+            metered,
             Extremes { summary, members: BTreeMap::new(), texts: Texts::default(), context },
         ),
     }

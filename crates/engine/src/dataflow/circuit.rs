@@ -12,7 +12,11 @@ use std::{collections::HashMap, ops::Index};
 
 use cutwater_datalog::plan::{Extreme, RelationId};
 
-use super::{aggregate::Summary, logic::Logic, tuple::Layout};
+use super::{
+    aggregate::Summary,
+    logic::{Logic, Step},
+    tuple::Layout,
+};
 
 /// A node's index in [`Circuit::nodes`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -187,6 +191,22 @@ impl Circuit {
             (_, None) => self.routed(rows, Route::Hash { columns: layout.columns }),
         };
         self.add(Node::Distinct(rows), layout)
+    }
+
+    /// The rows that pass a filter, which fills so many registers. All who ask share one node, so it also has those that pass
+    /// their filters, and each has to apply its own again.
+    pub fn sifted(&mut self, rows: NodeId, filter: &[Step], registers: usize) -> NodeId {
+        let layout @ Layout { columns, key } = self[rows].layout;
+        let (steps, output) = (vec![Step::Any(Vec::new())], (0..columns).collect());
+        let logic = Logic { steps, registers: columns, output, key, negated: false };
+        let sieve = self.add(Node::Map(rows, logic), layout);
+        let Node::Map(_, logic) = &mut self.nodes[sieve.0].node else { unreachable!("it has just been asked for") };
+        let [Step::Any(filters)] = &mut logic.steps[..] else { unreachable!("it has just been asked for") };
+        if !filters.iter().any(|known| known == filter) {
+            filters.push(filter.to_vec());
+        }
+        logic.registers = logic.registers.max(registers);
+        sieve
     }
 
     /// The sum of collections that have this layout.

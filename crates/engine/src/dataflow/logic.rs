@@ -55,6 +55,8 @@ pub enum Step {
     Each(Range),
     /// Checks that the range's register holds one of its numbers.
     Within(Range),
+    /// Checks that the row passes one of these lists of steps, which enumerate no range. No result may have what they fill.
+    Any(Vec<Vec<Step>>),
 }
 
 impl Logic {
@@ -147,6 +149,11 @@ impl Context {
         Context { dictionary, undefined: 0, meter, turn_work, overrun: None, behind, patterns }
     }
 
+    /// Whether an operator may feed one that is behind with the load. The last such one is never paused.
+    pub fn is_paused(&self, operator: usize) -> bool {
+        self.behind.last().is_some_and(|&last| last > operator)
+    }
+
     /// Takes a row through the steps from `first` on, up to the next range, and adds to the `work`.
     pub fn run(&mut self, steps: &[Step], first: usize, registers: &mut [Word], diff: Diff, work: &mut u64) -> Reached {
         self.run_defined(steps, first, registers, diff, work).unwrap_or_else(|| {
@@ -191,12 +198,27 @@ impl Context {
                     let number = self.number(&Expression::Variable(range.variable), registers, work)?;
                     self.numbers(range, registers, work)?.contains(number)
                 }
+                Step::Any(filters) => self.passes_any(filters, registers, diff, work),
             };
             if !goes_on {
                 return Some(Reached::Nothing);
             }
         }
         Some(Reached::End)
+    }
+
+    /// A row that goes on comes to each filter again, and only then counts as a use of a word, or as undefined.
+    fn passes_any(&mut self, filters: &[Vec<Step>], registers: &mut [Word], diff: Diff, work: &mut u64) -> bool {
+        let mut undefined = 0;
+        for steps in filters {
+            match self.run_defined(steps, 0, registers, 0, work) {
+                None => undefined += diff.max(0) as u64,
+                Some(Reached::Nothing) => {}
+                Some(_) => return true,
+            }
+        }
+        self.undefined += undefined;
+        false
     }
 
     fn numbers(&self, range: &Range, registers: &[Word], work: &mut u64) -> Option<Steps> {

@@ -160,6 +160,11 @@ impl Gauge {
         self.meter.0.borrow().memory.unwrap_or(u64::MAX)
     }
 
+    /// How many rows each operator could have, which take so much but for the heap, if they shared that equally.
+    pub fn rows_per_operator(&self, size: usize) -> u64 {
+        self.memory() / (self.meter.0.borrow().owners.len() * (size + self.heap_bytes)) as u64
+    }
+
     /// Counts work that the operator has done for a transaction.
     pub fn spend(&self, transaction: Time, work: u64) {
         if work > 0 {

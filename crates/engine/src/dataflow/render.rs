@@ -68,8 +68,8 @@ pub fn render<H: Half>(
                 join((outer.index(*left), circuit[*left].layout), outer.index(*right), logic, context, gauge)
             }
             Node::Union(parts) => concatenate(scope, parts.iter().map(|part| outer.rows[part].clone())),
-            Node::Distinct(rows) => staged(outer.rows[rows].clone(), "Distinct", gauge, Distinct::default()),
-            Node::Consolidate(rows) => staged(outer.rows[rows].clone(), "Consolidate", gauge, Consolidate),
+            Node::Distinct(rows) => staged(outer.rows[rows].clone(), "Distinct", (gauge, context), Distinct::default()),
+            Node::Consolidate(rows) => staged(outer.rows[rows].clone(), "Consolidate", (gauge, context), Consolidate),
             Node::Aggregate(rows, summary) => summarise(outer.rows[rows].clone(), *summary, gauge, context),
             node @ (Node::Feedback(_) | Node::Best(..)) => unreachable!("{node:?} is always in a loop"),
             Node::FixedPoint(relation) => {
@@ -134,7 +134,7 @@ fn render_loop<'s, H: Half>(
                     concatenate(within, parts.iter().map(|part| inner.or_entered(*part, outer, within)))
                 }
                 Node::Distinct(rows) => {
-                    staged(inner.rows[rows].clone(), "LoopDistinct", gauge, LoopDistinct::default())
+                    staged(inner.rows[rows].clone(), "LoopDistinct", (gauge, context), LoopDistinct::default())
                 }
                 Node::Best(rows, extreme) => best(inner.index(*rows), *extreme, context.clone(), gauge),
                 node => unreachable!("{node:?} is never in a loop"),

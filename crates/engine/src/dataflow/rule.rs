@@ -128,9 +128,9 @@ impl<T: Timed, H: Half> Rule<T, H> {
         self.enumerates_load && self.enumerated().any(|time| time.transaction() == 0)
     }
 
-    /// Whether an operator that it may feed is behind with the load. The last such one is never paused.
+    /// Whether an operator that it may feed is behind with the load.
     pub fn is_paused(&self) -> bool {
-        self.context.borrow().behind.last().is_some_and(|&last| last > self.operator)
+        self.context.borrow().is_paused(self.operator)
     }
 
     /// The times of the rows that wait no longer, and are yet to be enumerated.

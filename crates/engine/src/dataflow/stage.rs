@@ -4,9 +4,12 @@
 //! does the work of a seek in each batch and a scan of the row's group.
 //!
 //! A stage sees each time once, when it is complete, and after every time that is before it.
+//!
+//! Each reader gets its own copy of what a stage sends, which nothing counts. So a stage sends a limited amount in a turn, and nothing
+//! while a reader is [behind](super::rule) with the load.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     ops::Bound::{Excluded, Unbounded},
 };
 
@@ -21,14 +24,17 @@ use timely::{
 };
 
 use super::{
+    logic::SharedContext,
     meter::Gauge,
-    tuple::{Diff, Half, Messages, Rows, Timed, Tuple},
+    tuple::{Diff, Half, Messages, Rows, Timed, Tuple, Update},
 };
 
 /// The updates that wait for one time are added up once there are this many, and again whenever they have doubled.
 const WAITING_UPDATES: usize = 1 << 22;
 /// Or at one for so many bytes of the worker's memory, or else a load could fail for the duplicates of rows that fit.
 const BYTES_PER_WAITING_UPDATE: u64 = 1024;
+/// If every operator had a copy of what a stage sends in a turn, those would take the worker's memory divided by this.
+const TURNS_PER_MEMORY: u64 = 4;
 /// How many rows are looked up ahead of their visits.
 const LOOK_AHEAD: usize = 32;
 /// A table with room for fewer rows is not worth shrinking.
@@ -132,16 +138,35 @@ impl<H: Half> Waiting<H> {
     }
 }
 
+/// What is left to send of the output of some times.
+struct Unsent<T, H> {
+    times: Antichain<T>,
+    messages: VecDeque<Vec<Update<T, H>>>,
+}
+
+/// Sends the oldest messages, until those have so many updates.
+fn send_some<T, H>(unsent: &mut VecDeque<Unsent<T, H>>, mut room: usize, mut send: impl FnMut(&mut Vec<Update<T, H>>)) {
+    while room > 0
+        && let Some(mut message) = unsent.front_mut().and_then(|oldest| oldest.messages.pop_front())
+    {
+        room = room.saturating_sub(message.len());
+        send(&mut message);
+        unsent.pop_front_if(|oldest| oldest.messages.is_empty());
+    }
+}
+
 /// The rows that a stage makes of these.
 pub fn staged<'s, T: Timed, H: Half>(
     rows: Rows<'s, T, H>,
     name: &str,
-    mut gauge: Gauge,
+    (mut gauge, context): (Gauge, &SharedContext),
     mut stage: impl Stage<T, H>,
 ) -> Rows<'s, T, H> {
-    let stream = rows.inner.unary_frontier(Pipeline, name, |_, _| {
+    let (scope, context) = (rows.scope(), context.clone());
+    let stream = rows.inner.unary_frontier(Pipeline, name, |_, operator| {
+        let (operator, activator) = (operator.global_id, scope.activator_for(operator.address));
         let mut outcome = Outcome { updates: Messages::default(), work: 0, waiting: BTreeMap::new() };
-        let mut capabilities = CapabilitySet::new();
+        let (mut capabilities, mut unsent) = (CapabilitySet::new(), VecDeque::new());
         move |(input, frontier), output| {
             let limit = WAITING_UPDATES.min((gauge.memory() / BYTES_PER_WAITING_UPDATE) as usize);
             input.for_each(|stamp, updates| {
@@ -158,23 +183,32 @@ pub fn staged<'s, T: Timed, H: Half>(
                 updates.clear();
             });
             // The order of the map extends that of the times, and a revisit is later in both.
-            let mut incomplete = Antichain::new();
+            let (mut needed, mut applied) = (Antichain::new(), Antichain::new());
             let mut next = outcome.waiting.keys().next().cloned();
             while let Some(time) = next {
                 if frontier.less_equal(&time) {
-                    incomplete.insert(time.clone());
+                    needed.insert(time.clone());
                 } else if let Some(mut waiting) = outcome.waiting.remove(&time) {
                     waiting.add_up();
+                    applied.insert(time.clone());
                     stage.apply(time.clone(), &waiting.updates, &mut outcome);
                     gauge.spend(time.transaction(), std::mem::take(&mut outcome.work));
                 }
                 next = outcome.waiting.range((Excluded(time), Unbounded)).next().map(|(time, _)| time.clone());
             }
-            for mut message in outcome.updates.take() {
-                output.session(&capabilities).give_container(&mut message);
+            let messages = VecDeque::from(outcome.updates.take());
+            unsent.extend((!messages.is_empty()).then_some(Unsent { times: applied, messages }));
+            if !unsent.is_empty() && !context.borrow().is_paused(operator) {
+                let room = gauge.rows_per_operator(size_of::<Update<T, H>>()) / TURNS_PER_MEMORY;
+                let send = |message: &mut _| output.session(&capabilities).give_container(message);
+                send_some(&mut unsent, room.max(1) as usize, send);
             }
-            if !capabilities.iter().map(|capability| capability.time()).eq(incomplete.iter()) {
-                capabilities.downgrade(incomplete);
+            if !unsent.is_empty() {
+                needed.extend(unsent.iter().flat_map(|it| it.times.iter().cloned()));
+                activator.activate();
+            }
+            if !capabilities.iter().map(|capability| capability.time()).eq(needed.iter()) {
+                capabilities.downgrade(needed);
             }
             stage.settle(&frontier.frontier());
             let waiting = outcome.waiting.values().map(|waiting| waiting.updates.len()).sum();

@@ -335,11 +335,34 @@ fn a_load_needs_no_room_for_what_a_negation_leaves_in_each_rule_with_a_range() {
 }
 
 #[test]
-#[should_panic(expected = "Exhausted")]
 fn a_load_needs_no_room_for_what_a_negation_leaves_in_each_rule_with_a_filter_and_a_range() {
     let rules = (2..34).map(|k| format!("path(0, x) :- some(a, b), a != {k}, x = range((a + b) % {k}, 3)."));
     let some = ".decl some(a: number, b: number) some(a, b) :- edge(a, b), !edge(b, a).";
     load_within_a_mebibyte(&format!("{some} {}", String::from_iter(rules)), (0..5000).map(|n| (n, 0)));
+}
+
+#[test]
+fn rules_that_share_their_waiting_rows_each_keep_their_own_filter() {
+    let rules = format!(
+        "{EDGES} .decl some(a: number, b: number) some(a, b) :- edge(a, b), !edge(b, a).
+         path(a, x) :- some(a, b), a < 2, x = range(b, b + 1). path(a, x) :- some(a, b), c = 12 / (a - 3), c > 6, x = range(c, c + 1)."
+    );
+    let program = Program::new(&rules);
+    let mut worker = Worker::new(&program.plan, &[], Partition::WHOLE);
+    let transactions = ["+edge(1,7) +edge(2,7) +edge(3,7) +edge(4,7) +edge(0,8) +edge(8,0)", "+edge(7,4) -edge(8,0)"];
+    for ((time, transaction), expected) in (1..).zip(transactions).zip([["+1,7", "+4,12"], ["+0,8", "-4,12"]]) {
+        transaction.split(' ').map(|change| program.parse(change)).for_each(|(id, rows)| worker.push(id, &rows));
+        worker.advance_to(time);
+        while !worker.is_idle() {
+            worker.step();
+        }
+        let results = Vec::from_iter(worker.pull().0.into_values().flatten());
+        let found = results.iter().flat_map(|(_, rows)| rows.iter()).map(|(sign, row)| {
+            let values = Vec::from_iter(row.values().map(|value| dictionary::number(value).to_string()));
+            format!("{}{}", if sign.count() > 0 { '+' } else { '-' }, values.join(","))
+        });
+        assert_eq!(std::collections::BTreeSet::from_iter(found), expected.map(String::from).into());
+    }
 }
 
 #[test]

@@ -246,13 +246,15 @@ impl Wiring<'_> {
     }
 
     /// Has rows that may cancel wait in one node, which rules share, and not before the range of each.
-    /// Not if a step may drop some: all would wait there, and only those that pass wait before the range.
+    /// If its steps may drop some, only those wait that pass the steps of one such rule.
     fn make_final(&mut self, rows: &mut Operand) {
         if let Source::Rows(node) = &mut rows.source
-            && rows.steps.iter().all(|step| matches!(step, Step::Load(..)))
             && !self.circuit[*node].is_final
             && !self.circuit[*node].looped
         {
+            if !rows.steps.iter().all(|step| matches!(step, Step::Load(..))) {
+                *node = self.circuit.sifted(*node, &rows.steps, rows.registers);
+            }
             *node = self.circuit.add(Node::Consolidate(*node), self.circuit[*node].layout);
         }
     }
