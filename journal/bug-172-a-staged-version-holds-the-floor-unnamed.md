@@ -13,14 +13,18 @@ So both staged copies were still loading when the run ended, long after the row 
 
 **The fix.** Those are now named by the same rule as any other copy (`log/src/cutter/health.rs`).
 
-The hold itself is **not mended**. It ends when the load runs out of work or the `--timeout` of the `apply` is over, 10 minutes by default, and the revision is then discarded. No answer or cursor is harmed.
-These ways were weighed, and none was built:
+The hold itself ends with the gap, from format 9 on. If a version that the revision replaces has recovered from a gap which has the cut of the staging, and a staged copy is still loading after 4 s,
+the cut log's leader discards the revision and stages its text at the latest cut, in one change of the catalog (`Catalog::restage`). So the new copies have other ids, and no node sees anything that an operator could not have caused.
+The catalog remembers the new id of the rollout, by which `apply` follows it. It keeps what is left of its `--timeout`.
+
+Other ways were weighed:
 
 - To let the floor pass a staged copy would keep out every revision whose load takes longer than the retention.
-- To give the load less work would refuse a revision that mends a program, but is long to load. A long load cannot be told from an endless one.
-- To load again at the end of the replaced version's gap would mend this case, though not one whose row stays. But the cut of the staging is in the digest that nodes compare in their handshake, and
-  must not change. So the staged copies would need a new message that tells them of another program's gap. This is the one to try.
+- To give the load less work would refuse a revision that mends a program, but is long to load.
+- To tell the copies to load at a later cut would not outlast the commit. A copy that then lost its stream would load at the runaway cut, and fail among served ones.
 
-**The cost.** None.
+While the row stays, or if it costs only the staged version that work, the load cannot be told from a long one. It holds the floor like any [slow one](../docs/known-limits.md), and is named.
 
-**The test.** `a_staged_version_is_named_while_it_holds_the_floor` in `health.rs`. `tests/bugs/open/172_a_revision_staged_at_a_runaway_cut_holds_the_floor.py` is expected to fail.
+**The cost.** A revision that mends a program begins its load again if the version that it replaces recovers meanwhile.
+
+**The test.** `a_staged_version_is_named_while_it_holds_the_floor` in `health.rs`, and `tests/bugs/172_a_revision_staged_at_a_runaway_cut_holds_the_floor.py`.

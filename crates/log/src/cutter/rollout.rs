@@ -14,11 +14,11 @@ use cutwater_protocol::{
     report::Report,
 };
 use cutwater_runtime::{Instant, Io, NodeId};
-use cutwater_topology::{ByteSize, Catalog, NodeKind, Publisher, RevisionId, SourceId, Staged};
+use cutwater_topology::{ByteSize, Catalog, Node, NodeKind, Publisher, RevisionId, SourceId, Staged};
 
 use super::{
     LOGS_CATCHING_UP, counter,
-    health::{Health, LastReport},
+    health::{FRESH, Health, LastReport},
     upgrade::{self, Builds},
 };
 use crate::machine::Cuts;
@@ -103,6 +103,14 @@ impl Rollout {
             let refused = self.refused.as_ref().filter(|(refused, _)| *refused == id).map(|(_, reason)| reason.clone());
             let refused = refused.or_else(|| self.builds.refusal(now, catalog, staged));
             let refused = refused.or_else(|| reports.failure(staged)).or_else(|| reports.untried(staged));
+            if refused.is_none()
+                && (FRESH..staged.options.timeout).contains(&(now - since))
+                && reports.loads_within_ended_gap(staged)
+                && let Some(next) = catalog.restage((epoch, cuts.cut), staged.options.timeout - (now - since))
+            {
+                tracing::info!(revision = staged.revision.number, "a revision is staged again, after a gap");
+                return Some(CatalogChange::guarded(&next, &next));
+            }
             let reason = match (refused, reports.straggler(staged)) {
                 (None, None) => return Some(CatalogChange::guarded(&catalog.commit(), catalog)),
                 (None, Some(node)) => (now - since >= staged.options.timeout).then(|| {
@@ -171,6 +179,19 @@ impl Reports<'_> {
         let next = &staged.revision.network;
         let untried = self.catalog.network().untried_in(next, |program| self.cuts.gaps(program).is_open());
         untried.first().map(|untried| untried.reason(next))
+    }
+
+    /// Whether a staged program is still loading at a cut where one that the revision replaces had failed, and that one has
+    /// recovered. The rows that it failed of may be gone, and only hold the load up, and with it the floor.
+    fn loads_within_ended_gap(&self, staged: &Staged) -> bool {
+        let Some((_, at)) = staged.revision.staged_at.filter(|&(epoch, _)| epoch == self.epoch) else { return false };
+        let replaced = self.catalog.network().programs.keys().filter(|&&id| self.catalog.is_superseded(id));
+        let is_loading = |(id, node): (NodeId, &Node)| {
+            matches!(node.kind, NodeKind::Program { program, .. } if self.catalog.span(program).is_staged)
+                && self.of(id).is_some_and(|last| last.report.progress.is_none())
+        };
+        replaced.map(|&id| self.cuts.gaps(id)).any(|gaps| gaps.contains(at) && !gaps.is_open())
+            && self.catalog.layout.iter().any(is_loading)
     }
 
     /// A node that the commit has to wait for: any that lives and is not ready, and a silent one that has no substitute.

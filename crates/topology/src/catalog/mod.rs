@@ -33,8 +33,8 @@ pub use self::hosts::{HostChange, HostError};
 pub use self::numbering::KnownRelations;
 use self::numbering::{NextIds, SourceTable};
 use crate::{
-    Cut, Definition, Epoch, FORMAT, Layout, Network, Node, NodeKind, PlacementError, Program, ProgramId, QuotaTable,
-    SourceId, packed,
+    Cut, Definition, Epoch, FORMAT, FORMAT_9, Layout, Network, Node, NodeKind, PlacementError, Program, ProgramId,
+    QuotaTable, SourceId, packed,
 };
 
 /// How many revisions may wait for the floor. Each has its text in the catalog, and its replaced programs have processes.
@@ -105,6 +105,9 @@ struct Past {
     /// The highest quotas of the revisions that have been replaced.
     #[serde(default)]
     quotas: Option<QuotaTable>,
+    /// Since format 9: the last revisions that have been staged again, in order, each with the id that it got.
+    #[serde(default)]
+    restaged: VecDeque<(RevisionId, RevisionId)>,
 }
 
 /// One numbered network.
@@ -204,6 +207,7 @@ impl Catalog {
             next: NextIds::after(&network, &layout),
             sources: SourceTable::of(&network),
             previous: None,
+            restaged: VecDeque::new(),
             definitions: [network.definition.digest()].into(),
             outcomes: VecDeque::new(),
             is_restored: false,
@@ -323,8 +327,14 @@ impl Catalog {
         self.all_revisions().next_back().filter(|latest| latest.network.definition.digest() == definition.digest())
     }
 
+    /// The id that a revision has now, which is another if it has been [staged again](Catalog::restage).
+    pub fn latest_id(&self, id: RevisionId) -> RevisionId {
+        self.past.restaged.iter().fold(id, |id, &(old, new)| if old == id { new } else { id })
+    }
+
     /// What has become of a revision, unless that is still open or long ago.
     pub fn outcome(&self, id: RevisionId) -> Option<Outcome> {
+        let id = self.latest_id(id);
         let remembered = self.past.outcomes.iter().find(|(known, _)| *known == id).map(|(_, outcome)| outcome.clone());
         remembered.or((id == RevisionId::FIRST).then_some(Outcome::InForce { number: 1, cut: Cut(0) }))
     }
@@ -432,6 +442,21 @@ impl Catalog {
         next.conclude(revision.id, Outcome::Refused(reason));
         next.drop_unused_nodes();
         next
+    }
+
+    /// Discards the staged revision and stages its text at a later cut, in one change. Its programs begin anew, under other ids.
+    /// `None` if it cannot be staged now, or before format 9, as an earlier build would say that it was refused.
+    pub fn restage(&self, at: (Epoch, Cut), timeout: Duration) -> Option<Catalog> {
+        let Staged { revision, options, checked_by } = self.staged.as_ref().filter(|_| self.format >= FORMAT_9)?;
+        let network = Network { limits: revision.network.limits, ..Network::check(&revision.network.definition).ok()? };
+        let without = Catalog { version: self.version, ..self.discard("it was staged again".to_owned()) };
+        let mut next = without.stage(&network, at, StageOptions { timeout, ..*options }).ok()?;
+        next.staged.as_mut()?.checked_by.clone_from(checked_by);
+        if next.past.restaged.len() == OUTCOMES_KEPT {
+            next.past.restaged.pop_front();
+        }
+        next.past.restaged.push_back((revision.id, RevisionId(next.version)));
+        Some(next)
     }
 
     /// Records the first cut of the present revision, at which the programs that it has replaced can stop.

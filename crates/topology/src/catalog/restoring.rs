@@ -27,6 +27,7 @@ impl Catalog {
         next.past.next.node = layout.nodes.len();
         next.past.is_restored = true;
         next.past.drained.clear();
+        next.past.restaged.clear();
         next.leaving.clear();
         next.builds.clear();
         let digest =

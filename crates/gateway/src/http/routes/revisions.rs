@@ -314,7 +314,7 @@ fn refusal(error: StageError) -> Refusal {
 }
 
 async fn describe(app: &AppState, catalog: &Catalog, id: RevisionId) -> Result<Rollout, Refusal> {
-    let state = match (catalog.outcome(id), catalog.revision(id)) {
+    let state = match (catalog.outcome(id), catalog.revision(catalog.latest_id(id))) {
         (Some(Outcome::InForce { number, cut }), _) => RolloutState::InForce { revision: number, cut: cut.0 },
         (Some(Outcome::Refused(reason)), _) => RolloutState::Refused { reason },
         (None, Some(&Revision { number, in_force_at: Some((_, cut)), .. })) => {
