@@ -64,9 +64,6 @@ A fence stays in the lineage for its epoch, so a program gets 16 and then one a 
 **The tests.** In `sim/src/edges.rs`: `a_program_just_beyond_its_memory_is_named_while_a_copy_is_silent`, `no_gap_begins_at_a_served_cut_under_a_lowered_ulimit`, `a_copy_that_is_cut_off_from_the_cut_log_serves_nothing_beyond_a_fence`,
 `starved_copies_are_named_and_wait_for_more_memory` and `under_a_ulimit_that_has_not_changed_a_replay_fails_as_ever`.
 
-**Left.** The reports are kept only in memory. If the cut log's leader has restarted too, both streams are lost, and the rows fit the lower limit at the floor but not at a later cut, the gap still begins there.
-`known_issue_no_gap_begins_at_a_served_cut_if_the_logs_restart_as_a_ulimit_is_lowered` is expected to fail. Each program's limit would have to be logged before its first notice, which has not been built.
-
 ## A later attack on the fences
 
 **How it showed.** In three ways, all with the wait of a starved program.
@@ -89,5 +86,26 @@ The fence does not record which cut was finished. So until the limit is raised, 
 **The test.** In `sim/src/edges.rs`: `a_load_that_fails_at_the_floor_waits_for_no_memory_that_nobody_is_known_to_have_had`, `a_dead_copy_with_a_higher_ulimit_holds_back_no_gap_at_a_later_cut` and `one_starved_worker_starves_its_copy`.
 The older tests of the wait now give the copies time to report, and that of the fence makes its first copy short of memory for new cuts alone.
 
-**Left.** Three tests, `known_issue_no_gap_begins_at_…`, are expected to fail: the copies end within a second of serving the cut, the roomier one serves it while cut off from the cut log, or all logs restart before the program is named.
-The three guesses were the attempt that failed. In the first two cases the leader has the same reports as for a runaway, so it would take word from the program's readers. The third would take the reports in the log.
+## Cuts of which the leader had not heard
+
+**How it showed.** A gap still began at a served cut if the copies ended within a second of serving it, if the roomier one served it while cut off from the cut log, or if all logs restarted before the program was named.
+
+**Found by.** The stories that the last fix left as expected to fail.
+
+**The cause.** The only proof was a copy's own report, and that was kept in memory.
+
+**The fix.** A reader's report will do: if a program that reads it, or an evaluator of a view of it, has come to the cut, then some copy has finished that. It counts only if a copy with more memory has reported a cut above the floor,
+and none with as little has reported this one. So the leader then gives the readers 2 s. A copy reports at once when it has loaded. And each replica of the cut log keeps what was reported in the file `cuts-finished`, a cache that needs no format.
+
+The last showed another fault. A copy that had failed left its stream at the last cut that it had written, which may be below the floor. An evaluator that started during the wait began with that stream,
+found that the other copy's began later, and ended, again and again. A copy that fails now first takes its stream through the cuts in between, which changed nothing.
+
+**The cost.** Where copies have had different limits, a runaway is named 2 s later. Each replica of the cut log writes a small file twice a second, without a sync. After a restart of the whole cluster with a lower `ulimit`
+a program may now wait, where it used to void cursors. An evaluator that starts meanwhile may wait too, as it would if both copies were down.
+
+**The test.** In `sim/src/edges.rs`, the eight stories that were expected to fail, and `nor_if_the_whole_cluster_restarts`. `a_load_that_fails_at_the_floor_waits_for_no_memory_that_nobody_is_known_to_have_had` now removes the file,
+as a restart no longer makes the logs forget.
+
+**Given up.** If the copies and all their readers end within a second of serving a cut, and the streams are lost, no node knows of it. `known_issue_nor_if_it_does_so_just_after_serving_the_cut` is expected to fail.
+The same goes for a power cut that takes the file of the next leader, and for a reader that gets the cut only after the leader has given up on it. To wait whenever a roomier copy *may* have finished the cut was built, as one of the three guesses,
+and stopped runaways for good. The leader has the same reports and the same disks in both cases, so only a commit before each hop serves a cut could tell them apart, at the price of that commit in every diff's latency.

@@ -5,7 +5,7 @@ use std::{cell::Cell, ops::Range, time::Duration};
 use cutwater_gateway::{Request, WatchStart};
 use cutwater_protocol::{Cut, Position, log::Transaction, report::Failure};
 use cutwater_rows::Sign;
-use cutwater_runtime::{IS_CRAMPED, NodeId, simulated::World};
+use cutwater_runtime::{Disk, IS_CRAMPED, NodeId, simulated::World};
 use cutwater_topology::{Network, Placement, ProgramId, Publisher, SourceId};
 use fastrand::Rng;
 
@@ -193,13 +193,18 @@ impl Story {
         self.cluster.replicas(Publisher::Cuts).into_iter().for_each(|replica| self.cluster.world().restart(replica));
     }
 
-    /// One whose copies have lost their streams and most of their memory, while the logs have forgotten all reports.
-    fn starved_unheard(has_floor_followed: bool) -> Story {
-        let story = Story::grown(1, u64::MAX, has_floor_followed);
-        story.copies().into_iter().for_each(|copy| story.cluster.world().kill(copy));
-        story.restart_logs();
-        story.starve(&story.copies(), LOW_ULIMIT);
-        story
+    /// The copies lose their streams and most of their memory.
+    fn starve_as_the_logs_restart(&self) {
+        self.copies().into_iter().for_each(|copy| self.cluster.world().kill(copy));
+        self.restart_logs();
+        self.starve(&self.copies(), LOW_ULIMIT);
+    }
+
+    /// The same, and their readers restart too.
+    fn restart_all_starved(&self) {
+        let evaluators = self.cluster.nodes().into_iter().filter(|&it| self.cluster.node(it).kind.shards().is_some());
+        evaluators.for_each(|node| self.cluster.world().restart(node));
+        self.starve_as_the_logs_restart();
     }
 
     /// Checks that it is named, has no gap at a served cut even if the logs restart, and goes on once its copies have their memory again.
@@ -401,20 +406,18 @@ fn a_copy_that_is_cut_off_from_the_cut_log_serves_nothing_beyond_a_fence() {
     [1, 2].into_iter().for_each(|workers| cut_off_beside_a_failure(workers, |cluster| &cluster.new_cut_memory));
 }
 
-/// Expected to fail: the cut log cannot tell this from a runaway beside a dead copy.
+/// Only its readers can tell this from a runaway beside a dead copy.
 #[test]
-#[should_panic(expected = "bug 80")]
-fn known_issue_no_gap_begins_at_a_cut_that_a_copy_with_a_higher_ulimit_has_served_unheard() {
+fn no_gap_begins_at_a_cut_that_a_copy_with_a_higher_ulimit_has_served_unheard() {
     cut_off_beside_a_failure(1, |cluster| &cluster.ulimit);
 }
 
 #[test]
-#[should_panic]
-fn known_issue_nor_does_one_with_workers() {
+fn nor_does_one_with_workers() {
     cut_off_beside_a_failure(2, |cluster| &cluster.ulimit);
 }
 
-/// Starves the copies before they have reported their last cut, or after the logs have forgotten that.
+/// Starves the copies before they have reported their last cut, or as the logs restart.
 fn starve_at_once(workers: u32, do_logs_restart: bool) {
     let mut story = Story::grown(workers, u64::MAX, do_logs_restart);
     do_logs_restart.then(|| story.restart_logs());
@@ -429,26 +432,22 @@ fn starve_at_once(workers: u32, do_logs_restart: bool) {
 }
 
 #[test]
-#[should_panic(expected = "bug 80")]
-fn known_issue_copies_wait_that_are_starved_at_once() {
+fn copies_wait_that_are_starved_at_once() {
     starve_at_once(1, false);
 }
 
 #[test]
-#[should_panic(expected = "no longer has what comes next")]
-fn known_issue_copies_wait_that_are_starved_as_the_logs_restart() {
+fn copies_wait_that_are_starved_as_the_logs_restart() {
     starve_at_once(1, true);
 }
 
 #[test]
-#[should_panic(expected = "bug 80")]
-fn known_issue_workers_wait_that_are_starved_at_once() {
+fn workers_wait_that_are_starved_at_once() {
     starve_at_once(2, false);
 }
 
 #[test]
-#[should_panic(expected = "no longer has what comes next")]
-fn known_issue_workers_wait_that_are_starved_as_the_logs_restart() {
+fn workers_wait_that_are_starved_as_the_logs_restart() {
     starve_at_once(2, true);
 }
 
@@ -494,7 +493,11 @@ fn a_dead_copy_with_a_higher_ulimit_holds_back_no_gap_at_a_later_cut() {
 /// A load may take more than the steps did. Here it is the limit that differs, unknown to the cut log, which is all the same to that.
 #[test]
 fn a_load_that_fails_at_the_floor_waits_for_no_memory_that_nobody_is_known_to_have_had() {
-    let mut story = Story::starved_unheard(true);
+    let mut story = Story::grown(1, u64::MAX, true);
+    for replica in story.cluster.replicas(Publisher::Cuts) {
+        story.cluster.world().disk(replica).remove("cuts-finished").unwrap();
+    }
+    story.starve_as_the_logs_restart();
     story.failure();
     story.write(0..1);
     story.recover();
@@ -513,17 +516,40 @@ fn under_a_ulimit_that_has_not_changed_a_replay_fails_as_ever() {
     assert_eq!(story.settle(), None);
 }
 
-/// Expected to fail: nobody is left who knows that there was more memory.
 #[test]
-#[should_panic(expected = "bug 80")]
-fn known_issue_no_gap_begins_at_a_served_cut_if_the_logs_restart_as_a_ulimit_is_lowered() {
-    let story = Story::starved_unheard(false);
+fn no_gap_begins_at_a_served_cut_if_the_logs_restart_as_a_ulimit_is_lowered() {
+    let story = Story::grown(1, u64::MAX, false);
+    story.starve_as_the_logs_restart();
     assert!(story.failure().cut > story.served, "bug 80: a gap at a served cut");
 }
 
-/// Expected to fail: the copies end between serving a cut and reporting it.
+/// The copies load at different floors. An evaluator may have begun with a stream that is then lost, and starts once more for that.
 #[test]
-#[cfg_attr(not(feature = "cramped"), should_panic(expected = "bug 80"))]
-fn known_issue_no_gap_begins_at_a_cut_that_was_served_just_before_a_ulimit_is_lowered() {
+fn nor_if_the_whole_cluster_restarts() {
+    for pause in (0..8).map(|steps| REPORTED + steps * REPORTED / 5) {
+        let mut story = Story::grown(1, u64::MAX, false);
+        story.sleep(pause);
+        story.restart_all_starved();
+        story.sleep(5 * RETENTION);
+        assert!(story.failure().cut > story.served, "bug 80: a gap at a served cut");
+        story.starve(&story.copies(), u64::MAX);
+        story.recover();
+        assert_eq!(story.settle(), None);
+        assert!(story.cluster.world().fatal_errors().len() <= 2, "the evaluators have ended again and again");
+    }
+}
+
+/// Expected to fail: nobody is left who knows that the cut was served, but for the client.
+#[test]
+#[should_panic(expected = "bug 80")]
+fn known_issue_nor_if_it_does_so_just_after_serving_the_cut() {
+    let story = Story::grown(1, u64::MAX, false);
+    story.restart_all_starved();
+    assert!(story.failure().cut > story.served, "bug 80: a gap at a served cut");
+}
+
+/// The copies end between serving a cut and reporting it.
+#[test]
+fn no_gap_begins_at_a_cut_that_was_served_just_before_a_ulimit_is_lowered() {
     lower_the_ulimit_again_and_again(Duration::ZERO);
 }

@@ -171,7 +171,7 @@ impl ProgramNode {
         own.or(self.inlet.is_in_gap().then_some(released))
     }
 
-    pub(super) fn fail(&mut self, cut: Cut, exhausted: Exhausted) -> Result<Pending, Fatal> {
+    pub(super) fn fail(&mut self, io: &mut dyn Io, cut: Cut, exhausted: Exhausted) -> Result<Pending, Fatal> {
         let State::Evaluating { after_gap } = self.state else { unreachable!("only an evaluation fails") };
         let epoch = self.inlet.epoch().expect("an inlet that has released a cut");
         let (is_of_work, Exhausted { relation, bytes }) = (exhausted.is_of_work(), exhausted);
@@ -183,6 +183,10 @@ impl ProgramNode {
         let is_final = self.standing() != Standing::New;
         // A step also holds what the cut has deleted.
         let is_sure = self.cut.is_none() && !is_of_work;
+        // The cuts in between have changed nothing. A reader that starts at one of them must not wait until the gap begins.
+        if self.cut.is_some_and(|written| written.next() < cut) && !self.is_mid_cut {
+            self.publish(io, cut.previous(), Some(Vec::new()))?;
+        }
         // If an earlier process has finished the cut at which this one loads, it stands.
         let is_finished = self.has_finished(cut) && self.group.is_kept_by_all(cut);
         if is_finished {

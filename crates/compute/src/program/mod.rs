@@ -255,7 +255,7 @@ impl ProgramNode {
             return self.enter_gap(io, gap);
         }
         if let Some((cut, exhausted)) = self.runner.exhausted() {
-            return self.fail(cut, exhausted.clone());
+            return self.fail(io, cut, exhausted.clone());
         }
         let has_made_room = is_full && self.runner.has_room() || self.admissible() != admissible;
         let deadline = if self.runner.has_output() || has_made_room { Instant::START } else { deadline };
@@ -319,7 +319,8 @@ impl ProgramNode {
     /// Writes the changes of a cut, or all its rows if it is the first since loading. With `None`, it is within a gap.
     fn publish(&mut self, io: &mut dyn Io, cut: Cut, rows: Option<Vec<(usize, Payload)>>) -> Result<(), Fatal> {
         let epoch = self.inlet.epoch().expect("an inlet that has released a cut");
-        if self.cut.is_none() && self.span.is_staged {
+        // A revision waits for this report. And it shows how much memory has been enough, should the next process have less.
+        if self.cut.is_none() {
             self.reporter.expedite();
         }
         let ends_gap = self.cut.is_none()

@@ -115,7 +115,7 @@ impl GapKeeper {
         }
         // A revision waits for the version that it replaces, or for its gap. That is the way on if a `ulimit` cannot be raised.
         let is_superseded = catalog.is_superseded(program);
-        let is_starved = !is_superseded && self.ulimits.is_starved(program, &failure, catalog);
+        let is_starved = !is_superseded && self.ulimits.is_starved(now, (program, &failure), catalog, health)?;
         if !is_starved && is_unserved(now, program, &failure, &catalog.layout, health) {
             return Some(Verdict::Failed(failure));
         }

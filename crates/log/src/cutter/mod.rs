@@ -319,6 +319,7 @@ impl Cutter {
         let leads = replica.is_established();
         if let Some(epoch) = cuts.epoch {
             self.advance_floor(io, epoch, cuts, leads);
+            self.gaps.ulimits.save(&*io.disk(), io.now());
             self.gaps.ulimits.on_cut(cuts);
         }
         match cuts.epoch.filter(|_| leads) {

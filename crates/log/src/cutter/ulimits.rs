@@ -5,26 +5,41 @@
 //!
 //! That must never happen to a runaway, or under a `ulimit` that has always been low, as only a gap gets past those. So it takes proof:
 //! a copy with more memory has reported that it finished the cut. That one *may* have finished it is not enough.
+//! A copy may end or be cut off before it has reported a cut, so its readers' word that they have had it will do in place of its own.
 //!
-//! Reports are forgotten as the hosts restart to raise the limit. So the fence of a starved program says that the proof was there.
+//! The hosts restart to lower the limit, so what was reported is kept in a file. That is a cache, and is not synced. Without it
+//! a gap may begin too early. The fence of a starved program says that the proof was there.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io, time::Duration};
 
 use cutwater_protocol::{
     BranchId, Cut, Epoch,
-    report::{Failure, PROCESS_MEMORY, Progress, Report},
+    report::{self, Failure, PROCESS_MEMORY, Progress, Report},
 };
-use cutwater_topology::{Catalog, ProgramId};
+use cutwater_runtime::{Disk, Instant, decode, record};
+use cutwater_topology::{Catalog, NodeKind, Output, ProgramId, Publisher};
 
+use super::health::Health;
 use crate::machine::Cuts;
+
+const FILE: &str = "cuts-finished";
+const NEW_FILE: &str = "cuts-finished.new";
+/// Within this time each reader reports what it has had.
+const READERS_HEARD: Duration = report::INTERVAL.saturating_mul(2);
 
 /// The bit of a fence's id which says that its program was starved.
 const STARVED: u32 = 1;
 
+/// The last cut that a copy with so much memory is known to have finished.
+type Finished = BTreeMap<(ProgramId, u64), (Epoch, Cut)>;
+
 #[derive(Default)]
 pub(super) struct Ulimits {
-    /// The last cut that a copy with so much memory is known to have finished.
-    finished: BTreeMap<(ProgramId, u64), (Epoch, Cut)>,
+    finished: Finished,
+    /// When that is next to be saved, once the file has been read.
+    next_save: Option<Instant>,
+    /// The last failure of each program about which its readers have been waited for, and since when.
+    asked: BTreeMap<ProgramId, ((Epoch, Cut), Instant)>,
     latest: Cut,
     /// The logged failures of starved programs, each at the cut of its fence.
     waiting: BTreeMap<ProgramId, Failure>,
@@ -34,6 +49,7 @@ impl Ulimits {
     pub(super) fn on_cut(&mut self, cuts: &Cuts) {
         self.latest = cuts.cut;
         self.finished.retain(|_, (_, last)| *last >= cuts.floor);
+        self.asked.retain(|_, ((_, cut), _)| *cut >= cuts.floor);
         self.waiting.clear();
         for (program, (failure, _)) in cuts.failures() {
             let is_fenced = cuts.lineage.fence_after(program, failure.cut.previous()) == Some(failure.cut);
@@ -43,22 +59,93 @@ impl Ulimits {
         }
     }
 
-    pub(super) fn on_progress(&mut self, program: ProgramId, memory: u64, progress: Progress) {
-        // After a restore, a copy may still tell of cuts that have been undone.
-        let reached = (progress.epoch, progress.cut.min(self.latest));
-        let last = self.finished.entry((program, memory)).or_insert(reached);
+    /// Reads the file the first time, and from then on writes it twice for each report.
+    pub(super) fn save(&mut self, disk: &dyn Disk, now: Instant) {
+        match self.next_save {
+            Some(due) if now < due => return,
+            Some(_) => _ = write(disk, &self.finished),
+            None => read(disk).into_iter().flatten().for_each(|(key, reached)| self.note(key, reached)),
+        }
+        self.next_save = Some(now + report::INTERVAL / 2);
+    }
+
+    fn note(&mut self, key: (ProgramId, u64), reached: (Epoch, Cut)) {
+        let last = self.finished.entry(key).or_insert(reached);
         *last = reached.max(*last);
     }
 
-    /// Whether a copy with more memory than the one that has failed has finished the cut, or the log says so.
-    pub(super) fn is_starved(&self, program: ProgramId, failure: &Failure, catalog: &Catalog) -> bool {
-        if failure.is_of_work() || catalog.program(program).is_none_or(|it| it.memory <= failure.memory) {
-            return false;
-        }
-        let mut roomier = self.finished.range((program, failure.memory + 1)..=(program, u64::MAX));
-        roomier.any(|(_, &(epoch, last))| epoch == failure.epoch && failure.cut <= last)
-            || self.waiting.get(&program).is_some_and(|it| failure.cut < it.cut && failure.memory <= it.memory)
+    pub(super) fn on_progress(&mut self, program: ProgramId, memory: u64, progress: Progress) {
+        // After a restore, a copy may still tell of cuts that have been undone.
+        self.note((program, memory), (progress.epoch, progress.cut.min(self.latest)));
     }
+
+    /// Whether a copy with more memory than the one that has failed has finished the cut, or the log says so.
+    /// `None` while the program's readers may yet say that.
+    pub(super) fn is_starved(
+        &mut self,
+        now: Instant,
+        (program, failure): (ProgramId, &Failure),
+        catalog: &Catalog,
+        health: &Health,
+    ) -> Option<bool> {
+        if failure.is_of_work() || catalog.program(program).is_none_or(|it| it.memory <= failure.memory) {
+            return Some(false);
+        }
+        if self.waiting.get(&program).is_some_and(|it| failure.cut < it.cut && failure.memory <= it.memory) {
+            return Some(true);
+        }
+        let last_with = |memories| {
+            let finished = self.finished.range(memories).map(|(_, &last)| last);
+            finished.filter(|&(epoch, _)| epoch == failure.epoch).map(|(_, cut)| cut).max()
+        };
+        let Some(roomier) = last_with((program, failure.memory + 1)..=(program, u64::MAX)) else { return Some(false) };
+        // If a copy with no more memory has finished the cut, the readers may have it from that one.
+        if failure.cut <= roomier || last_with((program, 0)..=(program, failure.memory)) >= Some(failure.cut) {
+            return Some(failure.cut <= roomier);
+        }
+        let at = (failure.epoch, failure.cut);
+        if has_been_read(now, (program, at), catalog, health) {
+            return Some(true);
+        }
+        let asked = self.asked.entry(program).or_insert((at, now));
+        if asked.0 != at {
+            *asked = (at, now);
+        }
+        (now - asked.1 >= READERS_HEARD).then_some(false)
+    }
+}
+
+/// Whether a node that reads a program has come to a cut. It may have read another version before the present revision.
+fn has_been_read(now: Instant, (program, at): (ProgramId, (Epoch, Cut)), catalog: &Catalog, health: &Health) -> bool {
+    let has = |from: &[Output]| from.iter().any(|output| output.publisher == Publisher::Program(program));
+    let present = catalog.present();
+    let is_in_force = present.staged_at.is_none() || present.in_force_at.is_some_and(|first| first <= at);
+    let is_viewed = is_in_force && present.network.views.values().any(|view| has(&view.from));
+    catalog.layout.iter().any(|(id, node)| {
+        let reads = match node.kind {
+            NodeKind::Program { program: reader, .. } => {
+                catalog.program(reader).is_some_and(|it| it.inputs.iter().any(|(_, from)| has(from)))
+            }
+            _ => is_viewed && node.kind.shards().is_some(),
+        };
+        let progress = health.last_report(now, id).and_then(|(report, _)| report.progress);
+        reads && progress.is_some_and(|it| it.epoch == at.0 && it.cut >= at.1)
+    })
+}
+
+fn read(disk: &dyn Disk) -> Option<Finished> {
+    let file = disk.list().ok()?.iter().find(|name| *name == FILE).map(|name| disk.open(name))?.ok()?;
+    decode(&record::Scan::new(&*file).next_payload().ok()??).ok()
+}
+
+fn write(disk: &dyn Disk, finished: &Finished) -> io::Result<()> {
+    if finished.is_empty() {
+        return Ok(());
+    }
+    let mut bytes = Vec::new();
+    record::put_value(&mut bytes, finished);
+    disk.create(NEW_FILE)?.append(&bytes)?;
+    disk.rename(NEW_FILE, FILE)
 }
 
 /// The id of a new fence.

@@ -19,7 +19,7 @@ pub(crate) const UNIDENTIFIED: &str = "unidentified-";
 /// And of one whose log has given way to another history.
 pub(super) const SUPERSEDED: &str = "superseded-";
 /// The files that count as missing if they cannot be read, and are written anew.
-const DISPENSABLE: [&str; 5] = ["cut-ages", "founders", "label", "pages", "tenures"];
+const DISPENSABLE: [&str; 6] = ["cut-ages", "cuts-finished", "founders", "label", "pages", "tenures"];
 const READ_BYTES: u64 = 1 << 20;
 const SECTOR_BYTES: u64 = 512;
 

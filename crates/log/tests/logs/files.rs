@@ -119,7 +119,7 @@ fn a_replica_that_has_since_lost_its_disk_no_longer_vouches_for_a_log() {
 
 #[test]
 fn no_server_waits_for_a_file_that_it_can_do_without() {
-    for name in ["cut-ages", "tenures", "source-names.new"] {
+    for name in ["cut-ages", "cuts-finished", "tenures", "source-names.new"] {
         let mut cluster = with_archives();
         for server in SERVERS {
             cluster.world.kill(server);
