@@ -23,7 +23,9 @@ which left nothing for the C library's heap. And a large step started a thread f
 **The cause.** A distinct sent all rows of a load in one turn, and each of its readers got a copy that nothing counts.
 
 **The fix.** A stage sends a limited amount in a turn: a quarter of the worker's memory, divided by the number of its operators (`dataflow/stage.rs`). It sends nothing while a `range` after it is behind with the load.
+A worker that had been held up then still aborted now and then, as it unpacked all that its link had brought at once, to eight times the size. So an exchange unpacks a limited amount in a turn too.
 
 **The cost.** A large load or step takes more turns. What is yet to be sent is not counted, and is there once.
 
 **The test.** `tests/bugs/171_many_readers_abort_a_worker_under_a_ulimit.py`.
+For the exchange, `a_worker_that_was_held_up_unpacks_its_backlog_a_part_at_a_time` in `engine/src/dataflow/tests.rs`.

@@ -36,6 +36,10 @@ use crate::budget::BYTES_PER_WORK;
 const PACKET_BYTES: usize = 64 << 10;
 /// How many bytes of values one exchange copies in a step.
 const TURN_BYTES: usize = 2 << 20;
+/// An update takes many times its size in a packet, and a worker that was held up gets a whole link's packets at once. So an exchange
+/// makes about so many bytes of updates in a step, or the rows that wait divided by this if that is more, so that they do not pile up.
+const UNPACKED_BYTES: usize = 16 << 20;
+const UNPACKED_SHARE: usize = 8;
 
 /// Some updates, on their way to one worker.
 #[derive(Clone, Serialize, Deserialize)]
@@ -110,6 +114,10 @@ impl<T: Timed> PacketBuilder<T> {
 }
 
 impl<T: Timed> Packet<T> {
+    fn rows(&self) -> usize {
+        self.runs.iter().map(|&(_, _, rows)| rows as usize).sum()
+    }
+
     fn unpack<H: Half>(self, layout: Layout, dictionary: &mut Dictionary) -> Vec<Update<T, H>> {
         let mut entries = &self.entries[..];
         let intern = |&length: &u32| (dictionary.entry(entries.split_off(..length as usize).expect("an entry")), 0);
@@ -117,7 +125,7 @@ impl<T: Timed> Packet<T> {
         let mut words = self.words.as_chunks().0.iter().map(|&bytes| Word::from_le_bytes(bytes));
         let (columns, mut row) = (Vec::from_iter(0..layout.columns), vec![0; layout.columns]);
         let (first, second) = columns.split_at(layout.split::<H>());
-        let mut updates = Vec::with_capacity(self.runs.iter().map(|&(_, _, rows)| rows as usize).sum());
+        let mut updates = Vec::with_capacity(self.rows());
         for (time, diff, rows) in self.runs {
             dictionary.advance_to(time.transaction());
             for _ in 0..rows {
@@ -225,13 +233,26 @@ pub fn exchange<'s, T: Timed, H: Half>(
             }
         }
     });
-    let updates = packets.unary(Exchange::new(|packet: &Packet<T>| packet.to.into()), "Unpack", |_, _| {
+    let updates = packets.unary(Exchange::new(|packet: &Packet<T>| packet.to.into()), "Unpack", |_, operator| {
+        let activator = scope.activator_for(operator.address);
+        let (mut backlog, mut waiting) = (VecDeque::<(CapabilitySet<T>, Packet<T>)>::new(), 0);
         move |input, output| {
             let dictionary = &mut receiver.borrow_mut().dictionary;
             input.for_each(|stamp, packets: &mut Vec<Packet<T>>| {
-                let mut session = output.session(&stamp);
-                packets.drain(..).for_each(|packet| session.give_container(&mut packet.unpack(layout, dictionary)));
+                waiting += packets.iter().map(Packet::rows).sum::<usize>();
+                backlog.extend(packets.drain(..).map(|packet| (stamp.retain_stamp(0), packet)));
             });
+            let most = (UNPACKED_BYTES / size_of::<Update<T, H>>()).max(waiting / UNPACKED_SHARE);
+            let left = waiting.checked_sub(most);
+            while Some(waiting) > left
+                && let Some((stamp, packet)) = backlog.pop_front()
+            {
+                waiting -= packet.rows();
+                output.session(&stamp).give_container(&mut packet.unpack(layout, dictionary));
+            }
+            if !backlog.is_empty() {
+                activator.activate();
+            }
         }
     });
     updates.as_collection()

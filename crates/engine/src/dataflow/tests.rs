@@ -517,3 +517,22 @@ fn a_map_yields_within_a_large_input_that_is_costly() {
     let (work, _) = worker.context.borrow().meter.work()[&0];
     assert!(work < 1 << 20, "{work}");
 }
+
+#[test]
+fn a_worker_that_was_held_up_unpacks_its_backlog_a_part_at_a_time() {
+    let program = Program::new(&format!("{EDGES} path(a, x) :- edge(a, n), y = range(0, n), x = y % 64."));
+    let [mut sender, mut late] = [0, 1].map(|index| Worker::new(&program.plan, &[], Partition { index, of: 2 }));
+    let (edge, rows) = program.parse("+edge(0,4000000)");
+    sender.push(edge, &rows);
+    while !sender.is_idle() {
+        sender.step();
+        sender.send(|_, message| late.receive(message.to_vec().into()));
+    }
+    let mut taken = vec![0];
+    while !late.is_idle() {
+        late.step();
+        taken.push(late.context.borrow().meter.costs().values().map(|cost| cost.work).sum());
+    }
+    let most = taken.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+    assert!(2 * most < taken[taken.len() - 1], "it has taken these many rows by each step: {taken:?}");
+}
