@@ -85,15 +85,27 @@ impl Story {
         (self.present, self.position) = (next, self.position + 1);
     }
 
-    /// Waits for the right answer to the last write, or else for a failure.
+    /// The cut of the answer to the last write, which must be right.
+    async fn answer(&self) -> Cut {
+        let at_least = vec![(SourceId(0), Position(self.position))];
+        let (header, pieces) = first_event(&self.cluster, "ada", WatchStart::Answer { at_least }).await;
+        assert_eq!(format!("{:?}", rows(pieces)[0].1), format!("[Number({})]", self.present.len()));
+        header.cut
+    }
+
+    fn await_answer(&mut self) {
+        let mut served = self.served;
+        fail_on_timeout(&self.cluster, "there is no answer");
+        self.cluster.block_on(async { served = self.answer().await });
+        self.served = served;
+    }
+
+    /// Waits for that answer, or else for a failure.
     fn settle(&mut self) -> Option<Failure> {
-        let (cluster, mut failure) = (&self.cluster, None);
+        let (cluster, mut failure, mut served) = (&self.cluster, None, self.served);
         let is_answered = Cell::new(false);
         let answer = async {
-            let at_least = vec![(SourceId(0), Position(self.position))];
-            let (header, pieces) = first_event(cluster, "ada", WatchStart::Answer { at_least }).await;
-            assert_eq!(format!("{:?}", rows(pieces)[0].1), format!("[Number({})]", self.present.len()));
-            self.served = header.cut;
+            served = self.answer().await;
             is_answered.set(true);
         };
         let watch = async {
@@ -104,6 +116,7 @@ impl Story {
         };
         fail_on_timeout(cluster, "the program neither goes on nor fails");
         cluster.block_on(alongside(watch, answer));
+        self.served = served;
         failure
     }
 
@@ -390,7 +403,8 @@ fn cut_off_beside_a_failure(workers: u32, limit: fn(&Cluster) -> &Cell<u64>) {
         story.cluster.world().block(replica, node);
     }
     story.write(0..10 * STEP);
-    assert_eq!(story.settle(), None);
+    // The standby may take as long to serve that as the leader does to find it silent.
+    story.await_answer();
     assert!(story.failure().cut > story.served, "bug 80: a gap at a served cut");
 
     story.write(0..11 * STEP);
