@@ -31,7 +31,7 @@ use super::{
 pub enum CircuitVersion {
     /// That of release 0.4.0, for a group that is being upgraded. Its counts can wrap.
     V1 = 1,
-    /// Each side of a join is a set.
+    /// Each side of a join is a set, and rules share the rows that wait for a range after a filter.
     V2 = 2,
 }
 
@@ -248,11 +248,13 @@ impl Wiring<'_> {
     /// Has rows that may cancel wait in one node, which rules share, and not before the range of each.
     /// If its steps may drop some, only those wait that pass the steps of one such rule.
     fn make_final(&mut self, rows: &mut Operand) {
+        let may_drop = !rows.steps.iter().all(|step| matches!(step, Step::Load(..)));
         if let Source::Rows(node) = &mut rows.source
+            && !(may_drop && self.version == CircuitVersion::V1)
             && !self.circuit[*node].is_final
             && !self.circuit[*node].looped
         {
-            if !rows.steps.iter().all(|step| matches!(step, Step::Load(..))) {
+            if may_drop {
                 *node = self.circuit.sifted(*node, &rows.steps, rows.registers);
             }
             *node = self.circuit.add(Node::Consolidate(*node), self.circuit[*node].layout);
