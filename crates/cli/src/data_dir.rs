@@ -7,6 +7,7 @@
 //! cluster.bin    the catalog, checked and packed, in which commands find the gateways
 //! restoring      a mark and a backup, from `restore`, until the first `up` has made the logs from it
 //! restored       the catalog with which that `up` began the cluster
+//! sightings      when this host has heard the whole registry, and since when it has had a replica that has moved
 //! secret         unless --secret-file names another
 //! nodes.json     this host's nodes, and their processes
 //! nodes/NAME/    all that one node stores; a log server's has a `label`, with copies of cluster.json and the catalog
@@ -31,7 +32,7 @@ use cutwater_protocol::catalog::StoredCatalog;
 use cutwater_runtime::{Build, process::FileDisk};
 use cutwater_topology::{Catalog, Definition, FORMAT, Layout, NodeKind, OLDEST_FORMAT, PackedCatalog};
 use reqwest::Url;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::Listing;
 
@@ -43,6 +44,7 @@ const RESTORING: &str = "restoring";
 /// Where the `restore` of version 0.2.0 left its backup, with no mark.
 const UNMARKED_BACKUP: &str = "backup";
 const RESTORED: &str = "restored";
+const SIGHTINGS: &str = "sightings";
 const NODES: &str = "nodes";
 const SECRET: &str = "secret";
 const LISTINGS: &str = "nodes.json";
@@ -250,6 +252,15 @@ impl DataDir {
     /// It is durable before any node hears of it, or else the node is told that it [is unsaved](Catalog::is_unsaved).
     pub fn save_catalog(&self, stored: &StoredCatalog) -> Result<()> {
         self.replace(CATALOG, &stored.to_file()[..], READABLE, File::sync_all)
+    }
+
+    /// What `up` has last saved of the registry's places, unless that is gone or damaged.
+    pub fn sightings<T: DeserializeOwned>(&self) -> Option<T> {
+        serde_json::from_slice(&fs::read(self.0.join(SIGHTINGS)).ok()?).ok()
+    }
+
+    pub fn save_sightings(&self, seen: &impl Serialize) -> Result<()> {
+        self.replace(SIGHTINGS, &serde_json::to_vec(seen)?[..], READABLE, File::sync_all)
     }
 
     /// Each `up` makes it anew, so it need not outlast a loss of power.

@@ -11,7 +11,7 @@
 //!
 //! A call only says where to dial. The catalog comes on a link, and is judged like any other. But a host never dials the earlier
 //! places again, and the caller may be left over from before a restore, with the same id and later moves. So only a host that knows
-//! nothing better follows a call: see [`Standing::follows`].
+//! nothing better follows a call: see [`Standing::follows`], and [`Sightings`].
 
 use std::{
     net::IpAddr,
@@ -30,7 +30,10 @@ use cutwater_runtime::{
 use cutwater_topology::{Catalog, Layout, Member, NodeKind, Publisher};
 use serde::{Deserialize, Serialize};
 
-use super::following::{self, Known};
+use super::{
+    following::{self, Known},
+    sightings::{Arrival, Sightings},
+};
 use crate::data_dir::DataDir;
 
 const INTERVAL: Duration = Duration::from_millis(200);
@@ -58,6 +61,9 @@ struct Call {
     /// Whether it hears all of them do so.
     is_whole: bool,
     sent: SystemTime,
+    /// That of the caller's own replica. It is sent after the rest, where a version before 0.5.0 does not read it.
+    #[serde(skip)]
+    arrival: Option<Arrival>,
 }
 
 /// What a host that is called has of its own.
@@ -99,11 +105,14 @@ pub struct Calls {
     /// Whether its nodes have yet to start. It is then of no cluster, though a host that has been down may have sent it a catalog.
     is_new: bool,
     has_followed: bool,
+    sightings: Sightings,
+    /// Until when it follows nobody, as it has been called from a history that its own has undone.
+    wary_until: Instant,
 }
 
 impl Calls {
     /// A host whose port is in use can still call.
-    pub fn open(host: &str, layout: &Layout, secrets: &Secrets) -> Option<Calls> {
+    pub fn open(data: &DataDir, host: &str, layout: &Layout, secrets: &Secrets) -> Option<Calls> {
         let port = layout.hosts[layout.host_index(host)?].port;
         let bind = |port| Datagrams::bind(host, port, secrets.clone());
         let warn =
@@ -116,6 +125,8 @@ impl Calls {
             confirmed: Instant::START,
             is_new: false,
             has_followed: false,
+            sightings: Sightings::recover(data).ok()?,
+            wary_until: Instant::START,
         })
     }
 
@@ -131,10 +142,21 @@ impl Calls {
                 self.confirmed = io.now();
             }
             self.due = io.now() + INTERVAL;
+            let known = registry_of(&follower.catalog().layout);
+            if !self.is_new {
+                let is_whole = follower.cluster().is_some_and(|cluster| follower.is_named_by_all(cluster));
+                self.sightings.update(io.wall_clock(), &self.host, &known, is_whole);
+            }
             self.call(io, follower);
             let is_news =
                 |call: &Call| Some(call.cluster) != follower.cluster() || call.is_ahead_of(follower.catalog());
-            let calls = Vec::from_iter(self.receive().filter(is_news));
+            let mut calls = Vec::from_iter(self.receive().filter(is_news));
+            let is_own = |call: &Call| Some(call.cluster) == follower.cluster();
+            let is_undone = |call: &&Call| call.arrival.is_some_and(|it| self.sightings.is_undone(it, &known));
+            if let Some(call) = calls.iter().filter(|call| is_own(call)).find(is_undone) {
+                self.beware_of(io.now(), call);
+            }
+            calls.retain(|call| io.now() >= self.wary_until || !is_own(call));
             if !calls.is_empty() {
                 let logs = logs(follower.catalog());
                 follower.set_logs(logs);
@@ -152,8 +174,22 @@ impl Calls {
         Ok(self.due)
     }
 
+    /// The other hosts of that history call too, and may have got their replicas later.
+    fn beware_of(&mut self, now: Instant, call: &Call) {
+        if now >= std::mem::replace(&mut self.wary_until, now + PATIENCE) {
+            tracing::warn!(
+                "the registry had moved to {} before this host's cluster was put back from a copy, and this host does not follow \
+                 it. Stop those hosts; or, to join them and give up what was written since, start this one on an empty folder",
+                call.hosts()
+            );
+        }
+    }
+
     fn receive(&self) -> impl Iterator<Item = Call> {
-        self.datagrams.receive().into_iter().filter(|call: &Call| call.host == self.host)
+        let calls = self.datagrams.receive().into_iter();
+        calls
+            .map(|(call, arrival)| Call { arrival: Option::flatten(arrival), ..call })
+            .filter(|call| call.host == self.host)
     }
 
     fn call(&mut self, io: &dyn Io, follower: &CatalogFollower) {
@@ -171,12 +207,13 @@ impl Calls {
             has_majority: follower.majority() == Some(cluster),
             is_whole: follower.is_named_by_all(cluster),
             sent: io.wall_clock(),
+            arrival: self.sightings.arrival(),
         };
         for Member { host, port, .. } in
             layout.hosts.iter().filter(|it| it.host.name != self.host && !layout.is_drained(it))
         {
             call.host.clone_from(&host.name);
-            self.datagrams.send(&host.name, *port, &call);
+            self.datagrams.send(&host.name, *port, &(&call, call.arrival));
         }
     }
 }
@@ -237,7 +274,7 @@ pub fn is_new(data: &DataDir, host: &str, catalog: &Catalog) -> Result<bool> {
 /// Listens for a running cluster that this host belongs to. If one calls, this waits for a registry. Says whether that has sent a
 /// catalog, which is then `known` and saved.
 pub fn listen(data: &DataDir, host: &str, secrets: Secrets, known: &mut Known) -> Result<bool> {
-    let Some(calls) = Calls::open(host, &known.catalog.layout, &secrets) else { return Ok(false) };
+    let Some(calls) = Calls::open(data, host, &known.catalog.layout, &secrets) else { return Ok(false) };
     let hear = |_| {
         thread::sleep(INTERVAL);
         calls.receive()
@@ -334,6 +371,7 @@ mod tests {
                 has_majority: heard >= 2,
                 is_whole: heard == 3,
                 sent: SystemTime::UNIX_EPOCH,
+                arrival: None,
             })
         })
     }

@@ -129,7 +129,7 @@ pub fn follow(
     deliver: impl FnMut(News) -> bool + Send + 'static,
 ) -> Result<()> {
     let config = config(data, host, secrets.clone(), &catalog);
-    let calls = heartbeat.as_ref().and_then(|_| Calls::open(host, &catalog.layout, &secrets));
+    let calls = heartbeat.as_ref().and_then(|_| Calls::open(data, host, &catalog.layout, &secrets));
     let unplanned = data.record().ok().flatten().and_then(|record| record.unplanned);
     let knows_first = unplanned.is_none_or(|cluster| first.is_first_of(cluster));
     let follower = CatalogFollower::new(first, catalog, tag, data.catalog().ok().and_then(|stored| stored.cluster));

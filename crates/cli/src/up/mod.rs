@@ -10,6 +10,7 @@ mod log_folders;
 mod network_file;
 mod preflight;
 mod readiness;
+mod sightings;
 mod supervisor;
 mod upgrade;
 

@@ -42,17 +42,18 @@ impl Datagrams {
         self.socket.send_to(&[&signature[..], &body].concat(), (address, port)).ok();
     }
 
-    /// The authentic messages of this type that have come.
-    pub fn receive<T: DeserializeOwned>(&self) -> Vec<T> {
+    /// The authentic messages of this type that have come, each with what a later build has sent after it.
+    pub fn receive<T: DeserializeOwned, U: DeserializeOwned>(&self) -> Vec<(T, Option<U>)> {
         let mut buffer = [0; MAX_BYTES];
         let mut read = || self.socket.recv(&mut buffer).ok().map(|length| self.open(&buffer[..length]));
         (0..READS_AT_ONCE).map_while(|_| read()).flatten().collect()
     }
 
-    fn open<T: DeserializeOwned>(&self, datagram: &[u8]) -> Option<T> {
+    fn open<T: DeserializeOwned, U: DeserializeOwned>(&self, datagram: &[u8]) -> Option<(T, Option<U>)> {
         let (signature, body) = datagram.split_at_checked(SIGNATURE_BYTES)?;
         self.secrets.all().find(|secret| sign(secret, body).verify_slice(signature).is_ok())?;
-        postcard::from_bytes(body).ok()
+        let (message, rest) = postcard::take_from_bytes(body).ok()?;
+        Some((message, postcard::from_bytes(rest).ok()))
     }
 }
 
@@ -74,7 +75,7 @@ mod tests {
         receiver.socket.send_to(b"short", address).unwrap();
         bind("guess").send("127.0.0.1", address.port(), &1u8);
         bind("secret").send("127.0.0.1", address.port(), &2u8);
-        let received = std::iter::repeat_with(|| receiver.receive::<u8>()).find(|received| !received.is_empty());
-        assert_eq!(received, Some(vec![2]));
+        let received = std::iter::repeat_with(|| receiver.receive::<u8, u8>()).find(|received| !received.is_empty());
+        assert_eq!(received, Some(vec![(2, None)]));
     }
 }

@@ -1,0 +1,67 @@
+//! Tells a host that has missed the registry's moves from one of a history that was put back to before them.
+//!
+//! Both have the cluster's id, and the registry's earlier places. But only the second can have heard all three replicas at those
+//! places *after* one of them had begun elsewhere. So a host keeps two times in its folder, and a [call](super::calls) has one.
+
+use std::{io, sync::Arc, time::SystemTime};
+
+use cutwater_runtime::{AddressBook, Incarnation, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::{data_dir::DataDir, saver::Saver};
+
+/// Since when a host has had a replica of the registry that has moved there.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Arrival {
+    replica: NodeId,
+    incarnation: Incarnation,
+    at: SystemTime,
+}
+
+/// What a host has seen of the registry. If its file is lost, the host only follows more calls.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Seen {
+    arrival: Option<Arrival>,
+    /// When it first heard all three replicas, in the latest run of `up` in which it did.
+    whole_at: Option<SystemTime>,
+}
+
+/// That, on its way to the disk.
+pub struct Sightings {
+    seen: Seen,
+    has_heard_whole: bool,
+    file: Arc<Saver<Seen>>,
+}
+
+impl Sightings {
+    pub fn recover(data: &DataDir) -> io::Result<Sightings> {
+        let (seen, data) = (data.sightings().unwrap_or_default(), data.clone());
+        // A full disk is reported by others.
+        let file = Saver::start(move |seen: &Seen| data.save_sightings(seen).or(Ok(())))?;
+        Ok(Sightings { seen, has_heard_whole: false, file })
+    }
+
+    pub fn arrival(&self) -> Option<Arrival> {
+        self.seen.arrival
+    }
+
+    /// Takes note of the registry's places as this host knows them, and of whether it hears all three replicas there.
+    pub fn update(&mut self, now: SystemTime, host: &str, registry: &AddressBook, is_whole: bool) {
+        let here = registry.iter().find(|(_, it)| it.host == host && it.incarnation > Incarnation(0));
+        let arrival = here.map(|(replica, address)| {
+            let earlier = self.seen.arrival.filter(|it| (it.replica, it.incarnation) == (replica, address.incarnation));
+            earlier.unwrap_or(Arrival { replica, incarnation: address.incarnation, at: now })
+        });
+        let is_spread = registry.iter().any(|(_, replica)| replica.host != host);
+        let is_first = is_whole && is_spread && !std::mem::replace(&mut self.has_heard_whole, true);
+        let seen = Seen { arrival, whole_at: if is_first { Some(now) } else { self.seen.whole_at } };
+        if std::mem::replace(&mut self.seen, seen) != seen {
+            self.file.save(seen);
+        }
+    }
+
+    /// Whether a caller's replica is of a move that this host's history, with these places, has undone.
+    pub fn is_undone(&self, arrival: Arrival, known: &AddressBook) -> bool {
+        arrival.incarnation > known.incarnation(arrival.replica) && self.seen.whole_at > Some(arrival.at)
+    }
+}
