@@ -35,10 +35,16 @@ The tests are `167_later_host_does_not_undo_a_put_back.py`, `167_restored_host_i
 
 A second cluster's log hosts still stop when a whole registry calls them. They keep their folders, and to let both clusters go on acknowledging writes is worse.
 
-**What is left of it.** If the later hosts run with a majority after a put-back, there are two clusters with one id. A put-back host that is alone for 5 s then sees just what one that has missed the moves sees, and joins the later hosts
-(`tests/bugs/open/167_put_back_host_starts_alone_beside_all_later_hosts.py`). A name that a resolver's own cache
-keeps at the old address for longer than the founder listens counts as a cluster that is cut off.
-
 **An empty founder beside a lone leftover.** A founder took the catalog of any caller. So after a put-back, a replacement of the first host followed one leftover later host, ran no log server, and served nothing.
 Now a call only keeps it from founding. It then dials the first places, and follows calls by the same rule as any host without a cluster (`Search`, in `calls.rs`): its own registry comes first, and a caller needs a majority, towards which a replica on the founder's own host counts.
 That costs such a host a second, and it waits while most of the moved registry is down. The test is `167_replaced_first_host_follows_no_lone_leftover.py`.
+
+**A put-back host alone beside the later hosts.** If those ran with a majority after a put-back, a put-back host that was alone for 5 s joined them, as one that has missed the moves does. But there is a difference: it has heard
+all three replicas at their old places *after* the later ones began. So each host now keeps two times in a file, `sightings` (`cli/src/up/sightings.rs`), and a call says since when the caller has had its replica. A host that has heard its whole registry
+since then follows no call of that cluster, and says why. That costs a small file at each start and move, which is not waited for beyond 2 s, and some 15 bytes in a call, which earlier builds do not read. It compares two hosts' clocks: one that is ahead by
+more than the time from its last start to the moves has to start on an empty folder to rejoin. The test is `167_put_back_host_starts_alone_beside_all_later_hosts.py`.
+
+**What is left of it.** The two times say nothing if all three of the later replicas have moved again since the put-back hosts last started, or if those hosts ran a version before 0.5.0 until then. The caller's time is then the later, as it is for a host that has really missed the moves.
+A list of all moves with their times, in the catalog, would close the first, and has not been tried. `known_issue_a_host_that_was_put_back_follows_no_replica_that_has_moved_on_since` is expected to fail.
+An empty replacement that hears a majority of the later hosts, and nothing at the first places, has nothing to tell the histories apart by, and joins them. A name that a resolver's own cache
+keeps at the old address for longer than the founder listens counts as a cluster that is cut off.

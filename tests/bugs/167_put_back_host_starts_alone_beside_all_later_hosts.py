@@ -1,5 +1,5 @@
 """The first three hosts are put back to before their log servers moved, and acknowledge a write. They stop, all the later hosts start, and then one of the first.
-It cannot tell that from having missed the moves, and joins the later hosts, which lack the write."""
+It must not take that for having missed the moves, and join the later hosts, which lack the write."""
 from kit import *
 
 FILES = {"s.dl": ".decl item(key: number)\n", "network.toml": '[sources.s]\nschema = "s.dl"\n[views.item]\nfrom = ["s.item"]\npublic = true\n'}
@@ -39,4 +39,7 @@ with Cluster(FILES, "--move-after", "2s", "--shards", 1, "--gateways", 3, hosts=
         c.launch(host, join=True)
     c.launch(1)
     status, answer = c.call("tenant:t", "GET", "/v1/queries/q/answer", url=f"http://127.0.0.1:{PORT}", timeout=5, patience=25)
-    broken(f"host 1 answers {answer}") if status == 200 and [2] not in answer["rows"] else holds("host 1 keeps to its own history")
+    if status == 200 and [2] not in answer["rows"]:
+        broken(f"host 1 answers {answer}")
+    wait_for(lambda: "does not follow it" in c.log(1), 30) or unclear("host 1 has not been called")
+    holds("host 1 keeps to its own history")

@@ -22,7 +22,9 @@ pub struct Arrival {
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Seen {
     arrival: Option<Arrival>,
-    /// When it first heard all three replicas, in the latest run of `up` in which it did.
+    /// How many moves of the registry's replicas it knows of.
+    moves: u32,
+    /// When it first heard all three at those places, in the latest run of `up` in which it did.
     whole_at: Option<SystemTime>,
 }
 
@@ -53,8 +55,12 @@ impl Sightings {
             earlier.unwrap_or(Arrival { replica, incarnation: address.incarnation, at: now })
         });
         let is_spread = registry.iter().any(|(_, replica)| replica.host != host);
-        let is_first = is_whole && is_spread && !std::mem::replace(&mut self.has_heard_whole, true);
-        let seen = Seen { arrival, whole_at: if is_first { Some(now) } else { self.seen.whole_at } };
+        let moves = registry.iter().map(|(_, replica)| replica.incarnation.0).sum();
+        let is_same = moves == self.seen.moves;
+        self.has_heard_whole &= is_same;
+        let is_first = is_same && is_whole && is_spread && !std::mem::replace(&mut self.has_heard_whole, true);
+        let whole_at = if is_first { Some(now) } else { self.seen.whole_at.filter(|_| is_same) };
+        let seen = Seen { arrival, moves, whole_at };
         if std::mem::replace(&mut self.seen, seen) != seen {
             self.file.save(seen);
         }
@@ -63,5 +69,42 @@ impl Sightings {
     /// Whether a caller's replica is of a move that this host's history, with these places, has undone.
     pub fn is_undone(&self, arrival: Arrival, known: &AddressBook) -> bool {
         arrival.incarnation > known.incarnation(arrival.replica) && self.seen.whole_at > Some(arrival.at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use cutwater_runtime::Address;
+
+    use super::*;
+
+    /// The registry's places, once so many replicas have moved.
+    fn places(moved: usize) -> AddressBook {
+        let place = |id| Address { host: format!("{id}"), port: 0, incarnation: Incarnation((id < moved).into()) };
+        (0..3).map(|id| (NodeId(id), place(id))).collect()
+    }
+
+    /// Whether a host that heard its whole registry at this second, and then knows of these moves, refuses a replica that arrived at second 5.
+    fn refuses(whole_at: u64, moved: usize) -> bool {
+        let (folder, at) =
+            (tempfile::tempdir().unwrap(), |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds));
+        let data = DataDir(folder.path().to_owned());
+        let mut sightings = Sightings::recover(&data).unwrap();
+        sightings.update(at(whole_at), "0", &places(0), true);
+        sightings.update(at(20), "0", &places(moved), moved == 0);
+        sightings.is_undone(Arrival { replica: NodeId(2), incarnation: Incarnation(1), at: at(5) }, &places(moved))
+    }
+
+    #[test]
+    fn a_move_is_undone_only_if_the_places_that_a_host_knows_were_whole_after_it() {
+        assert_eq!([refuses(10, 0), refuses(1, 0), refuses(10, 1)], [true, false, false]);
+    }
+
+    #[test]
+    #[should_panic(expected = "bug 167")]
+    fn known_issue_a_host_that_was_put_back_follows_no_replica_that_has_moved_on_since() {
+        assert!(refuses(1, 0), "bug 167: it sees just what a host that has missed that move sees");
     }
 }
