@@ -215,6 +215,11 @@ impl Sink {
         self.open.bytes() >= WRITE_BYTES / 2
     }
 
+    /// Waits for at most so long until the next row or commit will not block, and says whether that is so.
+    pub(crate) fn await_room(&self, time: Duration) -> Result<bool, SinkError> {
+        Ok(self.wait_for(time, |queue| queue.waiting.len() < QUEUED_WRITES)?.is_some())
+    }
+
     /// Forgets the checkpoint and the open transaction, to begin a snapshot. Its parts will carry no checkpoint.
     pub fn restart(&mut self) {
         self.open = Changeset::default();
@@ -250,14 +255,25 @@ impl Sink {
 
     fn wait_until(&self, condition: impl Fn(&Queue) -> bool) -> Result<MutexGuard<'_, Queue>, SinkError> {
         loop {
-            if let Some(queue) = self.shared.wait_a_while(|queue| queue.failure.is_some() || condition(queue)) {
-                return queue.failure.clone().map_or(Ok(queue), Err);
-            }
-            // The caller reads nothing meanwhile, so only the guard can tell that its upstream wants to shut down.
-            if let Err(veto) = self.shared.ask_guard() {
-                self.shared.update(|queue| _ = queue.failure.get_or_insert(veto));
+            if let Some(queue) = self.wait_for(CHECK_EVERY, &condition)? {
+                return Ok(queue);
             }
         }
+    }
+
+    fn wait_for(
+        &self,
+        time: Duration,
+        condition: impl Fn(&Queue) -> bool,
+    ) -> Result<Option<MutexGuard<'_, Queue>>, SinkError> {
+        if let Some(queue) = self.shared.wait_for(time, |queue| queue.failure.is_some() || condition(queue)) {
+            return queue.failure.clone().map_or(Ok(Some(queue)), Err);
+        }
+        // The caller reads nothing meanwhile, so only the guard can tell that its upstream wants to shut down.
+        if let Err(veto) = self.shared.ask_guard() {
+            self.shared.update(|queue| _ = queue.failure.get_or_insert(veto));
+        }
+        Ok(None)
     }
 }
 
@@ -268,10 +284,10 @@ impl Drop for Sink {
 }
 
 impl Shared {
-    /// `None` if the condition has not come to hold within [`CHECK_EVERY`].
-    fn wait_a_while(&self, condition: impl Fn(&Queue) -> bool) -> Option<MutexGuard<'_, Queue>> {
+    /// `None` if the condition has not come to hold in that time.
+    fn wait_for(&self, time: Duration, condition: impl Fn(&Queue) -> bool) -> Option<MutexGuard<'_, Queue>> {
         let queue = self.queue.lock().expect(UNPOISONED);
-        let waited = self.changed.wait_timeout_while(queue, CHECK_EVERY, |queue| !condition(queue));
+        let waited = self.changed.wait_timeout_while(queue, time, |queue| !condition(queue));
         Some(waited.expect(UNPOISONED).0).filter(|queue| condition(queue))
     }
 
@@ -286,7 +302,7 @@ impl Shared {
     }
 
     fn next_task(&self) -> Task {
-        let Some(mut queue) = self.wait_a_while(|queue| queue.is_closed || !queue.waiting.is_empty()) else {
+        let Some(mut queue) = self.wait_for(CHECK_EVERY, |queue| queue.is_closed || !queue.waiting.is_empty()) else {
             return Task::Check;
         };
         if queue.is_closed || queue.failure.is_some() {

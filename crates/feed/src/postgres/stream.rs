@@ -56,8 +56,12 @@ impl Session<'_> {
         let mut asked_since = None;
         loop {
             let mut asked = None;
-            let next = tokio::time::timeout(FEEDBACK_EVERY, self.replication.0.get_copy_data_async(&never)).await;
-            match next.ok().transpose().map_err(explain)? {
+            // Postgres would end a connection that gave no feedback during a slow write, and send its transaction again.
+            let next = match self.sink.await_room(FEEDBACK_EVERY)? {
+                true => tokio::time::timeout(FEEDBACK_EVERY, self.replication.0.get_copy_data_async(&never)).await.ok(),
+                false => None,
+            };
+            match next.transpose().map_err(explain)? {
                 Some(data) if data.first() == Some(&XLOG_DATA) && data.len() > XLOG_HEADER_BYTES => {
                     let message = parser.parse_wal_message_bytes(data.slice(XLOG_HEADER_BYTES..))?.message;
                     self.apply(message, &mut progress)?;
