@@ -20,7 +20,7 @@
   server asks the cut log to end *that* epoch (`Envelope::CutsUndone`), which does nothing once it is over.
 
 The first form of that kept the request only in memory. A supervisor restarts all its nodes when the catalog goes back, and if that came between the verdict and the epoch, none began: the stream that had shown the restore was gone. A test of real clusters failed by that in most runs.
-The server now saves the epoch in a file, `undone-epoch`, on its loop, before it asks (`a_cut_log_that_is_put_back_begins_an_epoch_though_all_servers_restart_once_that_is_noticed`).
+The server now saves the epoch in a file, `undone-epoch`, on its loop, before it discards the stream or asks (`a_cut_log_that_is_put_back_begins_an_epoch_though_all_servers_restart_once_that_is_noticed`).
 
 That delays an epoch by up to 2 s where logs have restarted and the cut log's leader has yet to take a cut. It assumes that a message between the servers takes under half a second; a slower one can only cost a second epoch.
 The tests are `logs_that_are_put_back_together_begin_one_epoch_though_one_starts_late` and `a_replica_that_has_known_undone_cuts_begins_no_second_epoch_though_its_mates_hear_of_that_late`, in `crates/log/tests/logs/restores.rs`.

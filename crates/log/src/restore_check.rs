@@ -94,6 +94,12 @@ impl RestoreCheck {
         outlet: &Outlet,
         mut is_due: bool,
     ) -> io::Result<Instant> {
+        // Such a stream is about to be discarded, and may be all that shows the restore.
+        for replica in replicas.iter().filter(|_| self.format >= FORMAT_9) {
+            if let Some(epoch) = replica.undone_epoch(outlet) {
+                note_undone(io, &mut self.undone, epoch, replica);
+            }
+        }
         self.client.poll(io);
         while let Some(((), reply)) = self.client.take_reply() {
             self.on_reply(io, reply, replicas, cuts);
@@ -148,12 +154,8 @@ impl RestoreCheck {
                 let can_end_epoch = self.format >= FORMAT_9;
                 let verdict = replica.judge(evidence, can_end_epoch)?;
                 *is_asking |= verdict == Verdict::NeedsFloor;
-                if verdict == Verdict::CutsUndone && can_end_epoch && self.undone != Some(tip.epoch) {
-                    self.undone = Some(tip.epoch);
-                    if let Err(error) = small_file::write(&*io.disk(), UNDONE_FILE, &tip.epoch) {
-                        tracing::warn!(%error, "{UNDONE_FILE} cannot be written");
-                    }
-                    replica.warn_of_restore();
+                if verdict == Verdict::CutsUndone && can_end_epoch {
+                    note_undone(io, &mut self.undone, tip.epoch, replica);
                 }
             }
         }
@@ -163,5 +165,15 @@ impl RestoreCheck {
             self.round = None;
         }
         Ok(())
+    }
+}
+
+/// Records, durably, that a replica has known cuts which an epoch has lost.
+fn note_undone(io: &mut dyn Io, undone: &mut Option<Epoch>, epoch: Epoch, replica: &Replica) {
+    if undone.replace(epoch) != Some(epoch) {
+        if let Err(error) = small_file::write(&*io.disk(), UNDONE_FILE, &epoch) {
+            tracing::warn!(%error, "{UNDONE_FILE} cannot be written");
+        }
+        replica.warn_of_restore();
     }
 }

@@ -4,6 +4,7 @@ use std::io;
 
 use cutwater_log_client::cut_follower::slot;
 use cutwater_protocol::{Cut, EntryId, Epoch, log::Tip};
+use cutwater_stream::Outlet;
 use cutwater_topology::Publisher;
 
 use super::{BACKLOG_ENTRIES, CutBoundaries, Replica, boundaries::CutBoundary};
@@ -136,6 +137,12 @@ impl Replica {
         if self.log != Publisher::Cuts {
             self.continuity = Continuity::CutsUndone(epoch);
         }
+    }
+
+    /// The epoch of which its stream has cuts that were undone, until it discards that.
+    pub(crate) fn undone_epoch(&self, outlet: &Outlet) -> Option<Epoch> {
+        let boundaries = self.boundaries.as_ref().filter(|_| self.log != Publisher::Cuts)?;
+        outlet.is_undone(self.log, boundaries.epoch, &boundaries.lineage).then_some(boundaries.epoch)
     }
 
     /// An epoch has this log in a generation that no cut shows. Cuts take no head of an earlier one, so a leader moves on to it.
