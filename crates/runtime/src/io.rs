@@ -129,6 +129,11 @@ pub trait Io {
     /// The build that this node runs.
     fn build(&self) -> Build;
 
+    /// Whether the peer of a link on which a message has come is of a release before format 8, whichever format it is held to.
+    fn is_peer_before_format_8(&self, _link: Link) -> bool {
+        false
+    }
+
     /// This node's own folder.
     fn disk(&self) -> Arc<dyn Disk>;
 

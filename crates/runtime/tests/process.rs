@@ -175,6 +175,39 @@ fn admits_other_sources(format: u32, max: u32) -> bool {
     is_echoed(&mut (gateway, link))
 }
 
+/// Workers choose their circuit by this, so `--max-format` must not change it.
+#[test]
+fn both_ends_of_a_link_tell_a_release_before_format_8_by_its_handshake() {
+    struct Teller;
+    impl Role for Teller {
+        fn handle(&mut self, io: &mut dyn Io, link: Link, _: Event) -> Result<(), Fatal> {
+            io.send_bytes(link, &[io.is_peer_before_format_8(link).into()]);
+            Ok(())
+        }
+
+        fn poll(&mut self, _: &mut dyn Io) -> Result<Instant, Fatal> {
+            Ok(Instant::NEVER)
+        }
+    }
+    for is_earlier in [[false, false], [false, true], [true, false]] {
+        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let [mut listener, mut dialer] = [(0, "127.0.0.1"), (1, "another-host")].map(|(me, host)| {
+            let build = Build { formats: Formats { min: 5, max: 7 }, ..Build::default() };
+            let mut process = Process::new(Config { build, format: 7, ..config(me, port, host, "secret") }).unwrap();
+            if !is_earlier[me] {
+                let (registry, host_digests) = (Vec::new(), Box::new(|| None));
+                process.check_catalogs(CatalogCheck { registry, is_log_server: true, is_gateway: false, host_digests });
+            }
+            process
+        });
+        thread::spawn(move || listener.run(&mut Teller));
+        let link = dialer.connect(NodeId(0), Service::Group);
+        dialer.send_bytes(link, b"hello");
+        assert_eq!(dialer.run(&mut Expect(vec![vec![is_earlier[1].into()]])).to_string(), "all came back");
+        assert_eq!(dialer.is_peer_before_format_8(link), is_earlier[0]);
+    }
+}
+
 #[test]
 fn a_gateway_with_an_undone_catalog_is_refused_by_its_claim_or_else_by_its_format() {
     assert!(!admits_other_sources(7, 8));

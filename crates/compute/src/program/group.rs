@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize};
 /// From one worker to another, on a link of `Service::Group`. All that follows a `Start` is of its evaluation.
 #[derive(Serialize, Deserialize)]
 enum Message {
-    /// The first, each way. The number of the sender's latest [`CircuitVersion`] follows it, unless that is the first. A release
-    /// that knows no other ignores those bytes, so they need no format.
+    /// The first, each way. The number of the sender's latest [`CircuitVersion`] follows it since release 0.5.0. The
+    /// earlier ones ignore those bytes, so they need no format.
     Hello,
     /// Where the sender's inlet could start, and the last cut of its stream.
     Start(EvaluationId, Start, Option<Cut>),
@@ -133,7 +133,7 @@ impl Group {
         match (event, peer.session.as_mut().filter(|session| session.link == link)) {
             (Event::Received(message), Some(session)) => {
                 if !session.has_answered {
-                    session.circuit = circuit_of(&message);
+                    session.circuit = circuit_of(io, link, &message);
                 }
                 self.inbox.extend(session.receive(decode(&message)?, self.current))
             }
@@ -148,8 +148,8 @@ impl Group {
             }
             (Event::Received(hello), None) => {
                 peer.disconnect(io);
-                peer.session =
-                    Some(Session { has_answered: true, circuit: circuit_of(&hello), ..Session::open(io, link) });
+                let circuit = circuit_of(io, link, &hello);
+                peer.session = Some(Session { has_answered: true, circuit, ..Session::open(io, link) });
             }
             (Event::Closed, None) => {}
         }
@@ -404,8 +404,10 @@ impl Session {
     }
 }
 
-fn circuit_of(hello: &[u8]) -> CircuitVersion {
-    decode(hello).map_or(CircuitVersion::V1, |(_, number): (Message, u32)| CircuitVersion::known_up_to(number))
+/// The releases that send no number have two circuits among them, so only the handshake tells.
+fn circuit_of(io: &dyn Io, link: Link, hello: &[u8]) -> CircuitVersion {
+    let unnumbered = if io.is_peer_before_format_8(link) { CircuitVersion::V0 } else { CircuitVersion::V1 };
+    decode(hello).map_or(unnumbered, |(_, number): (Message, u32)| CircuitVersion::known_up_to(number))
 }
 
 impl Statements {

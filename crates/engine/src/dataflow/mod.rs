@@ -23,6 +23,8 @@ mod logic;
 mod meter;
 mod operand;
 mod order;
+#[cfg(test)]
+mod pinned;
 mod ports;
 mod render;
 mod rule;

@@ -26,9 +26,11 @@ use super::{
 };
 
 /// A way to wire plans. Timely's messages name operators by number, so all workers of a group must use the same. A release
-/// that adds, removes or reorders a node of any plan needs a new one.
+/// that adds, removes or reorders a node of any plan needs a new one, and a test pins the graph of each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum CircuitVersion {
+    /// That of releases 0.2.0 and 0.3.0, which add up no rows before a range.
+    V0 = 0,
     /// That of release 0.4.0, for a group that is being upgraded. Its counts can wrap.
     V1 = 1,
     /// Each side of a join is a set, and rules share the rows that wait for a range after a filter.
@@ -234,7 +236,7 @@ impl Wiring<'_> {
                 rows.bind(*variable, register, true);
             }
             Literal::Range(range) => {
-                if rows.find(range.variable).is_none() {
+                if rows.find(range.variable).is_none() && self.version > CircuitVersion::V0 {
                     self.make_final(&mut rows);
                 }
                 apply_range(&mut rows, range);
@@ -304,7 +306,7 @@ impl Wiring<'_> {
     fn side(&mut self, rows: Operand, key: &[Variable]) -> Keyed {
         let unjoined = matches!(rows.source, Source::Rows(node) if !self.circuit[node].looped);
         let keyed = self.keyed(rows, Some(key));
-        let may_stay_bag = self.version == CircuitVersion::V1 && !unjoined;
+        let may_stay_bag = self.version < CircuitVersion::V2 && !unjoined;
         if keyed.counts == Counts::Bag && !may_stay_bag { self.distinct(keyed) } else { keyed }
     }
 

@@ -31,6 +31,8 @@ pub(super) struct Connection {
     pub(super) incarnation: Incarnation,
     /// Known after the handshake, if it matters.
     pub(super) peer_speaks: Option<Formats>,
+    /// Whether the peer has ended its handshake without a [`Claim`].
+    pub(super) lacks_claim: bool,
     state: State,
     /// What has been read and not yet used: the start of a frame, or of a record that is not encrypted.
     incoming: Vec<u8>,
@@ -86,6 +88,7 @@ impl Connection {
             link,
             incarnation: Incarnation::default(),
             peer_speaks: None,
+            lacks_claim: false,
             state: State::Handshake(handshake),
             incoming: Vec::new(),
             decrypted: Vec::new(),
@@ -241,6 +244,7 @@ impl Connection {
             Some(Step::Connected(cipher, dialect, claim)) => {
                 self.check_dialect(credentials, credentials.me, dialect)?;
                 check_claim(credentials, claim)?;
+                self.lacks_claim = claim.is_none();
                 if let Shm::In(receiver) = &mut self.shm {
                     self.sent += receiver.send_handles(&self.socket, &self.outgoing[self.sent..][..1]);
                 }
@@ -252,6 +256,7 @@ impl Connection {
                 }
                 self.check_dialect(credentials, peer, dialect)?;
                 check_claim(credentials, claim)?;
+                self.lacks_claim = claim.is_none();
                 self.incarnation = incarnation;
                 self.link = Some(Link { serial: self.serial, peer, service, dialed: false });
                 if let Shm::Offered(handles) = std::mem::replace(&mut self.shm, Shm::None) {

@@ -182,6 +182,10 @@ impl Links {
         }
     }
 
+    pub(super) fn lacks_claim(&self, link: Link) -> bool {
+        self.connections.get(&link.serial).is_some_and(|connection| connection.lacks_claim)
+    }
+
     pub(super) fn unsent(&self, link: Link) -> usize {
         self.connections.get(&link.serial).map_or(0, Connection::unsent)
     }

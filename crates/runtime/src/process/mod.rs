@@ -293,6 +293,10 @@ impl Io for Process {
         self.links.send(link, message);
     }
 
+    fn is_peer_before_format_8(&self, link: Link) -> bool {
+        self.links.lacks_claim(link)
+    }
+
     fn unsent(&self, link: Link) -> usize {
         self.links.unsent(link)
     }
