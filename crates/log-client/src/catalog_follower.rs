@@ -151,8 +151,11 @@ impl CatalogFollower {
         if !(is_possible && (has_own_digest || is_of_own_logs || !self.logs.have_entries)) {
             return Ok(None);
         }
+        // An empty host that was given a later network has worked out a version 0 that its cluster never had.
+        let is_of_another = self.cluster.zip(stored.cluster).is_some_and(|(own, named)| own != named);
+        let first = self.first.as_ref().filter(|first| first.cluster == self.catalog.cluster || is_of_another);
         let catalog = match stored.tag.version {
-            0 => self.first.as_ref().map(|first| Arc::new(first.with_log_servers_of(&self.catalog))),
+            0 => first.map(|first| Arc::new(first.with_moves_of(&self.catalog))),
             _ => Some(Arc::new(Catalog::decode_unless_staged(&stored.bytes, Some(&self.catalog))?)),
         };
         Ok(catalog.filter(|catalog| !self.catalog.is_foreign_to(catalog)))

@@ -2,7 +2,8 @@
 //!
 //! The registry can lose entries, as when a disk is trusted by force, and the catalog then goes back. The fence never does, so a host
 //! that went back to before a log server's move would stop the one that counts, and start one that is shut out. So the registry's
-//! leader first puts such a move back into the catalog.
+//! leader first puts such a move back into the catalog. So it does with a gateway's move that its host knows of, as the host that a
+//! gateway has left may be gone.
 //!
 //! Version 0 is not stored, and a host that has joined or been restored cannot work it out. Such a host keeps its catalog until
 //! the leader has stored one. If the leader's own host is one of them, it asks the others for version 0. If none has that, as
@@ -154,7 +155,8 @@ impl Supervisors {
         if std::mem::replace(&mut self.compared, state.catalog.stored.tag) == self.compared && !ticked {
             return;
         }
-        let (has_moves, is_first) = (moved.iter().next().is_some(), self.compared.version == 0);
+        let has_moves = moved.iter().next().is_some() || own.has_moved_gateway();
+        let is_first = self.compared.version == 0;
         let needs_catalog = is_first && (has_moves || own.is_restored() || self.is_first_refused());
         if registry.serving_term().is_some()
             && (needs_catalog || (self.checked.0, &self.checked.1) != (self.compared, moved))

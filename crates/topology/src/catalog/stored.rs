@@ -38,8 +38,8 @@ impl Catalog {
         stored.compress()
     }
 
-    /// The stored form of the version after a `stored` one that lacks some log server's move, with all that have `moved`. This
-    /// catalog is a host's. Nothing is compiled.
+    /// The stored form of the version after a `stored` one that lacks some move, with the log servers that have `moved` and the
+    /// gateways of this catalog, which is a host's. Nothing is compiled.
     pub fn restore_moves(&self, stored: &[u8], moved: &AddressBook) -> Option<Vec<u8>> {
         if stored.is_empty() {
             // Version 0 is not stored, and has no move. This one will do in its place if it has no other revision. Otherwise
