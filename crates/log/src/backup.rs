@@ -5,7 +5,7 @@
 //! its floor, so no cursor of the old cluster is good in the new. Each host restores by itself, so both are functions of the
 //! backup and the layout.
 
-use std::{fmt::Display, io, io::Read, sync::Arc};
+use std::{collections::BTreeMap, fmt::Display, io, io::Read, sync::Arc};
 
 use bytes::Bytes;
 use cutwater_log_client::cut_follower::slot;
@@ -23,7 +23,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    machine::{Begins, CutEntry, Cuts, Effects, Head, State, StateMachine, encode_entry},
+    machine::{Begins, CutEntry, Effects, Head, State, StateMachine, encode_entry},
     startup::name,
     storage::{LogFiles, Snapshot, decode_state, encode_state},
 };
@@ -88,36 +88,38 @@ impl<R: Read> Backup<R> {
                     .write(format, &stored)
             })
         };
-        let mut cuts = self.read_rest(write)?;
+        let (mut cuts, unsaved) = self.read_rest(write)?;
         append(&mut self.registry, &Command::SetCatalog(CatalogChange::to(catalog)));
         write(Publisher::Registry, &self.registry)?;
         // The log of a source that was only staged begins anew.
-        let StateMachine::Cuts(Cuts { heads, .. }) = &cuts.machine else { unreachable!("it has been checked") };
-        let unsaved =
-            (slot(Publisher::Source(SourceId(self.header.sources)))..heads.len()).map(|it| (it, Head::default()));
+        let unsaved = unsaved.into_iter().map(|slot| (slot, Head::default()));
         let heads = unsaved.chain([(slot(Publisher::Registry), self.registry.head)]).collect();
         append(&mut cuts, &CutEntry { begins: Begins::Epoch(self.header.id), heads, ..CutEntry::default() });
         write(Publisher::Cuts, &cuts)
     }
 
-    /// Gives `take` each source's state, one at a time, and returns the cut log's.
-    fn read_rest(&mut self, take: impl Fn(Publisher, &State) -> io::Result<()>) -> io::Result<State> {
-        let mut saved = vec![self.registry.head];
-        for source in (0..self.header.sources).map(SourceId) {
-            let state = read_state(&mut self.reader)?;
-            take(Publisher::Source(source), &state)?;
-            saved.push(state.head);
+    /// Gives `take` each source's state, one at a time, and returns the cut log's, with the slots in it whose logs have no state here.
+    fn read_rest(&mut self, take: impl Fn(Publisher, &State) -> io::Result<()>) -> io::Result<(State, Vec<usize>)> {
+        let mut saved = BTreeMap::from([(slot(Publisher::Registry), self.registry.head)]);
+        for log in (0..self.header.sources).map(SourceId).map(Publisher::Source) {
+            let pages = read_pages(&mut self.reader)?;
+            if !pages.is_empty() {
+                let state = state_of(pages)?;
+                take(log, &state)?;
+                saved.insert(slot(log), state.head);
+            }
         }
         let state = read_state(&mut self.reader)?;
         let StateMachine::Cuts(cuts) = &state.machine else { return Err(invalid("it has no cut log")) };
-        if saved.iter().enumerate().any(|(slot, &head)| cuts.head(slot) != head) {
+        if saved.iter().any(|(&slot, &head)| cuts.head(slot) != head) {
             return Err(invalid("its logs are not of one cut"));
         }
-        if cuts.heads.iter().skip(saved.len()).any(|head| head.position.0 > 0) {
+        let unsaved = Vec::from_iter((0..cuts.heads.len()).filter(|slot| !saved.contains_key(slot)));
+        if unsaved.iter().any(|&slot| cuts.head(slot).position.0 > 0) {
             return Err(invalid("it lacks a source that was added while it was taken"));
         }
         match self.reader.read(&mut [0])? {
-            0 => Ok(state),
+            0 => Ok((state, unsaved)),
             _ => Err(invalid("it goes on after its end")),
         }
     }
@@ -133,10 +135,18 @@ pub struct Summary {
 }
 
 fn read_state(reader: &mut impl Read) -> io::Result<State> {
+    state_of(read_pages(reader)?)
+}
+
+fn read_pages(reader: &mut impl Read) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
     while let page @ [_, ..] = &read_record(reader)?[..] {
         bytes.extend_from_slice(page);
     }
+    Ok(bytes)
+}
+
+fn state_of(bytes: Vec<u8>) -> io::Result<State> {
     let checked = bytes.split_last_chunk().filter(|(value, checksum)| xxh3_64(value).to_le_bytes() == **checksum);
     let (value, _) = checked.ok_or_else(|| invalid("it is damaged: a log's checksum is wrong"))?;
     let (state, _) =

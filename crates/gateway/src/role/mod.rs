@@ -211,6 +211,10 @@ impl Gateway {
             Request::Profile(node) => self.profiles.ask(io, request_id, node),
             Request::Status => shared.call(io, request_id, Purpose::Registry, log::Request::Status),
             Request::Tip => shared.call(io, request_id, Purpose::Catalog, log::Request::Tip),
+            Request::Position(source) => {
+                let position = shared.cuts.follower.latest_vector().map(|vector| vector.position(source));
+                shared.replies.push((request_id, Reply::Position(position)));
+            }
             Request::CatalogVersion => shared.ask_for_catalog_version(io, request_id, Purpose::Catalog),
             Request::SetCatalog(change) => {
                 shared.call(io, request_id, Purpose::Catalog, log::Request::Change(Command::SetCatalog(change)));

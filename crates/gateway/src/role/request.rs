@@ -112,6 +112,8 @@ pub enum Request {
     Examine(Examine),
     /// Asks for the latest cut: [`Reply::Tip`].
     Tip,
+    /// Asks for a source's position at the last cut that this gateway has heard: [`Reply::Position`].
+    Position(SourceId),
     /// Asks for the version of the catalog, which the gateway may have yet to get: [`Reply::CatalogVersion`].
     CatalogVersion,
     /// Replaces the catalog: [`Reply::Done`], or [`Reply::CatalogIsStale`] if another version has come first.
@@ -226,6 +228,8 @@ pub enum Reply {
     Sources(Vec<SourceId>),
     /// The latest cut.
     Tip(Tip),
+    /// A source's position, if a cut has been heard.
+    Position(Option<Position>),
     /// The version of the registry's catalog.
     CatalogVersion(u64),
     /// The change was not made, or was made by an earlier attempt.

@@ -1,6 +1,10 @@
 //! Taking a backup: the state of every log at one cut, collected from their leaders as the client reads.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use axum::{extract::State, response::Response};
 use cutwater_api::ErrorCode;
@@ -12,7 +16,7 @@ use cutwater_protocol::{
     },
 };
 use cutwater_runtime::record;
-use cutwater_topology::Publisher;
+use cutwater_topology::{Catalog, FORMAT_9, Publisher, SourceId};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -46,15 +50,36 @@ pub(super) async fn take_backup(
     expiry: Expiry,
 ) -> Result<Response, HttpError> {
     let catalog = app.catalog();
-    let sources = catalog.network().sources.len();
-    let logs = Vec::from_iter(Header::logs(sources));
+    let (mut sources, mut unused) = (catalog.network().sources.len(), unused_logs(&app, &catalog).await?);
+    while sources > 0 && unused.contains(&Publisher::Source(SourceId(sources - 1))) {
+        sources -= 1;
+    }
+    // Until then a backup can only end before a log, and cannot leave one out.
+    if catalog.format < FORMAT_9 {
+        unused.clear();
+    }
+    let logs = Vec::from_iter(Header::logs(sources).filter(|log| !unused.contains(log)));
     let at = choose_cut(&app, &logs, catalog.format).await?;
     let header = Header { id: fastrand::u64(..), at: (at.epoch, at.cut), sources, catalog: catalog.encode().into() };
     let mut unsent = MAGIC.to_vec();
     record::put_value(&mut unsent, &catalog.format);
     record::put_value(&mut unsent, &header);
-    let backup = Backup { at, format: catalog.format, logs: logs.into(), offset: 0, unsent };
+    let backup =
+        Backup { at, format: catalog.format, logs: Header::logs(sources).collect(), unused, offset: 0, unsent };
     Ok(backup.respond(app, (account, expiry), "application/octet-stream").await?)
+}
+
+/// The logs of the sources that were only staged, and have no writes. Such a log may never have had a leader.
+async fn unused_logs(app: &AppState, catalog: &Catalog) -> Result<BTreeSet<Publisher>, Refusal> {
+    let mut unused = BTreeSet::new();
+    for source in (0..catalog.network().sources.len()).map(SourceId).filter(|&source| catalog.is_only_staged(source)) {
+        match app.role.call(Request::Position(source)).await {
+            Reply::Position(Some(Position(0))) => _ = unused.insert(Publisher::Source(source)),
+            Reply::Position(_) => {}
+            other => return Err(other.into_refusal()),
+        }
+    }
+    Ok(unused)
 }
 
 /// The first of the latest cuts that has all that the logs had when they were first asked.
@@ -107,13 +132,17 @@ struct Backup {
     /// Those that are left, and how much has come of the first.
     logs: VecDeque<Publisher>,
     offset: u64,
+    /// Those that get no pages.
+    unused: BTreeSet<Publisher>,
     unsent: Vec<u8>,
 }
 
 impl PagedResponse for Backup {
     async fn fetch(&mut self, app: &AppState, _: usize) -> Result<(), Refusal> {
         let export = Export { log: self.logs[0], at: self.at.clone(), offset: Some(self.offset), format: self.format };
-        let Exported::Page(page) = ask(app, export).await? else {
+        let is_unused = self.unused.contains(&export.log);
+        let exported = if is_unused { Exported::Page(Default::default()) } else { ask(app, export).await? };
+        let Exported::Page(page) = exported else {
             sleep(RETRY_INTERVAL).await;
             return Ok(());
         };
