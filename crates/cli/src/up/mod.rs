@@ -114,8 +114,15 @@ impl Up {
         // No running cluster has a secret that is yet to be made.
         let has_secret = self.secret_file.is_some() || data.secret_file().exists();
         let is_new = restoring.is_some() || joining.is_none() && calls::is_new(&data, &host, &known.catalog)?;
-        if has_secret && is_new && calls::listen(&data, &host, self.secrets(&data, false)?.0, &mut known)? {
-            restoring.iter_mut().for_each(Restoring::set_aside);
+        if has_secret && is_new {
+            let is_empty = restoring.is_none() && data.record()?.is_none();
+            let asking = (is_empty && known.catalog.layout.hosts.len() > 1).then(|| self.ask(&data, &host, &known));
+            let news = asking.transpose()?;
+            if calls::listen(&data, &host, self.secrets(&data, false)?.0, &mut known)? {
+                restoring.iter_mut().for_each(Restoring::set_aside);
+            } else if let Some(Ok((catalog, _))) = news.and_then(|news| news.try_recv().ok()) {
+                upgrade::keep_to(catalog.format, &mut known);
+            }
         }
         self.settings.retention = self.settings.retention.or(retention);
         let format = data.record()?.map_or(0, |record| record.format).max(known.catalog.format);
@@ -227,10 +234,7 @@ impl Up {
         if latest.layout.nodes.values().all(|node| node.host == host) || will_do(&latest) {
             return Ok(latest);
         }
-        let (sender, news) = mpsc::channel();
-        following::follow(data, host, self.secrets(data, false)?.0, known.clone(), None, move |news| {
-            sender.send(news).is_ok()
-        })?;
+        let news = self.ask(data, host, known)?;
         while let Ok(news) = news.recv_timeout(ASKING_TIME) {
             let (catalog, stored) = news?;
             let raised = data.record()?.map_or(Ok(()), |_| data.raise_format(catalog.format));
@@ -246,14 +250,20 @@ impl Up {
         Ok(latest)
     }
 
-    /// Gets the catalog from the other hosts, for one that has lost it and cannot work it out. The `guessed` one says where they are.
-    fn fetch_catalog(&self, data: &DataDir, host: &str, guessed: Arc<Catalog>) -> Result<StoredCatalog> {
-        let ((sender, news), cluster) = (mpsc::channel(), guessed.cluster);
-        let known = Known { first: guessed.clone(), catalog: guessed, tag: Default::default() };
-        following::follow(data, host, self.secrets(data, false)?.0, known, None, move |news| {
+    /// Has the other hosts send each catalog that is later than the `known` one.
+    fn ask(&self, data: &DataDir, host: &str, known: &Known) -> Result<mpsc::Receiver<following::News>> {
+        let (sender, news) = mpsc::channel();
+        following::follow(data, host, self.secrets(data, false)?.0, known.clone(), None, move |news| {
             sender.send(news).is_ok()
         })?;
-        let fetched = news.recv_timeout(FETCHING_TIME).ok().transpose()?;
+        Ok(news)
+    }
+
+    /// Gets the catalog from the other hosts, for one that has lost it and cannot work it out. The `guessed` one says where they are.
+    fn fetch_catalog(&self, data: &DataDir, host: &str, guessed: Arc<Catalog>) -> Result<StoredCatalog> {
+        let cluster = guessed.cluster;
+        let known = Known { first: guessed.clone(), catalog: guessed, tag: Default::default() };
+        let fetched = self.ask(data, host, &known)?.recv_timeout(FETCHING_TIME).ok().transpose()?;
         let (_, stored) = fetched.filter(|(catalog, _)| catalog.cluster == cluster).with_context(|| {
             format!(
                 "{} has lost its catalog, and no host of its cluster has sent one. Start the hosts of the log servers first; \

@@ -11,6 +11,7 @@ use cutwater_protocol::catalog::StoredCatalog;
 use cutwater_runtime::Build;
 use cutwater_topology::{Catalog, FORMAT, FORMAT_7, OLDEST_FORMAT};
 
+use super::following::Known;
 use crate::data_dir::{ClusterRecord, Plan};
 
 /// The plan that a folder has from another build.
@@ -32,6 +33,13 @@ pub fn agree(mut first: Arc<Catalog>, record: Option<&ClusterRecord>, build: &Bu
         }
     }
     first
+}
+
+/// Has a host with an empty folder begin in the format of its cluster, and not in the latest, so that it can still go back.
+pub fn keep_to(format: u32, known: &mut Known) {
+    let first = Arc::make_mut(&mut known.first);
+    first.format = first.format.min(format);
+    known.catalog = known.first.clone();
 }
 
 /// The catalog that a folder has. If this version does not take a staged revision, the other hosts discard that once they hear it.
