@@ -7,6 +7,7 @@ RULES = """.decl a, b, kept, counted, out(n: number) .decl edge, path(from: numb
 kept(n) :- a(n), !b(n).
 out(n) :- kept(n).
 out(x) :- kept(n), x = range(n, n + 2).
+out(x) :- kept(n), n > 5, x = range(n, n + 3).
 counted(c) :- c = count : { a(_) }.
 out(x) :- counted(c), x = range(0, c).
 edge(n, n + 1) :- a(n).
