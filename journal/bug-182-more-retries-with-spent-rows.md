@@ -11,3 +11,6 @@
 **The cost.** An iterable of one's own class that has truly become empty since such a call must be given as a list. A cursor that is executed anew, and has rows, is no longer refused.
 
 **The test.** `tests/bugs/182_retries_with_spent_rows.py`, for Python. TypeScript's part has `a retry with rows that are used up…` in `doubt.test.ts`.
+
+**A later attack.** A tester of the fix found three more. Python's `send` had itself succeeded when its receipt or `flush` failed, so the rows of all that is queued are now noted then. And in both clients an iterable that is no iterator could break off in the middle.
+One that was read in part is now refused, even if it could begin anew. The test is `tests/bugs/182_retries_after_a_send_or_a_broken_reading.py`.

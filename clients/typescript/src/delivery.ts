@@ -33,7 +33,7 @@ export interface Transaction {
 /** Plain JavaScript has no compiler to refuse others. */
 const MEMBERS = ["clear", "delete", "insert", "follows", "checkpoint"];
 
-/** The iterators that have been given as rows. A retry with one would be another transaction. */
+/** The iterators that have been given as rows, and whatever was read in part. A retry with one would be another transaction. */
 const spent = new WeakSet<object>();
 /** Other iterables may be good for one reading too. These have given rows, to a call that may since have failed. */
 const readings = new WeakMap<object, "read" | "failed">();
@@ -241,9 +241,15 @@ export function encode(transaction: Transaction): Encoded {
 function encodeRows(relations: Rows<Value | null> = {}): string {
   const encodeRow = (row: readonly (Value | null)[]) => `[${row.map(stringifyValue).join()}]`;
   const members = Object.entries(relations).map(([relation, rows]) => {
-    const encoded = Array.from(rows, encodeRow);
+    const isCollection = Array.isArray(rows) || rows instanceof Set;
+    // Until its last row has come, it counts as read in part.
+    const encoded = Array.from(rows, (row, index) => {
+      if (index === 0 && !isCollection) spent.add(rows);
+      return encodeRow(row);
+    });
+    if (!("next" in Object(rows))) spent.delete(rows);
     if (encoded.length === 0 && readings.get(rows) === "failed") throw new TypeError(USED_UP);
-    if (encoded.length > 0 && !(Array.isArray(rows) || rows instanceof Set)) readings.set(rows, "read");
+    if (encoded.length > 0 && !isCollection) readings.set(rows, "read");
     return `${JSON.stringify(relation)}:[${encoded.join()}]`;
   });
   return `{${members.join()}}`;

@@ -21,6 +21,8 @@ from .gateways import Doubt, Gateways, segment
 
 Rows = Mapping[str, Iterable[Sequence[str | int]]]
 """Rows by the name of their relation."""
+Reading = tuple[object, bool]
+"""An iterable of rows, and whether it was read to its end."""
 
 
 @dataclass(slots=True)
@@ -36,6 +38,8 @@ class Transaction:
     """Whether its caller may have sent more before it hears of a refusal."""
     seq: int = field(default=0, compare=False)
     outcome: int | Error | None = field(default=None, compare=False)
+    readings: Sequence[Reading] = field(default=(), compare=False)
+    """Those of its rows that may be used up, if its caller is to hear of a failure only later."""
 
 
 class Delivery:
