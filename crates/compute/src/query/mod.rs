@@ -146,6 +146,10 @@ impl QueryEvaluator {
             return Heartbeat::default();
         }
         let backlog = &self.tenants.backlog;
+        // With no streams it trails a copy that has loaded all of its tenants.
+        if self.tenants.is_loading_before(origin.cut) {
+            return Heartbeat { epoch: Some(origin.epoch), ..Heartbeat::default() };
+        }
         let views = self.tenants.revisions.network().views.keys().map(|&view| backlog.upper(view));
         let streams = std::iter::once(Some(backlog.registry)).chain(views).collect();
         Heartbeat { epoch: Some(origin.epoch), streams, tenants: busy.unwrap_or(backlog.registry) }

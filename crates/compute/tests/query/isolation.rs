@@ -447,7 +447,9 @@ fn an_evaluator_is_ready_before_a_tenant_with_many_costly_queries_has_been_rebui
     harness.settle().greet(COPIES[0]);
     let ready =
         (0..50).map(|_| harness.settle().heartbeat(COPIES[0]).clone()).find(|heartbeat| heartbeat.epoch.is_some());
-    assert!(ready.unwrap().tenants < harness.cut);
+    let ready = ready.unwrap();
+    assert!(ready.tenants < harness.cut);
+    assert!(ready.trails(harness.heartbeat(COPIES[1])) > 0, "a gateway would stay with the copy that is loading");
 }
 
 #[test]

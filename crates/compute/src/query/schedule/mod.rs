@@ -226,6 +226,12 @@ impl Tenants {
         busy.filter_map(|id| self.get(id)).any(|tenant| tenant.cut < cut)
     }
 
+    /// Whether any has yet to reach a cut, and is not in a long rebuild, which may have no end.
+    pub(crate) fn is_loading_before(&self, cut: Cut) -> bool {
+        let busy = self.pool.tenants().filter(|&id| !self.pool.is_rebuilding(id));
+        busy.filter_map(|id| self.get(id)).any(|tenant| tenant.cut < cut)
+    }
+
     /// Whether a tenant has yet to reach a cut and waits for no thread, or else is in a long rebuild.
     pub(crate) fn is_working_towards(&self, id: TenantId, cut: Cut) -> bool {
         self.get(id).is_some_and(|tenant| tenant.cut < cut) && !self.pool.is_queued(id) || self.pool.is_rebuilding(id)
