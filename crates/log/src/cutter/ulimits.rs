@@ -17,7 +17,7 @@ use cutwater_protocol::{
     report::{self, Failure, PROCESS_MEMORY, Progress, Report},
 };
 use cutwater_runtime::{Disk, Instant, decode, record};
-use cutwater_topology::{Catalog, NodeKind, Output, ProgramId, Publisher};
+use cutwater_topology::{Audience, Catalog, NodeKind, Output, ProgramId, Publisher};
 
 use super::health::Health;
 use crate::machine::Cuts;
@@ -120,7 +120,9 @@ fn has_been_read(now: Instant, (program, at): (ProgramId, (Epoch, Cut)), catalog
     let has = |from: &[Output]| from.iter().any(|output| output.publisher == Publisher::Program(program));
     let present = catalog.present();
     let is_in_force = present.staged_at.is_none() || present.in_force_at.is_some_and(|first| first <= at);
-    let is_viewed = is_in_force && present.network.views.values().any(|view| has(&view.from));
+    // The tenants' evaluators open every view but the operator's.
+    let mut opened = present.network.views.values().filter(|view| view.audience != Audience::Operator);
+    let is_viewed = is_in_force && opened.any(|view| has(&view.from));
     catalog.layout.iter().any(|(id, node)| {
         let reads = match node.kind {
             NodeKind::Program { program: reader, .. } => {
