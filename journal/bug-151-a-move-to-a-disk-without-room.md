@@ -21,5 +21,5 @@ replicas. So a move may wait a little longer than it must. The test is `a_log_se
 **Still open.** A host of an earlier version is taken to have room, as it could otherwise be given no log server during an upgrade.
 `known_issue_a_log_server_goes_to_no_host_of_an_earlier_version_that_lacks_room` is expected to fail.
 
-**Another tester** found that one replica of 0.3.0, which reports no need, made its whole log count as needing no room. Such a replica is now left out. That was checked with a build of 0.3.0, and no test in the repository shows it.
+**Another tester** found that one replica of 0.3.0, which reports no need, made its whole log count as needing no room. Such a replica is now left out. That was checked with a build of 0.3.0. The test is `a_replica_that_reports_no_need_does_not_make_its_log_need_no_room`, in `log/src/cutter/moves.rs`.
 If both other replicas are that old, the need is still unknown.

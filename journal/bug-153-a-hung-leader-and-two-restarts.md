@@ -12,4 +12,4 @@ lost its own since.
 
 **The cost.** None. If the hung disk has an entry that the two others lack, they still wait for it, as promise 5 demands: they cannot tell that from a lost write.
 
-**The test.** `two_that_restart_do_not_wait_for_an_entry_…`, in `log/tests/logs/slowness.rs`.
+**The test.** `two_that_restart_do_not_wait_for_an_entry_…`, in `log/tests/logs/slowness.rs`. Beside it, `two_that_restart_do_wait_for_a_committed_entry_…` fails if the answer goes by the disk alone.

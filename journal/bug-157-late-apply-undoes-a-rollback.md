@@ -15,6 +15,6 @@ A command that has itself ended without an outcome may still take effect, as it 
 **The test.** `tests/bugs/157_late_apply_undoes_a_rollback.py`.
 
 **A second tester's attack on the fix** found that the command forgot its attempts in doubt. It reported a refusal although one of them could still take effect, and it applied again what had been staged and rolled back. In both cases it now says that the change may have begun
-(`tests/bugs/157_refused_…` and `157_retried_…`). A `rollback` also ends if another revision has come into force since it read the one before; no test shows that.
+(`tests/bugs/157_refused_…` and `157_retried_…`). A `rollback` also ends if another revision has come into force since it read the one before (`tests/bugs/157_rollback_ends_if_it_is_overtaken.py`).
 
 **A third tester** showed the second of those for `reshard`, and that an overtaken one waited for ever. Changes of the hosts now end in the same way (`tests/bugs/157_retried_reshard_…`), but for a join that is the cluster's first change, and wait a minute at most to be shown.

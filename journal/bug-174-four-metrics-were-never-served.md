@@ -10,4 +10,4 @@
 
 **The cost.** None.
 
-**The test.** It has none of its own. A debug build asserts that each counter has a text, and that run of `tests/hunt/record.py` then held.
+**The test.** `tests/bugs/174_metrics_that_nodes_report_only_at_times.py` brings about each of the four, and fails on a build from before the fix. A debug build also asserts that each counter has a text.

@@ -407,3 +407,32 @@ fn settling_time(kind: &NodeKind) -> Duration {
         NodeKind::Program { .. } | NodeKind::Query { .. } | NodeKind::Examiner => Duration::ZERO,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use cutwater_topology::{Definition, Network, Placement, Publisher};
+
+    use super::{super::hosts::Seen, *};
+
+    #[test]
+    fn a_replica_that_reports_no_need_does_not_make_its_log_need_no_room() {
+        let definition = Definition::new("[sources.s]\nschema = 's.dl'", [("s.dl", ".decl r(x: number)")]);
+        let network = Network::check(&definition).unwrap();
+        let layout = Layout::plan(&network, &Placement::default()).unwrap();
+        let (catalog, now) = (Catalog::first(Arc::new(network), Arc::new(layout)), Instant::START);
+        let machines = Vec::from_iter(catalog.layout.hosts.iter().map(|member| member.host.clone()));
+        let replicas = catalog.layout.copies(Publisher::Registry);
+        for (reported, expected) in [([0, 700], 700), ([700, 0], 700), ([900, 700], 700)] {
+            let mut hosts = Hosts::new(FRESH);
+            for (&mate, needed) in replicas[1..].iter().zip(reported) {
+                let (incarnation, disk) = (Incarnation(0), LogDisk { needed, ..LogDisk::default() });
+                let lag = Some(Duration::ZERO);
+                hosts.on_report(mate, Seen { at: now, incarnation, catalog: 0, lag, is_taking_over: false, disk });
+            }
+            let plan = Plan::new(now, &catalog, &hosts, &machines, &catalog.layout.families(), |_| 0).unwrap();
+            assert_eq!(plan.bytes_needed_by(replicas[0]), expected, "{reported:?}");
+        }
+    }
+}

@@ -171,6 +171,27 @@ fn two_that_restart_do_not_wait_for_an_entry_that_only_the_memory_of_a_hung_lead
     cluster.write(SOURCE);
 }
 
+/// The two have committed it without the leader's disk, and are then put back to before it.
+#[test]
+fn two_that_restart_do_wait_for_a_committed_entry_that_only_the_memory_of_a_hung_leader_has() {
+    let mut cluster = calm_cluster();
+    cluster.write(SOURCE);
+    cluster.world.run_for(SECOND);
+    let [hung, mates @ ..] = cluster.leader_first(LOG);
+    let copies = mates.map(|mate| cluster.world.disk(mate).image());
+    cluster.world.delay_jobs(hung, 30 * SECOND);
+    assert_eq!(cluster.write(SOURCE), Position(2));
+    mates.into_iter().for_each(|mate| cluster.world.kill(mate));
+    cluster.world.run_for(3 * SECOND);
+    mates.into_iter().zip(copies).for_each(|(mate, copy)| cluster.restart_on(mate, Some(copy)));
+    cluster.world.run_for(15 * SECOND);
+    assert!(mates.into_iter().all(|mate| cluster.leader(LOG) != Some(mate)), "one leads without the entry");
+    cluster.world.delay_jobs(hung, Duration::ZERO);
+    cluster.world.run_for(30 * SECOND);
+    assert_eq!(cluster.write(SOURCE), Position(3));
+    cluster.settle();
+}
+
 #[test]
 fn a_follower_whose_disk_hangs_fetches_no_snapshot_while_it_is_syncing_another() {
     let mut cluster = Cluster::keeping(2 * SECOND);
