@@ -306,10 +306,10 @@ fn only_the_net_effect_of_a_load_counts() {
     for workers in [1, 2] {
         let mut story = Story::start(RULES[1], workers, 0);
         // A cramped gateway takes no write that large.
-        let rows = if IS_CRAMPED { 3_000 } else { 30_000 };
-        story.write(0..rows);
+        let ends = || (1..=30_000).filter(|end| end % if IS_CRAMPED { 3_000 } else { 30_000 } == 0);
+        ends().for_each(|end| story.write(0..end));
         assert!(story.settle().is_some());
-        story.write(rows - 100..rows);
+        ends().for_each(|end| story.write(end - 100..30_000));
         story.recover();
         assert_eq!(story.settle(), None);
     }
@@ -549,7 +549,13 @@ fn nor_if_the_whole_cluster_restarts() {
         story.starve(&story.copies(), u64::MAX);
         story.recover();
         assert_eq!(story.settle(), None);
-        assert!(story.cluster.world().fatal_errors().len() <= 2, "the evaluators have ended again and again");
+        let ends = story.cluster.world().fatal_errors().to_vec();
+        assert!(ends.len() <= 2, "the evaluators have ended again and again");
+        let has_lost_its_stream = |(node, why): &(NodeId, String)| {
+            let reasons = ["no longer has what comes next", "the floor has passed the start of a view"];
+            story.cluster.node(*node).kind.shards().is_some() && reasons.iter().any(|reason| why.contains(reason))
+        };
+        assert!(ends.iter().all(has_lost_its_stream), "{ends:?}");
     }
 }
 
