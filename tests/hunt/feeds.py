@@ -20,6 +20,9 @@ FILES = {
     + "".join(f'[programs.{r}]\nrules = "cut.dl"\ninputs.r = "{s}.{r}"\n[views.{r}]\nfrom = "{r}.out"\n' for s, r in [("db", "account"), ("db", "mirror"), ("kf", "vm"), ("kf", "port")]),
 }
 stamps = iter(range(1, 1 << 60))
+# Until when each origin has last been away.
+away_until = {"postgres": 0, "kafka": 0}
+HAS_CONNECTED = "snapshot|following Postgres|standing by|connecting to Postgres again|waiting for Kafka|beginning again"
 
 
 def lsn(text):
@@ -41,10 +44,11 @@ class Running:
                 return
             if self.process and self.process.returncode != -signal.SIGKILL:
                 self.errors.seek(self.start)
-                reason = self.errors.read().rpartition("error:")[2].strip()
+                said, _, reason = ("\n" + self.errors.read()).rpartition("\nerror:")
                 counts["stops of a feed"] += 1
-                is_starting = time.time() - self.began < 30 and re.search("cannot (connect|reach|look up)", reason)
-                expect("F1", "another process is writing" in reason or is_starting, (self.command[0], self.process.returncode, reason[-600:]))
+                is_starting = time.time() - self.began < 30 and not re.search(HAS_CONNECTED, said)
+                is_excused = is_starting and self.began < away_until[self.command[0]] and re.search("cannot (connect|reach|look up)", reason)
+                expect("F1", "another process is writing" in reason or is_excused, (self.command[0], self.process.returncode, reason[-600:]))
             self.start, self.began = self.errors.seek(0, 2), time.time()
             self.process = subprocess.Popen([BINARY, "feed", *self.command, *flags, "--log", "info"], env=access(cluster), stderr=self.errors)
 
@@ -89,6 +93,14 @@ def start_broker():
     wait_for(lambda: socket.socket().connect_ex(("127.0.0.1", PORT + 91)) == 0, 30) or unclear("the broker did not start")
 
 
+@contextmanager
+def away(origin):
+    """One that has been started again may take a moment more to answer."""
+    away_until[origin] = float("inf")
+    yield
+    away_until[origin] = time.time() + 2
+
+
 def trouble(dice):
     time.sleep(dice.uniform(1, 5))
     feed, kind = dice.choice(feeds), dice.choice(["kill", "kill", "pause", "pause", "resnapshot", "sender", "slot", "postgres", "broker", "partition"])
@@ -103,11 +115,14 @@ def trouble(dice):
             db.execute("SELECT pg_terminate_backend(active_pid, 1000) FROM pg_replication_slots WHERE active")
             kind == "slot" and db.execute("SELECT pg_drop_replication_slot('cutwater_db')")
     elif kind == "postgres":
-        postgres.stop(signal.SIGQUIT), postgres.start()
+        with away("postgres"):
+            postgres.stop(signal.SIGQUIT), postgres.start()
     elif kind == "broker":
-        broker.kill(), broker.wait(), start_broker()
+        with away("kafka"):
+            broker.kill(), broker.wait(), start_broker()
     else:
-        with filtered(f"tcp {dice.choice(['sport', 'dport'])} {PORT + dice.choice([90, 91])} drop"):
+        side, (origin, offset) = dice.choice(["sport", "dport"]), dice.choice([("postgres", 90), ("kafka", 91)])
+        with away(origin), filtered(f"tcp {side} {PORT + offset} drop"):
             time.sleep(dice.uniform(1, 6))
 
 
