@@ -2,9 +2,11 @@
 //!
 //! A source's rows name their relation by an index, which only the catalog explains. One that has gone back would give that
 //! index to the next new relation, which would then have the rows of another. So the folder records each source's relations.
-//! If the catalog lacks one that has rows, the source's leader puts it back, as a relation that has been removed. If it lacks
-//! the whole source, it is given the relations that the source is to begin with, should it be added again. If an index is taken by
-//! then, the source publishes nothing more, and the server stops.
+//! If the catalog lacks one that has rows, the source's leader puts it back, as a relation that has been removed. If the index
+//! is taken by then, the source publishes nothing more, and the server stops.
+//!
+//! The folder also records all the catalog's sources, of whichever server, so that it can put back those that a catalog lacks in
+//! one step, and with their ids. Until it has, the server reports no progress, by which no source is added and its mates do not move.
 
 use std::{collections::BTreeMap, io, time::Duration};
 
@@ -13,8 +15,8 @@ use cutwater_protocol::{
     catalog::CatalogChange,
     log::{Command, Request},
 };
-use cutwater_runtime::{Event, Fatal, Io, Link};
-use cutwater_topology::{Catalog, KnownRelations, Publisher};
+use cutwater_runtime::{Event, Fatal, Io, Link, NodeId};
+use cutwater_topology::{Catalog, KnownRelations, Publisher, SourceRecords};
 
 use crate::{
     machine::StateMachine,
@@ -23,23 +25,27 @@ use crate::{
 };
 
 const FILE: &str = "source-relations";
+/// A key in that file which is the name of no log. An earlier version leaves it as it is.
+const SOURCES: &str = "sources";
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct RelationRecord {
-    /// The encoded [`KnownRelations`], by the name of their log.
+    me: NodeId,
+    /// The encoded [`KnownRelations`], by the name of their log; and the [`SourceRecords`].
     recorded: BTreeMap<String, Vec<u8>>,
     file: small_file::Writer<BTreeMap<String, Vec<u8>>>,
     /// The version of the catalog with which all of them agree.
     agreed: Option<u64>,
+    has_lost_sources: bool,
     client: Client<()>,
     is_asking: bool,
 }
 
 impl RelationRecord {
-    pub(crate) fn recover(io: &mut dyn Io, catalog: &Catalog) -> io::Result<Self> {
+    pub(crate) fn recover(io: &mut dyn Io, catalog: &Catalog, me: NodeId) -> io::Result<Self> {
         let recorded: BTreeMap<_, _> = small_file::read(&*io.disk(), FILE)?.unwrap_or_default();
         let (file, client) = (small_file::Writer::new(FILE, recorded.clone()), Client::new(io, catalog.layout.clone()));
-        Ok(RelationRecord { recorded, file, agreed: None, client, is_asking: false })
+        Ok(RelationRecord { me, recorded, file, agreed: None, has_lost_sources: false, client, is_asking: false })
     }
 
     /// Takes an event on a link of `Service::Log` that this node dialed.
@@ -48,12 +54,14 @@ impl RelationRecord {
     }
 
     /// Records the catalog's relations of each source, once no rows are left that it does not explain. Nothing is recorded or put
-    /// back by a catalog until it `is_confirmed` that the registry has not gone back to before it.
+    /// back by a catalog until it `is_confirmed` that the registry has not gone back to before it. Nor is anything put
+    /// back until the peers have confirmed that the folder `is_of_cluster`.
     pub(crate) fn tick(
         &mut self,
         io: &mut dyn Io,
         catalog: &Catalog,
         is_confirmed: bool,
+        is_of_cluster: bool,
         replicas: &mut [Replica],
     ) -> Result<(), Fatal> {
         self.client.poll(io);
@@ -62,8 +70,13 @@ impl RelationRecord {
         if self.agreed == Some(catalog.version) {
             return Ok(());
         }
-        let mut next = self.with_lost_source(catalog);
+        let mut next = catalog.with_lost_sources(&self.sources());
+        self.has_lost_sources = next.is_some();
         let (mut all_agree, mut has_changed) = (is_confirmed && next.is_none(), false);
+        if all_agree {
+            let sources = catalog.source_records().encode();
+            has_changed = self.recorded.insert(SOURCES.to_owned(), sources.clone()) != Some(sources);
+        }
         for replica in replicas {
             let Publisher::Source(source) = replica.log else { continue };
             let (files, present) = (&replica.group.store().files, catalog.known_relations(source));
@@ -81,15 +94,17 @@ impl RelationRecord {
             } else if !indexes.is_empty() && state.is_some() {
                 let mended =
                     catalog.with_relations(source, &earlier, &indexes).ok_or_else(|| conflict(files, &names))?;
-                next = next.or(replica.serving_term().map(|_| (files.log.clone(), mended)));
+                next = next.or(replica.serving_term().map(|_| mended));
             }
             replica.set_may_be_misread(indexes.iter().any(|&index| catalog.relation_name(source, index).is_some()));
         }
         if has_changed {
             self.file.poll(io, &self.recorded)?;
         }
-        if let Some((log, next)) = next.filter(|_| is_confirmed && !self.is_asking) {
-            tracing::warn!("{log} has relations that the catalog has lost; it keeps their places");
+        if let Some(next) = next.filter(|_| is_confirmed && is_of_cluster && !self.is_asking) {
+            tracing::warn!(
+                "the catalog has lost sources or relations that this folder knows of; they get their places back"
+            );
             self.client.submit(io, (), Request::Change(Command::SetCatalog(CatalogChange::to(&next))), TIMEOUT);
             self.is_asking = true;
         }
@@ -97,12 +112,22 @@ impl RelationRecord {
         Ok(())
     }
 
-    /// The log of a source that the catalog knows nothing of, and the next version, which has its relations.
-    fn with_lost_source(&self, catalog: &Catalog) -> Option<(String, Catalog)> {
-        self.recorded.iter().find_map(|(log, bytes)| {
-            let next = catalog.with_lost_source(log.strip_prefix("source-")?, KnownRelations::decode(bytes)?)?;
-            Some((log.clone(), next))
-        })
+    /// Whether the folder knows of a source that the catalog lacks.
+    pub(crate) fn has_lost_sources(&self) -> bool {
+        self.has_lost_sources
+    }
+
+    /// Of its own sources, it also has the relations that were staged. An earlier version has recorded only those sources.
+    fn sources(&self) -> SourceRecords {
+        let mut sources = self.recorded.get(SOURCES).and_then(|it| SourceRecords::decode(it)).unwrap_or_default();
+        for (log, bytes) in &self.recorded {
+            if let Some((name, relations)) =
+                log.strip_prefix("source-").and_then(|name| Some((name, KnownRelations::decode(bytes)?)))
+            {
+                sources.insert(name, self.me, relations);
+            }
+        }
+        sources
     }
 }
 

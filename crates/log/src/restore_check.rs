@@ -84,7 +84,7 @@ impl RestoreCheck {
         self.client.handle(io, link, event)
     }
 
-    /// Goes on with a round, or begins one if a replica is in doubt or the cuts have stopped. The replicas are judged at each
+    /// Goes on with a round, or begins one if the catalog or a replica is in doubt, or the cuts have stopped. The replicas are judged at each
     /// reply, and whenever `is_due`.
     pub(crate) fn poll(
         &mut self,
@@ -108,7 +108,11 @@ impl RestoreCheck {
         if is_due {
             self.judge(io, replicas, cuts)?;
         }
-        let is_wanted = || replicas.iter().any(Replica::awaits_verdict) || cuts.is_silent(io.now());
+        let is_wanted = || {
+            self.unconfirmed_catalog.is_some()
+                || replicas.iter().any(Replica::awaits_verdict)
+                || cuts.is_silent(io.now())
+        };
         if self.round.is_none() && io.now() >= self.next_round && is_wanted() {
             let published = replicas.iter().filter_map(|replica| outlet.stream(replica.log).extent());
             let epoch = published.map(|extent| extent.epoch).chain(cuts.progress().map(|known| known.epoch)).max();

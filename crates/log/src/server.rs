@@ -148,7 +148,7 @@ impl LogServer {
             restore_check: RestoreCheck::new(io, &catalog),
             catalog_standing: CatalogStanding::new(io, &catalog),
             read_gate: ReadGate::default(),
-            relation_record: RelationRecord::recover(io, &catalog)?,
+            relation_record: RelationRecord::recover(io, &catalog, me)?,
             vouched: BTreeMap::new(),
             cuts_overdue_since: None,
             reporter: Reporter::new(&catalog),
@@ -247,7 +247,8 @@ impl LogServer {
     }
 
     fn check_relations(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
-        self.relation_record.tick(io, &self.catalog, self.restore_check.has_confirmed_catalog(), &mut self.replicas)
+        let is_confirmed = self.restore_check.has_confirmed_catalog();
+        self.relation_record.tick(io, &self.catalog, is_confirmed, self.peers.is_confirmed(), &mut self.replicas)
     }
 
     fn check_disk(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
@@ -413,7 +414,8 @@ impl LogServer {
                 .map(|(name, value)| (name.to_owned(), value as u64))
                 .collect();
             let sources = self.replicas.iter().filter_map(Replica::report).collect();
-            let progress = self.cut_dispatcher.progress().filter(|_| !in_use().any(is_behind));
+            let is_ready = !in_use().any(is_behind) && !self.relation_record.has_lost_sources();
+            let progress = self.cut_dispatcher.progress().filter(|_| is_ready);
             Report { progress, counters, sources, ..Report::default() }
         })
     }

@@ -27,8 +27,8 @@ mod wiring;
 
 pub use balance::{Balancer, Placed};
 pub use catalog::{
-    Catalog, HostChange, HostError, KnownRelations, Outcome, Reconfigure, Revision, RevisionId, Span, StageError,
-    StageOptions, Staged,
+    Catalog, HostChange, HostError, KnownRelations, Outcome, Reconfigure, Revision, RevisionId, SourceRecords, Span,
+    StageError, StageOptions, Staged,
 };
 pub use cut::{Cut, Epoch, Position};
 pub use definition::{Definition, LoadError};

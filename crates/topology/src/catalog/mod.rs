@@ -16,6 +16,7 @@
 mod digests;
 mod extension;
 mod hosts;
+mod lost;
 mod numbering;
 mod restoring;
 mod stored;
@@ -30,6 +31,7 @@ use cutwater_runtime::{Build, Fatal, Io, NodeId, Role};
 use serde::{Deserialize, Serialize};
 
 pub use self::hosts::{HostChange, HostError};
+pub use self::lost::SourceRecords;
 pub use self::numbering::KnownRelations;
 use self::numbering::{NextIds, SourceTable};
 use crate::{
@@ -99,7 +101,7 @@ struct Past {
     /// For each host that is draining, the nodes that have left it since.
     #[serde(default)]
     drained: BTreeMap<String, BTreeSet<NodeId>>,
-    /// The relations of the sources that a restore has taken out of the catalog, and whose logs are left.
+    /// All that version 0.4.0 has noted of the sources that a restore took out of the catalog, until they are put back.
     #[serde(default)]
     lost_sources: BTreeMap<String, KnownRelations>,
     /// The highest quotas of the revisions that have been replaced.

@@ -36,6 +36,9 @@ struct KnownSource {
     name: String,
     /// By index. `None` for one that was staged and discarded, and so has no rows.
     relations: Vec<Option<KnownRelation>>,
+    /// So many of them may have rows from before a restore of the registry, whether or not a revision has had them since.
+    #[serde(default)]
+    put_back: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,6 +75,7 @@ impl Catalog {
     pub fn is_only_staged(&self, source: SourceId) -> bool {
         let was_discarded = |it: &Source| it.is_removed && it.relations.iter().all(|relation| relation.name.is_empty());
         self.network().sources.get(source.0).is_none_or(was_discarded)
+            && self.past.sources.0.get(source.0).is_none_or(|known| known.put_back == 0)
     }
 
     /// The relations that a source has had.
@@ -83,7 +87,7 @@ impl Catalog {
     /// `None` if one of those indexes or names has been given to another.
     pub fn with_relations(&self, source: SourceId, earlier: &KnownRelations, indexes: &[usize]) -> Option<Catalog> {
         let mut next = self.next();
-        let known = &mut next.past.sources.0[source.0].relations;
+        let KnownSource { relations: known, put_back, .. } = &mut next.past.sources.0[source.0];
         for &index in indexes {
             let relation = earlier.0[index].clone()?;
             known.resize(known.len().max(index + 1), None);
@@ -91,18 +95,16 @@ impl Catalog {
                 return None;
             }
             known[index] = Some(relation);
+            *put_back = (*put_back).max(index + 1);
         }
         Some(next)
     }
+}
 
-    /// The next version, in which a source that it lacks will have these `relations` if it is added. `None` if that is no news.
-    pub fn with_lost_source(&self, name: &str, relations: KnownRelations) -> Option<Catalog> {
-        let known = self.past.lost_sources.get(name).map_or(0, |known| known.0.iter().flatten().count());
-        (self.past.sources.find(name).is_none() && relations.0.iter().flatten().count() > known).then(|| {
-            let mut next = self.next();
-            next.past.lost_sources.insert(name.to_owned(), relations);
-            next
-        })
+impl KnownSource {
+    /// How many of its relations outlast a discard, given what the present network has of it.
+    fn lasting(&self, present: Option<&Source>) -> usize {
+        present.map_or(0, |source| source.relations.len()).max(self.put_back)
     }
 }
 
@@ -130,7 +132,7 @@ impl SourceTable {
         for source in &network.sources {
             let id = self.find(&source.name).unwrap_or_else(|| {
                 let KnownRelations(relations) = lost.remove(&source.name).unwrap_or_default();
-                self.0.push(KnownSource { name: source.name.clone(), relations });
+                self.0.push(KnownSource { name: source.name.clone(), relations, put_back: 0 });
                 self.0.len() - 1
             });
             let known = &mut self.0[id].relations;
@@ -154,18 +156,35 @@ impl SourceTable {
     /// Frees the names of the relations that were staged after the present network.
     pub(super) fn release_beyond(&mut self, present: &Network) {
         for (id, known) in self.0.iter_mut().enumerate() {
-            let kept = present.sources.get(id).map_or(0, |source| source.relations.len());
+            let kept = known.lasting(present.sources.get(id));
             known.relations[kept..].fill(None);
         }
     }
 
-    fn find(&self, name: &str) -> Option<usize> {
+    pub(super) fn ids(&self) -> impl DoubleEndedIterator<Item = SourceId> + use<> {
+        (0..self.0.len()).map(SourceId)
+    }
+
+    /// A source's relations, less those that were staged after the present network.
+    pub(super) fn lasting_relations(&self, source: SourceId, present: &Network) -> KnownRelations {
+        let known = &self.0[source.0];
+        KnownRelations(known.relations[..known.lasting(present.sources.get(source.0))].to_vec())
+    }
+
+    /// Adds a source that a restore of the registry has taken out.
+    pub(super) fn put_back(&mut self, name: &str, KnownRelations(relations): KnownRelations) -> SourceId {
+        let put_back = relations.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
+        self.0.push(KnownSource { name: name.to_owned(), relations, put_back });
+        SourceId(self.0.len() - 1)
+    }
+
+    pub(super) fn find(&self, name: &str) -> Option<usize> {
         self.0.iter().position(|known| known.name == name)
     }
 
     /// The first `counts[source]` relations of each source, as they are in a network that has just been checked.
     fn sources(&self, checked: &Network, counts: &[usize]) -> Vec<Source> {
-        let source = |(KnownSource { name, relations }, &count): (&KnownSource, &usize)| {
+        let source = |(KnownSource { name, relations, .. }, &count): (&KnownSource, &usize)| {
             let checked = checked.source_named(name).map(|id| &checked.sources[id.0]);
             let (mut all, mut keys, mut removed_relations) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
             for (index, known) in relations[..count].iter().enumerate() {

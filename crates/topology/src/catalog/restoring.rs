@@ -15,6 +15,8 @@ impl Catalog {
     /// present revision's text, `checked` anew.
     pub fn restore(&self, checked: &Network, mut layout: Layout, backup: u64, at: (Epoch, Cut)) -> Catalog {
         layout.renumber(checked, self.network());
+        // A source that has been removed or put back keeps its log.
+        self.past.sources.ids().for_each(|source| layout.add_log(Publisher::Source(source)));
         let mut next = if self.staged.is_some() { self.discard(String::new()) } else { self.next() };
         let present = self.present();
         let in_force_at = present.in_force_at.or((present.id != RevisionId::FIRST).then_some(at));
@@ -67,7 +69,5 @@ impl Layout {
                 _ => {}
             }
         }
-        // A source that has been removed keeps its log.
-        (0..kept.sources.len()).for_each(|id| self.add_log(Publisher::Source(SourceId(id))));
     }
 }

@@ -50,7 +50,7 @@ pub(super) async fn take_backup(
     expiry: Expiry,
 ) -> Result<Response, HttpError> {
     let catalog = app.catalog();
-    let (mut sources, mut unused) = (catalog.network().sources.len(), unused_logs(&app, &catalog).await?);
+    let (mut sources, mut unused) = (catalog.lasting_sources(), unused_logs(&app, &catalog).await?);
     while sources > 0 && unused.contains(&Publisher::Source(SourceId(sources - 1))) {
         sources -= 1;
     }
@@ -72,7 +72,7 @@ pub(super) async fn take_backup(
 /// The logs of the sources that were only staged, and have no writes. Such a log may never have had a leader.
 async fn unused_logs(app: &AppState, catalog: &Catalog) -> Result<BTreeSet<Publisher>, Refusal> {
     let mut unused = BTreeSet::new();
-    for source in (0..catalog.network().sources.len()).map(SourceId).filter(|&source| catalog.is_only_staged(source)) {
+    for source in (0..catalog.lasting_sources()).map(SourceId).filter(|&source| catalog.is_only_staged(source)) {
         match app.role.call(Request::Position(source)).await {
             Reply::Position(Some(Position(0))) => _ = unused.insert(Publisher::Source(source)),
             Reply::Position(_) => {}

@@ -1,0 +1,139 @@
+//! Puts back the sources that a catalog has lost, as its registry was put back from a copy and the sources' folders were not.
+//!
+//! Those folders rest on all that the catalog had said of a source. Its rows name their relation by an index, the `follows` of
+//! other logs name it by its id, and its log is on one set of servers. None of that follows from a network's text, but from the
+//! order of the revisions. So the log servers record it, and a lost source comes back with all three, as if it had been removed.
+
+use std::sync::Arc;
+
+use cutwater_runtime::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, KnownRelations};
+use crate::{Publisher, SourceId};
+
+/// What a catalog says of its sources, in the order of their ids.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SourceRecords(Vec<SourceRecord>);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct SourceRecord {
+    name: String,
+    /// One of the servers of its log.
+    server: Option<NodeId>,
+    relations: KnownRelations,
+}
+
+impl SourceRecords {
+    /// Its stored form: JSON, as in the catalog.
+    pub fn encode(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("any sources can be encoded")
+    }
+
+    /// Reads the stored form.
+    pub fn decode(bytes: &[u8]) -> Option<SourceRecords> {
+        serde_json::from_slice(bytes).ok()
+    }
+
+    /// Takes the word of a `server` that has a source's log. A source that is new here is last.
+    pub fn insert(&mut self, name: &str, server: NodeId, relations: KnownRelations) {
+        let record = SourceRecord { name: name.to_owned(), server: Some(server), relations };
+        match self.0.iter_mut().find(|known| known.name == name) {
+            Some(known) => *known = record,
+            None => self.0.push(record),
+        }
+    }
+}
+
+impl Catalog {
+    /// All its sources, without the relations that are only staged.
+    pub fn source_records(&self) -> SourceRecords {
+        let record = |source| SourceRecord {
+            name: self.source_name(source).expect("a source of the table").to_owned(),
+            server: self.layout.copies(Publisher::Source(source)).first().copied(),
+            relations: self.past.sources.lasting_relations(source, self.network()),
+        };
+        SourceRecords(self.past.sources.ids().map(record).collect())
+    }
+
+    /// Whether a source of this name has an id, be it removed or staged.
+    pub fn knows_source(&self, name: &str) -> bool {
+        self.past.sources.find(name).is_some()
+    }
+
+    /// How many ids it takes to cover the sources of the present revision, and those that have been put back since.
+    pub fn lasting_sources(&self) -> usize {
+        let last = self.past.sources.ids().rfind(|&source| !self.is_only_staged(source));
+        self.network().sources.len().max(last.map_or(0, |SourceId(id)| id + 1))
+    }
+
+    /// The next version, which has the sources of an `earlier` catalog that this one lacks. `None` if there are none.
+    pub fn with_lost_sources(&self, earlier: &SourceRecords) -> Option<Catalog> {
+        let mut lost = earlier.0.iter().filter(|source| !self.knows_source(&source.name)).peekable();
+        lost.peek()?;
+        let mut next = self.next();
+        let layout = Arc::make_mut(&mut next.layout);
+        // A server takes new logs in the order of their ids.
+        self.past.sources.ids().for_each(|source| layout.add_log(Publisher::Source(source)));
+        for SourceRecord { name, server, relations } in lost {
+            next.past.lost_sources.remove(name);
+            layout.add_log_at(Publisher::Source(next.past.sources.put_back(name, relations.clone())), *server);
+        }
+        Some(next)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::{Cut, Definition, Epoch, Layout, Network, Placement, StageOptions};
+
+    const AT: (Epoch, Cut) = (Epoch { began: 1, nonce: 1 }, Cut(1));
+
+    fn network(sources: &[&str]) -> Network {
+        let text = String::from_iter(sources.iter().map(|name| format!("sources.{name}.schema = 's.dl'\n")));
+        Network::check(&Definition::new(&text, [("s.dl", ".decl r(x: number)")])).unwrap()
+    }
+
+    fn layout(sources: &[&str]) -> Layout {
+        Layout::plan(&network(sources), &Placement { log_servers: Some(9), ..Placement::default() }).unwrap()
+    }
+
+    fn stage(catalog: &Catalog, sources: &[&str]) -> Catalog {
+        catalog.stage(&network(sources), AT, StageOptions { breaks_queries: false, timeout: Duration::MAX }).unwrap()
+    }
+
+    fn apply(catalog: &Catalog, sources: &[&str]) -> Catalog {
+        stage(catalog, sources).commit().record_cut(AT)
+    }
+
+    /// A catalog in which `refused` was only staged and `us` came before `eu`, and the first one with those put back.
+    fn undone_and_mended() -> (Catalog, Catalog) {
+        let first = Catalog::first(network(&["a", "b"]), layout(&["a", "b"]));
+        let undone = stage(&first, &["a", "b", "refused"]).discard(String::new());
+        let undone = apply(&apply(&undone, &["a", "b", "us"]), &["a", "b", "eu", "us"]);
+        let mended = first.with_lost_sources(&undone.source_records()).unwrap();
+        (undone, mended)
+    }
+
+    #[test]
+    fn lost_sources_get_their_ids_servers_and_relations_back_whatever_is_staged_next() {
+        let (undone, mended) = undone_and_mended();
+        let refused = stage(&mended, &["a", "b", "eu"]).discard(String::new());
+        for catalog in [&mended, &refused, &apply(&mended, &["a", "b"]), &apply(&mended, &["a", "b", "eu", "us"])] {
+            assert_eq!(catalog.source_records().0[3..], undone.source_records().0[3..]);
+            assert!(catalog.with_lost_sources(&undone.source_records()).is_none());
+            assert_eq!([2, 3, 4].map(|id| catalog.is_only_staged(SourceId(id))), [true, false, false]);
+        }
+    }
+
+    #[test]
+    fn a_backup_covers_them_and_its_cluster_has_their_logs() {
+        let (_, mended) = undone_and_mended();
+        assert_eq!(mended.lasting_sources(), 5);
+        let restored = mended.restore(&network(&["a", "b"]), layout(&["a", "b"]), 1, AT);
+        assert_eq!(restored.layout.copies(Publisher::Source(SourceId(4))).len(), 3);
+    }
+}

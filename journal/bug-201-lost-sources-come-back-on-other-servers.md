@@ -1,0 +1,23 @@
+# Bug 201: sources that a restored registry had lost came back on other servers, and empty
+
+**How it showed.** With two sets of servers for sources, one revision added `us` and the next `eu`. The cut log's folders were put back from before, or lost
+and trusted, and the last network was applied again. Both sources were empty, and their positions began again at 1. Their files lay unread on the other set.
+
+**Found by.** A tester of the operator's tools.
+
+**The cause.** The sources' folders rest on three things that the catalog says of a source: the indexes of its relations, its id, and which servers have its log.
+All three follow from the order of the revisions, and not from the last one's text. [Bug 113](bug-113-relations-after-a-restored-registry.md) saved only the first, in a list
+beside the catalog's sources. [Bug 202](bug-202-lost-sources-and-moves-backups-and-follows.md) has the same cause.
+
+**The fix.** Each log server records the whole table of sources. If the catalog lacks some, it puts them all back in one step, in the order of their ids, each with its
+relations and with its log on its set (`topology/src/catalog/lost.rs`). They are then like removed sources.
+
+An `apply` could come before that step, as when the sources' servers start late. So a server reports no progress while it knows of a lost source, and a gateway stages a new source only once a server
+of each set has reported some. A server now also keeps asking the registry until that has confirmed its catalog, as it records nothing before.
+
+**The cost.** An `apply` that adds a source gets `503` after 5 s while no server of some set has caught up. The catalog has one more field, and the folder's file one more key, which earlier versions ignore.
+
+The record is made by this version. A folder that only an earlier one has written gives its own sources their servers and relations, but their ids in the order of their names.
+A gateway of an earlier version does not wait before it stages.
+
+**The test.** `tests/bugs/201_lost_sources_come_back_on_their_servers.py`, and those of `lost.rs`.
