@@ -219,8 +219,8 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 79: a rebuild ended a healthy query](bug-79-rebuild-ends-a-healthy-query.md)
 - [Bug 80: a restart fails a program that reports 2% of its `memory`](bug-80-restart-fails-a-healthy-program.md)
 - [Bug 81: a lowered quota ended a query that never grew](bug-81-lowered-quota-ends-a-query.md)
-- [Bug 82: garbage ended a query at 40% of its quota](bug-82-garbage-ends-a-query.md)
 - [Bug 82: garbage fails a program at 60% of its memory](bug-82-garbage-fails-a-program.md)
+- [Bug 82: garbage ended a query at 40% of its quota](bug-82-garbage-ends-a-query.md)
 - [Bug 83: `apply` removes a view that a query names in an unneeded rule](bug-83-view-in-an-unneeded-rule.md)
 - [Bug 84: the floor overtook a reader that resumed from an acknowledged cursor](bug-84-the-floor-overtakes-a-resuming-reader.md)
 - [Bug 85: a watch that waited for a failed program lost its cursor at a restart](bug-85-a-waiting-watch-loses-its-cursor.md)
@@ -313,3 +313,33 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 172: a version that was staged at a runaway cut held the floor, and `status` named nobody](bug-172-a-staged-version-holds-the-floor-unnamed.md)
 - [Bug 173: the retry of a `write` whose rows were an iterator emptied the relation](bug-173-retry-with-a-spent-iterator.md)
 - [Bug 174: four documented metrics were never served](bug-174-four-metrics-were-never-served.md)
+- [Bug 175: the quota `history` expires cursors within the retention](bug-175-history-expires-cursors-within-the-retention.md)
+- [Bug 176: a host that had missed an `apply` stopped a source's writes while the cut log was down](bug-176-a-host-that-missed-an-apply-stops-writes.md)
+- [Bug 177: one first host with its old disk and two with new ones ran a second cluster](bug-177-one-old-and-two-new-disks.md)
+- [Bug 178: two replaced hosts ignored the one replica that was left](bug-178-replaced-hosts-ignore-the-last-replica.md)
+- [Bug 179: a host that was replaced by `restore` never found a cluster whose log servers had moved](bug-179-host-replaced-by-restore.md)
+- [Bug 180: a saved hold kept the floor for the old retention](bug-180-a-hold-outlasts-a-lower-retention.md)
+- [Bug 181: TypeScript confirmed an equal `write` that it had dropped while the first was in flight](bug-181-an-attempt-in-flight.md)
+- [Bug 182: more retries with spent rows emptied a relation](bug-182-more-retries-with-spent-rows.md)
+- [Bug 183: TypeScript wrote an object with getters as no rows](bug-183-getters-are-written-as-no-rows.md)
+- [Bug 184: one stray Kafka key stopped the feed for good](bug-184-a-stray-kafka-key.md)
+- [Bug 185: the Postgres feed ignored three variables that protect a connection](bug-185-pgsslrootcert-is-ignored.md)
+- [Bug 186: a passing `429` ended a watch that was resuming](bug-186-a-429-ends-a-resuming-watch.md)
+- [Bug 187: a second backup made a slow one fail](bug-187-a-second-backup-ends-a-slow-one.md)
+- [Bug 188: Counts of derivations wrap on workers](bug-188-counts-of-derivations-wrap-on-workers.md)
+- [Bug 189: The reference misdescribed a witness of two aggregates](bug-189-a-witness-of-two-aggregates.md)
+- [Bug 190: a TypeScript producer's own batch never arrived over a slow link](bug-190-a-batch-on-a-slow-link.md)
+- [Bug 191: `cutwater write` confirmed lines that were JSON rows, and wrote nothing](bug-191-write-takes-a-row-for-a-transaction.md)
+- [Bug 192: a tenant that had once skipped to the floor never caught up](bug-192-a-tenant-keeps-skipping.md)
+- [Bug 193: one tenant's rebuild kept every gateway's `/readyz` at `503`](bug-193-a-rebuild-keeps-gateways-unready.md)
+- [Bug 194: an overloaded program had writes refused only at a minute of lag](bug-194-overload-is-noticed-late.md)
+- [Bug 195: a Postgres feed did not notice that its connections were lost in silence](bug-195-a-feed-misses-a-silent-loss.md)
+- [Bug 196: Workers of two versions never loaded](bug-196-workers-of-two-versions-never-load.md)
+- [Bug 197: A replaced host took the present network file for version 0](bug-197-a-replaced-host-takes-its-file-for-version-0.md)
+- [Bug 198: Gateways went back to hosts that were drained and gone](bug-198-gateways-go-back-to-drained-hosts.md)
+- [Bug 199: A source that was refused stopped backups](bug-199-a-refused-source-stops-backups.md)
+- [Bug 200: An upgraded host that was replaced could not go back](bug-200-a-replaced-host-cannot-go-back.md)
+- [Bug 201: sources that a restored registry had lost came back on other servers, and empty](bug-201-lost-sources-come-back-on-other-servers.md)
+- [Bug 202: a drain or a backup dropped the sources that a restored registry had lost, and `follows` named the wrong one](bug-202-lost-sources-and-moves-backups-and-follows.md)
+- [Bug 203: a Postgres feed began a large transaction anew for ever](bug-203-a-large-transaction-starts-over.md)
+- [Bug 204: one bad row makes a program's process take nearly three times its `memory`](bug-204-a-runaway-takes-more-than-it-counts.md)

@@ -106,6 +106,9 @@ a program may now wait, where it used to void cursors. An evaluator that starts 
 **The test.** In `sim/src/edges.rs`, the eight stories that were expected to fail, and `nor_if_the_whole_cluster_restarts`. `a_load_that_fails_at_the_floor_waits_for_no_memory_that_nobody_is_known_to_have_had` now removes the file,
 as a restart no longer makes the logs forget.
 
+A tester of this fix found a runaway that was taken for starved, and waited for good: only an operator's view read it, which the evaluators pass without opening. Such a view is now no reader.
+The test is `tests/bugs/080_an_operators_view_starves_no_runaway.py`.
+
 **Given up.** If the copies and all their readers end within a second of serving a cut, and the streams are lost, no node knows of it. `known_issue_nor_if_it_does_so_just_after_serving_the_cut` is expected to fail.
 The same goes for a power cut that takes the file of the next leader, and for a reader that gets the cut only after the leader has given up on it. To wait whenever a roomier copy *may* have finished the cut was built, as one of the three guesses,
 and stopped runaways for good. The leader has the same reports and the same disks in both cases, so only a commit before each hop serves a cut could tell them apart, at the price of that commit in every diff's latency.
