@@ -281,8 +281,26 @@ d2d58ec gave three of them a pause, or another kind of limit. A reviewer who did
 Some of them had passed with d5d023a, whose guesses stopped healthy programs. The two in which the logs restart keep their cursors, and fail only as the evaluators restart themselves.
 
 Three others had never run with the feature `cramped`, and could not pass with it: one write was larger than a cramped gateway takes, and one put at once what fits only in steps. With that feature alone they now write less at a time.
-Without it they are as they were. Nobody else has checked this change.
+Without it they are as they were. The last section has a reviewer's verdict.
 
 ## The metrics of `tests/test_monitoring.py`
 
 Four metrics that are served only during a failure, under a `ulimit`, or while the floor is held joined that test's list of such metrics. All others must still be both served and documented.
+
+## The tests that the fixes of 0.5.0 changed, and the last of 0.4.0
+
+A reviewer who wrote none of these read them as they stood at 5897664, and ran the stories of `edges.rs` and `waiting.rs`.
+
+| change | verdict |
+|---|---|
+| Eight stories of bug 80, one test of bug 79 and one of the dataflow lose `should_panic` | Stricter. Their steps are the same. |
+| `cut_off_beside_a_failure` waits for its answer, also if the failure is named first (b799568) | The old form was wrong with small buffers, as no promise orders the two. **Weaker than it needed to be, and mended:** without them it asserts that order again. 0512a04 only adds a message. |
+| `a_load_that_fails_at_the_floor…` removes `cuts-finished` | The old form is obsolete: with that file the logs know of a copy with more memory, and must wait. **Weaker, and mended:** no story was left in which the logs restart with their files and a program must not wait. `under_a_ulimit_that_has_not_changed…` now has that case. |
+| The three stories that had never run cramped (c273978), and a468f65 | As strict without that feature. With it, the load has its 30,000 rows again, and the other two only reach the same rows in steps. The reasons for an evaluator's end are a further check. |
+| A feed's end in `hunt/feeds.py` (6a5d0f7) | Stricter: the excuse has two more conditions, and keeps its old ones. |
+| Eleven scripts leave `tests/bugs/open` | Seven are unchanged. Those of bugs 145, 164, 167 and 172 keep their faults, sizes and checks, and gain a check each. |
+| `judge_merges` exempts a reader that has acknowledged (283f3cc) | Stricter: only that habit acknowledges. |
+| `waiting.rs` (37a64e0, c801df8, 0bb488d) | As strict. `tell` acknowledges the same query. The story in which gap answers are dropped also limits the logs' room, as the tenant's quota no longer shows them. The `410` at `saved_answers = 0` is the interface's, and must name that quota. |
+| Four more metrics are excused in `test_monitoring.py` | The old form was wrong, as they are served only at times. `tests/bugs/174_…` sees each of them served, though not through `promtool`. |
+| The script of bug 173 allows a `TypeError` (c273978) | The old form was wrong, as that refusal is the fix. The check of the rows is the same. |
+| `files.rs`, `calls.rs`, `datagrams.rs`, `catalog_check.rs`, `supervisors.rs` and the dataflow's tests | One more case, or a new argument or name. No planted bug has changed, and each still applies. |

@@ -403,8 +403,12 @@ fn cut_off_beside_a_failure(workers: u32, limit: fn(&Cluster) -> &Cell<u64>) {
         story.cluster.world().block(replica, node);
     }
     story.write(0..10 * STEP);
-    // The standby may take as long to serve that as the leader does to find it silent.
-    story.await_answer();
+    // With small buffers, the standby may take as long to serve that as the leader does to find it silent.
+    if IS_CRAMPED {
+        story.await_answer();
+    } else {
+        assert_eq!(story.settle(), None);
+    }
     assert!(story.failure().cut > story.served, "bug 80: a gap at a served cut");
 
     story.write(0..11 * STEP);
@@ -520,14 +524,17 @@ fn a_load_that_fails_at_the_floor_waits_for_no_memory_that_nobody_is_known_to_ha
 
 #[test]
 fn under_a_ulimit_that_has_not_changed_a_replay_fails_as_ever() {
-    let mut story = Story::grown(1, MEMORY / 2, true);
-    story.copies().into_iter().for_each(|copy| story.cluster.world().kill(copy));
-    story.write(0..100 * STEP);
-    story.starve(&story.copies(), MEMORY / 2);
-    story.failure();
-    story.write(0..STEP);
-    story.recover();
-    assert_eq!(story.settle(), None);
+    for do_logs_restart in [false, true] {
+        let mut story = Story::grown(1, MEMORY / 2, true);
+        story.copies().into_iter().for_each(|copy| story.cluster.world().kill(copy));
+        story.write(0..100 * STEP);
+        do_logs_restart.then(|| story.restart_logs());
+        story.starve(&story.copies(), MEMORY / 2);
+        story.failure();
+        story.write(0..STEP);
+        story.recover();
+        assert_eq!(story.settle(), None);
+    }
 }
 
 #[test]
