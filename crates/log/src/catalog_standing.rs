@@ -5,7 +5,8 @@
 //! its host was down, and the supervisor may be unable to say so.
 //!
 //! So after its start, and in each new epoch, a server compares its catalog with the registry's. Since format 9 it then tells its
-//! peers which sources that has. One that has not been confirmed in that epoch goes by their word.
+//! peers which sources that has. One that has not been confirmed in that epoch goes by their word. One that has may
+//! still have missed an `apply` since, so it admits the gateways that a peer's later version names, beside those that have its own.
 
 use std::{sync::Arc, time::Duration};
 
@@ -79,8 +80,7 @@ impl CatalogStanding {
 
     /// What it can tell its peers.
     pub(crate) fn word(&self) -> Option<ConfirmedSources> {
-        let own = |epoch| ConfirmedSources { epoch, version: self.version, digest: self.sources };
-        self.later_word().or(self.confirmed_in().map(own))
+        self.heard.max(self.own_word())
     }
 
     /// Asks the registry, unless that has confirmed the catalog in the present `epoch`.
@@ -104,15 +104,21 @@ impl CatalogStanding {
         self.answer.filter(|_| self.is_confirmed).map(|(epoch, _)| epoch)
     }
 
+    fn own_word(&self) -> Option<ConfirmedSources> {
+        self.confirmed_in().map(|epoch| ConfirmedSources { epoch, version: self.version, digest: self.sources })
+    }
+
     fn later_word(&self) -> Option<ConfirmedSources> {
-        self.heard.filter(|word| Some(word.epoch) > self.confirmed_in())
+        self.heard.filter(|_| self.heard > self.own_word())
     }
 
     fn review(&mut self, io: &mut dyn Io) {
         self.is_confirmed |= self.answer.is_some_and(|(_, ids)| ids.map_or(self.version == 0, |ids| ids == self.ids));
         let refuted_in = self.answer.filter(|_| !self.is_confirmed).map(|(epoch, _)| epoch);
-        let sources = self.later_word().filter(|word| Some(word.epoch) >= refuted_in).map(|word| word.digest);
+        let word = self.later_word().filter(|word| Some(word.epoch) >= refuted_in);
+        let sources = word.map(|word| word.digest);
+        let is_only_behind = word.is_some_and(|word| Some(word.epoch) == self.confirmed_in());
         let is_superseded = refuted_in.is_some() || sources.is_some_and(|sources| sources != self.sources);
-        io.set_superseded(is_superseded.then_some(Superseded { sources }));
+        io.set_superseded(is_superseded.then_some(Superseded { sources, is_only_behind }));
     }
 }

@@ -92,6 +92,8 @@ pub trait Role {
 pub struct Superseded {
     /// The digest of the sources in force, if it has been told of them.
     pub sources: Option<u64>,
+    /// Whether that catalog is known to be only an earlier one of the same history. Nodes that have it are then still admitted.
+    pub is_only_behind: bool,
 }
 
 /// The world, as a role sees it.

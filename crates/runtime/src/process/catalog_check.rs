@@ -7,7 +7,7 @@
 //! | a node | names the digest of | is confirmed |
 //! |---|---|---|
 //! | a replica of the registry | the catalog that the registry has, once it knows | always: the logs check one another |
-//! | another log server | its host's catalog, unless that is [`Superseded`] | always |
+//! | another log server | its host's catalog, unless that is [`Superseded`] and may be undone | always |
 //! | any other | its host's catalog | while it has links to two replicas of the registry |
 //!
 //! So a node gets its first links to the registry only with the registry's own catalog, and may then fall behind. The registry
@@ -66,12 +66,13 @@ impl CatalogCheck {
     ) -> Claim {
         let linked = || self.registry.iter().filter(|&&replica| is_linked(replica)).count();
         let is_replica = self.registry.contains(&me);
-        let own = if is_replica || superseded.is_some() { None } else { (self.host_digests)() };
+        let may_be_undone = superseded.is_some_and(|superseded| !superseded.is_only_behind);
+        let own = if is_replica || may_be_undone { None } else { (self.host_digests)() };
         let told = superseded.filter(|_| !is_replica).and_then(|superseded| superseded.sources);
         Claim {
             digest: if is_replica { vouched } else { own.map(|own| own.ids) },
             writes: own.filter(|_| self.is_gateway).map(|own| own.sources),
-            holds: own.filter(|_| self.is_log_server).map(|own| own.sources).or(told),
+            holds: told.or(own.filter(|_| self.is_log_server).map(|own| own.sources)),
             is_confirmed: self.is_log_server || linked() >= CONFIRMING_REPLICAS,
         }
     }

@@ -159,7 +159,8 @@ impl Links {
 
     /// The clients that an earlier claim has admitted have to dial again.
     pub(super) fn set_superseded(&mut self, superseded: Option<Superseded>) {
-        let is_news = std::mem::replace(&mut self.superseded, superseded) != superseded && superseded.is_some();
+        let shuts_out = superseded.is_some_and(|superseded| !superseded.is_only_behind);
+        let is_news = std::mem::replace(&mut self.superseded, superseded) != superseded && shuts_out;
         if is_news && self.catalog_check.as_ref().is_some_and(|check| !check.registry.contains(&self.credentials.me)) {
             self.close_if(|connection| {
                 connection.link.is_some_and(|link| link.service == Service::Log && !link.dialed)
