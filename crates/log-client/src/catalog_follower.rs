@@ -5,7 +5,7 @@
 //! A replica may be a leftover of another cluster, and so may this host. A host goes with its logs if they name a cluster, and
 //! else with most of the replicas, or else with its catalog. It takes no catalog of another, and stops if most replicas are of one.
 
-use std::{sync::Arc, time::Duration};
+use std::{sync::Arc, time::{Duration, SystemTime}};
 
 use cutwater_protocol::{
     ClusterId,
@@ -30,6 +30,8 @@ pub struct HostLogs {
     pub cluster: Option<ClusterId>,
     /// Whether any has an entry.
     pub have_entries: bool,
+    /// When its replica of the registry and another were both refilled from the third, if they were.
+    pub refilled_at: Option<SystemTime>,
 }
 
 struct Replica {

@@ -41,7 +41,7 @@ mod storage;
 mod supervisors;
 
 pub use backup::{Backup, Summary};
-pub use consensus::identify;
+pub use consensus::{identify, refilled_at};
 pub use salvage::Salvage;
 pub use server::{LogServer, Settings};
 pub use startup::{has_run, last_registry_catalog, make_room, registry_catalog, trust_disk};

@@ -8,6 +8,7 @@
 //! | is about to start on an empty folder, or on the backup that began the caller's cluster | starts no node, and waits for its own registry or for one that it can follow |
 //! | is of the caller's cluster or of none, and hears no majority of its registry | follows the caller's, if that has one or lacks this very host for it |
 //! | has logs of another cluster, and no backup began that | stops, if the caller hears all three replicas |
+//! | was one of two that were refilled from a replica which had moved away by then | stops, if both registries have a majority |
 //!
 //! A call only says where to dial. The catalog comes on a link, and is judged like any other. But a host never dials the earlier
 //! places again, and the caller may be left over from before a restore, with the same id and later moves. So only a host that knows
@@ -152,6 +153,12 @@ impl Calls {
                 |call: &Call| Some(call.cluster) != follower.cluster() || call.is_ahead_of(follower.catalog());
             let mut calls = Vec::from_iter(self.receive().filter(is_news));
             let is_own = |call: &Call| Some(call.cluster) == follower.cluster();
+            if calls.iter().any(is_own) && follower.majority().is_some() {
+                let refilled_at = logs(follower.catalog()).refilled_at;
+                if let Some(call) = calls.iter().find(|call| is_own(call) && call.shows_split(&known, refilled_at)) {
+                    return Err(split(call));
+                }
+            }
             let is_undone = |call: &&Call| call.arrival.is_some_and(|it| self.sightings.is_undone(it, &known));
             if let Some(call) = calls.iter().filter(|call| is_own(call)).find(is_undone) {
                 self.beware_of(io.now(), call);
@@ -178,7 +185,7 @@ impl Calls {
     fn beware_of(&mut self, now: Instant, call: &Call) {
         if now >= std::mem::replace(&mut self.wary_until, now + PATIENCE) {
             tracing::warn!(
-                "the registry had moved to {} before this host's cluster was put back from a copy, and this host does not follow \
+                "the registry had moved to {} before this host's cluster went on from an old folder, and this host does not follow \
                  it. Stop those hosts; or, to join them and give up what was written since, start this one on an empty folder",
                 call.hosts()
             );
@@ -235,7 +242,25 @@ fn answer(io: &mut dyn Io, standing: Standing, logs: HostLogs, call: &Call) -> R
     }
 }
 
+fn split(call: &Call) -> Fatal {
+    Fatal::config(format!(
+        "this host's logs were refilled from a folder that the cluster had left by then, and that cluster runs on {}. To rejoin \
+         it, start this host and the others that had those logs on empty folders: what they have acknowledged since stays only in \
+         the present ones. To go on with these instead, stop that cluster's hosts",
+        call.hosts()
+    ))
+}
+
 impl Call {
+    /// Whether the registry that the called host knows is a second one, which two empty replicas have made with a leftover. The
+    /// three folders of a put-back were not refilled after the moves that it undoes.
+    fn shows_split(&self, known: &AddressBook, refilled_at: Option<SystemTime>) -> bool {
+        let mut here = known.iter().filter(|(_, replica)| replica.host == self.host);
+        self.has_majority
+            && self.arrival.is_some_and(|arrival| arrival.was_missed(known, refilled_at))
+            && here.any(|(node, replica)| self.registry.incarnation(node) > replica.incarnation)
+    }
+
     fn is_ahead_of(&self, catalog: &Catalog) -> bool {
         let known = registry_of(&catalog.layout);
         self.registry.iter().any(|(node, address)| address.incarnation > known.incarnation(node))

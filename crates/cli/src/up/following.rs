@@ -79,11 +79,13 @@ impl LogsReader {
 pub fn host_logs(folders: &[PathBuf]) -> HostLogs {
     let folders = folders.iter().filter(|folder| folder.exists());
     let identify = |folder: &PathBuf| FileDisk::open(folder).and_then(|disk| cutwater_log::identify(&disk));
-    let found = Vec::from_iter(folders.map(|folder| identify(folder).unwrap_or((None, true))));
+    let refilled_at = |folder: &PathBuf| cutwater_log::refilled_at(&FileDisk::open(folder).ok()?).ok()?;
+    let found = Vec::from_iter(folders.clone().map(|folder| identify(folder).unwrap_or((None, true))));
     let named = || found.iter().filter_map(|&(cluster, _)| cluster);
     HostLogs {
         cluster: named().max_by_key(|&cluster| named().filter(|&other| other == cluster).count()),
         have_entries: found.iter().any(|&(_, has_entries)| has_entries),
+        refilled_at: folders.filter_map(refilled_at).max(),
     }
 }
 

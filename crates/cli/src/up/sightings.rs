@@ -18,6 +18,13 @@ pub struct Arrival {
     at: SystemTime,
 }
 
+impl Arrival {
+    /// Whether it is of a move that these places lack, though that came before some time.
+    pub fn was_missed(self, known: &AddressBook, by: Option<SystemTime>) -> bool {
+        self.incarnation > known.incarnation(self.replica) && by > Some(self.at)
+    }
+}
+
 /// What a host has seen of the registry. If its file is lost, the host only follows more calls.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Seen {
@@ -68,7 +75,7 @@ impl Sightings {
 
     /// Whether a caller's replica is of a move that this host's history, with these places, has undone.
     pub fn is_undone(&self, arrival: Arrival, known: &AddressBook) -> bool {
-        arrival.incarnation > known.incarnation(arrival.replica) && self.seen.whole_at > Some(arrival.at)
+        arrival.was_missed(known, self.seen.whole_at)
     }
 }
 

@@ -15,8 +15,15 @@
 //!
 //! Servers share a link only if they are [of one cluster](Identity::is_with), and one serves no stream until most of the cut
 //! log's servers are. Nothing here deletes data. Both ids are the names of empty files, which no damaged sector can change.
+//!
+//! Two empty folders of the cut log are refilled from the third, which may be one that its server has moved away from. None of
+//! the three can tell. So the two record [when that was](refilled_at), and their hosts stop if they hear of an earlier move.
 
-use std::{collections::BTreeSet, io};
+use std::{
+    collections::BTreeSet,
+    io,
+    time::{Duration, SystemTime},
+};
 
 use cutwater_protocol::ClusterId;
 use cutwater_runtime::{Disk, Fatal, Io};
@@ -29,6 +36,8 @@ const FOLDER: &str = "folder-";
 const CLUSTER: &str = "cluster-";
 /// In place of `CLUSTER`, while the other files have yet to be set aside.
 const JOINING: &str = "joining-";
+/// The same, but milliseconds since 1970 follow.
+const REFILLED: &str = "refilled-";
 const FOUNDERS: &str = "founders";
 /// The file that says which host has the folder. It has just been written when the server starts.
 const LABEL: &str = "label";
@@ -55,6 +64,8 @@ pub(super) struct Heard<'a> {
     /// Those that share a log with this one.
     pub(super) mates: Vec<Option<&'a Identity>>,
     pub(super) all: Vec<Option<&'a Identity>>,
+    /// Whether this is one of the cut log's servers, and has at any time heard that another was blank.
+    pub(super) has_had_blank_mate: bool,
 }
 
 impl Heard<'_> {
@@ -80,7 +91,12 @@ pub fn identify(disk: &dyn Disk) -> io::Result<(Option<ClusterId>, bool)> {
     Ok((cluster_of(disk)?, has_entries(disk)?))
 }
 
-/// The first of those, for which no file is read.
+/// When a folder joined its cluster, if two of the cut log's three were empty then, and this was one of them.
+pub fn refilled_at(disk: &dyn Disk) -> io::Result<Option<SystemTime>> {
+    Ok(find_id(disk, REFILLED)?.map(|millis| SystemTime::UNIX_EPOCH + Duration::from_millis(millis)))
+}
+
+/// The cluster that a folder belongs to, for which no file is read.
 pub(crate) fn cluster_of(disk: &dyn Disk) -> io::Result<Option<ClusterId>> {
     Ok(find_id(disk, CLUSTER)?.map(ClusterId))
 }
@@ -124,8 +140,8 @@ impl Identity {
 
     /// Joins a cluster if it may, and stops a server whose entries are not known to be of the one that the others have. A disk that
     /// the operator trusts needs only one server's word.
-    pub(super) fn settle(&mut self, disk: &dyn Disk, heard: &Heard, is_trusted: bool) -> Result<(), Fatal> {
-        let others = &heard.cut_servers;
+    pub(super) fn settle(&mut self, io: &mut dyn Io, heard: &Heard, is_trusted: bool) -> Result<(), Fatal> {
+        let (disk, others) = (&*io.disk(), &heard.cut_servers);
         let rest_are_blank = others.iter().all(|it| it.is_some_and(|it| it.is_blank || it.cluster.is_some()));
         let only = only_cluster(others).filter(|_| rest_are_blank || is_trusted);
         let chosen = heard.majority().or(only).or(only_cluster(&heard.all).filter(|_| is_trusted));
@@ -134,6 +150,10 @@ impl Identity {
             && let Some(Identity { cluster: Some(cluster), founders, .. }) =
                 fellow.or(chosen.filter(|_| self.is_blank || is_trusted))
         {
+            if fellow.is_none() && heard.has_had_blank_mate && refilled_at(disk)?.is_none() {
+                let now = io.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+                put_id(disk, REFILLED, now.as_millis() as u64)?;
+            }
             self.join(disk, *cluster, founders.clone())?;
         }
         let Some(theirs) = heard.majority().and_then(|it| it.cluster) else { return Ok(()) };

@@ -166,6 +166,8 @@ pub(crate) struct Peers {
     /// Whether the disk had any at the start.
     has_entries: bool,
     is_confirmed: bool,
+    /// Whether this server and another of the cut log's three may have been blank together.
+    has_had_blank_mate: bool,
     /// Since the last warnings.
     ticks: u32,
     /// The servers that have a new link since [`Peers::take_admitted`] was last called.
@@ -238,6 +240,7 @@ impl Peers {
             is_trusted,
             has_entries,
             is_confirmed: false,
+            has_had_blank_mate: false,
             ticks: 0,
             newly_admitted: Vec::new(),
             newly_shut_out: Vec::new(),

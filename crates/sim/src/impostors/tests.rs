@@ -119,7 +119,7 @@ fn a_host_whose_logs_have_data_refuses_the_catalog_of_another_network_and_asks_t
     world.add_at(first.layout.copies(Publisher::Registry)[0], "replica", move |_| Ok(Offering(offers.to_vec())));
     let supervisor = world.add_at(NodeId(1000), "supervisor", move |_| {
         let mut follower = CatalogFollower::new(first.clone(), first.clone(), Default::default(), None);
-        follower.set_logs(HostLogs { cluster: None, have_entries: true });
+        follower.set_logs(HostLogs { have_entries: true, ..HostLogs::default() });
         Ok(follower)
     });
     world.run_until(|world| world.role::<CatalogFollower>(supervisor).catalog().version > 0);

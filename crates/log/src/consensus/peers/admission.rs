@@ -165,12 +165,14 @@ impl Peers {
         let of = |is_wanted: fn(&Peer) -> bool| {
             Vec::from_iter(self.peers.values().filter(|peer| is_wanted(peer)).map(|peer| peer.greeted()?.identity()))
         };
-        let heard = Heard { cut_servers: of(|it| it.holds_cuts), mates: of(|it| it.is_mate), all: of(|_| true) };
+        let (cut_servers, mates, all) = (of(|it| it.holds_cuts), of(|it| it.is_mate), of(|_| true));
+        self.has_had_blank_mate |= cut_servers.len() == 2 && cut_servers.iter().flatten().any(|it| it.is_blank);
+        let heard = Heard { cut_servers, mates, all, has_had_blank_mate: self.has_had_blank_mate };
         let has_format_7 = |peer: &Peer| peer.greeted().is_some_and(Greeted::has_format_7);
         if self.is_founder && self.has_format_7 && self.peers.values().all(has_format_7) {
             self.identity.found(&*io.disk(), &heard)?;
         }
-        self.identity.settle(&*io.disk(), &heard, self.is_trusted)?;
+        self.identity.settle(io, &heard, self.is_trusted)?;
         let cut_servers = self.peers.values().filter(|peer| peer.holds_cuts);
         let against = cut_servers.filter(|peer| !peer.greeted().is_some_and(|it| it.is_with(&self.identity)));
         self.is_confirmed |= against.count() < 2;
