@@ -5,7 +5,10 @@
 //! A replica may be a leftover of another cluster, and so may this host. A host goes with its logs if they name a cluster, and
 //! else with most of the replicas, or else with its catalog. It takes no catalog of another, and stops if most replicas are of one.
 
-use std::{sync::Arc, time::{Duration, SystemTime}};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use cutwater_protocol::{
     ClusterId,

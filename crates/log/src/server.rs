@@ -248,7 +248,7 @@ impl LogServer {
 
     fn check_relations(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
         let is_confirmed = self.restore_check.has_confirmed_catalog();
-        self.relation_record.tick(io, &self.catalog, is_confirmed, self.peers.is_confirmed(), &mut self.replicas)
+        self.relation_record.tick(io, &self.catalog, is_confirmed, &mut self.peers, &mut self.replicas)
     }
 
     fn check_disk(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {

@@ -30,8 +30,8 @@ mod tenure;
 mod transfer;
 
 pub(crate) use group::{Conditions, ConfirmedRead, Group, TICK};
-pub use identity::{identify, refilled_at};
 pub(crate) use identity::{Identity, cluster_of};
+pub use identity::{identify, refilled_at};
 pub(crate) use members::Members;
 pub(crate) use peers::{Envelope, Folder, Gossip, LogHead, PeerEvent, PeerMessage, Peers};
 pub(crate) use recovery::{first_term, generation};

@@ -31,6 +31,7 @@ use crate::{
     admission::{Neighbours, Usage},
     catalog_standing::ConfirmedSources,
     machine::Head,
+    relation_record::RecordedRelations,
     storage::{SnapshotChunk, small_file::Writer},
 };
 
@@ -83,6 +84,10 @@ pub(crate) enum Envelope {
     CutsUndone(Epoch),
     /// Since format 9, on a new link and at each tick, unless every log server holds the registry.
     Sources(ConfirmedSources),
+    /// Since format 9, to mates at each tick: the sender cannot tell which relation some of this source's rows are of.
+    RelationsWanted(Publisher),
+    /// The answer to that.
+    Relations(Publisher, RecordedRelations),
 }
 
 /// From one replica of a log to another.

@@ -175,6 +175,11 @@ impl LogServer {
             Envelope::Continuity(logs) => self.on_continuity(&logs),
             Envelope::CutsUndone(epoch) => self.cutter.iter_mut().for_each(|cutter| cutter.end_epoch(epoch)),
             Envelope::Sources(word) => self.catalog_standing.iter_mut().for_each(|it| it.on_word(io, word)),
+            Envelope::RelationsWanted(log) => {
+                let Some(replica) = self.find(log) else { return Ok(()) };
+                self.peers.send(peer, &Envelope::Relations(log, self.relation_record.of(&self.replicas[replica])));
+            }
+            Envelope::Relations(log, recorded) => self.relation_record.on_answer(peer, log, recorded),
             Envelope::Ping => self.peers.send(peer, &Envelope::Pong),
             Envelope::Pong => self.slow_peers.on_pong(io.now(), peer),
         }

@@ -63,6 +63,11 @@ impl KnownRelations {
         serde_json::from_slice(bytes).ok()
     }
 
+    /// Whether it has a relation at this index, and the `other` has the same there.
+    pub fn shares(&self, index: usize, other: &KnownRelations) -> bool {
+        self.0.get(index).is_some_and(|own| own.is_some() && other.0.get(index) == Some(own))
+    }
+
     /// The index and the name of each of its relations that the `other` lacks at that index.
     pub fn not_in<'a>(&'a self, other: &'a KnownRelations) -> impl Iterator<Item = (usize, &'a str)> {
         let differing = self.0.iter().enumerate().filter(|&(index, own)| other.0.get(index) != Some(own));

@@ -3,10 +3,13 @@
 //! A source's rows name their relation by an index, which only the catalog explains. One that has gone back would give that
 //! index to the next new relation, which would then have the rows of another. So the folder records each source's relations.
 //! If the catalog lacks one that has rows, the source's leader puts it back, as a relation that has been removed. If the index
-//! is taken by then, the source publishes nothing more, and the server stops.
+//! is taken by then, the source publishes nothing more, and the server stops, unless its mates show that the rows are those of the
+//! later relation: see [`doubt`].
 //!
 //! The folder also records all the catalog's sources, of whichever server, so that it can put back those that a catalog lacks in
 //! one step, and with their ids. Until it has, the server reports no progress, by which no source is added and its mates do not move.
+
+mod doubt;
 
 use std::{collections::BTreeMap, io, time::Duration};
 
@@ -16,9 +19,12 @@ use cutwater_protocol::{
     log::{Command, Request},
 };
 use cutwater_runtime::{Event, Fatal, Io, Link, NodeId};
-use cutwater_topology::{Catalog, KnownRelations, Publisher, SourceRecords};
+use cutwater_topology::{Catalog, FORMAT_9, KnownRelations, Publisher, SourceRecords};
 
+use self::doubt::Doubt;
+pub(crate) use self::doubt::RecordedRelations;
 use crate::{
+    consensus::{Envelope, Peers},
     machine::StateMachine,
     replica::Replica,
     storage::{LogFiles, small_file},
@@ -34,6 +40,10 @@ pub(crate) struct RelationRecord {
     /// The encoded [`KnownRelations`], by the name of their log; and the [`SourceRecords`].
     recorded: BTreeMap<String, Vec<u8>>,
     file: small_file::Writer<BTreeMap<String, Vec<u8>>>,
+    /// The sources whose record has relations that the catalog lacks.
+    doubts: BTreeMap<Publisher, Doubt>,
+    /// The last such record of each that this process has given up, encoded.
+    given_up: BTreeMap<Publisher, Vec<u8>>,
     /// The version of the catalog with which all of them agree.
     agreed: Option<u64>,
     has_lost_sources: bool,
@@ -45,7 +55,17 @@ impl RelationRecord {
     pub(crate) fn recover(io: &mut dyn Io, catalog: &Catalog, me: NodeId) -> io::Result<Self> {
         let recorded: BTreeMap<_, _> = small_file::read(&*io.disk(), FILE)?.unwrap_or_default();
         let (file, client) = (small_file::Writer::new(FILE, recorded.clone()), Client::new(io, catalog.layout.clone()));
-        Ok(RelationRecord { me, recorded, file, agreed: None, has_lost_sources: false, client, is_asking: false })
+        Ok(RelationRecord {
+            me,
+            recorded,
+            file,
+            doubts: BTreeMap::new(),
+            given_up: BTreeMap::new(),
+            agreed: None,
+            has_lost_sources: false,
+            client,
+            is_asking: false,
+        })
     }
 
     /// Takes an event on a link of `Service::Log` that this node dialed.
@@ -53,15 +73,27 @@ impl RelationRecord {
         self.client.handle(io, link, event)
     }
 
+    /// What it tells a mate that asks about a source.
+    pub(crate) fn of(&self, replica: &Replica) -> RecordedRelations {
+        let (present, given_up) =
+            (self.recorded.get(&replica.group.store().files.log), self.given_up.get(&replica.log));
+        RecordedRelations { present: present.cloned(), given_up: given_up.cloned() }
+    }
+
+    /// Takes that from a mate.
+    pub(crate) fn on_answer(&mut self, mate: NodeId, log: Publisher, recorded: RecordedRelations) {
+        self.doubts.entry(log).and_modify(|doubt| doubt.on_answer(mate, &recorded));
+    }
+
     /// Records the catalog's relations of each source, once no rows are left that it does not explain. Nothing is recorded or put
     /// back by a catalog until it `is_confirmed` that the registry has not gone back to before it. Nor is anything put
-    /// back until the peers have confirmed that the folder `is_of_cluster`.
+    /// back until the peers have confirmed that the folder is of their cluster.
     pub(crate) fn tick(
         &mut self,
         io: &mut dyn Io,
         catalog: &Catalog,
         is_confirmed: bool,
-        is_of_cluster: bool,
+        peers: &mut Peers,
         replicas: &mut [Replica],
     ) -> Result<(), Fatal> {
         self.client.poll(io);
@@ -81,27 +113,44 @@ impl RelationRecord {
             let Publisher::Source(source) = replica.log else { continue };
             let (files, present) = (&replica.group.store().files, catalog.known_relations(source));
             let earlier = self.recorded.get(&files.log).and_then(|it| KnownRelations::decode(it)).unwrap_or_default();
-            let state = replica.machine().filter(|_| replica.is_verified());
+            let is_in_doubt = earlier.not_in(&present).next().is_some();
+            let mut doubt = self.doubts.remove(&replica.log).unwrap_or_default();
+            let state = replica.machine().filter(|_| doubt.can_be_judged(replica));
             let may_have_rows = |&(index, _): &(usize, &str)| match state {
                 Some(StateMachine::Source(source)) => source.has_rows_in(index),
                 _ => true,
             };
-            let (indexes, names): (Vec<_>, Vec<_>) = earlier.not_in(&present).filter(may_have_rows).unzip();
+            let unexplained =
+                earlier.not_in(&present).filter(|&(index, _)| !doubt.is_cleared(index, &earlier, &present));
+            let (indexes, names): (Vec<_>, Vec<_>) = unexplained.filter(may_have_rows).unzip();
             all_agree &= indexes.is_empty();
             if indexes.is_empty() && earlier != present && is_confirmed {
+                self.given_up.extend(is_in_doubt.then(|| (replica.log, earlier.encode())));
                 self.recorded.insert(files.log.clone(), present.encode());
                 has_changed = true;
-            } else if !indexes.is_empty() && state.is_some() {
-                let mended =
-                    catalog.with_relations(source, &earlier, &indexes).ok_or_else(|| conflict(files, &names))?;
-                next = next.or(replica.serving_term().map(|_| mended));
+            } else if is_in_doubt {
+                if !indexes.is_empty() && state.is_some() {
+                    match catalog.with_relations(source, &earlier, &indexes) {
+                        Some(mended) => next = next.or(replica.serving_term().map(|_| mended)),
+                        None if catalog.format < FORMAT_9 || doubt.has_asked_enough(io.now(), &files.log) => {
+                            return Err(conflict(files, &names));
+                        }
+                        None => {
+                            let mates = replica.group.members.other_than(self.me);
+                            mates
+                                .into_iter()
+                                .for_each(|mate| peers.send(mate, &Envelope::RelationsWanted(replica.log)));
+                        }
+                    }
+                }
+                self.doubts.insert(replica.log, doubt);
             }
             replica.set_may_be_misread(indexes.iter().any(|&index| catalog.relation_name(source, index).is_some()));
         }
         if has_changed {
             self.file.poll(io, &self.recorded)?;
         }
-        if let Some(next) = next.filter(|_| is_confirmed && is_of_cluster && !self.is_asking) {
+        if let Some(next) = next.filter(|_| is_confirmed && peers.is_confirmed() && !self.is_asking) {
             tracing::warn!(
                 "the catalog has lost sources or relations that this folder knows of; they get their places back"
             );
