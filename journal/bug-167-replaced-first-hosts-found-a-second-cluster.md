@@ -44,7 +44,10 @@ all three replicas at their old places *after* the later ones began. So each hos
 since then follows no call of that cluster, and says why. That costs a small file at each start and move, which is not waited for beyond 2 s, and some 15 bytes in a call, which earlier builds do not read. It compares two hosts' clocks: one that is ahead by
 more than the time from its last start to the moves has to start on an empty folder to rejoin. The test is `167_put_back_host_starts_alone_beside_all_later_hosts.py`.
 
-**What is left of it.** The two times say nothing if all three of the later replicas have moved again since the put-back hosts last started, or if those hosts ran a version before 0.5.0 until then. The caller's time is then the later, as it is for a host that has really missed the moves.
-A list of all moves with their times, in the catalog, would close the first, and has not been tried. `known_issue_a_host_that_was_put_back_follows_no_replica_that_has_moved_on_since` is expected to fail.
+**Replicas that had all moved again.** The two times said nothing if all three of the later replicas had moved again since the put-back hosts last started. Now a call has the times of the latest 48 moves, and every host
+keeps those that it is told by a caller with its own places of the registry. So a host that gets a replica knows of the moves before. That takes some 13 bytes of a call for each move, and no change of the catalog.
+The test is `a_host_that_was_put_back_follows_no_replica_that_has_moved_on_since`, in `sightings.rs`.
+
+**What is left of it.** The times say nothing if the later hosts ran a version before 0.5.0 until the put-back hosts last started, or have had 48 moves since. The caller's times are then the later, as they are for a host that has really missed the moves.
 An empty replacement that hears a majority of the later hosts, and nothing at the first places, has nothing to tell the histories apart by, and joins them. A name that a resolver's own cache
 keeps at the old address for longer than the founder listens counts as a cluster that is cut off.

@@ -304,3 +304,7 @@ A reviewer who wrote none of these read them as they stood at 5897664, and ran t
 | Four more metrics are excused in `test_monitoring.py` | The old form was wrong, as they are served only at times. `tests/bugs/174_…` sees each of them served, though not through `promtool`. |
 | The script of bug 173 allows a `TypeError` (c273978) | The old form was wrong, as that refusal is the fix. The check of the rows is the same. |
 | `files.rs`, `calls.rs`, `datagrams.rs`, `catalog_check.rs`, `supervisors.rs` and the dataflow's tests | One more case, or a new argument or name. No planted bug has changed, and each still applies. |
+## The known issue of `sightings.rs`
+
+`known_issue_a_host_that_was_put_back_follows_no_replica_that_has_moved_on_since` gave a host only a caller's latest move, from which nothing can be told. A call now has the earlier ones too (bug 167).
+The test that replaces it makes both moves, and must pass. Nobody else has checked this change.

@@ -62,9 +62,9 @@ struct Call {
     /// Whether it hears all of them do so.
     is_whole: bool,
     sent: SystemTime,
-    /// That of the caller's own replica. It is sent after the rest, where a version before 0.5.0 does not read it.
+    /// Those that the caller knows of. They are sent after the rest, where a version before 0.5.0 does not read them.
     #[serde(skip)]
-    arrival: Option<Arrival>,
+    arrivals: Vec<Arrival>,
 }
 
 /// What a host that is called has of its own.
@@ -144,22 +144,23 @@ impl Calls {
             }
             self.due = io.now() + INTERVAL;
             let known = registry_of(&follower.catalog().layout);
+            let is_own = |call: &Call| Some(call.cluster) == follower.cluster();
+            let mut calls = Vec::from_iter(self.receive());
             if !self.is_new {
+                let alike = calls.iter().filter(|call| is_own(call) && call.registry == known);
+                let told = Vec::from_iter(alike.flat_map(|call| &call.arrivals).copied());
                 let is_whole = follower.cluster().is_some_and(|cluster| follower.is_named_by_all(cluster));
-                self.sightings.update(io.wall_clock(), &self.host, &known, is_whole);
+                self.sightings.update(io.wall_clock(), &self.host, &known, is_whole, &told);
             }
             self.call(io, follower);
-            let is_news =
-                |call: &Call| Some(call.cluster) != follower.cluster() || call.is_ahead_of(follower.catalog());
-            let mut calls = Vec::from_iter(self.receive().filter(is_news));
-            let is_own = |call: &Call| Some(call.cluster) == follower.cluster();
+            calls.retain(|call| !is_own(call) || call.is_ahead_of(follower.catalog()));
             if calls.iter().any(is_own) && follower.majority().is_some() {
                 let refilled_at = logs(follower.catalog()).refilled_at;
                 if let Some(call) = calls.iter().find(|call| is_own(call) && call.shows_split(&known, refilled_at)) {
                     return Err(split(call));
                 }
             }
-            let is_undone = |call: &&Call| call.arrival.is_some_and(|it| self.sightings.is_undone(it, &known));
+            let is_undone = |call: &&Call| call.arrivals.iter().any(|&it| self.sightings.is_undone(it, &known));
             if let Some(call) = calls.iter().filter(|call| is_own(call)).find(is_undone) {
                 self.beware_of(io.now(), call);
             }
@@ -195,7 +196,7 @@ impl Calls {
     fn receive(&self) -> impl Iterator<Item = Call> {
         let calls = self.datagrams.receive().into_iter();
         calls
-            .map(|(call, arrival)| Call { arrival: Option::flatten(arrival), ..call })
+            .map(|(call, arrivals)| Call { arrivals: arrivals.unwrap_or_default(), ..call })
             .filter(|call| call.host == self.host)
     }
 
@@ -214,13 +215,13 @@ impl Calls {
             has_majority: follower.majority() == Some(cluster),
             is_whole: follower.is_named_by_all(cluster),
             sent: io.wall_clock(),
-            arrival: self.sightings.arrival(),
+            arrivals: self.sightings.arrivals().to_vec(),
         };
         for Member { host, port, .. } in
             layout.hosts.iter().filter(|it| it.host.name != self.host && !layout.is_drained(it))
         {
             call.host.clone_from(&host.name);
-            self.datagrams.send(&host.name, *port, &(&call, call.arrival));
+            self.datagrams.send(&host.name, *port, &(&call, &call.arrivals));
         }
     }
 }
@@ -257,7 +258,7 @@ impl Call {
     fn shows_split(&self, known: &AddressBook, refilled_at: Option<SystemTime>) -> bool {
         let mut here = known.iter().filter(|(_, replica)| replica.host == self.host);
         self.has_majority
-            && self.arrival.is_some_and(|arrival| arrival.was_missed(known, refilled_at))
+            && self.arrivals.iter().any(|arrival| arrival.was_missed(known, refilled_at))
             && here.any(|(node, replica)| self.registry.incarnation(node) > replica.incarnation)
     }
 
@@ -396,7 +397,7 @@ mod tests {
                 has_majority: heard >= 2,
                 is_whole: heard == 3,
                 sent: SystemTime::UNIX_EPOCH,
-                arrival: None,
+                arrivals: Vec::new(),
             })
         })
     }
