@@ -26,3 +26,12 @@ One more small file in the folder, which is synced when a source's relations cha
 - **Before such a server stopped,** it published the old rows and acknowledged writes, at each restart. It now does neither.
 - **Its advice did not work** while the write-ahead log had the rows. It now names the file that discards those too.
   The test of both is `rows_whose_index_another_relation_has_taken_stop_their_source_until_it_is_begun_anew`, in `crates/log/tests/logs/restores.rs`.
+
+## A relation without rows stopped a server
+A server that holds only sources missed the restore, and the `apply` that gave an empty relation's index to another. It was then sent the later relation's rows, took them for the earlier one's, and stopped at every start.
+
+Since format 9 it first asks its mates what they have recorded (`log/src/relation_record/doubt.rs`). It goes on if one has itself given up the earlier relation for the later, having found no rows, or if both have the later.
+The word of any one mate would not do, as that may never have heard of the earlier relation. And a replica is now judged only once it has applied its log: a mate's word could verify it before that, and it then found no rows where there were some.
+
+That costs two messages at each tick while in doubt. A real conflict stops the server 2 s later, and only once both mates have answered. Meanwhile it neither publishes that source nor takes its writes.
+A server still stops before format 9; or if both it and a mate have missed all that, and the third has restarted since. The test is `tests/bugs/113_empty_undone_relation_stops_no_server.py`.

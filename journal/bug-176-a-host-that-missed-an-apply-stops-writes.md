@@ -16,3 +16,9 @@ And the refusal of a network file now says that the registry has to be up to vou
 **The cost.** See bug 166. The gateway of the host that has missed the `apply` takes no writes until the registry is back. Before format 9 it is as it was.
 
 **The test.** `tests/bugs/176_host_that_missed_an_apply_stands_in_while_the_cut_log_is_down.py`.
+
+**A later attack.** A host that was only cut off during the `apply` had had its catalog confirmed in that epoch, and so ignored its peers' word. Now a later version in the same epoch counts too.
+Such a catalog is only behind, and not undone, so the server closes no link, and still admits gateways that have that very catalog. Otherwise each `apply` that a peer hears of first would have broken off writes.
+The test is `176_host_that_was_cut_off_during_an_apply_admits_present_gateways.py`.
+
+If every other log server that had the later catalog confirmed restarts before that host hears it, none can show that it was not undone. They then all go by the earlier schemas until the registry is back.

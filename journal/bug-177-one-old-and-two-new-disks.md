@@ -11,3 +11,18 @@
 **The cost.** Such a host starts a second later, or three if it is given by name. A new cluster does not, as its founder waited already. One that is called waits while most of the moved registry is down, unless that needs it.
 
 **The test.** `tests/bugs/177_one_old_and_two_new_disks_rejoin.py`.
+
+**A later attack.** If no call came in that second, as the cluster was down or cut off, the three still formed a second cluster. It had the first one's id, and its hosts had heard their whole registry since the moves.
+So they took themselves for a put-back, and stayed apart for good.
+
+Now two empty servers of the cut log are not refilled from a third that has restarted, on another host, unless one of them is trusted (`log/src/consensus/identity.rs`). They wait, take no write, and rejoin once they are called.
+A third that has run on still refills them, as in [bug 178](bug-178-replaced-hosts-ignore-the-last-replica.md). It may have been cut off through all the moves, but it then has seen just what the last replica of a live cluster has.
+
+For that case, and for a disk that was trusted in error, the two folders record when they were refilled, in the name of a file `refilled-…`. Such a host stops when it hears a majority of its own registry, and a caller with another majority tells
+of an earlier move that it lacks. No folder of a put-back has such a time, nor does one host that is replaced afterwards. The third host is left without a majority, keeps its folder, and says what to do.
+
+That costs availability: if two folders of the cut log are lost, and the third server restarts before they are refilled, the cluster waits for `trust-disk`, which voids the cursors. It had gone on by itself, though writes may have been lost.
+The stop compares two hosts' clocks, as [the sightings](bug-167-replaced-first-hosts-found-a-second-cluster.md) do. The tests are `177_one_old_and_two_new_disks_are_called_late.py`, and
+`two_empty_disks_are_refilled_from_a_third_that_has_restarted_only_if_one_is_trusted` in `crates/log/tests/logs/identity.rs`.
+
+**What is left.** Beside a third server that was only cut off, and has never restarted, a second cluster takes writes until it is called. To wait there too would stop every cluster that has lost two disks, until its operator came.

@@ -12,7 +12,8 @@ use crate::data_dir::DataDir;
 ///
 /// Prefer to bring the lost host back, even with an empty disk, which loses nothing. If the trusted disk is older than
 /// it should be, acknowledged writes are lost. In any case all derived data is rebuilt, and every cursor and
-/// acknowledgement becomes void. If both of the servers that are left have restarted, run this for each.
+/// acknowledgement becomes void. If both of the servers that are left have restarted, run this for each. It also lets
+/// a server of the cut log that has restarted refill two empty ones: first make sure that it has not moved to another host.
 #[derive(clap::Args)]
 pub struct TrustDisk {
     /// The log server, such as log-1

@@ -9,15 +9,16 @@
 //! | a folder | joins a cluster |
 //! |---|---|
 //! | of one of its founders | on hearing of it from anyone |
-//! | without entries | that most of the cut log's servers have, or the only one that they have |
+//! | without entries | that most of the cut log's servers have, or the only one that they have, unless that one has restarted alone on another host |
 //! | with entries that nobody vouches for | that its mates and most of the cut log's servers have, and sets those entries aside |
 //! | of another cluster | never |
 //!
 //! Servers share a link only if they are [of one cluster](Identity::is_with), and one serves no stream until most of the cut
 //! log's servers are. Nothing here deletes data. Both ids are the names of empty files, which no damaged sector can change.
 //!
-//! Two empty folders of the cut log are refilled from the third, which may be one that its server has moved away from. None of
-//! the three can tell. So the two record [when that was](refilled_at), and their hosts stop if they hear of an earlier move.
+//! If two folders of the cut log are empty, the third may be one that its server has moved away from, and none of the three can
+//! tell. So it refills them only if it has run on, or on the operator's word. It may still have been cut off, or the operator
+//! wrong. So the two record [when that was](refilled_at), and their hosts stop if they hear of an earlier move.
 
 use std::{
     collections::BTreeSet,
@@ -66,6 +67,8 @@ pub(super) struct Heard<'a> {
     pub(super) all: Vec<Option<&'a Identity>>,
     /// Whether this is one of the cut log's servers, and has at any time heard that another was blank.
     pub(super) has_had_blank_mate: bool,
+    /// Whether the one of them that has a cluster, if there is just one, is on another host and has had no tenure since its start.
+    pub(super) lone_is_in_doubt: bool,
 }
 
 impl Heard<'_> {
@@ -143,7 +146,7 @@ impl Identity {
     pub(super) fn settle(&mut self, io: &mut dyn Io, heard: &Heard, is_trusted: bool) -> Result<(), Fatal> {
         let (disk, others) = (&*io.disk(), &heard.cut_servers);
         let rest_are_blank = others.iter().all(|it| it.is_some_and(|it| it.is_blank || it.cluster.is_some()));
-        let only = only_cluster(others).filter(|_| rest_are_blank || is_trusted);
+        let only = only_cluster(others).filter(|_| rest_are_blank && !heard.lone_is_in_doubt || is_trusted);
         let chosen = heard.majority().or(only).or(only_cluster(&heard.all).filter(|_| is_trusted));
         let fellow = heard.all.iter().flatten().copied().find(|other| other.founders.contains(&self.folder));
         if self.cluster.is_none()

@@ -1,6 +1,6 @@
 //! Disks of another cluster, and machines that are replaced under their name.
 
-use cutwater_log::{LogServer, Settings, identify, trust_disk};
+use cutwater_log::{LogServer, Settings, identify, refilled_at, trust_disk};
 use cutwater_protocol::Position;
 use cutwater_runtime::{Disk, NodeId, simulated::Image};
 use cutwater_topology::{FORMAT_7, SourceId};
@@ -128,6 +128,29 @@ fn a_cut_log_that_has_lost_every_disk_joins_the_sources_only_if_one_is_trusted()
     trust_disk(cluster.world.disk(lost[1])).unwrap();
     cluster.world.run_until(|world| lost.iter().all(|&server| Cluster::has_recovered(world, server)));
     assert_eq!(cluster.write(source), Position(2));
+}
+
+#[test]
+fn two_empty_disks_are_refilled_from_a_third_that_has_restarted_only_if_one_is_trusted() {
+    for trusted in [None, Some(0), Some(1)] {
+        let mut cluster = Cluster::small();
+        let [last, lost @ ..] = [0, 1, 2].map(NodeId);
+        cluster.write(SOURCE);
+        cluster.settle();
+        lost.into_iter().for_each(|server| cluster.world.kill(server));
+        trusted.inspect(|_| cluster.world.restart(last));
+        lost.into_iter().for_each(|server| cluster.restart_on(server, None));
+        if let Some(trusted) = trusted {
+            cluster.world.run_for(LINKS_CLOSE);
+            assert_eq!(lost.map(|server| identify(cluster.world.disk(server)).unwrap().0), [None; 2]);
+            cluster.with_client(|client| client.checker.forget_acknowledgements());
+            trust_disk(cluster.world.disk(NodeId(trusted))).unwrap();
+        }
+        assert_eq!(cluster.write(SOURCE), Position(2));
+        cluster.settle();
+        let is_marked = |server| refilled_at(cluster.world.disk(NodeId(server))).unwrap().is_some();
+        assert_eq!([0, 1, 2].map(is_marked), [false, true, true]);
+    }
 }
 
 /// Cuts a server off, and replaces its machine by one that is empty or has a copy of its disk.

@@ -66,6 +66,11 @@ impl Greeted {
         self.standing.as_ref().map(|standing| &standing.identity)
     }
 
+    /// Whether it has a cluster, and has yet to hear its mates.
+    fn has_only_restarted(&self) -> bool {
+        self.standing.as_ref().is_some_and(|it| it.identity.cluster.is_some() && it.tenure.is_none())
+    }
+
     fn has_format_7(&self) -> bool {
         self.standing.as_ref().is_some_and(|standing| standing.has_format_7)
     }
@@ -161,21 +166,27 @@ impl Peers {
         io.send(link, &(&self.own_address, Standing { has_other, ..self.standing() }));
     }
 
+    /// What speaks for each of the cut log's other servers.
+    fn cut_servers(&self) -> impl Iterator<Item = Option<&Greeted>> {
+        self.peers.values().filter(|peer| peer.holds_cuts).map(Peer::greeted)
+    }
+
     fn settle_identity(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
         let of = |is_wanted: fn(&Peer) -> bool| {
             Vec::from_iter(self.peers.values().filter(|peer| is_wanted(peer)).map(|peer| peer.greeted()?.identity()))
         };
         let (cut_servers, mates, all) = (of(|it| it.holds_cuts), of(|it| it.is_mate), of(|_| true));
         self.has_had_blank_mate |= cut_servers.len() == 2 && cut_servers.iter().flatten().any(|it| it.is_blank);
-        let heard = Heard { cut_servers, mates, all, has_had_blank_mate: self.has_had_blank_mate };
+        let is_in_doubt = |it: &Greeted| it.address.host != self.own_address.host && it.has_only_restarted();
+        let lone_is_in_doubt = self.cut_servers().flatten().any(is_in_doubt);
+        let heard = Heard { cut_servers, mates, all, has_had_blank_mate: self.has_had_blank_mate, lone_is_in_doubt };
         let has_format_7 = |peer: &Peer| peer.greeted().is_some_and(Greeted::has_format_7);
         if self.is_founder && self.has_format_7 && self.peers.values().all(has_format_7) {
             self.identity.found(&*io.disk(), &heard)?;
         }
         self.identity.settle(io, &heard, self.is_trusted)?;
-        let cut_servers = self.peers.values().filter(|peer| peer.holds_cuts);
-        let against = cut_servers.filter(|peer| !peer.greeted().is_some_and(|it| it.is_with(&self.identity)));
-        self.is_confirmed |= against.count() < 2;
+        let against = self.cut_servers().filter(|it| !it.is_some_and(|it| it.is_with(&self.identity))).count();
+        self.is_confirmed |= against < 2;
         Ok(())
     }
 
@@ -218,7 +229,10 @@ impl Peers {
         if self.has_entries && heard.iter().any(|greeted| greeted.turned_away >= TICKS_TURNED_AWAY) {
             return Err(retire(io));
         }
-        let needed = if self.is_trusted { 1 } else { mates().count() };
+        // Its tenure tells two blank mates that they may be refilled from it.
+        let is_blank = |it: Option<&Greeted>| it.and_then(Greeted::identity).is_some_and(|it| it.is_blank);
+        let is_last = self.identity.cluster.is_some() && self.cut_servers().map(is_blank).eq([true; 2]);
+        let needed = if self.is_trusted { usize::from(!is_last) } else { mates().count() };
         // Logs that have begun without an id go on so, as format 7 may take their registry to come into force.
         let is_new = |it: &&Greeted| it.has_format_7() && it.identity().is_some_and(|it| it.is_blank);
         let awaits_founding = self.identity.is_blank && self.has_format_7 && heard.iter().all(is_new);
@@ -283,8 +297,9 @@ fn warn_of(pending: &Greeted, own: &Identity) {
     } else if let Some(theirs) = pending.identity().filter(|it| own.is_blank && it.cluster.is_some()) {
         tracing::warn!(
             "this log server's folder is empty, and that at {host}:{port} has {theirs}. It joins once the cut log's servers are \
-             up and name that cluster. If that folder is left from an earlier cluster, start its host on an empty one. If all \
-             the cut log's folders are lost, restore a backup, or run `cutwater trust-disk` on one of their hosts"
+             up and name that cluster. If that folder is left from an earlier cluster, start its host on an empty one. If it is \
+             the last of the cut log's three, and the log servers have not moved to other hosts, run `cutwater trust-disk` on it. \
+             If all three are lost, restore a backup, or run `cutwater trust-disk` on one of their hosts"
         );
     }
 }
