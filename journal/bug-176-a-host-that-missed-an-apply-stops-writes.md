@@ -19,6 +19,8 @@ And the refusal of a network file now says that the registry has to be up to vou
 
 **A later attack.** A host that was only cut off during the `apply` had had its catalog confirmed in that epoch, and so ignored its peers' word. Now a later version in the same epoch counts too.
 Such a catalog is only behind, and not undone, so the server closes no link, and still admits gateways that have that very catalog. Otherwise each `apply` that a peer hears of first would have broken off writes.
+A registry that was put back answers in its old epoch at first, and a first form of this fix then believed an undone host: `166_source_server_with_an_undone_catalog_refuses_its_gateway.py` failed in two runs of ten.
+So a word does not count that was heard before the registry's answer, and a server asks again as soon as an epoch begins.
 The test is `176_host_that_was_cut_off_during_an_apply_admits_present_gateways.py`.
 
 If every other log server that had the later catalog confirmed restarts before that host hears it, none can show that it was not undone. They then all go by the earlier schemas until the registry is back.

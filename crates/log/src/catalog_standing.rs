@@ -43,6 +43,8 @@ pub(crate) struct CatalogStanding {
     is_confirmed: bool,
     /// The latest that a peer has told of.
     heard: Option<ConfirmedSources>,
+    /// The same, as the answer came. A registry that was put back answers in its old epoch at first, and has undone that word.
+    heard_before_answer: Option<ConfirmedSources>,
 }
 
 impl CatalogStanding {
@@ -58,6 +60,7 @@ impl CatalogStanding {
             answer: None,
             is_confirmed: false,
             heard: None,
+            heard_before_answer: None,
         })
     }
 
@@ -80,18 +83,21 @@ impl CatalogStanding {
 
     /// What it can tell its peers.
     pub(crate) fn word(&self) -> Option<ConfirmedSources> {
-        self.heard.max(self.own_word())
+        let own = |epoch| ConfirmedSources { epoch, version: self.version, digest: self.sources };
+        self.later_word().or(self.confirmed_in().map(own))
     }
 
     /// Asks the registry, unless that has confirmed the catalog in the present `epoch`.
     pub(crate) fn poll(&mut self, io: &mut dyn Io, epoch: Option<Epoch>) -> Instant {
         self.client.poll(io);
         if let Some((asked_in, reply)) = self.client.take_reply() {
-            self.next_asking = io.now() + ASKING_INTERVAL;
             if let Reply::Catalog(stored) = reply {
                 (self.answer, self.is_confirmed) = (Some((asked_in, Catalog::ids_digest_in(&stored.bytes))), false);
+                self.heard_before_answer = self.heard;
                 self.review(io);
             }
+            let has_succeeded = self.confirmed_in() == Some(asked_in);
+            self.next_asking = if has_succeeded { io.now() } else { io.now() + ASKING_INTERVAL };
         }
         if let Some(epoch) = epoch.filter(|_| epoch != self.confirmed_in() && io.now() >= self.next_asking) {
             self.client.submit(io, epoch, Request::Catalog, REPLY_TIMEOUT);
@@ -104,12 +110,10 @@ impl CatalogStanding {
         self.answer.filter(|_| self.is_confirmed).map(|(epoch, _)| epoch)
     }
 
-    fn own_word(&self) -> Option<ConfirmedSources> {
-        self.confirmed_in().map(|epoch| ConfirmedSources { epoch, version: self.version, digest: self.sources })
-    }
-
     fn later_word(&self) -> Option<ConfirmedSources> {
-        self.heard.filter(|_| self.heard > self.own_word())
+        let is_news = |word: &ConfirmedSources| word.version > self.version && self.heard > self.heard_before_answer;
+        let confirmed_in = self.confirmed_in();
+        self.heard.filter(|word| Some(word.epoch) > confirmed_in || Some(word.epoch) == confirmed_in && is_news(word))
     }
 
     fn review(&mut self, io: &mut dyn Io) {

@@ -53,7 +53,7 @@ impl Cluster {
         Cluster::zoned(seed, servers, sources, settings, |_| None)
     }
 
-    /// The same, with a zone for each server and then for the client.
+    /// The same, with a zone for each server and then for the client. A zone has one host.
     pub fn zoned(
         seed: u64,
         servers: usize,
@@ -85,7 +85,7 @@ impl Cluster {
         }]);
         let node = |(id, kind)| Node {
             name: String::new(),
-            host: String::new(),
+            host: zone(id).unwrap_or_default(),
             zone: zone(id),
             port: 0,
             incarnation: Default::default(),

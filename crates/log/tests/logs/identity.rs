@@ -133,7 +133,7 @@ fn a_cut_log_that_has_lost_every_disk_joins_the_sources_only_if_one_is_trusted()
 #[test]
 fn two_empty_disks_are_refilled_from_a_third_that_has_restarted_only_if_one_is_trusted() {
     for trusted in [None, Some(0), Some(1)] {
-        let mut cluster = Cluster::small();
+        let mut cluster = Cluster::zoned(1, 3, 1, Settings::default(), |node| Some(node.to_string()));
         let [last, lost @ ..] = [0, 1, 2].map(NodeId);
         cluster.write(SOURCE);
         cluster.settle();
