@@ -2,6 +2,8 @@
 
 Each is a script that exits with 0 if its promise holds: see bugs/kit.py. It gets namespaces of its own, so that it has
 all ports and leaves no process or mount behind. That takes root.
+
+With BUGS=kafka it runs those of bugs/kafka instead, which need a binary with that feature: see scripts/test-kafka.
 """
 
 import os
@@ -16,7 +18,8 @@ import pytest
 from cluster import BINARY, ROOT
 
 FOLDER = ROOT / "tests/bugs"
-FIXED, OPEN = (sorted(folder.glob("[0-9]*.py")) for folder in (FOLDER, FOLDER / "open"))
+SELECTED = FOLDER / os.environ.get("BUGS", "")
+FIXED, OPEN = (sorted(folder.glob("[0-9]*.py")) for folder in (SELECTED, SELECTED / "open"))
 # A script that fails may wait for minutes. One of an open bug is not given that long.
 SECONDS = {**dict.fromkeys(FIXED, 300), **dict.fromkeys(OPEN, 120)}
 AT_ONCE = max(1, (os.cpu_count() or 1) // 3)

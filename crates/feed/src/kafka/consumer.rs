@@ -98,16 +98,22 @@ impl Brokers {
         let answer = self.metadata.fetch_metadata(None, REQUEST_TIMEOUT);
         self.log_errors();
         answer
+            .with_context(|| Unanswered("its brokers".into()))
             .with_context(|| format!("cannot reach Kafka at {}", self.config.get("bootstrap.servers").unwrap_or("")))?;
         Ok(self.metadata.client().fetch_cluster_id(REQUEST_TIMEOUT))
     }
 
     /// Any broker may be behind, but not on a partition that it has taken or served a record of. So all must agree.
     pub(super) fn describe(&self, topic: &str) -> Result<Description> {
+        self.describe_through(&self.metadata, topic)
+    }
+
+    /// The client then knows the latest leaders that any broker does: of all answers, it keeps those of the highest epoch.
+    fn describe_through(&self, consumer: &BaseConsumer<Log>, topic: &str) -> Result<Description> {
         let ask = || {
-            let metadata = self.metadata.fetch_metadata(Some(topic), REQUEST_TIMEOUT)?;
+            let metadata = consumer.fetch_metadata(Some(topic), REQUEST_TIMEOUT)?;
             let brokers = Vec::from_iter(metadata.brokers().iter().map(|broker| broker.id()));
-            let mut answers = describe(self.metadata.client(), &brokers, topic, REQUEST_TIMEOUT)?;
+            let mut answers = describe(consumer.client(), &brokers, topic, REQUEST_TIMEOUT)?;
             answers.dedup();
             ensure!(answers.len() == 1, "the brokers do not agree on its id and partitions");
             Ok(answers.remove(0))
@@ -139,32 +145,34 @@ impl Brokers {
             ends.add_partition_offset(&topic, number, Offset::End)?;
             topics.insert(topic);
         }
+        // A leader that has not heard of its successor tells its own old end, and no error.
+        for topic in &topics {
+            self.describe_through(&self.uncommitted, topic)?;
+        }
         let answer = self.uncommitted.offsets_for_times(ends, REQUEST_TIMEOUT).inspect_err(|_| self.log_errors());
-        let answer = answer.inspect_err(|_| topics.iter().for_each(|topic| refresh(&self.uncommitted, topic)));
         let ends = answer.with_context(|| Unanswered("where the topics end".into()))?;
         let offset = |end: &TopicPartitionListElem<'_>| match (end.error(), end.offset()) {
             (Ok(()), Offset::Offset(offset)) => Ok((partition_of(end), offset)),
-            _ => {
-                refresh(&self.uncommitted, end.topic());
-                bail!(Unanswered(format!("the end of {}", partition_of(end))))
-            }
+            _ => bail!(Unanswered(format!("the end of {}", partition_of(end)))),
         };
         ends.elements().iter().map(offset).collect()
     }
 
-    /// Looks at the first committed record from this offset on, if there is one yet.
+    /// Looks at the first committed record from the start of `offsets` on. Gives `None` only if a fetch has gone through
+    /// all of them, as the replica that serves it may be behind the one that told where the partition ends.
     pub(super) fn first_record<T>(
         &self,
         partition: &Partition,
-        offset: i64,
+        offsets: Range<i64>,
         look: impl FnOnce(&BorrowedMessage<'_>) -> T,
     ) -> Result<Option<T>> {
+        let offset = offsets.start;
         let (reader, began) = (self.read(&Offsets::from([(partition.clone(), offset)]))?, Instant::now());
         while let Some(left) = REQUEST_TIMEOUT.checked_sub(began.elapsed()) {
             match reader.poll(left)? {
                 Polled::Record(record) => return Ok(Some(look(&record))),
-                Polled::End => return Ok(None),
-                Polled::Nothing => {}
+                Polled::End if reader.0.context().latest_end() >= Some(offsets.end) => return Ok(None),
+                Polled::End | Polled::Nothing => {}
             }
         }
         bail!(Unanswered(format!("{partition}, offset {offset}")))
@@ -222,12 +230,18 @@ impl Reader {
 struct Log {
     /// The library tells the details of an error only to its context.
     latest_error: Mutex<String>,
+    /// The offset at which a fetch last found a partition's end, which the crate `rdkafka` passes on only in that text.
+    latest_end: Mutex<Option<i64>>,
     warned: Mutex<Option<Instant>>,
 }
 
 impl Log {
     fn latest_error(&self) -> String {
         self.latest_error.lock().expect(UNPOISONED).clone()
+    }
+
+    fn latest_end(&self) -> Option<i64> {
+        *self.latest_end.lock().expect(UNPOISONED)
     }
 }
 
@@ -245,6 +259,8 @@ impl ClientContext for Log {
 
     fn error(&self, error: KafkaError, reason: &str) {
         if error.rdkafka_error_code() == Some(Code::PartitionEOF) {
+            let offset = reason.split_once("at offset ").and_then(|(_, rest)| rest.split(' ').next()?.parse().ok());
+            *self.latest_end.lock().expect(UNPOISONED) = offset;
             return;
         }
         reason.clone_into(&mut self.latest_error.lock().expect(UNPOISONED));

@@ -82,7 +82,7 @@ impl Witness {
     /// The record that is at its offset now, or else the next.
     fn look_up(&self, brokers: &Brokers, topic: &str) -> Result<Option<Witness>> {
         let partition = Partition { topic: topic.into(), number: self.partition };
-        brokers.first_record(&partition, self.offset, Witness::of)
+        brokers.first_record(&partition, self.offset..self.offset + 1, Witness::of)
     }
 }
 
@@ -109,7 +109,7 @@ pub(super) fn check(
         for (number, (kept, &offset)) in (0..).zip(kept.iter().zip(&known.offsets)).filter(|(_, it)| it.0.start < *it.1)
         {
             let partition = Partition { topic: name.into(), number };
-            let first = brokers.first_record(&partition, kept.start, |record| record.offset())?;
+            let first = brokers.first_record(&partition, kept.start..offset, |record| record.offset())?;
             ensure!(first.is_none_or(|first| first >= offset), Unproven(name.into()));
         }
     }

@@ -72,10 +72,17 @@ pub struct Options {
 /// Feeds the source until there is an error that only the operator can mend. A lost connection is none.
 pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infallible> {
     let relations = Vec::from_iter(options.topics.iter().map(|(relation, _)| &**relation));
-    let (mut resnapshot, mut lapsed) = (options.resnapshot, None);
+    let (mut resnapshot, mut lapsed, mut has_begun) = (options.resnapshot, None, false);
     loop {
         let mut sink = Sink::open_for_feed(client, source, &relations)?;
-        let Err(error) = Feed::start(&mut sink, options, resnapshot, lapsed.take()).and_then(Feed::stream);
+        let error = loop {
+            let Err(error) = Feed::start(&mut sink, options, resnapshot, lapsed.clone()).and_then(Feed::stream);
+            if !has_begun || !error.is::<Unanswered>() {
+                break error;
+            }
+            tracing::warn!("waiting for Kafka: {error:#}");
+            thread::sleep(CHECK_INTERVAL);
+        };
         if sink.is_held() {
             tracing::warn!("the source has part of a change, and stays as it was until this feed goes on");
         }
@@ -92,7 +99,7 @@ pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infall
             return Err(error);
         }
         tracing::warn!("beginning again: {error}");
-        lapsed = error.downcast().ok();
+        (lapsed, has_begun) = (error.downcast().ok(), true);
     }
 }
 
@@ -321,7 +328,7 @@ impl<'a> Feed<'a> {
         for partition in Vec::from_iter(self.boundaries.awaited().chain(renewing).cloned()) {
             let (offset, end) = (offset_in(self.boundaries.read(), &partition), self.brokers.kept(&partition)?.end);
             if offset < end {
-                let next = self.brokers.first_record(&partition, offset, |record| record.offset())?;
+                let next = self.brokers.first_record(&partition, offset..end, |record| record.offset())?;
                 self.boundaries.pass_over(&partition, next.unwrap_or(end));
                 if next.is_some() {
                     // The reader is merely behind.
