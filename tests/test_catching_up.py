@@ -21,11 +21,17 @@ def diff(cut):
 
 
 @contextmanager
-def gateway():
-    """Its address, and the cursors that it is sent. Of its two diffs, only the second can be acknowledged."""
-    acks = []
+def gateway(refusals=()):
+    """Its address, and the cursors that it is sent. Of its two diffs, only the second can be acknowledged.
+
+    Its first requests get a `429` with the codes in `refusals`.
+    """
+    acks, refusals = [], list(refusals)
 
     def respond(_method, path, _headers, body):
+        if refusals:
+            quota = GONE | {"status": 429, "code": refusals.pop()}
+            return httpx.Response(429, json=quota, headers={"content-type": "application/problem+json"})
         if path.startswith("/v1/watch") and not acks:
             stream = f"{diff(1)}{diff(2)}event: error\ndata: {json.dumps(DELETED)}\n\n"
             return httpx.Response(200, text=stream, headers={"content-type": "text/event-stream"})
@@ -55,3 +61,9 @@ def test_the_quarantine_agent_skips_no_event(tmp_path):
     with gateway() as (url, acks):
         ran = run(url, sys.executable, ROOT / "examples/quarantine/agent.py", tmp_path / "agent.db")
     assert (acks, ran.stdout) == (["c1", "c2"], "cut 1: quarantine vm 1\ncut 2: quarantine vm 2\n"), ran.stderr
+
+
+def test_the_quarantine_agent_waits_out_a_quota(tmp_path):
+    with gateway(["too_many_connections", "too_many_requests", "too_many_streams"]) as (url, acks):
+        ran = run(url, sys.executable, ROOT / "examples/quarantine/agent.py", tmp_path / "agent.db")
+    assert acks == ["c1", "c2"], ran.stderr

@@ -12,12 +12,14 @@ import argparse
 import os
 import sqlite3
 import sys
+import time
 
 from cutwater import Client, Error, Event, Refused, Unavailable
 
 QUERY = "alarms"
 TIMEOUT = 5.0
 """After so many seconds without the cluster, the agent says so, and goes on trying."""
+PASSING_QUOTAS = ("too_many_connections", "too_many_requests", "too_many_streams")
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS quarantined (vm TEXT, port INTEGER, PRIMARY KEY (vm, port));
 CREATE TABLE IF NOT EXISTS actions (id INTEGER PRIMARY KEY, cut INTEGER, action TEXT, vm TEXT, port INTEGER);
@@ -69,11 +71,15 @@ def run(client: Client, db: sqlite3.Connection) -> None:
         except Unavailable as error:
             print(f"still trying: {error}", file=sys.stderr)
         except Refused as refusal:
-            if refusal.code != "cursor_gone":
+            if refusal.code in PASSING_QUOTAS:
+                print(f"still trying: {refusal}", file=sys.stderr)
+                time.sleep(1)
+            elif refusal.code == "cursor_gone":
+                # What happened since is lost, but a snapshot of the present says what is left to do.
+                with db:
+                    db.execute("UPDATE applied SET cursor = NULL")
+            else:
                 raise
-            # What happened since is lost, but a snapshot of the present says what is left to do.
-            with db:
-                db.execute("UPDATE applied SET cursor = NULL")
 
 
 def main() -> None:

@@ -431,17 +431,23 @@ fn unmarked_checkpoint(state: &ProducerState) -> Option<String> {
     (!unmarked.is_empty()).then(|| unmarked.into())
 }
 
-/// Repeats a request for as long as the cluster is unavailable.
+/// Repeats a request for as long as the cluster is unavailable, or the source is at its quota of connections or requests.
 pub(crate) fn retry<T>(mut request: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
     let mut warned = Instant::now();
     loop {
         match request() {
-            Err(error @ Error::Unavailable { .. }) if warned.elapsed() >= WARN_EVERY => {
-                tracing::warn!("waiting for the cluster: {error}");
-                warned = Instant::now();
+            Err(error) if is_transient(&error) => {
+                if warned.elapsed() >= WARN_EVERY {
+                    tracing::warn!("waiting for the cluster: {error}");
+                    warned = Instant::now();
+                }
+                thread::sleep(RETRY_AFTER);
             }
-            Err(Error::Unavailable { .. }) => thread::sleep(RETRY_AFTER),
             outcome => return outcome,
         }
     }
+}
+
+fn is_transient(error: &Error) -> bool {
+    matches!(error, Error::Unavailable { .. }) || matches!(error, Error::Refused(why) if why.status == 429)
 }
