@@ -11,3 +11,11 @@
 **The cost.** Such a feed must unset them, and say the same in `--database`.
 
 **The test.** `tests/bugs/185_libpq_variables_that_protect_a_connection.py`.
+
+## Again
+
+A tester found that `sslmode=require` with `sslrootcert=FILE` checked nothing, where libpq checks the certificate against that file. The refusal above had advised just that.
+Every connection now takes it for `verify-ca`. Unlike libpq, the feed then fails if the file is missing.
+
+`PGSSLCRL` was ignored too, so that a revoked certificate was taken. It is refused now, as are `PGSSLCRLDIR`, `PGSSLCERTMODE=require` and `PGSSLMINPROTOCOLVERSION=TLSv1.3`.
+The test is `tests/bugs/185_a_certificate_that_psql_refuses.py`.

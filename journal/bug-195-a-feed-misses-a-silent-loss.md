@@ -11,3 +11,9 @@
 **The cost.** A partition of over 30 s means a new connection. Behind a proxy that goes on acknowledging, the feed still waits until that gives up.
 
 **The test.** `tests/bugs/195_postgres_feed_notices_a_silent_loss.py`.
+
+## Again, during a snapshot
+
+A tester measured 129 s where the feed was waiting for an answer. The timeout counts only while something is unacknowledged, and the first keepalive left after 120 s. The connection that reads the tables had no timeout at all.
+All three now have it, and send keepalives after 10 s of silence and then every 5 s, unless `--database` says otherwise. A `tcp_user_timeout` below 15 s needs those lowered too.
+The test is `tests/bugs/195_a_silent_loss_during_the_snapshot.py`.

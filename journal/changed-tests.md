@@ -308,3 +308,6 @@ A reviewer who wrote none of these read them as they stood at 5897664, and ran t
 
 `known_issue_a_host_that_was_put_back_follows_no_replica_that_has_moved_on_since` gave a host only a caller's latest move, from which nothing can be told. A call now has the earlier ones too (bug 167).
 The test that replaces it makes both moves, and must pass. Nobody else has checked this change.
+## `sslmode=require` in `test_the_connection_that_reads_the_tables_checks_the_certificate_too`
+
+It expected a feed with `sslmode=require` and `sslrootcert` to take a certificate of another authority, which psql refuses (bug 185). It now expects that to be refused, and one of the named authority to be taken. Nobody else has checked this change.

@@ -403,7 +403,8 @@ def test_row_security_stops_a_snapshot_before_it_holds_the_source(cluster, postg
         ("verify-full", True, "not valid for name"),
         ("verify-ca", True, "the snapshot is written"),
         ("verify-ca", False, "UnknownIssuer"),
-        ("require", False, "the snapshot is written"),
+        ("require", True, "the snapshot is written"),
+        ("require", False, "UnknownIssuer"),
     ],
 )
 def test_the_connection_that_reads_the_tables_checks_the_certificate_too(cluster, postgres, mode, is_trusted, outcome):

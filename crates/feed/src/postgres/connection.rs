@@ -46,11 +46,10 @@ pub(super) struct Connection(pub(super) PgReplicationConnection);
 impl Connection {
     pub(super) fn open(database: &str) -> Result<Connection> {
         // A server that is short of processes, or a proxy without one, breaks the protocol in many ways.
-        let connection =
-            PgReplicationConnection::connect(&conninfo::with_user_timeout(database)).map_err(|error| match error {
-                ReplicationError::Protocol(why) => ReplicationError::TransientConnection(why),
-                error => error,
-            });
+        let connection = PgReplicationConnection::connect(&conninfo::complete(database)).map_err(|error| match error {
+            ReplicationError::Protocol(why) => ReplicationError::TransientConnection(why),
+            error => error,
+        });
         let mut connection = Connection(connection.context("cannot connect to Postgres")?);
         connection.execute(&format!("{SAFE_PATH}; {SETTINGS}"))?;
         catalog::check_server(&mut connection)?;

@@ -41,16 +41,24 @@ pub(super) fn with(text: &str, parameter: &str) -> String {
     format!("{text}{separator}{parameter}")
 }
 
-/// One with a `tcp_user_timeout`, if it has none. No keepalive is sent while a query or the feed's feedback is unacknowledged, so a
-/// connection that is lost in silence would be kept for a quarter of an hour.
-pub(super) fn with_user_timeout(text: &str) -> String {
-    let is_given = Parameters::of(text).nonempty("tcp_user_timeout").is_some();
-    if is_given { text.into() } else { with(text, "tcp_user_timeout=30000") }
+/// These end a connection that is lost in silence. The timeout counts only while something is unacknowledged, so one that waits
+/// for an answer needs the keepalives too.
+const DEFAULTS: [(&str, &str); 3] =
+    [("tcp_user_timeout", "30000"), ("keepalives_idle", "10"), ("keepalives_interval", "5")];
+
+/// What every connection is made with: the operator's string, and what it leaves unsaid.
+pub(super) fn complete(text: &str) -> String {
+    let parameters = Parameters::of(text);
+    let missing = DEFAULTS.into_iter().filter(|(keyword, _)| parameters.nonempty(keyword).is_none());
+    // That is what libpq takes it for.
+    let checks = parameters.get("sslmode") == Some("require") && parameters.nonempty("sslrootcert").is_some();
+    let added = missing.chain(checks.then_some(("sslmode", "verify-ca")));
+    added.fold(text.into(), |text, (keyword, value)| with(&text, &format!("{keyword}={value}")))
 }
 
 /// The variables of libpq that choose a server, a database or a table, or protect the way there. Each has the keyword that
 /// overrules it, if any does, and the values that the feed goes by anyway.
-const VARIABLES: [(&str, &str, &str); 12] = [
+const VARIABLES: [(&str, &str, &str); 16] = [
     ("PGOPTIONS", "", ""),
     ("PGSERVICE", "", ""),
     ("PGHOST", "host", "localhost"),
@@ -63,6 +71,10 @@ const VARIABLES: [(&str, &str, &str); 12] = [
     ("PGCHANNELBINDING", "channel_binding", "prefer"),
     ("PGREQUIREAUTH", "", ""),
     ("PGGSSENCMODE", "", "disable prefer"),
+    ("PGSSLCRL", "", ""),
+    ("PGSSLCRLDIR", "", ""),
+    ("PGSSLCERTMODE", "", "disable allow"),
+    ("PGSSLMINPROTOCOLVERSION", "", "TLSv1 TLSv1.1 TLSv1.2"),
 ];
 
 /// Refuses what psql would heed and no connection of the feed does, as the two could then read different tables.
@@ -226,6 +238,14 @@ mod tests {
         ] {
             assert_eq!(Conninfo::parse(uri).unwrap().attempts, Conninfo::parse(keywords).unwrap().attempts, "{uri}");
         }
+    }
+
+    #[test]
+    fn a_string_is_completed_only_with_what_it_leaves_unsaid() {
+        let given = "postgres://db?keepalives_idle=1&sslmode=require";
+        assert_eq!(complete(given), format!("{given}&tcp_user_timeout=30000&keepalives_interval=5"));
+        let conninfo = Conninfo::parse(&complete("sslmode=require sslrootcert=ca")).unwrap();
+        assert_eq!(conninfo.verification, Verification::Authority(Some("ca".into())));
     }
 
     #[test]

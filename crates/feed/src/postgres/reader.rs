@@ -15,7 +15,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 use super::{
     catalog::Definition,
     connection::{SAFE_PATH, SETTINGS, identifier, literal},
-    conninfo::Conninfo,
+    conninfo::{self, Conninfo},
     table::{Cell, Table},
 };
 
@@ -33,7 +33,8 @@ impl Reader {
     /// Begins a transaction with a snapshot that another has exported.
     pub(super) fn open(database: &str, snapshot: &str) -> Result<Reader> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let client = runtime.block_on(connect(&Conninfo::parse(database)?)).context("cannot connect to Postgres")?;
+        let conninfo = Conninfo::parse(&conninfo::complete(database))?;
+        let client = runtime.block_on(connect(&conninfo)).context("cannot connect to Postgres")?;
         let reader = Reader { client, runtime };
         reader.exists(&format!("{SAFE_PATH}; {SETTINGS}"))?;
         let import =
