@@ -98,10 +98,10 @@ class Kafka:
 class KafkaFeed(Feed):
     """`cutwater feed kafka db`, with these properties."""
 
-    def __init__(self, cluster, properties=""):
+    def __init__(self, cluster, properties="", *flags):
         cluster.define({"kafka.properties": properties})
         self.errors = tempfile.TemporaryFile("a+")
-        command = [cluster.binary, "feed", "kafka", "db", "--brokers", f"127.0.0.1:{PORT + 81}", "--config", cluster.folder / "kafka.properties", "--log", "info"]
+        command = [cluster.binary, "feed", "kafka", "db", "--brokers", f"127.0.0.1:{PORT + 81}", "--config", cluster.folder / "kafka.properties", "--log", "info", *flags]
         self.process = subprocess.Popen(command, env=access(cluster), stderr=self.errors)
 
     def await_row(self, cluster, id):

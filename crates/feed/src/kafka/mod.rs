@@ -239,7 +239,7 @@ impl<'a> Feed<'a> {
             )),
             Err(error) if self.skip_bad_rows => {
                 tracing::warn!("leaving out {partition}, offset {offset}: {error:#}");
-                Ok(topic.convert(record.key(), None).ok())
+                Ok(topic.leave_out(record.key(), record.payload()))
             }
             Err(error) => Err(anyhow!(
                 "{partition}, offset {offset}: {error:#}. To go on, leave the record out with --skip-bad-rows"

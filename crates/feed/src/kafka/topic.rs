@@ -83,6 +83,16 @@ impl Topic {
         Ok(Change::Upsert(row))
     }
 
+    /// What a record that does not fit does: it deletes the row that it would have replaced, if that can be told.
+    pub(super) fn leave_out(&self, key: Option<&[u8]>, value: Option<&[u8]>) -> Option<Change> {
+        if key.is_some() {
+            return self.convert(key, None).ok();
+        }
+        let mut fields: Fields = serde_json::from_slice(value?).ok()?;
+        fields.retain(|name, _| self.relation.columns.iter().any(|column| column.is_key && column.name == *name));
+        self.convert(Some(&serde_json::to_vec(&fields).ok()?), None).ok()
+    }
+
     /// A key is a JSON object. For one column it may also be a JSON string, or plain text.
     fn convert_key(&self, key: &[u8]) -> Result<Row> {
         let columns = &self.relation.columns;
