@@ -269,7 +269,8 @@ impl Evaluation for WorkerRunner {
             self.worker.step();
             let allowance = self.worker.allowance(self.limits.memory).min(self.limits.ceiling);
             exhausted = self.worker.outgrows(&self.plan, allowance);
-            if exhausted.is_some() && self.may_fit_afresh() {
+            if let Some(Exhausted { relation, bytes }) = exhausted.as_ref().filter(|_| self.may_fit_afresh()) {
+                tracing::warn!(relation, bytes, "has filled its memory, perhaps with garbage, so its copy loads again");
                 group.give_up();
                 return Ok(Instant::START);
             }
