@@ -38,3 +38,6 @@ that it has left. The replicas report their earliest too, in case the gateway ha
 The report of a new hold is sent before the merged diff is asked for, but that does not wait for the replicas to have synced it.
 
 **Its tests.** `tests/bugs/084_restart_of_the_logs_voids_a_merged_diff.py`, and the three that use `check_that_a_hold_outlasts`.
+
+**A reviewer** saw that the leader ignores a replica's hold which the floor has passed, as one may have that was down for long, and that such a hold hid the replica's later ones. It now reports the earliest that the floor
+has not passed. That matters only if the leader has missed the later hold, its gateway has restarted, and the third replica is away. The test is `a_hold_that_the_floor_has_passed_does_not_hide_a_later_one`.

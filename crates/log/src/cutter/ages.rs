@@ -133,6 +133,11 @@ impl Ages {
         self.holds.front().map(|hold| hold.cut)
     }
 
+    /// The earliest of those from a cut on.
+    pub(super) fn held_from(&self, first: Cut) -> Option<Cut> {
+        self.holds.iter().map(|hold| hold.cut).find(|&cut| cut >= first)
+    }
+
     /// Saves the new holds without waiting for the next sample.
     pub(super) fn save_holds(&mut self, disk: &dyn Disk, now: Instant) {
         if !self.unsaved_holds.is_empty() {

@@ -44,6 +44,8 @@ pub(super) struct Floor {
     asking: bool,
     /// The highest cut at which the registry is known to have settled.
     settled: Cut,
+    /// The floor at the last sample.
+    published: Cut,
     /// The earliest hold that each replica has last reported, and when. These are not repeated, or they would never end.
     peer_holds: BTreeMap<NodeId, (Cut, Instant)>,
 }
@@ -59,6 +61,7 @@ impl Floor {
             candidate: Cut(0),
             asking: false,
             settled: Cut(0),
+            published: Cut(0),
             peer_holds: BTreeMap::new(),
         }
     }
@@ -77,9 +80,10 @@ impl Floor {
         self.ages.hold(now, cut, lasts.min(self.retention));
     }
 
-    /// The earliest cut at which this replica has been asked to hold the floor.
+    /// The earliest cut at which this replica has been asked to hold the floor, and which that has not passed. The leader
+    /// ignores any other, which would hide the later ones.
     pub(super) fn held(&self) -> Option<Cut> {
-        self.ages.held()
+        self.ages.held_from(self.published)
     }
 
     /// A replica has reported its earliest hold.
@@ -113,7 +117,7 @@ impl Floor {
         if now < self.next_sample {
             return false;
         }
-        self.next_sample = now + INTERVAL;
+        (self.next_sample, self.published) = (now + INTERVAL, cuts.floor);
         self.ages.note(disk, now, cuts, health.reached(now, self.epoch, cuts.cut));
         true
     }
@@ -150,6 +154,27 @@ impl Floor {
         if cut > current.max(self.settled) && !self.asking {
             self.asking = true;
             client.submit(io, (epoch, cut), Request::Change(Command::Seal { epoch, cut }), SEAL_TIMEOUT);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_runtime::simulated::SimulatedDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_hold_that_the_floor_has_passed_does_not_hide_a_later_one() {
+        let (disk, retention, health) =
+            (SimulatedDisk::new(0), Duration::from_secs(10), Health::new(&cutwater_topology::Layout::default()));
+        let mut floor = Floor::new(&disk, Instant::START, retention, Epoch { began: 1, nonce: 1 });
+        floor.hold(Instant::START, Cut(5), retention / 2);
+        floor.hold(Instant::START, Cut(20), retention);
+        for (step, published, reported) in [(1, 5, Some(Cut(5))), (2, 6, Some(Cut(20))), (3, 21, None)] {
+            let cuts = Cuts { cut: Cut(30), floor: Cut(published), ..Cuts::default() };
+            floor.sample(&disk, Instant::START + INTERVAL * step, &health, &cuts);
+            assert_eq!(floor.held(), reported);
         }
     }
 }
