@@ -343,6 +343,7 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 202: a drain or a backup dropped the sources that a restored registry had lost, and `follows` named the wrong one](bug-202-lost-sources-and-moves-backups-and-follows.md)
 - [Bug 203: a Postgres feed began a large transaction anew for ever](bug-203-a-large-transaction-starts-over.md)
 - [Bug 204: one bad row makes a program's process take nearly three times its `memory`](bug-204-a-runaway-takes-more-than-it-counts.md)
+- [Bug 205: the end of a gap held an idle tenant to less than its highest quota](bug-205-idle-tenant-misses-its-highest-quota.md)
 - [Bug 209: a Kafka feed passed over committed records](bug-209-kafka-feed-passed-over-committed-records.md)
 - [Bug 210: a cut had half of a Kafka transaction while a deposed leader still answered](bug-210-half-a-kafka-transaction-from-a-deposed-leader.md)
 - [Bug 211: a Kafka feed exited if the brokers were away when it noticed a restore](bug-211-kafka-brokers-away-at-a-restore.md)

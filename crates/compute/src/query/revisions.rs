@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use cutwater_protocol::Cut;
-use cutwater_topology::{Network, Quotas, Revision, RevisionId};
+use cutwater_topology::{Network, QuotaTable, Quotas, Revision, RevisionId};
 
 pub(crate) struct Revisions {
     /// Each revision with its first cut, in order. The first also stands for all earlier cuts.
@@ -55,6 +55,11 @@ impl Revisions {
     pub(crate) fn quotas(&self, tenant: &str, cut: Cut) -> Quotas {
         let quotas = self.kept[self.index_at(cut)..].iter().map(|(_, revision)| revision.network.quotas.of(tenant));
         quotas.reduce(Quotas::max).expect("there is always one")
+    }
+
+    /// The highest that it has ever had, given the catalog's `former` ones.
+    pub(crate) fn highest_quotas(&self, tenant: &str, former: Option<&QuotaTable>) -> Quotas {
+        former.iter().fold(self.quotas(tenant, Cut(0)), |quotas, former| quotas.max(former.of(tenant)))
     }
 
     /// Forgets all but the ids of those that are in force at no cut from this one on.

@@ -436,7 +436,7 @@ impl Tenants {
         if self.throttled.contains(&id) {
             return Ok(());
         }
-        tenant.follow_quotas(&self.revisions, &self.backlog);
+        tenant.follow_quotas(&self.revisions, self.former_quotas.as_ref(), &self.backlog);
         if tenant.owes_an_answer()
             && let Some(task) = self.pool.withdraw(id)
         {
@@ -561,11 +561,10 @@ impl Tenants {
         }
         let id = TenantId(self.next_id);
         let text = str::from_utf8(name).expect("a symbol is text");
-        let quotas = self.revisions.quotas(text, Cut(0));
         let tenant = Tenant::new(
             id,
             text.into(),
-            self.former_quotas.iter().fold(quotas, |quotas, former| quotas.max(former.of(text))),
+            self.revisions.highest_quotas(text, self.former_quotas.as_ref()),
             Parallelism::new(self.limits.large_step_work),
         );
         self.next_id += 1;

@@ -23,7 +23,7 @@ use std::{
 use cutwater_engine::{Budget, Parallelism, Tenant as Engine, Usage};
 use cutwater_protocol::{Cut, QueryId};
 use cutwater_rows::Changes;
-use cutwater_topology::{Quotas, RevisionId, ViewId};
+use cutwater_topology::{QuotaTable, Quotas, RevisionId, ViewId};
 
 pub(crate) use self::{
     fork::Fork,
@@ -160,13 +160,15 @@ impl Tenant {
     }
 
     /// Takes the quotas that it has from its cut on, unless it is in a task.
-    pub(crate) fn follow_quotas(&mut self, revisions: &Revisions, backlog: &Backlog) {
+    pub(crate) fn follow_quotas(&mut self, revisions: &Revisions, former: Option<&QuotaTable>, backlog: &Backlog) {
         if self.quotas_of == Some(revisions.latest().0) {
             return;
         }
         self.catch_up(backlog);
         let Some(engine) = &mut self.engine else { return };
         let quotas = revisions.quotas(&self.name, self.cut.next());
+        // A rebuild has the highest, though the tenant may have been idle for as long as it had those.
+        engine.set_budget(budget(revisions.highest_quotas(&self.name, former)));
         engine.set_budget(budget(quotas));
         (self.quotas, self.quotas_of) = (quotas, Some(revisions.at(self.cut.next()).id));
     }
