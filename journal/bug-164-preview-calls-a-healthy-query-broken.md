@@ -27,15 +27,23 @@ for lack of the room that those take. And one that was registered during the gap
 - The rows before a gap now serve only to find the last answers, and runaways. The outcomes come from one engine, over the rows after the revision alone: the queries that do not wait, and then those that do, by their ids, as in an evaluator.
 - A query counts from an empty answer if the registry lacked it before the gap, and it has been behind the failure in every revision since.
 
-That script now finds no difference in 154 previews.
+A second tester found two more, with a lowered quota and with a query that came late. `tests/hunt/previews.py`, which compares previews with applies, and a reading of the evaluator gave these:
+
+- A query that was listed only for being beyond a lowered quota took no room from those that wait. It lives on, so it does. `findings.rs` keeps the two kinds apart, and such queries are now looked for last, among all of the tenant's.
+- A query that was registered during the gap was run over the rows before it, and then held to 12 quotas. It has never met those rows, so it is now only rebuilt over the rows after the revision, as by its evaluator.
+- A query that a revision had put behind an older failure was counted from the cut before that failure. Its last cut is now found by going back through the revisions.
+- A tenant that is beyond a lowered quota may keep what it had. At a revision's cut that includes the queries which begin to wait there, and the preview had left them out.
+- If such a tenant loses a query, the standby evaluator often hears of that before it comes to the cut. It then counts only what the others had, and ends one that has grown and is beyond the quota by itself. That is within
+  the contract, so the evaluator is as it was, and the preview judges the cut a second time in that way. A query that fails only then is listed, and has its diff too.
+- One difference was the evaluator's fault: [bug 205](bug-205-idle-tenant-misses-its-highest-quota.md).
 
 **The cost.** A preview takes as long as a restart would, and up to 2.3 times that for a query that needs over a quota of work. It then needs the registry to answer meanwhile. That of a mend loads its tenants' queries once more,
-and holds their views once more. A runaway that waits in a gap costs it 17 quotas, where it cost one. A lowered `work` may end a query that was not listed, if a few of its rows are far dearer than the rest.
+and holds their views once more. A runaway that was registered before a gap costs it 17 quotas, where it cost one. A tenant that loses a query and stays beyond its quota is loaded twice. A lowered `work` may end a query that was not listed, if a few of its rows are far dearer than the rest.
 
 **The test.** `tests/bugs/164_*.py`. The scripts that the tester wrote against 940e86f hold too.
 
 **Still open.** At the end of a gap an evaluator allows any query up to 1,036 quotas for its joins. A preview must either do the same, and wait that long for each runaway, or allow less, and list a query that would pass.
 Nothing that is recorded tells the two apart, so each is left in one case, with a script in `tests/bugs/open/164_*.py`:
 
-- It allows less for the mend's cut, unless work has been recorded. So a query that was cheap before the failure and has gained over 12 quotas since is listed wrongly.
-- It allows as much for the cut before the failure. So a runaway that was registered during the gap, over rows that were there before it, delays the preview for as long as it will delay its own tenant after the mend, or until it is deleted.
+- It allows less to a query that had an answer before the gap, unless work has been recorded. So a query that was cheap before the failure and has gained over 12 quotas since is listed wrongly.
+- It allows as much to a query that was registered during the gap. So such a runaway delays the preview for as long as it will delay its own tenant after the mend, or until it is deleted.

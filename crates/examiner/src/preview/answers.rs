@@ -3,25 +3,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_api::{AnswerPreview, Change, Preview};
-use cutwater_engine::{Outcome, PublicView};
+use cutwater_engine::PublicView;
 use cutwater_protocol::{examine::Failure, log::RegisteredQuery};
-use cutwater_rows::{Changes, ChangesBuilder, Sign, Tally, Value};
-use cutwater_topology::{Audience, Catalog, Network, Shard, View, ViewId};
+use cutwater_rows::{Changes, ChangesBuilder, Tally, Value};
+use cutwater_topology::{Audience, Catalog, Network, Outage, Shard, View, ViewId};
 
 use super::{
-    broken, owner,
+    findings::Findings,
     programs::Relations,
     tenant::{TenantPreview, Waiting},
 };
-use crate::{
-    scope::{budget, to_json},
-    task::Cluster,
-};
+use crate::{scope::budget, task::Cluster};
 
-/// How many inserted rows of an answer are shown, and how many deleted ones. A longer row is never shown.
-const SAMPLE_ROWS: usize = 3;
-const SAMPLE_ROW_BYTES: usize = 1024;
 /// The versions of a public view.
 pub(super) const BEFORE: u64 = 1;
 pub(super) const AFTER: u64 = 2;
@@ -65,14 +58,16 @@ pub(super) struct Views {
 /// Adds the answers that would change, and the queries that would outgrow their quotas. `queries` are by tenant.
 pub(super) async fn compare(
     (cluster, catalog): (&Cluster, &Catalog),
-    next: &Network,
+    (next, outage): (&Network, &Outage),
     mut relations: Relations,
     queries: &[RegisteredQuery],
-    preview: &mut Preview,
+    (waiting, findings): (&Waiting, &mut Findings),
 ) -> Result<(), Failure> {
     let (present, mut views) = (&*cluster.network, Views::default());
     for id in views_of(queries) {
-        let (old, new) = (&present.views[&id], &next.views[&id]);
+        let old = &present.views[&id];
+        // Nobody reads the difference of one that would be in a gap.
+        let new = Some(&next.views[&id]).filter(|new| outage.behind(&new.from).is_empty()).unwrap_or(old);
         let lost = Vec::from_iter(old.from.iter().filter(|output| !new.from.contains(output)));
         let gained = Vec::from_iter(new.from.iter().filter(|output| !old.from.contains(output)));
         relations.load(cluster, [&lost[..], &gained].concat()).await?;
@@ -94,7 +89,7 @@ pub(super) async fn compare(
     }
     drop(relations);
     for own in by_tenant(&affected) {
-        report(TenantPreview::new((cluster, catalog), next, &views, own).step().await, preview);
+        TenantPreview::new((cluster, catalog), next, &views, own).step(waiting, findings).await;
         if cluster.patience.times() == 0 {
             break;
         }
@@ -108,7 +103,7 @@ pub(super) async fn recall(
     next: &Network,
     (mut earlier, relations): (BTreeMap<ViewId, Vec<Changes>>, &mut Relations),
     queries: &[RegisteredQuery],
-    (waiting, preview): (&mut Waiting, &mut Preview),
+    (waiting, findings): (&mut Waiting, &mut Findings),
 ) -> Result<(), Failure> {
     let mut views = Views::default();
     for id in views_of(queries) {
@@ -120,7 +115,7 @@ pub(super) async fn recall(
         views.add_rows((id, view), before);
     }
     for own in by_tenant(&Vec::from_iter(queries)) {
-        report(TenantPreview::new((cluster, catalog), next, &views, own).recall(waiting).await, preview);
+        TenantPreview::new((cluster, catalog), next, &views, own).recall(waiting, findings).await;
         if cluster.patience.times() == 0 {
             break;
         }
@@ -129,18 +124,16 @@ pub(super) async fn recall(
 }
 
 /// Adds the outcomes of the queries that wait. `queries` are all of their tenants' that would be answered, by tenant.
-/// Those that the preview has as broken take no room.
 pub(super) async fn resume(
     (cluster, catalog): (&Cluster, &Catalog),
     next: &Network,
     (views, waiting): (&Views, &Waiting),
     queries: &[RegisteredQuery],
-    preview: &mut Preview,
+    findings: &mut Findings,
 ) {
-    let broken = BTreeSet::from_iter(preview.broken.iter().map(|it| (it.tenant.clone(), it.query.clone())));
-    let left = Vec::from_iter(queries.iter().filter(|&query| !broken.contains(&(owner(query), query.name.clone()))));
+    let left = Vec::from_iter(queries.iter().filter(|query| !findings.is_ended(query.known.id)));
     for own in by_tenant(&left) {
-        report(TenantPreview::new((cluster, catalog), next, views, own).resume(waiting).await, preview);
+        TenantPreview::new((cluster, catalog), next, views, own).resume(waiting, findings).await;
         if cluster.patience.times() == 0 {
             break;
         }
@@ -149,16 +142,6 @@ pub(super) async fn resume(
 
 fn by_tenant<'l, 'q>(queries: &'l [&'q RegisteredQuery]) -> Vec<&'l [&'q RegisteredQuery]> {
     queries.chunk_by(|a, b| a.tenant == b.tenant).collect()
-}
-
-fn report(outcomes: Vec<(&RegisteredQuery, Outcome)>, preview: &mut Preview) {
-    for (query, outcome) in outcomes {
-        match outcome {
-            Outcome::Changed(changes) if changes.iter().all(Changes::is_empty) => {}
-            Outcome::Changed(changes) => preview.queries.push(describe(query, &changes)),
-            Outcome::Failed(exceeded) => preview.broken.push(broken(query, exceeded.to_string())),
-        }
-    }
 }
 
 pub(super) fn is_lowered(present: &Network, next: &Network, tenant: &str) -> bool {
@@ -197,20 +180,5 @@ impl Views {
         } else {
             self.rows.insert(id, Shares::new(view, rows));
         }
-    }
-}
-
-fn describe(query: &RegisteredQuery, changes: &[Changes]) -> AnswerPreview {
-    let rows = |wanted| changes.iter().flat_map(Changes::iter).filter(move |(sign, _)| *sign == wanted).map(|it| it.1);
-    let sample = |sign| {
-        let short = rows(sign).filter(|row| row.as_bytes().len() <= SAMPLE_ROW_BYTES);
-        short.take(SAMPLE_ROWS).map(|row| row.values().map(to_json).collect()).collect()
-    };
-    AnswerPreview {
-        tenant: owner(query),
-        query: query.name.clone(),
-        inserts: rows(Sign::Insert).count(),
-        deletes: rows(Sign::Delete).count(),
-        sample: Change { insert: sample(Sign::Insert), delete: sample(Sign::Delete) },
     }
 }

@@ -1,7 +1,7 @@
 //! What a preview does about programs that have failed at its cut.
 //!
 //! A query that would still wait for one gets no diff. One that would go on gets a merged diff from its last answer, which
-//! is that of the cut before the gap. Once the streams have dropped that cut, the answer is the one that the registry has
+//! is that of the cut before it began to wait. Once the streams have dropped that cut, the answer is the one that the registry has
 //! saved there. If it had no room for that, the whole new answer is counted.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,13 +13,24 @@ use cutwater_protocol::{
     log::{self, AnswerId, RegisteredQuery},
 };
 use cutwater_rows::Changes;
-use cutwater_topology::{Catalog, Network, Outage, Output, ProgramId, Publisher, Shard, ViewId};
+use cutwater_topology::{Catalog, Network, Outage, Output, ProgramId, Publisher, Revision, Shard, ViewId};
 
 use crate::task::{Cluster, Wanted};
 
 /// The programs that have failed at the cut and are yet to be mended, each with the first cut of its gap.
 #[derive(PartialEq, Eq)]
 pub(super) struct Failed(BTreeMap<ProgramId, Cut>);
+
+/// The queries that are answered before a revision or after it, each list by tenant.
+#[derive(Default)]
+pub(super) struct Groups {
+    /// Those that do not wait at present.
+    pub current: Vec<RegisteredQuery>,
+    /// Those among them that would begin to.
+    pub leaving: BTreeSet<QueryId>,
+    /// Those that would go on, by the last cut before they began to wait.
+    pub resuming: BTreeMap<Cut, Vec<RegisteredQuery>>,
+}
 
 impl Failed {
     pub async fn fetch(cluster: &Cluster) -> Failed {
@@ -34,65 +45,80 @@ impl Failed {
         self.0.contains_key(&program)
     }
 
-    /// The queries that would be answered, by the last cut at which they were, unless that is the present one. Each is left with
-    /// the views that it reads, as it does not wait for one that it only names.
+    /// Sorts queries by what the failures mean for them. Each is left with the views that it reads, as it does not wait for one that
+    /// it only names.
     pub fn group(
         &self,
-        present: &Network,
+        (cluster, catalog): (&Cluster, &Catalog),
         (next, after): (&Network, &Outage),
         queries: Vec<RegisteredQuery>,
-    ) -> BTreeMap<Option<Cut>, Vec<RegisteredQuery>> {
+    ) -> Groups {
+        let present = &*cluster.network;
         let before = present.outage(|program| self.has(program));
-        let behind = |network: &Network, outage: &Outage, query: &RegisteredQuery| {
-            outage.behind(query.known.views.iter().flat_map(|view| &network.views[view].from))
-        };
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        let revisions = catalog.revisions.iter().rev().filter(|it| it.number <= cluster.at.revision);
+        let past = Vec::from_iter(revisions.map(|it| (it, it.network.outage(|program| self.has(program)))));
+        let mut groups = Groups::default();
         for mut query in queries {
-            if !(behind(present, &before, &query).is_empty() && behind(next, after, &query).is_empty())
+            let waits = |query: &RegisteredQuery| {
+                [(present, &before), (next, after)]
+                    .map(|(network, outage)| self.gap_of(query, network, outage).is_some())
+            };
+            if waits(&query) != [false; 2]
                 && let Ok((_, read)) = present.compile_query(&query.text, query.tenant == Shard::OPERATOR)
             {
                 query.known.views = read;
             }
-            if behind(next, after, &query).is_empty() {
-                let last = behind(present, &before, &query).iter().map(|program| self.0[program].previous()).min();
-                groups.entry(last).or_default().push(query);
+            match waits(&query) {
+                [false, will_wait] => {
+                    groups.leaving.extend(will_wait.then_some(query.known.id));
+                    groups.current.push(query);
+                }
+                [true, false] => groups.resuming.entry(self.last_cut(&query, cluster, &past)).or_default().push(query),
+                [true, true] => {}
             }
         }
         groups
     }
 
-    /// Those of a group that are known never to have had an answer: they were registered after its `last` cut, and have been behind
-    /// its failure in every revision since.
-    pub async fn never_answered(
-        &self,
-        (cluster, catalog): (&Cluster, &Catalog),
-        group: &[RegisteredQuery],
-        last: Cut,
-    ) -> Result<Vec<QueryId>, Failure> {
-        let all = Wanted { output: Output { publisher: Publisher::Registry, relation: registry::QUERY }, having: None };
-        let rows = match cluster.load_at([all], last).await {
-            Err(Failure::Gone | Failure::InGap) => return Ok(Vec::new()),
-            rows => rows?,
-        };
-        let mut younger = BTreeMap::from_iter(group.iter().map(|query| (query.known.id, &query.known.views)));
-        for (_, row) in rows[&all].iter() {
-            if let RegistryRow::Query { id, .. } = RegistryRow::decode(registry::QUERY, row) {
-                younger.remove(&id);
-            }
-        }
-        for revision in catalog.revisions.iter().rev().filter(|it| it.number <= cluster.at.revision) {
-            let network = &revision.network;
-            let outage = network.outage(|program| self.0.get(&program) == Some(&last.next()));
-            younger.retain(|_, views| {
-                let there = Option::<Vec<_>>::from_iter(views.iter().map(|view| network.views.get(view)));
-                there.is_none_or(|views| !outage.behind(views.iter().flat_map(|view| &view.from)).is_empty())
-            });
-            if revision.in_force_at.is_some_and(|at| at <= (cluster.at.epoch, last)) {
-                break;
-            }
-        }
-        Ok(younger.into_keys().collect())
+    /// The first cut of the earliest gap that a query is behind in a network.
+    fn gap_of(&self, query: &RegisteredQuery, network: &Network, outage: &Outage) -> Option<Cut> {
+        let views = query.known.views.iter().filter_map(|view| network.views.get(view));
+        outage.behind(views.flat_map(|view| &view.from)).iter().map(|program| self.0[program]).min()
     }
+
+    /// The cut after which a query has been behind these failures without a break. A revision may have put it behind one that
+    /// had begun before, or moved it from one to another. `past` has the latest revision first.
+    fn last_cut(&self, query: &RegisteredQuery, cluster: &Cluster, past: &[(&Revision, Outage)]) -> Cut {
+        let mut last = cluster.at.cut;
+        for (revision, outage) in past {
+            let Some(gap) = self.gap_of(query, &revision.network, outage).filter(|&gap| gap <= last) else { break };
+            match revision.in_force_at.filter(|&since| since > (cluster.at.epoch, gap)) {
+                Some((_, since)) => last = since.previous(),
+                None => return gap.previous(),
+            }
+        }
+        last
+    }
+}
+
+/// Takes out of a group those that are known to have been registered after its `last` cut. They have never had an answer.
+pub(super) async fn take_unanswered(
+    cluster: &Cluster,
+    group: &mut Vec<RegisteredQuery>,
+    last: Cut,
+) -> Result<Vec<RegisteredQuery>, Failure> {
+    let all = Wanted { output: Output { publisher: Publisher::Registry, relation: registry::QUERY }, having: None };
+    let rows = match cluster.load_at([all], last).await {
+        Err(Failure::Gone | Failure::InGap) => return Ok(Vec::new()),
+        rows => rows?,
+    };
+    let mut younger = BTreeSet::from_iter(group.iter().map(|query| query.known.id));
+    for (_, row) in rows[&all].iter() {
+        if let RegistryRow::Query { id, .. } = RegistryRow::decode(registry::QUERY, row) {
+            younger.remove(&id);
+        }
+    }
+    Ok(group.extract_if(.., |query| younger.contains(&query.known.id)).collect())
 }
 
 /// The gap answers of these queries up to a cut. Where two gaps overlap, a query's is from before the first.

@@ -8,11 +8,10 @@
 //! It all runs on the examination's one thread, and reads a few streams at a time.
 
 mod answers;
+mod findings;
 mod gaps;
 mod programs;
 mod tenant;
-
-use std::collections::BTreeSet;
 
 use cutwater_api::{BrokenQuery, Preview};
 use cutwater_engine::Parallelism;
@@ -24,7 +23,12 @@ use cutwater_rows::Changes;
 use cutwater_runtime::mib;
 use cutwater_topology::{Catalog, Definition, Network, Shard, ViewId};
 
-use self::{answers::Views, gaps::Failed, tenant::Waiting};
+use self::{
+    answers::Views,
+    findings::Findings,
+    gaps::{Failed, Groups},
+    tenant::Waiting,
+};
 use crate::task::Cluster;
 
 /// The size of a page of the registry's queries.
@@ -54,7 +58,6 @@ pub(crate) async fn preview(cluster: &Cluster, catalog: &Catalog, next: &Definit
         }
     };
     preview.queries = queries;
-    preview.queries.sort_by(|a, b| (&a.tenant, &a.query).cmp(&(&b.tenant, &b.query)));
     preview.broken.extend(broken);
     Ok(serde_json::to_vec(&preview).expect("every document can be encoded"))
 }
@@ -69,23 +72,20 @@ async fn compare(
     if let Some(untried) = cluster.network.untried_in(next, |program| failed.has(program)).first() {
         return Err(Failure::TooLarge(untried.reason(next)));
     }
-    let (outage, mut preview) = (next.outage(|program| failed.has(program)), Preview::default());
+    let (outage, mut findings) = (next.outage(|program| failed.has(program)), Findings::default());
     let mut relations = programs::evaluate(cluster, next, &outage).await?;
-    let mut groups = failed.group(&cluster.network, (next, &outage), queries);
-    let current = groups.remove(&None).unwrap_or_default();
-    let (mut waiting, mut resuming) = (Waiting::default(), Vec::new());
+    let Groups { current, leaving, resuming: groups } = failed.group((cluster, catalog), (next, &outage), queries);
+    let (mut waiting, mut resuming) = (Waiting { leaving, ..Waiting::default() }, Vec::new());
     if !groups.is_empty() {
         waiting.recorded_work = gaps::recorded_work(cluster).await;
     }
-    for (last, group) in groups.into_iter().filter_map(|(last, group)| Some((last?, group))) {
+    for (last, mut group) in groups {
+        let unanswered = gaps::take_unanswered(cluster, &mut group, last).await?;
+        waiting.answers.extend(unanswered.iter().map(|query| (query.known.id, Changes::default())));
         match gaps::rows_at((cluster, catalog), &answers::views_of(&group), last).await? {
             Some(rows) => {
-                let unanswered = failed.never_answered((cluster, catalog), &group, last).await?;
-                let known = (&mut waiting, &mut preview);
+                let known = (&mut waiting, &mut findings);
                 answers::recall((cluster, catalog), next, (rows, &mut relations), &group, known).await?;
-                for id in unanswered {
-                    waiting.answers.entry(id).and_modify(|answer| *answer = Changes::default());
-                }
             }
             None => {
                 let mut saved = gaps::answers_at(cluster, &group, last).await;
@@ -93,16 +93,17 @@ async fn compare(
                 waiting.answers.extend(ids.map(|id| (id, saved.remove(&id).unwrap_or_default())));
             }
         }
-        resuming.extend(group.into_iter().filter(|query| waiting.answers.contains_key(&query.known.id)));
+        resuming.extend(group.into_iter().chain(unanswered).filter(|it| waiting.answers.contains_key(&it.known.id)));
     }
     // A tenant's queries share its quotas, whichever program they wait for.
-    let tenants = BTreeSet::from_iter(resuming.iter().map(|query| query.tenant.clone()));
-    resuming.extend(current.iter().filter(|query| tenants.contains(&query.tenant)).cloned());
+    waiting.tenants = resuming.iter().map(|query| query.tenant.clone()).collect();
+    let staying = current.iter().filter(|query| !waiting.leaving.contains(&query.known.id));
+    resuming.extend(staying.filter(|query| waiting.tenants.contains(&query.tenant)).cloned());
     resuming.sort_by(|a, b| a.tenant.cmp(&b.tenant));
     let views = Views::after(cluster, next, &mut relations, &resuming).await?;
-    answers::compare((cluster, catalog), next, relations, &current, &mut preview).await?;
-    answers::resume((cluster, catalog), next, (&views, &waiting), &resuming, &mut preview).await;
-    Ok(preview)
+    answers::compare((cluster, catalog), (next, &outage), relations, &current, (&waiting, &mut findings)).await?;
+    answers::resume((cluster, catalog), next, (&views, &waiting), &resuming, &mut findings).await;
+    Ok(findings.into_preview())
 }
 
 /// Those that the cut includes, by tenant and then by name.

@@ -10,13 +10,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_datalog::QueryId;
-use cutwater_engine::{Basis, Budget, Outcome, OverBudget, Tenant};
+use cutwater_engine::{Basis, Budget, Outcome, OverBudget, Tenant, Usage};
 use cutwater_protocol::log::{self, RegisteredQuery};
 use cutwater_rows::{Changes, Tally};
 use cutwater_topology::{Catalog, Network, Shard, ViewId};
 
 use super::{
     answers::{AFTER, BEFORE, Shares, Views, is_lowered, views_of},
+    findings::Findings,
     one_thread,
 };
 use crate::{
@@ -29,13 +30,17 @@ const MIN_FUEL: u64 = 1 << 24;
 /// The query that was interrupted starts again, so each further stretch is this many times as long.
 const FUEL_GROWTH: u64 = 4;
 
-/// What is known of the queries that a revision would let go on after a gap.
+/// What is known of the queries that a revision would let go on after a gap, or put into one.
 #[derive(Default)]
 pub(super) struct Waiting {
     /// The last answer of each that is to be rebuilt.
     pub answers: BTreeMap<QueryId, Changes>,
     /// The work with which the registry knows some of them to have grown.
     pub recorded_work: BTreeMap<QueryId, u64>,
+    /// The tenants that have any to be rebuilt.
+    pub tenants: BTreeSet<String>,
+    /// Those that would begin to wait.
+    pub leaving: BTreeSet<QueryId>,
 }
 
 impl Waiting {
@@ -71,24 +76,44 @@ impl<'a> TenantPreview<'a> {
         TenantPreview { cluster, next, views, name, queries, read, highest }
     }
 
-    /// The outcomes of queries that do not wait.
-    pub async fn step(mut self) -> Vec<(&'a RegisteredQuery, Outcome)> {
+    /// Adds the outcomes of queries that do not wait.
+    pub async fn step(mut self, waiting: &Waiting, findings: &mut Findings) {
+        let (outcomes, usage) = self.load_and_step(waiting, findings).await;
+        let (ends_any, quota) = (outcomes.iter().any(has_failed), budget(self.next, self.name));
+        self.live(outcomes).for_each(|(query, outcome)| findings.add(query, outcome));
+        // A tenant may keep what it has beyond its quota. But a standby copy may hear of those ends before it comes to their cut,
+        // and then counts only what the others had.
+        if ends_any && (usage.rows > quota.rows || usage.bytes > quota.bytes) {
+            let (outcomes, _) = self.load_and_step(waiting, findings).await;
+            self.live(outcomes).for_each(|(query, outcome)| findings.add_risk(query, outcome));
+        }
+        if !waiting.tenants.contains(self.name) {
+            self.queries.retain(|id, _| !waiting.leaving.contains(id));
+            self.add_beyond_lowered_quotas(usage.view_rows, findings).await;
+        }
+    }
+
+    /// The outcomes at the revision's cut of those that have not been found to end, and the usage after it.
+    async fn load_and_step(&mut self, waiting: &Waiting, findings: &Findings) -> (Vec<(QueryId, Outcome)>, Usage) {
         let mut tenant = self.engine(self.highest);
-        self.queries.keys().for_each(|&id| self.restore(&mut tenant, id, Basis::Passed, 0));
+        for &id in self.queries.keys().filter(|&&id| !findings.is_ended(id)) {
+            self.restore(&mut tenant, id, Basis::Passed, 0);
+        }
         self.stage(&mut tenant, BEFORE, &[&self.views.rows]);
         let mut outcomes = self.commit(&mut tenant, self.first_fuel()).await;
-        outcomes.retain(has_failed);
+        outcomes.retain(|it| has_failed(it) && !waiting.leaving.contains(&it.0));
+        self.queries.keys().filter(|id| waiting.leaving.contains(id)).for_each(|&id| tenant.remove(id));
         tenant.set_budget(budget(self.next, self.name));
         self.stage(&mut tenant, AFTER, &[&self.views.differences]);
         outcomes.extend(self.commit(&mut tenant, u64::MAX).await);
-        self.conclude(tenant, outcomes).await
+        (outcomes, tenant.usage())
     }
 
-    /// Finds the last answers of queries that wait, from the rows before their gap. Returns instead those that seem to be runaways.
+    /// Finds the last answers of queries that wait, from the rows before their gap. Adds instead those that seem to be runaways.
     ///
     /// A rebuild may take a thousand quotas, and nobody has run these over the rows that have come since. So unless work has been
     /// recorded of one, it first has to cross its gap in one step, within the quotas of a replay.
-    pub async fn recall(mut self, waiting: &mut Waiting) -> Vec<(&'a RegisteredQuery, Outcome)> {
+    pub async fn recall(mut self, waiting: &mut Waiting, findings: &mut Findings) {
         let mut tenant = self.engine(self.highest);
         self.queries.keys().for_each(|&id| self.restore(&mut tenant, id, Basis::Merged, waiting.credit(id)));
         self.stage(&mut tenant, BEFORE, &[&self.views.rows]);
@@ -102,11 +127,11 @@ impl<'a> TenantPreview<'a> {
         outcomes.extend(self.commit(&mut tenant, self.first_fuel()).await);
         outcomes.retain(|(_, outcome)| matches!(outcome, Outcome::Failed(OverBudget::Work(_))));
         outcomes.iter().for_each(|(id, _)| _ = waiting.answers.remove(id));
-        self.by_name(outcomes)
+        self.live(outcomes).for_each(|(query, outcome)| findings.add(query, outcome));
     }
 
-    /// The outcomes of those that wait, beside those that do not. The views have no differences.
-    pub async fn resume(mut self, waiting: &Waiting) -> Vec<(&'a RegisteredQuery, Outcome)> {
+    /// Adds the outcomes of those that wait, beside those that do not. The views have no differences.
+    pub async fn resume(mut self, waiting: &Waiting, findings: &mut Findings) {
         let mut tenant = self.engine(self.highest);
         let waits = |id: &&QueryId| waiting.answers.contains_key(id);
         self.queries.keys().filter(|id| !waits(id)).for_each(|&id| self.restore(&mut tenant, id, Basis::Passed, 0));
@@ -125,34 +150,22 @@ impl<'a> TenantPreview<'a> {
             net.subtract_all(&waiting.answers[&id]);
             outcomes.push((id, Outcome::Changed(vec![net.to_changes()])));
         }
-        self.conclude(tenant, outcomes).await
-    }
-
-    /// Adds to the outcomes of the revision's cut, at which this engine is, what lowered quotas would do later.
-    async fn conclude(
-        mut self,
-        tenant: Tenant,
-        mut outcomes: Vec<(QueryId, Outcome)>,
-    ) -> Vec<(&'a RegisteredQuery, Outcome)> {
         let view_rows = tenant.usage().view_rows;
         drop(tenant);
-        if is_lowered(&self.cluster.network, self.next, self.name) {
-            let beyond = self.beyond_lowered_quotas(&failed_in(&outcomes), view_rows).await;
-            outcomes.extend(beyond);
+        self.live(outcomes).for_each(|(query, outcome)| findings.add(query, outcome));
+        self.add_beyond_lowered_quotas(view_rows, findings).await;
+    }
+
+    /// The outcomes of those that the registry has not ended.
+    fn live(&self, outcomes: Vec<(QueryId, Outcome)>) -> impl Iterator<Item = (&'a RegisteredQuery, Outcome)> {
+        outcomes.into_iter().filter_map(|(id, outcome)| Some((*self.queries.get(&id)?, outcome)))
+    }
+
+    /// Adds those that outlast the revision's cut, but are beyond a quota that it lowers, and so are ended when they next grow.
+    async fn add_beyond_lowered_quotas(&mut self, view_rows: u64, findings: &mut Findings) {
+        if !is_lowered(&self.cluster.network, self.next, self.name) {
+            return;
         }
-        self.by_name(outcomes)
-    }
-
-    /// The outcomes of those that have not ended, in the order of their names.
-    fn by_name(&self, outcomes: Vec<(QueryId, Outcome)>) -> Vec<(&'a RegisteredQuery, Outcome)> {
-        let live = outcomes.into_iter().filter_map(|(id, outcome)| Some((*self.queries.get(&id)?, outcome)));
-        let mut outcomes = Vec::from_iter(live);
-        outcomes.sort_by_key(|&(query, _)| &query.name);
-        outcomes
-    }
-
-    /// The failures of those that outlast the revision's cut, but are beyond a lowered quota, and so are ended when they next grow.
-    async fn beyond_lowered_quotas(&mut self, failed: &BTreeSet<QueryId>, view_rows: u64) -> Vec<(QueryId, Outcome)> {
         let (before, after) = (budget(&self.cluster.network, self.name), budget(self.next, self.name));
         let only_lowered = Budget {
             rows: if after.rows < before.rows { after.rows } else { self.highest.rows.max(after.rows) },
@@ -161,13 +174,14 @@ impl<'a> TenantPreview<'a> {
             work: if after.work < before.work { after.work } else { u64::MAX },
         };
         let mut tenant = self.engine(only_lowered);
-        for (&id, query) in self.queries.iter().filter(|(id, _)| !failed.contains(id)) {
+        for (&id, query) in self.queries.iter().filter(|&(&id, _)| !findings.is_broken(id)) {
             // That quota is for one cut, and each row may have had its own. A rebuild has twice its credit.
             let cuts = self.rows_read_by(query).min(view_rows);
             self.restore(&mut tenant, id, Basis::Merged, only_lowered.work.saturating_mul(cuts) / 2);
         }
         self.stage(&mut tenant, AFTER, &[&self.views.rows, &self.views.differences]);
-        self.commit(&mut tenant, u64::MAX).await.into_iter().filter(has_failed).collect()
+        let outcomes = self.commit(&mut tenant, u64::MAX).await;
+        self.live(outcomes).for_each(|(query, outcome)| findings.add_risk(query, outcome));
     }
 
     /// About how many rows the views of a query have for its tenant.

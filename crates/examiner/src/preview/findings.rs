@@ -1,0 +1,74 @@
+//! What a preview has found out about the queries so far, and its document.
+
+use std::collections::BTreeMap;
+
+use cutwater_api::{AnswerPreview, BrokenQuery, Change, Preview};
+use cutwater_engine::Outcome;
+use cutwater_protocol::{QueryId, log::RegisteredQuery};
+use cutwater_rows::{Changes, Sign};
+
+use super::{broken, owner};
+use crate::scope::to_json;
+
+/// How many inserted rows of an answer are shown, and how many deleted ones. A longer row is never shown.
+const SAMPLE_ROWS: usize = 3;
+const SAMPLE_ROW_BYTES: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Findings {
+    changed: Vec<AnswerPreview>,
+    /// Those that the revision's cut would end.
+    ended: BTreeMap<QueryId, BrokenQuery>,
+    /// Those that would get its diff, but are beyond a quota. They take room until they are ended.
+    at_risk: BTreeMap<QueryId, BrokenQuery>,
+}
+
+impl Findings {
+    /// Adds a query's outcome at the revision's cut.
+    pub fn add(&mut self, query: &RegisteredQuery, outcome: Outcome) {
+        match outcome {
+            Outcome::Changed(changes) if changes.iter().all(Changes::is_empty) => {}
+            Outcome::Changed(changes) => self.changed.push(describe(query, &changes)),
+            Outcome::Failed(exceeded) => _ = self.ended.insert(query.known.id, broken(query, exceeded.to_string())),
+        }
+    }
+
+    /// Adds an outcome that a query may have later, if that is a failure.
+    pub fn add_risk(&mut self, query: &RegisteredQuery, outcome: Outcome) {
+        if let Outcome::Failed(exceeded) = outcome {
+            self.at_risk.insert(query.known.id, broken(query, exceeded.to_string()));
+        }
+    }
+
+    pub fn is_ended(&self, query: QueryId) -> bool {
+        self.ended.contains_key(&query)
+    }
+
+    pub fn is_broken(&self, query: QueryId) -> bool {
+        self.is_ended(query) || self.at_risk.contains_key(&query)
+    }
+
+    /// Its lists are by tenant, and then by name.
+    pub fn into_preview(self) -> Preview {
+        let mut broken = Vec::from_iter(self.ended.into_values().chain(self.at_risk.into_values()));
+        let mut queries = self.changed;
+        broken.sort_by(|a, b| (&a.tenant, &a.query).cmp(&(&b.tenant, &b.query)));
+        queries.sort_by(|a, b| (&a.tenant, &a.query).cmp(&(&b.tenant, &b.query)));
+        Preview { queries, broken, ..Preview::default() }
+    }
+}
+
+fn describe(query: &RegisteredQuery, changes: &[Changes]) -> AnswerPreview {
+    let rows = |wanted| changes.iter().flat_map(Changes::iter).filter(move |(sign, _)| *sign == wanted).map(|it| it.1);
+    let sample = |sign| {
+        let short = rows(sign).filter(|row| row.as_bytes().len() <= SAMPLE_ROW_BYTES);
+        short.take(SAMPLE_ROWS).map(|row| row.values().map(to_json).collect()).collect()
+    };
+    AnswerPreview {
+        tenant: owner(query),
+        query: query.name.clone(),
+        inserts: rows(Sign::Insert).count(),
+        deletes: rows(Sign::Delete).count(),
+        sample: Change { insert: sample(Sign::Insert), delete: sample(Sign::Delete) },
+    }
+}
