@@ -14,3 +14,9 @@
 
 **A later attack.** A tester of the fix found three more. Python's `send` had itself succeeded when its receipt or `flush` failed, so the rows of all that is queued are now noted then. And in both clients an iterable that is no iterator could break off in the middle.
 One that was read in part is now refused, even if it could begin anew. The test is `tests/bugs/182_retries_after_a_send_or_a_broken_reading.py`.
+
+**A second attack.** Another tester found five more: TypeScript's `send`, a failure before the first row in both clients, and a Python block that is repeated whole, of which one `send` had been written, or which had over 1,024.
+All came from noting only the rows of the call that failed. Both clients now remember every iterable that they have read, for as long as its caller has it, and refuse it if it is empty and *any* call has failed since.
+So an iterable that is used again and has truly become empty must be given as a list after an unrelated failure too. The test is `tests/bugs/182_retries_of_a_block_or_after_no_row.py`.
+
+A client cannot see through a new wrapper around a spent iterator, such as `islice(rows, 1000)` in the retry: that is an empty iterable like any other.

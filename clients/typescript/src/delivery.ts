@@ -35,8 +35,10 @@ const MEMBERS = ["clear", "delete", "insert", "follows", "checkpoint"];
 
 /** The iterators that have been given as rows, and whatever was read in part. A retry with one would be another transaction. */
 const spent = new WeakSet<object>();
-/** Other iterables may be good for one reading too. These have given rows, to a call that may since have failed. */
-const readings = new WeakMap<object, "read" | "failed">();
+/** Other iterables may be good for one reading too. For each, how many failures there had been when it was read. */
+const readings = new WeakMap<object, number>();
+/** Of all calls, as a caller may repeat more than the one that failed, and through another producer or client. */
+let failures = 0;
 const USED_UP = "an earlier call has used these rows up; wait for its receipt, or give the rows as an array";
 
 /** A transaction as JSON. */
@@ -242,25 +244,28 @@ function encodeRows(relations: Rows<Value | null> = {}): string {
   const encodeRow = (row: readonly (Value | null)[]) => `[${row.map(stringifyValue).join()}]`;
   const members = Object.entries(relations).map(([relation, rows]) => {
     const isCollection = Array.isArray(rows) || rows instanceof Set;
+    const earlier = readings.get(rows);
+    if (!isCollection) readings.set(rows, earlier ?? failures);
     // Until its last row has come, it counts as read in part.
     const encoded = Array.from(rows, (row, index) => {
       if (index === 0 && !isCollection) spent.add(rows);
       return encodeRow(row);
     });
     if (!("next" in Object(rows))) spent.delete(rows);
-    if (encoded.length === 0 && readings.get(rows) === "failed") throw new TypeError(USED_UP);
-    if (encoded.length > 0 && !isCollection) readings.set(rows, "read");
+    if (encoded.length > 0 && !isCollection) readings.set(rows, failures);
+    else if (earlier === undefined) readings.delete(rows);
+    else if (earlier < failures) throw new TypeError(USED_UP);
     return `${JSON.stringify(relation)}:[${encoded.join()}]`;
   });
   return `{${members.join()}}`;
 }
 
-/** Runs a call. If that fails, its rows are refused should they be given again, and be empty by then. */
-export async function guardingRows<T>(transaction: Transaction, call: () => Promise<T>): Promise<T> {
+/** Runs a call. If that fails, all rows that have been read are refused should they be given again, and be empty by then. */
+export async function guardingRows<T>(call: () => Promise<T>): Promise<T> {
   try {
     return await call();
   } catch (error) {
-    for (const rows of iterablesOf(transaction ?? {})) if (readings.has(rows)) readings.set(rows, "failed");
+    failures++;
     throw error;
   }
 }

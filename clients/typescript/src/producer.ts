@@ -120,7 +120,7 @@ export class Producer {
 
   /** Queues a new transaction. It waits only while the buffer is full, and if it rejects, it has queued nothing. */
   send(transaction: Transaction): Promise<Receipt> {
-    return guardingRows(transaction, () => this.#send(transaction));
+    return guardingRows(() => this.#send(transaction));
   }
 
   async #send(transaction: Transaction): Promise<Receipt> {
@@ -138,7 +138,7 @@ export class Producer {
    * another may have, it rejects with `Ambiguous`. While the outage lasts, that is left to the receipt and to `flush`.
    */
   write(transaction: Transaction): Promise<number> {
-    return guardingRows(transaction, () => this.#write(transaction));
+    return guardingRows(() => this.#write(transaction));
   }
 
   async #write(transaction: Transaction): Promise<number> {
@@ -180,7 +180,11 @@ export class Producer {
    * Rejects with the failure that has stopped the producer, or the refusal of a `write` that ended without its outcome,
    * or with `Ambiguous` for one that has queued nothing.
    */
-  async flush(): Promise<void> {
+  flush(): Promise<void> {
+    return guardingRows(() => this.#flush());
+  }
+
+  async #flush(): Promise<void> {
     while (this.#deciding) await this.#deciding;
     await this.#waitForAll(performance.now());
     if (this.#failure) {
@@ -215,7 +219,7 @@ export class Producer {
       if (repeatedAfter !== undefined) await this.#confirmRepeat(entry, repeatedAfter);
       return this.#position(entry, performance.now());
     };
-    return { position };
+    return { position: () => guardingRows(position) };
   }
 
   /** Whether an equal `write` has the outcome of this one, or is a new transaction. */
@@ -245,12 +249,18 @@ export class Producer {
     if (isUndone) throw new Ambiguous(this.#receipt(earlier));
   }
 
-  /** As `undoers`. A restore counts as this producer's own doing, so that an equal `write` is sent. */
+  /** As `undoers`. A restore counts as this producer's own doing, and so does another checkpoint. */
   async *#undoers(written: Entry, position: number): ReturnType<typeof undoers> {
     try {
       const latest = await latestWrite(this.#gateways, this.#source, this.name, {});
-      if ((latest?.seq ?? 0) < written.seq) yield { producer: this.name };
-      else yield* undoers(this.#gateways, this.#source, written, position);
+      if (!latest || latest.seq < written.seq) {
+        yield { producer: this.name };
+        return;
+      }
+      const checkpoint = JSON.parse(written.checkpoint) as string | null;
+      const isReplaced = checkpoint !== null && checkpoint !== latest.checkpoint;
+      if (isReplaced && !this.#unheard.has(latest.seq)) yield { producer: this.name, seq: latest.seq };
+      yield* undoers(this.#gateways, this.#source, written, position);
     } catch (error) {
       if (!(error instanceof Refused)) throw error;
       yield {};

@@ -21,8 +21,6 @@ from .gateways import Doubt, Gateways, segment
 
 Rows = Mapping[str, Iterable[Sequence[str | int]]]
 """Rows by the name of their relation."""
-Reading = tuple[object, bool]
-"""An iterable of rows, and whether it was read to its end."""
 
 
 @dataclass(slots=True)
@@ -38,8 +36,10 @@ class Transaction:
     """Whether its caller may have sent more before it hears of a refusal."""
     seq: int = field(default=0, compare=False)
     outcome: int | Error | None = field(default=None, compare=False)
-    readings: Sequence[Reading] = field(default=(), compare=False)
-    """Those of its rows that may be used up, if its caller is to hear of a failure only later."""
+
+    def __post_init__(self) -> None:
+        """What is no JSON raises here, and not in the sender, which would take it for an outage."""
+        _members({"follows": self.follows, "checkpoint": self.checkpoint, "continued": self.continued})
 
 
 class Delivery:

@@ -11,7 +11,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
-from .delivery import Delivery, Reading, Rows, Transaction, encode, latest_write
+from .delivery import Delivery, Rows, Transaction, encode, latest_write
 from .documents import Positions
 from .errors import Aborted, Ambiguous, Error, InDoubt, Refused, Unavailable
 from .gateways import AFTER_FORK, Gateways, pause
@@ -126,6 +126,8 @@ class Producer:
     def __exit__(self, failure: object, *_: object) -> None:
         if failure is None:
             self.flush()
+        else:
+            note_failure()
 
     def send(
         self,
@@ -143,12 +145,9 @@ class Producer:
         that it `follows`. The `checkpoint` of a producer's latest transaction is kept, for `Client.latest_write`.
         A part that is `continued` keeps itself and all after it out of every cut, until this producer sends the last.
         """
-        readings: list[Reading] = []
-        with guarding(readings, insert, delete) as (insert, delete):
+        with guarding(insert, delete) as (insert, delete):
             changes = encode(insert, delete, clear)
-            transaction = Transaction(
-                changes, dict(follows or {}), checkpoint, continued, stops_producer=True, readings=readings
-            )
+            transaction = Transaction(changes, dict(follows or {}), checkpoint, continued, stops_producer=True)
             self._enqueue(transaction, time.monotonic())
         return Receipt(self, transaction)
 
@@ -168,7 +167,7 @@ class Producer:
         the first one's position, if nothing has undone that since. If this producer has, it is a new transaction, and
         if another may have, it raises `Ambiguous`. While the outage lasts, that is left to the receipt and to `flush`.
         """
-        with guarding([], insert, delete) as (insert, delete):
+        with guarding(insert, delete) as (insert, delete):
             return self._write(Transaction(encode(insert, delete, clear), dict(follows or {}), checkpoint, continued))
 
     def _write(self, transaction: Transaction) -> int:
@@ -262,16 +261,19 @@ class Producer:
                 del self._repeats[earlier.seq]
             self._note_if_finished()
         if is_undone:
+            note_failure()
             raise Ambiguous(Receipt(self, earlier))
 
     def _undoers(self, written: Transaction) -> Iterator[tuple[str | None, int | None]]:
-        """As `undoers`. A restore counts as this producer's own doing, so that an equal `write` is sent."""
+        """As `undoers`. A restore counts as this producer's own doing, and so does another checkpoint."""
         try:
             latest = latest_write(self._gateways, self._source, self.name)
             if not latest or latest.seq < written.seq:
                 yield self.name, None
-            else:
-                yield from undoers(self._gateways, self._source, written)
+                return
+            if written.checkpoint not in (None, latest.checkpoint) and latest.seq not in self._unheard:
+                yield self.name, latest.seq
+            yield from undoers(self._gateways, self._source, written)
         except Refused:
             yield None, None
 
@@ -313,7 +315,7 @@ class Producer:
         while not is_over():
             if self._outage and self._outage.ends_wait(began, self._gateways.patience):
                 error = self._outage.error
-                note_failure(reading for queued in self._queue for reading in queued.readings)
+                note_failure()
                 # Each caller gets its own, which may be given a receipt.
                 raise Unavailable(str(error)) if isinstance(error, Unavailable) else error from error.__cause__
             self._start()
@@ -329,12 +331,12 @@ class Producer:
         for outcome in outcomes:
             transaction = self._queue.popleft()
             transaction.outcome = outcome
-            note_failure(transaction.readings if isinstance(outcome, Error) else ())
+            if isinstance(outcome, Error):
+                note_failure()
             self._room += TRANSACTION_BYTES + len(transaction.changes)
             if isinstance(outcome, InDoubt) or (isinstance(outcome, Refused) and transaction.stops_producer):
                 self._failure = self._failure or outcome
         while self._failure and self._queue:
-            note_failure(self._queue[0].readings)
             self._queue.popleft().outcome = Aborted(self._failure)
         self._note_if_finished()
         self._changed.notify_all()

@@ -1,0 +1,13 @@
+# Bug 207: an equal `write` was dropped though its checkpoint had been replaced
+
+**How it showed.** `write(checkpoint="importing")` met an outage, and was written later. One with the checkpoint `"done"` followed. The next `write(checkpoint="importing")` was confirmed at the old position, and `latest_write` still said `"done"`.
+
+**Found by.** A tester of the clients.
+
+**The cause.** To tell whether the first of two equal writes still stands, the Python and TypeScript clients looked only at its rows.
+
+**The fix.** Another checkpoint of that producer undoes it too, so the equal `write` is a new transaction. That does not hold if the later write's own caller has yet to hear of its outcome: several calls that have failed can still be repeated in their order.
+
+**The cost.** A true retry that comes after a later, confirmed write is written again, and puts its own checkpoint back.
+
+**The test.** `tests/bugs/207_equal_write_with_a_replaced_checkpoint.py`, for Python. TypeScript's part has no test.
