@@ -15,3 +15,7 @@ If the log lacks what was acknowledged, every further write is refused, with the
 
 **A second tester's attack on the fix** found that a producer which is resumed with the `seq` of `latest_write` still wrote its first batch unchecked. It now begins from what that call gave its client (`tests/bugs/141_resumed_…`).
 Any other `seq`, such as a clock's, may never have been written, and so is checked only from the first acknowledgement on.
+
+**Lines with their own `producer`.** A tester of the clients found that `cutwater write` went on through a restore if its lines had their own `producer` and `seq`, and so a cut had half of a transaction in parts.
+The Rust `Producer` remembered only the latest `seq` under its own name. It now remembers its latest acknowledged write under any, and the next is `consecutive`, or waits until that write is seen to be there.
+That costs a read before each line that does not directly follow the one before. The test is `tests/bugs/141_write_with_its_own_producer_through_a_restore.py`.

@@ -69,14 +69,17 @@ pub(crate) struct Delivered {
     pub(crate) last: u64,
 }
 
+/// A write that has been acknowledged, by its `producer` and `seq`.
+pub(crate) type Acknowledged = (String, u64);
+
 /// What is known of one batch, from its first attempt until its last transaction has an outcome.
 pub(crate) struct Delivery<'a> {
     client: &'a Client,
     source: &'a str,
     /// That of the first transaction that is not known to be written. `None` if that has its own.
     seq: Option<u64>,
-    /// The latest `seq` that the log must have, if any. It moves on with each delivery.
-    pub(crate) after: Option<u64>,
+    /// The latest write that the log must have, if any. It moves on with each delivery.
+    pub(crate) after: Option<Acknowledged>,
     /// Whether a gateway of version 0.2.0 has refused `consecutive`.
     has_old_gateway: bool,
     /// How many transactions an attempt may have, while the cause of a refusal is sought.
@@ -88,7 +91,12 @@ pub(crate) struct Delivery<'a> {
 }
 
 impl<'a> Delivery<'a> {
-    pub(crate) fn new(client: &'a Client, source: &'a str, batch: &[&Encoded], after: Option<u64>) -> Delivery<'a> {
+    pub(crate) fn new(
+        client: &'a Client,
+        source: &'a str,
+        batch: &[&Encoded],
+        after: Option<Acknowledged>,
+    ) -> Delivery<'a> {
         let seq = (!batch[0].has_own_idempotency_key()).then(|| client.reserve_seqs(batch.len()));
         let (most, trail) = (batch.len(), Trail::default());
         Delivery { client, source, seq, after, has_old_gateway: false, most, trail, fence: None }
@@ -109,8 +117,9 @@ impl<'a> Delivery<'a> {
                 other => other,
             });
             if let Some(delivered) = outcome? {
+                let last = self.key(rest[0]).map(|(producer, seq)| (producer, seq + (delivered.count as u64 - 1)));
+                self.after = last.or(self.after.take());
                 self.seq = self.seq.map(|seq| seq + delivered.count as u64);
-                self.after = self.seq.map(|next| next - 1).or(self.after);
                 self.trail = Trail::default();
                 return Ok(delivered);
             }
@@ -138,14 +147,14 @@ impl<'a> Delivery<'a> {
 
     /// `None` if something else is to be tried next.
     fn attempt_front(&mut self, front: &[&Encoded]) -> Result<Option<Delivered>, Error> {
-        if !self.is_consecutive() {
+        if !self.is_consecutive(front[0]) {
             self.check_not_rewound()?;
         }
         let refusal = match self.post(front) {
             Err(Error::Refused(refusal)) => refusal,
             outcome => return outcome.map(|last| Some(Delivered { count: front.len(), last })),
         };
-        if self.is_consecutive() && refusal.detail.contains("unknown field `consecutive`") {
+        if self.is_consecutive(front[0]) && refusal.detail.contains("unknown field `consecutive`") {
             self.has_old_gateway = true;
             return Ok(None);
         }
@@ -173,23 +182,29 @@ impl<'a> Delivery<'a> {
         Ok(None)
     }
 
-    fn is_consecutive(&self) -> bool {
-        self.seq.is_some_and(|seq| Some(seq - 1) == self.after) && !self.has_old_gateway
+    /// The `producer` and `seq` with which the first transaction goes.
+    fn key(&self, first: &Encoded) -> Option<(String, u64)> {
+        let given = || first.header.producer.clone().zip(first.header.seq);
+        self.seq.map(|seq| (self.client.producer.clone(), seq)).or_else(given)
+    }
+
+    fn is_consecutive(&self, first: &Encoded) -> bool {
+        let previous = self.key(first).and_then(|(producer, seq)| Some((producer, seq.checked_sub(1)?)));
+        self.after.is_some() && previous == self.after && !self.has_old_gateway
     }
 
     /// Refuses the batch if the log has lost the write that it depends on.
     fn check_not_rewound(&self) -> Result<(), Error> {
-        let Some(after) = self.seq.and(self.after) else { return Ok(()) };
-        let latest = match self.client.producer_state(self.source, &self.client.producer) {
+        let (source, Some((producer, after))) = (self.source, &self.after) else { return Ok(()) };
+        let latest = match self.client.producer_state(source, producer) {
             Err(Error::Refused(why)) if self.trail.in_doubt > 0 => {
                 return if is_passing(&why) { Err(self.client.unsettled(&why)) } else { Ok(()) };
             }
             state => state?.map_or(0, |state| state.seq),
         };
-        if latest >= after {
+        if latest >= *after {
             return Ok(());
         }
-        let (source, producer) = (self.source, &self.client.producer);
         let why = format!(
             "`{source}` has been put back to before `seq` {after} of the producer `{producer}`; \
              see what its log has, and go on from there with a new producer"
@@ -232,12 +247,11 @@ impl<'a> Delivery<'a> {
     }
 
     fn header(&self, batch: &[&Encoded]) -> Header {
-        let header = Header { checkpoint: batch[batch.len() - 1].header.checkpoint.clone(), ..batch[0].header.clone() };
+        let mut header = batch[0].header.clone();
+        header.checkpoint.clone_from(&batch[batch.len() - 1].header.checkpoint);
+        header.consecutive |= self.is_consecutive(batch[0]);
         match self.seq {
-            Some(seq) => {
-                let consecutive = header.consecutive || self.is_consecutive();
-                Header { producer: Some(self.client.producer.clone()), seq: Some(seq), consecutive, ..header }
-            }
+            Some(seq) => Header { producer: Some(self.client.producer.clone()), seq: Some(seq), ..header },
             None => header,
         }
     }

@@ -189,7 +189,8 @@ impl Client {
         let key = transaction.producer.clone().map(|producer| (source.to_owned(), producer)).zip(transaction.seq);
         let (is_own, is_part) = (transaction.producer.is_none() && transaction.seq.is_none(), transaction.continued);
         let (batch, mut parts) = ([&Encoded::from(transaction)], self.parts.borrow_mut());
-        let mut delivery = Delivery::new(self, source, &batch, parts.get(source).copied());
+        let after = parts.get(source).filter(|_| is_own).map(|&seq| (self.producer.clone(), seq));
+        let mut delivery = Delivery::new(self, source, &batch, after);
         let mut doubted = self.doubted.borrow_mut();
         delivery.trail.in_doubt += usize::from(key.as_ref().is_some_and(|(key, seq)| doubted.get(key) >= Some(seq)));
         let outcome = delivery.attempt(&batch);
@@ -199,7 +200,7 @@ impl Client {
         let position = outcome?.last;
         if is_own {
             parts.remove(source);
-            parts.extend(delivery.after.filter(|_| is_part).map(|seq| (source.to_owned(), seq)));
+            parts.extend(delivery.after.filter(|_| is_part).map(|(_, seq)| (source.to_owned(), seq)));
         }
         Ok(position)
     }
@@ -296,7 +297,8 @@ impl Client {
 
     /// What a host that has joined needs to run its nodes.
     pub fn membership(&self, host: &str) -> Result<Membership, Error> {
-        parse(self.call(Method::GET, &["hosts", host], |request| request)?)
+        let within = RESPONSE_TIMEOUT.min(self.timeout);
+        parse(self.call_within(within, Method::GET, &["hosts", host], &mut Trail::default(), |request| request)?)
     }
 
     /// Has every node leave a host. [`Client::status`] shows when they have.

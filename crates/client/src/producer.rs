@@ -16,7 +16,7 @@ use std::{
 
 use crate::{
     Client, Credential, Error, ErrorCode, RETRY_INTERVAL, Transaction,
-    delivery::{Delivered, Delivery, Encoded},
+    delivery::{Acknowledged, Delivered, Delivery, Encoded},
 };
 
 /// A batch is no larger, unless it is one transaction.
@@ -180,7 +180,7 @@ impl Sender {
     fn run(self) -> Result<(), Error> {
         let mut after = None;
         while let Some(batch) = self.next_batch() {
-            let outcome = self.write(&batch, after).map(|latest| after = latest);
+            let outcome = self.write(&batch, after.clone()).map(|latest| after = latest);
             let mut queue = self.shared.lock();
             queue.bytes -= batch.iter().map(Pending::weight).sum::<usize>();
             if outcome.is_err() {
@@ -223,8 +223,8 @@ impl Sender {
         }
     }
 
-    /// Writes a batch, or as much of it as precedes a bad transaction, after a `seq` of its own. Gives the latest of those.
-    fn write(&self, batch: &[Pending], after: Option<u64>) -> Result<Option<u64>, Error> {
+    /// Writes a batch, or as much of it as precedes a bad transaction, after an earlier write. Gives the latest.
+    fn write(&self, batch: &[Pending], after: Option<Acknowledged>) -> Result<Option<Acknowledged>, Error> {
         let transactions = Vec::from_iter(batch.iter().map(|pending| &pending.transaction));
         let (mut delivery, mut done) = (Delivery::new(&self.client, &self.source, &transactions, after), 0);
         while let rest @ [first, ..] = &batch[done..] {
