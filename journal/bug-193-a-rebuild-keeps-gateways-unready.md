@@ -13,3 +13,6 @@
 **The test.** `an_evaluator_is_ready_before_a_tenant_with_many_costly_queries_has_been_rebuilt` in `compute/tests/query/isolation.rs`.
 
 **A later attack.** A tester of the fix found that a gateway which had just started stayed with the copy that was still loading such a tenant, though the other had it. That copy now names no streams until it is done, and so trails the other, as it did before.
+
+Another tester found that it remained for a tenant with *one* costly query, as a turn ends only between two. A task that has been in one turn for 2 s now counts as long too, and an evaluator that has said that it is ready stays so.
+The test is `tests/bugs/193_one_costly_query_keeps_no_gateway_unready.py`.

@@ -70,6 +70,8 @@ pub struct QueryEvaluator {
     is_standby: bool,
     deferral: Deferral,
     lag: LagLimit,
+    /// Whether it has said that it is ready while a tenant was loading. It does not take that back at the load's next task.
+    has_long_load: bool,
     next_heartbeat: Instant,
     next_report: Instant,
 }
@@ -90,6 +92,7 @@ impl QueryEvaluator {
             is_standby: layout.node(me).kind.is_standby(),
             deferral: Deferral::default(),
             lag: LagLimit::new(catalog.network().limits.tenant_lag),
+            has_long_load: false,
             tenants,
             watches: Watches::default(),
             registry_client: RegistryClient::new(io, &catalog),
@@ -138,16 +141,17 @@ impl QueryEvaluator {
         Ok(())
     }
 
-    fn heartbeat(&self) -> Heartbeat {
+    fn heartbeat(&mut self, now: Instant) -> Heartbeat {
         let Some(origin) = self.inputs.origin() else { return Heartbeat::default() };
         let busy = self.tenants.slowest_busy();
         // The evaluator is of no use to a gateway until its tenants have applied the snapshots.
-        if self.tenants.is_busy_before(origin.cut) {
+        if self.tenants.is_busy_before(now, origin.cut) && !self.has_long_load {
             return Heartbeat::default();
         }
         let backlog = &self.tenants.backlog;
         // With no streams it trails a copy that has loaded all of its tenants.
-        if self.tenants.is_loading_before(origin.cut) {
+        self.has_long_load = self.tenants.is_loading_before(origin.cut);
+        if self.has_long_load {
             return Heartbeat { epoch: Some(origin.epoch), ..Heartbeat::default() };
         }
         let views = self.tenants.revisions.network().views.keys().map(|&view| backlog.upper(view));
@@ -217,7 +221,8 @@ impl Role for QueryEvaluator {
         }
         if io.now() >= self.next_heartbeat {
             self.next_heartbeat = io.now() + HEARTBEAT;
-            self.watches.send_heartbeat(io, self.heartbeat());
+            let heartbeat = self.heartbeat(io.now());
+            self.watches.send_heartbeat(io, heartbeat);
             let is_awaited = |tenants: &Tenants, view| self.inputs.waiting_for(Upstream::View(view), tenants).is_some();
             self.tenants.review_forks(io.now(), self.watches.queries(), is_awaited);
         }

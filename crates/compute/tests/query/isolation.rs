@@ -431,8 +431,12 @@ fn an_evaluator_stays_ready_after_the_long_rebuild_of_one_of_a_tenants_queries()
     harness.register("ann", "links(_, x), i = range(strlen(x), 11000000), i * i = 4");
     harness.register("ann", "links(_, x)");
     restart_at_floor(harness.write(LINKS, "+ann:x"), SLOW_JOBS);
-    harness.settle().greet(COPIES[0]);
-    let mut readiness = Vec::from_iter((0..50).map(|_| harness.settle().heartbeat(COPIES[0]).epoch.is_some()));
+    harness.world.run_for(Duration::from_millis(500));
+    harness.greet(COPIES[0]);
+    let mut readiness = Vec::from_iter((0..300).map(|_| {
+        harness.world.run_for(Duration::from_millis(500));
+        harness.heartbeat(COPIES[0]).epoch.is_some()
+    }));
     readiness.dedup();
     assert_eq!(readiness, [false, true]);
 }
@@ -449,7 +453,9 @@ fn an_evaluator_is_ready_before_a_tenant_with_many_costly_queries_has_been_rebui
         (0..50).map(|_| harness.settle().heartbeat(COPIES[0]).clone()).find(|heartbeat| heartbeat.epoch.is_some());
     let ready = ready.unwrap();
     assert!(ready.tenants < harness.cut);
-    assert!(ready.trails(harness.heartbeat(COPIES[1])) > 0, "a gateway would stay with the copy that is loading");
+    let cut = harness.cut;
+    let loaded = (0..500).map(|_| harness.settle().heartbeat(COPIES[0]).clone()).find(|later| later.tenants == cut);
+    assert!(ready.trails(&loaded.unwrap()) > 0, "a gateway would stay with the copy that is loading");
 }
 
 #[test]

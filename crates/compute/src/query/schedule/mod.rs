@@ -221,9 +221,9 @@ impl Tenants {
     }
 
     /// Whether any of those has yet to reach a cut, and has no long task. No other tenant waits for one that has.
-    pub(crate) fn is_busy_before(&self, cut: Cut) -> bool {
+    pub(crate) fn is_busy_before(&self, now: Instant, cut: Cut) -> bool {
         let busy = self.pool.tenants().filter(|&id| !self.pool.is_long(id));
-        busy.filter_map(|id| self.get(id)).any(|tenant| tenant.cut < cut)
+        busy.filter_map(|id| self.get(id)).filter(|tenant| tenant.cut < cut).count() > self.pool.long_turns(now)
     }
 
     /// Whether any has yet to reach a cut, and is not in a long rebuild, which may have no end.

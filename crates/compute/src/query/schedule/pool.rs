@@ -35,6 +35,8 @@ use crate::{
 
 /// After this long, a task counts as long-running.
 const LONG_RUNNING: Duration = Duration::from_millis(250);
+/// After this long in one turn, a task no longer keeps its evaluator from being ready.
+const LONG_TURN: Duration = Duration::from_secs(2);
 /// A worker wakes the role only when it finds the queue empty. Until then, finished tasks are collected this often.
 const COLLECTION_INTERVAL: Duration = Duration::from_millis(1);
 /// Waking a worker costs more than a light task does. So there is one active worker for each this much of queued cost.
@@ -171,6 +173,11 @@ impl WorkerPool {
     /// Whether a tenant's task takes more than one turn.
     pub(crate) fn is_long(&self, tenant: TenantId) -> bool {
         self.paused.contains(&tenant) || self.is_rebuilding(tenant)
+    }
+
+    /// How many tasks are in a turn that has gone on for long. One ends only between two queries.
+    pub(crate) fn long_turns(&self, now: Instant) -> usize {
+        self.workers.values().filter(|worker| now - worker.since >= LONG_TURN).count()
     }
 
     /// Whether a tenant's task waits for a worker.

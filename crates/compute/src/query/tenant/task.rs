@@ -322,7 +322,8 @@ impl Task {
                 return Ok(false);
             };
             self.record(cut, outcomes);
-            if self.engine.usage().work - before >= enough || self.output.diff_bytes >= DIFF_BYTES {
+            // A task that has paused has done enough in its earlier turns.
+            if self.is_paused || self.engine.usage().work - before >= enough || self.output.diff_bytes >= DIFF_BYTES {
                 return Ok(true);
             }
         }
