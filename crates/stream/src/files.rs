@@ -23,7 +23,7 @@ const COMPACTION_RATIO: usize = 16;
 /// A file takes this much of a disk, however little it holds.
 const PAGE_BYTES: usize = cutwater_runtime::kib(4);
 /// Recovery joins small segments once a stream has this many.
-const FEW_SEGMENTS: usize = 4;
+const FEW_SEGMENTS: usize = 3;
 
 /// Where a block belongs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,6 +4,8 @@ use std::{fs, io, thread};
 
 use cutwater_api::ErrorCode;
 use cutwater_client::{Client, Start, Transaction};
+use cutwater_protocol::catalog::StoredCatalog;
+use cutwater_topology::Catalog;
 use fastrand::Rng;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -235,7 +237,17 @@ fn a_host_that_is_restored_among_those_of_the_old_cluster_stays_apart_from_them(
     wait_for("the warning", || said().contains("restore the same backup on every host").then_some(()));
     model.churn(&mut random, 10);
     subscriber.catch_up();
-    assert!(hosts.iter().all(|host| !host.path("data/catalog").exists()), "a host has taken the other's catalog");
+    // The old cluster gets a later catalog of its own, if a host is silent for so long that its nodes move.
+    let cluster_in = |host: &Cluster, file| {
+        let stored = StoredCatalog::from_file(&fs::read(host.path(file)).ok()?).unwrap();
+        Some(Catalog::decode(&stored.bytes, None).unwrap().cluster)
+    };
+    let restored = cluster_in(&hosts[0], "data/restored").unwrap();
+    assert!(!hosts[0].path("data/catalog").exists(), "the restored host has taken the old cluster's catalog");
+    assert!(
+        hosts.iter().all(|host| cluster_in(host, "data/catalog") != Some(restored)),
+        "a host has taken the restored one"
+    );
 }
 
 #[test]
