@@ -34,9 +34,9 @@ threading.excepthook = lambda error: sys.excepthook(error.exc_type, error.exc_va
 class Loops:
     """Threads that each repeat a step, with dice of their own, until the `with` block ends."""
 
-    def __init__(self, *steps):
+    def __init__(self, *steps, salt=""):
         self.over = threading.Event()
-        self.threads = [threading.Thread(target=self.repeat, args=(step, random.Random(f"{SEED} {n} {step.__name__}")), daemon=True) for n, step in enumerate(steps)]
+        self.threads = [threading.Thread(target=self.repeat, args=(step, random.Random(f"{SEED} {n} {step.__name__}{salt}")), daemon=True) for n, step in enumerate(steps)]
 
     def repeat(self, step, dice):
         while not self.over.is_set():
@@ -131,7 +131,8 @@ class Subscriber:
     def follow(self):
         while True:
             target = f"/v1/watch?progress_ms=200&queries={','.join(self.queries)}" + (f"&after={self.cursor}" if self.cursor else "")
-            with suppress(OSError, http.client.HTTPException):
+            # A cluster that has ended has no gateway to choose.
+            with suppress(OSError, http.client.HTTPException, IndexError):
                 response = self.cluster.open(self.who, "GET", target, timeout=8)
                 if not expect("Q14", response.status in (200, 503), lambda: (response.status, response.read())):
                     return

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """strains.py BINARY PORT SEED SECONDS CASE: a cluster at one of its limits, under load and faults. It needs root and nft.
 
-CASE is `holds`, `overload`, `full_gateway`, `peak`, `strangers` or `verify_full`. With `SABOTAGE=1` the first three must fail.
+CASE is `holds`, `overload`, `full_gateway`, `peak`, `absences`, `strangers` or `verify_full`. With `SABOTAGE=1` the first three must fail.
 """
 import re
 
@@ -181,6 +181,46 @@ def peak():
         expect("H22", most <= 2 * 200 + 50, most)
 
 
+def absences():
+    """Two of six hosts die, and nothing may move until one is back. A drained host gets no nodes until it joins with an empty folder."""
+    def with_programs(count):
+        files = numbers("item(x) :- n(x).")
+        return files | {"network.toml": files["network.toml"] + "".join(f'[programs.p{n}]\nrules = "p.dl"\ninputs.n = "s.n"\n' for n in range(count))}
+
+    def apply(count):
+        cluster.define(with_programs(count))
+        expect("R1", cluster.cli("apply", cluster.folder / "network.toml").returncode == 0)
+
+    def on(*hosts):
+        return {node["name"] for node in cluster.call("operator", "GET", "/v1/status")[1]["nodes"] if node["host"] in [f"127.0.0.{n}" for n in hosts]}
+
+    with Hosts(with_programs(0), "--move-after", "3s") as cluster:
+        cluster.register("t", "q", ITEMS)
+        subscriber, writer = Subscriber(cluster, "tenant:t", "q"), Counting(cluster, 0.02)
+        with Loops(writer.write):
+            for host in 4, 5, 6:
+                cluster.launch(host, join=True)
+                wait_for((cluster.data(host) / "nodes.json").exists, 60) or unclear("a host has not joined")
+            time.sleep(3), apply(6), time.sleep(3)
+            on(5) and on(6) or unclear("a joined host has no nodes")
+            cluster.crash(5, 6)
+            before = on(5, 6)
+            time.sleep(SECONDS)
+            expect("H21", on(5, 6) == before, lambda: f"of {before}, {on(5, 6)} are left")
+            with paused(*cluster.pids("gateway")):
+                cluster.launch(5, join=True)
+                is_running = lambda node: node.get("pid") and Path(f"/proc/{node['pid']}").exists()
+                expect("H21", wait_for(lambda: any(map(is_running, cluster.nodes(host=5))), 30), "a joined host does not start without a gateway")
+            expect("H5", wait_for(lambda: not on(6), 90), "nodes stay on a single dead host")
+            cluster.launch(6, join=True)
+            expect("H4", cluster.cli("drain", "127.0.0.4").returncode == 0 and not on(4))
+            cluster.crash(4), cluster.launch(4, join=True), time.sleep(3), apply(9), time.sleep(3)
+            expect("H21", not on(4), lambda: f"a drained host has got {on(4)}")
+            cluster.crash(4), shutil.rmtree(cluster.data(4)), cluster.launch(4, join=True), time.sleep(5), apply(12)
+            expect("H21", wait_for(lambda: on(4), 60), "a host that has joined again gets no nodes")
+        writer.judge(subscriber)
+
+
 def strangers():
     """A host comes back with another secret, or empty with another network or placement. It serves nothing, and the others go on. Then the local links are looked at."""
     with Hosts(files := numbers("item(x) :- n(x).")) as cluster:
@@ -237,5 +277,5 @@ def verify_full():
                 expect("F7", wait_for(feed.has_stopped, 30) and rows(cluster, "r") == before, (name, feed.log()))
 
 
-{case.__name__: case for case in (holds, overload, full_gateway, peak, strangers, verify_full)}[sys.argv[5]]()
+{case.__name__: case for case in (holds, overload, full_gateway, peak, absences, strangers, verify_full)}[sys.argv[5]]()
 verdict()
