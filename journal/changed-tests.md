@@ -319,3 +319,6 @@ The restored host must still have none. For the others it now reads whose the ca
 It now looks every half second from the first, for as long, and expects the same: first not ready, and then ready for good.
 
 `a_quiet_log_gains_no_files_as_its_servers_restart` is unchanged. It came to fail with ten files, of which four were segments, as many as a recovery left. A recovery now leaves three.
+
+The outside check found that two scripts fail on a busy machine, though the promise holds. In `063_full_gateway_dies_in_reshard.py` the gateway found itself slow, and sent watches away as documented, so the cluster now has a long `--round-trip`.
+It also counted the comment lines that had come during the reshard against the diff, and now gives that 20 s from the write. `164_preview_holds_a_gaps_many_cuts_to_the_work_of_one.py` now waits until its last write is in a cut, as a preview is of the latest.
