@@ -20,6 +20,8 @@ pub(super) const SETTINGS: &str = "SET datestyle = 'ISO'; SET timezone = 'UTC'; 
     SELECT set_config('client_encoding', 'SQL_ASCII', false) WHERE current_setting('server_encoding') = 'SQL_ASCII'";
 /// Errors of a statement that another session has caused: a deadlock, a lock's timeout, a cancellation.
 const TRANSIENT_SQLSTATES: [&str; 3] = ["[40P01]", "[55P03]", "[57014]"];
+/// The class of errors with which Postgres ends a session as it goes down. The library takes any during SCRAM for a wrong password.
+const SHUTDOWN: &str = "(SQLSTATE 57P";
 /// What Postgres may say of a new slot, if it has reloaded its settings while it made that.
 const DISTURBED_SLOT: &str = "cannot build an initial slot snapshot";
 
@@ -48,6 +50,9 @@ impl Connection {
         // A server that is short of processes, or a proxy without one, breaks the protocol in many ways.
         let connection = PgReplicationConnection::connect(&conninfo::complete(database)).map_err(|error| match error {
             ReplicationError::Protocol(why) => ReplicationError::TransientConnection(why),
+            ReplicationError::Authentication(why) if why.contains(SHUTDOWN) => {
+                ReplicationError::TransientConnection(why)
+            }
             error => error,
         });
         let mut connection = Connection(connection.context("cannot connect to Postgres")?);
