@@ -19,3 +19,6 @@ Any other `seq`, such as a clock's, may never have been written, and so is check
 **Lines with their own `producer`.** A tester of the clients found that `cutwater write` went on through a restore if its lines had their own `producer` and `seq`, and so a cut had half of a transaction in parts.
 The Rust `Producer` remembered only the latest `seq` under its own name. It now remembers its latest acknowledged write under any, and the next is `consecutive`, or waits until that write is seen to be there.
 That costs a read before each line that does not directly follow the one before. The test is `tests/bugs/141_write_with_its_own_producer_through_a_restore.py`.
+
+A tester of that fix found that it missed a `seq` of 0, and took a producer with a tab in its name for one that had been put back, as the path lost the tab. Both are mended, with scripts beside that one.
+A producer named `.` or `..` cannot be read by any path, so its lines are guarded only while their `seq`s are consecutive.

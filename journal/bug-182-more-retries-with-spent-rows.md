@@ -20,3 +20,7 @@ All came from noting only the rows of the call that failed. Both clients now rem
 So an iterable that is used again and has truly become empty must be given as a list after an unrelated failure too. The test is `tests/bugs/182_retries_of_a_block_or_after_no_row.py`.
 
 A client cannot see through a new wrapper around a spent iterator, such as `islice(rows, 1000)` in the retry: that is an empty iterable like any other.
+
+**A third attack** found three faults that this had brought, and one that it had left. Python kept the last 1,024 built-in iterators alive, with their files and buffers; it now lets go of one at its next call, as a rule, if nobody else has it.
+Two threads that read the same rows took each other's reading for one that had broken off. A `dict` or a `Map` was taken for an iterable that can be used up. And a spent generator was taken after a failure of a call that was no producer's:
+a generator or a built-in iterator is now refused whether or not a call has failed. A cursor or a wrapper is still taken then, as it may have been filled anew. Each has a script in `tests/bugs/182_*.py`.

@@ -11,3 +11,6 @@
 **The cost.** A true retry that comes after a later, confirmed write is written again, and puts its own checkpoint back.
 
 **The test.** `tests/bugs/207_equal_write_with_a_replaced_checkpoint.py`, for Python. TypeScript's part has no test.
+
+**A later attack.** The first form of the fix looked at the checkpoint before the rows, so a retry brought back a row that another producer had deleted, where it had raised `Ambiguous`. The checkpoint now counts only if the rows stand.
+The test is `tests/bugs/207_retry_with_a_checkpoint_brings_no_row_back.py`.

@@ -6,8 +6,8 @@
 
 **The cause.** It asks for the catalog with a timeout of a second, but the client looks at that only after an attempt at each gateway, and an attempt had 35 s.
 
-**The fix.** An attempt of that question has no longer than the client's timeout.
+**The fix.** An attempt of that question has 3 s, or the client's timeout if that is longer.
 
-**The cost.** A gateway that takes over a second is passed over, and the host goes by its folder until the registry tells it more.
+**The cost.** A gateway that takes over 3 s is passed over, and the host goes by its folder until the registry tells it more.
 
 **The test.** `tests/bugs/208_joined_host_waits_for_no_hung_gateway.py`.

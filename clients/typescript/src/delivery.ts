@@ -243,7 +243,7 @@ export function encode(transaction: Transaction): Encoded {
 function encodeRows(relations: Rows<Value | null> = {}): string {
   const encodeRow = (row: readonly (Value | null)[]) => `[${row.map(stringifyValue).join()}]`;
   const members = Object.entries(relations).map(([relation, rows]) => {
-    const isCollection = Array.isArray(rows) || rows instanceof Set;
+    const isCollection = Array.isArray(rows) || rows instanceof Set || rows instanceof Map;
     const earlier = readings.get(rows);
     if (!isCollection) readings.set(rows, earlier ?? failures);
     // Until its last row has come, it counts as read in part.

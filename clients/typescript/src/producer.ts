@@ -249,7 +249,7 @@ export class Producer {
     if (isUndone) throw new Ambiguous(this.#receipt(earlier));
   }
 
-  /** As `undoers`. A restore counts as this producer's own doing, and so does another checkpoint. */
+  /** As `undoers`. A restore counts as this producer's own doing, and so does a new checkpoint if the rows stand. */
   async *#undoers(written: Entry, position: number): ReturnType<typeof undoers> {
     try {
       const latest = await latestWrite(this.#gateways, this.#source, this.name, {});
@@ -257,10 +257,14 @@ export class Producer {
         yield { producer: this.name };
         return;
       }
+      let doRowsStand = true;
+      for await (const undoer of undoers(this.#gateways, this.#source, written, position)) {
+        doRowsStand = false;
+        yield undoer;
+      }
       const checkpoint = JSON.parse(written.checkpoint) as string | null;
-      const isReplaced = checkpoint !== null && checkpoint !== latest.checkpoint;
+      const isReplaced = doRowsStand && checkpoint !== null && checkpoint !== latest.checkpoint;
       if (isReplaced && !this.#unheard.has(latest.seq)) yield { producer: this.name, seq: latest.seq };
-      yield* undoers(this.#gateways, this.#source, written, position);
     } catch (error) {
       if (!(error instanceof Refused)) throw error;
       yield {};

@@ -189,20 +189,25 @@ impl<'a> Delivery<'a> {
     }
 
     fn is_consecutive(&self, first: &Encoded) -> bool {
-        let previous = self.key(first).and_then(|(producer, seq)| Some((producer, seq.checked_sub(1)?)));
+        // A log takes `seq` 1 also from a producer that has never written, so that does not show that it has `seq` 0.
+        let previous = self.key(first).filter(|&(_, seq)| seq > 1).map(|(producer, seq)| (producer, seq - 1));
         self.after.is_some() && previous == self.after && !self.has_old_gateway
     }
 
     /// Refuses the batch if the log has lost the write that it depends on.
     fn check_not_rewound(&self) -> Result<(), Error> {
         let (source, Some((producer, after))) = (self.source, &self.after) else { return Ok(()) };
+        // No path can name these.
+        if matches!(producer.as_str(), "" | "." | "..") {
+            return Ok(());
+        }
         let latest = match self.client.producer_state(source, producer) {
             Err(Error::Refused(why)) if self.trail.in_doubt > 0 => {
                 return if is_passing(&why) { Err(self.client.unsettled(&why)) } else { Ok(()) };
             }
-            state => state?.map_or(0, |state| state.seq),
+            state => state?.map(|state| state.seq),
         };
-        if latest >= *after {
+        if latest >= Some(*after) {
             return Ok(());
         }
         let why = format!(

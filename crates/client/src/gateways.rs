@@ -308,7 +308,16 @@ fn moves_in(answer: &reqwest::Response) -> u64 {
 /// The address of a path at a gateway.
 pub(crate) fn below(gateway: &Url, path: &[&str]) -> Url {
     let mut url = gateway.clone();
-    url.path_segments_mut().expect("an HTTP address has a path").pop_if_empty().extend(path);
+    url.path_segments_mut().expect("an HTTP address has a path").pop_if_empty();
+    // The library's own encoding of a segment drops tabs and ends of lines.
+    let encode = |byte: u8| match byte {
+        b'a'..=b'z' | b'A'..=b'Z' | b'0'..=b'9' | b'-' | b'_' | b'.' => char::from(byte).to_string(),
+        _ => format!("%{byte:02X}"),
+    };
+    let segments = path.iter().filter(|&&segment| segment != "." && segment != "..");
+    let rest =
+        String::from_iter(segments.map(|segment| format!("/{}", String::from_iter(segment.bytes().map(encode)))));
+    url.set_path(&format!("{}{rest}", url.path().trim_end_matches('/')));
     url
 }
 

@@ -297,7 +297,8 @@ impl Client {
 
     /// What a host that has joined needs to run its nodes.
     pub fn membership(&self, host: &str) -> Result<Membership, Error> {
-        let within = RESPONSE_TIMEOUT.min(self.timeout);
+        // A gateway waits 2 s for the registry before it answers this.
+        let within = self.timeout.clamp(Duration::from_secs(3), RESPONSE_TIMEOUT);
         parse(self.call_within(within, Method::GET, &["hosts", host], &mut Trail::default(), |request| request)?)
     }
 

@@ -265,15 +265,19 @@ class Producer:
             raise Ambiguous(Receipt(self, earlier))
 
     def _undoers(self, written: Transaction) -> Iterator[tuple[str | None, int | None]]:
-        """As `undoers`. A restore counts as this producer's own doing, and so does another checkpoint."""
+        """As `undoers`. A restore counts as this producer's own doing, as does a new checkpoint if the rows stand."""
         try:
             latest = latest_write(self._gateways, self._source, self.name)
             if not latest or latest.seq < written.seq:
                 yield self.name, None
                 return
-            if written.checkpoint not in (None, latest.checkpoint) and latest.seq not in self._unheard:
+            do_rows_stand = True
+            for undoer in undoers(self._gateways, self._source, written):
+                do_rows_stand = False
+                yield undoer
+            is_replaced = written.checkpoint not in (None, latest.checkpoint)
+            if do_rows_stand and is_replaced and latest.seq not in self._unheard:
                 yield self.name, latest.seq
-            yield from undoers(self._gateways, self._source, written)
         except Refused:
             yield None, None
 

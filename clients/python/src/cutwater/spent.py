@@ -1,20 +1,21 @@
 """Rows that can be read only once. The retry of a call that has used them up would be a transaction without them.
 
 A caller may repeat more than the call that failed, such as a whole block, and through another producer or client. So
-every iterable that has been read is remembered, and is refused if it has no rows left and any call has failed since.
+every iterable that has been read is remembered, and is refused if it has no rows left. One that may have been filled
+anew, such as a cursor, is refused only if some producer's call has failed since.
 """
 
 import sys
 import weakref
-from collections.abc import Iterable, Iterator, Sequence, Set, ValuesView
+from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence, Set, ValuesView
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import TypeVar
 
 from .delivery import Rows
 
-FIRST_SWEEP = 1024
-"""So many iterables are remembered before those that only this module refers to are forgotten."""
+MOST_HELD = 10_000
+"""So many iterables are remembered of those that take no weak reference, as most built-in iterators do not."""
 
 _Row = TypeVar("_Row")
 
@@ -23,23 +24,37 @@ _Row = TypeVar("_Row")
 class _Reading:
     reference: object
     """To the iterable: a weak one, if that is possible."""
-    failures: int
-    """How many there had been when it began."""
-    is_broken_off: bool
+    failures: int = 0
+    """How many there had been when it was last read."""
+    is_broken_off: bool = False
 
 
-_readings: dict[int, _Reading] = {}
-"""The latest of each iterable, by its `id`."""
-_failures, _next_sweep = 0, FIRST_SWEEP
+_watched: dict[int, _Reading] = {}
+"""By the `id` of the iterable."""
+_held: dict[int, _Reading] = {}
+"""Likewise, those with a strong reference."""
+_failures = _next_sweep = 0
 
 
 @contextmanager
 def guarding(*changes: Rows | None) -> Iterator[list[Rows]]:
     """Around a call, which reads the rows that this gives. They raise `TypeError` if another has used them up."""
+    if len(_held) >= _next_sweep:
+        _sweep()
+    readers: list[Generator[object, None, None]] = []
+
+    def guard(rows: Iterable[_Row]) -> Iterable[_Row]:
+        if isinstance(rows, Sequence | Set | Mapping | ValuesView):
+            return rows
+        readers.append(reader := _read(rows))
+        return reader
+
     try:
-        yield [{name: _guard(rows) for name, rows in (some or {}).items()} for some in changes]
+        yield [{name: guard(rows) for name, rows in (some or {}).items()} for some in changes]
     except BaseException:
         note_failure()
+        for reader in readers:
+            reader.close()
         raise
 
 
@@ -49,51 +64,43 @@ def note_failure() -> None:
     _failures += 1
 
 
-def _guard(rows: Iterable[_Row]) -> Iterable[_Row]:
-    return rows if isinstance(rows, Sequence | Set | ValuesView) else _read(rows)
-
-
-def _read(rows: Iterable[_Row]) -> Iterator[_Row]:
+def _read(rows: Iterable[_Row]) -> Generator[_Row, None, None]:
     refusal = "an earlier call has used these rows up; wait for its receipt, or give the rows as a list"
-    earlier = _readings.get(id(rows))
+    earlier = _watched.get(id(rows)) or _held.get(id(rows))
     if earlier and earlier.is_broken_off:
         raise TypeError(refusal)
-    is_suspect = earlier is not None and earlier.failures < _failures
-    reading = earlier or _remember(rows)
-    # Another iterable may begin anew, if it fails before its first row.
-    reading.is_broken_off, is_empty = isinstance(rows, Iterator), True
-    for row in rows:
-        reading.is_broken_off, is_empty = True, False
-        yield row
-    reading.is_broken_off = False
-    if not is_empty:
-        reading.failures = _failures
-    elif is_suspect:
-        raise TypeError(refusal)
-    elif not earlier:
-        _readings.pop(id(rows), None)
-
-
-def _remember(rows: object) -> _Reading:
-    if len(_readings) >= _next_sweep:
-        _sweep()
-    key, forget = id(rows), _readings.pop
+    failures, is_empty = _failures, True
     try:
-        reference: object = weakref.ref(rows, lambda _: forget(key, None))
+        for row in rows:
+            is_empty = False
+            yield row
+    except BaseException:
+        # What is no iterator may begin anew, if it has failed before its first row.
+        _remember(rows, failures, is_broken_off=not is_empty or isinstance(rows, Iterator))
+        raise
+    is_for_one_reading = isinstance(rows, Generator) or isinstance(rows, Iterator) and id(rows) in _held
+    if not is_empty:
+        _remember(rows, failures, is_broken_off=False)
+    elif earlier and (is_for_one_reading or earlier.failures < failures):
+        raise TypeError(refusal)
+
+
+def _remember(rows: object, failures: int, *, is_broken_off: bool) -> None:
+    key, forget = id(rows), _watched.pop
+    try:
+        _watched[key] = _Reading(weakref.ref(rows, lambda _: forget(key, None)), failures, is_broken_off)
     except TypeError:
-        reference = rows
-    reading = _readings[key] = _Reading(reference, _failures, is_broken_off=False)
-    return reading
+        _held[key] = _Reading(rows, failures, is_broken_off)
 
 
 def _sweep() -> None:
-    """The built-in iterators take no weak reference. One that has no other reference cannot be given again."""
+    """Lets go of those that have no other reference, and so cannot be given again, and of the oldest of too many."""
     global _next_sweep
-    alone = _references(_Reading(object(), 0, is_broken_off=False))
-    for key, reading in _readings.copy().items():
-        if not isinstance(reading.reference, weakref.ref) and _references(reading) <= alone:
-            _readings.pop(key, None)
-    _next_sweep = max(FIRST_SWEEP, 2 * len(_readings))
+    alone = _references(_Reading(object()))
+    for age, (key, reading) in enumerate(reversed(_held.copy().items())):
+        if age >= MOST_HELD or _references(reading) <= alone:
+            _held.pop(key, None)
+    _next_sweep = 2 * len(_held)
 
 
 def _references(reading: _Reading) -> int:
