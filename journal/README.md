@@ -348,5 +348,6 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 210: a cut had half of a Kafka transaction while a deposed leader still answered](bug-210-half-a-kafka-transaction-from-a-deposed-leader.md)
 - [Bug 211: a Kafka feed exited if the brokers were away when it noticed a restore](bug-211-kafka-brokers-away-at-a-restore.md)
 - [Bug 212: a passing `429` ended a feed](bug-212-a-429-ends-a-feed.md)
+- [Bug 213: after a put-back to before two moves, the later hosts took the third replica](bug-213-later-hosts-take-a-put-back-replica.md)
 - [Bug 217: a bad Kafka record without a key left the earlier row in place](bug-217-a-bad-kafka-record-without-a-key.md)
 - [Bug 218: a Postgres that ended while it checked the feed's password ended the feed](bug-218-postgres-ends-during-scram.md)

@@ -162,7 +162,7 @@ impl Calls {
             }
             let is_undone = |call: &&Call| call.arrivals.iter().any(|&it| self.sightings.is_undone(it, &known));
             if let Some(call) = calls.iter().filter(|call| is_own(call)).find(is_undone) {
-                self.beware_of(io.now(), call);
+                self.beware_of(io.now(), call, &known);
             }
             calls.retain(|call| io.now() >= self.wary_until || !is_own(call));
             if !calls.is_empty() {
@@ -183,12 +183,12 @@ impl Calls {
     }
 
     /// The other hosts of that history call too, and may have got their replicas later.
-    fn beware_of(&mut self, now: Instant, call: &Call) {
-        if now >= std::mem::replace(&mut self.wary_until, now + PATIENCE) {
+    fn beware_of(&mut self, now: Instant, call: &Call, known: &AddressBook) {
+        let was_wary = now < std::mem::replace(&mut self.wary_until, now + PATIENCE);
+        if let Some(hosts) = call.hosts_to_stop(known).filter(|_| !was_wary) {
             tracing::warn!(
-                "the registry had moved to {} before this host's cluster went on from an old folder, and this host does not follow \
-                 it. Stop those hosts; or, to join them and give up what was written since, start this one on an empty folder",
-                call.hosts()
+                "the registry had moved to {hosts} before this host's cluster went on from an old folder, and this host does not follow \
+                 it. Stop those hosts; or, to join them and give up what was written since, start this one on an empty folder"
             );
         }
     }
@@ -260,6 +260,14 @@ impl Call {
         self.has_majority
             && self.arrivals.iter().any(|arrival| arrival.was_missed(known, refilled_at))
             && here.any(|(node, replica)| self.registry.incarnation(node) > replica.incarnation)
+    }
+
+    /// Those to which several replicas have moved from the known places. One alone is no cluster, and the registry may take its
+    /// move over, after which its host is needed.
+    fn hosts_to_stop(&self, known: &AddressBook) -> Option<String> {
+        let moved = self.registry.iter().filter(|&(node, address)| address.incarnation > known.incarnation(node));
+        let hosts = Vec::from_iter(moved.map(|(_, address)| &*address.host));
+        (hosts.len() > 1).then(|| hosts.join(", "))
     }
 
     fn is_ahead_of(&self, catalog: &Catalog) -> bool {
@@ -387,19 +395,31 @@ mod tests {
     /// The same, for a host of some name. The caller has a replica on `replica`.
     fn follows_as(host: Standing, name: &str) -> [bool; 3] {
         let replica = Address { host: "replica".into(), ..Address::default() };
-        [1, 2, 3].map(|heard| {
-            host.follows(&Call {
-                host: name.into(),
-                cluster: ClusterId(1),
-                digest: [0; 32],
-                is_restored: false,
-                registry: AddressBook::from_iter([(NodeId(0), replica.clone())]),
-                has_majority: heard >= 2,
-                is_whole: heard == 3,
-                sent: SystemTime::UNIX_EPOCH,
-                arrivals: Vec::new(),
-            })
-        })
+        [1, 2, 3].map(|heard| host.follows(&call(name, AddressBook::from_iter([(NodeId(0), replica.clone())]), heard)))
+    }
+
+    fn call(host: &str, registry: AddressBook, heard: usize) -> Call {
+        Call {
+            host: host.into(),
+            cluster: ClusterId(1),
+            digest: [0; 32],
+            is_restored: false,
+            registry,
+            has_majority: heard >= 2,
+            is_whole: heard == 3,
+            sent: SystemTime::UNIX_EPOCH,
+            arrivals: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn only_the_hosts_of_several_undone_moves_are_to_be_stopped() {
+        let places = |moved: usize| {
+            let place = |id| Address { host: format!("{id}"), port: 0, incarnation: Incarnation((id < moved).into()) };
+            AddressBook::from_iter((0..3).map(|id| (NodeId(id), place(id))))
+        };
+        let to_stop = [1, 2].map(|moved| call("2", places(moved), 3).hosts_to_stop(&places(0)));
+        assert_eq!(to_stop, [None, Some("0, 1".into())]);
     }
 
     #[test]

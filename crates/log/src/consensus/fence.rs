@@ -14,6 +14,12 @@
 //!
 //! `tests/fence_model.rs` searches a model of these exhaustively, and loses a write without any one of them. Since format 7 a newcomer
 //! also has a later [tenure](super::tenure), which does the work of rules 2 and 4 unless a mate runs an earlier build.
+//!
+//! Rule 6 does not hold across a put-back of all folders to before two moves. The two newcomers of the history that was undone may
+//! come up again, and dial the third replica. If it believed them, it would make a majority with them, and its mates another. But
+//! a real newcomer's mates take no tenure without it, and hand on its move with theirs. So a server does not answer a hello that
+//! has news of several moves, if it knows a later tenure of one of the sender's mates than the sender does. That is as safe as any
+//! partition, and ends when the server learns of the moves from its catalog.
 
 use std::{collections::BTreeMap, io};
 

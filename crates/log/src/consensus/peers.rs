@@ -193,6 +193,8 @@ struct Peer {
     admitted: Option<Greeted>,
     /// The newest link that may yet be.
     pending: Option<Greeted>,
+    /// Where a hello of moves that a put-back has undone has come from, since the last warnings.
+    undone: Option<Address>,
     /// When anything last came on the admitted link.
     heard: Instant,
     /// The tenures that it has said on that link to be on its disk.
@@ -221,6 +223,7 @@ impl Peers {
                 dialer,
                 admitted: None,
                 pending: None,
+                undone: None,
                 heard: Instant::START,
                 saved: Tenures::default(),
                 frames: Vec::new(),
@@ -336,7 +339,14 @@ impl Peers {
             if address.incarnation < self.fence.moved().incarnation(link.peer) {
                 return Ok(peer.close(io, link));
             }
-            if let Some(older) = peer.pending.replace(Greeted { link, address, standing, told: None, turned_away: 0 }) {
+            let greeted = Greeted { link, address, standing, told: None, turned_away: 0 };
+            let is_undone = self.is_of_undone_moves(io, &greeted)?;
+            let peer = self.peers.get_mut(&link.peer).expect("a peer");
+            if is_undone {
+                peer.undone = Some(greeted.address);
+                return Ok(peer.close(io, link));
+            }
+            if let Some(older) = peer.pending.replace(greeted) {
                 peer.close(io, older.link);
             }
             if !link.dialed {

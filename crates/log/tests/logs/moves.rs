@@ -2,7 +2,10 @@
 
 use cutwater_log::{LogServer, trust_disk};
 use cutwater_protocol::Position;
-use cutwater_runtime::{NodeId, simulated::Image};
+use cutwater_runtime::{
+    NodeId,
+    simulated::{Image, World},
+};
 
 use crate::{
     cluster::{Cluster, LOG, SECOND, SOURCE},
@@ -124,4 +127,50 @@ fn a_server_that_has_moved_can_be_told_to_trust_its_disk() {
     [newcomer, NodeId(1)].into_iter().for_each(|server| trust_disk(cluster.world.disk(server)).unwrap());
     cluster.world.run_for(10 * SECOND);
     assert_eq!(cluster.write(SOURCE), Position(2));
+}
+
+/// Moves the first two servers, and stops all. Returns the two newcomers, and the three disks from before.
+fn move_two_and_stop(cluster: &mut Cluster) -> ([NodeId; 2], [Image; 3]) {
+    let copies = [0, 1, 2].map(|server| cluster.world.disk(NodeId(server)).image());
+    let newcomers = [0, 1].map(NodeId).map(|server| {
+        cluster.world.kill(server);
+        move_and_settle(cluster, server)
+    });
+    cluster.servers.iter().for_each(|&server| cluster.world.kill(server));
+    (newcomers, copies)
+}
+
+#[test]
+fn two_moves_that_a_put_back_has_undone_take_no_replica_from_it() {
+    for restarts_beside_them in [false, true] {
+        let mut cluster = Cluster::small();
+        let (newcomers, copies) = move_two_and_stop(&mut cluster);
+        let first = [0, 1, 2].map(NodeId);
+        cluster.world.run_for(SECOND);
+        first.into_iter().zip(copies).for_each(|(server, copy)| cluster.restart_on(server, Some(copy)));
+        let have_recovered = |world: &World| first.iter().all(|&server| Cluster::has_recovered(world, server));
+        cluster.world.run_until(have_recovered);
+
+        if restarts_beside_them {
+            first.into_iter().for_each(|server| cluster.world.kill(server));
+            cluster.world.start(first[2]);
+        }
+        newcomers.into_iter().for_each(|server| cluster.world.start(server));
+        cluster.world.run_for(LINKS_CLOSE);
+        first.into_iter().for_each(|server| cluster.world.restart(server));
+        cluster.world.run_until(have_recovered);
+        assert!(newcomers.iter().all(|&server| !Cluster::has_recovered(&cluster.world, server)));
+    }
+}
+
+#[test]
+fn a_lone_disk_from_before_two_moves_learns_of_them_from_the_newcomers() {
+    let mut cluster = Cluster::small();
+    let (newcomers, [.., copy]) = move_two_and_stop(&mut cluster);
+    cluster.restart_on(NodeId(2), Some(copy));
+    [NodeId(0), NodeId(1)].into_iter().for_each(|predecessor| cluster.world.start(predecessor));
+    cluster.world.run_for(LINKS_CLOSE);
+    newcomers.into_iter().for_each(|server| cluster.world.start(server));
+    cluster.settle();
+    assert_eq!(cluster.write(SOURCE), Position(1));
 }

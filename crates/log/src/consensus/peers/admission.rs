@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Envelope, Peer, Peers};
 use crate::consensus::{
-    identity::{Heard, Identity},
+    identity::{Heard, Identity, refilled_at},
     tenure::{Tenure, Tenures, retire},
 };
 
@@ -133,8 +133,28 @@ impl Peers {
                 warn_of(pending, &self.identity);
             }
         }
+        if self.ticks == 0 {
+            self.peers.values_mut().filter_map(|peer| peer.undone.take()).for_each(warn_of_undone_move);
+        }
         let is_settled = self.peers.values().all(|peer| peer.pending.is_none());
         if is_settled && (self.identity.cluster.is_some() || !self.has_format_7) { Ok(()) } else { self.review(io) }
+    }
+
+    /// Whether a hello is of a history that a put-back has [undone](crate::consensus::fence), and so must not be answered.
+    pub(super) fn is_of_undone_moves(&self, io: &mut dyn Io, hello: &Greeted) -> io::Result<bool> {
+        let Some(theirs) = hello.standing.as_ref().filter(|_| hello.is_with(&self.identity)) else { return Ok(false) };
+        let news = theirs.moved.iter().filter(|&(node, it)| it.incarnation > self.fence.moved().incarnation(node));
+        if news.count() < 2 {
+            return Ok(false);
+        }
+        // A folder that was refilled since may have been so from a leftover, and then the moves are real.
+        let refilled_at = refilled_at(&*io.disk())?;
+        Ok(self.peers.iter().any(|(&seat, peer)| {
+            let linked = peer.admitted.as_ref().and_then(|admitted| admitted.standing.as_ref()?.tenure);
+            let latest = self.tenures.of(seat).max(linked).map(Tenure::taken_at);
+            let told = theirs.known.of(seat).map(Tenure::taken_at);
+            told.is_some() && latest > told && refilled_at < told
+        }))
     }
 
     /// Acts on all standings, and tells the peers what has come of it.
@@ -302,4 +322,11 @@ fn warn_of(pending: &Greeted, own: &Identity) {
              If all three are lost, restore a backup, or run `cutwater trust-disk` on one of their hosts"
         );
     }
+}
+
+fn warn_of_undone_move(Address { host, port, .. }: Address) {
+    tracing::warn!(
+        "the log server at {host}:{port} had moved there before this one's cluster went on from old folders, so they do not \
+         work together. Stop that host, or start it on an empty folder"
+    );
 }
