@@ -66,3 +66,17 @@ Only the end itself stops it, and that cannot go. The same rules over views of t
 Three views of 10,000 rows would then stop their tenant for 10¹² combinations. So [the attempts have an end](../docs/limits.md#how-a-query-is-judged), which is hours at the default `work`, and a higher `work` moves it.
 
 A backup of a format before 8 has no records. The end is far for a runaway whose tenant has let the floor pass, if both copies then restart. That tenant may then keep twice the default of `rows` and `memory`.
+
+## Unions and facts before a join
+
+**How it showed.** A restore ended a query that united three views of 150 rows and joined that with two more, far below 1,024 quotas.
+
+**Found by.** A tester's attack on the fix.
+
+**The cause.** A derived relation was taken to have as many rows as its largest rule. A union of three views has three times that, and a table of facts was taken for one row.
+
+**The fix.** Each degree has a factor (`Joins` in `rebuild.rs`). A rule's is the product of its atoms', and a relation's the sum of its rules' and facts'. A recursive relation has that sum for each column.
+
+**The cost.** A runaway with many rules or facts gets to its 1,024 quotas with fewer rows, the more so as rules of a lower degree count like those of the highest. Only its own tenant waits for that.
+
+**The test.** `each_rule_and_fact_of_a_relation_adds_to_the_combinations_of_its_readers` in `engine/tests/delta/rebuilds.rs`, and `tests/bugs/079_a_union_ends_a_join_at_a_restore.py`.

@@ -7,7 +7,10 @@
 //! The attempts have an end all the same, since a runaway may never have been judged. Where nobody has judged the cut, only a
 //! query's past tells it from one. So the work with which it has grown is *recorded*, for an evaluator that has not seen that.
 
-use cutwater_datalog::{Plan, plan::Literal};
+use cutwater_datalog::{
+    Plan,
+    plan::{Literal, Rule},
+};
 
 use crate::budget::Budget;
 
@@ -34,43 +37,66 @@ pub enum Basis {
     Merged,
 }
 
-/// The largest joins of a query.
+/// How many combinations of rows some rules may meet: `factor` times a power of the rows of the largest view.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Joins {
     /// The most rows of views that a rule joins, directly or by way of other rules. A recursive relation counts as one for each column.
     degree: u8,
-    /// How many rules join so many.
-    rules: u16,
+    /// The ways to choose a rule or a fact for each derived relation among them. A union of three views has three.
+    factor: u32,
 }
 
 impl Joins {
+    const FACT: Joins = Joins { degree: 0, factor: 1 };
+    const VIEW: Joins = Joins { degree: 1, factor: 1 };
+
+    /// Those of all the rules of a query.
     pub fn of(plan: &Plan) -> Joins {
-        let mut degrees = Vec::from_iter(plan.relations.iter().map(|relation| u8::from(relation.input)));
+        let mut sizes =
+            Vec::from_iter(plan.relations.iter().map(|it| if it.input { Joins::VIEW } else { Joins::default() }));
+        let of_rule = |rule: &Rule, sizes: &[Joins]| {
+            let joined = rule.body.iter().filter(|it| matches!(it, Literal::Present(_))).filter_map(Literal::atom);
+            joined.map(|atom| sizes[atom.relation.0]).fold(Joins::FACT, Joins::product)
+        };
         let mut largest = Joins::default();
         for stratum in &plan.strata {
-            for relation in stratum.relations.iter().filter(|_| stratum.recursive) {
-                degrees[relation.0] = u8::try_from(plan.relations[relation.0].columns.len()).unwrap_or(u8::MAX);
+            if stratum.recursive {
+                // Any of its rules may bring the values of a column.
+                stratum.relations.iter().for_each(|relation| sizes[relation.0] = Joins::FACT);
+                let rules = stratum.rules.iter().map(|rule| of_rule(rule, &sizes));
+                let column = Joins { degree: 1, ..rules.fold(Joins::default(), Joins::union) };
+                for relation in &stratum.relations {
+                    let columns = plan.relations[relation.0].columns.iter();
+                    sizes[relation.0] = columns.fold(Joins::FACT, |size, _| size.product(column));
+                }
             }
             for rule in &stratum.rules {
-                let joined = rule.body.iter().filter(|it| matches!(it, Literal::Present(_))).filter_map(Literal::atom);
-                let degree = joined.map(|atom| degrees[atom.relation.0]).fold(0, u8::saturating_add);
-                if degree > largest.degree {
-                    largest = Joins { degree, rules: 0 };
+                let joins = of_rule(rule, &sizes);
+                if !rule.body.is_empty() {
+                    largest = largest.union(joins);
                 }
-                largest.rules = largest.rules.saturating_add(u16::from(degree == largest.degree));
                 if !stratum.recursive {
-                    degrees[rule.head.relation.0] = degrees[rule.head.relation.0].max(degree);
+                    sizes[rule.head.relation.0] = sizes[rule.head.relation.0].union(joins);
                 }
             }
         }
         largest
     }
 
+    fn product(self, other: Joins) -> Joins {
+        Joins { degree: self.degree.saturating_add(other.degree), factor: self.factor.saturating_mul(other.factor) }
+    }
+
+    /// A lower degree counts like the higher, as its factor may be more than the rows of any view.
+    fn union(self, other: Joins) -> Joins {
+        Joins { degree: self.degree.max(other.degree), factor: self.factor.saturating_add(other.factor) }
+    }
+
     /// How many combinations of rows they may meet in their worst order, and at least all pairs.
     /// The query's steps may have met few of them, as each begins with the rows that have changed.
     pub fn combinations(self, rows: u64, rows_of_largest_view: u64) -> u64 {
-        let of_each_rule = rows_of_largest_view.saturating_pow(self.degree.into());
-        rows.saturating_mul(rows).max(of_each_rule.saturating_mul(self.rules.into()))
+        let of_each_way = rows_of_largest_view.max(1).saturating_pow(self.degree.into());
+        rows.saturating_mul(rows).max(of_each_way.saturating_mul(self.factor.into()))
     }
 }
 

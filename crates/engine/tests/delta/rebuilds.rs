@@ -170,6 +170,19 @@ fn a_combination_of_rows_has_the_work_that_its_filter_takes() {
     assert_eq!(restore_a_join_of_three(COSTLY_JOIN, 60, 50_000), ["0: +-1,-1,ssh"]);
 }
 
+#[test]
+fn each_rule_and_fact_of_a_relation_adds_to_the_combinations_of_its_readers() {
+    let eight = |clause: fn(usize) -> String| String::from_iter((0..8).map(clause));
+    let united = eight(|k| format!("host(0, a + {}, g) :- wide(0, a, g, _, _, _), a >= 0. ", 1000 * k));
+    let recursive = format!("{united} host(t, a, g) :- host(t, b, g), link(_, _), a = b + 1, a < 0.");
+    let facts = String::from_iter((0..320).map(|n| format!("host(0, {n}, 1). ")));
+    for hosts in [united, recursive, facts] {
+        let join = COSTLY_JOIN.replace("wide(0, a, g, _, _, _)", "host(0, a, g)");
+        let rules = format!(".decl host(tier: number, a: number, g: number) host(0, -1, 2). {hosts} {join}");
+        assert_eq!(restore_a_join_of_three(&rules, 40, 100_000), ["0: +-1,-1,ssh"], "{hosts}");
+    }
+}
+
 /// Expected to fail: neither its past nor its attempts tell it from a product of three views that has come to run away.
 #[test]
 #[should_panic(expected = "bug 79")]
