@@ -29,3 +29,18 @@ A worker that had been held up then still aborted now and then, as it unpacked a
 
 **The test.** `tests/bugs/171_many_readers_abort_a_worker_under_a_ulimit.py`.
 For the exchange, `a_worker_that_was_held_up_unpacks_its_backlog_a_part_at_a_time` in `engine/src/dataflow/tests.rs`.
+
+## Many readers of an input, a join or a negation
+
+**How it showed.** The same aborts, if the rules read an input, or a relation that one join or one negation derives. Also if 64 rules each enumerated a `range`.
+
+**Found by.** A tester's attack on that fix.
+
+**The cause.** Only stages were limited. An input, a join, a range and an exchange each sent a fixed amount in a turn, however many operators did so or got a copy. And the first step had no limit at all.
+
+**The fix.** The limit of a stage is now that of an input, a join and a range too (`Meter::rows_per_turn`), from the first step on. It is at least one message of 1,024 rows.
+An exchange cannot have it, as it must keep up with all who send to it. It divides what it unpacks by the number of copies that its readers get (`Circuit::copies`).
+
+**The cost.** A program with many operators and little `memory` takes more steps for a large cut. That has not been measured. In a deep loop each further turn also counts as work. The graph is unchanged.
+
+**The test.** `many_readers_get_their_copies_of_a_load_a_part_at_a_time` in `engine/src/dataflow/tests.rs`, and `tests/bugs/171_many_readers_of_an_input_abort_a_worker.py`, which also takes `join` or `negation`.

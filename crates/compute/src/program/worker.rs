@@ -36,6 +36,8 @@ const MAX_CUTS_IN_FLIGHT: usize = 64;
 const LAST_TIME: Time = Time::MAX - 2;
 /// The input that waits comes to about this many steps, and the dataflow is given this much at a time.
 const INPUT_STEPS: usize = 4;
+/// Rows are counted after each slice of input, which need not be smaller than this.
+const SLICE_BYTES: usize = 4096;
 /// A link is full with this many steps' worth.
 const LINK_STEPS: usize = 64;
 /// Garbage is not worth a load while all that a worker holds is less than its memory divided by this.
@@ -111,8 +113,8 @@ impl WorkerRunner {
 
     /// Gives the dataflow some of the input.
     fn feed(&mut self) {
-        let mut budget = INPUT_STEPS * self.steps.bytes;
-        while budget > 0 && self.can_feed() && !self.worker.is_full() {
+        let (mut budget, mut room) = (INPUT_STEPS * self.steps.bytes, self.worker.pace(self.limits.memory));
+        while budget > 0 && room > 0 && self.can_feed() && !self.worker.is_full() {
             let cut = self.input[0].cut;
             self.worker.advance_to(self.time_of(cut));
             self.fed = self.time_of(cut);
@@ -120,9 +122,10 @@ impl WorkerRunner {
                 return;
             }
             if let Some((input, mut rows)) = self.list.take() {
-                let some = rows.split_front(budget);
+                let some = rows.split_front(budget.min(room.max(SLICE_BYTES)));
                 self.worker.push(input, &some);
                 budget = budget.saturating_sub(some.size());
+                room = room.saturating_sub(some.iter().count());
                 self.list = (!rows.is_empty()).then_some((input, rows));
             } else if let Some((input, rows)) = self.input[0].changes.pop() {
                 self.input_bytes -= rows.weight();

@@ -214,6 +214,25 @@ impl Circuit {
         if let [only] = parts[..] { only } else { self.add(Node::Union(parts), layout) }
     }
 
+    /// For each node, how many copies of its rows come about in one step, as maps and unions pass on at once what they are given.
+    pub fn copies(&self) -> Vec<usize> {
+        let mut copies = vec![0_usize; self.nodes.len()];
+        for (id, placed) in self.nodes.iter().enumerate().rev() {
+            copies[id] = copies[id].max(1);
+            let (read, each) = match &placed.node {
+                Node::Map(rows, _) => (std::slice::from_ref(rows), copies[id]),
+                Node::Union(parts) => (&parts[..], copies[id]),
+                Node::Exchange(rows, _) | Node::Distinct(rows) | Node::Consolidate(rows) | Node::Aggregate(rows, _) => {
+                    (std::slice::from_ref(rows), 1)
+                }
+                // Those that read a node by its index share one.
+                _ => continue,
+            };
+            read.iter().for_each(|rows| copies[rows.0] = copies[rows.0].saturating_add(each));
+        }
+        copies
+    }
+
     /// The least width of a half that will do for every node.
     pub fn width(&self) -> usize {
         self.nodes.iter().map(|placed| placed.layout.width()).max().unwrap_or(0)

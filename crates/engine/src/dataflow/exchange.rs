@@ -38,6 +38,7 @@ const PACKET_BYTES: usize = 64 << 10;
 const TURN_BYTES: usize = 2 << 20;
 /// An update takes many times its size in a packet, and a worker that was held up gets a whole link's packets at once. So an exchange
 /// makes about so many bytes of updates in a step, or the rows that wait divided by this if that is more, so that they do not pile up.
+/// That is with the copies which its readers get.
 const UNPACKED_BYTES: usize = 16 << 20;
 const UNPACKED_SHARE: usize = 8;
 
@@ -194,11 +195,11 @@ impl<T: Timed> Packer<T> {
     }
 }
 
-/// The same rows, each at the workers that the route says.
+/// The same rows, each at the workers that the route says, where so many `copies` of it come about.
 pub fn exchange<'s, T: Timed, H: Half>(
     rows: Rows<'s, T, H>,
     layout: Layout,
-    route: Route,
+    (route, copies): (Route, usize),
     context: &SharedContext,
     gauge: Gauge,
 ) -> Rows<'s, T, H> {
@@ -243,7 +244,7 @@ pub fn exchange<'s, T: Timed, H: Half>(
                 backlog.extend(packets.drain(..).map(|packet| (stamp.retain_stamp(0), packet)));
             });
             let most = (UNPACKED_BYTES / size_of::<Update<T, H>>()).max(waiting / UNPACKED_SHARE);
-            let left = waiting.checked_sub(most);
+            let left = waiting.checked_sub(most.div_ceil(copies));
             while Some(waiting) > left
                 && let Some((stamp, packet)) = backlog.pop_front()
             {

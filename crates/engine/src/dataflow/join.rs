@@ -68,6 +68,7 @@ where
                 }
             });
             rule.overrun().into_iter().for_each(|overrun| pairs.drop_from(overrun));
+            rule.refuel();
             let is_paused = rule.is_paused();
             while !is_paused
                 && rule.has_fuel()

@@ -15,8 +15,11 @@ use timely::{
 
 use super::{
     circuit::Placed,
-    tuple::{Half, Round, Time, Update},
+    tuple::{Half, MESSAGE_UPDATES, Round, Time, Update},
 };
+
+/// If every operator had a copy of what one sends in a turn, those would take the worker's memory divided by this.
+const TURNS_PER_MEMORY: u64 = 4;
 
 /// The counts, as all operators share them.
 #[derive(Clone, Default)]
@@ -31,6 +34,8 @@ struct Counts {
     memory: Option<u64>,
     /// For the operators from each id on: their relation, and the size of one of their updates.
     owners: BTreeMap<usize, (RelationId, isize)>,
+    /// The size of an update, added up over all nodes.
+    update_bytes: u64,
     costs: BTreeMap<RelationId, Cost>,
     /// For each transaction that is not complete: its work so far, and the relation that has had the latest.
     work: BTreeMap<Time, (u64, RelationId)>,
@@ -112,13 +117,22 @@ impl Meter {
     pub fn assign<H: Half>(&self, worker: &Worker, placed: &Placed) -> Gauge {
         let (relation, heap_bytes) = (placed.relation, placed.layout.heap_bytes::<H>());
         let update_bytes = size_of::<Update<Round, H>>() + heap_bytes;
-        self.0.borrow_mut().owners.insert(worker.peek_identifier(), (relation, update_bytes as isize));
+        let mut counts = self.0.borrow_mut();
+        counts.owners.insert(worker.peek_identifier(), (relation, update_bytes as isize));
+        counts.update_bytes += update_bytes as u64;
         Gauge { meter: self.clone(), relation, heap_bytes, held: Held::default(), waiting_bytes: 0 }
     }
 
     /// Hears how much the worker may hold.
     pub fn set_memory(&self, bytes: u64) {
         self.0.borrow_mut().memory = Some(bytes);
+    }
+
+    /// How many rows an input or an operator may send in a turn. Nothing counts them, and each reader gets a copy.
+    pub fn rows_per_turn(&self) -> usize {
+        let counts = self.0.borrow();
+        let rows = counts.memory.unwrap_or(u64::MAX) / TURNS_PER_MEMORY / counts.update_bytes.max(1);
+        MESSAGE_UPDATES.max(rows as usize)
     }
 
     /// What the operators of each relation hold.
@@ -158,11 +172,6 @@ impl Gauge {
     /// How much its worker may hold.
     pub fn memory(&self) -> u64 {
         self.meter.0.borrow().memory.unwrap_or(u64::MAX)
-    }
-
-    /// How many rows each operator could have, which take so much but for the heap, if they shared that equally.
-    pub fn rows_per_operator(&self, size: usize) -> u64 {
-        self.memory() / (self.meter.0.borrow().owners.len() * (size + self.heap_bytes)) as u64
     }
 
     /// Counts work that the operator has done for a transaction.

@@ -181,9 +181,16 @@ impl Worker {
         (results, upper)
     }
 
+    /// Fits its steps to so many bytes of memory. Returns how many rows it should be given before each.
+    pub fn pace(&mut self, memory: u64) -> usize {
+        let meter = &self.context.borrow().meter;
+        meter.set_memory(memory);
+        meter.rows_per_turn()
+    }
+
     /// Has the next pull collect garbage, if that might soon take it beyond so many bytes.
     pub fn keep_within(&mut self, memory: u64) {
-        self.context.borrow().meter.set_memory(memory);
+        self.pace(memory);
         let headroom = memory.saturating_sub(self.bytes()) as usize;
         self.context.borrow_mut().dictionary.keep_within(headroom, self.ports.upper());
     }

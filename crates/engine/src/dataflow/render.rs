@@ -46,7 +46,7 @@ pub fn render<H: Half>(
     context: &SharedContext,
 ) -> (BTreeMap<RelationId, Input<H>>, Vec<Output<H>>) {
     let mut outer = Built::new(circuit, context);
-    let mut inputs = BTreeMap::new();
+    let (mut inputs, copies) = (BTreeMap::new(), circuit.copies());
     let mut loops = circuit.loops.iter();
     let mut looped = Vec::new();
     let mut fixed_points = BTreeMap::new();
@@ -62,7 +62,9 @@ pub fn render<H: Half>(
                 let is_here = Partition::index_of([], scope.peers() as u32) == scope.index() as u32;
                 is_here.then(|| ((H::gather(&[], &[]), H::gather(&[], &[])), 0, 1)).to_stream(scope).as_collection()
             }
-            Node::Exchange(rows, route) => exchange(outer.rows[rows].clone(), placed.layout, *route, context, gauge),
+            Node::Exchange(rows, route) => {
+                exchange(outer.rows[rows].clone(), placed.layout, (*route, copies[id.0]), context, gauge)
+            }
             Node::Map(rows, logic) => outer.map(*rows, logic, gauge),
             Node::Join(left, right, logic) => {
                 join((outer.index(*left), circuit[*left].layout), outer.index(*right), logic, context, gauge)
@@ -75,7 +77,7 @@ pub fn render<H: Half>(
             Node::FixedPoint(relation) => {
                 if fixed_points.is_empty() {
                     let definitions = loops.next().expect("a fixed point has a loop");
-                    fixed_points = render_loop(scope, &mut outer, &std::mem::take(&mut looped), definitions);
+                    fixed_points = render_loop(scope, &mut outer, &std::mem::take(&mut looped), definitions, &copies);
                 }
                 fixed_points.remove(relation).expect("a loop's fixed points follow one another")
             }
@@ -95,6 +97,7 @@ fn render_loop<'s, H: Half>(
     outer: &mut Built<'_, 's, Time, H>,
     nodes: &[NodeId],
     definitions: &[(RelationId, NodeId)],
+    copies: &[usize],
 ) -> BTreeMap<RelationId, Rows<'s, Time, H>> {
     let (circuit, context) = (outer.circuit, outer.context);
     // An operator of the outer scope is best made before the loop that reads it, as they are scheduled in that order.
@@ -119,7 +122,7 @@ fn render_loop<'s, H: Half>(
                     rows
                 }
                 Node::Exchange(rows, route) => {
-                    exchange(inner.rows[rows].clone(), circuit[id].layout, *route, context, gauge)
+                    exchange(inner.rows[rows].clone(), circuit[id].layout, (*route, copies[id.0]), context, gauge)
                 }
                 Node::Map(rows, logic) => inner.map(*rows, logic, gauge),
                 Node::Join(left, right, logic) => {

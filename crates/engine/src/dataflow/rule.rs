@@ -1,6 +1,7 @@
 //! Applies a rule's [`Logic`] within an operator, a limited amount in each turn.
 //!
-//! One key or one `range` may give any number of rows. So an operator yields once its fuel is spent, and goes on in its next turn.
+//! One key or one `range` may give any number of rows. So an operator yields once its fuel is spent, or it has made its share of
+//! the rows of a step, and goes on in its next turn.
 //! Between steps the worker checks its memory and its work, and its node serves its readers.
 //!
 //! A join's output has pairs that never held together, each with an update that takes it away again. So a row waits before its
@@ -65,6 +66,8 @@ pub struct Rule<T: Timed, H> {
     /// The latest round that it has worked on in this turn.
     round: u32,
     turn_work: u64,
+    /// How many more rows it may make in this turn.
+    room: usize,
     /// The rows that wait: until their time is complete, and from then on.
     waiting: BTreeMap<T, Vec<Waiting>>,
     complete: VecDeque<(T, Vec<Waiting>)>,
@@ -104,6 +107,7 @@ impl<T: Timed, H: Half> Rule<T, H> {
             transaction: 0,
             round: 0,
             turn_work: context.borrow().turn_work,
+            room: 0,
             waiting: BTreeMap::new(),
             complete: VecDeque::new(),
             enumeration: None,
@@ -117,10 +121,16 @@ impl<T: Timed, H: Half> Rule<T, H> {
         stamp.iter().map(|capability| capability.time().clone()).collect()
     }
 
+    /// Gives it the fuel and the room of a turn.
+    pub fn refuel(&mut self) {
+        self.charge();
+        (self.work, self.charged, self.room) = (0, 0, self.context.borrow().meter.rows_per_turn());
+    }
+
     /// Whether it may do more in this turn.
     #[inline]
     pub fn has_fuel(&self) -> bool {
-        self.work < self.turn_work
+        self.work < self.turn_work && self.room > 0
     }
 
     /// Whether final rows of the load are yet to be enumerated. To take more meanwhile could hold all of them at once.
@@ -172,7 +182,7 @@ impl<T: Timed, H: Half> Rule<T, H> {
         match reached {
             Reached::Nothing => {}
             Reached::End => {
-                self.work += MAKE_WORK;
+                (self.work, self.room) = (self.work + MAKE_WORK, self.room.saturating_sub(1));
                 self.results.push(self.logic.result(&self.registers), time, diff);
             }
             Reached::Range(step, _) => {
@@ -216,7 +226,7 @@ impl<T: Timed, H: Half> Rule<T, H> {
         let is_paused = self.is_paused();
         while !is_paused && self.has_fuel() && self.enumerate() {}
         self.work += u64::from(std::mem::take(&mut self.round).min(ROUND_WORK));
-        self.refuel();
+        self.charge();
 
         self.results.take().iter_mut().for_each(|message| send(&self.capabilities, message));
         needed.extend(self.waiting.keys().chain(self.enumerated()).cloned());
@@ -252,7 +262,7 @@ impl<T: Timed, H: Half> Rule<T, H> {
         match context.run(&self.logic.steps, *step + 1, registers, *diff, &mut self.work) {
             Reached::Nothing => {}
             Reached::End => {
-                self.work += MAKE_WORK;
+                (self.work, self.room) = (self.work + MAKE_WORK, self.room.saturating_sub(1));
                 self.results.push(self.logic.result(registers), time, *diff);
             }
             Reached::Range(step, numbers) => ranges.push((step, numbers)),
@@ -276,11 +286,6 @@ impl<T: Timed, H: Half> Rule<T, H> {
     fn charge(&mut self) {
         self.gauge.spend(self.transaction, self.work - std::mem::replace(&mut self.charged, self.work));
     }
-
-    fn refuel(&mut self) {
-        self.charge();
-        (self.work, self.charged) = (0, 0);
-    }
 }
 
 /// The times from which a message is, and what is left of its updates.
@@ -300,6 +305,7 @@ impl<T: Timed, H: Half> Backlog<T, H> {
         frontier: &[T],
         send: impl FnMut(&CapabilitySet<T>, &mut Vec<Update<T, H>>),
     ) {
+        rule.refuel();
         // A map makes no more rows than it is given, so only its symbols and costly expressions can be too much for a turn.
         let (context, overrun) = (rule.context.clone(), rule.overrun());
         let most = context.borrow().dictionary.size() + rule.turn_work as usize;

@@ -33,8 +33,6 @@ use super::{
 const WAITING_UPDATES: usize = 1 << 22;
 /// Or at one for so many bytes of the worker's memory, or else a load could fail for the duplicates of rows that fit.
 const BYTES_PER_WAITING_UPDATE: u64 = 1024;
-/// If every operator had a copy of what a stage sends in a turn, those would take the worker's memory divided by this.
-const TURNS_PER_MEMORY: u64 = 4;
 /// How many rows are looked up ahead of their visits.
 const LOOK_AHEAD: usize = 32;
 /// A table with room for fewer rows is not worth shrinking.
@@ -199,9 +197,8 @@ pub fn staged<'s, T: Timed, H: Half>(
             let messages = VecDeque::from(outcome.updates.take());
             unsent.extend((!messages.is_empty()).then_some(Unsent { times: applied, messages }));
             if !unsent.is_empty() && !context.borrow().is_paused(operator) {
-                let room = gauge.rows_per_operator(size_of::<Update<T, H>>()) / TURNS_PER_MEMORY;
                 let send = |message: &mut _| output.session(&capabilities).give_container(message);
-                send_some(&mut unsent, room.max(1) as usize, send);
+                send_some(&mut unsent, context.borrow().meter.rows_per_turn(), send);
             }
             if !unsent.is_empty() {
                 needed.extend(unsent.iter().flat_map(|it| it.times.iter().cloned()));

@@ -536,3 +536,42 @@ fn a_worker_that_was_held_up_unpacks_its_backlog_a_part_at_a_time() {
     let most = taken.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
     assert!(2 * most < taken[taken.len() - 1], "it has taken these many rows by each step: {taken:?}");
 }
+
+/// Nothing counts the rows that go from one operator to another within a step.
+#[test]
+fn many_readers_get_their_copies_of_a_load_a_part_at_a_time() {
+    let shapes = [
+        ("all(a, b) :- edge(a, _), edge(_, b).", "all(a, b), x = (a + b) % K", 250),
+        ("all(a, b) :- edge(a, _), edge(_, b), !edge(a, -1).", "all(a, b), x = (a + b) % K", 250),
+        ("all(a, b) :- edge(a, b), !edge(b, -1).", "all(a, b), x = (a + b) % K", 200_000),
+        ("", "edge(0, _), x = range(K, 30000)", 1),
+    ];
+    for (derivation, body, edges) in shapes {
+        let readers =
+            String::from_iter((2..66).map(|k| format!("path(0, x) :- {}. ", body.replace('K', &k.to_string()))));
+        let program = Program::new(&format!("{EDGES} .decl all(a: number, b: number) {derivation} {readers}"));
+        let mut workers = [0, 1].map(|index| Worker::new(&program.plan, &[], Partition { index, of: 2 }));
+        for n in 0..edges {
+            let (edge, rows) = program.parse(&format!("+edge({n},{n})"));
+            workers[0].push(edge, &rows);
+        }
+        workers.iter_mut().for_each(|worker| worker.advance_to(1));
+        let mut taken = vec![0];
+        while workers.iter_mut().any(|worker| worker.pull().1 == 0) {
+            let mut messages = Vec::new();
+            for worker in &mut workers {
+                worker.pace(16 << 20);
+                worker.step();
+                worker.send(|to, message| messages.push((to as usize, Bytes::copy_from_slice(message))));
+            }
+            messages.into_iter().for_each(|(to, message)| workers[to].receive(message));
+            let costs = workers.iter().flat_map(|worker| worker.context.borrow().meter.costs().into_values());
+            taken.push(costs.map(|cost| cost.work).sum());
+        }
+        let most = taken.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+        assert!(
+            5 * most < taken[taken.len() - 1],
+            "{derivation} {body}: it has taken these many rows by each step: {taken:?}"
+        );
+    }
+}

@@ -69,7 +69,7 @@ pub type Update<T, H> = (Tuple<H>, T, Diff);
 pub type Rows<'scope, T, H> = VecCollection<'scope, T, Tuple<H>, Diff>;
 
 /// How many updates travel together. Small buffers are used again at once, where a large one takes fresh pages.
-const MESSAGE_UPDATES: usize = 1024;
+pub const MESSAGE_UPDATES: usize = 1024;
 
 /// The most words that a half may have beyond its columns.
 pub const MAX_PADDING: usize = 8;

@@ -109,11 +109,12 @@ fn load_on_a_worker(
     input: Transaction,
 ) -> Result<Transaction, Exhausted> {
     let mut worker = Worker::new(&program.plan, &program.unions(), Partition::WHOLE);
-    let mut input = VecDeque::from(input);
+    // So many bytes have no more rows than that.
+    let (mut input, step_bytes) = (VecDeque::from(input), STEP_BYTES.min(worker.pace(memory)));
     loop {
         match input.front_mut() {
             _ if worker.is_full() => {}
-            Some((relation, rows)) if !rows.is_empty() => worker.push(*relation, &rows.split_front(STEP_BYTES)),
+            Some((relation, rows)) if !rows.is_empty() => worker.push(*relation, &rows.split_front(step_bytes)),
             Some(_) => _ = input.pop_front(),
             None => worker.advance_to(1),
         }
