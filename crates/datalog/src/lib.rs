@@ -12,6 +12,7 @@ mod check;
 mod cidr;
 mod diagnostic;
 mod explain;
+pub mod guard;
 mod limits;
 mod lower;
 pub mod origin;

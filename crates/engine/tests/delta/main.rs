@@ -5,6 +5,7 @@ mod copies;
 mod costs;
 mod exactness;
 mod fewest_steps;
+mod guards;
 mod joins;
 mod memory;
 mod parallel;
