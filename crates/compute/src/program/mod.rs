@@ -21,6 +21,7 @@ mod limits;
 mod runner;
 mod span;
 mod staging;
+mod window;
 mod worker;
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};

@@ -28,10 +28,9 @@ use super::{
     evaluation::{Evaluation, Output, Steps},
     group::{Group, Halt},
     limits::Limits,
+    window::{MAX_CUTS_IN_FLIGHT, Window},
 };
 
-/// How many cuts are in the dataflow at once. The work for a row in a loop grows with the square of the number that change it.
-const MAX_CUTS_IN_FLIGHT: usize = 64;
 /// The dataflow advances beyond each time that it is given, and keeps the greatest for "never".
 const LAST_TIME: Time = Time::MAX - 2;
 /// The input that waits comes to about this many steps, and the dataflow is given this much at a time.
@@ -68,7 +67,7 @@ pub(super) struct WorkerRunner {
     /// What is left of a list of the first of them.
     list: Option<(RelationId, Changes)>,
     /// The cuts that it has been given, and that are not complete.
-    in_flight: VecDeque<Cut>,
+    in_flight: Window,
     /// The first time that is not complete.
     upper: Time,
     /// The last time that the dataflow has begun.
@@ -95,7 +94,7 @@ impl WorkerRunner {
             input_bytes: 0,
             is_open: false,
             list: None,
-            in_flight: VecDeque::new(),
+            in_flight: Window::default(),
             upper: 0,
             fed: 0,
             output: VecDeque::new(),
@@ -132,7 +131,7 @@ impl WorkerRunner {
                 self.list = Some((RelationId(input), rows.into_changes()));
             } else {
                 self.worker.advance_to(self.time_of(cut.next()));
-                self.in_flight.push_back(cut);
+                self.in_flight.push(cut);
                 self.input.pop_front();
             }
         }
@@ -145,7 +144,7 @@ impl WorkerRunner {
     fn can_feed(&self) -> bool {
         let lacks_rows = self.is_open && self.list.is_none() && self.input.iter().all(|next| next.changes.is_empty());
         let has_input = self.input.len() > usize::from(lacks_rows);
-        has_input && self.in_flight.len() < MAX_CUTS_IN_FLIGHT && !self.is_out_of_times() && !self.awaits_earlier_cuts()
+        has_input && self.in_flight.has_room() && !self.is_out_of_times() && !self.awaits_earlier_cuts()
     }
 
     /// Whether it has begun a cut that is to be under way alone, and those before it are not complete.
@@ -184,7 +183,7 @@ impl WorkerRunner {
         self.has_garbage |= bytes != self.loaded_bytes && bytes > self.limits.memory / GARBAGE_SHARE;
         let last = self.cut_at(upper - 1);
         group.check_history(last)?;
-        self.in_flight.retain(|&cut| cut > last);
+        self.in_flight.complete(last);
         for time in (lower == 0).then_some(0).into_iter().chain([upper - 1]) {
             results.entry(time).or_default();
         }
@@ -270,6 +269,7 @@ impl Evaluation for WorkerRunner {
             }
             self.feed();
             self.worker.step();
+            self.in_flight.count_step();
             let allowance = self.worker.allowance(self.limits.memory).min(self.limits.ceiling);
             exhausted = self.worker.outgrows(&self.plan, allowance);
             if let Some(Exhausted { relation, bytes }) = exhausted.as_ref().filter(|_| self.may_fit_afresh()) {
