@@ -344,10 +344,14 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 203: a Postgres feed began a large transaction anew for ever](bug-203-a-large-transaction-starts-over.md)
 - [Bug 204: one bad row makes a program's process take nearly three times its `memory`](bug-204-a-runaway-takes-more-than-it-counts.md)
 - [Bug 205: the end of a gap held an idle tenant to less than its highest quota](bug-205-idle-tenant-misses-its-highest-quota.md)
+- [Bug 206: one checkpoint that was no string stopped a Python producer for good](bug-206-a-checkpoint-that-is-no-json.md)
+- [Bug 207: an equal `write` was dropped though its checkpoint had been replaced](bug-207-an-equal-write-with-a-replaced-checkpoint.md)
+- [Bug 208: a joined host that restarted waited 35 s for each gateway that hung](bug-208-a-joined-host-waits-for-hung-gateways.md)
 - [Bug 209: a Kafka feed passed over committed records](bug-209-kafka-feed-passed-over-committed-records.md)
 - [Bug 210: a cut had half of a Kafka transaction while a deposed leader still answered](bug-210-half-a-kafka-transaction-from-a-deposed-leader.md)
 - [Bug 211: a Kafka feed exited if the brokers were away when it noticed a restore](bug-211-kafka-brokers-away-at-a-restore.md)
 - [Bug 212: a passing `429` ended a feed](bug-212-a-429-ends-a-feed.md)
 - [Bug 213: after a put-back to before two moves, the later hosts took the third replica](bug-213-later-hosts-take-a-put-back-replica.md)
+- [Bug 216: a `range` was enumerated before the test that guards it](bug-216-a-range-is-enumerated-before-its-guard.md)
 - [Bug 217: a bad Kafka record without a key left the earlier row in place](bug-217-a-bad-kafka-record-without-a-key.md)
 - [Bug 218: a Postgres that ended while it checked the feed's password ended the feed](bug-218-postgres-ends-during-scram.md)
