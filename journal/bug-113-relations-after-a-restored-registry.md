@@ -27,11 +27,20 @@ One more small file in the folder, which is synced when a source's relations cha
 - **Its advice did not work** while the write-ahead log had the rows. It now names the file that discards those too.
   The test of both is `rows_whose_index_another_relation_has_taken_stop_their_source_until_it_is_begun_anew`, in `crates/log/tests/logs/restores.rs`.
 
-## A relation without rows stopped a server
-A server that holds only sources missed the restore, and the `apply` that gave an empty relation's index to another. It was then sent the later relation's rows, took them for the earlier one's, and stopped at every start.
+## A relation without rows gave its index away
+Only relations that had rows were put back. But the log's entries, a held state and an empty table with its key go by the index too. So after the next `apply` the log read a write to `allow`
+as one to `deny`; an answer had a row that a `continued` write had deleted; and a new relation got the old one's key, by which acknowledged rows replaced one another, or all three servers panicked.
+And a server that had missed all that was sent the later relation's rows, took them for the earlier one's, and stopped at every start. Testers found the first three.
 
-Since format 9 it first asks its mates what they have recorded (`log/src/relation_record/doubt.rs`). It goes on if one has itself given up the earlier relation for the later, having found no rows, or if both have the later.
-The word of any one mate would not do, as that may never have heard of the earlier relation. And a replica is now judged only once it has applied its log: a mate's word could verify it before that, and it then found no rows where there were some.
+Now every relation that has been in force is put back, rows or not, by any server that has recorded it, in one step with the lost sources. That needs no verified leader.
+A relation that a server has only seen staged is still put back only if it has rows: it may have been discarded, and its name be at another index by now.
+The cost is that the name of an undone relation cannot come back with other columns, even if nothing was ever written to it.
+The tests are `tests/bugs/113_emptied_*`, `113_relation_emptied_*` and `113_empty_undone_*`, and one in `lost.rs`.
+
+## A folder from an undone history
+An index can still be given out again if the servers that [agree](bug-201-lost-sources-come-back-on-other-servers.md) never knew the relation, as when they were put back too. The third is then refilled with the later relation's rows.
+Since format 9 it asks its mates what they have recorded (`log/src/relation_record/doubt.rs`), and goes on if both have the later. The word of one would not do, as that may just have missed the earlier relation.
+And a replica is judged only once it has applied its log: a mate's word could verify it before that, and it then found no rows where there were some.
 
 That costs two messages at each tick while in doubt. A real conflict stops the server 2 s later, and only once both mates have answered. Meanwhile it neither publishes that source nor takes its writes.
-A server still stops before format 9; or if both it and a mate have missed all that, and the third has restarted since. The test is `tests/bugs/113_empty_undone_relation_stops_no_server.py`.
+Before format 9 it stops at once. The test is `tests/bugs/113_folder_of_an_undone_history_*`.

@@ -21,3 +21,14 @@ The record is made by this version. A folder that only an earlier one has writte
 A gateway of an earlier version does not wait before it stages.
 
 **The test.** `tests/bugs/201_lost_sources_come_back_on_their_servers.py`, and those of `lost.rs`.
+
+## The same race for relations
+An `apply` waited only if it added a source. One that came right after a put-back gave the indexes of lost relations to others, or to each other, and the source's three servers stopped at every start. Two testers found that.
+
+Each log server now reports a digest of the table of sources and relations that it has found to lack nothing. A gateway gives out an id or an index, in an `apply` or a preview, only once two of the three servers
+have reported the digest of its own table: of every set for a new source, and of the source's set for a new relation (`gateway/src/http/routes/agreement.rs`). One server would not do, as it may have been down
+during the undone `apply`. A digest names no version or epoch, so a report about an undone catalog cannot pass for one about the present.
+
+**The cost.** Such a request gets `503` after 5 s while two servers of such a set are down, or have another table. The digest is a counter in the report, which version 0.4.0 passes on and ignores.
+A server of that version counts as agreeing once it has caught up, and a gateway of that version does not wait, so the race is closed only once all hosts are upgraded.
+The test is `tests/bugs/201_lost_relations_get_their_indexes_before_an_apply.py`.

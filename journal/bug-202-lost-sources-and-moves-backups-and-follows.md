@@ -14,3 +14,8 @@ their logs. A refused `apply` no longer frees the relations that were put back.
 which is then refused as incomplete if the source has writes. Any `apply` ends that.
 
 **The test.** `tests/bugs/202_lost_sources_outlast_a_move_and_a_backup.py`, and those of `topology/src/catalog/lost.rs`.
+
+## A backup that came before they were put back
+It had the rows of a lost relation without its name, so they were the next new relation's in the restored cluster; or it lacked a lost source. A backup now waits for two servers of each set to agree with its catalog,
+as [an `apply` does](bug-201-lost-sources-come-back-on-other-servers.md), before it chooses its cut. It needed those for a leader anyway, but now gets `503` after 5 s without them, and not after 30 s.
+The test is `tests/bugs/202_backup_waits_for_lost_relations.py`.

@@ -322,3 +322,8 @@ It now looks every half second from the first, for as long, and expects the same
 
 The outside check found that two scripts fail on a busy machine, though the promise holds. In `063_full_gateway_dies_in_reshard.py` the gateway found itself slow, and sent watches away as documented, so the cluster now has a long `--round-trip`.
 It also counted the comment lines that had come during the reshard against the diff, and now gives that 20 s from the write. `164_preview_holds_a_gaps_many_cuts_to_the_work_of_one.py` now waits until its last write is in a cut, as a preview is of the latest.
+
+## The undone relation without rows
+
+`113_empty_undone_relation_stops_no_server.py` knew that the registry had gone back by a server's forgetting the undone relation. That is now put back, so it waits for the first revision to be in force, and for the servers to recover. Putting back takes a version, so the undone history has one more `apply`. Its faults and its verdict are the same.
+A server no longer goes by one mate that has given a relation up, so the test of `doubt.rs` has lost that case. `113_folder_of_an_undone_history_*` tests what is left of that protocol. Nobody else has checked this change.

@@ -17,7 +17,7 @@ use std::{
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
     log::envelope::Notice,
-    report::{DISK_WAIT, FLOOR_HELD_AT, Report},
+    report::{DISK_WAIT, FLOOR_HELD_AT, Report, SOURCES_AGREED},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode};
 use cutwater_stream::Outlet;
@@ -247,8 +247,12 @@ impl LogServer {
     }
 
     fn check_relations(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
-        let is_confirmed = self.restore_check.has_confirmed_catalog();
-        self.relation_record.tick(io, &self.catalog, is_confirmed, &mut self.peers, &mut self.replicas)
+        let agreed = self.relation_record.agreed();
+        self.relation_record.tick(io, &self.catalog, &mut self.peers, &mut self.replicas)?;
+        if self.relation_record.agreed() != agreed {
+            self.reporter.expedite();
+        }
+        Ok(())
     }
 
     fn check_disk(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
@@ -412,6 +416,7 @@ impl LogServer {
                 .chain(pace)
                 .chain(held)
                 .map(|(name, value)| (name.to_owned(), value as u64))
+                .chain([(SOURCES_AGREED.to_owned(), self.relation_record.agreed().unwrap_or(0))])
                 .collect();
             let sources = self.replicas.iter().filter_map(Replica::report).collect();
             let is_ready = !in_use().any(is_behind) && !self.relation_record.has_lost_sources();

@@ -31,7 +31,6 @@ use crate::{
     admission::{Neighbours, Usage},
     catalog_standing::ConfirmedSources,
     machine::Head,
-    relation_record::RecordedRelations,
     storage::{SnapshotChunk, small_file::Writer},
 };
 
@@ -86,8 +85,8 @@ pub(crate) enum Envelope {
     Sources(ConfirmedSources),
     /// Since format 9, to mates at each tick: the sender cannot tell which relation some of this source's rows are of.
     RelationsWanted(Publisher),
-    /// The answer to that.
-    Relations(Publisher, RecordedRelations),
+    /// The answer to that: the encoded relations that the sender has recorded, if any.
+    Relations(Publisher, Option<Vec<u8>>),
 }
 
 /// From one replica of a log to another.

@@ -1,32 +1,18 @@
 //! Whose the rows are, at an index that a server's record gives to one relation and the catalog to another.
 //!
-//! The earlier relation may have had none. The mates then went on to the later one, and a server that missed that has been sent
-//! its rows. It cannot tell those from the earlier one's, so it asks them. A mate that has the later relation may never have heard of
-//! the earlier, so one is believed only if it has given that up itself. If both have the later, they serve it whatever this server does.
+//! A folder can come back from a history of which its mates know nothing, as they were put back too. It is then refilled with the rows
+//! of the later relation. It cannot tell those from the earlier one's, so it asks its mates. One that has the later relation may just
+//! have missed the earlier. If both have the later, they serve it whatever this server does.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_runtime::{Instant, NodeId};
 use cutwater_topology::KnownRelations;
-use serde::{Deserialize, Serialize};
 
 use crate::replica::Replica;
 
 /// For how long the mates are asked at least, as they may be about to record the catalog.
 const ASKING_TIME: Duration = Duration::from_secs(2);
-
-/// What a server has recorded of a source, as encoded [`KnownRelations`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct RecordedRelations {
-    pub(super) present: Option<Vec<u8>>,
-    /// An earlier record, of which the relations that the next one lacked had no rows.
-    pub(super) given_up: Option<Vec<u8>>,
-}
-
-struct Answer {
-    present: KnownRelations,
-    given_up: KnownRelations,
-}
 
 /// What a server has found out since a source's record came to have relations that the catalog lacks.
 #[derive(Default)]
@@ -34,7 +20,7 @@ pub(super) struct Doubt {
     /// Where its log ended once that was verified. The earlier relations have no rows beyond.
     end: Option<u64>,
     asking_since: Option<Instant>,
-    answers: BTreeMap<NodeId, Answer>,
+    answers: BTreeMap<NodeId, KnownRelations>,
 }
 
 impl Doubt {
@@ -44,16 +30,13 @@ impl Doubt {
         replica.is_verified() && replica.head().end.index >= end.min(*self.end.get_or_insert(end))
     }
 
-    pub(super) fn on_answer(&mut self, mate: NodeId, RecordedRelations { present, given_up }: &RecordedRelations) {
-        let [present, given_up] =
-            [present, given_up].map(|bytes| bytes.as_deref().and_then(KnownRelations::decode).unwrap_or_default());
-        self.answers.insert(mate, Answer { present, given_up });
+    pub(super) fn on_answer(&mut self, mate: NodeId, recorded: Option<&[u8]>) {
+        self.answers.insert(mate, recorded.and_then(KnownRelations::decode).unwrap_or_default());
     }
 
     /// Whether the mates have shown that the rows at an index are of the `present` relation.
-    pub(super) fn is_cleared(&self, index: usize, earlier: &KnownRelations, present: &KnownRelations) -> bool {
-        let agreeing = || self.answers.values().filter(|answer| answer.present.shares(index, present));
-        agreeing().count() == 2 || agreeing().any(|answer| answer.given_up.shares(index, earlier))
+    pub(super) fn is_cleared(&self, index: usize, present: &KnownRelations) -> bool {
+        self.answers.values().filter(|answer| answer.shares(index, present)).count() == 2
     }
 
     /// Whether both mates have had their say. The first call begins the asking.
@@ -81,21 +64,18 @@ mod tests {
         Catalog::first(network, layout).known_relations(SourceId(0))
     }
 
-    /// Each mate has recorded a relation, and may have given one up.
-    fn is_cleared(mates: &[(&str, Option<&str>)]) -> bool {
-        let (mut doubt, encode) = (Doubt::default(), |name| relations(name).encode());
-        for (mate, &(present, given_up)) in mates.iter().enumerate() {
-            let recorded = RecordedRelations { present: Some(encode(present)), given_up: given_up.map(encode) };
-            doubt.on_answer(NodeId(mate), &recorded);
+    fn is_cleared(mates: &[&str]) -> bool {
+        let mut doubt = Doubt::default();
+        for (mate, recorded) in mates.iter().enumerate() {
+            doubt.on_answer(NodeId(mate), Some(&relations(recorded).encode()));
         }
-        doubt.is_cleared(0, &relations("earlier"), &relations("later"))
+        doubt.is_cleared(0, &relations("later"))
     }
 
     #[test]
-    fn one_mate_clears_rows_only_if_it_has_given_up_the_earlier_relation_itself() {
-        assert!(is_cleared(&[("later", Some("earlier"))]));
-        assert!(is_cleared(&[("later", None), ("later", None)]));
-        assert!(!is_cleared(&[("later", None), ("earlier", None)]));
-        assert!(!is_cleared(&[("later", Some("other")), ("other", Some("earlier"))]));
+    fn rows_are_cleared_only_if_both_mates_have_the_later_relation() {
+        assert!(is_cleared(&["later", "later"]));
+        assert!(!is_cleared(&["later", "earlier"]));
+        assert!(!is_cleared(&["later"]));
     }
 }

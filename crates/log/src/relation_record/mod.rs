@@ -1,13 +1,18 @@
 //! What the rows in a log server's folder mean, in case the registry is put back from a copy and the sources are not.
 //!
 //! A source's rows name their relation by an index, which only the catalog explains. One that has gone back would give that
-//! index to the next new relation, which would then have the rows of another. So the folder records each source's relations.
-//! If the catalog lacks one that has rows, the source's leader puts it back, as a relation that has been removed. If the index
-//! is taken by then, the source publishes nothing more, and the server stops, unless its mates show that the rows are those of the
-//! later relation: see [`doubt`].
+//! index to the next new relation, which would then have the rows of another. So:
 //!
-//! The folder also records all the catalog's sources, of whichever server, so that it can put back those that a catalog lacks in
-//! one step, and with their ids. Until it has, the server reports no progress, by which no source is added and its mates do not move.
+//! - The folder records every source and relation that has been in force, of whichever server. If the catalog lacks some, the server
+//!   puts them all back in one step, with their ids, as if they had been removed. Until it has, its mates do not move.
+//! - It records only once the registry has been seen to have its very catalog, and asks again before each change of that. The host's
+//!   may be a guess at version 0, or of an undone history.
+//! - It reports the table of sources that it has found to lack nothing. Gateways give out an id, and take a backup, only by a table
+//!   that most servers of a set have reported.
+//!
+//! Of its own sources it also records the relations that are staged, as it may miss their commit. One of those is put back only if it
+//! has rows. If an index with rows has been given to another relation all the same, the source publishes nothing more, and the server
+//! stops, unless its mates show that the rows are those of the later relation: see [`doubt`].
 
 mod doubt;
 
@@ -16,13 +21,12 @@ use std::{collections::BTreeMap, io, time::Duration};
 use cutwater_log_client::Client;
 use cutwater_protocol::{
     catalog::CatalogChange,
-    log::{Command, Request},
+    log::{Command, Reply, Request},
 };
-use cutwater_runtime::{Event, Fatal, Io, Link, NodeId};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
 use cutwater_topology::{Catalog, FORMAT_9, KnownRelations, Publisher, SourceRecords};
 
 use self::doubt::Doubt;
-pub(crate) use self::doubt::RecordedRelations;
 use crate::{
     consensus::{Envelope, Peers},
     machine::StateMachine,
@@ -34,6 +38,8 @@ const FILE: &str = "source-relations";
 /// A key in that file which is the name of no log. An earlier version leaves it as it is.
 const SOURCES: &str = "sources";
 const TIMEOUT: Duration = Duration::from_secs(5);
+/// The least time between two questions about one version of the catalog.
+const ASKING_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct RelationRecord {
     me: NodeId,
@@ -42,13 +48,15 @@ pub(crate) struct RelationRecord {
     file: small_file::Writer<BTreeMap<String, Vec<u8>>>,
     /// The sources whose record has relations that the catalog lacks.
     doubts: BTreeMap<Publisher, Doubt>,
-    /// The last such record of each that this process has given up, encoded.
-    given_up: BTreeMap<Publisher, Vec<u8>>,
-    /// The version of the catalog with which all of them agree.
-    agreed: Option<u64>,
+    /// Whether the registry has been seen to have this server's catalog, or one that it continues.
+    is_confirmed: bool,
+    /// The version of the catalog with which the whole record agrees, and the digest of its table of sources.
+    agreed: Option<(u64, u64)>,
     has_lost_sources: bool,
     client: Client<()>,
     is_asking: bool,
+    /// About which version the registry was last asked, and when.
+    asked: Option<(u64, Instant)>,
 }
 
 impl RelationRecord {
@@ -60,11 +68,12 @@ impl RelationRecord {
             recorded,
             file,
             doubts: BTreeMap::new(),
-            given_up: BTreeMap::new(),
+            is_confirmed: false,
             agreed: None,
             has_lost_sources: false,
             client,
             is_asking: false,
+            asked: None,
         })
     }
 
@@ -74,105 +83,126 @@ impl RelationRecord {
     }
 
     /// What it tells a mate that asks about a source.
-    pub(crate) fn of(&self, replica: &Replica) -> RecordedRelations {
-        let (present, given_up) =
-            (self.recorded.get(&replica.group.store().files.log), self.given_up.get(&replica.log));
-        RecordedRelations { present: present.cloned(), given_up: given_up.cloned() }
+    pub(crate) fn of(&self, replica: &Replica) -> Option<Vec<u8>> {
+        self.recorded.get(&replica.group.store().files.log).cloned()
     }
 
     /// Takes that from a mate.
-    pub(crate) fn on_answer(&mut self, mate: NodeId, log: Publisher, recorded: RecordedRelations) {
-        self.doubts.entry(log).and_modify(|doubt| doubt.on_answer(mate, &recorded));
+    pub(crate) fn on_answer(&mut self, mate: NodeId, log: Publisher, recorded: Option<Vec<u8>>) {
+        self.doubts.entry(log).and_modify(|doubt| doubt.on_answer(mate, recorded.as_deref()));
     }
 
-    /// Records the catalog's relations of each source, once no rows are left that it does not explain. Nothing is recorded or put
-    /// back by a catalog until it `is_confirmed` that the registry has not gone back to before it. Nor is anything put
-    /// back until the peers have confirmed that the folder is of their cluster.
+    /// Puts back what the catalog has lost, and then records it. Neither is done until the peers have confirmed that the folder is of
+    /// their cluster.
     pub(crate) fn tick(
         &mut self,
         io: &mut dyn Io,
         catalog: &Catalog,
-        is_confirmed: bool,
         peers: &mut Peers,
         replicas: &mut [Replica],
     ) -> Result<(), Fatal> {
         self.client.poll(io);
         self.file.poll(io, &self.recorded)?;
-        self.is_asking &= self.client.take_reply().is_none();
-        if self.agreed == Some(catalog.version) {
+        let reply = self.client.take_reply();
+        self.is_asking &= reply.is_none();
+        if self.agreed.is_some_and(|(version, _)| version == catalog.version) {
             return Ok(());
         }
-        let mut next = catalog.with_lost_sources(&self.sources());
+        let is_latest = matches!(reply, Some(((), Reply::Catalog(stored))) if catalog.is_stored_as(&stored.bytes));
+        self.is_confirmed |= is_latest;
+        let mut next = catalog.with_lost_sources(&self.sources(catalog));
         self.has_lost_sources = next.is_some();
-        let (mut all_agree, mut has_changed) = (is_confirmed && next.is_none(), false);
+        let mut all_agree = self.may_record();
         if all_agree {
-            let sources = catalog.source_records().encode();
-            has_changed = self.recorded.insert(SOURCES.to_owned(), sources.clone()) != Some(sources);
+            self.recorded.insert(SOURCES.to_owned(), catalog.source_records().encode());
         }
         for replica in replicas {
-            let Publisher::Source(source) = replica.log else { continue };
-            let (files, present) = (&replica.group.store().files, catalog.known_relations(source));
-            let earlier = self.recorded.get(&files.log).and_then(|it| KnownRelations::decode(it)).unwrap_or_default();
-            let is_in_doubt = earlier.not_in(&present).next().is_some();
-            let mut doubt = self.doubts.remove(&replica.log).unwrap_or_default();
-            let state = replica.machine().filter(|_| doubt.can_be_judged(replica));
-            let may_have_rows = |&(index, _): &(usize, &str)| match state {
-                Some(StateMachine::Source(source)) => source.has_rows_in(index),
-                _ => true,
-            };
-            let unexplained =
-                earlier.not_in(&present).filter(|&(index, _)| !doubt.is_cleared(index, &earlier, &present));
-            let (indexes, names): (Vec<_>, Vec<_>) = unexplained.filter(may_have_rows).unzip();
-            all_agree &= indexes.is_empty();
-            if indexes.is_empty() && earlier != present && is_confirmed {
-                self.given_up.extend(is_in_doubt.then(|| (replica.log, earlier.encode())));
-                self.recorded.insert(files.log.clone(), present.encode());
-                has_changed = true;
-            } else if is_in_doubt {
-                if !indexes.is_empty() && state.is_some() {
-                    match catalog.with_relations(source, &earlier, &indexes) {
-                        Some(mended) => next = next.or(replica.serving_term().map(|_| mended)),
-                        None if catalog.format < FORMAT_9 || doubt.has_asked_enough(io.now(), &files.log) => {
-                            return Err(conflict(files, &names));
-                        }
-                        None => {
-                            let mates = replica.group.members.other_than(self.me);
-                            mates
-                                .into_iter()
-                                .for_each(|mate| peers.send(mate, &Envelope::RelationsWanted(replica.log)));
-                        }
-                    }
-                }
-                self.doubts.insert(replica.log, doubt);
+            all_agree &= self.compare(io.now(), catalog, peers, replica, &mut next)?;
+        }
+        self.file.poll(io, &self.recorded)?;
+        self.agreed = all_agree.then(|| (catalog.version, catalog.source_table_digest()));
+        let is_due =
+            self.asked.is_none_or(|(version, at)| version != catalog.version || io.now() - at >= ASKING_INTERVAL);
+        let request = match next {
+            Some(next) if is_latest => {
+                tracing::warn!(
+                    "the catalog has lost sources or relations that this folder knows of; they get their places back"
+                );
+                Request::Change(Command::SetCatalog(CatalogChange::to(&next)))
             }
-            replica.set_may_be_misread(indexes.iter().any(|&index| catalog.relation_name(source, index).is_some()));
-        }
-        if has_changed {
-            self.file.poll(io, &self.recorded)?;
-        }
-        if let Some(next) = next.filter(|_| is_confirmed && peers.is_confirmed() && !self.is_asking) {
-            tracing::warn!(
-                "the catalog has lost sources or relations that this folder knows of; they get their places back"
-            );
-            self.client.submit(io, (), Request::Change(Command::SetCatalog(CatalogChange::to(&next))), TIMEOUT);
-            self.is_asking = true;
-        }
-        self.agreed = all_agree.then_some(catalog.version);
+            None if self.is_confirmed => return Ok(()),
+            _ if self.is_asking || !is_due || !peers.is_confirmed() => return Ok(()),
+            _ => Request::Catalog,
+        };
+        self.client.submit(io, (), request, TIMEOUT);
+        self.client.poll(io);
+        (self.is_asking, self.asked) = (true, Some((catalog.version, io.now())));
         Ok(())
     }
 
-    /// Whether the folder knows of a source that the catalog lacks.
+    /// Whether the catalog explains all rows of a replica, in which case its relations are recorded. Otherwise gives the `next`
+    /// catalog that would, if there is none yet.
+    fn compare(
+        &mut self,
+        now: Instant,
+        catalog: &Catalog,
+        peers: &mut Peers,
+        replica: &mut Replica,
+        next: &mut Option<Catalog>,
+    ) -> Result<bool, Fatal> {
+        let Publisher::Source(source) = replica.log else { return Ok(true) };
+        let (files, present) = (&replica.group.store().files, catalog.known_relations(source));
+        let earlier = self.recorded.get(&files.log).and_then(|it| KnownRelations::decode(it)).unwrap_or_default();
+        let mut doubt = self.doubts.remove(&replica.log).unwrap_or_default();
+        let state = replica.machine().filter(|_| doubt.can_be_judged(replica));
+        let may_have_rows = |&(index, _): &(usize, &str)| match state {
+            Some(StateMachine::Source(source)) => source.has_rows_in(index),
+            // The log of a source that was only staged may never have a leader, and so never be verified.
+            _ => replica.is_in_use(catalog),
+        };
+        let unexplained = earlier.not_in(&present).filter(|&(index, _)| !doubt.is_cleared(index, &present));
+        let (indexes, names): (Vec<_>, Vec<_>) = unexplained.filter(may_have_rows).unzip();
+        if indexes.is_empty() && self.may_record() {
+            self.recorded.insert(files.log.clone(), present.encode());
+        } else if earlier.not_in(&present).next().is_some() {
+            if state.is_some() && self.may_record() {
+                match catalog.with_relations(source, &earlier, &indexes) {
+                    Some(mended) => _ = next.get_or_insert(mended),
+                    None if catalog.format < FORMAT_9 || doubt.has_asked_enough(now, &files.log) => {
+                        return Err(conflict(files, &names));
+                    }
+                    None => {
+                        let mates = replica.group.members.other_than(self.me);
+                        mates.into_iter().for_each(|mate| peers.send(mate, &Envelope::RelationsWanted(replica.log)));
+                    }
+                }
+            }
+            self.doubts.insert(replica.log, doubt);
+        }
+        replica.set_may_be_misread(indexes.iter().any(|&index| catalog.relation_name(source, index).is_some()));
+        Ok(indexes.is_empty())
+    }
+
+    fn may_record(&self) -> bool {
+        self.is_confirmed && !self.has_lost_sources
+    }
+
+    /// Whether the folder knows of a source or a relation that has been in force, and that the catalog lacks.
     pub(crate) fn has_lost_sources(&self) -> bool {
         self.has_lost_sources
     }
 
-    /// Of its own sources, it also has the relations that were staged. An earlier version has recorded only those sources.
-    fn sources(&self) -> SourceRecords {
+    /// The digest of the catalog's table of sources, if that lacks nothing.
+    pub(crate) fn agreed(&self) -> Option<u64> {
+        self.agreed.map(|(_, digest)| digest)
+    }
+
+    /// What has been in force. Version 0.4.0 has recorded only its own sources, and has not told their staged relations from the others.
+    fn sources(&self, catalog: &Catalog) -> SourceRecords {
         let mut sources = self.recorded.get(SOURCES).and_then(|it| SourceRecords::decode(it)).unwrap_or_default();
         for (log, bytes) in &self.recorded {
-            if let Some((name, relations)) =
-                log.strip_prefix("source-").and_then(|name| Some((name, KnownRelations::decode(bytes)?)))
-            {
+            let lost = log.strip_prefix("source-").filter(|name| !catalog.knows_source(name));
+            if let Some((name, relations)) = lost.and_then(|name| Some((name, KnownRelations::decode(bytes)?))) {
                 sources.insert(name, self.me, relations);
             }
         }

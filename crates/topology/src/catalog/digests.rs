@@ -26,6 +26,17 @@ impl Catalog {
         finish(digest)
     }
 
+    /// Equal for two catalogs in which the same sources and relations have the same ids, be they removed or staged. Gateways
+    /// compare it with the log servers' reports.
+    pub fn source_table_digest(&self) -> u64 {
+        let mut digest = Sha256::new();
+        for source in self.past.sources.ids() {
+            let lasting = self.past.sources.lasting_relations(source, self.network());
+            add(&mut digest, &(self.source_name(source), self.known_relations(source), lasting));
+        }
+        finish(digest)
+    }
+
     /// A digest of all that a program's stream follows from, other than the logs. It is for one build.
     pub fn rules_digest(&self, program: ProgramId) -> u64 {
         let network = self.network_of(program).expect("a program of the catalog");
@@ -108,6 +119,7 @@ mod tests {
         let [undone, present] = [1, 2].map(|number| apply(&first(), &network(number, ""), 1));
         assert_eq!(undone.layout, present.layout);
         assert_ne!(undone.ids_digest(), present.ids_digest());
+        assert!(present.is_stored_as(&present.encode()) && !undone.is_stored_as(&present.encode()));
         for &program in present.network().programs.keys() {
             assert_ne!(undone.rules_digest(program), present.rules_digest(program));
             assert_eq!(apply(&present, &network(2, "later"), 2).rules_digest(program), present.rules_digest(program));

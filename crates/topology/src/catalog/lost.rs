@@ -1,8 +1,10 @@
-//! Puts back the sources that a catalog has lost, as its registry was put back from a copy and the sources' folders were not.
+//! Puts back the sources and relations that a catalog has lost, as its registry was put back from a copy and the sources' folders were not.
 //!
 //! Those folders rest on all that the catalog had said of a source. Its rows name their relation by an index, the `follows` of
 //! other logs name it by its id, and its log is on one set of servers. None of that follows from a network's text, but from the
 //! order of the revisions. So the log servers record it, and a lost source comes back with all three, as if it had been removed.
+//!
+//! So does a relation that has no rows: its log's entries, a held state and its key still go by its index.
 
 use std::sync::Arc;
 
@@ -35,12 +37,10 @@ impl SourceRecords {
         serde_json::from_slice(bytes).ok()
     }
 
-    /// Takes the word of a `server` that has a source's log. A source that is new here is last.
+    /// Adds a source whose log a `server` has, unless that is known.
     pub fn insert(&mut self, name: &str, server: NodeId, relations: KnownRelations) {
-        let record = SourceRecord { name: name.to_owned(), server: Some(server), relations };
-        match self.0.iter_mut().find(|known| known.name == name) {
-            Some(known) => *known = record,
-            None => self.0.push(record),
+        if self.0.iter().all(|known| known.name != name) {
+            self.0.push(SourceRecord { name: name.to_owned(), server: Some(server), relations });
         }
     }
 }
@@ -67,19 +67,22 @@ impl Catalog {
         self.network().sources.len().max(last.map_or(0, |SourceId(id)| id + 1))
     }
 
-    /// The next version, which has the sources of an `earlier` catalog that this one lacks. `None` if there are none.
+    /// The next version, which has the sources and relations of an `earlier` catalog that this one lacks. `None` if there are
+    /// none, other than relations whose index or name is now another's.
     pub fn with_lost_sources(&self, earlier: &SourceRecords) -> Option<Catalog> {
-        let mut lost = earlier.0.iter().filter(|source| !self.knows_source(&source.name)).peekable();
-        lost.peek()?;
         let mut next = self.next();
-        let layout = Arc::make_mut(&mut next.layout);
-        // A server takes new logs in the order of their ids.
-        self.past.sources.ids().for_each(|source| layout.add_log(Publisher::Source(source)));
-        for SourceRecord { name, server, relations } in lost {
+        for SourceRecord { name, server, relations } in &earlier.0 {
+            if let Some(id) = self.past.sources.find(name) {
+                next.past.sources.put_back_relations(SourceId(id), relations, self.network());
+                continue;
+            }
+            let layout = Arc::make_mut(&mut next.layout);
+            // A server takes new logs in the order of their ids.
+            self.past.sources.ids().for_each(|source| layout.add_log(Publisher::Source(source)));
             next.past.lost_sources.remove(name);
             layout.add_log_at(Publisher::Source(next.past.sources.put_back(name, relations.clone())), *server);
         }
-        Some(next)
+        (next.past.sources != self.past.sources).then_some(next)
     }
 }
 
@@ -93,8 +96,12 @@ mod tests {
     const AT: (Epoch, Cut) = (Epoch { began: 1, nonce: 1 }, Cut(1));
 
     fn network(sources: &[&str]) -> Network {
+        network_with(sources, "r")
+    }
+
+    fn network_with(sources: &[&str], relations: &str) -> Network {
         let text = String::from_iter(sources.iter().map(|name| format!("sources.{name}.schema = 's.dl'\n")));
-        Network::check(&Definition::new(&text, [("s.dl", ".decl r(x: number)")])).unwrap()
+        Network::check(&Definition::new(&text, [("s.dl", &*format!(".decl {relations}(x: number)"))])).unwrap()
     }
 
     fn layout(sources: &[&str]) -> Layout {
@@ -127,6 +134,26 @@ mod tests {
             assert!(catalog.with_lost_sources(&undone.source_records()).is_none());
             assert_eq!([2, 3, 4].map(|id| catalog.is_only_staged(SourceId(id))), [true, false, false]);
         }
+    }
+
+    #[test]
+    fn a_relation_that_was_in_force_keeps_its_index_though_the_registry_goes_back_to_before_it_or_to_when_it_was_staged()
+     {
+        let options = StageOptions { breaks_queries: false, timeout: Duration::MAX };
+        let stage =
+            |catalog: &Catalog, relations| catalog.stage(&network_with(&["a", "b"], relations), AT, options).unwrap();
+        let first = Catalog::first(network(&["a", "b"]), layout(&["a", "b"]));
+        let staged = stage(&first, "undone, r");
+        assert!(first.with_lost_sources(&staged.source_records()).is_none());
+        let records = staged.commit().source_records();
+        let mended = |catalog: &Catalog| catalog.with_lost_sources(&records).unwrap();
+        let discard = |catalog: &Catalog| catalog.discard(String::new());
+        for mended in [mended(&first), discard(&mended(&staged)), mended(&discard(&staged))] {
+            assert!(mended.with_lost_sources(&records).is_none());
+            let later = stage(&mended, "later, r");
+            assert_eq!([1, 2].map(|index| later.relation_name(SourceId(0), index)), [Some("undone"), Some("later")]);
+        }
+        assert!(stage(&first, "later, r").with_lost_sources(&records).is_none());
     }
 
     #[test]

@@ -28,10 +28,10 @@ impl NextIds {
 }
 
 /// Every source that has ever been staged, by its id.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct SourceTable(Vec<KnownSource>);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct KnownSource {
     name: String,
     /// By index. `None` for one that was staged and discarded, and so has no rows.
@@ -92,21 +92,34 @@ impl Catalog {
     /// `None` if one of those indexes or names has been given to another.
     pub fn with_relations(&self, source: SourceId, earlier: &KnownRelations, indexes: &[usize]) -> Option<Catalog> {
         let mut next = self.next();
-        let KnownSource { relations: known, put_back, .. } = &mut next.past.sources.0[source.0];
-        for &index in indexes {
-            let relation = earlier.0[index].clone()?;
-            known.resize(known.len().max(index + 1), None);
-            if known[index].is_some() || known.iter().flatten().any(|other| other.name == relation.name) {
-                return None;
-            }
-            known[index] = Some(relation);
-            *put_back = (*put_back).max(index + 1);
-        }
-        Some(next)
+        let known = &mut next.past.sources.0[source.0];
+        indexes.iter().all(|&index| known.put_back(index, earlier)).then_some(next)
+    }
+
+    /// Whether it would give a new index to some relation of a source, which is of a network that has just been checked.
+    pub fn lacks_relation_of(&self, source: &Source) -> bool {
+        let table = &self.past.sources;
+        let known = table.find(&source.name).map_or(&[][..], |id| &table.0[id].relations);
+        source.schema().any(|(_, relation)| known.iter().flatten().all(|known| known.name != relation.name))
     }
 }
 
 impl KnownSource {
+    /// Gives an `earlier` relation its index for good, unless that or its name is another's.
+    fn put_back(&mut self, index: usize, earlier: &KnownRelations) -> bool {
+        let Some(relation) = &earlier.0[index] else { return false };
+        let is_possible = match self.relations.get(index) {
+            Some(Some(known)) => known == relation,
+            _ => self.relations.iter().flatten().all(|other| other.name != relation.name),
+        };
+        if is_possible {
+            self.relations.resize(self.relations.len().max(index + 1), None);
+            self.relations[index] = Some(relation.clone());
+            self.put_back = self.put_back.max(index + 1);
+        }
+        is_possible
+    }
+
     /// How many of its relations outlast a discard, given what the present network has of it.
     fn lasting(&self, present: Option<&Source>) -> usize {
         present.map_or(0, |source| source.relations.len()).max(self.put_back)
@@ -174,6 +187,13 @@ impl SourceTable {
     pub(super) fn lasting_relations(&self, source: SourceId, present: &Network) -> KnownRelations {
         let known = &self.0[source.0];
         KnownRelations(known.relations[..known.lasting(present.sources.get(source.0))].to_vec())
+    }
+
+    /// Puts back those of a source's `earlier` relations that it lacks or has only staged, as far as their places are free.
+    pub(super) fn put_back_relations(&mut self, source: SourceId, earlier: &KnownRelations, present: &Network) {
+        for (index, _) in earlier.not_in(&self.lasting_relations(source, present)) {
+            self.0[source.0].put_back(index, earlier);
+        }
     }
 
     /// Adds a source that a restore of the registry has taken out.

@@ -19,6 +19,7 @@ use cutwater_runtime::record;
 use cutwater_topology::{Catalog, FORMAT_9, Publisher, SourceId};
 use tokio::time::{Instant, sleep};
 
+use super::agreement::{agreed_catalog, all_sets};
 use crate::{
     Refusal, Reply, Request,
     http::{
@@ -49,7 +50,7 @@ pub(super) async fn take_backup(
     Operator(account): Operator,
     expiry: Expiry,
 ) -> Result<Response, HttpError> {
-    let catalog = app.catalog();
+    let catalog = agreed_catalog(&app, all_sets).await?;
     let (mut sources, mut unused) = (catalog.lasting_sources(), unused_logs(&app, &catalog).await?);
     while sources > 0 && unused.contains(&Publisher::Source(SourceId(sources - 1))) {
         sources -= 1;

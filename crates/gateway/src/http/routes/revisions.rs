@@ -11,7 +11,7 @@ use cutwater_protocol::{
     examine::Question,
     log,
 };
-use cutwater_runtime::{Build, NodeId};
+use cutwater_runtime::Build;
 use cutwater_topology::{
     Catalog, Definition, FORMAT, Network, NodeKind, Outcome, Publisher, Revision, RevisionId, Shard, StageError,
     StageOptions, VERSION,
@@ -20,6 +20,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{
+    agreement::{agreed_catalog, logs_concerned},
     hosts,
     inside::examine,
     status::{self, MAX_LAG, REPORT_TIMEOUT},
@@ -90,9 +91,8 @@ pub(super) async fn apply(
         Ok::<_, HttpError>((Arc::new(network), StageOptions { breaks_queries: break_queries, timeout }))
     };
     let (network, options) = account.run_blocking(parse).await?;
-    let mut last_refusal = keeps_changing();
     for _ in 0..ATTEMPTS {
-        let catalog = latest_catalog(&app).await?;
+        let catalog = agreed_catalog(&app, |catalog| logs_concerned(catalog, &network)).await?;
         if let Some(revision) = catalog.repeated_by(&network.definition) {
             return Ok(Json(describe(&app, &catalog, revision.id).await?));
         }
@@ -103,11 +103,6 @@ pub(super) async fn apply(
         };
         let (network, status) = (network.clone(), status::fetch(&app).await?);
         let checked_by = check_versions(&catalog, &status, &network.definition)?;
-        if let Err(refusal) = check_new_sources(&catalog, &status, &network) {
-            last_refusal = refusal;
-            tokio::time::sleep(CATALOG_TIMEOUT / ATTEMPTS as u32).await;
-            continue;
-        }
         let present = catalog.network().clone();
         let stage = move || {
             let mut next = catalog.stage(&network, (tip.epoch, tip.cut), options)?;
@@ -121,34 +116,11 @@ pub(super) async fn apply(
         check_room(change.catalog.bytes.len(), registry_room(&next, &status))?;
         match app.role.call(Request::SetCatalog(change)).await {
             Reply::Done => return Ok(Json(describe(&app, &next, RevisionId(next.version)).await?)),
-            Reply::CatalogIsStale => last_refusal = keeps_changing(),
+            Reply::CatalogIsStale => {}
             other => return Err(other.into_refusal().into()),
         }
     }
-    Err(last_refusal.into())
-}
-
-/// A new source gets an id and a log only once a server of each set has found the catalog to lack none. If the registry has
-/// gone back, that server may have this very source, or one with that id.
-fn check_new_sources(catalog: &Catalog, status: &log::Status, network: &Network) -> Result<(), Refusal> {
-    if network.sources.iter().all(|source| catalog.knows_source(&source.name)) {
-        return Ok(());
-    }
-    let has_agreed = |server: &NodeId| {
-        status.of(*server).is_some_and(|it| it.report.progress.is_some() && it.report.catalog <= catalog.version)
-    };
-    for (id, node) in catalog.layout.iter() {
-        let NodeKind::Log { logs } = &node.kind else { continue };
-        let set = logs.first().map_or(vec![id], |&log| catalog.layout.copies(log));
-        if !set.iter().any(has_agreed) {
-            let detail = format!(
-                "no source can be added until `{}` or another server of its logs has caught up; start them, and send the request again",
-                node.name
-            );
-            return Err(Refusal::new(ErrorCode::Unavailable, detail));
-        }
-    }
-    Ok(())
+    Err(keeps_changing().into())
 }
 
 /// Refuses a text that some host may not take, as its version is earlier than this one. Gives the version that the revision
@@ -248,13 +220,15 @@ pub(super) async fn preview(
     body: Body,
 ) -> Result<Response, HttpError> {
     let (body, _reservation) = account.read_body(body, BODY_BYTES).await?;
-    let catalog = latest_catalog(&app).await?;
-    let parse = move || {
-        let network = check(&serde_json::from_slice(&body).map_err(bad_body)?)?;
+    let parse = move || check(&serde_json::from_slice(&body).map_err(bad_body)?);
+    let network = account.run_blocking(parse).await?;
+    let catalog = agreed_catalog(&app, |catalog| logs_concerned(catalog, &network)).await?;
+    let question = move || {
         catalog.successor(catalog.network(), &network).map_err(refusal)?;
         Ok::<_, HttpError>(Question::Preview(Box::new(Definition::clone(&network.definition))))
     };
-    Ok(examine(&app, (Shard::OPERATOR.to_owned(), &account, expiry), account.run_blocking(parse).await?, None).await?)
+    Ok(examine(&app, (Shard::OPERATOR.to_owned(), &account, expiry), account.run_blocking(question).await?, None)
+        .await?)
 }
 
 fn bad_body(error: serde_json::Error) -> Refusal {
