@@ -327,3 +327,8 @@ It also counted the comment lines that had come during the reshard against the d
 
 `113_empty_undone_relation_stops_no_server.py` knew that the registry had gone back by a server's forgetting the undone relation. That is now put back, so it waits for the first revision to be in force, and for the servers to recover. Putting back takes a version, so the undone history has one more `apply`. Its faults and its verdict are the same.
 A server no longer goes by one mate that has given a relation up, so the test of `doubt.rs` has lost that case. `113_folder_of_an_undone_history_*` tests what is left of that protocol. Nobody else has checked this change.
+
+## The setting of `alone_beyond_its_memory`
+
+Two stories of `sim/src/edges.rs` first give a copy that has just restarted as many rows as fitted another in small steps. In one write those fitted in only 5 of 12 seeds, and one more message at a log
+server's start (bug 214) made seed 0 one of the others. They now come in the same steps, as they already did with `cramped`. The seed, the rows, the memory and the verdicts are the same. Nobody else has checked this change.

@@ -150,8 +150,8 @@ impl Story {
         story.cluster.program_mode.set(Some(true));
         story.cluster.world().restart(first);
         let fitting = healthy.present.end - STEP;
-        // With small buffers, so many rows fit only if they come as they did to the other.
-        for end in (STEP..fitting).step_by(STEP).filter(|_| IS_CRAMPED) {
+        // So many rows are sure to fit only if they come as they did to the other.
+        for end in (STEP..fitting).step_by(STEP) {
             story.write(0..end);
             assert_eq!(story.settle(), None);
         }
