@@ -352,6 +352,8 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 211: a Kafka feed exited if the brokers were away when it noticed a restore](bug-211-kafka-brokers-away-at-a-restore.md)
 - [Bug 212: a passing `429` ended a feed](bug-212-a-429-ends-a-feed.md)
 - [Bug 213: after a put-back to before two moves, the later hosts took the third replica](bug-213-later-hosts-take-a-put-back-replica.md)
+- [Bug 214: a replaced host recorded its guess at version 0, and its log server stopped for good](bug-214-replaced-host-records-its-guess-at-version-0.md)
+- [Bug 215: a log server wrote its host's undone catalog over the registry's](bug-215-undone-catalog-written-over-the-registrys.md)
 - [Bug 216: a `range` was enumerated before the test that guards it](bug-216-a-range-is-enumerated-before-its-guard.md)
 - [Bug 217: a bad Kafka record without a key left the earlier row in place](bug-217-a-bad-kafka-record-without-a-key.md)
 - [Bug 218: a Postgres that ended while it checked the feed's password ended the feed](bug-218-postgres-ends-during-scram.md)
