@@ -313,7 +313,7 @@ The test that replaces it makes both moves, and must pass. Nobody else has check
 It expected a feed with `sslmode=require` and `sslrootcert` to take a certificate of another authority, which psql refuses (bug 185). It now expects that to be refused, and one of the named authority to be taken. Nobody else has checked this change.
 
 `a_host_that_is_restored_among_those_of_the_old_cluster_stays_apart_from_them` took any file `catalog` for the other cluster's. It failed once on a machine so busy that it took 90 s, in which the old cluster may move nodes off a silent host, and so get a later catalog of its own.
-The restored host must still have none. For the others it now reads whose the catalog is.
+The restored host must still have none. For the others it now reads whose the catalog is. A reviewer found it as strict, and so the next, and the replaced tests of `sightings.rs` and of `sslmode=require` stricter.
 
 `an_evaluator_stays_ready_after_the_long_rebuild_of_one_of_a_tenants_queries` first looked 6 s after the restart, and expected the evaluator not to be ready yet, which is [bug 193](bug-193-a-rebuild-keeps-gateways-unready.md).
 It now looks every half second from the first, for as long, and expects the same: first not ready, and then ready for good.

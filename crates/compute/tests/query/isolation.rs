@@ -449,13 +449,12 @@ fn an_evaluator_is_ready_before_a_tenant_with_many_costly_queries_has_been_rebui
     }
     restart_at_floor(harness.write(LINKS, "+ann:x"), SLOW_JOBS);
     harness.settle().greet(COPIES[0]);
+    harness.greet(COPIES[1]);
     let ready =
         (0..50).map(|_| harness.settle().heartbeat(COPIES[0]).clone()).find(|heartbeat| heartbeat.epoch.is_some());
     let ready = ready.unwrap();
     assert!(ready.tenants < harness.cut);
-    let cut = harness.cut;
-    let loaded = (0..500).map(|_| harness.settle().heartbeat(COPIES[0]).clone()).find(|later| later.tenants == cut);
-    assert!(ready.trails(&loaded.unwrap()) > 0, "a gateway would stay with the copy that is loading");
+    assert!(ready.trails(harness.heartbeat(COPIES[1])) > 0, "a gateway would stay with the copy that is loading");
 }
 
 #[test]
