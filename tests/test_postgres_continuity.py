@@ -428,6 +428,12 @@ def test_the_connection_that_reads_the_tables_checks_the_certificate_too(cluster
         assert ("has read" in feed.log.read_text()) == (outcome == "the snapshot is written")
 
 
+def test_tls_that_is_only_required_needs_no_root_certificate(cluster, postgres):
+    postgres.sql(TABLES)
+    postgres.url = f"host=localhost port={postgres.port} user=postgres sslmode=require"
+    feed_once(cluster, postgres)
+
+
 def test_a_feed_goes_on_if_postgres_reloads_its_settings_while_the_slot_is_made(cluster, postgres):
     postgres.sql(TABLES)
     with ExitStack() as stack:
