@@ -44,3 +44,5 @@ And a replica is judged only once it has applied its log: a mate's word could ve
 
 That costs two messages at each tick while in doubt. A real conflict stops the server 2 s later, and only once both mates have answered. Meanwhile it neither publishes that source nor takes its writes.
 Before format 9 it stops at once. The test is `tests/bugs/113_folder_of_an_undone_history_*`.
+
+**Still open.** The stop before format 9 is shown by `tests/bugs/open/113_folder_of_an_undone_history_before_format_9.py`, which is expected to fail.

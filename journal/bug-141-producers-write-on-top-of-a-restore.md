@@ -22,3 +22,5 @@ That costs a read before each line that does not directly follow the one before.
 
 A tester of that fix found that it missed a `seq` of 0, and took a producer with a tab in its name for one that had been put back, as the path lost the tab. Both are mended, with scripts beside that one.
 A producer named `.` or `..` cannot be read by any path, so its lines are guarded only while their `seq`s are consecutive.
+
+**Still open.** With such a name and other `seq`s, a cut has half of the transaction, and `write` exits with 0. `tests/bugs/open/141_a_producer_named_dot_writes_through_a_restore.py` shows that, and is expected to fail.

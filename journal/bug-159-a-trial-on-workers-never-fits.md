@@ -30,3 +30,5 @@ Now a rule that tests or computes anything before its `range` has no `Consolidat
 **The cost.** Such filters are evaluated twice for the rows that pass one of them, which counts as work. A copy that still has a worker of 0.4.0 is wired as before.
 
 **The test.** `a_load_needs_no_room_for_what_a_negation_leaves_in_each_rule_with_a_filter_and_a_range`, which was expected to fail, and `rules_that_share_their_waiting_rows_each_keep_their_own_filter`.
+
+**Still open** in such a copy, as [bug 188](bug-188-counts-of-derivations-wrap-on-workers.md) is. No script shows it for this bug.

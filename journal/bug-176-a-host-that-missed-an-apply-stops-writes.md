@@ -24,3 +24,5 @@ So a word does not count that was heard before the registry's answer, and a serv
 The test is `176_host_that_was_cut_off_during_an_apply_admits_present_gateways.py`.
 
 If every other log server that had the later catalog confirmed restarts before that host hears it, none can show that it was not undone. They then all go by the earlier schemas until the registry is back.
+
+That is **still open**, and the gateways with the present schemas take no writes meanwhile. `tests/bugs/open/176_mates_restart_before_a_host_hears_of_an_apply.py` shows it, and is expected to fail.

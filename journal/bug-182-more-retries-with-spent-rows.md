@@ -24,3 +24,5 @@ A client cannot see through a new wrapper around a spent iterator, such as `isli
 **A third attack** found three faults that this had brought, and one that it had left. Python kept the last 1,024 built-in iterators alive, with their files and buffers; it now lets go of one at its next call, as a rule, if nobody else has it.
 Two threads that read the same rows took each other's reading for one that had broken off. A `dict` or a `Map` was taken for an iterable that can be used up. And a spent generator was taken after a failure of a call that was no producer's:
 a generator or a built-in iterator is now refused whether or not a call has failed. A cursor or a wrapper is still taken then, as it may have been filled anew. Each has a script in `tests/bugs/182_*.py`.
+
+**Still open.** Such a cursor, and a new wrapper, each empty a relation that the retry was to replace. `tests/bugs/open/182_retries_whose_spent_rows_are_not_seen.py` shows both for Python, and is expected to fail.

@@ -24,3 +24,5 @@ The count of a heap has 32 bits, as the number of a table's rows does. That of w
 **The test.** `a_row_may_have_more_derivations_than_any_number_holds` has chains of 41 joins, in loops and outside, with negations, aggregates and ranges, over meshes that grow and shrink.
 `tests/bugs/188_*.py` is the first case. `a_group_has_the_latest_circuit_that_all_its_workers_know` is for the agreement.
 By hand, a copy whose workers were of 0.4.0 and of this build, in either order, served right answers under writes while the other copy was down.
+
+**Still open** during an upgrade. A copy with one worker of 0.4.0 gave 0 rows for 4,096 in `tests/bugs/earlier/188_a_copy_with_a_worker_of_an_earlier_release.py`. That needs an earlier binary, and so is run by hand.

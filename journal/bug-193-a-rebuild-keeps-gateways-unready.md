@@ -16,3 +16,6 @@
 
 Another tester found that it remained for a tenant with *one* costly query, as a turn ends only between two. A task that has been in one turn for 2 s now counts as long too, and an evaluator that has said that it is ready stays so.
 The test is `tests/bugs/193_one_costly_query_keeps_no_gateway_unready.py`.
+
+**Still open.** A tenant that waits for a thread is not excused, nor is one whose turn is shorter than 2 s. With 100 costly tenants on two cores, a gateway was ready after 7.1 s of the 7.6 s that all took,
+and with the same work in four tenants after 1.4 s. `tests/bugs/open/193_more_costly_tenants_than_threads_keep_gateways_unready.py` shows it, and is expected to fail.

@@ -26,5 +26,6 @@ Only to start the cuts of a window together, so that they share their rounds, wa
 **The cost.** Cuts of over 512 steps overlap less. Where the workers are far apart and every cut is that deep, a program may keep up with fewer of them. That has not been measured.
 
 **What is left.** If many deep cuts come at the same moment after quick ones, up to 64 are in flight once, and the refusal comes only after those. So it is for cuts that are costly in a loop of few steps.
+In each case some 800 writes were taken in 25 s, and none refused, at a lag of 24 s. `tests/bugs/open/194_a_costly_loop_of_few_steps_has_no_write_refused.py` is expected to fail, and takes `burst` for the first.
 
 **The test.** `tests/bugs/194_a_deep_recursion_on_workers_has_no_write_refused.py`, and the one in `window.rs`.

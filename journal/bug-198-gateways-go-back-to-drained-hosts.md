@@ -12,3 +12,5 @@
 Once a gateway has moved, the leader reads each new catalog once more.
 
 **The test.** `tests/bugs/198_*.py`, and `a_catalog_that_is_put_back_gets_the_moves_of_gateways_and_the_drains`.
+
+**An attempt to show the missed move** failed. The host that was to be trusted was down during the drain, and in one run the cut log's other two hosts lost their disks too. A gateway served afterwards in all five runs, so it is no known issue.

@@ -12,3 +12,5 @@ version reads. Since format 9, one before others has no pages. A restored regist
 **The cost.** A new form of a backup, in format 9. Before that is in force, a backup still waits for such a log if a later source was added meanwhile, which takes a second set of log servers for sources.
 
 **The test.** `tests/bugs/199_*.py`, which restores a backup of each form, and applies the source again.
+
+**Still open** before format 9. `tests/bugs/open/199_a_refused_source_stops_backups_before_format_9.py` shows it, and is expected to fail.

@@ -12,3 +12,5 @@
 The guide gives the way on.
 
 **The test.** `tests/bugs/200_*.py`.
+
+**Still open** if no replica answers. `tests/bugs/open/200_a_host_replaced_in_an_outage_cannot_go_back.py` shows it, and is expected to fail.

@@ -30,5 +30,5 @@ have reported the digest of its own table: of every set for a new source, and of
 during the undone `apply`. A digest names no version or epoch, so a report about an undone catalog cannot pass for one about the present.
 
 **The cost.** Such a request gets `503` after 5 s while two servers of such a set are down, or have another table. The digest is a counter in the report, which version 0.4.0 passes on and ignores.
-A server of that version counts as agreeing once it has caught up, and a gateway of that version does not wait, so the race is closed only once all hosts are upgraded.
+A server of that version counts as agreeing once it has caught up, and a gateway of that version does not wait, so the race is closed only once all hosts are upgraded. No script shows that, as it needs an earlier binary.
 The test is `tests/bugs/201_lost_relations_get_their_indexes_before_an_apply.py`.

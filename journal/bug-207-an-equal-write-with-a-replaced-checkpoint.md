@@ -14,3 +14,6 @@
 
 **A later attack.** The first form of the fix looked at the checkpoint before the rows, so a retry brought back a row that another producer had deleted, where it had raised `Ambiguous`. The checkpoint now counts only if the rows stand.
 The test is `tests/bugs/207_retry_with_a_checkpoint_brings_no_row_back.py`.
+
+**Still open.** If two writes with the checkpoints `a` and `b` both meet an outage, a third with `a` is taken for a retry of the first. It is confirmed, and the checkpoint stays `b`.
+`tests/bugs/open/207_checkpoint_after_two_writes_met_an_outage.py` shows it for Python, and is expected to fail.

@@ -16,3 +16,5 @@ To make the brokers agree on the leaders was not chosen: it would hold the feed 
 next refresh (5 minutes) finds the new one. The source stays as it was meanwhile, and the feed says that it waits.
 
 **The test.** `tests/bugs/kafka/210_a_deposed_leader_tells_its_old_end.py`. **No Apache Kafka was used:** see [bug 209](bug-209-kafka-feed-passed-over-committed-records.md).
+
+**Still open** is that wait. `tests/bugs/kafka/open/210_a_reader_stays_with_a_deposed_leader.py` is expected to fail. It was written from the test above, without a build that has Kafka at hand, so it has not been seen to.

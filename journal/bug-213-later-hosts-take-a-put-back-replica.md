@@ -21,6 +21,8 @@ To refuse only while linked to both predecessors would fail at a restart beside 
 **The test.** `two_moves_that_a_put_back_has_undone_take_no_replica_from_it` in `crates/log/tests/logs/moves.rs`, and `only_the_hosts_of_several_undone_moves_are_to_be_stopped` in `calls.rs`.
 `a_lone_disk_from_before_two_moves_learns_of_them_from_the_newcomers` guards what must still work.
 
-**What is left of it.** These follow from the rule, and were not run. The later servers are believed if the clocks have gone back to before they stopped, or if they have lost their `tenures` or taken new ones: by `trust-disk`, or as all of a log's replicas have moved.
+**What is left of it.** These follow from the rule. The later servers are believed if the clocks have gone back to before they stopped, or if they have lost their `tenures` or taken new ones: by `trust-disk`, or as all of a log's replicas have moved.
 With more than three log servers, one that shares no log with a later server's mates knows their tenures only while it is linked to them. If it restarts beside the later hosts, it can take the moves and hand them on.
 A put-back server that hears the later ones before it has heard its mates cannot be told from a lone old disk, and joins them before the put-back cluster has acknowledged anything.
+
+Only the case without `tenures` was run: the third server took the undone moves, and nothing was served after the next restart. `tests/bugs/open/213_later_hosts_without_their_tenures_take_a_put_back_replica.py` shows that, and is expected to fail.

@@ -14,3 +14,5 @@ already recorded a guess goes on once both its mates have the real relations.
 **The cost.** Each log server reads the catalog once more at its start, and once a second while its own is another.
 
 **The test.** `tests/bugs/214_replaced_host_records_its_guess_at_version_0.py`.
+
+**Still open.** Before format 9, a folder in which 0.4.0 has recorded a guess still stops its server. That is the stop of [bug 113](bug-113-relations-after-a-restored-registry.md), and has no script of its own.

@@ -13,5 +13,7 @@ Delta rules ask for that whenever they would take a range. Workers reorder the b
 No answer changes. During an upgrade a copy of 0.4.0 may still fail, or end a query, for such a row.
 
 **What is left.** A rule of over 160 terms and operators keeps its order in delta rules, as it has no other optimization. And `tenant(s), ip(i), i = range(0, 4294967296)` may enumerate where it could scan `ip`, since no sizes are known. Two comparisons do not.
+Each ends a query over two or three rows, in `tests/bugs/open/216_a_long_rule_enumerates_a_range_before_its_guard.py` and `tests/bugs/open/216_a_range_is_enumerated_where_an_atom_could_be_scanned.py`, which are expected to fail.
+A copy with a worker of 0.4.0 fails in `tests/bugs/earlier/216_a_copy_with_a_worker_of_an_earlier_release.py`, which is run by hand.
 
 **The test.** `a_range_waits_for_the_atom_that_has_its_limit`, in `engine/tests/delta/guards.rs` and in `engine/src/dataflow/tests.rs`, and `tests/bugs/216_a_range_is_enumerated_before_its_guard.py`.

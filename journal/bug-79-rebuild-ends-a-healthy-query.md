@@ -60,7 +60,8 @@ Only its own tenant waits for that, which can delete it. The joins have one more
 **The test.** `tests/bugs/079_a_costly_filter_ends_a_join_at_a_restore.py`. In `engine/tests/delta/rebuilds.rs`: `a_combination_of_rows_has_the_work_that_its_filter_takes`, `a_query_that_grew_with_thousands_of_quotas_outlives_such_a_start`,
 and for the other side `steps_that_only_churn_earn_a_runaway_no_more_for_going_on`.
 
-**Given up.** A join that was cheap to grow, but takes over 1,024 quotas from scratch, is still ended where nobody has judged the cut. So is one whose combinations each enumerate a `range`.
+**Given up.** A join that was cheap to grow, but takes over 1,024 quotas from scratch, is still ended where nobody has judged the cut. So is one whose combinations each enumerate a `range`
+(`tests/bugs/open/079_a_range_ends_a_join_at_a_restore.py`, which is expected to fail).
 The measured allowance is the attempt that failed for it: `known_issue_a_join_that_was_cheap_to_grow_may_take_thousands_of_quotas_from_scratch` gets all that the allowance can give, and is expected to fail.
 Only the end itself stops it, and that cannot go. The same rules over views of the same sizes are a true runaway if the rows that came within the gap join in every way, and their past and their first 1,024 quotas are the same.
 Three views of 10,000 rows would then stop their tenant for 10¹² combinations. So [the attempts have an end](../docs/limits.md#how-a-query-is-judged), which is hours at the default `work`, and a higher `work` moves it.
