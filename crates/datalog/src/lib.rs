@@ -12,7 +12,6 @@ mod check;
 mod cidr;
 mod diagnostic;
 mod explain;
-pub mod guard;
 mod limits;
 mod lower;
 pub mod origin;

@@ -12,25 +12,7 @@
 
 use std::collections::BTreeSet;
 
-use cutwater_datalog::{
-    guard::guards,
-    plan::{Atom, Expression, Literal, RelationId, Variable},
-};
-
-/// The same body, with each range after its [guards]. The plan cannot have that order, as earlier circuits follow it too.
-pub fn guarded(body: &[Literal]) -> Vec<Literal> {
-    let (mut left, mut ordered, mut bound) = (Vec::from_iter(body), Vec::new(), BTreeSet::new());
-    while let Some(next) = left.first() {
-        let guards = guards(next, &left, |variable| bound.contains(&variable));
-        let taken = if guards.is_empty() { vec![0] } else { guards };
-        for (removed, at) in taken.into_iter().enumerate() {
-            let literal = left.remove(at - removed);
-            bound.extend(literal.variables());
-            ordered.push(literal.clone());
-        }
-    }
-    ordered
-}
+use cutwater_datalog::plan::{Atom, Expression, Literal, RelationId, Variable};
 
 /// For each literal of a body, the atom to which it is pushed down, if any. `recursive` are the relations of the rule's loop.
 pub fn parents(body: &[Literal], recursive: &[RelationId]) -> Vec<Option<usize>> {

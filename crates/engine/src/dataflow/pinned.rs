@@ -16,7 +16,7 @@ use super::{CircuitVersion, build, circuit::Node, logic::Context, transport::Tra
 
 const DECLARATIONS: &str = ".decl a, b, kept, out(x: number, y: number) .input a, b .output out";
 /// The input `b` is taken to overlap.
-const PROGRAMS: [&str; 14] = [
+const PROGRAMS: [&str; 13] = [
     "out(x, y) :- a(x, y), x < y. out(y, x + 1) :- b(x, y). out(1, 2).",
     "out(x, z) :- a(x, y), b(y, z).",
     "out(x, w) :- a(x, y), a(y, z), b(z, w), a(w, _).",
@@ -30,7 +30,6 @@ const PROGRAMS: [&str; 14] = [
     "kept(x, y) :- a(x, y), !b(x, y). out(x, y) :- kept(x, y). out(x, z) :- kept(x, y), z = range(x, y).",
     "kept(x, n) :- a(x, _), n = count : { b(x, _) }. out(x, z) :- kept(x, n), z = range(0, n).",
     "kept(x, y) :- a(x, y), !b(x, y). out(x, y) :- kept(x, y). out(x, z) :- kept(x, y), x < y, z = range(x, y).",
-    "out(x, z) :- a(x, y), b(_, most), y <= most, z = range(0, y), !a(z, x).",
 ];
 
 fn describe(rules: &str, version: CircuitVersion) -> String {
@@ -71,9 +70,9 @@ fn digests(version: CircuitVersion) -> String {
 #[test]
 fn each_version_of_the_circuit_keeps_its_graph() {
     let pinned = [
-        "8f2fe3e2 28d32cb5 796f167e 19472063 c7b28f80 caa6b9fd fe3f9bb4 3738918e 0f4facb0 dacdc474 ad6883d4 36d125b8 ad6883d4 4b2af5a1",
-        "8f2fe3e2 28d32cb5 796f167e 19472063 c7b28f80 caa6b9fd fe3f9bb4 3738918e 0f4facb0 dacdc474 6c1fcd3c ab9534ae ad6883d4 4b2af5a1",
-        "8f2fe3e2 28d32cb5 4569e901 19472063 c7b28f80 2cd6f28e fe3f9bb4 a6743132 0f4facb0 dacdc474 6c1fcd3c ab9534ae d592308d 551e9f59",
+        "8f2fe3e2 28d32cb5 796f167e 19472063 c7b28f80 caa6b9fd fe3f9bb4 3738918e 0f4facb0 dacdc474 ad6883d4 36d125b8 ad6883d4",
+        "8f2fe3e2 28d32cb5 796f167e 19472063 c7b28f80 caa6b9fd fe3f9bb4 3738918e 0f4facb0 dacdc474 6c1fcd3c ab9534ae ad6883d4",
+        "8f2fe3e2 28d32cb5 4569e901 19472063 c7b28f80 2cd6f28e fe3f9bb4 a6743132 0f4facb0 dacdc474 6c1fcd3c ab9534ae d592308d",
     ];
     assert_eq!([CircuitVersion::V0, CircuitVersion::V1, CircuitVersion::LATEST].map(digests), pinned);
 }

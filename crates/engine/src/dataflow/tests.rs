@@ -441,20 +441,6 @@ fn no_range_is_enumerated_between_rows_that_never_held_together() {
 }
 
 #[test]
-fn a_range_waits_for_the_atom_that_has_its_limit() {
-    for guard in
-        ["most(m), n <= m", "most(m), room = m - n, room >= 0", "most(k), m = max x : { span(x), x <= k }, n <= m"]
-    {
-        let rules = format!(
-            ".decl span, most, out(n: number) .input span, most .output out out(i + m) :- span(n), {guard}, i = range(0, n)."
-        );
-        let transactions = ["+most(3) +span(3) +span(9000000000000)", "+span(8000000000000)"];
-        assert_eq!(run_limited(&rules, &transactions).1, None, "{guard}");
-        assert_eq!(Program::new(&rules).steps(&transactions), ["+out(3) +out(4) +out(5)", ""], "{guard}");
-    }
-}
-
-#[test]
 fn a_transaction_without_an_end_fails_only_once_those_before_it_are_complete() {
     let star = Vec::from_iter((0..100_000).map(|n| format!("+edge(-1,{n})"))).join(" ");
     for (rule, endless) in [

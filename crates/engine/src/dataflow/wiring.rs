@@ -33,7 +33,7 @@ pub enum CircuitVersion {
     V0 = 0,
     /// That of release 0.4.0, for a group that is being upgraded. Its counts can wrap.
     V1 = 1,
-    /// Each side of a join is a set, a range comes after its guards, and rules share the rows that wait for a range after a filter.
+    /// Each side of a join is a set, and rules share the rows that wait for a range after a filter.
     V2 = 2,
 }
 
@@ -157,8 +157,7 @@ impl Wiring<'_> {
         for variable in rule.body.iter().flat_map(Literal::variables).chain(head.iter().copied()) {
             self.uses[variable.0] += 1;
         }
-        let literals = if self.version < CircuitVersion::V2 { rule.body.clone() } else { order::guarded(&rule.body) };
-        let mut body = self.apply_children(None, None, &literals, &order::parents(&literals, recursive));
+        let mut body = self.apply_children(None, None, &rule.body, &order::parents(&rule.body, recursive));
         let output = rule.head.terms.iter().map(|term| match term {
             Term::Variable(variable) => body.binding(*variable).register,
             Term::Constant(constant) => body.load(self.dictionary.constant(constant.value())),

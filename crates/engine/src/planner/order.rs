@@ -2,15 +2,12 @@
 //!
 //! A plan has no statistics, so this is a greedy heuristic on the rule's shape: first the filters, then the atom with
 //! the most bound columns. An atom that shares no bound variable comes last, so there is no cross product where a join
-//! exists, unless it [guards] a range. Ties keep the plan's order. Where another atom might well be better, the join gets a choose-plan operator,
+//! exists. Ties keep the plan's order. Where another atom might well be better, the join gets a choose-plan operator,
 //! which decides at run time.
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use cutwater_datalog::{
-    guard::guards,
-    plan::{Atom, Expression, Literal, Rule, Term, Test, Variable},
-};
+use cutwater_datalog::plan::{Atom, Expression, Literal, Rule, Term, Test, Variable};
 
 use crate::{
     budget::{Meter, Metered},
@@ -138,16 +135,10 @@ impl Bindings {
         let (body, mut order) = (&info.rule.body, Vec::with_capacity(left.len()));
         while !left.is_empty() {
             let mut work = left.len();
-            let mut best_of = |places: &mut dyn Iterator<Item = usize>| {
-                let priorities = places.filter_map(|at| Some((self.priority(info, left[at], &mut work)?, Reverse(at))));
-                priorities.max().map(|(priority, Reverse(at))| (priority, at))
-            };
-            let (priority, mut best) = best_of(&mut (0..left.len())).expect("a plan's rules are grounded");
-            if priority == Priority::Range && info.is_optimized {
-                let literals = Vec::from_iter(left.iter().map(|&at| &body[at]));
-                let guards = guards(literals[best], &literals, |variable| self.0[variable.0]);
-                best = best_of(&mut guards.into_iter()).map_or(best, |(_, guard)| guard);
-            }
+            let priorities = left.iter().enumerate().filter_map(|(at, &literal)| {
+                self.priority(info, literal, &mut work).map(|priority| (priority, Reverse(at)))
+            });
+            let (_, Reverse(best)) = priorities.max().expect("a plan's rules are grounded");
             meter.spend(work)?;
             self.learn(&body[left[best]]);
             order.push(left.remove(best));

@@ -5,7 +5,6 @@ mod copies;
 mod costs;
 mod exactness;
 mod fewest_steps;
-mod guards;
 mod joins;
 mod memory;
 mod parallel;
