@@ -9,7 +9,7 @@
 
 use cutwater_datalog::{
     Plan,
-    plan::{Literal, Rule},
+    plan::{Constant, Expression, Literal, Rule},
 };
 
 use crate::budget::Budget;
@@ -37,6 +37,9 @@ pub enum Basis {
     Merged,
 }
 
+/// A larger `range` earns a rebuild nothing, as a runaway is most often written with one.
+const SMALL_RANGE: u64 = 256;
+
 /// How many combinations of rows some rules may meet: `factor` times a power of the rows of the largest view.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Joins {
@@ -56,7 +59,8 @@ impl Joins {
             Vec::from_iter(plan.relations.iter().map(|it| if it.input { Joins::VIEW } else { Joins::default() }));
         let of_rule = |rule: &Rule, sizes: &[Joins]| {
             let joined = rule.body.iter().filter(|it| matches!(it, Literal::Present(_))).filter_map(Literal::atom);
-            joined.map(|atom| sizes[atom.relation.0]).fold(Joins::FACT, Joins::product)
+            let ranges = rule.body.iter().filter_map(Joins::of_constant_range);
+            joined.map(|atom| sizes[atom.relation.0]).chain(ranges).fold(Joins::FACT, Joins::product)
         };
         let mut largest = Joins::default();
         for stratum in &plan.strata {
@@ -81,6 +85,18 @@ impl Joins {
             }
         }
         largest
+    }
+
+    /// It counts as so many facts.
+    fn of_constant_range(literal: &Literal) -> Option<Joins> {
+        let number = |expression: &Expression| match expression {
+            Expression::Constant(Constant::Number(number)) => Some(*number),
+            _ => None,
+        };
+        let Literal::Range(range) = literal else { return None };
+        let step = range.step.as_ref().and_then(number).map_or(1, i64::unsigned_abs).max(1);
+        let size = number(&range.from)?.abs_diff(number(&range.to)?).div_ceil(step);
+        (1..=SMALL_RANGE).contains(&size).then_some(Joins { degree: 0, factor: size as u32 })
     }
 
     fn product(self, other: Joins) -> Joins {
