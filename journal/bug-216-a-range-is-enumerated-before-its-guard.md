@@ -6,14 +6,12 @@
 
 **The cause.** Both orders of literals put an atom that shares no bound variable after a range, even if a test waits for that atom.
 
-**The fix.** Before a range whose bounds vary come the conditions on the row in hand that need no number of any range, and all that they wait for (`datalog/src/guard.rs`). An atom that the number finds stays after it.
-Delta rules ask for that whenever they would take a range. Workers reorder the body as they wire it, in `CircuitVersion::V2` alone, and the plan is unchanged. So a group that has a worker of 0.4.0 still has the bug.
+**A fix, which was undone.** f785382a put the conditions on the row in hand, and the atoms that they wait for, before a range whose bounds vary. A tester found that it harmed ordinary rules.
+An atom that the number finds by an interval was taken for a guard, so a query of 0.1 s became quadratic and was ended. And on workers all pairs that passed a guard were held before the range, so a program that had fitted failed for memory.
+It also lost the guard where the number was used in a computed key. That is worse than the bug, which gives no wrong answer, so **the bug is open**.
 
-**The cost.** If such a test passes many rows of a large relation, and a lookup by the range's number would have dropped most rows first, the rule now takes more work: the range is enumerated for each pair.
-No answer changes. During an upgrade a copy of 0.4.0 may still fail, or end a query, for such a row.
+A guard that is applied as a semijoin, by a rewrite of the plan, would hold no pairs. That has not been tried. Nor would it mend `tenant(s), ip(i), i = range(0, 4294967296)`, which enumerates where it could scan `ip`, since no sizes are known.
 
-**What is left.** A rule of over 160 terms and operators keeps its order in delta rules, as it has no other optimization. And `tenant(s), ip(i), i = range(0, 4294967296)` may enumerate where it could scan `ip`, since no sizes are known. Two comparisons do not.
-Each ends a query over two or three rows, in `tests/bugs/open/216_a_long_rule_enumerates_a_range_before_its_guard.py` and `tests/bugs/open/216_a_range_is_enumerated_where_an_atom_could_be_scanned.py`, which are expected to fail.
-A copy with a worker of 0.4.0 fails in `tests/bugs/earlier/216_a_copy_with_a_worker_of_an_earlier_release.py`, which is run by hand.
+**The cost.** None.
 
-**The test.** `a_range_waits_for_the_atom_that_has_its_limit`, in `engine/tests/delta/guards.rs` and in `engine/src/dataflow/tests.rs`, and `tests/bugs/216_a_range_is_enumerated_before_its_guard.py`.
+**The test.** `tests/bugs/open/216_*.py` are expected to fail. `tests/bugs/216_*.py` guard against what that fix broke.
