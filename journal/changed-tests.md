@@ -332,3 +332,8 @@ A server no longer goes by one mate that has given a relation up, so the test of
 
 Two stories of `sim/src/edges.rs` first give a copy that has just restarted as many rows as fitted another in small steps. In one write those fitted in only 5 of 12 seeds, and one more message at a log
 server's start (bug 214) made seed 0 one of the others. They now come in the same steps, as they already did with `cramped`. The seed, the rows, the memory and the verdicts are the same. Nobody else has checked this change.
+
+## Two new scripts
+
+`174_metrics_that_nodes_report_only_at_times.py` polled for a metric that lasts only until a gap is logged, and saw it in 4 of 8 tries. It failed once for that. With `--pace 1s` it saw it in 4 of 4. Its verdicts and limits are the same.
+`141_producers_with_odd_names.py` no longer expects the producer `.` to be taken with gaps in its `seq`, as that [cannot be done safely](bug-141-producers-write-on-top-of-a-restore.md). Nobody else has checked these two.

@@ -34,7 +34,8 @@ def fails_finally():
     return is_seen
 
 
-c = Cluster(FILES, "--retention", "3s")
+# The gap waits for a cut, so at this pace the final failure lasts until it has been reported.
+c = Cluster(FILES, "--retention", "3s", "--pace", "1s")
 c.binary = c.folder / "limited"
 c.binary.write_text(f'#!/bin/sh\nulimit -d {2 << 20}\nexec "{BINARY}" "$@"\n')
 c.binary.chmod(0o755)
